@@ -1,0 +1,1 @@
+//! Submits jobs, follows their answers, and fails over between nodes.

@@ -1,0 +1,7 @@
+//! Map, combine and reduce: SQL on DataFusion, and estimates.
+
+mod page;
+mod program;
+
+pub use page::{HashRange, Page};
+pub use program::{Finished, Mapped, Pages, Precision, Program, Reach, Result};

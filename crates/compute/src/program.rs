@@ -1,0 +1,89 @@
+//! What the engine asks of a job's code.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use firstlight_model::api::Column;
+use firstlight_model::{Chunk, Cut, Failure};
+use serde_json::value::RawValue;
+
+use crate::Page;
+
+/// The result of any computation.
+pub type Result<T, E = Failure> = std::result::Result<T, E>;
+
+/// A run, read a page at a time, so that it need not fit in memory.
+pub type Pages<'a> = Box<dyn Iterator<Item = Result<Page>> + Send + 'a>;
+
+/// A job's code. Every method runs to its end on the calling thread, and may be called from many threads at once.
+///
+/// The engine retries, repeats and regroups these calls freely. That is safe because of two laws:
+///
+/// 1. `map` gives identical bytes for the same chunk, on any node.
+/// 2. `combine` is associative and commutative, to the bit.
+pub trait Program: Send + Sync {
+    /// The columns of the answer.
+    fn columns(&self) -> Vec<Column>;
+
+    /// Reads one chunk, and combines it.
+    fn map(&self, chunk: &Chunk) -> Result<Mapped>;
+
+    /// Merges pages that stand for different chunks into one, with a single row for each key.
+    fn combine(&self, pages: &[Page]) -> Result<Page>;
+
+    /// What one partition adds to the answer, given its whole state at a cut.
+    fn reduce(&self, state: Pages<'_>, reach: &Reach) -> Result<Bytes>;
+
+    /// Makes the answer from what `reduce` gave for every partition, in order, at the same cut.
+    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished>;
+}
+
+/// A chunk's output.
+#[derive(Debug)]
+pub struct Mapped {
+    /// Its state.
+    pub page: Page,
+    /// The rows (bytes, for text) in its block, whether or not they passed the filter.
+    pub weight: u64,
+    /// How many of its records could not be parsed, in a table that allows that.
+    pub skipped_records: u64,
+}
+
+/// How much of the input some state stands for.
+#[derive(Clone, Debug)]
+pub struct Reach {
+    /// Which chunks.
+    pub cut: Cut,
+    /// The sum of their weights.
+    pub weight: u64,
+    /// Whether that is every chunk, so that the answer is exact.
+    pub complete: bool,
+}
+
+/// An answer, ready to be sent. Each piece of JSON is an array with an object for each row.
+#[derive(Debug)]
+pub struct Finished {
+    /// How many rows there are, shown or not.
+    pub row_count: u64,
+    /// All the rows of an exact answer, or the first 10,000 of an estimate.
+    pub rows: Box<RawValue>,
+    /// An estimate's 95% intervals.
+    pub intervals: Option<Box<RawValue>>,
+    /// By column, why some or all of its cells have no interval.
+    pub no_interval: BTreeMap<String, String>,
+    /// An estimate's plain, unscaled result, if the plan asks for receipts.
+    pub unscaled_rows: Option<Box<RawValue>>,
+    /// How good an estimate is.
+    pub precision: Precision,
+}
+
+/// What the engine needs to know of an estimate's quality. Each level implies those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Precision {
+    /// More data would soon make it more useful, so the job goes ahead of settled ones.
+    Rough,
+    /// An analyst could act on it, or no estimate of this query will ever have intervals.
+    Settled,
+    /// It meets the job's `until_error`.
+    Sufficient,
+}

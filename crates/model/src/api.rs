@@ -1,0 +1,235 @@
+//! What clients send and see, as JSON. `docs/api.md` lists the requests.
+
+use std::collections::BTreeMap;
+
+use chrono::{DateTime, Utc};
+use serde::{Deserialize, Serialize};
+
+use crate::Options;
+
+/// The body of `POST /v1/jobs` and `POST /v1/explain`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    /// The query.
+    pub sql: String,
+    /// Its options, each by its own name.
+    #[serde(flatten)]
+    pub options: Options,
+}
+
+/// The reply to `POST /v1/jobs`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submitted {
+    /// The job's id.
+    pub job: String,
+}
+
+/// The reply to `POST /v1/explain`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Explanation {
+    /// How the query would run, for people to read.
+    pub text: String,
+}
+
+/// The body of every reply that is not a success.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refusal {
+    /// What happened, where, and what to do next.
+    pub message: String,
+}
+
+/// One line of a job's events. `Rows` is a JSON array of objects: nodes hold it as text, and clients parse it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Event<Rows> {
+    /// The first event of every stream.
+    Started(Started),
+    /// An early answer.
+    Estimate(Answer<Rows>),
+    /// The exact answer. It ends the stream.
+    Final(Answer<Rows>),
+    /// The last estimate, after a cancel or once the error is small enough. It ends the stream.
+    Stopped(Answer<Rows>),
+    /// News that is not an answer.
+    Status {
+        /// `recovering`, or `running` once that is over.
+        state: String,
+        /// For people to read.
+        message: String,
+    },
+    /// The job failed. It ends the stream.
+    Error {
+        /// What happened, where, and what to do next.
+        message: String,
+    },
+}
+
+/// What is known of a job before any answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Started {
+    /// The job's id.
+    pub job: String,
+    /// The name of the node that coordinates it.
+    pub coordinator: String,
+    /// The columns of its rows.
+    pub columns: Vec<Column>,
+    /// Its chunks, if a receipt was asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plan: Option<PlanReceipt>,
+}
+
+/// A column of a table or of an answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// Its SQL type.
+    #[serde(rename = "type")]
+    pub sql_type: String,
+}
+
+/// The job's result at one cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer<Rows> {
+    /// The job's id.
+    pub job: String,
+    /// The cut's number. It rises with each answer, though not always by one.
+    pub seq: u64,
+    /// The share of the sampled table's needed rows (bytes, for text) that is in the cut.
+    pub coverage: f64,
+    /// How many rows the answer has. An estimate may hold only the first 10,000.
+    pub row_count: u64,
+    /// The rows, as objects keyed by column name.
+    pub rows: Rows,
+    /// For each row, `[low, high]` by column name: 95% intervals. A cell with no honest interval is left out.
+    #[serde(default = "Option::default", skip_serializing_if = "Option::is_none")]
+    pub intervals: Option<Rows>,
+    /// By column name, why some or all of its cells have no interval.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub no_interval: BTreeMap<String, String>,
+    /// How many bad records in the cut were skipped, if the table allows that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub skipped_records: Option<u64>,
+    /// The cut and the unscaled result, if a receipt was asked for.
+    #[serde(default = "Option::default", skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<Receipt<Rows>>,
+    /// What the job has cost so far.
+    pub stats: Stats,
+}
+
+/// What an outsider needs, with the plan, to recompute an estimate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt<Rows> {
+    /// For each map, how many of its chunks are in the answer.
+    pub cut: Vec<u32>,
+    /// The query's plain result over just those chunks.
+    pub rows: Rows,
+}
+
+/// What a job has cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    /// Bytes that mappers gave to reducers, on the same node or not, resends included.
+    pub shuffle_bytes: u64,
+    /// The rows in those bytes.
+    pub shuffle_rows: u64,
+    /// Chunks that were mapped again because their output was lost.
+    pub chunks_rerun: u64,
+    /// Requests for kept runs that reducers made while they were rebuilt.
+    pub recovery_fetches: u64,
+    /// Partitions that were given a new home and rebuilt.
+    pub partitions_rebuilt: u64,
+}
+
+/// Every block of the sampled table, and the chunk that reads it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlanReceipt {
+    /// The sampled table.
+    pub table: String,
+    /// Blocks that the query provably does not need.
+    pub skipped: Vec<BlockReceipt>,
+    /// By map, then by chunk, the blocks.
+    pub maps: Vec<Vec<Vec<BlockReceipt>>>,
+    /// Whether the query also reads the sampled table whole somewhere else.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub also_whole: bool,
+}
+
+/// Where a block is. `file` is a path below the table's folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+#[allow(missing_docs, reason = "the fields' names say it all")]
+pub enum BlockReceipt {
+    /// Rows of a Parquet file.
+    Rows { file: String, first_row: u64, rows: u64 },
+    /// Bytes of a text file.
+    Bytes { file: String, start: u64, end: u64 },
+}
+
+/// One of the list that `GET /v1/jobs` returns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobSummary {
+    /// The job's id.
+    pub job: String,
+    /// Who submitted it.
+    pub user: String,
+    /// When.
+    pub submitted: DateTime<Utc>,
+    /// `running`, `finished`, `stopped` or `failed`.
+    pub state: String,
+    /// The coverage of its latest cut.
+    pub coverage: f64,
+    /// The name of the node that coordinates it, while it runs.
+    pub coordinator: Option<String>,
+    /// Its query.
+    pub sql: String,
+}
+
+/// The body of `PUT /v1/tables/NAME`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableDefinition {
+    /// A file, or a folder that is read at any depth. It must be absolute, and the same on every node.
+    pub path: String,
+    /// For text, `col TYPE, ...`. Without it, the columns are inferred.
+    #[serde(default)]
+    pub schema: Option<String>,
+    /// Count and skip text records that cannot be parsed, instead of failing the job.
+    #[serde(default)]
+    pub skip_bad_records: bool,
+}
+
+/// The reply to `PUT /v1/tables/NAME`, and one of the list that `GET /v1/tables` returns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableSummary {
+    /// Its name.
+    pub name: String,
+    /// Where its files are.
+    pub path: String,
+    /// `parquet`, `csv` or `jsonl`.
+    pub format: String,
+    /// Its columns.
+    pub columns: Vec<Column>,
+    /// How many files it has.
+    pub files: u64,
+    /// How many blocks.
+    pub blocks: u64,
+    /// The size of the files.
+    pub bytes: u64,
+    /// How many rows, where that is known without reading them.
+    pub rows: Option<u64>,
+}
+
+/// One of the list that `GET /v1/nodes` returns: a node that holds its lease.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeSummary {
+    /// Its name.
+    pub id: String,
+    /// How many times a node of this name has started.
+    pub incarnation: u32,
+    /// Where it serves clients.
+    pub url: String,
+    /// Its compute threads.
+    pub threads: u32,
+    /// Its memory budget.
+    pub memory_bytes: u64,
+}

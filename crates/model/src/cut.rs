@@ -1,0 +1,73 @@
+//! Cuts: for each map, how many of its chunks are committed.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ChunkId, Label, MapId, Span};
+
+/// A whole prefix of every map. It can only grow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut(Vec<u32>);
+
+impl Cut {
+    /// The cut at which nothing is committed.
+    pub fn start(maps: u32) -> Cut {
+        Cut(vec![0; maps as usize])
+    }
+
+    /// The length of each map's prefix.
+    pub fn prefixes(&self) -> &[u32] {
+        &self.0
+    }
+
+    /// The length of one map's prefix.
+    pub fn prefix(&self, map: MapId) -> u32 {
+        self.0[map as usize]
+    }
+
+    /// Whether `chunk` is committed.
+    pub fn contains(&self, chunk: ChunkId) -> bool {
+        chunk.seq < self.prefix(chunk.map)
+    }
+
+    /// The chunks that it holds.
+    pub fn label(&self) -> Label {
+        self.0.iter().zip(0..).map(|(&end, map)| Span { map, start: 0, end }).collect()
+    }
+
+    /// Adds `label` if it starts exactly where the cut ends, in every map that it names. Says whether it did.
+    #[must_use]
+    pub fn extend(&mut self, label: &Label) -> bool {
+        let continues = label.spans().iter().all(|span| self.0.get(span.map as usize) == Some(&span.start));
+        if continues {
+            label.spans().iter().for_each(|span| self.0[span.map as usize] = span.end);
+        }
+        continues
+    }
+}
+
+impl From<Vec<u32>> for Cut {
+    fn from(prefixes: Vec<u32>) -> Self {
+        Cut(prefixes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn label(spans: &[(MapId, u32, u32)]) -> Label {
+        spans.iter().map(|&(map, start, end)| Span { map, start, end }).collect()
+    }
+
+    #[test]
+    fn a_cut_takes_a_label_whole_or_not_at_all() {
+        let mut cut = Cut::from(vec![2, 0]);
+        assert!(!cut.extend(&label(&[(0, 2, 3), (1, 1, 2)])), "ahead of the cut");
+        assert!(!cut.extend(&label(&[(0, 1, 3), (1, 0, 2)])), "overlaps the cut");
+        assert!(!cut.extend(&label(&[(0, 2, 3), (0, 4, 5)])), "has a hole");
+        assert!(!cut.extend(&label(&[(2, 0, 1)])), "names no map of this job");
+        assert_eq!(cut.prefixes(), [2, 0]);
+        assert!(cut.extend(&label(&[(0, 2, 3), (1, 0, 2)])));
+        assert_eq!(cut.prefixes(), [3, 2]);
+    }
+}

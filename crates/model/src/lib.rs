@@ -1,0 +1,23 @@
+//! Blocks, chunks, labels, cuts and plans: the plain data that every other crate speaks in.
+//!
+//! A [`Plan`] is stored once, when a job is submitted. Its [`Scan`] numbers every piece of work as a [`Chunk`].
+//! From then on, all data carries a [`Label`] that says exactly which chunks it stands for, and a [`Cut`] says which
+//! chunks an answer must stand for. The [`api`] module is what clients send and see.
+
+pub mod api;
+mod cut;
+mod failure;
+mod ids;
+mod label;
+mod mix;
+mod plan;
+mod scan;
+mod spread;
+
+pub use cut::Cut;
+pub use failure::Failure;
+pub use ids::{BlockId, JobId, MapId, NodeId, Partition};
+pub use label::{ChunkId, Label, Overlap, Span};
+pub use mix::mix;
+pub use plan::{Options, PinnedTable, Plan, Share, TableVersion, Work};
+pub use scan::{Chunk, Scan};

@@ -1,0 +1,127 @@
+//! Plans: everything about a job that is fixed when it is submitted.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use chrono::{DateTime, Utc};
+use serde::{Deserialize, Serialize};
+
+use crate::Scan;
+
+/// Fixes what every chunk of a job yields. Membership decides only *where* a chunk runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// Who asked. Nodes share their time fairly among users.
+    pub user: String,
+    /// When. This is also the value of `now()`.
+    pub submitted: DateTime<Utc>,
+    /// The code.
+    pub work: Work,
+    /// What the user asked of the answers.
+    pub options: Options,
+    /// The table that the scan samples, unless the job reads none that way.
+    pub sampled: Option<PinnedTable>,
+    /// The tables that are read whole, such as the small side of a join.
+    pub whole: Vec<PinnedTable>,
+    /// The chunks.
+    pub scan: Scan,
+    /// The rows (bytes, for text) in all the chunks: the denominator of coverage.
+    pub weight: u64,
+    /// How many partitions the keys are hashed into.
+    pub reducers: u32,
+    /// Chunks of a lower rank also record what they added to each group. Intervals are computed from those records.
+    pub observed_ranks: u32,
+}
+
+/// What a job computes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Work {
+    /// One SQL query.
+    Sql(String),
+}
+
+/// A table as it was at one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinnedTable {
+    /// Its name in the catalog.
+    pub name: String,
+    /// Its index at that moment.
+    pub version: TableVersion,
+}
+
+/// A digest of a table's index, which lists every file with its size and time of change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TableVersion(pub u128);
+
+impl fmt::Display for TableVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}
+
+/// What a user may ask of a job, beyond its code. In a request, each is optional.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Options {
+    /// The refresh period wanted. The first estimates come as soon as they can.
+    #[serde(with = "humantime_serde")]
+    pub every: Duration,
+    /// Stop once the intervals are this tight.
+    pub until_error: Option<Share>,
+    /// Overrides the planner's number of maps.
+    pub maps: Option<u32>,
+    /// Overrides the planner's number of reducers.
+    pub reducers: Option<u32>,
+    /// Overrides the random seed of the scan's order.
+    pub seed: Option<u64>,
+    /// The classic batch run: combine once per map, send when the map ends, no early answers.
+    pub blocking: bool,
+    /// Add what an outsider needs to recompute each early answer.
+    pub receipt: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let every = Duration::from_secs(1);
+        Options { every, until_error: None, maps: None, reducers: None, seed: None, blocking: false, receipt: false }
+    }
+}
+
+/// A fraction above zero and below one, written `2%` or `0.02`.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Share(f64);
+
+impl Share {
+    /// The fraction: 0.02 for `2%`.
+    pub fn fraction(self) -> f64 {
+        self.0
+    }
+}
+
+impl FromStr for Share {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (number, whole) = text.strip_suffix('%').map_or((text, 1.0), |percent| (percent, 100.0));
+        match number.trim().parse::<f64>().map(|number| number / whole) {
+            Ok(fraction) if fraction > 0.0 && fraction < 1.0 => Ok(Share(fraction)),
+            _ => Err(format!("{text:?} is not a share between 0 and 100%: write it like 2%")),
+        }
+    }
+}
+
+impl TryFrom<String> for Share {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Share> for String {
+    fn from(share: Share) -> String {
+        share.0.to_string()
+    }
+}

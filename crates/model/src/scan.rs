@@ -1,0 +1,183 @@
+//! How a table's blocks become chunks and maps.
+//!
+//! Two choices are made, and kept independent. *When* a block is read is its rank in a seeded order that is spread
+//! over the table. *Where* it is read is its map: each run of `maps` neighbouring blocks is dealt one to a map,
+//! whatever the seed. So every map is itself a thin slice of the whole table, and a slow machine delays no particular
+//! day; and a block has the same map in every job, so caches stay warm. See `journal/02-order-and-chunks.md`.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::spread::Spread;
+use crate::{BlockId, ChunkId, Cut, Label, MapId, mix};
+
+/// The unit of mapping. Its output depends on nothing but the plan and its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    /// Its name.
+    pub id: ChunkId,
+    /// Its place in the planned order of the whole scan. Within a map, ranks rise with `seq`.
+    pub rank: u32,
+    /// What it reads.
+    pub block: BlockId,
+}
+
+/// The part of a plan from which any node derives any chunk. Its size does not grow with the table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scan {
+    seed: u64,
+    maps: u32,
+    needed: Vec<Needed>,
+}
+
+/// Neighbouring blocks that the job must read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Needed {
+    blocks: Range<BlockId>,
+    /// How many needed blocks come before these.
+    position: u32,
+}
+
+impl Scan {
+    /// A scan of the `needed` blocks, which must be given in rising order.
+    pub fn new(seed: u64, maps: u32, needed: impl IntoIterator<Item = BlockId>) -> Scan {
+        let mut ranges: Vec<Needed> = Vec::new();
+        for (block, position) in needed.into_iter().zip(0..) {
+            match ranges.last_mut() {
+                Some(last) if last.blocks.end == block => last.blocks.end += 1,
+                _ => ranges.push(Needed { blocks: block..block + 1, position }),
+            }
+        }
+        Scan { seed, maps: maps.max(1), needed: ranges }
+    }
+
+    /// The seed of the order.
+    pub fn seed(&self) -> u64 {
+        self.seed
+    }
+
+    /// How many maps there are. Some may be empty.
+    pub fn maps(&self) -> u32 {
+        self.maps
+    }
+
+    /// How many chunks there are.
+    pub fn len(&self) -> u32 {
+        self.needed.last().map_or(0, |last| last.position + last.blocks.len() as u32)
+    }
+
+    /// Whether there is nothing to read.
+    pub fn is_empty(&self) -> bool {
+        self.needed.is_empty()
+    }
+
+    /// The needed blocks, in the table's order.
+    pub fn needed(&self) -> impl Iterator<Item = Range<BlockId>> + '_ {
+        self.needed.iter().map(|needed| needed.blocks.clone())
+    }
+
+    /// Every chunk, lazily, in the planned order.
+    pub fn in_order(&self) -> impl Iterator<Item = Chunk> + '_ {
+        let mut next_seq = vec![0; self.maps as usize];
+        (0..self.len()).map(move |rank| {
+            let block = self.block_at(self.spread().position(rank));
+            let map = self.map_of(block);
+            let seq = next_seq[map as usize];
+            next_seq[map as usize] += 1;
+            Chunk { id: ChunkId { map, seq }, rank, block }
+        })
+    }
+
+    /// One map's chunks, in order.
+    pub fn chunks_of(&self, map: MapId) -> Vec<Chunk> {
+        let mut ranked = Vec::new();
+        for Needed { blocks, position } in &self.needed {
+            for deal in blocks.start / self.maps..=(blocks.end - 1) / self.maps {
+                let block = deal * self.maps + (map + self.maps - self.first_served(deal)) % self.maps;
+                if blocks.contains(&block) {
+                    ranked.push((self.spread().rank(position + block - blocks.start), block));
+                }
+            }
+        }
+        ranked.sort_unstable();
+        ranked
+            .into_iter()
+            .zip(0..)
+            .map(|((rank, block), seq)| Chunk { id: ChunkId { map, seq }, rank, block })
+            .collect()
+    }
+
+    /// The chunks that `label` names, in the planned order.
+    pub fn chunks_in(&self, label: &Label) -> Vec<Chunk> {
+        let mut chunks = Vec::new();
+        for span in label.spans() {
+            chunks.extend(self.chunks_of(span.map).into_iter().take(span.end as usize).skip(span.start as usize));
+        }
+        chunks.sort_unstable_by_key(|chunk| chunk.rank);
+        chunks
+    }
+
+    /// The last cut, which holds every chunk.
+    pub fn end(&self) -> Cut {
+        let mut lengths = vec![0; self.maps as usize];
+        let mut whole_deals = 0;
+        for Needed { blocks, .. } in &self.needed {
+            // Any `maps` blocks that make up whole deals give one to each map, so only the ragged ends are walked.
+            let first_whole = blocks.start.next_multiple_of(self.maps).min(blocks.end);
+            let deals = (blocks.end - first_whole) / self.maps;
+            whole_deals += deals;
+            for block in (blocks.start..first_whole).chain(first_whole + deals * self.maps..blocks.end) {
+                lengths[self.map_of(block) as usize] += 1;
+            }
+        }
+        lengths.into_iter().map(|length| length + whole_deals).collect::<Vec<_>>().into()
+    }
+
+    fn spread(&self) -> Spread {
+        Spread { seed: self.seed, len: self.len() }
+    }
+
+    fn block_at(&self, position: u32) -> BlockId {
+        let range = &self.needed[self.needed.partition_point(|needed| needed.position <= position) - 1];
+        range.blocks.start + position - range.position
+    }
+
+    fn map_of(&self, block: BlockId) -> MapId {
+        (block % self.maps + self.first_served(block / self.maps)) % self.maps
+    }
+
+    /// The map that gets the first block of a deal. It varies, or a map might always get the short last block of a file.
+    fn first_served(&self, deal: u32) -> MapId {
+        (mix(0, u64::from(deal)) % u64::from(self.maps)) as MapId
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_needed_block_is_in_exactly_one_chunk_however_it_is_derived() {
+        for seed in 0..300 {
+            let keeps = |block: &u32| !mix(seed, u64::from(block / (1 + seed as u32 % 40))).is_multiple_of(3);
+            let needed: Vec<BlockId> = (0..seed as u32).filter(keeps).collect();
+            let scan = Scan::new(seed, 1 + seed as u32 % 13, needed.iter().copied());
+
+            let chunks: Vec<Chunk> = scan.in_order().collect();
+            assert_eq!(scan.chunks_in(&scan.end().label()), chunks);
+            assert_eq!(scan.end().label(), chunks.iter().map(|chunk| chunk.id).collect());
+            let mut blocks: Vec<BlockId> = chunks.iter().map(|chunk| chunk.block).collect();
+            blocks.sort_unstable();
+            assert_eq!(blocks, needed);
+        }
+    }
+
+    #[test]
+    fn a_block_keeps_its_map_whatever_the_seed_or_the_filter() {
+        let (whole, part) = (Scan::new(1, 7, 0..100), Scan::new(2, 7, 33..71));
+        for chunk in part.in_order() {
+            assert!(whole.chunks_of(chunk.id.map).iter().any(|other| other.block == chunk.block));
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! A seeded order of `0..len` in which every prefix is spread evenly over the whole range.
+//!
+//! The range is halved again and again, and the two halves take turns. So the first `2^k` picks fall one in each of
+//! `2^k` equal stretches. Which half goes first is drawn afresh at every split, so within its stretch each pick is
+//! uniformly random, and no rhythm in a log (days, weeks, files) can line up with the order. Halves of an odd
+//! stretch differ in length, which would favour the shorter one's members; so the whole range is first rotated, like a
+//! wheel, by a seeded amount. Every position is then exactly as likely as any other to be in a given prefix.
+
+use crate::mix;
+
+/// The order for one seed. Either direction costs `O(log len)`, and nothing is ever materialised.
+#[derive(Clone, Copy)]
+pub(crate) struct Spread {
+    pub(crate) seed: u64,
+    pub(crate) len: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Stretch {
+    start: u32,
+    len: u32,
+}
+
+impl Spread {
+    /// The position that is picked `rank`-th.
+    pub(crate) fn position(self, mut rank: u32) -> u32 {
+        let mut stretch = Stretch { start: 0, len: self.len };
+        while stretch.len > 1 {
+            let halves = self.halves(stretch);
+            let turn = rank % 2;
+            rank /= 2;
+            // Of an odd stretch, the last pick goes to the longer half, whoever's turn it is.
+            stretch = if rank < halves[turn as usize].len { halves[turn as usize] } else { halves[1] };
+        }
+        (stretch.start + self.rotation()) % self.len
+    }
+
+    /// When `position` is picked.
+    pub(crate) fn rank(self, position: u32) -> u32 {
+        self.rank_within(Stretch { start: 0, len: self.len }, (position + self.len - self.rotation()) % self.len)
+    }
+
+    fn rotation(self) -> u32 {
+        (mix(self.seed, 0) % u64::from(self.len)) as u32
+    }
+
+    fn rank_within(self, stretch: Stretch, position: u32) -> u32 {
+        if stretch.len <= 1 {
+            return 0;
+        }
+        let halves = self.halves(stretch);
+        let turn = u32::from(!(halves[0].start..halves[0].start + halves[0].len).contains(&position));
+        (2 * self.rank_within(halves[turn as usize], position) + turn).min(stretch.len - 1)
+    }
+
+    /// The halves of a stretch, in the order of their turns.
+    fn halves(self, Stretch { start, len }: Stretch) -> [Stretch; 2] {
+        let draw = mix(self.seed, u64::from(start) << 32 | u64::from(len));
+        let left_len = (len + (draw & 1) as u32) / 2;
+        let (left, right) =
+            (Stretch { start, len: left_len }, Stretch { start: start + left_len, len: len - left_len });
+        if draw & 2 == 0 { [left, right] } else { [right, left] }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rank_is_the_inverse_of_position() {
+        for len in 1..300 {
+            let spread = Spread { seed: u64::from(len), len };
+            for rank in 0..len {
+                assert!(spread.position(rank) < len);
+                assert_eq!(spread.rank(spread.position(rank)), rank);
+            }
+        }
+    }
+
+    #[test]
+    fn a_prefix_has_one_pick_in_each_stretch() {
+        let spread = Spread { seed: 7, len: 4096 };
+        let mut stretches: Vec<u32> =
+            (0..64).map(|rank| (spread.position(rank) + 4096 - spread.rotation()) % 4096 / 64).collect();
+        stretches.sort_unstable();
+        assert_eq!(stretches, (0..64).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn every_position_is_as_likely_to_be_in_a_prefix() {
+        let (len, picks, seeds) = (101, 10, 20_000);
+        let mut hits = vec![0u32; len as usize];
+        for seed in 0..seeds {
+            (0..picks).for_each(|rank| hits[Spread { seed, len }.position(rank) as usize] += 1);
+        }
+        let expected = seeds as f64 * f64::from(picks) / f64::from(len);
+        assert!(hits.iter().all(|&hit| (f64::from(hit) / expected - 1.0).abs() < 0.1), "{hits:?}");
+    }
+}

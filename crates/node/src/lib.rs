@@ -1,0 +1,1 @@
+//! The process: sockets, disks, scheduling and the API.

@@ -1,0 +1,1 @@
+//! Tables, spills, the metadata store and the shared store.
