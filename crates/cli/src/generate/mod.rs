@@ -1,0 +1,172 @@
+//! `firstlight generate`: writes the reference tables as Parquet.
+//!
+//! Invariant: a file appears under its name only once it is whole.
+
+mod rows;
+
+use std::collections::HashSet;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::ops::{ControlFlow, Range};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use arrow::array::RecordBatch;
+use arrow::error::ArrowError;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowColumnWriter, ArrowWriterOptions, compute_leaves};
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use rayon::prelude::*;
+
+use self::rows::ScanLog;
+
+const FILE_ROWS: u64 = 4_000_000;
+const BLOCK_ROWS: u64 = 122_880;
+const ZSTD_LEVEL: i32 = 3;
+
+/// A dictionary does not pay for these: over a fifth of a block's values are distinct.
+const PLAIN_COLUMNS: [&str; 3] = ["shipment_id", "customer_id", "scanner_id"];
+
+/// What to generate, and where.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Dataset {
+    /// How many scans. A million take about 15 MB
+    #[arg(long, value_name = "N")]
+    pub rows: u64,
+    /// Writes DIR/scans and DIR/depots
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+    /// The same rows and seed always give the same data
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    pub seed: u64,
+}
+
+/// Told how many more rows have been made. It can break off the work.
+type OnRows<'a> = &'a (dyn Fn(u64) -> ControlFlow<()> + Sync);
+
+impl Dataset {
+    /// Writes both tables, on every core.
+    pub fn write(&self, on_rows: OnRows) -> Result<()> {
+        let log = ScanLog::new(self.rows, self.seed);
+        let mut files = split(0..self.rows, FILE_ROWS);
+        if files.is_empty() {
+            // An empty table still needs a file to hold its columns.
+            files.push(0..0);
+        }
+        let names: Vec<OsString> = (0..files.len()).map(|file| format!("part-{file:05}.parquet").into()).collect();
+        let scans = prepare_folder(self.out.join("scans"), &names)?;
+        files.into_par_iter().zip(names).try_for_each(|(positions, name)| {
+            write_file(&scans.join(name), positions, &|block| log.batch(block), on_rows)
+        })?;
+
+        let depots = rows::depots()?;
+        let path = prepare_folder(self.out.join("depots"), &["depots.parquet".into()])?.join("depots.parquet");
+        let slice = |block: Range<u64>| Ok(depots.slice(block.start as usize, (block.end - block.start) as usize));
+        write_file(&path, 0..depots.num_rows() as u64, &slice, &|_| ControlFlow::Continue(()))
+    }
+}
+
+/// Makes a table's folder. Files about to be replaced may be in it, but any other would become part of the table.
+fn prepare_folder(folder: PathBuf, names: &[OsString]) -> Result<PathBuf> {
+    fs::create_dir_all(&folder).with_context(|| format!("could not create {}", folder.display()))?;
+    let names: HashSet<_> = names.iter().collect();
+    for entry in fs::read_dir(&folder)? {
+        let name = entry?.file_name();
+        ensure!(
+            names.contains(&name) || name.as_encoded_bytes().starts_with(b"."),
+            "{} would be read as part of the new table: empty its folder, or choose another --out",
+            folder.join(name).display()
+        );
+    }
+    Ok(folder)
+}
+
+fn write_file(
+    path: &Path,
+    positions: Range<u64>,
+    batch: &(dyn Fn(Range<u64>) -> Result<RecordBatch, ArrowError> + Sync),
+    on_rows: OnRows,
+) -> Result<()> {
+    let write = || -> Result<()> {
+        let folder = path.parent().context("it has no folder")?;
+        let draft = tempfile::Builder::new().make_in(folder, |draft| File::create_new(draft))?;
+        let options = ArrowWriterOptions::new().with_properties(properties()?).with_skip_arrow_metadata(true);
+        let (mut writer, encoders) =
+            ArrowWriter::try_new_with_options(draft, batch(0..0)?.schema(), options)?.into_serialized_writer()?;
+        let blocks = split(positions, BLOCK_ROWS).into_par_iter().enumerate().map(|(index, block)| {
+            let batch = batch(block)?;
+            let columns = encode(&batch, encoders.create_column_writers(index)?)?;
+            if on_rows(batch.num_rows() as u64).is_break() {
+                bail!("it was interrupted");
+            }
+            Ok(columns)
+        });
+        for columns in blocks.collect::<Result<Vec<_>>>()? {
+            let mut row_group = writer.next_row_group()?;
+            columns.into_iter().try_for_each(|column| column.append_to_row_group(&mut row_group))?;
+            row_group.close()?;
+        }
+        writer.into_inner()?.persist(path)?;
+        Ok(())
+    };
+    write().with_context(|| format!("could not write {}", path.display()))
+}
+
+fn encode(batch: &RecordBatch, encoders: Vec<ArrowColumnWriter>) -> Result<Vec<ArrowColumnChunk>> {
+    let columns = batch.schema_ref().fields().iter().zip(batch.columns()).zip(encoders);
+    let encoded = columns.map(|((field, values), mut encoder)| {
+        compute_leaves(field, values)?.iter().try_for_each(|leaf| encoder.write(leaf))?;
+        Ok(encoder.close()?)
+    });
+    encoded.collect()
+}
+
+/// One page a column in each block, with statistics for the block: what is read is always a whole block.
+fn properties() -> Result<WriterProperties> {
+    let common = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::try_new(ZSTD_LEVEL)?))
+        .set_data_page_row_count_limit(BLOCK_ROWS as usize)
+        .set_statistics_enabled(EnabledStatistics::Chunk)
+        .set_offset_index_disabled(true);
+    let plain = PLAIN_COLUMNS.into_iter();
+    Ok(plain.fold(common, |builder, column| builder.set_column_dictionary_enabled(column.into(), false)).build())
+}
+
+fn split(whole: Range<u64>, size: u64) -> Vec<Range<u64>> {
+    whole.clone().step_by(size as usize).map(|start| start..whole.end.min(start + size)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+
+    use super::*;
+
+    fn generate(out: &Path, rows: u64) -> Result<()> {
+        Dataset { rows, out: out.into(), seed: 3 }.write(&|_| ControlFlow::Continue(()))
+    }
+
+    #[test]
+    fn files_hold_the_log_in_blocks() {
+        let out = tempfile::tempdir().unwrap();
+        for (rows, blocks) in [(0, 0), (1, 1), (BLOCK_ROWS + 5, 2)] {
+            generate(out.path(), rows).unwrap();
+            let file = File::open(out.path().join("scans/part-00000.parquet")).unwrap();
+            let reader = ParquetRecordBatchReaderBuilder::try_new(file).unwrap();
+            assert_eq!(reader.metadata().num_row_groups(), blocks);
+            let schema = reader.schema().clone();
+            let batches: Vec<_> = reader.build().unwrap().map(Result::unwrap).collect();
+            let read = arrow::compute::concat_batches(&schema, &batches).unwrap();
+            assert_eq!(read, ScanLog::new(rows, 3).batch(0..rows).unwrap());
+        }
+    }
+
+    #[test]
+    fn leftovers_of_a_larger_table_are_refused() {
+        let out = tempfile::tempdir().unwrap();
+        fs::create_dir(out.path().join("scans")).unwrap();
+        fs::write(out.path().join("scans/part-00001.parquet"), "").unwrap();
+        assert!(generate(out.path(), 10).unwrap_err().to_string().contains("part-00001.parquet"));
+    }
+}
