@@ -1,0 +1,57 @@
+# Every target installs what it needs, and only what is missing: see scripts/.
+
+export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
+
+FIRSTLIGHT := target/release/firstlight
+PYTHON := .venv/bin/python
+# Each worker of the test suite runs a cluster of its own, so it is given two cores.
+WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 2 : cores > 32 ? 16 : cores / 2)))
+DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
+
+.DEFAULT_GOAL := help
+.NOTPARALLEL:
+.PHONY: help build demo test lint format test-rust test-binary bench rush rust-tools python-tools test-tools
+
+help: ## List these targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
+
+build: rust-tools ## Build target/release/firstlight
+	cargo build --release --locked
+
+demo: build ## Generate data, start four nodes, watch the main job, and clean up
+	$(FIRSTLIGHT) demo
+
+test: lint test-rust test-binary ## Run formatting, lints and every test
+
+lint: rust-tools python-tools ## Check formatting and lints
+	cargo fmt --all --check
+	.venv/bin/ruff format --check
+	.venv/bin/ruff check
+	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+
+format: rust-tools python-tools ## Format the sources
+	cargo fmt --all
+	.venv/bin/ruff check --select I --fix
+	.venv/bin/ruff format
+
+test-rust: rust-tools test-tools ## Run the crates' own tests
+	cargo test --release --locked --workspace
+
+test-binary: build python-tools test-tools ## Test the binary from outside, against DuckDB (ARGS="-k text" picks tests)
+	$(PYTHON) -m pytest --numprocesses $(WORKERS) $(ARGS)
+
+bench: build python-tools ## Time the reference queries beside DuckDB (ROWS=N, or DATA_DIR=DIR to reuse data; ARGS=--help)
+	PYTHONPATH=tests $(PYTHON) -m bench.reference $(DATA_OPTIONS) $(ARGS)
+
+rush: build python-tools ## Time 80 different queries sent at once (the same options)
+	PYTHONPATH=tests $(PYTHON) -m bench.rush $(DATA_OPTIONS) $(ARGS)
+
+rust-tools:
+	@scripts/install-packages cc=build-essential c++=build-essential
+	@scripts/install-rust
+
+python-tools:
+	@scripts/install-python
+
+test-tools:
+	@scripts/install-packages etcd=etcd-server ip=iproute2 nft=nftables

@@ -1,0 +1,105 @@
+"""A client of one node's HTTP API. It never retries or fails over, so that a test sees just what the node did."""
+
+import json
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from http.client import HTTPConnection, HTTPResponse
+from urllib.parse import urlsplit
+
+from harness.events import Event, Recording, parse_event
+
+READ_BYTES = 1 << 20
+
+
+class RefusedError(Exception):
+    """A reply that was not a success."""
+
+    def __init__(self, status: int, body: str):
+        super().__init__(status, body)
+        self.status, self.body = status, body
+
+
+@dataclass(frozen=True)
+class Api:
+    url: str
+    token: str | None
+
+    @contextmanager
+    def open(self, method: str, path: str, body=None, headers: dict | None = None) -> Iterator[HTTPResponse]:
+        """Sends a request, and gives its reply as soon as that begins. Leaving the block hangs up."""
+        headers = {"Content-Type": "application/json"} | (headers or {})
+        if self.token is not None:
+            headers["Authorization"] = f"Bearer {self.token}"
+        with closing(HTTPConnection(urlsplit(self.url).netloc)) as connection:
+            connection.request(method, path, None if body is None else json.dumps(body).encode(), headers)
+            with connection.getresponse() as reply:
+                if reply.status >= 300:
+                    raise RefusedError(reply.status, reply.read().decode())
+                yield reply
+
+    def text(self, method: str, path: str, body=None, headers: dict | None = None) -> str:
+        with self.open(method, path, body, headers) as reply:
+            return reply.read().decode()
+
+    def json(self, method: str, path: str, body=None, headers: dict | None = None):
+        return json.loads(self.text(method, path, body, headers))
+
+    def submit(self, sql: str, *, idempotency_key: str | None = None, **options) -> str:
+        headers = {"Idempotency-Key": idempotency_key} if idempotency_key else None
+        return self.json("POST", "/v1/jobs", {"sql": sql, **options}, headers)["job"]
+
+    def cancel(self, job: str) -> None:
+        self.text("DELETE", f"/v1/jobs/{job}")
+
+    def watch(self, job: str, after: int | None = None) -> Iterator[Event]:
+        """A job's events, as they come."""
+        with self.open("GET", f"/v1/jobs/{job}/events" + ("" if after is None else f"?after={after}")) as reply:
+            yield from map(parse_event, lines_of(reply))
+
+    def run(self, sql: str, **options) -> list[Event]:
+        """All the events of a new job."""
+        return self.record(sql, **options).events
+
+    def record(
+        self,
+        sql: str,
+        *,
+        submit_at: float | None = None,
+        satisfied: Callable[[Event], bool] | None = None,
+        **options,
+    ) -> Recording:
+        """Runs a job, and notes when each event arrived. It is cancelled at the first estimate that `satisfied` takes.
+
+        With `submit_at`, a `time.monotonic()`, waits are counted from then, even if the request leaves later.
+        """
+        submitted = submit_at or time.monotonic()
+        time.sleep(max(0.0, submitted - time.monotonic()))
+        recording = Recording([], [])
+        with self.open("POST", "/v1/jobs?follow=true", {"sql": sql, **options}) as reply:
+            for line in lines_of(reply):
+                recording.waits_s.append(time.monotonic() - submitted)
+                recording.lines.append(line)
+                if satisfied and (event := parse_event(line))["type"] == "estimate" and satisfied(event):
+                    self.cancel(event["job"])
+                    satisfied = None
+        return recording
+
+    def metrics(self) -> dict[str, float]:
+        """Each sample of `/metrics`, by its name and labels."""
+        samples = (line for line in self.text("GET", "/metrics").splitlines() if line and not line.startswith("#"))
+        return {name: float(value) for name, value in (sample.rsplit(" ", 1) for sample in samples)}
+
+
+def lines_of(reply: HTTPResponse) -> Iterator[bytes]:
+    """Each line as soon as it is whole. Blank lines, which only keep a connection alive, are dropped."""
+    pieces = []
+    while piece := reply.read1(READ_BYTES):
+        *ends, rest = piece.split(b"\n")
+        for end in ends:
+            if line := b"".join([*pieces, end]):
+                yield line
+            pieces = []
+        pieces.append(rest)
+    assert not any(pieces), "the events ended in the middle of a line"

@@ -1,0 +1,82 @@
+"""A cluster of real node processes, started as a user would start it."""
+
+import json
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.api import Api
+from harness.binary import Firstlight
+from harness.etcd import running_etcd
+from harness.events import Event
+from harness.tables import Tables
+
+STORES = ("embedded", "etcd")
+
+
+@dataclass(frozen=True)
+class Node:
+    id: str
+    pid: int
+    dir: Path
+    api: Api
+
+
+class Cluster:
+    """`options` are those of `cluster up`."""
+
+    def __init__(self, firstlight: Firstlight, folder: Path, **options):
+        self.firstlight, self.folder, self.options = firstlight, folder, options
+        self.nodes: list[Node] = []
+
+    def up(self) -> None:
+        """Starts the nodes, or those of them that are dead."""
+        self.firstlight.run("cluster", "up", dir=self.folder, **self.options)
+        described = json.loads((self.folder / "cluster.json").read_text())
+        token = described["token"]
+        self.nodes = [Node(n["id"], n["pid"], Path(n["dir"]), Api(n["url"], token)) for n in described["nodes"]]
+        self.firstlight = self.firstlight.with_variables(FIRSTLIGHT_TOKEN=token)
+
+    def down(self) -> None:
+        self.firstlight.run("cluster", "down", dir=self.folder)
+
+    @property
+    def api(self) -> Api:
+        """Any node serves any client. This is the first."""
+        return self.nodes[0].api
+
+    @property
+    def urls(self) -> str:
+        return ",".join(node.api.url for node in self.nodes)
+
+    def run(self, *words, **options) -> str:
+        """The output of a command that is sent to this cluster, and must succeed."""
+        return self.firstlight.run(*words, cluster=self.urls, **options)
+
+    def fail(self, *words, **options) -> str:
+        """The error of a command that is sent to this cluster, and must fail."""
+        return self.firstlight.fail(*words, cluster=self.urls, **options)
+
+    def sql(self, sql: str, **options) -> list[Event]:
+        """The events that `firstlight sql` prints."""
+        return self.firstlight.events("sql", sql, cluster=self.urls, **options)
+
+    def add_tables(self, tables: Tables) -> None:
+        for name, table in tables.items():
+            self.run("table", "add", name, table.path, schema=table.schema, skip_bad_records=table.skip_bad_records)
+
+
+@contextmanager
+def running_cluster(firstlight: Firstlight, folder: Path, store: str = "embedded", **options) -> Iterator[Cluster]:
+    """A cluster on one of `STORES`, which is stopped afterwards."""
+    with ExitStack() as stack:
+        if store == "etcd":
+            options["etcd"] = stack.enter_context(running_etcd(folder / "etcd")).endpoints
+        cluster = Cluster(firstlight, folder / "cluster", **options)
+        try:
+            cluster.up()
+            yield cluster
+        finally:
+            if (cluster.folder / "cluster.json").exists():
+                cluster.down()
