@@ -1,0 +1,50 @@
+"""DuckDB as both rival and oracle. It has a process of its own, so that its CPU and memory can be told apart."""
+
+import multiprocessing
+import os
+import time
+from concurrent.futures import ProcessPoolExecutor
+
+from bench.meter import Usage, metered
+from harness.compare import Result
+from harness.oracle import Oracle
+from harness.tables import Tables
+
+# Only in the peer's process.
+_oracle: Oracle
+
+
+class Peer:
+    def __init__(self, tables: Tables):
+        self._process = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), _open, (tables,))
+        self._results: dict[str, Result] = {}
+
+    def __enter__(self) -> "Peer":
+        return self
+
+    def __exit__(self, *_) -> None:
+        self._process.shutdown()
+
+    def time(self, sql: str) -> tuple[float, Usage]:
+        """Runs a query afresh. Returns the seconds to its answer, and what it used."""
+        self._results[sql], seconds, usage = self._process.submit(_time, sql).result()
+        return seconds, usage
+
+    def run(self, sql: str) -> Result:
+        """As `Oracle.run`, so that this can judge answers."""
+        if sql not in self._results:
+            self.time(sql)
+        return self._results[sql]
+
+
+def _open(tables: Tables) -> None:
+    global _oracle
+    _oracle = Oracle(tables)
+
+
+def _time(sql: str) -> tuple[Result, float, Usage]:
+    with metered([os.getpid()]) as usage:
+        started = time.monotonic()
+        result = _oracle.compute(sql)
+        seconds = time.monotonic() - started
+    return result, seconds, usage

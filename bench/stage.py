@@ -1,0 +1,87 @@
+"""Sets the stage for a benchmark: its options, its data, a cluster, and DuckDB beside it."""
+
+import argparse
+import os
+import random
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from bench.peer import Peer
+from harness.binary import RELEASE_BUILD, Firstlight
+from harness.cluster import STORES, Cluster, running_cluster
+from harness.tables import Tables
+from harness.workload import LATE_BY_DEPOT, reference_tables
+
+FULL_ROWS = 600_000_000
+# A row takes about 15 bytes. The rest is room for spills.
+DISK_BYTES_PER_ROW = 40
+SCRATCH = Path(__file__).resolve().parents[1] / ".cache"
+
+
+@dataclass(frozen=True)
+class Stage:
+    cluster: Cluster
+    peer: Peer
+    random: random.Random
+
+    @property
+    def node_pids(self) -> list[int]:
+        return [node.pid for node in self.cluster.nodes]
+
+
+def common_options(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    add = parser.add_argument
+    add("--binary", type=Path, default=RELEASE_BUILD, help="the build to measure (default: this checkout's)")
+    add("--rows", type=int, help=f"how many scans to generate (default: {FULL_ROWS:,}, or as many as the disk allows)")
+    add("--data", type=Path, help="a folder with scans/ and depots/ to reuse; if it has none, they are made and kept")
+    add("--seed", type=int, default=random.randrange(2**31), help="of the data and the queries (default: a fresh one)")
+    add("--nodes", type=int, default=4, help="how many nodes share this machine (default: 4)")
+    add("--store", choices=STORES, default="embedded", help="where the metadata is kept (default: embedded)")
+    add("--runs", type=int, default=3, help="how often each measurement is made (default: 3)")
+    return parser
+
+
+@contextmanager
+def set_stage(options: argparse.Namespace) -> Iterator[Stage]:
+    firstlight = Firstlight(options.binary.resolve())
+    # Not the system's temporary folder, which is often in memory.
+    SCRATCH.mkdir(exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix="bench-", dir=SCRATCH) as scratch:
+        tables = _tables(firstlight, options.data or Path(scratch, "data"), options)
+        _fill_page_cache(tables)
+        with (
+            Peer(tables) as peer,
+            running_cluster(firstlight, Path(scratch), options.store, nodes=options.nodes) as cluster,
+        ):
+            cluster.add_tables(tables)
+            rows = peer.run("SELECT count(*) AS n FROM scans").rows[0]["n"]
+            cores = len(os.sched_getaffinity(0))
+            print(f"{rows:,} rows in the page cache; {options.nodes} nodes on {cores} cores; seed {options.seed}")
+            print(f"{firstlight.path}; the machine's load before the start was {os.getloadavg()[0]:.1f}", flush=True)
+            # What a process does only once, such as loading the table's index, is not what is being measured.
+            cluster.api.run(LATE_BY_DEPOT.sql)
+            peer.time(LATE_BY_DEPOT.sql)
+            yield Stage(cluster, peer, random.Random(options.seed))
+
+
+def _tables(firstlight: Firstlight, folder: Path, options: argparse.Namespace) -> Tables:
+    if not (folder / "depots").exists():
+        folder.mkdir(parents=True, exist_ok=True)
+        rows = options.rows or min(FULL_ROWS, shutil.disk_usage(folder).free // DISK_BYTES_PER_ROW)
+        print(f"Generating {rows:,} rows in {folder}", flush=True)
+        firstlight.run("generate", rows=rows, out=folder, seed=options.seed)
+        # Otherwise the kernel would be writing them out during the first measurements.
+        os.sync()
+    return reference_tables(folder)
+
+
+def _fill_page_cache(tables: Tables) -> None:
+    for table in tables.values():
+        for file in table.files():
+            with file.open("rb") as source, open(os.devnull, "wb") as nowhere:
+                shutil.copyfileobj(source, nowhere)
