@@ -1,1 +1,44 @@
-//! The mapper, reducer and coordinator, as state machines that do no I/O.
+//! The exchange and its coordination, as state machines with no I/O, no clock and no SQL.
+//!
+//! Events and the time go in; actions come out. The node carries the actions out with sockets and disks, and the
+//! simulator with seeded faults. A job has one [`Coordinator`], and a [`Worker`] on each node.
+//!
+//! ```text
+//!                 Ledger ── stored first ──► Orders
+//!                   ▲                          │
+//!   Coordinator ────┘                          ▼
+//!     ▲      ▲                  Worker: mapper ── slices ──► Worker: reducer
+//!     │      └────── Report (offers) ────┘                            │
+//!     └─────────────────────────── yield at the cut ──────────────────┘
+//! ```
+//!
+//! Every decision is first written to the job's [`Ledger`], and [`Orders`] are only ever a view of a stored ledger.
+//! Orders and [`Report`]s state everything, never a difference. So any message may be lost, repeated or late, and a
+//! deposed coordinator can only repeat what was once true.
+//!
+//! # Where the six rules are kept
+//!
+//! | Rule | Where |
+//! | --- | --- |
+//! | 1. Disjoint | `Reducer::fold`, and `Label::join` wherever data is merged |
+//! | 2. Label equals cut | `Reducer::poll` |
+//! | 3. Same cut | [`Coordinator::on_yield`] |
+//! | 4. Write ahead | [`Coordinator::poll`] says nothing while a ledger is being stored |
+//! | 5. Fence | [`CoordinatorAction::Store`] replaces exactly the ledger before it; [`Ledger::taken_over_by`] |
+//! | 6. Reader's floor | [`Floor`] |
+//!
+//! Nothing else in this crate can make an answer wrong. The rest decides how soon it comes.
+
+mod coordinator;
+mod floor;
+mod ledger;
+mod message;
+mod terms;
+mod worker;
+
+pub use coordinator::{Coordinator, CoordinatorAction, Verdict, heir};
+pub use floor::Floor;
+pub use ledger::{Commit, Costs, Duty, Ending, Home, Ledger, ParcelId, Shift, ShiftId, Tally};
+pub use message::{Offer, Orders, RebuildReport, Report, Role, Setback, ShiftReport, Slice};
+pub use terms::{Terms, Time};
+pub use worker::{Assignment, Delivery, Output, Piece, Source, Urgency, Worker, WorkerAction};

@@ -1,0 +1,168 @@
+//! When the cut is extended, and with which parcels.
+//!
+//! The cut moves only once the last one has been answered, because folding cannot be undone. While the estimate is
+//! rough, it moves whenever the nodes finish a round; a node that is late is waited for briefly, then left behind.
+//! Once the estimate is good, it moves once a period, and if the state is large only a few nodes send each time.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::{Answer, Coordinator, CoordinatorAction};
+use crate::message::placement;
+use crate::{Duty, Offer, ParcelId, Shift, ShiftId, Time};
+
+/// When state is large, one shift in this many sends for each refresh.
+const TURNS: usize = 8;
+
+/// An answer that is costly to make is made less often: this many times its cost passes before the next.
+const REST_PER_EFFORT: u32 = 8;
+
+/// But a refresh is never put off for longer than this, nor for more than four periods.
+const REST_MAX: Duration = Duration::from_secs(4);
+
+/// The timing of the next refresh.
+pub(super) struct Refresh {
+    due: Time,
+    /// When shifts were last asked to send for it, and which.
+    asked: Option<(Time, BTreeSet<ShiftId>)>,
+    /// When to stop waiting for the shifts that have not offered yet.
+    impatient_at: Option<Time>,
+    /// What the last answer means for the ledger, until that is stored.
+    answered: Option<Answered>,
+}
+
+struct Answered {
+    settled: bool,
+}
+
+impl Refresh {
+    pub(super) fn new(due: Time) -> Refresh {
+        Refresh { due, asked: None, impatient_at: None, answered: None }
+    }
+
+    pub(super) fn on_answered(&mut self, now: Time, effort: Duration, every: Duration, recovered: bool, settled: bool) {
+        let rest = every.max((effort * REST_PER_EFFORT).min(REST_MAX).min(4 * every));
+        // After a recovery the client has waited long enough, and the time that it took says nothing of the next.
+        self.due = if recovered { now } else { now + rest.saturating_sub(effort) };
+        self.answered = Some(Answered { settled });
+    }
+
+    pub(super) fn deadlines(&self) -> impl Iterator<Item = Time> {
+        [Some(self.due), self.impatient_at].into_iter().flatten()
+    }
+}
+
+impl Coordinator {
+    pub(super) fn extend_cut(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
+        if let Some(Answered { settled }) = self.refresh.answered.take() {
+            self.changed |= settled && !self.ledger.settled;
+            self.ledger.settled |= settled;
+            (self.ledger.setbacks, self.ledger.handovers) = (0, 0);
+        }
+        if !matches!(self.answer, Answer::Made) || self.ledger.commit.complete {
+            return;
+        }
+        let offers: BTreeMap<ShiftId, &[Offer]> =
+            self.advancing().map(|shift| (shift.id, self.offers_of(shift))).collect();
+        let offered: u64 = offers.values().flat_map(|offers| offers.iter()).map(|offer| offer.label.len()).sum();
+        let waiting: BTreeSet<ShiftId> =
+            offers.iter().filter(|(_, offers)| offers.is_empty()).map(|(&id, _)| id).collect();
+        let committed: u64 = self.ledger.commit.cut.prefixes().iter().copied().map(u64::from).sum();
+        let finishes = committed + offered >= u64::from(self.terms.scan.len());
+        let bulky = self.peers.reports().any(|(_, report)| report.bulky);
+        let due = now >= self.refresh.due;
+
+        if due && !finishes && !self.terms.blocking && (offered == 0 || !bulky) {
+            self.collect(now, &waiting, bulky, actions);
+        }
+        if offered == 0 {
+            self.refresh.impatient_at = None;
+            return;
+        }
+        let ready = match &self.refresh.asked {
+            _ if finishes => true,
+            Some((_, asked)) => asked.is_disjoint(&waiting) || self.is_impatient(now),
+            None if due => true,
+            None if self.ledger.settled => waiting.is_empty() && !bulky && !self.terms.blocking,
+            None => waiting.is_empty() || self.is_impatient(now),
+        };
+        if ready {
+            // However quick the job, its first answer is an estimate.
+            let first_only = finishes && self.ledger.commit.seq == 0 && !self.terms.blocking;
+            self.commit_offers(now, if first_only { 1 } else { usize::MAX });
+        }
+    }
+
+    pub(super) fn advancing(&self) -> impl Iterator<Item = &Shift> {
+        self.ledger.shifts.iter().filter(|shift| matches!(shift.duty, Duty::Advance { .. }))
+    }
+
+    /// The parcels of `shift` that could be committed now.
+    pub(super) fn offers_of(&self, shift: &Shift) -> &[Offer] {
+        let reported = self.peers.shift_report(shift).map_or(&[][..], |report| &report.offers);
+        let fresh = &reported[reported.partition_point(|offer| offer.index < shift.committed_parcels)..];
+        let held = fresh.first().is_some_and(|offer| offer.placement == placement(&self.ledger.homes));
+        // Part of a straggler's work would only spoil that of the shifts that race it.
+        let raced = matches!(shift.duty, Duty::Advance { raced: true, .. });
+        let whole = || fresh.iter().map(|offer| offer.label.len()).sum::<u64>() == shift.todo.len();
+        if held && (!raced || whole()) { fresh } else { &[] }
+    }
+
+    /// Asks shifts for what they have: all of them, or when state is large, the few that hold the most.
+    fn collect(&mut self, now: Time, waiting: &BTreeSet<ShiftId>, bulky: bool, actions: &mut Vec<CoordinatorAction>) {
+        let ask_again_after = self.terms.every.clamp(Duration::from_millis(500), Duration::from_secs(2));
+        if self.refresh.asked.as_ref().is_some_and(|(at, _)| now - *at < ask_again_after) {
+            return;
+        }
+        let mut asked = self.refresh.asked.take().map(|(_, asked)| asked).unwrap_or_default();
+        let unraced = self.advancing().filter(|shift| matches!(shift.duty, Duty::Advance { raced: false, .. }));
+        let mut shifts: Vec<&Shift> = unraced.filter(|shift| waiting.contains(&shift.id)).collect();
+        if bulky {
+            let unsent = |shift: &Shift| self.peers.shift_report(shift).map_or(0, |report| report.unsent);
+            shifts.sort_by_cached_key(|shift| (asked.contains(&shift.id), Reverse(unsent(shift))));
+            shifts.truncate(shifts.len().div_ceil(TURNS));
+        }
+        asked.extend(shifts.iter().map(|shift| shift.id));
+        actions.extend(shifts.iter().map(|shift| CoordinatorAction::Collect { to: shift.node, shift: shift.id }));
+        self.refresh.asked = Some((now, asked));
+    }
+
+    /// Whether enough time has passed since the first offer. The wait adds at most a quarter to the job's age.
+    fn is_impatient(&mut self, now: Time) -> bool {
+        let patience = (now - self.began).min(self.terms.every) / 4;
+        now >= *self.refresh.impatient_at.get_or_insert(now + patience)
+    }
+
+    fn commit_offers(&mut self, now: Time, most_per_shift: usize) {
+        let taken = |shift| self.offers_of(shift).iter().take(most_per_shift).cloned().collect::<Vec<_>>();
+        let mut offers: BTreeMap<ShiftId, Vec<Offer>> =
+            self.advancing().map(|shift| (shift.id, taken(shift))).collect();
+        let commit = &mut self.ledger.commit;
+        let mut parcels = Vec::new();
+        for shift in &mut self.ledger.shifts {
+            for offer in offers.remove(&shift.id).unwrap_or_default() {
+                if offer.index != shift.committed_parcels || !commit.cut.extend(&offer.label) {
+                    break;
+                }
+                commit.tally += offer.tally;
+                parcels.push(ParcelId { shift: shift.id, index: offer.index });
+                shift.committed_parcels += 1;
+                shift.todo = shift.todo.minus(&offer.label);
+            }
+        }
+        if parcels.is_empty() {
+            return;
+        }
+        (commit.seq, commit.parcels, commit.complete) = (commit.seq + 1, parcels, commit.cut == self.end);
+
+        // What is left overlapping the cut lost a race.
+        let continues_cut =
+            |shift: &Shift| shift.todo.spans().iter().all(|span| span.start == commit.cut.prefix(span.map));
+        self.ledger
+            .shifts
+            .retain(|shift| matches!(shift.duty, Duty::Refill(_)) || !shift.todo.is_empty() && continues_cut(shift));
+        self.answer = Answer::Gathering { since: now, yields: BTreeMap::new() };
+        (self.refresh.asked, self.refresh.impatient_at, self.changed) = (None, None, true);
+    }
+}

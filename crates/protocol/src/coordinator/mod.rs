@@ -1,0 +1,267 @@
+//! A job's coordinator: it extends the cut, makes one answer of each, and gives the work to nodes that can do it.
+//!
+//! Events only add to what the coordinator knows. All decisions are made in [`Coordinator::poll`], as changes to the
+//! ledger, and take effect when that has been stored.
+
+mod cutting;
+mod dealing;
+mod peers;
+mod refill;
+mod repair;
+mod stragglers;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use firstlight_model::{Cut, Failure, NodeId, Partition};
+
+use self::cutting::Refresh;
+pub use self::dealing::heir;
+use self::peers::Peers;
+use crate::{Commit, Ending, Home, Ledger, Orders, Report, ShiftId, Terms, Time};
+
+/// The longest that a coordinator asks to sleep.
+const TICK: Duration = Duration::from_millis(100);
+
+/// What a coordinator asks its node to do.
+#[derive(Debug)]
+pub enum CoordinatorAction {
+    /// Store this ledger, on condition that the stored one is the revision before it (rule 5).
+    ///
+    /// If it has an ending, the job's last event must be made durable first. Reply: [`Coordinator::on_stored`]; or, if
+    /// the condition failed, drop the coordinator, for it has been deposed.
+    Store(Box<Ledger>),
+    /// Send orders. They may be lost.
+    Order {
+        /// The worker.
+        to: NodeId,
+        /// The orders.
+        orders: Orders,
+        /// Whether the worker may not yet have the plan.
+        introduce: bool,
+    },
+    /// Ask for what a shift has mapped so far. The request may be lost.
+    Collect {
+        /// The worker.
+        to: NodeId,
+        /// The shift.
+        shift: ShiftId,
+    },
+    /// Make the answer from every partition's yield at one cut. Reply: [`Coordinator::on_finished`].
+    Finish {
+        /// The cut.
+        commit: Commit,
+        /// The yields, by partition.
+        yields: Vec<Bytes>,
+    },
+    /// Show clients the estimate that was just finished.
+    Show,
+    /// Tell clients that answers wait for a recovery, or no longer do.
+    Recovering(bool),
+    /// The coordinator is done: the stored ledger has an ending, or names another node.
+    Retire,
+}
+
+/// What an answer means for its job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The job needs a better estimate soon.
+    Rough,
+    /// The estimate will do for now.
+    Settled,
+    /// The estimate is all that was asked for.
+    Sufficient,
+}
+
+/// How far the answer at the ledger's cut has got.
+enum Answer {
+    Gathering { since: Time, yields: BTreeMap<Partition, (Time, Bytes)> },
+    Finishing { since: Time },
+    Made,
+}
+
+/// The coordinator of one job, for one epoch.
+pub struct Coordinator {
+    me: NodeId,
+    terms: Arc<Terms>,
+    end: Cut,
+    began: Time,
+    ledger: Ledger,
+    /// Whether `ledger` has decisions that are yet to be stored.
+    changed: bool,
+    storing: bool,
+    peers: Peers,
+    answer: Answer,
+    refresh: Refresh,
+    /// Whether an estimate is waiting to be shown.
+    unshown: bool,
+    /// Whether this coordinator has an answer to stop with, no older than any that a client has seen.
+    can_stop: bool,
+    stop_wanted: bool,
+    /// How the job will end, once that can be stored.
+    ending: Option<Ending>,
+    last_setback: Option<Time>,
+    recovering: bool,
+    told_recovering: bool,
+}
+
+impl Coordinator {
+    /// Takes a job on: from its stored ledger, or from the start if it has none.
+    pub fn new(now: Time, me: NodeId, terms: Arc<Terms>, stored: Option<Ledger>, members: &[NodeId]) -> Coordinator {
+        let predecessor = stored.as_ref().map(|ledger| ledger.coordinator).filter(|&node| node != me);
+        let ledger = stored.unwrap_or_else(|| Ledger::blank(&terms, me)).taken_over_by(me);
+        let unanswered = ledger.commit.seq > 0;
+        let holders = ledger.homes.iter().map(|home| home.node).chain(ledger.shifts.iter().map(|shift| shift.node));
+        Coordinator {
+            me,
+            end: terms.scan.end(),
+            began: now,
+            changed: true,
+            storing: false,
+            peers: Peers::new(now, me, members, holders, predecessor),
+            answer: if unanswered { Answer::Gathering { since: now, yields: BTreeMap::new() } } else { Answer::Made },
+            refresh: Refresh::new(now + terms.every),
+            unshown: false,
+            can_stop: !unanswered,
+            stop_wanted: false,
+            ending: None,
+            last_setback: None,
+            recovering: ledger.epoch > 1,
+            told_recovering: false,
+            terms,
+            ledger,
+        }
+    }
+
+    /// The ledger as last decided. It may not be stored yet.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The nodes that hold leases have changed.
+    pub fn on_members(&mut self, now: Time, members: &[NodeId]) {
+        self.peers.on_members(now, members);
+    }
+
+    /// A worker has reported.
+    pub fn on_report(&mut self, now: Time, from: NodeId, report: Report) {
+        self.peers.on_report(now, from, report);
+    }
+
+    /// A partition has yielded. Only a yield for the current cut is of any use (rule 3).
+    pub fn on_yield(&mut self, now: Time, home: Home, seq: u64, bytes: Bytes) {
+        if let Answer::Gathering { yields, .. } = &mut self.answer
+            && seq == self.ledger.commit.seq
+        {
+            yields.insert(home.partition, (now, bytes));
+        }
+    }
+
+    /// The reply to [`CoordinatorAction::Finish`].
+    pub fn on_finished(&mut self, now: Time, verdict: Result<Verdict, Failure>) {
+        let Answer::Finishing { since } = std::mem::replace(&mut self.answer, Answer::Made) else { return };
+        let verdict = match verdict {
+            Ok(verdict) => verdict,
+            Err(failure) => return self.end_with(Ending::Failed(failure.to_string())),
+        };
+        if self.ledger.commit.complete {
+            return self.end_with(Ending::Finished);
+        }
+        (self.unshown, self.can_stop) = (true, true);
+        self.stop_wanted |= verdict == Verdict::Sufficient;
+        self.refresh.on_answered(now, now - since, self.terms.every, self.recovering, verdict != Verdict::Rough);
+        self.recovering = false;
+    }
+
+    /// The reply to [`CoordinatorAction::Store`].
+    pub fn on_stored(&mut self) {
+        self.storing = false;
+    }
+
+    /// Stops the job with its last estimate.
+    pub fn cancel(&mut self) {
+        self.stop_wanted = true;
+    }
+
+    /// When [`Coordinator::poll`] should next be called, if no event comes first.
+    pub fn next_wake(&self, now: Time) -> Time {
+        self.refresh.deadlines().filter(|&at| at > now).fold(now + TICK, Time::min)
+    }
+
+    /// What to do now. Call it after every batch of events.
+    pub fn poll(&mut self, now: Time) -> Vec<CoordinatorAction> {
+        self.peers.on_tick(now);
+        let mut actions = Vec::new();
+        // Rule 4: nobody hears of a decision, a cut least of all, until it is stored.
+        if self.storing {
+            return actions;
+        }
+        if !self.changed {
+            self.send_orders(now, &mut actions);
+        }
+        if self.ledger.ending.is_some() || self.ledger.coordinator != self.me {
+            actions.push(CoordinatorAction::Retire);
+            return actions;
+        }
+        if std::mem::take(&mut self.unshown) {
+            actions.push(CoordinatorAction::Show);
+        }
+        self.decide(now, &mut actions);
+
+        if self.recovering != self.told_recovering {
+            self.told_recovering = self.recovering;
+            actions.push(CoordinatorAction::Recovering(self.recovering));
+        }
+        if std::mem::take(&mut self.changed) {
+            self.storing = true;
+            self.ledger.revision += 1;
+            self.ledger.costs.extend(self.peers.reports().map(|(node, report)| (node, report.costs)));
+            actions.push(CoordinatorAction::Store(Box::new(self.ledger.clone())));
+        }
+        actions
+    }
+
+    fn decide(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
+        self.heed_setbacks(now);
+        if self.stop_wanted && self.can_stop {
+            self.end_with(Ending::Stopped);
+        }
+        if let Some(ending) = self.ending.take() {
+            self.ledger.ending = Some(ending);
+            (self.ledger.shifts, self.changed) = (Vec::new(), true);
+            return;
+        }
+        self.finish_if_gathered(actions);
+        self.extend_cut(now, actions);
+        self.repair(now);
+    }
+
+    fn finish_if_gathered(&mut self, actions: &mut Vec<CoordinatorAction>) {
+        let Answer::Gathering { since, yields } = &mut self.answer else { return };
+        if yields.len() == self.terms.reducers as usize {
+            let yields = std::mem::take(yields).into_values().map(|(_, bytes)| bytes).collect();
+            actions.push(CoordinatorAction::Finish { commit: self.ledger.commit.clone(), yields });
+            self.answer = Answer::Finishing { since: *since };
+        }
+    }
+
+    fn send_orders(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
+        let behind = self.peers.take_due_for_orders(now, self.ledger.revision);
+        if behind.is_empty() {
+            return;
+        }
+        let keepers = self.peers.reachable(now);
+        actions.extend(behind.into_iter().map(|to| CoordinatorAction::Order {
+            to,
+            orders: Orders::new(&self.ledger, to, &keepers),
+            introduce: self.peers.report(to).is_none(),
+        }));
+    }
+
+    /// The first ending wins.
+    fn end_with(&mut self, ending: Ending) {
+        self.ending.get_or_insert(ending);
+    }
+}

@@ -1,0 +1,156 @@
+//! What a coordinator knows of the other nodes, and which of them it trusts with work.
+//!
+//! All of this is suspicion, which decides only speed: a node wrongly given up on has its work done twice, and the
+//! labels see to it that the work counts once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firstlight_model::NodeId;
+
+use crate::terms::{HEARTBEAT, SILENCE};
+use crate::{Report, Shift, ShiftReport, Time};
+
+/// How long a node that failed or lagged is given no work in this job. It doubles with each offence.
+const SHUNNING: Duration = Duration::from_secs(30);
+
+pub(super) struct Peers {
+    me: NodeId,
+    peers: BTreeMap<NodeId, Peer>,
+    last_tick: Time,
+}
+
+#[derive(Default)]
+struct Peer {
+    is_member: bool,
+    /// When it was last heard, or first expected to be. `None` if it is not expected to be.
+    heard: Option<Time>,
+    report: Option<Report>,
+    /// When its count of mapped chunks, or of sent bytes, last rose.
+    progressed: Time,
+    /// The revision last sent to it, and when.
+    ordered: (u64, Time),
+    offences: u32,
+    shunned_until: Time,
+}
+
+impl Peers {
+    /// `predecessor` lost its lease or could not reach the others, so it is not waited for.
+    pub(super) fn new(
+        now: Time,
+        me: NodeId,
+        members: &[NodeId],
+        holders: impl Iterator<Item = NodeId>,
+        predecessor: Option<NodeId>,
+    ) -> Peers {
+        let expected = |node| (node, Peer { heard: Some(now), progressed: now, ..Peer::default() });
+        let mut peers = Peers { me, peers: holders.chain([me]).map(expected).collect(), last_tick: now };
+        peers.on_members(now, members);
+        if let Some(peer) = predecessor.and_then(|node| peers.peers.get_mut(&node)) {
+            peer.heard = None;
+        }
+        peers
+    }
+
+    pub(super) fn on_members(&mut self, now: Time, members: &[NodeId]) {
+        self.peers.values_mut().for_each(|peer| peer.is_member = false);
+        for &node in members {
+            let newcomer = || Peer { heard: Some(now), progressed: now, ..Peer::default() };
+            self.peers.entry(node).or_insert_with(newcomer).is_member = true;
+        }
+    }
+
+    pub(super) fn on_report(&mut self, now: Time, from: NodeId, report: Report) {
+        let peer = self.peers.entry(from).or_default();
+        peer.heard = Some(now);
+        let progress = |report: &Report| (report.chunks_mapped, report.costs.shuffle_bytes, report.shifts.len());
+        if peer.report.as_ref().is_some_and(|last| last.number >= report.number) {
+            return;
+        }
+        if peer.report.as_ref().map(progress) != Some(progress(&report)) {
+            peer.progressed = now;
+        }
+        peer.report = Some(report);
+    }
+
+    /// If this node was itself paused, the others' silence meanwhile is no fault of theirs.
+    pub(super) fn on_tick(&mut self, now: Time) {
+        let gap = now - std::mem::replace(&mut self.last_tick, now);
+        if gap > HEARTBEAT {
+            for heard in self.peers.values_mut().filter_map(|peer| peer.heard.as_mut()) {
+                *heard = now.min(*heard + gap);
+            }
+        }
+    }
+
+    pub(super) fn report(&self, node: NodeId) -> Option<&Report> {
+        self.peers.get(&node)?.report.as_ref()
+    }
+
+    pub(super) fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+        self.peers.iter().filter_map(|(&node, peer)| Some((node, peer.report.as_ref()?)))
+    }
+
+    pub(super) fn shift_report(&self, shift: &Shift) -> Option<&ShiftReport> {
+        self.report(shift.node)?.shifts.iter().find(|report| report.id == shift.id)
+    }
+
+    pub(super) fn last_progress(&self, node: NodeId) -> Time {
+        self.peers.get(&node).map_or(Time::ZERO, |peer| peer.progressed)
+    }
+
+    /// The nodes that should be sent `revision` now: for the first time, or because they have not confirmed it.
+    pub(super) fn take_due_for_orders(&mut self, now: Time, revision: u64) -> Vec<NodeId> {
+        let mut due = Vec::new();
+        for (&node, peer) in &mut self.peers {
+            let confirmed = peer.report.as_ref().is_some_and(|report| report.revision >= revision);
+            let unsent = peer.ordered.0 < revision || now - peer.ordered.1 > HEARTBEAT * 3 / 2;
+            if !confirmed && unsent && (node == self.me || peer.is_member || !peer.is_silent(now)) {
+                peer.ordered = (revision, now);
+                due.push(node);
+            }
+        }
+        due
+    }
+
+    /// The nodes that are heard from.
+    pub(super) fn reachable(&self, now: Time) -> Vec<NodeId> {
+        self.peers
+            .iter()
+            .filter(|(node, peer)| **node == self.me || !peer.is_silent(now))
+            .map(|(&node, _)| node)
+            .collect()
+    }
+
+    /// The nodes to give work to, in order. There is always at least one.
+    pub(super) fn trusted(&self, now: Time) -> Vec<NodeId> {
+        let reachable = self.reachable(now);
+        let blameless: Vec<NodeId> =
+            reachable.iter().copied().filter(|node| self.peers[node].shunned_until <= now).collect();
+        if blameless.is_empty() { reachable } else { blameless }
+    }
+
+    pub(super) fn shun(&mut self, now: Time, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.shunned_until <= now) {
+            peer.shunned_until = now + SHUNNING * 2u32.pow(peer.offences.min(8));
+            peer.offences += 1;
+        }
+    }
+
+    /// The nodes that hold leases and yet have been silent for `long`, if they are most of the cluster.
+    pub(super) fn silent_majority(&self, now: Time, long: Duration) -> Option<Vec<NodeId>> {
+        let members = self.peers.iter().filter(|(_, peer)| peer.is_member);
+        let is_silent =
+            |(node, peer): &(&NodeId, &Peer)| **node != self.me && peer.heard.is_none_or(|heard| now - heard > long);
+        let silent: Vec<NodeId> = members.clone().filter(is_silent).map(|(&node, _)| node).collect();
+        (2 * silent.len() > members.count()).then_some(silent)
+    }
+}
+
+impl Peer {
+    /// A node that has also lost its lease gets less benefit of the doubt.
+    fn is_silent(&self, now: Time) -> bool {
+        let allowed = if self.is_member { SILENCE } else { 2 * HEARTBEAT };
+        self.heard.is_none_or(|heard| now - heard > allowed)
+    }
+}

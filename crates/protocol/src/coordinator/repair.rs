@@ -1,0 +1,181 @@
+//! Keeping every partition and every uncommitted chunk with a node that can be trusted.
+//!
+//! Starting a job and mending one are the same act: compare the ledger with what should be, and fill the gaps.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use firstlight_model::{Failure, Label, NodeId};
+
+use super::dealing::{affinity, deal_by_affinity};
+use super::{Answer, Coordinator};
+use crate::terms::{HEARTBEAT, SILENCE, patience};
+use crate::{Duty, Ending, Home, Role, Setback, Shift, Time};
+
+/// A job fails after this many transient failures with no answer between them.
+const SETBACKS_MAX: u32 = 8;
+
+/// Failures this close together count as one, as when a store's hiccup strikes every node.
+const SETBACK_SPACING: Duration = Duration::from_secs(1);
+
+/// Longer than a lease lasts, so that the dead are not mistaken for a majority that cannot be reached.
+const ISOLATION: Duration = Duration::from_secs(4);
+
+/// If this many coordinators in a row could not reach a majority, nobody can, and the job goes on with whoever is left.
+const HANDOVERS_MAX: u32 = 2;
+
+impl Coordinator {
+    /// Takes back the roles that workers have given up, or fails the job if trying again is no use.
+    pub(super) fn heed_setbacks(&mut self, now: Time) {
+        let reported =
+            self.peers.reports().flat_map(|(node, report)| report.setbacks.iter().map(move |it| (node, it.clone())));
+        for (node, Setback { role, failure }) in reported.collect::<Vec<_>>() {
+            let current = match role {
+                Role::Shift(id) => self.ledger.shifts.iter().any(|shift| shift.id == id),
+                Role::Home(home) => self.ledger.homes.contains(&home),
+            };
+            if !current {
+                continue;
+            }
+            if self.last_setback.is_none_or(|last| now - last >= SETBACK_SPACING) {
+                self.last_setback = Some(now);
+                self.ledger.setbacks += 1;
+            }
+            match failure {
+                Failure::Permanent(why) => return self.end_with(Ending::Failed(why)),
+                Failure::Transient(why) if self.ledger.setbacks >= SETBACKS_MAX => {
+                    return self.end_with(Ending::Failed(format!("gave up after {SETBACKS_MAX} tries: {why}")));
+                }
+                Failure::Transient(_) => self.peers.shun(now, node),
+            }
+            match role {
+                Role::Shift(id) => self.withdraw(|shift| shift.id == id),
+                Role::Home(home) => self.rehome(&self.peers.trusted(now), |other| *other == home),
+            }
+        }
+    }
+
+    pub(super) fn repair(&mut self, now: Time) {
+        // A coordinator that hears from few is more likely cut off itself. It should not tear down the others' work.
+        if self.ledger.handovers < HANDOVERS_MAX && self.peers.silent_majority(now, SILENCE - HEARTBEAT).is_some() {
+            return self.hand_over_if_isolated(now);
+        }
+        for node in self.obstacles(now) {
+            self.peers.shun(now, node);
+        }
+        let trusted = self.peers.trusted(now);
+        let distrusted = |node: NodeId| trusted.binary_search(&node).is_err();
+        if self.ledger.homes.is_empty() {
+            self.place_homes(&trusted);
+        }
+        self.rehome(&trusted, |home| distrusted(home.node));
+        self.withdraw(|shift| distrusted(shift.node));
+        // Chunks lose their shift only by a change to the ledger.
+        if self.changed {
+            self.deal_orphans(&trusted);
+        }
+        self.refill(&trusted);
+        self.race_stragglers(now, &trusted);
+    }
+
+    fn hand_over_if_isolated(&mut self, now: Time) {
+        let silent = self.peers.silent_majority(now, ISOLATION).unwrap_or_default();
+        if let Some(successor) = silent.into_iter().max_by_key(|&node| affinity(self.ledger.revision, node)) {
+            self.ledger.coordinator = successor;
+            self.ledger.handovers += 1;
+            self.changed = true;
+        }
+    }
+
+    /// Nodes that are heard from, and yet hold the job up.
+    fn obstacles(&self, now: Time) -> BTreeSet<NodeId> {
+        let home_nodes: BTreeSet<NodeId> = self.ledger.homes.iter().map(|home| home.node).collect();
+        let mut obstacles = BTreeSet::new();
+        for (sender, report) in self.peers.reports().filter(|(_, report)| !report.stuck_on.is_empty()) {
+            if !self.ledger.shifts.iter().any(|shift| shift.node == sender) {
+                continue;
+            }
+            let current = report.stuck_on.iter().filter(|home| self.ledger.homes.contains(home));
+            let accused: BTreeSet<NodeId> = current.map(|home| home.node).collect();
+            // A sender that cannot reach most homes is itself the one that is cut off.
+            if 2 * accused.len() > home_nodes.len().max(2) {
+                obstacles.insert(sender);
+            } else {
+                obstacles.extend(accused);
+            }
+        }
+        obstacles.extend(self.slow_homes(now).map(|home| home.node));
+        obstacles
+    }
+
+    /// Reducers that are taking far longer to yield than most did, with no rebuild to excuse them.
+    fn slow_homes(&self, now: Time) -> impl Iterator<Item = &Home> {
+        let gathering = match &self.answer {
+            Answer::Gathering { since, yields } if !self.recovering && now - *since > patience(Duration::ZERO, 0) => {
+                let mut took: Vec<Duration> = yields.values().map(|(at, _)| *at - *since).collect();
+                took.sort_unstable();
+                took.get(self.ledger.homes.len() / 2).map(|&usual| (now - *since, usual, yields))
+            }
+            _ => None,
+        };
+        self.ledger.homes.iter().filter(move |home| {
+            gathering.is_some_and(|(waited, usual, yields)| {
+                !yields.contains_key(&home.partition) && waited > patience(usual, home.moves)
+            })
+        })
+    }
+
+    /// Partition 0 is at the coordinator, so a small job's answer crosses no network, and waits for no other node.
+    fn place_homes(&mut self, trusted: &[NodeId]) {
+        let first = trusted.iter().position(|&node| node == self.me).unwrap_or(0);
+        let nodes = trusted.iter().cycle().skip(first);
+        self.ledger.homes =
+            (0..self.terms.reducers).zip(nodes).map(|(partition, &node)| Home { partition, node, moves: 0 }).collect();
+    }
+
+    /// Moves each home that `must_move` to the trusted node that has the fewest.
+    fn rehome(&mut self, trusted: &[NodeId], must_move: impl Fn(&Home) -> bool) {
+        if !self.ledger.homes.iter().any(&must_move) {
+            return;
+        }
+        let mut load: BTreeMap<NodeId, u32> = trusted.iter().map(|&node| (node, 0)).collect();
+        for home in &self.ledger.homes {
+            load.entry(home.node).and_modify(|homes| *homes += 1);
+        }
+        for home in self.ledger.homes.iter_mut().filter(|home| must_move(home)) {
+            let lightest = load.iter_mut().min_by_key(|(node, homes)| (**homes, **node != self.me));
+            let (&node, homes) = lightest.expect("some node is always trusted");
+            *homes += 1;
+            *home = Home { node, moves: home.moves + 1, ..*home };
+        }
+        (self.recovering, self.changed) = (true, true);
+    }
+
+    fn withdraw(&mut self, must_go: impl Fn(&Shift) -> bool) {
+        for shift in self.ledger.shifts.extract_if(.., |shift| must_go(shift)) {
+            let unmapped = self.peers.shift_report(&shift).map_or(u64::MAX, |report| u64::from(report.unmapped));
+            self.ledger.chunks_rerun += shift.todo.len().saturating_sub(unmapped);
+            self.changed = true;
+        }
+    }
+
+    /// Gives out the chunks that are neither committed nor in a shift, other than a straggler's.
+    fn deal_orphans(&mut self, trusted: &[NodeId]) {
+        let unraced = self.advancing().filter(|shift| matches!(shift.duty, Duty::Advance { raced: false, .. }));
+        let given: Label = unraced.flat_map(|shift| shift.todo.spans()).copied().collect();
+        let orphans = self.end.label().minus(&self.ledger.commit.cut.label()).minus(&given);
+        self.deal(&orphans, trusted, 0);
+    }
+
+    pub(super) fn deal(&mut self, chunks: &Label, nodes: &[NodeId], attempt: u32) {
+        let duty = Duty::Advance { attempt, raced: false };
+        for (node, hand) in deal_by_affinity(chunks, nodes) {
+            if self.terms.blocking {
+                hand.spans().iter().for_each(|&map| self.ledger.add_shift(node, vec![map].into(), duty.clone()));
+            } else {
+                self.ledger.add_shift(node, hand, duty.clone());
+            }
+            self.changed = true;
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The ledger: everything decided about a running job, in one record of the metadata store.
+//!
+//! Invariant: each stored ledger replaces exactly the one before it, so revisions, epochs, shift ids and cuts each form
+//! one history, whoever wrote them. A new coordinator needs nothing else, and no worker's progress is lost with the old.
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+
+use firstlight_model::api::Stats;
+use firstlight_model::{Cut, Label, NodeId, Partition};
+use serde::{Deserialize, Serialize};
+
+use crate::Terms;
+
+/// The stored state of a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    /// Rises with every write.
+    pub revision: u64,
+    /// Rises whenever a coordinator takes the job.
+    pub epoch: u32,
+    /// The node that coordinates it, or that has been asked to.
+    pub coordinator: NodeId,
+    /// What is committed.
+    pub commit: Commit,
+    /// Where each partition is reduced. Empty until first placed.
+    pub homes: Vec<Home>,
+    /// Who maps what.
+    pub shifts: Vec<Shift>,
+    /// The id of the next shift.
+    pub next_shift: ShiftId,
+    /// Whether an estimate has been good enough that the job need no longer go first.
+    pub settled: bool,
+    /// Transient failures since the last answer.
+    pub setbacks: u32,
+    /// Coordinators that gave the job up since the last answer.
+    pub handovers: u32,
+    /// Chunks whose output was lost, and that were given out again.
+    pub chunks_rerun: u64,
+    /// What each node last reported having spent.
+    pub costs: BTreeMap<NodeId, Costs>,
+    /// How the job ended. No ledger follows one that has this.
+    pub ending: Option<Ending>,
+}
+
+impl Ledger {
+    /// The ledger of a job that has not begun.
+    pub(crate) fn blank(terms: &Terms, coordinator: NodeId) -> Ledger {
+        let complete = terms.scan.is_empty();
+        let cut = Cut::start(terms.scan.maps());
+        Ledger {
+            revision: 0,
+            epoch: 0,
+            coordinator,
+            commit: Commit { seq: u64::from(complete), cut, tally: Tally::default(), parcels: Vec::new(), complete },
+            homes: Vec::new(),
+            shifts: Vec::new(),
+            next_shift: 0,
+            settled: terms.blocking,
+            setbacks: 0,
+            handovers: 0,
+            chunks_rerun: 0,
+            costs: BTreeMap::new(),
+            ending: None,
+        }
+    }
+
+    /// The same job in a new epoch. Once that is stored, every write of an earlier coordinator fails.
+    pub fn taken_over_by(self, coordinator: NodeId) -> Ledger {
+        Ledger { epoch: self.epoch + 1, coordinator, ..self }
+    }
+
+    /// What the job has cost so far.
+    pub fn stats(&self) -> Stats {
+        let sum = |cost: fn(&Costs) -> u64| self.costs.values().map(cost).sum();
+        Stats {
+            shuffle_bytes: sum(|costs| costs.shuffle_bytes),
+            shuffle_rows: sum(|costs| costs.shuffle_rows),
+            chunks_rerun: self.chunks_rerun,
+            recovery_fetches: sum(|costs| costs.fetches),
+            partitions_rebuilt: self.homes.iter().map(|home| u64::from(home.moves)).sum(),
+        }
+    }
+}
+
+/// A cut, with what reducers need to reach it and to answer for it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    /// Counts the cuts. It is zero until there is one to answer for.
+    pub seq: u64,
+    /// The committed chunks.
+    pub cut: Cut,
+    /// Their totals.
+    pub tally: Tally,
+    /// The parcels that were added to the last cut to make this one.
+    pub parcels: Vec<ParcelId>,
+    /// Whether this is the last cut.
+    pub complete: bool,
+}
+
+/// Totals over a set of chunks. They are added as chunks are committed, so each chunk counts once here too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Rows read (bytes, for text).
+    pub weight: u64,
+    /// Records that could not be parsed.
+    pub skipped_records: u64,
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Tally) {
+        self.weight += other.weight;
+        self.skipped_records += other.skipped_records;
+    }
+}
+
+/// Where a partition is reduced. A partition that moves starts empty, even if it comes back to the same node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Home {
+    /// The partition.
+    pub partition: Partition,
+    /// The node.
+    pub node: NodeId,
+    /// How many homes the partition had before this one.
+    pub moves: u32,
+}
+
+/// Names a shift. Ids are never reused within a job.
+pub type ShiftId = u32;
+
+/// Chunks given to one node, to be sent as one chain of parcels.
+///
+/// A shift is never edited, only committed or withdrawn. To rewind a map or move it, the coordinator withdraws its
+/// shift and gives out a new one, from the committed prefix.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shift {
+    /// Its name.
+    pub id: ShiftId,
+    /// Who runs it.
+    pub node: NodeId,
+    /// Its chunks that are not yet committed.
+    pub todo: Label,
+    /// How many of its parcels are.
+    pub committed_parcels: u32,
+    /// What it is for.
+    pub duty: Duty,
+}
+
+/// What a shift is for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Duty {
+    /// Extending the cut.
+    Advance {
+        /// How many stragglers had these chunks before.
+        attempt: u32,
+        /// Whether this shift straggles, so that others have been given its chunks too. The first to finish wins.
+        raced: bool,
+    },
+    /// Running committed chunks again, as a single parcel, for these reducers that lack them.
+    Refill(Vec<Home>),
+}
+
+/// Names a parcel: the `index`-th of its shift.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ParcelId {
+    /// Its shift.
+    pub shift: ShiftId,
+    /// Its place there, from zero.
+    pub index: u32,
+}
+
+/// What one node has spent on a job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Costs {
+    /// Bytes given to reducers.
+    pub shuffle_bytes: u64,
+    /// The rows in them.
+    pub shuffle_rows: u64,
+    /// Requests made for kept runs.
+    pub fetches: u64,
+}
+
+/// How a job ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    /// With its exact answer.
+    Finished,
+    /// With its last estimate.
+    Stopped,
+    /// With this error.
+    Failed(String),
+}

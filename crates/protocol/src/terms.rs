@@ -1,0 +1,49 @@
+//! What the protocol needs to know of a plan, and how long it waits for things.
+
+use std::time::Duration;
+
+use firstlight_model::{Plan, Scan};
+
+/// A reading of a clock that never goes back. Only differences between readings on one node are used.
+pub type Time = Duration;
+
+/// A worker reports at least this often.
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(400);
+
+/// A node that has not been heard, or cannot be reached, for this long is worked around.
+pub(crate) const SILENCE: Duration = Duration::from_secs(2);
+
+/// Nothing counts as slow before this.
+const LEAST_PATIENCE: Duration = Duration::from_secs(3);
+
+/// How long to wait for one of several like things, when half of them took only `usual`.
+///
+/// Slowness is judged only against peers, so an overloaded cluster does not add to its load by moving things. And
+/// each move makes the next less likely, for a partition that is slow everywhere is simply large.
+pub(crate) fn patience(usual: Duration, moves: u32) -> Duration {
+    LEAST_PATIENCE.max(usual * 5) * 4u32.pow(moves.min(6))
+}
+
+/// The part of a plan that the protocol acts on.
+#[derive(Clone, Debug)]
+pub struct Terms {
+    /// The chunks.
+    pub scan: Scan,
+    /// How many partitions there are.
+    pub reducers: u32,
+    /// The refresh period wanted.
+    pub every: Duration,
+    /// Whether each map is sent whole, when it ends.
+    pub blocking: bool,
+}
+
+impl From<&Plan> for Terms {
+    fn from(plan: &Plan) -> Terms {
+        Terms {
+            scan: plan.scan.clone(),
+            reducers: plan.reducers,
+            every: plan.options.every,
+            blocking: plan.options.blocking,
+        }
+    }
+}

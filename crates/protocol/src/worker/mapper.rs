@@ -1,0 +1,238 @@
+//! A node's shifts: cursors over chunks, each filling a chain of parcels.
+//!
+//! Invariant: a shift starts its chunks in the planned order, and its parcels take them in turn. So each parcel begins,
+//! in every map, where the one before it ended, and a committed chain is always a whole prefix.
+//!
+//! Mapping never waits for the network. While too many parcels are in flight, the open one simply stays open, and
+//! what would have been several parcels is combined into one.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use firstlight_model::{Chunk, Label};
+
+use super::parcel::Parcel;
+use super::rounds::Pace;
+use super::{Assignment, Output, Piece, Urgency, WorkerAction};
+use crate::message::placement;
+use crate::{Duty, Home, Offer, Orders, ParcelId, Shift, ShiftId, ShiftReport, Terms, Time};
+
+const PARCELS_IN_FLIGHT_MAX: usize = 2;
+
+/// Chunks that yield more than this have many keys, which later chunks would repeat.
+const BULKY_CHUNK_BYTES: u64 = 256 << 10;
+
+pub(super) struct Mapper<D> {
+    terms: Arc<Terms>,
+    cursors: BTreeMap<ShiftId, Cursor<D>>,
+    /// Parcels that have left their shifts, held for reducers that lose their state.
+    kept: Vec<Piece<D>>,
+    /// How many of `kept` the node has been told may be evicted.
+    evictable: usize,
+    chunks_mapped: u64,
+    bytes_mapped: u64,
+}
+
+struct Cursor<D> {
+    /// For a rerun, the only homes that need it.
+    refill: Option<Vec<Home>>,
+    unstarted: VecDeque<Chunk>,
+    /// Uncommitted parcels, oldest first. Only the last can be open.
+    parcels: VecDeque<Parcel<D>>,
+    next_index: u32,
+    /// Whether the open parcel should close as soon as the window allows.
+    close_wanted: bool,
+}
+
+impl<D: Clone> Mapper<D> {
+    pub(super) fn new(terms: Arc<Terms>) -> Self {
+        Mapper { terms, cursors: BTreeMap::new(), kept: Vec::new(), evictable: 0, chunks_mapped: 0, bytes_mapped: 0 }
+    }
+
+    pub(super) fn obey<'a>(&mut self, shifts: impl Iterator<Item = &'a Shift>) {
+        let mut former = std::mem::take(&mut self.cursors);
+        for shift in shifts {
+            let mut cursor = former.remove(&shift.id).unwrap_or_else(|| Cursor::new(&self.terms, shift));
+            while let Some(parcel) = cursor.parcels.pop_front_if(|parcel| parcel.id.index < shift.committed_parcels) {
+                self.kept.extend(parcel.piece());
+            }
+            self.cursors.insert(shift.id, cursor);
+        }
+        // A shift that is gone was finished or withdrawn. Its delivered parcels are true either way.
+        let delivered = former.values().flat_map(|cursor| &cursor.parcels).filter(|parcel| !parcel.is_in_flight());
+        self.kept.extend(delivered.filter_map(Parcel::piece));
+    }
+
+    pub(super) fn abandon(&mut self, shift: ShiftId) -> bool {
+        self.cursors.remove(&shift).is_some()
+    }
+
+    pub(super) fn collect(&mut self, shift: ShiftId) {
+        if let Some(cursor) = self.cursors.get_mut(&shift) {
+            cursor.close_wanted = true;
+        }
+    }
+
+    pub(super) fn close_all(&mut self) {
+        let advancing = self.cursors.values_mut().filter(|cursor| cursor.refill.is_none());
+        advancing.for_each(Cursor::close);
+    }
+
+    pub(super) fn urgency(&self, settled: bool) -> Option<Urgency> {
+        let (_, cursor) = self.foremost()?;
+        Some(match cursor.unstarted.front()? {
+            _ if cursor.refill.is_some() => Urgency::Rerun,
+            _ if settled => Urgency::Settled,
+            chunk => Urgency::Rough(chunk.rank),
+        })
+    }
+
+    pub(super) fn next_chunk(&mut self, settled: bool, open: impl FnOnce(bool) -> D) -> Option<Assignment<D>> {
+        let pace = if self.terms.blocking { Pace::OnRequest } else { Pace::of(settled, self.is_bulky()) };
+        let (shift, _) = self.foremost()?;
+        let cursor = self.cursors.get_mut(&shift)?;
+        let chunk = cursor.unstarted.pop_front()?;
+        let rerun = cursor.refill.is_some();
+
+        if cursor.open_chunks().is_none() {
+            cursor.parcels.push_back(Parcel::open(ParcelId { shift, index: cursor.next_index }, open(rerun)));
+            cursor.next_index += 1;
+        }
+        let parcel = cursor.parcels.back_mut()?;
+        parcel.start(chunk.id);
+        let assignment = Assignment { chunk, parcel: parcel.id, into: parcel.data.clone(), rerun };
+
+        match cursor.unstarted.front() {
+            None => cursor.close(),
+            Some(next) => cursor.close_wanted |= pace.ends_round(self.terms.scan.len(), chunk.rank, next.rank),
+        }
+        cursor.close_if_wanted();
+        Some(assignment)
+    }
+
+    pub(super) fn on_mapped(&mut self, parcel: ParcelId, output: Output) {
+        self.chunks_mapped += 1;
+        self.bytes_mapped += output.bytes;
+        if let Some(parcel) = self.parcel(parcel) {
+            parcel.finish(output.tally);
+        }
+    }
+
+    /// Says whether every reducer now holds the parcel.
+    pub(super) fn on_held(&mut self, now: Time, parcel: ParcelId, home: Home) -> bool {
+        self.parcel(parcel).is_some_and(|parcel| parcel.on_held(now, home))
+    }
+
+    pub(super) fn on_lost(&mut self, now: Time, parcel: ParcelId, home: Home) {
+        if let Some(parcel) = self.parcel(parcel) {
+            parcel.on_lost(now, home);
+        }
+    }
+
+    pub(super) fn poll(&mut self, now: Time, orders: &Orders, actions: &mut Vec<WorkerAction<D>>) {
+        for cursor in self.cursors.values_mut() {
+            cursor.close_if_wanted();
+            let homes = cursor.refill.as_ref().unwrap_or(&orders.homes);
+            for parcel in &mut cursor.parcels {
+                parcel.deliver(now, homes, orders.revision, actions);
+            }
+        }
+        actions.extend(self.kept[self.evictable..].iter().map(|piece| WorkerAction::Keep(piece.data.clone())));
+        self.evictable = self.kept.len();
+    }
+
+    pub(super) fn kept(&self, wanted: &Label) -> Vec<Piece<D>> {
+        // The asker may know of a commit before this node does, so parcels that look uncommitted count too.
+        let uncommitted = self.cursors.values().flat_map(|cursor| &cursor.parcels).filter_map(Parcel::piece);
+        let mut wanted = wanted.clone();
+        let fits = |piece: &Piece<D>| {
+            let fits = wanted.covers(&piece.label);
+            if fits {
+                wanted = wanted.minus(&piece.label);
+            }
+            fits
+        };
+        self.kept.iter().cloned().chain(uncommitted).filter(fits).collect()
+    }
+
+    pub(super) fn reports(&self, homes: &[Home]) -> Vec<ShiftReport> {
+        let offer = |parcel: &Parcel<D>| {
+            let label = parcel.sealed().filter(|_| parcel.is_held_by(homes))?.clone();
+            Some(Offer { index: parcel.id.index, label, tally: parcel.tally, placement: placement(homes) })
+        };
+        let report = |(&id, cursor): (&ShiftId, &Cursor<D>)| ShiftReport {
+            id,
+            unmapped: cursor.unstarted.len() as u32 + cursor.parcels.iter().map(Parcel::running).sum::<u32>(),
+            unsent: cursor.open_chunks().unwrap_or(0),
+            offers: cursor.parcels.iter().map_while(offer).collect(),
+        };
+        self.cursors.iter().map(report).collect()
+    }
+
+    pub(super) fn stuck_on(&self, now: Time) -> Vec<Home> {
+        let parcels = self.cursors.values().flat_map(|cursor| &cursor.parcels);
+        let mut homes: Vec<Home> =
+            parcels.filter(|parcel| parcel.is_in_flight()).flat_map(|parcel| parcel.stuck_on(now)).collect();
+        homes.sort_unstable();
+        homes.dedup();
+        homes
+    }
+
+    pub(super) fn chunks_mapped(&self) -> u64 {
+        self.chunks_mapped
+    }
+
+    pub(super) fn is_bulky(&self) -> bool {
+        self.bytes_mapped > self.chunks_mapped * BULKY_CHUNK_BYTES
+    }
+
+    /// The shift to take a chunk from: a rerun, or else the one that is furthest behind in the planned order.
+    /// A blocking job takes its maps one after another instead, as a batch engine would.
+    fn foremost(&self) -> Option<(ShiftId, &Cursor<D>)> {
+        let place = |(&id, cursor): (&ShiftId, &Cursor<D>)| {
+            let rank = cursor.unstarted.front()?.rank;
+            Some((cursor.refill.is_none(), if self.terms.blocking { 0 } else { rank }, id))
+        };
+        let (.., id) = self.cursors.iter().filter_map(place).min()?;
+        Some((id, &self.cursors[&id]))
+    }
+
+    fn parcel(&mut self, id: ParcelId) -> Option<&mut Parcel<D>> {
+        self.cursors.get_mut(&id.shift)?.parcels.iter_mut().find(|parcel| parcel.id == id)
+    }
+}
+
+impl<D: Clone> Cursor<D> {
+    fn new(terms: &Terms, shift: &Shift) -> Self {
+        Cursor {
+            refill: match &shift.duty {
+                Duty::Advance { .. } => None,
+                Duty::Refill(homes) => Some(homes.clone()),
+            },
+            unstarted: terms.scan.chunks_in(&shift.todo).into(),
+            parcels: VecDeque::new(),
+            next_index: shift.committed_parcels,
+            close_wanted: false,
+        }
+    }
+
+    fn open_chunks(&self) -> Option<u32> {
+        self.parcels.back()?.open_chunks()
+    }
+
+    fn close_if_wanted(&mut self) {
+        if !self.close_wanted || self.refill.is_some() || self.open_chunks().is_none() {
+            return;
+        }
+        if self.parcels.iter().filter(|parcel| parcel.is_in_flight()).count() < PARCELS_IN_FLIGHT_MAX {
+            self.close();
+        }
+    }
+
+    fn close(&mut self) {
+        self.close_wanted = false;
+        if let Some(parcel) = self.parcels.back_mut() {
+            parcel.close();
+        }
+    }
+}

@@ -1,0 +1,347 @@
+//! One node's part in one job: its shifts and its reducers.
+//!
+//! The worker holds data only as handles, of a type `D` that it never looks into. Dropping the last handle frees the
+//! data, so nothing outlives the role that it belongs to.
+
+mod mapper;
+mod parcel;
+mod reducer;
+mod rounds;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use firstlight_model::{Chunk, Failure, Label, NodeId};
+
+use self::mapper::Mapper;
+use self::reducer::Reducer;
+use crate::terms::HEARTBEAT;
+use crate::{Commit, Costs, Home, Orders, ParcelId, Report, Role, Setback, ShiftId, Slice, Tally, Terms, Time};
+
+/// What a worker asks its node to do. Each action that names a reply must get it, sooner or later.
+#[derive(Debug)]
+pub enum WorkerAction<D> {
+    /// Send a report. It may be lost.
+    Report {
+        /// The coordinator.
+        to: NodeId,
+        /// The report.
+        report: Report,
+    },
+    /// Give a reducer its slice of a parcel. Reply: [`Worker::on_delivered`].
+    Deliver {
+        /// What goes where.
+        slice: Slice,
+        /// The whole parcel.
+        parcel: D,
+    },
+    /// This parcel is committed. It is held only to speed up a recovery, so it may be evicted.
+    Keep(D),
+    /// Merge pieces that together are exactly the cut, and reduce them. Reply: [`Worker::on_evaluated`].
+    Evaluate {
+        /// The reducer.
+        home: Home,
+        /// The cut.
+        commit: Commit,
+        /// Its state.
+        pieces: Vec<D>,
+    },
+    /// Give the coordinator a partition's yield. Reply: [`Worker::on_yielded`].
+    Yield {
+        /// The coordinator.
+        to: NodeId,
+        /// The reducer.
+        home: Home,
+        /// The cut that it is for.
+        seq: u64,
+        /// What the partition adds to the answer.
+        bytes: Bytes,
+    },
+    /// Save a partition's state where any node can find it. Reply: [`Worker::on_checkpointed`].
+    Checkpoint {
+        /// The reducer.
+        home: Home,
+        /// The cut that the state is at.
+        seq: u64,
+        /// The state.
+        state: Piece<D>,
+    },
+    /// Look for saved state that fits within `wanted`. Reply: [`Worker::on_fetched`].
+    Fetch {
+        /// The reducer.
+        home: Home,
+        /// Where to look.
+        source: Source,
+        /// The chunks that the reducer is short of.
+        wanted: Label,
+    },
+}
+
+/// Some data, and the chunks that it stands for.
+#[derive(Clone, Debug)]
+pub struct Piece<D> {
+    /// The chunks.
+    pub label: Label,
+    /// The data.
+    pub data: D,
+}
+
+/// Where a reducer that is being rebuilt looks for state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    /// The partition's latest checkpoint.
+    Checkpoint,
+    /// The parcels that a node has kept: see [`Worker::kept`].
+    Kept(NodeId),
+}
+
+/// A chunk to map now. Reply: [`Worker::on_mapped`].
+#[derive(Debug)]
+pub struct Assignment<D> {
+    /// The chunk.
+    pub chunk: Chunk,
+    /// The parcel that it belongs to.
+    pub parcel: ParcelId,
+    /// That parcel's data, to which the chunk's output must be added.
+    pub into: D,
+    /// Whether it is a committed chunk that a reducer lacks.
+    pub rerun: bool,
+}
+
+/// What mapping a chunk came to.
+#[derive(Clone, Copy, Debug)]
+pub struct Output {
+    /// What was read.
+    pub tally: Tally,
+    /// The size of what came out.
+    pub bytes: u64,
+}
+
+/// What delivering a slice came to.
+#[derive(Clone, Debug)]
+pub enum Delivery {
+    /// The reducer holds it.
+    Held,
+    /// It may not have arrived. It will be tried again.
+    Lost,
+    /// The parcel could not be read here.
+    Unreadable(Failure),
+}
+
+/// How much a job's next chunk matters. The least goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// A reducer waits for it, and with it every answer.
+    Rerun,
+    /// The job has no good estimate yet, and has read about this many chunks.
+    Rough(u32),
+    /// The job has a good estimate.
+    Settled,
+}
+
+/// One node's part in one job.
+pub struct Worker<D> {
+    me: NodeId,
+    orders: Orders,
+    mapper: Mapper<D>,
+    reducers: BTreeMap<Home, Reducer<D>>,
+    setbacks: Vec<Setback>,
+    costs: Costs,
+    reports_sent: u64,
+    report_due: Time,
+}
+
+impl<D: Clone> Worker<D> {
+    /// A worker that has just had its first orders.
+    pub fn new(me: NodeId, terms: Arc<Terms>, orders: Orders) -> Self {
+        let mut worker = Worker {
+            me,
+            orders,
+            mapper: Mapper::new(terms),
+            reducers: BTreeMap::new(),
+            setbacks: Vec::new(),
+            costs: Costs::default(),
+            reports_sent: 0,
+            report_due: Time::ZERO,
+        };
+        worker.obey();
+        worker
+    }
+
+    /// The newest orders that it has had.
+    pub fn orders(&self) -> &Orders {
+        &self.orders
+    }
+
+    /// Takes orders, unless it has newer ones.
+    pub fn on_orders(&mut self, orders: Orders) {
+        if orders.revision <= self.orders.revision {
+            return;
+        }
+        if orders.epoch != self.orders.epoch {
+            self.reducers.values_mut().for_each(Reducer::yield_again);
+            self.report_at_once();
+        }
+        self.orders = orders;
+        self.obey();
+    }
+
+    /// The coordinator wants a refresh, and asks for what this shift has mapped so far.
+    pub fn on_collect(&mut self, shift: ShiftId) {
+        self.mapper.collect(shift);
+    }
+
+    /// The node has no room to map. Whatever is open is sent, so that a paused map holds nothing.
+    pub fn on_no_room(&mut self) {
+        self.mapper.close_all();
+    }
+
+    /// How much its next chunk matters, if it has one.
+    pub fn urgency(&self) -> Option<Urgency> {
+        self.mapper.urgency(self.orders.settled)
+    }
+
+    /// Its next chunk. `open` makes the empty data of a new parcel, and is told whether that is for a rerun.
+    pub fn next_chunk(&mut self, open: impl FnOnce(bool) -> D) -> Option<Assignment<D>> {
+        self.mapper.next_chunk(self.orders.settled, open)
+    }
+
+    /// A chunk's output has been added to its parcel, or could not be.
+    pub fn on_mapped(&mut self, parcel: ParcelId, output: Result<Output, Failure>) {
+        match output {
+            Ok(output) => self.mapper.on_mapped(parcel, output),
+            Err(failure) => self.give_up(Role::Shift(parcel.shift), failure),
+        }
+    }
+
+    /// Counts what was given to a reducer, whatever became of it.
+    pub fn on_shuffled(&mut self, bytes: u64, rows: u64) {
+        self.costs.shuffle_bytes += bytes;
+        self.costs.shuffle_rows += rows;
+    }
+
+    /// The reply to [`WorkerAction::Deliver`].
+    pub fn on_delivered(&mut self, now: Time, parcel: ParcelId, home: Home, delivery: Delivery) {
+        match delivery {
+            Delivery::Unreadable(failure) => self.give_up(Role::Shift(parcel.shift), failure),
+            Delivery::Lost => self.mapper.on_lost(now, parcel, home),
+            Delivery::Held => {
+                if self.mapper.on_held(now, parcel, home) {
+                    self.report_at_once();
+                }
+            }
+        }
+    }
+
+    /// A slice has arrived, or could not be stored. Says whether the sender may count it as held.
+    pub fn on_slice(&mut self, slice: Slice, data: Result<D, Failure>) -> bool {
+        let Some(reducer) = self.reducers.get_mut(&slice.home) else { return false };
+        match data {
+            Ok(data) => reducer.hold(slice.parcel, Piece { label: slice.label, data }),
+            Err(failure) => self.give_up(Role::Home(slice.home), failure),
+        }
+        self.reducers.contains_key(&slice.home)
+    }
+
+    /// The reply to [`WorkerAction::Evaluate`]: the merged state, and its yield.
+    pub fn on_evaluated(&mut self, home: Home, outcome: Result<(D, Bytes), Failure>) {
+        match (self.reducers.get_mut(&home), outcome) {
+            (None, _) => {}
+            (Some(reducer), Ok((state, bytes))) => reducer.on_evaluated(state, bytes),
+            (Some(_), Err(failure)) => self.give_up(Role::Home(home), failure),
+        }
+    }
+
+    /// The reply to [`WorkerAction::Yield`].
+    pub fn on_yielded(&mut self, now: Time, home: Home, received: bool) {
+        if let Some(reducer) = self.reducers.get_mut(&home).filter(|_| !received) {
+            reducer.yield_again_after_a_pause(now);
+        }
+    }
+
+    /// The reply to [`WorkerAction::Checkpoint`], whether or not that worked: a checkpoint only saves time.
+    pub fn on_checkpointed(&mut self, now: Time, home: Home) {
+        if let Some(reducer) = self.reducers.get_mut(&home) {
+            reducer.on_checkpointed(now);
+        }
+    }
+
+    /// The reply to [`WorkerAction::Fetch`].
+    pub fn on_fetched(&mut self, now: Time, home: Home, source: Source, found: Option<Piece<D>>) {
+        self.costs.fetches += u64::from(source != Source::Checkpoint);
+        if let Some(reducer) = self.reducers.get_mut(&home) {
+            reducer.on_fetched(now, source, found);
+        }
+    }
+
+    /// Parcels made here that fit within `wanted`, and do not overlap each other.
+    pub fn kept(&self, wanted: &Label) -> Vec<Piece<D>> {
+        self.mapper.kept(wanted)
+    }
+
+    /// What to do now. Call it after every event, and at least every 100 ms.
+    pub fn poll(&mut self, now: Time) -> Vec<WorkerAction<D>> {
+        let mut actions = Vec::new();
+        self.mapper.poll(now, &self.orders, &mut actions);
+        let mut news = false;
+        for reducer in self.reducers.values_mut() {
+            news |= reducer.poll(now, &self.orders, &mut actions);
+        }
+        if news || now >= self.report_due {
+            self.report_due = now + HEARTBEAT;
+            actions.push(WorkerAction::Report { to: self.orders.coordinator, report: self.report(now) });
+        }
+        actions
+    }
+
+    /// Starts the roles that the orders give, and drops those that they no longer do.
+    fn obey(&mut self) {
+        let Worker { me, orders, setbacks, .. } = self;
+        setbacks.retain(|setback| match setback.role {
+            Role::Shift(id) => orders.shifts.iter().any(|shift| shift.id == id),
+            Role::Home(home) => orders.homes.contains(&home),
+        });
+        let able = |role| setbacks.iter().all(|setback| setback.role != role);
+
+        self.mapper.obey(orders.shifts.iter().filter(|shift| able(Role::Shift(shift.id))));
+        self.reducers.retain(|home, _| orders.homes.contains(home));
+        for &home in orders.homes.iter().filter(|home| home.node == *me && able(Role::Home(**home))) {
+            self.reducers.entry(home).or_insert_with(|| Reducer::new(home));
+        }
+    }
+
+    fn give_up(&mut self, role: Role, failure: Failure) {
+        let held = match role {
+            Role::Shift(id) => self.mapper.abandon(id),
+            Role::Home(home) => self.reducers.remove(&home).is_some(),
+        };
+        if !held {
+            return;
+        }
+        // A transient failure waits for the heartbeat, which keeps retries from spinning.
+        if matches!(failure, Failure::Permanent(_)) {
+            self.report_at_once();
+        }
+        self.setbacks.push(Setback { role, failure });
+    }
+
+    fn report_at_once(&mut self) {
+        self.report_due = Time::ZERO;
+    }
+
+    fn report(&mut self, now: Time) -> Report {
+        self.reports_sent += 1;
+        Report {
+            number: self.reports_sent,
+            revision: self.orders.revision,
+            shifts: self.mapper.reports(&self.orders.homes),
+            rebuilds: self.reducers.values().filter_map(Reducer::report).collect(),
+            stuck_on: self.mapper.stuck_on(now),
+            setbacks: self.setbacks.clone(),
+            chunks_mapped: self.mapper.chunks_mapped(),
+            bulky: self.mapper.is_bulky(),
+            costs: self.costs,
+        }
+    }
+}

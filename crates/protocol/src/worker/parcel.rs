@@ -1,0 +1,161 @@
+//! A parcel's life on its sender: filled, closed, mapped, delivered.
+//!
+//! Invariant: a parcel's label is fixed when it closes, as the chunks *started* in it. It leaves only once they have
+//! all finished, so a slow block is as likely to be in an early answer as a quick one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firstlight_model::{ChunkId, Label, Partition};
+
+use super::{Piece, WorkerAction};
+use crate::terms::{SILENCE, patience};
+use crate::{Home, ParcelId, Slice, Tally, Time};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+pub(super) struct Parcel<D> {
+    pub(super) id: ParcelId,
+    pub(super) data: D,
+    pub(super) tally: Tally,
+    /// Chunks started and not yet finished.
+    running: u32,
+    contents: Contents,
+    sends: BTreeMap<Partition, Send>,
+    /// How many of `sends` are not held.
+    unheld: usize,
+}
+
+enum Contents {
+    Open(Vec<ChunkId>),
+    Closed(Label),
+}
+
+/// The delivery of one slice.
+struct Send {
+    home: Home,
+    since: Time,
+    lost_before: bool,
+    state: SendState,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum SendState {
+    Due(Time),
+    Flying,
+    Held { took: Duration },
+}
+
+impl<D: Clone> Parcel<D> {
+    pub(super) fn open(id: ParcelId, data: D) -> Self {
+        let contents = Contents::Open(Vec::new());
+        Parcel { id, data, tally: Tally::default(), running: 0, contents, sends: BTreeMap::new(), unheld: 0 }
+    }
+
+    /// How many chunks it has, while it can take more.
+    pub(super) fn open_chunks(&self) -> Option<u32> {
+        match &self.contents {
+            Contents::Open(chunks) => Some(chunks.len() as u32),
+            Contents::Closed(_) => None,
+        }
+    }
+
+    pub(super) fn running(&self) -> u32 {
+        self.running
+    }
+
+    pub(super) fn start(&mut self, chunk: ChunkId) {
+        let Contents::Open(chunks) = &mut self.contents else { unreachable!("a closed parcel takes no chunk") };
+        chunks.push(chunk);
+        self.running += 1;
+    }
+
+    pub(super) fn finish(&mut self, tally: Tally) {
+        self.running -= 1;
+        self.tally += tally;
+    }
+
+    pub(super) fn close(&mut self) {
+        if let Contents::Open(chunks) = &mut self.contents {
+            self.contents = Contents::Closed(chunks.drain(..).collect());
+        }
+    }
+
+    /// Its label, once its data holds all of that.
+    pub(super) fn sealed(&self) -> Option<&Label> {
+        match &self.contents {
+            Contents::Closed(label) if self.running == 0 => Some(label),
+            _ => None,
+        }
+    }
+
+    pub(super) fn piece(&self) -> Option<Piece<D>> {
+        self.sealed().map(|label| Piece { label: label.clone(), data: self.data.clone() })
+    }
+
+    /// Whether it is sealed, and some reducer has yet to take it.
+    pub(super) fn is_in_flight(&self) -> bool {
+        self.sealed().is_some() && (self.sends.is_empty() || self.unheld > 0)
+    }
+
+    pub(super) fn is_held_by(&self, homes: &[Home]) -> bool {
+        self.unheld == 0 && self.sends.values().map(|send| &send.home).eq(homes)
+    }
+
+    /// Sends each of `homes` its slice, unless it has it or is getting it.
+    pub(super) fn deliver(&mut self, now: Time, homes: &[Home], revision: u64, actions: &mut Vec<WorkerAction<D>>) {
+        if self.sealed().is_none() || self.is_held_by(homes) {
+            return;
+        }
+        let Contents::Closed(label) = &self.contents else { return };
+        for &home in homes {
+            let fresh = || Send { home, since: now, lost_before: false, state: SendState::Due(now) };
+            let send = self.sends.entry(home.partition).or_insert_with(fresh);
+            if send.home != home {
+                *send = fresh();
+            }
+            if matches!(send.state, SendState::Due(at) if at <= now) {
+                send.state = SendState::Flying;
+                let slice = Slice { home, parcel: self.id, label: label.clone(), revision };
+                actions.push(WorkerAction::Deliver { slice, parcel: self.data.clone() });
+            }
+        }
+        self.unheld = self.sends.values().filter(|send| !matches!(send.state, SendState::Held { .. })).count();
+    }
+
+    /// Says whether that was the last slice.
+    pub(super) fn on_held(&mut self, now: Time, home: Home) -> bool {
+        let Some(send) = self.flying_to(home) else { return false };
+        send.state = SendState::Held { took: now - send.since };
+        self.unheld -= 1;
+        self.unheld == 0
+    }
+
+    pub(super) fn on_lost(&mut self, now: Time, home: Home) {
+        if let Some(send) = self.flying_to(home) {
+            send.state = SendState::Due(now + RETRY_PAUSE);
+            send.lost_before = true;
+        }
+    }
+
+    /// The homes that keep losing it, or that are far slower to take it than most were.
+    pub(super) fn stuck_on(&self, now: Time) -> Vec<Home> {
+        let took = |send: &Send| match send.state {
+            SendState::Held { took } => Some(took),
+            _ => None,
+        };
+        let mut times: Vec<Duration> = self.sends.values().filter_map(took).collect();
+        times.sort_unstable();
+        let usual = times.get(self.sends.len() / 2);
+        let is_stuck = |send: &&Send| {
+            let waited = now - send.since;
+            let lags = usual.is_some_and(|&usual| waited > patience(usual, send.home.moves));
+            took(send).is_none() && (lags || send.lost_before && waited > 2 * SILENCE)
+        };
+        self.sends.values().filter(is_stuck).map(|send| send.home).collect()
+    }
+
+    fn flying_to(&mut self, home: Home) -> Option<&mut Send> {
+        self.sends.get_mut(&home.partition).filter(|send| send.home == home && send.state == SendState::Flying)
+    }
+}

@@ -1,0 +1,248 @@
+//! One partition's state, and how it reaches each cut.
+//!
+//! Invariant: `label` is exactly what the folded state stands for, and lies within a stored cut. [`Reducer::fold`] is
+//! the only way in, and takes a piece only if the cut has all of it and the state has none of it (rule 1). The state
+//! is evaluated only when nothing of the cut is missing (rule 2).
+//!
+//! A chunk's output is the same wherever and whenever it was made, so it does not matter where a piece comes from.
+//! Rebuilding a lost partition is therefore the ordinary path, with more places to look: a checkpoint, then the
+//! parcels that nodes have kept, and last the coordinator, which has what remains mapped again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use firstlight_model::Label;
+
+use super::{Piece, Source, WorkerAction};
+use crate::terms::patience;
+use crate::{Commit, Home, Orders, ParcelId, RebuildReport, Time};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A job shorter than this is cheaper to redo than to checkpoint.
+const CHECKPOINT_PAUSE_MIN: Duration = Duration::from_secs(2);
+
+/// Checkpoints are spaced so that writing them takes at most one part in this many of the time.
+const CHECKPOINT_SPACING: u32 = 10;
+
+pub(super) struct Reducer<D> {
+    home: Home,
+    label: Label,
+    /// The folded state, as pieces that the next evaluation will merge.
+    folded: Vec<D>,
+    /// Slices that are past the cut.
+    tentative: BTreeMap<ParcelId, Piece<D>>,
+    /// Pieces that were fetched for a rebuild.
+    found: Vec<Piece<D>>,
+    /// The cut being reached or answered for.
+    seq: u64,
+    /// What that cut has, and the state does not.
+    missing: Label,
+    stage: Stage,
+    checkpoint: Checkpoint,
+}
+
+enum Stage {
+    /// Nothing has been done about the cut.
+    Behind,
+    /// Looking for saved state.
+    Searching(Search),
+    /// Waiting for chunks to be mapped again.
+    Lacking,
+    Evaluating,
+    /// The yield is to be sent at `send_at`, or has been.
+    Evaluated {
+        bytes: Bytes,
+        send_at: Option<Time>,
+    },
+}
+
+struct Search {
+    since: Time,
+    /// Whether the checkpoint has been looked at, and these are the keepers.
+    among_keepers: bool,
+    awaited: BTreeSet<Source>,
+    /// How long each reply took.
+    replies: Vec<Duration>,
+}
+
+#[derive(Clone, Copy)]
+enum Checkpoint {
+    Unscheduled,
+    Due(Time),
+    Writing { since: Time },
+}
+
+impl<D: Clone> Reducer<D> {
+    pub(super) fn new(home: Home) -> Self {
+        Reducer {
+            home,
+            label: Label::default(),
+            folded: Vec::new(),
+            tentative: BTreeMap::new(),
+            found: Vec::new(),
+            seq: 0,
+            missing: Label::default(),
+            stage: Stage::Behind,
+            checkpoint: Checkpoint::Unscheduled,
+        }
+    }
+
+    /// Holds a slice until a cut includes it. A repeat of something folded is dropped.
+    pub(super) fn hold(&mut self, parcel: ParcelId, piece: Piece<D>) {
+        if self.label.intersection(&piece.label).is_empty() {
+            self.tentative.insert(parcel, piece);
+        }
+    }
+
+    pub(super) fn on_fetched(&mut self, now: Time, source: Source, found: Option<Piece<D>>) {
+        self.found.extend(found);
+        if let Stage::Searching(search) = &mut self.stage
+            && search.awaited.remove(&source)
+        {
+            search.replies.push(now - search.since);
+        }
+    }
+
+    pub(super) fn on_evaluated(&mut self, state: D, bytes: Bytes) {
+        self.folded = vec![state];
+        self.stage = Stage::Evaluated { bytes, send_at: Some(Time::ZERO) };
+    }
+
+    pub(super) fn yield_again(&mut self) {
+        self.yield_at(Time::ZERO);
+    }
+
+    pub(super) fn yield_again_after_a_pause(&mut self, now: Time) {
+        self.yield_at(now + RETRY_PAUSE);
+    }
+
+    pub(super) fn on_checkpointed(&mut self, now: Time) {
+        if let Checkpoint::Writing { since } = self.checkpoint {
+            self.checkpoint = Checkpoint::Due(now + CHECKPOINT_PAUSE_MIN.max((now - since) * CHECKPOINT_SPACING));
+        }
+    }
+
+    pub(super) fn report(&self) -> Option<RebuildReport> {
+        match self.stage {
+            Stage::Searching(_) => Some(RebuildReport { home: self.home, lacking: None }),
+            Stage::Lacking => Some(RebuildReport { home: self.home, lacking: Some(self.missing.clone()) }),
+            _ => None,
+        }
+    }
+
+    /// Moves toward the cut in `orders`. Says whether the coordinator should hear of it at once.
+    pub(super) fn poll(&mut self, now: Time, orders: &Orders, actions: &mut Vec<WorkerAction<D>>) -> bool {
+        let Some(commit) = orders.commit.as_ref().filter(|commit| commit.seq > 0) else { return false };
+        if matches!(self.stage, Stage::Evaluating) {
+            return false;
+        }
+        if commit.seq > self.seq {
+            (self.seq, self.missing) = (commit.seq, commit.cut.label().minus(&self.label));
+            // A rebuild that is under way carries on toward the new cut.
+            if matches!(self.stage, Stage::Evaluated { .. }) {
+                self.stage = Stage::Behind;
+            }
+        }
+        self.fold_what_fits(commit);
+
+        match &mut self.stage {
+            Stage::Evaluated { bytes, send_at } => {
+                if send_at.take_if(|at| *at <= now).is_some() {
+                    let (to, home, seq) = (orders.coordinator, self.home, self.seq);
+                    actions.push(WorkerAction::Yield { to, home, seq, bytes: bytes.clone() });
+                    self.checkpoint_if_due(now, commit, actions);
+                }
+                false
+            }
+            _ if self.missing.is_empty() => {
+                let was_rebuilding = self.report().is_some();
+                self.stage = Stage::Evaluating;
+                let pieces = std::mem::take(&mut self.folded);
+                actions.push(WorkerAction::Evaluate { home: self.home, commit: commit.clone(), pieces });
+                was_rebuilding
+            }
+            Stage::Behind if self.label.is_empty() => self.search(now, false, [Source::Checkpoint], actions),
+            Stage::Searching(search) if !search.is_over(now, orders) => false,
+            Stage::Behind | Stage::Searching(Search { among_keepers: false, .. }) => {
+                self.search(now, true, orders.keepers.iter().map(|&node| Source::Kept(node)), actions)
+            }
+            Stage::Searching(_) => {
+                self.stage = Stage::Lacking;
+                true
+            }
+            Stage::Lacking | Stage::Evaluating => false,
+        }
+    }
+
+    fn fold_what_fits(&mut self, commit: &Commit) {
+        let found = std::mem::take(&mut self.found);
+        if self.missing.is_empty() {
+            return;
+        }
+        for piece in &found {
+            self.fold(piece);
+        }
+        // The parcels that the cut names go first: part of an abandoned attempt could otherwise get in their way.
+        let mut tentative = std::mem::take(&mut self.tentative);
+        for piece in commit.parcels.iter().filter_map(|parcel| tentative.get(parcel)).chain(tentative.values()) {
+            self.fold(piece);
+        }
+        tentative.retain(|_, piece| self.label.intersection(&piece.label).is_empty());
+        self.tentative = tentative;
+    }
+
+    fn fold(&mut self, piece: &Piece<D>) {
+        if !self.missing.covers(&piece.label) {
+            return;
+        }
+        self.label = self.label.join(&piece.label).expect("what is missing is not in the state");
+        self.missing = self.missing.minus(&piece.label);
+        self.folded.push(piece.data.clone());
+    }
+
+    fn search(
+        &mut self,
+        now: Time,
+        among_keepers: bool,
+        sources: impl IntoIterator<Item = Source>,
+        actions: &mut Vec<WorkerAction<D>>,
+    ) -> bool {
+        let awaited: BTreeSet<Source> = sources.into_iter().collect();
+        let fetch = |&source| WorkerAction::Fetch { home: self.home, source, wanted: self.missing.clone() };
+        actions.extend(awaited.iter().map(fetch));
+        self.stage = Stage::Searching(Search { since: now, among_keepers, awaited, replies: Vec::new() });
+        true
+    }
+
+    fn checkpoint_if_due(&mut self, now: Time, commit: &Commit, actions: &mut Vec<WorkerAction<D>>) {
+        match (self.checkpoint, self.folded.as_slice()) {
+            (Checkpoint::Unscheduled, _) => self.checkpoint = Checkpoint::Due(now + CHECKPOINT_PAUSE_MIN),
+            (Checkpoint::Due(at), [data]) if at <= now && !commit.complete => {
+                self.checkpoint = Checkpoint::Writing { since: now };
+                let state = Piece { label: self.label.clone(), data: data.clone() };
+                actions.push(WorkerAction::Checkpoint { home: self.home, seq: self.seq, state });
+            }
+            _ => {}
+        }
+    }
+
+    fn yield_at(&mut self, at: Time) {
+        if let Stage::Evaluated { send_at, .. } = &mut self.stage {
+            *send_at = Some(at);
+        }
+    }
+}
+
+impl Search {
+    /// What can be recomputed is not waited for: a keeper that is gone, or far slower than the rest, is passed over.
+    fn is_over(&self, now: Time, orders: &Orders) -> bool {
+        let worth_waiting_for = |source: &Source| match source {
+            Source::Checkpoint => true,
+            Source::Kept(node) => orders.keepers.contains(node),
+        };
+        let usual = self.replies.get((self.replies.len() + self.awaited.len()) / 2);
+        !self.awaited.iter().any(worth_waiting_for) || usual.is_some_and(|&usual| now - self.since > patience(usual, 0))
+    }
+}
