@@ -2,6 +2,7 @@
 
 mod page;
 mod program;
+pub mod runs;
 
 pub use page::{HashRange, Page};
 pub use program::{Finished, Mapped, Pages, Precision, Program, Reach, Result};

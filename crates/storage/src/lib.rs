@@ -1,1 +1,3 @@
 //! Tables, spills, the metadata store and the shared store.
+
+pub mod spill;

@@ -1,0 +1,118 @@
+//! A node's budgets, how they are divided, and what is charged against them.
+//!
+//! Invariant: the ledger's totals are the sum of the live runs' charges, each booked under one purpose.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// What a node gives to its runs.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// For held pages and for merges together, but not for what `map` and `reduce` use while they work.
+    pub memory_bytes: u64,
+    /// For spills.
+    pub disk_bytes: u64,
+    /// How many reads and compactions may be under way at once: the number of compute threads.
+    pub threads: usize,
+}
+
+/// Why a run is held. One that is held for several reasons counts under the greatest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    /// A parcel that is kept only for recovery. It can be recomputed, so it is the first to be spilled, and the only
+    /// kind that is ever evicted.
+    Kept,
+    /// An open or in-flight parcel. Too many of these pause the maps.
+    Mapping,
+    /// A tentative slice, committed state or a rerun. These may use the whole space.
+    Reducing,
+}
+
+impl Purpose {
+    /// Every purpose, least first.
+    pub const ALL: [Purpose; 3] = [Purpose::Kept, Purpose::Mapping, Purpose::Reducing];
+}
+
+/// Bytes in use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// In memory.
+    pub memory_bytes: u64,
+    /// In spills.
+    pub disk_bytes: u64,
+}
+
+impl Usage {
+    pub(super) fn total_bytes(self) -> u64 {
+        self.memory_bytes + self.disk_bytes
+    }
+}
+
+/// The sizes that follow from a node's [`Limits`].
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Budget {
+    /// Memory for held pages: what is left when every thread is merging.
+    pub held_bytes: u64,
+    pub disk_bytes: u64,
+    /// The size of a page, unless the rows of a single hash are bigger.
+    pub page_bytes: u64,
+    /// How much input a merge gives to `combine` at a time.
+    pub window_bytes: u64,
+    /// The most runs that are merged at once.
+    pub fan_in: usize,
+}
+
+impl Budget {
+    pub fn of(limits: Limits) -> Budget {
+        let threads = limits.threads.max(1) as u64;
+        // Half of this holds a page of each input. The rest is for a window, its output and `combine`'s scratch.
+        let merge_bytes = (limits.memory_bytes / 4 / threads).min(64 * MIB);
+        // Below 16 KiB a page's fixed costs dominate, so a tiny budget gives up fan-in instead.
+        let page_bytes = (merge_bytes / 128).clamp(16 * KIB, 256 * KIB);
+        Budget {
+            held_bytes: limits.memory_bytes - merge_bytes * threads,
+            disk_bytes: limits.disk_bytes,
+            page_bytes,
+            window_bytes: (merge_bytes / 8).clamp(page_bytes, MIB),
+            fan_in: (merge_bytes / 2 / page_bytes).max(4) as usize,
+        }
+    }
+}
+
+/// What is in use, by purpose.
+#[derive(Debug, Default)]
+pub(super) struct Ledger {
+    memory_bytes: [AtomicU64; 3],
+    disk_bytes: [AtomicU64; 3],
+}
+
+impl Ledger {
+    /// Replaces a run's charge.
+    pub fn rebook(&self, (old_purpose, old): (Purpose, Usage), (new_purpose, new): (Purpose, Usage)) {
+        let shift = |accounts: &[AtomicU64; 3], old_bytes: u64, new_bytes: u64| {
+            if old_purpose == new_purpose {
+                // In one step, so that no other thread sees the run counted twice, or not at all.
+                accounts[new_purpose as usize].fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
+            } else {
+                accounts[old_purpose as usize].fetch_sub(old_bytes, Relaxed);
+                accounts[new_purpose as usize].fetch_add(new_bytes, Relaxed);
+            }
+        };
+        shift(&self.memory_bytes, old.memory_bytes, new.memory_bytes);
+        shift(&self.disk_bytes, old.disk_bytes, new.disk_bytes);
+    }
+
+    pub fn usage(&self, purpose: Purpose) -> Usage {
+        Usage {
+            memory_bytes: self.memory_bytes[purpose as usize].load(Relaxed),
+            disk_bytes: self.disk_bytes[purpose as usize].load(Relaxed),
+        }
+    }
+
+    pub fn total(&self) -> Usage {
+        let sum = |accounts: &[AtomicU64; 3]| accounts.iter().map(|bytes| bytes.load(Relaxed)).sum();
+        Usage { memory_bytes: sum(&self.memory_bytes), disk_bytes: sum(&self.disk_bytes) }
+    }
+}

@@ -1,0 +1,157 @@
+//! Merging runs, a window of hashes at a time.
+//!
+//! Invariant: every row of every input is in exactly one window, together with all the rows that share its hash. So
+//! combining each window by itself combines the whole. A merge holds at most two pages of each input, and if even that
+//! would not fit in its share of memory, some inputs are merged beforehand.
+
+use std::iter;
+use std::vec;
+
+use super::ledger::{Budget, Purpose};
+use super::run::{Reader, Run};
+use super::sizing::{hashes_of, split, used_bytes};
+use crate::{HashRange, Page, Pages, Program, Result};
+
+/// The combined rows of `runs` in `range`. No work is done until the first page is asked for.
+pub(super) fn merge<'a>(runs: Vec<Run>, range: HashRange, program: &'a dyn Program) -> Pages<'a> {
+    let opened = iter::once_with(move || -> Pages<'a> {
+        match narrow(runs, range, program).as_deref() {
+            Ok([]) => Box::new(iter::empty()),
+            Ok([only]) => only.read(range),
+            Ok(runs) => Box::new(Merge::new(runs, range, program)),
+            Err(failure) => Box::new(iter::once(Err(failure.clone()))),
+        }
+    });
+    Box::new(opened.flatten())
+}
+
+/// How many of `runs`, from the first, one merge can take. A run whose pages are oversized counts as several.
+pub(super) fn mergeable_at_once(runs: &[Run], budget: Budget) -> usize {
+    let mut pages = 0;
+    let fitting = runs.iter().take_while(|run| {
+        pages += (run.summary().largest_page_bytes / budget.page_bytes).max(1);
+        pages <= budget.fan_in as u64
+    });
+    fitting.count().max(2).min(runs.len())
+}
+
+/// Merges the smallest runs, and as few as will do, until one pass can take all that are left.
+fn narrow(mut runs: Vec<Run>, range: HashRange, program: &dyn Program) -> Result<Vec<Run>> {
+    runs.retain(|run| run.reader(range).upcoming().is_some());
+    let Some(space) = runs.first().map(|run| run.space().clone()) else { return Ok(runs) };
+    // Kept runs are read only for a recovery, whose work in progress must not be evicted.
+    let is_parcel = runs.iter().all(|run| run.purpose() == Purpose::Mapping);
+    let purpose = if is_parcel { Purpose::Mapping } else { Purpose::Reducing };
+
+    runs.sort_by_key(Run::bytes);
+    loop {
+        let at_once = mergeable_at_once(&runs, space.budget());
+        if at_once == runs.len() {
+            return Ok(runs);
+        }
+        let smallest: Vec<Run> = runs.drain(..at_once.min(runs.len() - at_once + 1)).collect();
+        let merged = Run::write(&space, purpose, Merge::new(&smallest, range, program))?;
+        // The others' sizes include rows outside the range, so this one's must not be compared with them.
+        runs.push(merged);
+    }
+}
+
+/// One pass over some runs. It ends at the first error.
+struct Merge<'a> {
+    inputs: Vec<Input>,
+    program: &'a dyn Program,
+    budget: Budget,
+    /// What is left of the last window.
+    ready: vec::IntoIter<Page>,
+}
+
+impl<'a> Merge<'a> {
+    fn new(runs: &[Run], range: HashRange, program: &'a dyn Program) -> Merge<'a> {
+        let inputs = runs.iter().map(|run| Input { reader: run.reader(range), head: None, bytes_per_row: 0.0 });
+        Merge { inputs: inputs.collect(), program, budget: runs[0].space().budget(), ready: Vec::new().into_iter() }
+    }
+
+    fn next_window(&mut self) -> Result<Vec<Page>> {
+        self.inputs.iter_mut().try_for_each(Input::fill)?;
+        self.inputs.retain(|input| input.head.is_some());
+
+        let end = self.window_end();
+        let mut pieces = Vec::with_capacity(self.inputs.len());
+        let mut contributors = 0;
+        for input in &mut self.inputs {
+            let before = pieces.len();
+            input.take_below(end, &mut pieces)?;
+            contributors += usize::from(pieces.len() > before);
+        }
+        if contributors <= 1 {
+            return Ok(pieces);
+        }
+        Ok(split(self.program.combine(&pieces)?, self.budget.page_bytes))
+    }
+
+    /// Hashes are spread evenly, so the pages at hand tell how far a window of the right size reaches. Should they
+    /// mislead, no input is followed past its next page.
+    fn window_end(&self) -> u64 {
+        let heads = || self.inputs.iter().filter_map(|input| Some((input.head.as_ref()?, input.bytes_per_row)));
+        let start = heads().map(|(head, _)| hashes_of(head).start).min().unwrap_or(0);
+        let bytes_per_hash: f64 = heads()
+            .map(|(head, bytes_per_row)| head.rows() as f64 * bytes_per_row / (hashes_of(head).end - start) as f64)
+            .sum();
+        let width = ((self.budget.window_bytes as f64 / bytes_per_hash) as u64).max(1);
+        let next_page_ends = self.inputs.iter().filter_map(|input| Some(input.reader.upcoming()?.hashes.end));
+        next_page_ends.fold(start.saturating_add(width), u64::min)
+    }
+}
+
+impl Iterator for Merge<'_> {
+    type Item = Result<Page>;
+
+    fn next(&mut self) -> Option<Result<Page>> {
+        while self.ready.len() == 0 && !self.inputs.is_empty() {
+            match self.next_window() {
+                Ok(pages) => self.ready = pages.into_iter(),
+                Err(failure) => {
+                    self.inputs.clear();
+                    return Some(Err(failure));
+                }
+            }
+        }
+        self.ready.next().map(Ok)
+    }
+}
+
+/// A merge's place in one run.
+struct Input {
+    reader: Reader,
+    /// The rows of the current page that no window has taken. Never an empty page.
+    head: Option<Page>,
+    bytes_per_row: f64,
+}
+
+impl Input {
+    fn fill(&mut self) -> Result<()> {
+        if self.head.is_none()
+            && let Some(page) = self.reader.next().transpose()?
+        {
+            self.bytes_per_row = used_bytes(&page) as f64 / page.rows() as f64;
+            self.head = Some(page);
+        }
+        Ok(())
+    }
+
+    /// Moves all the rows whose hashes are below `end` into `pieces`.
+    fn take_below(&mut self, end: u64, pieces: &mut Vec<Page>) -> Result<()> {
+        while let Some(head) = self.head.take_if(|head| hashes_of(head).start < end) {
+            if hashes_of(&head).end > end {
+                pieces.push(head.within(HashRange { end, ..HashRange::ALL }));
+                self.head = Some(head.within(HashRange { start: end, ..HashRange::ALL }));
+            } else {
+                pieces.push(head);
+                if self.reader.upcoming().is_some_and(|page| page.hashes.start < end) {
+                    self.fill()?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

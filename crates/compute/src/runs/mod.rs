@@ -1,0 +1,43 @@
+//! Labelled state, in memory and on disk, for mappers and reducers alike.
+//!
+//! Invariant: reading a [`Snapshot`] gives the combined state of exactly the chunks in its label, or an error. Merging,
+//! spilling, eviction and damage change what a read costs and whether it succeeds, but never what it gives.
+//!
+//! - A [`Space`] is a node's memory and disk. Whoever needs room makes it, by spilling any job's runs.
+//! - A [`Run`] is immutable pages in hash order. A [`RunWriter`] makes one, a page at a time.
+//! - A [`Pile`] is a label and the runs that stand for it. It grows, under rule 1, and is compacted when that pays.
+//! - A [`Snapshot`] is a pile at one moment, and is what gets read.
+//! - [`encode`] and [`decode`] turn a page into checksummed bytes and back, for the wire, spills and checkpoints.
+//!
+//! | Who | Does |
+//! | --- | --- |
+//! | A map, for each chunk | [`Pile::add_page`], then [`Pile::compact`] |
+//! | A sender | [`Pile::take`], [`Snapshot::read`] for each reducer's range, and at last [`Snapshot::kept`] |
+//! | A reducer, for each slice | [`RunWriter::push`] for each page, then [`RunWriter::finish`] |
+//! | A reducer, at a cut | [`Pile::add`] for each slice, then [`Pile::read_and_compact`] |
+//! | A node that serves a recovery | [`Snapshot::join`] over what it kept, then [`Snapshot::read`] |
+//!
+//! Every call is synchronous, and knows nothing of a page beyond its hashes and [`Program::combine`]. A read never
+//! yields an empty page, so state without rows is read as no pages at all.
+//!
+//! [`Program::combine`]: crate::Program::combine
+
+mod codec;
+mod compaction;
+mod ledger;
+mod merge;
+mod pile;
+mod residence;
+mod run;
+mod sizing;
+mod snapshot;
+mod space;
+#[cfg(test)]
+mod tests;
+
+pub use codec::{decode, encode};
+pub use ledger::{Limits, Purpose, Usage};
+pub use pile::Pile;
+pub use run::{Run, RunWriter};
+pub use snapshot::Snapshot;
+pub use space::Space;

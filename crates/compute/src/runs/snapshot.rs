@@ -1,0 +1,65 @@
+//! Snapshots: a label, and runs that stand for exactly that label, neither of which can change.
+
+use firstlight_model::{Failure, Label};
+
+use super::compaction::total_bytes;
+use super::ledger::Purpose;
+use super::merge::merge;
+use super::run::Run;
+use crate::{HashRange, Pages, Program, Result};
+
+/// Some state at one moment. It holds its runs, so they stay charged until it is dropped. A clone shares them.
+#[derive(Clone, Default)]
+pub struct Snapshot {
+    pub(super) label: Label,
+    pub(super) runs: Vec<Run>,
+}
+
+impl Snapshot {
+    /// The state that one run stands for.
+    pub fn new(label: Label, run: Run) -> Snapshot {
+        Snapshot { label, runs: vec![run] }
+    }
+
+    /// The chunks that it stands for.
+    pub fn label(&self) -> &Label {
+        &self.label
+    }
+
+    /// How many rows it holds. Reading combines them, so it may give fewer.
+    pub fn rows(&self) -> u64 {
+        self.runs.iter().map(Run::rows).sum()
+    }
+
+    /// The size of those rows, if all were in memory.
+    pub fn bytes(&self) -> u64 {
+        total_bytes(&self.runs)
+    }
+
+    /// Whether part of it has been evicted, so that it is of no more use.
+    pub fn is_gone(&self) -> bool {
+        self.runs.iter().any(Run::is_gone)
+    }
+
+    /// Both snapshots as one, unless rule 1 forbids it. Nothing is read or copied.
+    pub fn join(mut self, other: &Snapshot) -> Result<Snapshot> {
+        self.label = disjoint_union(&self.label, &other.label)?;
+        self.runs.extend_from_slice(&other.runs);
+        Ok(self)
+    }
+
+    /// The same state, held only for recovery. It can be evicted once nothing holds it for another purpose.
+    pub fn kept(self) -> Snapshot {
+        Snapshot { runs: self.runs.iter().map(|run| run.held_for(Purpose::Kept)).collect(), label: self.label }
+    }
+
+    /// The fully combined rows in `range`, as pages of bounded size. The pages end at the first error.
+    pub fn read<'a>(&self, range: HashRange, program: &'a dyn Program) -> Pages<'a> {
+        merge(self.runs.clone(), range, program)
+    }
+}
+
+/// Rule 1. The protocol should never ask for an overlap, so trying again would not help.
+pub(super) fn disjoint_union(left: &Label, right: &Label) -> Result<Label> {
+    left.join(right).map_err(|overlap| Failure::Permanent(format!("{overlap}; this is a bug, please report it")))
+}

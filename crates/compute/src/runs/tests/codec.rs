@@ -1,0 +1,78 @@
+//! Any page survives encoding, and no damage survives decoding.
+
+use arrow::array::{Array, BooleanArray, Int64Array, NullArray, StringArray, StructArray};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, TimeUnit};
+
+use super::*;
+
+/// Rows `rows` of one endless page with columns of many types.
+fn varied(rows: Range<u32>) -> Page {
+    let number = |row: u32| (row % 7 != 3).then_some(mix(u64::from(row), 1) as i64 >> 40);
+    let numbers: ArrayRef = Arc::new(Int64Array::from_iter(rows.clone().map(number)));
+    let text = |row: u32| number(row).map(|number| format!("too long to be inlined in a view: {number}"));
+    let texts: ArrayRef = Arc::new(StringArray::from_iter(rows.clone().map(text)));
+    let field = |array: &ArrayRef| Arc::new(Field::new("item", array.data_type().clone(), true));
+    let list = |array: ArrayRef| -> ArrayRef {
+        Arc::new(ListArray::new(field(&array), OffsetBuffer::from_repeated_length(1, array.len()), array, None))
+    };
+    let record = |array: ArrayRef| -> ArrayRef { Arc::new(StructArray::from(vec![(field(&array), array)])) };
+
+    let mut columns: Vec<ArrayRef> = vec![
+        Arc::new(UInt32Array::from_iter_values(rows.clone().map(|row| row / 2 * 1000))),
+        Arc::new(BooleanArray::from_iter(rows.clone().map(|row| number(row).map(|number| number > 0)))),
+        Arc::new(NullArray::new(rows.len())),
+        list(record(cast(&texts, &DataType::Utf8View).unwrap())),
+        record(list(Arc::clone(&numbers))),
+    ];
+    let zoned = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
+    let from_numbers = [DataType::Float64, DataType::Decimal128(38, 2), DataType::Decimal256(70, 2), zoned];
+    columns.extend(from_numbers.iter().map(|to| cast(&numbers, to).unwrap()));
+    let dictionary = DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8));
+    let from_texts = [DataType::Utf8, DataType::LargeBinary, DataType::Utf8View, dictionary];
+    columns.extend(from_texts.iter().map(|to| cast(&texts, to).unwrap()));
+    let named = columns.into_iter().enumerate().map(|(place, column)| (place.to_string(), column, place > 0));
+    Page::new(RecordBatch::try_from_iter_with_nullable(named).unwrap())
+}
+
+#[test]
+fn a_page_of_any_types_comes_back_as_it_was() {
+    for rows in [0, 1, 9, 5000] {
+        let page = varied(0..rows);
+        assert_eq!(decode(encode(&page).unwrap()).unwrap(), page);
+    }
+}
+
+#[test]
+fn a_slice_is_encoded_as_if_it_had_no_parent() {
+    let slice = Page::new(varied(0..5000).batch().slice(1003, 21));
+    assert_eq!(decode(encode(&slice).unwrap()).unwrap(), slice);
+    assert_eq!(encode(&slice).unwrap(), encode(&varied(1003..1024)).unwrap());
+}
+
+#[test]
+fn a_page_of_any_types_is_split_and_spilled_at_about_its_own_size() {
+    let (space, _folder) = space(256 * KIB, u64::MAX);
+    let whole = varied(0..5000);
+    let run = Run::write(&space, Purpose::Reducing, [Ok(whole.clone())]).unwrap();
+
+    assert!(run.bytes() < 2 * sizing::used_bytes(&whole));
+    let mut row = 0;
+    for page in run.read(HashRange::ALL).map(Result::unwrap) {
+        assert_eq!(*page.batch(), whole.batch().slice(row, page.rows()));
+        row += page.rows();
+    }
+    assert_eq!(row, 5000);
+}
+
+#[test]
+fn every_flipped_bit_and_every_truncation_is_refused() {
+    let bytes = encode(&varied(0..9)).unwrap();
+    for bit in 0..bytes.len() * 8 {
+        let mut damaged = bytes.to_vec();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert_transient(decode(damaged.into()), "checksum");
+    }
+    (0..bytes.len()).for_each(|length| assert_transient(decode(bytes.slice(..length)), "checksum"));
+}

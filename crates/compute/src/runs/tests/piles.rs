@@ -1,0 +1,149 @@
+//! A pile always stands for its label, and is merged neither too much nor too little.
+
+use std::thread;
+
+use super::*;
+
+#[test]
+fn each_reducers_range_equals_recomputing_at_any_budget() {
+    for memory_bytes in [0, 256 * KIB, 4 * MIB, 1024 * MIB] {
+        for tally in [Tally::new(0, 1), Tally::new(40, 3), Tally::new(3000, 5000), Tally::new(2000, u64::MAX)] {
+            let (space, _folder) = space(memory_bytes, u64::MAX);
+            let snapshot = tally.pile(&space, Purpose::Mapping, 0..23).take();
+            let expected = tally.rows(0..23);
+            for range in (0..7).map(|partition| HashRange::of(partition, 7)) {
+                let mut share = expected.clone();
+                share.retain(|(hash, _), _| (range.start..range.end).contains(&u64::from(*hash)));
+                assert!(collect(snapshot.read(range, &tally)).unwrap() == share, "{memory_bytes} {range:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn snapshots_stand_for_their_labels_while_threads_add_compact_and_take() {
+    for memory_bytes in [512 * KIB, 64 * MIB] {
+        let (space, folder) = space(memory_bytes, u64::MAX);
+        let tally = Tally::new(800, 2000);
+        let (open, committed) = (Pile::new(&space, Purpose::Mapping), Pile::new(&space, Purpose::Reducing));
+        let work = |chunk: u32| {
+            tally.add_chunk(&open, chunk).unwrap();
+            open.compact(&tally).unwrap();
+            if chunk.is_multiple_of(13) {
+                tally.assert_stands_for_its_label(&open.snapshot());
+            }
+            if chunk.is_multiple_of(37) {
+                committed.absorb(&open.take()).unwrap();
+                let (label, pages) = committed.read_and_compact(&tally);
+                assert!(collect(pages).unwrap() == tally.rows(label.chunks().map(|chunk| chunk.seq)));
+            }
+        };
+        thread::scope(|scope| {
+            (0..8).for_each(|first| drop(scope.spawn(move || (first..240).step_by(8).for_each(work))))
+        });
+
+        committed.absorb(&open.take()).unwrap();
+        assert_eq!(committed.label(), label(0..240));
+        tally.assert_stands_for_its_label(&committed.take());
+        assert_eq!(Purpose::ALL.map(|purpose| space.usage(purpose)), [Usage::default(); 3]);
+        assert!(spills(&folder).is_empty());
+    }
+}
+
+#[test]
+fn an_overlap_is_refused_and_changes_nothing() {
+    let (space, _folder) = space(MIB, 0);
+    let tally = Tally::new(100, 100);
+    let pile = tally.pile(&space, Purpose::Reducing, 0..3);
+    let overlapping = tally.pile(&space, Purpose::Reducing, 2..5).take();
+
+    assert!(tally.add_chunk(&pile, 1).is_err());
+    assert!(pile.absorb(&overlapping).is_err());
+    assert!(pile.snapshot().join(&overlapping).is_err());
+
+    assert_eq!(pile.label(), label(0..3));
+    tally.assert_stands_for_its_label(&pile.snapshot());
+    let joined = pile.take().join(&tally.pile(&space, Purpose::Kept, 5..7).take()).unwrap();
+    assert_eq!(joined.label().len(), 5);
+    tally.assert_stands_for_its_label(&joined);
+}
+
+#[test]
+fn recurring_keys_are_held_a_few_times_and_merged_about_once() {
+    for (draws, keys) in [(2000, 500), (2000, 20_000)] {
+        let (space, _folder) = space(1024 * MIB, 0);
+        let tally = Tally { lists_grow: false, ..Tally::new(draws, keys) };
+        let pile = Pile::new(&space, Purpose::Mapping);
+        let mut added_rows = 0;
+        for chunk in 0..200 {
+            added_rows += tally.rows([chunk]).len() as u64;
+            tally.add_chunk(&pile, chunk).unwrap();
+            pile.compact(&tally).unwrap();
+            assert!(pile.snapshot().rows() <= (4 * keys).max(8 * 500));
+        }
+        assert!(tally.combined_rows.load(Relaxed) <= added_rows * 16 / 10);
+        tally.assert_stands_for_its_label(&pile.take());
+    }
+}
+
+#[test]
+fn keys_that_never_recur_are_merged_only_to_bound_the_number_of_runs() {
+    let (space, _folder) = space(4 * MIB, u64::MAX);
+    let fan_in = space.budget().fan_in as u32;
+    let tally = Tally::new(200, u64::MAX);
+    let pile = Pile::new(&space, Purpose::Mapping);
+    for chunk in 0..8 * fan_in {
+        tally.add_chunk(&pile, chunk).unwrap();
+        pile.compact(&tally).unwrap();
+        assert!(tally.combined_rows.load(Relaxed) <= if chunk < fan_in { 0 } else { u64::from(chunk + 1) * 200 });
+        assert!(pile.snapshot().runs.len() <= 2 * fan_in as usize);
+    }
+}
+
+#[test]
+fn a_read_compacts_only_if_it_reaches_the_end() {
+    let (space, _folder) = space(8 * MIB, 0);
+    let tally = Tally::new(3000, 5000);
+    let pile = tally.pile(&space, Purpose::Reducing, 0..5);
+
+    pile.read_and_compact(&tally).1.next().unwrap().unwrap();
+    assert_eq!(pile.snapshot().runs.len(), 5);
+
+    let (read, pages) = pile.read_and_compact(&tally);
+    tally.add_chunk(&pile, 5).unwrap();
+    assert_eq!(read, label(0..5));
+    assert!(collect(pages).unwrap() == tally.rows(0..5));
+    assert_eq!(pile.snapshot().runs.len(), 2);
+
+    collect(pile.read_and_compact(&tally).1).unwrap();
+    tally.combined_rows.store(0, Relaxed);
+    tally.assert_stands_for_its_label(&pile.snapshot());
+    assert_eq!(tally.combined_rows.load(Relaxed), 0);
+}
+
+#[test]
+fn a_compaction_of_runs_that_were_taken_meanwhile_is_discarded() {
+    let (space, _folder) = space(8 * MIB, 0);
+    let tally = Tally::new(100, 100);
+    let pile = tally.pile(&space, Purpose::Mapping, 0..3);
+
+    let (_, mut pages) = pile.read_and_compact(&tally);
+    pages.next().unwrap().unwrap();
+    let taken = pile.take();
+    tally.add_chunk(&pile, 3).unwrap();
+    assert!(pages.next().is_none());
+
+    tally.assert_stands_for_its_label(&taken);
+    tally.assert_stands_for_its_label(&pile.take());
+}
+
+#[test]
+fn a_writer_refuses_pages_out_of_order_and_then_cannot_finish() {
+    let (space, _folder) = space(MIB, 0);
+    let page = page(&Tally::new(100, 100).rows([0]));
+    let mut writer = RunWriter::new(&space, Purpose::Reducing);
+    writer.push(page.within(HashRange::of(1, 3))).unwrap();
+    assert_transient(writer.push(page.within(HashRange::of(0, 3))), "out of order");
+    assert_transient(writer.push(page.within(HashRange::of(2, 3))), "out of order");
+    assert_transient(writer.finish(), "out of order");
+}

@@ -1,0 +1,162 @@
+//! Budgets hold, the right runs give way, and neither a full disk nor a damaged one gives a wrong answer.
+
+use std::fs;
+
+use super::*;
+
+fn flip_a_bit(path: &PathBuf) {
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 4;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn state_many_times_the_budget_is_held_and_merged_within_it() {
+    let (space, _folder) = space(MIB, u64::MAX);
+    let tally = Tally::new(10_000, u64::MAX);
+    let pile = Pile::new(&space, Purpose::Reducing);
+    for chunk in 0..60 {
+        tally.add_chunk(&pile, chunk).unwrap();
+        assert!(space.usage(Purpose::Reducing).memory_bytes <= MIB * 3 / 4);
+    }
+    let snapshot = pile.take();
+    assert!(snapshot.bytes() > 10 * MIB);
+
+    for page in snapshot.read(HashRange::ALL, &tally) {
+        assert!(sizing::used_bytes(&page.unwrap()) <= 16 * KIB);
+    }
+    assert!(tally.largest_window_bytes.load(Relaxed) <= MIB / 16);
+    assert!(tally.combined_rows.load(Relaxed) > snapshot.rows(), "that many runs take more than one pass");
+}
+
+#[test]
+fn a_slice_does_not_pin_its_parent() {
+    let (space, _folder) = space(1024 * MIB, 0);
+    let parent = page(&Tally::new(50_000, u64::MAX).rows([0]));
+    let run = Run::write(&space, Purpose::Reducing, [Ok(parent.within(HashRange::of(3, 100)))]).unwrap();
+
+    let held = run.read(HashRange::ALL).next().unwrap().unwrap();
+    assert!(held.batch().get_array_memory_size() as u64 <= run.bytes() + KIB);
+    assert!(run.bytes() < 15 * KIB);
+    assert_eq!(space.usage(Purpose::Reducing).memory_bytes, run.bytes());
+}
+
+#[test]
+fn pages_are_split_by_bytes_but_never_within_a_hash() {
+    let (space, _folder) = space(MIB, u64::MAX);
+    let length = |key: u64| if key % 500 < 2 { 20_000 } else { 1 };
+    let rows: Rows = (0..2001).map(|key| ((key as u32 / 2, key), vec![7; length(key)])).collect();
+    let run = Run::write(&space, Purpose::Reducing, [Ok(page(&rows))]).unwrap();
+
+    assert!(collect(run.read(HashRange::ALL)).unwrap() == rows);
+    for page in run.read(HashRange::ALL).map(Result::unwrap) {
+        assert!(sizing::used_bytes(&page) <= 16 * KIB || page.rows() <= 2);
+    }
+}
+
+#[test]
+fn an_idle_writer_gives_up_its_memory_to_a_busy_pile() {
+    let (space, _folder) = space(MIB, u64::MAX);
+    let tally = Tally::new(10_000, u64::MAX);
+    let mut idle = RunWriter::new(&space, Purpose::Reducing);
+    idle.push(page(&tally.rows([0]))).unwrap();
+    assert_eq!(space.usage(Purpose::Reducing).disk_bytes, 0);
+
+    let _busy = tally.pile(&space, Purpose::Mapping, 0..40);
+
+    assert!(space.usage(Purpose::Reducing).memory_bytes < 40 * KIB);
+    assert!(collect(idle.finish().unwrap().read(HashRange::ALL)).unwrap() == tally.rows([0]));
+}
+
+#[test]
+fn kept_runs_are_evicted_oldest_first_unless_held_for_more() {
+    let (space, _folder) = space(256 * KIB, 2 * MIB);
+    let tally = Tally::new(5000, u64::MAX);
+    let parcel = |chunk: u32| tally.pile(&space, Purpose::Mapping, chunk..chunk + 1).take();
+    let committed = Pile::new(&space, Purpose::Reducing);
+    let shared = parcel(0);
+    committed.absorb(&shared).unwrap();
+    let shared = shared.kept();
+
+    let kept: Vec<Snapshot> = (1..60).map(|chunk| parcel(chunk).kept()).collect();
+
+    assert!(Purpose::ALL.iter().map(|&purpose| space.usage(purpose).disk_bytes).sum::<u64>() <= 2 * MIB);
+    assert!(space.has_room_to_map());
+    assert!(kept[0].is_gone() && !kept[50].is_gone() && !shared.is_gone());
+    assert_eq!(space.evicted_runs(), kept.iter().filter(|snapshot| snapshot.is_gone()).count() as u64);
+    assert_transient(collect(kept[0].read(HashRange::ALL, &tally)), "gone");
+    tally.assert_stands_for_its_label(&kept[50]);
+    tally.assert_stands_for_its_label(&committed.snapshot());
+}
+
+#[test]
+fn maps_pause_while_reducers_still_have_room_and_resume_when_parcels_leave() {
+    for disk_bytes in [0, 4 * MIB] {
+        let (space, _folder) = space(MIB, disk_bytes);
+        let tally = Tally::new(2000, u64::MAX);
+        let (open, committed) = (Pile::new(&space, Purpose::Mapping), Pile::new(&space, Purpose::Reducing));
+        (0..).take_while(|_| space.has_room_to_map()).for_each(|chunk| tally.add_chunk(&open, chunk).unwrap());
+        let backlog = open.label().len() as u32;
+
+        let refused = (0..).find(|&chunk| tally.add_chunk(&committed, chunk).is_err()).unwrap();
+
+        assert!(backlog > 2 && refused > backlog);
+        assert_transient(tally.add_chunk(&committed, refused), "--disk");
+        assert_eq!(committed.label(), label(0..refused));
+        drop(open);
+        assert!(space.has_room_to_map());
+        committed.compact(&tally).unwrap();
+        tally.add_chunk(&committed, refused).unwrap();
+    }
+}
+
+#[test]
+fn a_disk_that_is_really_full_evicts_kept_runs_and_then_fails_cleanly() {
+    let (space, folder) = space(256 * KIB, u64::MAX);
+    let tally = Tally::new(5000, u64::MAX);
+    let kept = tally.pile(&space, Purpose::Kept, 0..8).take();
+    let pile = tally.pile(&space, Purpose::Reducing, 0..1);
+    for file in spills(&folder).len()..100 {
+        std::os::unix::fs::symlink("/dev/full", folder.path().join(format!("{file}.spill"))).unwrap();
+    }
+
+    assert_transient((1..9).try_for_each(|chunk| tally.add_chunk(&pile, chunk)), "is full");
+
+    assert!(kept.is_gone());
+    tally.assert_stands_for_its_label(&pile.snapshot());
+}
+
+#[test]
+fn a_compaction_that_cannot_write_changes_nothing() {
+    let (space, folder) = space(0, u64::MAX);
+    let tally = Tally::new(5000, 2000);
+    let pile = tally.pile(&space, Purpose::Reducing, 0..4);
+    for file in [4, 5] {
+        fs::create_dir(folder.path().join(format!("{file}.spill"))).unwrap();
+    }
+
+    pile.compact(&tally).unwrap();
+    assert!(tally.combined_rows.load(Relaxed) > 0);
+    assert!(collect(pile.read_and_compact(&tally).1).unwrap() == tally.rows(0..4));
+
+    assert_eq!(pile.snapshot().runs.len(), 4);
+    tally.assert_stands_for_its_label(&pile.snapshot());
+}
+
+#[test]
+fn a_flipped_bit_fails_every_read_that_needs_the_page_and_no_other() {
+    let (space, folder) = space(0, u64::MAX);
+    let tally = Tally::new(20_000, 8000);
+    let pile = tally.pile(&space, Purpose::Reducing, 0..4);
+    let damaged = spills(&folder).remove(0);
+    flip_a_bit(&damaged);
+
+    assert_transient(pile.compact(&tally), "checksum");
+    assert_transient(collect(pile.read_and_compact(&tally).1), "checksum");
+    assert_transient(collect(pile.snapshot().read(HashRange::ALL, &tally)), "checksum");
+    assert!(collect(pile.snapshot().read(HashRange::of(0, 8), &tally)).is_ok());
+
+    flip_a_bit(&damaged);
+    tally.assert_stands_for_its_label(&pile.snapshot());
+}
