@@ -1,0 +1,167 @@
+//! Builds an index: choose the files, survey each, settle the columns, and gather the statistics.
+//!
+//! The work is spread over threads but gathered in the files' order, so the result, or the failure, is always the same.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema};
+use arrow::error::ArrowError;
+use firstlight_model::api::TableDefinition;
+use firstlight_model::{BlockId, Failure};
+use rayon::prelude::*;
+
+use super::files::{FileEntry, Folder};
+use super::index::{Block, Index, Layout};
+use super::names::{Compression, Suffix};
+use super::{ColumnStatistics, Format, parquet, parse_schema, partitions, text};
+
+/// How large a block is made, where there is a choice.
+#[derive(Clone, Copy)]
+pub struct BlockSizes {
+    pub parquet_rows: u64,
+    pub text_bytes: u64,
+}
+
+impl BlockSizes {
+    /// See `journal/03-reading-blocks.md`.
+    pub const USUAL: BlockSizes = BlockSizes { parquet_rows: 128 << 10, text_bytes: 4 << 20 };
+}
+
+/// What a format is asked to survey.
+pub struct Listing<'a> {
+    pub folder: &'a Folder,
+    pub files: &'a [FileEntry],
+    /// The columns that the user gave, if any.
+    pub declared: Option<&'a Schema>,
+    /// The columns that folders name.
+    pub partitions: &'a [Field],
+    pub sizes: BlockSizes,
+}
+
+/// What a format finds.
+pub struct Survey {
+    /// The declared columns, or else those that the files hold.
+    pub fields: Vec<Field>,
+    pub files: Vec<FileSurvey>,
+    /// Empty unless the files are text.
+    pub dialects: text::Dialects,
+}
+
+/// What a format finds in one file.
+#[derive(Default)]
+pub struct FileSurvey {
+    /// Rows or bytes.
+    pub blocks: Vec<Range<u64>>,
+    /// By name, the columns that the file holds itself, in the types that it holds them in.
+    pub columns: HashMap<String, ColumnStatistics>,
+}
+
+pub fn index(definition: &TableDefinition, sizes: BlockSizes) -> Result<Index, Failure> {
+    let path = &definition.path;
+    let declared = definition.schema.as_deref().map(parse_schema).transpose()?;
+    let (folder, listed) = Folder::list(path)?;
+    let (format, files) = choose_files(path, &folder, listed)?;
+    let partitions = partitions::columns(&files);
+
+    let listing =
+        Listing { folder: &folder, files: &files, declared: declared.as_ref(), partitions: &partitions, sizes };
+    let Survey { mut fields, files: surveys, dialects } = match format {
+        Format::Parquet => parquet::survey(&listing)?,
+        Format::Csv | Format::JsonLines => text::survey(&listing, format)?,
+    };
+    for partition in partitions {
+        if !fields.iter().any(|field| field.name() == partition.name()) {
+            fields.push(partition);
+        }
+    }
+    if fields.is_empty() {
+        return Err(Failure::Permanent(format!(
+            "{path} has no records to learn its columns from: check the path, or name the columns with --schema"
+        )));
+    }
+
+    let mut blocks = Vec::new();
+    for (survey, file) in surveys.iter().zip(0..) {
+        blocks.extend(survey.blocks.iter().map(|at| Block { file, start: at.start, weight: at.end - at.start }));
+    }
+    if BlockId::try_from(blocks.len()).is_err() {
+        return Err(Failure::Permanent(format!("{path} has too many blocks: add its folders as separate tables")));
+    }
+    let statistics = in_parallel(&fields, |field| gather_statistics(field, format, &files, &surveys))?;
+    let layout = Layout { definition: definition.clone(), format, folder, files, dialects, blocks };
+    Ok(Index { layout, schema: Arc::new(Schema::new(fields)), statistics })
+}
+
+/// Maps the items on many threads. If several fail, the failure is that of the first.
+pub fn in_parallel<Item: Sync, Output: Send>(
+    items: &[Item],
+    work: impl Fn(&Item) -> Result<Output, Failure> + Send + Sync,
+) -> Result<Vec<Output>, Failure> {
+    items.par_iter().map(work).collect::<Vec<_>>().into_iter().collect()
+}
+
+/// Keeps the files that hold data. Notes and checksums may lie among them, but data that cannot be read may not.
+fn choose_files(path: &str, folder: &Folder, listed: Vec<FileEntry>) -> Result<(Format, Vec<FileEntry>), Failure> {
+    let formats = in_parallel(&listed, |file| format_of(folder, file))?;
+    let Some((first, format)) = listed.iter().zip(&formats).find_map(|(file, format)| Some((file, (*format)?))) else {
+        return match listed.iter().find(|file| file.size_bytes > 0) {
+            None => Ok((Format::Parquet, Vec::new())),
+            Some(file) => Err(Failure::Permanent(format!(
+                "cannot tell the format of {} in {path}: name data files .parquet, .csv, .tsv or .jsonl, \
+                 with .gz or .zst after that if they are compressed",
+                file.path
+            ))),
+        };
+    };
+    let mut files = Vec::new();
+    for (file, its_format) in listed.iter().zip(formats) {
+        match its_format {
+            None => tracing::warn!(table = path, file = file.path, "left out a file of no known format"),
+            Some(same) if same == format => files.push(file.clone()),
+            Some(other) => {
+                return Err(Failure::Permanent(format!(
+                    "{path} mixes formats: {} is {format} and {} is {other}. Give each format a folder of its own",
+                    first.path, file.path
+                )));
+            }
+        }
+    }
+    Ok((format, files))
+}
+
+fn format_of(folder: &Folder, file: &FileEntry) -> Result<Option<Format>, Failure> {
+    let suffix = Suffix::of(&file.path);
+    match (suffix.format(), suffix.compression) {
+        // Writers name Parquet files for the compression inside them, as in `.parquet.snappy`.
+        (Some(Format::Parquet), _) => Ok(Some(Format::Parquet)),
+        (Some(_), Some(Compression::Other)) => Err(Failure::Permanent(format!(
+            "cannot read the compression of {}: store it plain, or with gzip or zstd",
+            file.path
+        ))),
+        (None, _) if suffix.extension.is_none() => {
+            Ok(parquet::has_magic(&folder.open(file)?)?.then_some(Format::Parquet))
+        }
+        (format, _) => Ok(format),
+    }
+}
+
+fn gather_statistics(
+    field: &Field,
+    format: Format,
+    files: &[FileEntry],
+    surveys: &[FileSurvey],
+) -> Result<ColumnStatistics, Failure> {
+    let failure = |error: ArrowError| Failure::Permanent(format!("cannot index the column {}: {error}", field.name()));
+    let mut parts = Vec::new();
+    for (file, survey) in files.iter().zip(surveys) {
+        let rows = survey.blocks.iter().map(|block| (format == Format::Parquet).then_some(block.end - block.start));
+        let part = match survey.columns.get(field.name()) {
+            Some(statistics) => statistics.cast(field.data_type()),
+            None => ColumnStatistics::constant(&partitions::constant(&file.path, field)?, rows),
+        };
+        parts.push(part.map_err(failure)?);
+    }
+    ColumnStatistics::concat(field.data_type(), &parts).map_err(failure)
+}

@@ -1,0 +1,105 @@
+//! What an index holds, and its bytes.
+//!
+//! The bytes are a header and one checksummed zstd frame. In the frame is the [`Layout`], as postcard, and then an Arrow
+//! stream of one batch, with a row for each block and three columns (min, max, null count) for each of the table's.
+//! The table's schema is that of the min columns.
+
+use std::error::Error;
+use std::io::Write;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use firstlight_model::Failure;
+use firstlight_model::api::TableDefinition;
+use serde::{Deserialize, Serialize};
+
+use super::files::{FileEntry, Folder};
+use super::text::Dialects;
+use super::{ColumnStatistics, Format};
+
+const MAGIC: &[u8] = b"FLTABLE";
+const ENCODING_VERSION: u8 = 1;
+
+pub struct Index {
+    pub layout: Layout,
+    pub schema: SchemaRef,
+    /// By column.
+    pub statistics: Vec<ColumnStatistics>,
+}
+
+/// Where the records are.
+#[derive(Serialize, Deserialize)]
+pub struct Layout {
+    pub definition: TableDefinition,
+    pub format: Format,
+    pub folder: Folder,
+    pub files: Vec<FileEntry>,
+    /// Empty unless the files are text.
+    pub dialects: Dialects,
+    pub blocks: Vec<Block>,
+}
+
+/// Rows of a Parquet file, all in one row group; or bytes of a text file, all of whole records.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Block {
+    pub file: u32,
+    pub start: u64,
+    pub weight: u64,
+}
+
+impl Block {
+    pub fn end(&self) -> u64 {
+        self.start + self.weight
+    }
+}
+
+impl Index {
+    pub fn encode(&self) -> Result<Vec<u8>, Failure> {
+        let path = &self.layout.definition.path;
+        self.write().map_err(|error| Failure::Permanent(format!("cannot store the index of {path}: {error}")))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Index, Failure> {
+        let damaged = |why| Failure::Transient(format!("a table's index is damaged ({why}): add the table again"));
+        match bytes.strip_prefix(MAGIC) {
+            Some([ENCODING_VERSION, frame @ ..]) => Index::read(frame).map_err(|error| damaged(error.to_string())),
+            Some([version, ..]) => Err(Failure::Permanent(format!(
+                "a table's index has version {version}, and this release reads version {ENCODING_VERSION}: \
+                 run `firstlight table add` again"
+            ))),
+            _ => Err(damaged("it has no header".to_owned())),
+        }
+    }
+
+    fn write(&self) -> Result<Vec<u8>, Box<dyn Error>> {
+        let (mut fields, mut arrays) = (Vec::new(), Vec::<ArrayRef>::new());
+        for (field, statistics) in self.schema.fields().iter().zip(&self.statistics) {
+            fields.extend([field.clone(), field.clone(), Arc::new(Field::new("nulls", DataType::UInt64, true))]);
+            arrays.extend([statistics.min.clone(), statistics.max.clone(), Arc::new(statistics.null_counts.clone())]);
+        }
+        let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), arrays)?;
+
+        let mut frame = zstd::Encoder::new([MAGIC, &[ENCODING_VERSION]].concat(), 1)?;
+        frame.include_checksum(true)?;
+        frame.write_all(&postcard::to_stdvec(&self.layout)?)?;
+        let mut stream = StreamWriter::try_new(frame, &batch.schema())?;
+        stream.write(&batch)?;
+        Ok(stream.into_inner()?.finish()?)
+    }
+
+    fn read(frame: &[u8]) -> Result<Index, Box<dyn Error>> {
+        let bytes = zstd::decode_all(frame)?;
+        let (layout, stream) = postcard::take_from_bytes(&bytes)?;
+        let batch = StreamReader::try_new(stream, None)?.next().ok_or("it has no statistics")??;
+        let schema = Schema::new(batch.schema().fields().iter().step_by(3).cloned().collect::<Vec<_>>());
+        let statistics = batch.columns().as_chunks().0.iter().map(|[min, max, null_counts]| ColumnStatistics {
+            min: min.clone(),
+            max: max.clone(),
+            null_counts: null_counts.as_primitive().clone(),
+        });
+        Ok(Index { layout, schema: Arc::new(schema), statistics: statistics.collect() })
+    }
+}

@@ -1,0 +1,173 @@
+//! Tables: files on disk, indexed once and then read a block at a time.
+//!
+//! **A block of a [`Table`] yields the same batches on every node, every time, or it fails.** The index fixes each
+//! file's size and time of change, each block's place, and each column's type. A read checks its file against the index
+//! before it starts and after it ends, and decides nothing from anything else.
+//!
+//! Blocks are numbered in the order in which they are stored: by path, with numbers compared as numbers, and then by
+//! place in the file. Together they hold every record once, and none has a weight of zero.
+
+mod batches;
+mod build;
+mod files;
+mod index;
+mod names;
+mod parquet;
+mod partitions;
+mod statistics;
+#[cfg(test)]
+mod tests;
+mod text;
+mod types;
+
+use std::fmt;
+
+use arrow::array::{RecordBatch, UInt64Array};
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use firstlight_model::api::{BlockReceipt, Column, TableDefinition, TableSummary};
+use firstlight_model::{BlockId, Failure, TableVersion};
+use xxhash_rust::xxh3::xxh3_128;
+
+pub use self::batches::{BATCH_ROWS, Batches};
+use self::build::BlockSizes;
+use self::index::Index;
+pub use self::names::Format;
+pub use self::statistics::ColumnStatistics;
+pub use self::types::{parse_schema, sql_type_name};
+
+/// The index of a table at one moment. It never changes, and holds no file open.
+///
+/// Methods that take a block or a column panic if the table has no such one.
+pub struct Table {
+    index: Index,
+    encoded: Bytes,
+    version: TableVersion,
+    row_counts: UInt64Array,
+}
+
+/// All that a block holds.
+#[derive(Debug)]
+pub struct BlockRows {
+    /// Its rows, as [`Table::batches`] yields them.
+    pub batches: Vec<RecordBatch>,
+    /// How many bad records were left out. It does not depend on which columns were read.
+    pub skipped_records: u64,
+}
+
+impl Table {
+    /// Lists and surveys the table's files, on many threads.
+    pub fn index(definition: &TableDefinition) -> Result<Table, Failure> {
+        Table::index_with(definition, BlockSizes::USUAL)
+    }
+
+    fn index_with(definition: &TableDefinition, sizes: BlockSizes) -> Result<Table, Failure> {
+        // Even the node that builds an index uses the decoded copy, so that all nodes hold just the same.
+        Table::from_bytes(&build::index(definition, sizes)?.encode()?)
+    }
+
+    /// The index, for storing and for sending to other nodes.
+    pub fn to_bytes(&self) -> Bytes {
+        self.encoded.clone()
+    }
+
+    /// The reverse of [`Table::to_bytes`]. It touches none of the table's files.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Table, Failure> {
+        let index = Index::decode(bytes)?;
+        let row_counts = match index.layout.format {
+            Format::Parquet => index.layout.blocks.iter().map(|block| block.weight).collect(),
+            Format::Csv | Format::JsonLines => UInt64Array::new_null(index.layout.blocks.len()),
+        };
+        Ok(Table { index, encoded: Bytes::copy_from_slice(bytes), version: TableVersion(xxh3_128(bytes)), row_counts })
+    }
+
+    /// The digest of [`Table::to_bytes`]. Indexing unchanged files again gives the same version.
+    pub fn version(&self) -> TableVersion {
+        self.version
+    }
+
+    /// What the table was indexed from.
+    pub fn definition(&self) -> &TableDefinition {
+        &self.index.layout.definition
+    }
+
+    /// The columns, all nullable. Those that only partition folders name come last, unless a schema placed them.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.index.schema
+    }
+
+    /// How the files are written.
+    pub fn format(&self) -> Format {
+        self.index.layout.format
+    }
+
+    /// What `firstlight table list` shows.
+    pub fn summary(&self, name: &str) -> TableSummary {
+        let layout = &self.index.layout;
+        let columns = self.schema().fields().iter();
+        TableSummary {
+            name: name.to_owned(),
+            path: layout.definition.path.clone(),
+            format: layout.format.to_string(),
+            columns: columns
+                .map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) })
+                .collect(),
+            files: layout.files.len() as u64,
+            blocks: layout.blocks.len() as u64,
+            bytes: layout.files.iter().map(|file| file.size_bytes).sum(),
+            rows: self.row_counts.iter().sum(),
+        }
+    }
+
+    /// Blocks are numbered from zero up to this.
+    pub fn block_count(&self) -> u32 {
+        self.index.layout.blocks.len() as u32
+    }
+
+    /// The block's rows, for Parquet; its bytes as stored, for text.
+    pub fn weight(&self, block: BlockId) -> u64 {
+        self.index.layout.blocks[block as usize].weight
+    }
+
+    /// Where the block is. If the table is one file, `file` is that file's name.
+    pub fn receipt(&self, block: BlockId) -> BlockReceipt {
+        let block = &self.index.layout.blocks[block as usize];
+        let file = self.index.layout.files[block.file as usize].path.clone();
+        match self.format() {
+            Format::Parquet => BlockReceipt::Rows { file, first_row: block.start, rows: block.weight },
+            Format::Csv | Format::JsonLines => BlockReceipt::Bytes { file, start: block.start, end: block.end() },
+        }
+    }
+
+    /// What is known of a column in each block, without reading it.
+    pub fn statistics(&self, column: usize) -> &ColumnStatistics {
+        &self.index.statistics[column]
+    }
+
+    /// The rows in each block; null for text.
+    pub fn row_counts(&self) -> &UInt64Array {
+        &self.row_counts
+    }
+
+    /// Decodes these columns of a block, in the order given, one batch at a time.
+    ///
+    /// **A `Utf8` column may come as `Dictionary(Int32, Utf8)`**, in some blocks and not in others. Every other column
+    /// has its type in [`Table::schema`]. Batches of a block share their dictionary's values where the file does.
+    /// With no columns, the batches carry only their row counts.
+    pub fn batches(&self, block: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
+        Batches::open(&self.index, block, columns)
+    }
+
+    /// Collects [`Table::batches`]. Prefer that where a block may be large: a compressed text file is one block.
+    pub fn read(&self, block: BlockId, columns: &[usize]) -> Result<BlockRows, Failure> {
+        let mut reader = self.batches(block, columns)?;
+        let batches = reader.by_ref().collect::<Result<_, _>>()?;
+        Ok(BlockRows { batches, skipped_records: reader.skipped_records() })
+    }
+}
+
+impl fmt::Debug for Table {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Table({} at {})", self.definition().path, self.version)
+    }
+}

@@ -1,0 +1,100 @@
+//! What a file's name says: whether it is data, how it is written, and where it comes in the table.
+
+use std::cmp::Ordering;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// How a table's files are written. They are all of one format, but may be compressed differently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    /// `.parquet`, `.parq` or `.pq`; or any file that starts as Parquet does and has no extension.
+    Parquet,
+    /// `.csv` or `.tsv`.
+    Csv,
+    /// `.jsonl`, `.ndjson` or `.json`: one object a line.
+    JsonLines,
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Format::Parquet => "parquet",
+            Format::Csv => "csv",
+            Format::JsonLines => "jsonl",
+        })
+    }
+}
+
+/// Compression of a whole file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Compression {
+    Gzip,
+    Zstd,
+    /// One that cannot be read. It is told apart so that its file is refused, and not passed over.
+    Other,
+}
+
+/// The end of a file's name.
+pub struct Suffix {
+    /// In lower case, without the compression's.
+    pub extension: Option<String>,
+    pub compression: Option<Compression>,
+}
+
+impl Suffix {
+    pub fn of(path: &str) -> Suffix {
+        let name = path.rsplit('/').next().unwrap_or(path).to_ascii_lowercase();
+        let mut extensions: Vec<&str> = name.split('.').skip(1).collect();
+        let compression = match extensions.last() {
+            Some(&("gz" | "gzip")) => Some(Compression::Gzip),
+            Some(&("zst" | "zstd")) => Some(Compression::Zstd),
+            Some(&("br" | "bz2" | "deflate" | "lz4" | "lzo" | "snappy" | "xz" | "zip")) => Some(Compression::Other),
+            _ => None,
+        };
+        if compression.is_some() {
+            extensions.pop();
+        }
+        Suffix { extension: extensions.pop().map(str::to_owned), compression }
+    }
+
+    pub fn format(&self) -> Option<Format> {
+        match self.extension.as_deref()? {
+            "parquet" | "parq" | "pq" => Some(Format::Parquet),
+            "csv" | "tsv" => Some(Format::Csv),
+            "jsonl" | "ndjson" | "json" => Some(Format::JsonLines),
+            _ => None,
+        }
+    }
+}
+
+/// Writers mark their markers and unfinished work with a dot or an underscore. A partition's name may start so too.
+pub fn is_hidden(name: &str) -> bool {
+    name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
+}
+
+/// Compares runs of digits as numbers, so that `part-2` comes before `part-10`, as it was written before it.
+pub fn natural_order(a: &str, b: &str) -> Ordering {
+    fn pieces(path: &str) -> impl Iterator<Item = (u8, usize, &[u8])> {
+        path.as_bytes().chunk_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit()).map(|piece| {
+            let significant = &piece[piece.iter().take_while(|&&byte| byte == b'0').count()..];
+            (if piece[0].is_ascii_digit() { b'0' } else { piece[0] }, significant.len(), significant)
+        })
+    }
+    pieces(a).cmp(pieces(b)).then_with(|| a.cmp(b))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_in_paths_are_compared_as_numbers() {
+        let ordered = ["d=9/p-0", "d=9/p-02", "d=9/p-2", "d=9/p-10", "d=9/p-a", "d=10/p-1", "e"];
+        for (i, a) in ordered.iter().enumerate() {
+            for (j, b) in ordered.iter().enumerate() {
+                assert_eq!(natural_order(a, b), i.cmp(&j), "{a} against {b}");
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Takes from a footer only those statistics that hold under the comparisons that queries make.
+
+use arrow::array::{ArrayRef, BooleanArray};
+use arrow::compute::nullif;
+use arrow::datatypes::Field;
+use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
+use parquet::basic::{ColumnOrder, SortOrder, Type};
+use parquet::errors::ParquetError;
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
+use parquet::file::statistics::Statistics;
+
+use crate::tables::ColumnStatistics;
+
+/// Longer strings would swell the index, and are seldom what a query filters on.
+const LONGEST_BOUND_BYTES: usize = 128;
+
+/// The statistics of a flat column, for blocks that are each so many rows of a row group.
+pub fn statistics(
+    metadata: &ParquetMetaData,
+    field: &Field,
+    leaf: usize,
+    blocks: &[(&RowGroupMetaData, u64)],
+) -> Result<ColumnStatistics, ParquetError> {
+    let file = metadata.file_metadata();
+    let groups = || blocks.iter().map(|(group, _)| *group);
+    let null_counts = blocks.iter().map(|&(group, rows)| null_count(group, leaf, rows)).collect();
+    let untrusted: BooleanArray =
+        groups().map(|group| Some(!has_true_bounds(group.column(leaf), field, file.column_order(leaf)))).collect();
+    if untrusted.false_count() == 0 {
+        return Ok(ColumnStatistics { null_counts, ..ColumnStatistics::unknown(field.data_type(), blocks.len()) });
+    }
+    let converter = StatisticsConverter::from_column_index(leaf, field, file.schema_descr())?;
+    let trusted = |bounds: ArrayRef| nullif(&bounds, &untrusted);
+    let (min, max) = (trusted(converter.row_group_mins(groups())?)?, trusted(converter.row_group_maxes(groups())?)?);
+    Ok(ColumnStatistics { min, max, null_counts })
+}
+
+/// Of a part of a row group, it is known only if the group has no nulls, or nothing else.
+fn null_count(group: &RowGroupMetaData, leaf: usize, rows: u64) -> Option<u64> {
+    let column = group.column(leaf);
+    if column.column_descr().max_def_level() == 0 {
+        return Some(0);
+    }
+    match column.statistics()?.null_count_opt()? {
+        nulls if nulls == 0 || rows == group.num_rows() as u64 => Some(nulls),
+        nulls => (nulls == group.num_rows() as u64).then_some(rows),
+    }
+}
+
+/// A string that its writer cut short is still a bound: the format has the writer round a maximum up.
+fn has_true_bounds(column: &ColumnChunkMetaData, field: &Field, order: ColumnOrder) -> bool {
+    let Some(statistics) = column.statistics() else { return false };
+    let (Some(min), Some(max)) = (statistics.min_bytes_opt(), statistics.max_bytes_opt()) else { return false };
+    if order == ColumnOrder::UNKNOWN || min.len().max(max.len()) > LONGEST_BOUND_BYTES {
+        return false;
+    }
+    // Old writers compared everything as signed, even unsigned numbers and the bytes of strings.
+    let is_signed_only = statistics.is_min_max_deprecated();
+    match column.column_type() {
+        Type::BOOLEAN => true,
+        Type::INT32 | Type::INT64 => !is_signed_only || !field.data_type().is_unsigned_integer(),
+        Type::INT96 => false,
+        Type::FLOAT | Type::DOUBLE => has_true_float_bounds(statistics),
+        Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY if is_signed_only || field.data_type().is_floating() => false,
+        Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY => match order.sort_order() {
+            SortOrder::UNDEFINED => false,
+            _ => field.data_type().is_numeric() || min <= max,
+        },
+    }
+}
+
+/// Writers leave NaN out of the bounds, but to a query it lies beyond them. And a zero may hide one of the other sign.
+fn has_true_float_bounds(statistics: &Statistics) -> bool {
+    let bounds = match statistics {
+        Statistics::Float(floats) => [floats.min_opt(), floats.max_opt()].map(|bound| bound.copied().map(f64::from)),
+        Statistics::Double(doubles) => [doubles.min_opt().copied(), doubles.max_opt().copied()],
+        _ => return false,
+    };
+    let [Some(min), Some(max)] = bounds else { return false };
+    let may_hide_a_zero = (min == 0.0 && min.is_sign_positive()) || (max == 0.0 && max.is_sign_negative());
+    statistics.nan_count_opt() == Some(0) && min <= max && !may_hide_a_zero
+}

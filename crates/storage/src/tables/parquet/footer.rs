@@ -1,0 +1,98 @@
+//! Parsed footers, and the process's cache of them. A footer is cached under its file's size and time of change, so a
+//! stale one is never found.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{DataType, Field, Schema};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::basic::Type;
+use parquet::errors::ParquetError;
+use parquet::file::metadata::{
+    ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData, ParquetStatisticsPolicy::SkipAll,
+};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use crate::tables::files::{FileIdentity, OpenFile};
+use crate::tables::types::TIMESTAMP;
+
+const CACHE_BYTES: u64 = 64 << 20;
+
+/// The cache takes one shard of its bytes for each 32 of these, and holds nothing that outweighs a shard.
+const EXPECTED_FOOTERS: usize = 64;
+
+static CACHE: LazyLock<Cache<FileIdentity, ArrowReaderMetadata, ByMemory>> =
+    LazyLock::new(|| Cache::with_weighter(EXPECTED_FOOTERS, CACHE_BYTES, ByMemory));
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<FileIdentity, ArrowReaderMetadata> for ByMemory {
+    fn weight(&self, _: &FileIdentity, footer: &ArrowReaderMetadata) -> u64 {
+        footer.metadata().memory_size() as u64
+    }
+}
+
+/// The footer with its statistics and counts of pages.
+pub fn for_survey(file: &OpenFile) -> Result<ArrowReaderMetadata, ParquetError> {
+    let footer = ArrowReaderMetadata::load(file, options().with_encoding_stats_as_mask(false))?;
+    retype(&footer, |_, _| None)
+}
+
+/// The footer without them, set to keep strings in their dictionaries.
+pub fn for_decoding(file: &OpenFile) -> Result<ArrowReaderMetadata, ParquetError> {
+    CACHE.get_or_insert_with(file.identity(), || {
+        let options = options().with_column_stats_policy(SkipAll).with_size_stats_policy(SkipAll);
+        let footer = ArrowReaderMetadata::load(file, options)?;
+        retype(&footer, |field, leaf| {
+            let groups = footer.metadata().row_groups();
+            let is_coded = groups.iter().all(|group| group.num_rows() == 0 || is_all_dictionary(group.column(leaf)));
+            (field.data_type() == &DataType::Utf8 && is_coded)
+                .then(|| DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8)))
+        })
+    })
+}
+
+/// Types come from Parquet's own schema. A writer's Arrow schema would add only layouts in memory, which we choose.
+fn options() -> ArrowReaderOptions {
+    ArrowReaderOptions::new().with_skip_arrow_metadata(true).with_offset_index_policy(PageIndexPolicy::Optional)
+}
+
+/// For each of the file's columns that is not nested, its place among the leaves.
+pub fn flat_leaves(metadata: &ParquetMetaData) -> Vec<Option<usize>> {
+    let schema = metadata.file_metadata().schema_descr();
+    let mut leaves = vec![None; schema.root_schema().get_fields().len()];
+    for (leaf, column) in schema.columns().iter().enumerate() {
+        if column.path().parts().len() == 1 && column.max_rep_level() == 0 {
+            leaves[schema.get_column_root_idx(leaf)] = Some(leaf);
+        }
+    }
+    leaves
+}
+
+/// Has flat columns decoded as the types that `choose` gives.
+fn retype(
+    footer: &ArrowReaderMetadata,
+    choose: impl Fn(&Field, usize) -> Option<DataType>,
+) -> Result<ArrowReaderMetadata, ParquetError> {
+    let fields = footer.schema().fields().iter().zip(flat_leaves(footer.metadata())).map(|(field, leaf)| {
+        let chosen = leaf.and_then(|leaf| match footer.parquet_schema().column(leaf).physical_type() {
+            // In nanoseconds, the default, the year 9999 would wrap around.
+            Type::INT96 => Some(TIMESTAMP),
+            _ => choose(field, leaf),
+        });
+        field.as_ref().clone().with_data_type(chosen.unwrap_or_else(|| field.data_type().clone()))
+    });
+    let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+    ArrowReaderMetadata::try_new(footer.metadata().clone(), options().with_schema(schema))
+}
+
+/// Writers give up on a dictionary that grows too large. Building one again from plain pages costs more than it saves.
+fn is_all_dictionary(column: &ColumnChunkMetaData) -> bool {
+    use parquet::basic::Encoding::{PLAIN_DICTIONARY, RLE_DICTIONARY};
+    let is_dictionary = |encoding| matches!(encoding, PLAIN_DICTIONARY | RLE_DICTIONARY);
+    match column.page_encoding_stats_mask() {
+        Some(data_pages) => data_pages.encodings().all(is_dictionary),
+        None => column.encodings().any(is_dictionary),
+    }
+}

@@ -1,0 +1,138 @@
+//! Surveys Parquet files from their footers alone, and finds one schema that holds them all.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use arrow::compute::can_cast_types;
+use arrow::datatypes::{DataType, Field, Fields, Schema};
+use firstlight_model::Failure;
+use parquet::basic::PageType;
+use parquet::errors::ParquetError;
+use parquet::file::metadata::ParquetMetaData;
+
+use super::{bounds, footer, guarded};
+use crate::tables::ColumnStatistics;
+use crate::tables::build::{FileSurvey, Listing, Survey, in_parallel};
+use crate::tables::files::OpenFile;
+use crate::tables::text::Dialects;
+use crate::tables::types::{sql_type_name, widen};
+
+pub fn survey(listing: &Listing) -> Result<Survey, Failure> {
+    let surveyed = in_parallel(listing.files, |entry| {
+        let file = listing.folder.open(entry)?;
+        if file.size_bytes() == 0 {
+            return Ok((Fields::empty(), FileSurvey::default()));
+        }
+        guarded(&file, || survey_file(&file, listing.sizes.parquet_rows))
+    })?;
+    let (schemas, files): (Vec<Fields>, Vec<FileSurvey>) = surveyed.into_iter().unzip();
+    let fields = match listing.declared {
+        Some(declared) => check_declared(declared, listing, &schemas)?,
+        None => unify(listing, &schemas)?,
+    };
+    Ok(Survey { fields, files, dialects: Dialects::default() })
+}
+
+fn survey_file(file: &OpenFile, block_rows: u64) -> Result<(Fields, FileSurvey), ParquetError> {
+    let footer = footer::for_survey(file)?;
+    let metadata = footer.metadata();
+    let mut survey = FileSurvey::default();
+    let mut groups_of_blocks = Vec::new();
+    let mut first_row = 0;
+    for group in 0..metadata.num_row_groups() {
+        let rows = metadata.row_group_num_rows(group)? as u64;
+        for block in split(first_row..first_row + rows, (rows / block_rows).min(affordable_parts(metadata, group))) {
+            groups_of_blocks.push((metadata.row_group(group), block.end - block.start));
+            survey.blocks.push(block);
+        }
+        first_row += rows;
+    }
+    if i64::try_from(first_row) != Ok(metadata.file_metadata().num_rows()) {
+        return Err(ParquetError::General("its row groups do not add up to its rows".to_owned()));
+    }
+    for (field, leaf) in footer.schema().fields().iter().zip(footer::flat_leaves(metadata)) {
+        let statistics = match leaf {
+            Some(leaf) => bounds::statistics(metadata, field, leaf, &groups_of_blocks)?,
+            None => ColumnStatistics::unknown(field.data_type(), survey.blocks.len()),
+        };
+        if survey.columns.insert(field.name().clone(), statistics).is_some() {
+            return Err(ParquetError::General(format!("it has two columns called {}", field.name())));
+        }
+    }
+    Ok((footer.schema().fields().clone(), survey))
+}
+
+fn split(rows: Range<u64>, parts: u64) -> impl Iterator<Item = Range<u64>> {
+    let step = (rows.end - rows.start).div_ceil(parts.max(1)).max(1);
+    rows.clone().step_by(step as usize).map(move |start| start..rows.end.min(start + step))
+}
+
+/// Each part of a row group decompresses about one page of every column that is not its own. This many parts keep that
+/// waste below what they decode to some purpose.
+fn affordable_parts(metadata: &ParquetMetaData, group: usize) -> u64 {
+    let page_index = metadata.page_index_for_row_group(group);
+    let (mut total_bytes, mut waste_bytes) = (0, 1);
+    for (leaf, column) in metadata.row_group(group).columns().iter().enumerate() {
+        // Without an index, pages are skipped by their headers, but those count rows only in a column of no lists.
+        let counted = column.page_encoding_stats().filter(|_| column.column_descr().max_rep_level() == 0);
+        let data_pages = counted.into_iter().flatten().filter(|pages| pages.page_type != PageType::DICTIONARY_PAGE);
+        let pages =
+            page_index.num_data_pages(leaf).unwrap_or(data_pages.map(|pages| pages.count.max(0) as usize).sum());
+        let bytes = column.uncompressed_size().max(0) as u64;
+        total_bytes += bytes;
+        waste_bytes += bytes / pages.max(1) as u64;
+    }
+    total_bytes / waste_bytes
+}
+
+/// Every column of any file, in the order in which they are first met, each in a type that holds all its values.
+fn unify(listing: &Listing, schemas: &[Fields]) -> Result<Vec<Field>, Failure> {
+    let mut fields: Vec<Field> = Vec::new();
+    let mut positions = HashMap::new();
+    for (file, schema) in listing.files.iter().zip(schemas) {
+        for field in schema {
+            let position = *positions.entry(field.name()).or_insert_with(|| {
+                fields.push(Field::new(field.name(), DataType::Null, true));
+                fields.len() - 1
+            });
+            let so_far = fields[position].data_type();
+            let wide = widen(so_far, field.data_type()).ok_or_else(|| {
+                Failure::Permanent(format!(
+                    "the column {} is {} in {}, but {} in the files before it: choose its type with --schema",
+                    field.name(),
+                    sql_type_name(field.data_type()),
+                    file.path,
+                    sql_type_name(so_far)
+                ))
+            })?;
+            fields[position].set_data_type(wide);
+        }
+    }
+    Ok(fields)
+}
+
+/// A declared schema picks columns by name, and casts them.
+fn check_declared(declared: &Schema, listing: &Listing, schemas: &[Fields]) -> Result<Vec<Field>, Failure> {
+    let has_no_columns = schemas.iter().all(|schema| schema.is_empty());
+    for field in declared.fields() {
+        let name = field.name();
+        let mut is_found = listing.partitions.iter().any(|partition| partition.name() == name);
+        for (file, schema) in listing.files.iter().zip(schemas) {
+            let Some((_, held)) = schema.find(name) else { continue };
+            is_found = true;
+            if !can_cast_types(held.data_type(), field.data_type()) {
+                let (held, wanted) = (sql_type_name(held.data_type()), sql_type_name(field.data_type()));
+                return Err(Failure::Permanent(format!(
+                    "the column {name} is {held} in {}, and cannot be read as {wanted}: change the schema",
+                    file.path
+                )));
+            }
+        }
+        if !is_found && !has_no_columns {
+            return Err(Failure::Permanent(format!(
+                "no file has a column called {name}: check its spelling and case, or leave out --schema"
+            )));
+        }
+    }
+    Ok(declared.fields().iter().map(|field| field.as_ref().clone()).collect())
+}

@@ -1,0 +1,58 @@
+//! Hive-style partitions: a folder called `day=2026-12-01` gives the files below it a column `day`.
+//!
+//! If a Parquet or CSV file has such a column of its own, that one is read. A file with neither has nulls there.
+
+use std::borrow::Cow;
+
+use arrow::array::{ArrayRef, StringArray, new_null_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field};
+use firstlight_model::Failure;
+use percent_encoding::percent_decode_str;
+
+use super::files::FileEntry;
+use super::text::Guesses;
+use super::types::sql_type_name;
+
+/// The columns that folders name, with the types that their values suggest.
+pub fn columns(files: &[FileEntry]) -> Vec<Field> {
+    let mut guesses = Guesses::default();
+    for (name, value) in files.iter().flat_map(|file| assignments(&file.path)) {
+        guesses.column(&name).see(value.as_deref());
+    }
+    let mut fields = guesses.into_fields();
+    // Such a value names something, as `version=1.10` does, more often than it measures.
+    for field in fields.iter_mut().filter(|field| field.data_type().is_floating()) {
+        field.set_data_type(DataType::Utf8);
+    }
+    fields
+}
+
+/// The one value, perhaps null, of a column that the file at `path` does not hold itself.
+pub fn constant(path: &str, field: &Field) -> Result<ArrayRef, Failure> {
+    let Some((_, Some(text))) = assignments(path).filter(|(name, _)| name == field.name()).last() else {
+        return Ok(new_null_array(field.data_type(), 1));
+    };
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    cast_with_options(&StringArray::from(vec![text.as_ref()]), field.data_type(), &strictly).map_err(|_| {
+        let (name, sql_type) = (field.name(), sql_type_name(field.data_type()));
+        Failure::Permanent(format!(
+            "{path} is in a folder that sets {name} to {text:?}, which is not a {sql_type}: \
+             rename the folder, or give the column another type with --schema"
+        ))
+    })
+}
+
+/// Whether a folder above the file at `path` gives the column a value.
+pub fn sets(path: &str, column: &str) -> bool {
+    assignments(path).any(|(name, _)| name == column)
+}
+
+fn assignments(path: &str) -> impl Iterator<Item = (Cow<'_, str>, Option<Cow<'_, str>>)> {
+    let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
+    folders.filter_map(|folder| folder.split_once('=')).filter(|(name, _)| !name.is_empty()).map(|(name, value)| {
+        let is_null = matches!(value, "__HIVE_DEFAULT_PARTITION__" | "NULL");
+        let decode = |text| percent_decode_str(text).decode_utf8_lossy();
+        (decode(name), (!is_null).then(|| decode(value)))
+    })
+}

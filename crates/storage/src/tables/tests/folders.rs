@@ -1,0 +1,142 @@
+//! Which files make a table, and what their folders add.
+
+use std::fs::{self, File};
+use std::time::SystemTime;
+
+use firstlight_model::api::BlockReceipt;
+
+use super::*;
+
+#[test]
+fn data_files_are_read_at_any_depth_in_natural_order_and_the_rest_are_left() {
+    let site = Site::new();
+    for (name, id) in [("b/c/part-10.parquet", 3), ("b/c/part-2.parquet", 2), ("a.PARQUET", 1), ("c/000000_0", 4)] {
+        site.write_parquet(name, vec![("id", integers([id]))]);
+    }
+    for name in ["_SUCCESS", ".a.parquet", "_temporary/0/a.parquet", "README.md", "LICENSE", "a.parquet.tmp"] {
+        site.write(name, "not data");
+    }
+    let table = site.index();
+    assert_eq!(rows(&table), ["1", "2", "3", "4"]);
+    assert_eq!(table.receipt(1), BlockReceipt::Rows { file: "b/c/part-2.parquet".into(), first_row: 0, rows: 1 });
+    let summary = table.summary("t");
+    assert_eq!((summary.format.as_str(), summary.files, summary.blocks, summary.rows), ("parquet", 4, 4, Some(4)));
+}
+
+#[test]
+fn a_table_of_one_file_names_that_file_and_takes_no_columns_from_the_folders_above() {
+    let mut site = Site::new();
+    site.definition.path = site.write("day=1/_a.csv", "n\n1\n").to_str().unwrap().to_owned();
+    let table = site.index();
+    assert_eq!(table.receipt(0), BlockReceipt::Bytes { file: "_a.csv".into(), start: 0, end: 4 });
+    assert_eq!((columns(&table).as_str(), table.weight(0), table.summary("t").rows), ("n BIGINT", 4, None));
+}
+
+#[test]
+fn data_that_cannot_be_read_is_refused_and_not_passed_over() {
+    for (names, phrase) in [
+        (&["a.csv", "b.jsonl"][..], "mixes formats"),
+        (&["a.csv", "b.csv.bz2"], "b.csv.bz2"),
+        (&["a.xlsx"], "cannot tell the format of a.xlsx"),
+    ] {
+        let site = Site::with_schema("n INT");
+        names.iter().for_each(|name| drop(site.write(name, "1\n")));
+        assert_permanent(site.try_index(), &[phrase]);
+    }
+    let mut site = Site::new();
+    site.definition.path += "/nowhere";
+    assert_permanent(site.try_index(), &["nowhere", "check the path"]);
+}
+
+#[test]
+fn empty_tables_have_columns_and_no_blocks() {
+    assert_permanent(Site::new().try_index(), &["--schema"]);
+    for name in ["_SUCCESS", "a.parquet", "a.csv", "a.jsonl"] {
+        let site = Site::with_schema("n INT, s TEXT");
+        site.write(name, "");
+        let table = site.index();
+        assert_eq!((columns(&table).as_str(), table.block_count()), ("n INTEGER, s VARCHAR", 0));
+        assert!(statistics(&table, 1).is_empty());
+    }
+    let site = Site::new();
+    site.write_parquet("a.parquet", vec![("n", integers([]))]);
+    assert_eq!((columns(&site.index()).as_str(), site.index().block_count()), ("n BIGINT", 0));
+}
+
+#[test]
+fn partition_folders_become_typed_columns_with_statistics() {
+    let site = Site::new();
+    site.write_parquet("day=2026-12-01/hour=9/to=New%20York/a.parquet", vec![("n", integers([1, 2]))]);
+    site.write_parquet("day=2026-12-01/hour=10/to=__HIVE_DEFAULT_PARTITION__/a.parquet", vec![("n", integers([3]))]);
+    site.write_parquet("late/a.parquet", vec![("n", integers([4])), ("hour", integers([23]))]);
+    let table = site.index();
+    assert_eq!(columns(&table), "n BIGINT, hour BIGINT, day DATE, to VARCHAR");
+    let expected = ["1|9|2026-12-01|New York", "2|9|2026-12-01|New York", "3|10|2026-12-01|NULL", "4|23|NULL|NULL"];
+    assert_eq!(rows(&table), expected);
+    assert_eq!(statistics(&table, 1), ["9..9/0", "10..10/0", "23..23/0"]);
+    assert_eq!(statistics(&table, 3), ["New York..New York/0", "NULL..NULL/1", "NULL..NULL/1"]);
+    assert_eq!(try_read(&table, &[2]).unwrap().0.len(), 4);
+}
+
+#[test]
+fn text_has_partitions_too_and_a_schema_may_type_them() {
+    for (name, record) in [("a.csv", "7\n"), ("a.jsonl.gz", "{\"n\": 7}\n")] {
+        let site = Site::with_schema("month SMALLINT, n INT");
+        site.write(&format!("_kind=x/month=03/{name}"), record);
+        let table = site.index();
+        assert_eq!(columns(&table), "month SMALLINT, n INTEGER, _kind VARCHAR");
+        assert_eq!(rows(&table), ["3|7|x"]);
+        assert_eq!([statistics(&table, 0), statistics(&table, 1)], [["3..3/0"], ["NULL..NULL/NULL"]]);
+
+        site.write(&format!("month=May/{name}"), record);
+        assert_permanent(site.try_index(), &["month=May", "SMALLINT"]);
+    }
+}
+
+#[test]
+fn the_version_follows_the_files_and_the_bytes_hold_the_whole_index() {
+    let site = Site::new();
+    let path = site.write_parquet("k=1/a.parquet", vec![("n", integers(0..5))]);
+    let table = site.index();
+    let copy = Table::from_bytes(&table.to_bytes()).unwrap();
+    assert_eq!(
+        (copy.version(), rows(&copy), statistics(&copy, 0)),
+        (table.version(), rows(&table), vec!["0..4/0".into()])
+    );
+    assert_eq!(site.index().version(), table.version());
+
+    File::options().write(true).open(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    assert_ne!(site.index().version(), table.version());
+
+    let mut bytes = table.to_bytes().to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    assert!(matches!(Table::from_bytes(&bytes), Err(Failure::Transient(_))));
+    bytes[7] += 1;
+    assert_permanent(Table::from_bytes(&bytes), &["version 2"]);
+}
+
+#[test]
+fn a_changed_or_missing_file_fails_by_name_even_when_no_column_is_read() {
+    for name in ["a.parquet", "a.csv"] {
+        let site = Site::new();
+        let path = match name {
+            "a.csv" => site.write(name, "n\n1\n"),
+            _ => site.write_parquet(name, vec![("n", integers([1]))]),
+        };
+        let table = site.index();
+        let started = table.batches(0, &[0]).unwrap();
+        let file = File::options().append(true).open(&path).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+
+        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        assert_permanent(started.collect::<Result<Vec<_>, _>>(), &[name, "has changed"]);
+        assert_permanent(table.read(0, &[]), &[name, "has changed", "firstlight table add"]);
+
+        (&file).write_all(b"2\n").unwrap();
+        file.set_modified(modified).unwrap();
+        assert_permanent(table.read(0, &[0]), &[name, "has changed"]);
+
+        fs::remove_file(path).unwrap();
+        assert_permanent(table.read(0, &[0]), &[name, "firstlight table add"]);
+    }
+}

@@ -1,0 +1,160 @@
+//! Parquet: columns, schemas that differ, statistics, large row groups and corruption.
+
+use ::parquet::basic::Compression;
+use ::parquet::file::properties::{EnabledStatistics, WriterPropertiesBuilder};
+use arrow::array::{AsArray, Float64Array, Int32Array, ListArray, StringArray, UInt32Array};
+use arrow::datatypes::{DataType, Int32Type};
+use firstlight_model::api::BlockReceipt;
+use firstlight_model::mix;
+
+use super::*;
+use crate::tables::BATCH_ROWS;
+
+fn strings<Text: AsRef<str>>(values: impl IntoIterator<Item = Text>) -> ArrayRef {
+    Arc::new(StringArray::from_iter_values(values))
+}
+
+fn groups_of(rows: usize) -> WriterPropertiesBuilder {
+    WriterProperties::builder().set_max_row_group_row_count(Some(rows))
+}
+
+#[test]
+fn a_block_is_a_row_group_read_in_batches_of_the_columns_asked_for() {
+    let site = Site::new();
+    let names = strings((0..12_000).map(|n| format!("D{}", n % 3)));
+    site.write_parquet_with("a.parquet", vec![("n", integers(0..12_000)), ("depot", names)], groups_of(10_000).build());
+    let table = site.index();
+    assert_eq!(table.receipt(1), BlockReceipt::Rows { file: "a.parquet".into(), first_row: 10_000, rows: 2_000 });
+    assert_eq!(table.row_counts().values(), &[10_000, 2_000]);
+    assert_eq!(try_read(&table, &[1, 0, 1]).unwrap().0[10_001], "D2|10001|D2");
+    for columns in [&[][..], &[1]] {
+        let sizes: Vec<usize> = table.read(0, columns).unwrap().batches.iter().map(RecordBatch::num_rows).collect();
+        assert_eq!(sizes, [BATCH_ROWS, 10_000 - BATCH_ROWS]);
+    }
+}
+
+#[test]
+fn strings_stay_in_their_dictionary_unless_the_writer_gave_it_up() {
+    let site = Site::new();
+    let few = strings((0..10_000).map(|n| format!("D{}", n % 3)));
+    let many = strings((0..10_000).map(|n| format!("S{n}")));
+    let properties = WriterProperties::builder().set_dictionary_page_size_limit(1000).build();
+    site.write_parquet_with("a.parquet", vec![("few", few), ("many", many)], properties);
+    let table = site.index();
+    assert_eq!(table.schema().field(0).data_type(), &DataType::Utf8);
+
+    let batches = table.read(0, &[0, 1]).unwrap().batches;
+    let dictionary = |batch: usize| batches[batch].column(0).as_dictionary::<Int32Type>().values().to_data();
+    assert!(dictionary(0).len() == 3 && dictionary(0).ptr_eq(&dictionary(1)));
+    assert_eq!(batches[0].column(1).data_type(), &DataType::Utf8);
+    assert_eq!(rows(&table)[9_999], "D0|S9999");
+}
+
+#[test]
+fn files_whose_columns_differ_are_read_as_one_table() {
+    let site = Site::new();
+    let lists = ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1), None])]);
+    let narrow = Arc::new(Int32Array::from(vec![-1]));
+    site.write_parquet("a.parquet", vec![("tags", Arc::new(lists)), ("n", narrow), ("s", strings(["x"]))]);
+    site.write_parquet("b.parquet", vec![("new", integers([5])), ("n", integers([1 << 40]))]);
+    let table = site.index();
+    assert_eq!(columns(&table), "tags INTEGER[], n BIGINT, s VARCHAR, new BIGINT");
+    assert_eq!(rows(&table), ["[1, NULL]|-1|x|NULL", "NULL|1099511627776|NULL|5"]);
+    assert_eq!(statistics(&table, 0), ["NULL..NULL/NULL", "NULL..NULL/1"]);
+    assert_eq!(statistics(&table, 1), ["-1..-1/0", "1099511627776..1099511627776/0"]);
+
+    site.write_parquet("c.parquet", vec![("n", strings(["7"]))]);
+    assert_permanent(site.try_index(), &["column n is VARCHAR in c.parquet", "BIGINT"]);
+}
+
+#[test]
+fn a_schema_picks_and_casts_columns_and_keeps_only_bounds_that_survive_the_cast() {
+    let mut site = Site::with_schema("n VARCHAR, big TINYINT");
+    site.write_parquet(
+        "a.parquet",
+        vec![("big", integers([1, 300])), ("x", integers([0, 0])), ("n", integers([9, 10]))],
+    );
+    let table = site.index();
+    assert_eq!(try_read(&table, &[0]).unwrap().0, ["9", "10"]);
+    assert_eq!(statistics(&table, 0), ["NULL..NULL/0"]);
+    assert_permanent(table.read(0, &[1]), &["a.parquet", "column big"]);
+
+    site.definition.schema = Some("typo INT".into());
+    assert_permanent(site.try_index(), &["typo"]);
+}
+
+#[test]
+fn statistics_are_true_or_null() {
+    let site = Site::new();
+    let floats = Float64Array::from(vec![Some(1.0), Some(f64::NAN), Some(2.0), None]);
+    let unsigned = UInt32Array::from(vec![1, u32::MAX, 2, 3]);
+    let columns: Vec<(&str, ArrayRef)> = vec![
+        ("float", Arc::new(floats)),
+        ("unsigned", Arc::new(unsigned)),
+        ("cut", strings(["aaaa", "azzz", "b", "é"])),
+        ("without", integers(0..4)),
+    ];
+    let properties = groups_of(2)
+        .set_statistics_truncate_length(Some(2))
+        .set_column_statistics_enabled("without".into(), EnabledStatistics::None);
+    site.write_parquet_with("a.parquet", columns, properties.build());
+    let table = site.index();
+    assert_eq!(statistics(&table, 0), ["NULL..NULL/0", "2.0..2.0/1"]);
+    assert_eq!(statistics(&table, 1), ["1..4294967295/0", "2..3/0"]);
+    assert_eq!(statistics(&table, 2), ["aa..a{/0", "b..é/0"]);
+    assert_eq!(statistics(&table, 3), ["NULL..NULL/0", "NULL..NULL/0"]);
+}
+
+#[test]
+fn a_large_row_group_is_split_only_if_its_pages_are_small() {
+    let write = |page_rows: usize, has_index: bool| {
+        let mut site = Site::new();
+        site.sizes.parquet_rows = 1000;
+        let holes = Int32Array::from_iter((0..7000).map(|n| (n % 5 != 0).then_some(n)));
+        let names = strings((0..7000).map(|n| format!("D{}", n % 7)));
+        let properties = groups_of(4321)
+            .set_write_batch_size(50)
+            .set_data_page_row_count_limit(page_rows)
+            .set_statistics_enabled(EnabledStatistics::Chunk)
+            .set_offset_index_disabled(!has_index);
+        let columns = vec![("n", integers(0..7000)), ("holes", Arc::new(holes) as ArrayRef), ("depot", names)];
+        site.write_parquet_with("a.parquet", columns, properties.build());
+        let table = site.index();
+        (table.row_counts().values().to_vec(), rows(&table), statistics(&table, 1))
+    };
+    let (sizes, whole, statistics) = write(10_000, true);
+    assert_eq!((sizes, statistics[0].as_str()), (vec![4321, 2679], "1..4319/865"));
+    for has_index in [true, false] {
+        let (sizes, split, statistics) = write(150, has_index);
+        assert_eq!((sizes, statistics[3].as_str()), (vec![1081, 1081, 1081, 1078, 1340, 1339], "1..4319/NULL"));
+        assert_eq!(split, whole);
+    }
+}
+
+#[test]
+fn no_corruption_does_worse_than_fail_with_the_name_of_the_file() {
+    let site = Site::new();
+    let columns = || vec![("n", integers(0..300)), ("depot", strings((0..300).map(|n| format!("D{}", n % 7))))];
+    let mut failures = 0;
+    for compression in [Compression::UNCOMPRESSED, Compression::ZSTD(Default::default())] {
+        let properties = groups_of(200).set_compression(compression).build();
+        let sound = fs::read(site.write_parquet_with("a.parquet", columns(), properties)).unwrap();
+        for seed in 0..1000 {
+            let mut bytes = sound.clone();
+            bytes[mix(seed, 0) as usize % sound.len()] ^= 1 << (mix(seed, 1) % 8);
+            // Each has a name of its own, since two writes may get one time of change, and footers are cached.
+            let name = format!("{compression}-{seed}.parquet");
+            let definition =
+                TableDefinition { path: site.write(&name, bytes).display().to_string(), ..Default::default() };
+            let all_columns = |table: &Table| (0..table.schema().fields().len()).collect::<Vec<_>>();
+            match Table::index(&definition).and_then(|table| try_read(&table, &all_columns(&table))) {
+                Ok((rows, _)) => assert_eq!(rows.len(), 300, "{name}"),
+                failed => {
+                    failures += 1;
+                    assert_permanent(failed, &[&name]);
+                }
+            }
+        }
+    }
+    assert!(failures > 200, "only {failures} flips were noticed");
+}

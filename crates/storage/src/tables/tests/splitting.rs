@@ -1,0 +1,99 @@
+//! However text is split, every record is read once.
+
+use firstlight_model::api::BlockReceipt;
+use firstlight_model::mix;
+
+use super::*;
+
+struct Dice {
+    seed: u64,
+    throws: u64,
+}
+
+impl Dice {
+    fn below(&mut self, limit: usize) -> usize {
+        self.throws += 1;
+        mix(self.seed, self.throws) as usize % limit
+    }
+
+    fn awkward_text(&mut self) -> String {
+        const PIECES: [&str; 11] = ["a", "é", " ", ",", "\t", "\"", "\"\"", "\n", "\r\n", "\n1,\"x\",y\n", "\u{feff}"];
+        (0..self.below(5)).map(|_| PIECES[self.below(PIECES.len())]).collect()
+    }
+
+    /// Quotes are left off where they may be, even around text that has a quote in its middle.
+    fn csv_field(&mut self, text: &str, delimiter: char) -> String {
+        let needs_quotes = text.starts_with('"') || text.contains([delimiter, '\n']);
+        if needs_quotes || self.below(4) == 0 { format!("\"{}\"", text.replace('"', "\"\"")) } else { text.to_owned() }
+    }
+}
+
+#[test]
+fn tiny_blocks_of_awkward_text_hold_every_record_once() {
+    for seed in 0..600 {
+        let mut dice = Dice { seed, throws: 0 };
+        let (name, delimiter) = [("a.csv", Some(',')), ("a.tsv", Some('\t')), ("a.jsonl", None)][dice.below(3)];
+        let newline = ["\n", "\r\n"][dice.below(2)];
+        let mut lines = Vec::new();
+        if let Some(delimiter) = delimiter.filter(|_| dice.below(2) == 0) {
+            lines.push(format!("\"a\"{delimiter}id{delimiter}b"));
+        }
+        let mut expected = Vec::new();
+        for id in 0..dice.below(30) {
+            // The first character of a file cannot be told from a byte order mark, and a lone letter from a header.
+            let a = if id == 0 { format!("{}first", ["", "\n"][dice.below(2)]) } else { dice.awkward_text() };
+            let b = dice.awkward_text();
+            lines.push(match delimiter {
+                Some(by) => format!("{}{by}{id}{by}{}", dice.csv_field(&a, by), dice.csv_field(&b, by)),
+                None => serde_json::json!({"a": a, "id": id, "b": b}).to_string(),
+            });
+            let [a, b] = [a, b].map(|text| if text.is_empty() && delimiter.is_some() { "NULL".into() } else { text });
+            expected.push(format!("{a}|{id}|{b}"));
+            if dice.below(10) == 0 {
+                lines.push(String::new());
+            }
+        }
+        let text =
+            format!("{}{}{}", ["", "\u{feff}"][dice.below(2)], lines.join(newline), ["", newline][dice.below(2)]);
+
+        let mut site = Site::with_schema("a TEXT, id INT, b TEXT");
+        site.sizes.text_bytes = 1 + dice.below(40) as u64;
+        site.write(name, &text);
+        let table = site.index();
+        assert_eq!(try_read(&table, &[0, 1, 2]), Ok((expected.clone(), 0)), "seed {seed}: {text:?}");
+        assert!(table.block_count() as usize >= expected.len() / 10, "seed {seed} was hardly split");
+
+        let mut covered = 0;
+        for block in 0..table.block_count() {
+            let BlockReceipt::Bytes { start, end, .. } = table.receipt(block) else { panic!("text has bytes") };
+            assert!(start == covered && end > start && table.weight(block) == end - start, "seed {seed}");
+            covered = end;
+        }
+        assert_eq!(covered, text.len() as u64, "seed {seed}");
+    }
+}
+
+#[test]
+fn even_in_noise_the_records_and_the_bad_ones_do_not_depend_on_the_split() {
+    for seed in 0..300 {
+        let mut dice = Dice { seed, throws: 0 };
+        let noise: Vec<u8> = (0..200).map(|_| b"\"\",,\n\n\raab\xff"[dice.below(11)]).collect();
+        let mut site = Site::with_schema("x TEXT, y TEXT");
+        site.definition.skip_bad_records = true;
+        site.write("a.csv", noise);
+        let whole = site.try_index().and_then(|table| try_read(&table, &[0, 1]));
+        site.sizes.text_bytes = 1 + dice.below(20) as u64;
+        assert_eq!(site.try_index().and_then(|table| try_read(&table, &[0, 1])), whole, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_quoted_field_may_be_longer_than_a_block_and_than_any_buffer() {
+    let mut site = Site::with_schema("id INT, note TEXT");
+    site.sizes.text_bytes = 1000;
+    let note = "7,\"\"\n".repeat(100_000);
+    site.write("a.csv", format!("1,\"{note}\"\n2,b\n"));
+    let table = site.index();
+    assert_eq!(table.block_count(), 2);
+    assert_eq!(rows(&table), [format!("1|{}", note.replace("\"\"", "\"")), "2|b".to_owned()]);
+}

@@ -1,0 +1,139 @@
+//! CSV and JSON lines: types, headers, compression and bad records.
+
+use super::*;
+use crate::tables::BATCH_ROWS;
+
+#[test]
+fn csv_types_are_inferred_from_every_file_and_columns_are_matched_by_name() {
+    let site = Site::new();
+    site.write("a.csv", "n,kg,ok,day,at,zip,none\n1,2,true,2026-12-01,2026-12-01,00501,\n");
+    site.write("b.csv.gz", "kg;n;at\n2.5;-7;2026-12-01T10:00:00.25+01:00\n");
+    site.write("c.tsv.zst", "zip\textra\n10001\t\"a,\tb\"");
+    let table = site.index();
+    let expected = "n BIGINT, kg DOUBLE, ok BOOLEAN, day DATE, at TIMESTAMP, zip VARCHAR, none VARCHAR, extra VARCHAR";
+    assert_eq!(columns(&table), expected);
+    let expected = [
+        "1|2.0|true|2026-12-01|2026-12-01T00:00:00|00501|NULL|NULL",
+        "-7|2.5|NULL|NULL|2026-12-01T09:00:00.250|NULL|NULL|NULL",
+        "NULL|NULL|NULL|NULL|NULL|10001|NULL|a,\tb",
+    ];
+    assert_eq!(rows(&table), expected);
+}
+
+#[test]
+fn json_types_are_inferred_and_keys_may_be_missing_or_in_any_order() {
+    let site = Site::new();
+    let lines = [
+        r#"{"n": 1, "code": "12", "at": "2026-12-01 10:00:00", "tags": [1, {"a": 2}]}"#,
+        r#"{"code": "\u00e9\n", "n": 7, "n": 2.5, "at": null, "ok": true}"#,
+        "{}",
+    ];
+    site.write("a.ndjson", lines.join("\n"));
+    let table = site.index();
+    assert_eq!(columns(&table), "n DOUBLE, code VARCHAR, at TIMESTAMP, tags VARCHAR, ok BOOLEAN");
+    let expected =
+        [r#"1.0|12|2026-12-01T10:00:00|[1, {"a": 2}]|NULL"#, "2.5|é\n|NULL|NULL|true", "NULL|NULL|NULL|NULL|NULL"];
+    assert_eq!(rows(&table), expected);
+
+    site.write("a.ndjson", "[\n{\"n\": 1},\n]");
+    assert_permanent(site.try_index(), &["a.ndjson, line 1", "one JSON object on one line"]);
+}
+
+#[test]
+fn declared_types_are_parsed_exactly() {
+    let schema = "d DECIMAL(20,2), u BIGINT UNSIGNED, r REAL, b BOOLEAN, t TIME, z TIMESTAMPTZ, day DATE, s SMALLINT";
+    let csv = "123456789012345678.91,18446744073709551615,0.1,f,10:30:00,2026-12-01 10:00:00-02:00,9999-12-31, -5 ";
+    let json = r#"{"d": 123456789012345678.91, "u": 18446744073709551615, "r": 0.1, "b": false, "t": "10:30:00",
+        "z": "2026-12-01T12:00:00Z", "DAY": "9999-12-31", "s": "-5", "other": 1}"#;
+    for (name, text) in [("a.csv", csv.to_owned()), ("a.jsonl", json.replace('\n', ""))] {
+        let site = Site::with_schema(schema);
+        site.write(name, text);
+        let row = "123456789012345678.91|18446744073709551615|0.1|false|10:30:00|2026-12-01T12:00:00Z|9999-12-31|-5";
+        assert_eq!(rows(&site.index()), [row]);
+    }
+}
+
+#[test]
+fn a_header_is_told_from_a_record() {
+    for (schema, text, expected) in [
+        (Some("s TEXT, n INT"), "x,1\ny,2", &["x|1", "y|2"][..]),
+        (Some("s TEXT, n INT"), "s,1\ny,2", &["s|1", "y|2"]),
+        (Some("s TEXT, n INT"), "\nN,other,S\n1,_,x", &["x|1"]),
+        (Some("s TEXT, n INT"), "name,count\nx,1", &["x|1"]),
+        (Some("s TEXT, n INT"), "n\n1", &["NULL|1"]),
+        (Some("s TEXT, n INT"), "s,n\n", &[]),
+        (Some("s TEXT, n INT"), "a;b;c,1\n", &["a;b;c|1"]),
+        (Some("n INT"), "n\n1\n\n2\n", &["1", "NULL", "2"]),
+        (None, "x,1\ny,2", &["x|1", "y|2"]),
+        (None, "id,2026\n1,2", &["1|2"]),
+        (None, "a,a,\nx,y,z", &["x|y|z"]),
+    ] {
+        let mut site = Site::new();
+        site.definition.schema = schema.map(str::to_owned);
+        site.sizes.text_bytes = 1;
+        site.write("a.csv", text);
+        assert_eq!(rows(&site.index()), expected, "{text:?}");
+    }
+    let site = Site::new();
+    site.write("1.csv", "s,n\nx,1\n");
+    site.write("2.csv", "y,2\n");
+    assert_eq!(rows(&site.index()), ["x|1", "y|2"]);
+}
+
+#[test]
+fn a_bad_record_fails_with_its_line_or_is_counted_whichever_columns_are_read() {
+    let csv = |bad: &[u8]| [b"s,n\n\"two\nlines\",1\n\n", bad, b"\nlast,2\n"].concat();
+    let json =
+        |bad: &[u8]| [b"{\"s\": \"two\\nlines\", \"n\": 1}\n\n\n\n", bad, b"\n{\"s\": \"last\", \"n\": 2}"].concat();
+    for (name, text, why) in [
+        ("a.csv", csv(b"x,1.5"), "n is \"1.5\", which is not of type INTEGER"),
+        ("a.csv", csv(b"x,3000000000"), "3000000000"),
+        ("a.csv.gz", csv(b"x"), "1 fields, not 2"),
+        ("a.csv", csv(b"x,1,2"), "3 fields, not 2"),
+        ("a.csv", csv(b"\xff,1"), "UTF-8"),
+        ("a.jsonl", json(b"{\"s\": \"x\", \"n\": \"one\"}"), "n is \"one\""),
+        ("a.jsonl.zst", json(b"{\"s\": \"x\", \"n\": 1"), "JSON"),
+        ("a.jsonl", json(b"{\"s\": \"x\"} {}"), "JSON"),
+        ("a.jsonl", json(b"7"), "JSON"),
+    ] {
+        let mut site = Site::with_schema("s TEXT, n INT");
+        site.write(name, text);
+        for block_bytes in [1, 1000] {
+            site.sizes.text_bytes = block_bytes;
+            site.definition.skip_bad_records = false;
+            assert_permanent(try_read(&site.index(), &[]), &[&format!("{name}, line 5: "), why]);
+            site.definition.skip_bad_records = true;
+            assert_eq!(try_read(&site.index(), &[0]).unwrap(), (vec!["two\nlines".into(), "last".into()], 1));
+            assert_eq!(try_read(&site.index(), &[]).unwrap(), (vec![String::new(); 2], 1));
+        }
+    }
+}
+
+#[test]
+fn an_unclosed_quote_is_skipped_only_if_it_hides_no_other_lines() {
+    let mut site = Site::with_schema("n INT, s TEXT");
+    site.definition.skip_bad_records = true;
+    site.write("a.csv", "1,a\n2,\"cut sh");
+    assert_eq!(try_read(&site.index(), &[0]).unwrap(), (vec!["1".into()], 1));
+    site.write("a.csv", "1,a\n2,\"b\n3,c\n");
+    assert_permanent(try_read(&site.index(), &[0]), &["a.csv, line 2", "never closed"]);
+}
+
+#[test]
+fn a_compressed_file_is_one_block_of_all_its_members_and_fails_if_it_is_cut_short() {
+    for name in ["a.jsonl.gz", "a.jsonl.zst"] {
+        let mut site = Site::with_schema("n INT");
+        site.sizes.text_bytes = 100;
+        site.definition.skip_bad_records = true;
+        let path = site.write(name, (0..5000).map(|n| format!("{{\"n\": {n}}}\n")).collect::<String>());
+        let twice = fs::read(&path).unwrap().repeat(2);
+        fs::write(&path, &twice).unwrap();
+        let table = site.index();
+        assert_eq!((table.block_count(), table.weight(0)), (1, twice.len() as u64));
+        let sizes: Vec<usize> = table.read(0, &[0]).unwrap().batches.iter().map(RecordBatch::num_rows).collect();
+        assert_eq!(sizes, [BATCH_ROWS, 10_000 - BATCH_ROWS]);
+
+        fs::write(&path, &twice[..twice.len() - 20]).unwrap();
+        assert_permanent(site.index().read(0, &[0]), &[name, "corrupt"]);
+    }
+}

@@ -1,0 +1,130 @@
+//! Parses text into one column of a batch. Unlike Arrow's builders, it can take back the values of a bad record.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::compute::cast;
+use arrow::compute::kernels::cast_utils::{Parser, parse_decimal, string_to_datetime};
+use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Time64MicrosecondType};
+use arrow::error::ArrowError;
+use chrono::Utc;
+
+pub struct Column {
+    data_type: DataType,
+    is_valid: Vec<bool>,
+    values: Values,
+}
+
+/// Each type is held in the widest of its kind, and cast when the batch is full.
+enum Values {
+    Integers(Vec<i64>),
+    Floats(Vec<f64>),
+    Decimals { values: Vec<i128>, digits: u8, scale: i8 },
+    Texts { bytes: Vec<u8>, offsets: Vec<i32> },
+}
+
+impl Column {
+    pub fn new(data_type: &DataType) -> Column {
+        let values = match *data_type {
+            DataType::Utf8 => Values::Texts { bytes: Vec::new(), offsets: vec![0] },
+            DataType::Float32 | DataType::Float64 => Values::Floats(Vec::new()),
+            DataType::Decimal128(digits, scale) => Values::Decimals { values: Vec::new(), digits, scale },
+            DataType::UInt64 => Values::Decimals { values: Vec::new(), digits: 20, scale: 0 },
+            _ => Values::Integers(Vec::new()),
+        };
+        Column { data_type: data_type.clone(), is_valid: Vec::new(), values }
+    }
+
+    pub fn data_type(&self) -> &DataType {
+        &self.data_type
+    }
+
+    pub fn len(&self) -> usize {
+        self.is_valid.len()
+    }
+
+    /// Adds a value or a null. Returns false, and adds nothing, if the text is not of the column's type.
+    #[must_use]
+    pub fn push(&mut self, text: Option<&str>) -> bool {
+        let Some(text) = text else {
+            self.resize(self.len() + 1);
+            return true;
+        };
+        let (data_type, trimmed) = (&self.data_type, text.trim_ascii());
+        let pushed = match &mut self.values {
+            Values::Texts { bytes, offsets } => {
+                bytes.extend_from_slice(text.as_bytes());
+                i32::try_from(bytes.len()).ok().map(|end| offsets.push(end))
+            }
+            Values::Integers(values) => parse_integer(data_type, trimmed).map(|value| values.push(value)),
+            Values::Floats(values) => parse_float(data_type, trimmed).map(|value| values.push(value)),
+            Values::Decimals { values, .. } if data_type == &DataType::UInt64 => {
+                trimmed.parse::<u64>().ok().map(|value| values.push(value.into()))
+            }
+            Values::Decimals { values, digits, scale } => {
+                parse_decimal::<Decimal128Type>(trimmed, *digits, *scale).ok().map(|value| values.push(value))
+            }
+        };
+        pushed.map(|()| self.is_valid.push(true)).is_some()
+    }
+
+    /// Drops the values past `rows`, or adds nulls up to there.
+    pub fn resize(&mut self, rows: usize) {
+        self.is_valid.resize(rows, false);
+        match &mut self.values {
+            Values::Integers(values) => values.resize(rows, 0),
+            Values::Floats(values) => values.resize(rows, 0.0),
+            Values::Decimals { values, .. } => values.resize(rows, 0),
+            Values::Texts { bytes, offsets } => {
+                offsets.resize(rows + 1, bytes.len() as i32);
+                bytes.truncate(offsets[rows] as usize);
+            }
+        }
+    }
+
+    /// Takes all the values out.
+    pub fn finish(&mut self) -> Result<ArrayRef, ArrowError> {
+        let nulls = Some(NullBuffer::from(take(&mut self.is_valid))).filter(|nulls| nulls.null_count() > 0);
+        let widest: ArrayRef = match &mut self.values {
+            Values::Integers(values) => Arc::new(Int64Array::new(take(values).into(), nulls)),
+            Values::Floats(values) => Arc::new(Float64Array::new(take(values).into(), nulls)),
+            Values::Decimals { values, digits, scale } => {
+                Arc::new(Decimal128Array::new(take(values).into(), nulls).with_precision_and_scale(*digits, *scale)?)
+            }
+            Values::Texts { bytes, offsets } => {
+                let offsets = OffsetBuffer::new(std::mem::replace(offsets, vec![0]).into());
+                Arc::new(StringArray::try_new(offsets, take(bytes).into(), nulls)?)
+            }
+        };
+        cast(&widest, &self.data_type)
+    }
+}
+
+/// Parses any type that Arrow holds as an integer. A timestamp with an offset is moved to UTC.
+pub fn parse_integer(data_type: &DataType, text: &str) -> Option<i64> {
+    let is_any_of = |words: [&str; 4]| words.iter().any(|word| text.eq_ignore_ascii_case(word));
+    match data_type {
+        DataType::Boolean if is_any_of(["true", "t", "yes", "1"]) => Some(1),
+        DataType::Boolean if is_any_of(["false", "f", "no", "0"]) => Some(0),
+        DataType::Int8 => text.parse::<i8>().ok().map(i64::from),
+        DataType::Int16 => text.parse::<i16>().ok().map(i64::from),
+        DataType::Int32 => text.parse::<i32>().ok().map(i64::from),
+        DataType::Int64 => text.parse().ok(),
+        DataType::UInt8 => text.parse::<u8>().ok().map(i64::from),
+        DataType::UInt16 => text.parse::<u16>().ok().map(i64::from),
+        DataType::UInt32 => text.parse::<u32>().ok().map(i64::from),
+        DataType::Date32 => Date32Type::parse(text).map(i64::from),
+        DataType::Time64(_) if text.contains(':') => Time64MicrosecondType::parse(text),
+        DataType::Timestamp(..) => string_to_datetime(&Utc, text).ok().map(|time| time.timestamp_micros()),
+        _ => None,
+    }
+}
+
+fn parse_float(data_type: &DataType, text: &str) -> Option<f64> {
+    match data_type {
+        DataType::Float32 => text.parse::<f32>().ok().map(f64::from),
+        _ => text.parse().ok(),
+    }
+}

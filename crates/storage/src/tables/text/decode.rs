@@ -1,0 +1,150 @@
+//! Decodes one block of text. Between records, all its columns have the same length.
+
+use arrow::array::ArrayRef;
+use firstlight_model::Failure;
+
+use super::Dialect;
+use super::column::Column;
+use super::csv::CsvParser;
+use super::json::for_each_member;
+use super::records::{Record, Records};
+use crate::tables::batches::{BATCH_ROWS, Decoder};
+use crate::tables::files::OpenFile;
+use crate::tables::index::{Block, Index};
+use crate::tables::types::sql_type_name;
+
+/// Keeps a batch of long records well within the 2 GiB that Arrow's strings can address.
+const BATCH_BYTES: usize = 64 << 20;
+
+const SHOWN_CHARACTERS: usize = 60;
+
+pub const BAD_RECORD_ADVICE: &str =
+    "Fix the record, or run `firstlight table add` again with other types in --schema, or with --skip-bad-records";
+
+/// Starts to decode those of the table's `columns` that the file holds.
+pub fn open(file: &OpenFile, index: &Index, block: Block, columns: &[usize]) -> Result<Box<dyn Decoder>, Failure> {
+    let dialect = index.layout.dialects.of(block.file).clone();
+    let held = dialect.columns.iter().map(|name| index.schema.fields().find(name));
+    let wanted = held.clone().enumerate().filter(|(_, found)| found.is_some_and(|(at, _)| columns.contains(&at)));
+    Ok(Box::new(TextDecoder {
+        file: file.clone(),
+        records: Records::open(file, block.start..block.end(), dialect.delimiter)?,
+        csv: dialect.delimiter.map(CsvParser::new),
+        wanted: wanted.map(|(position, _)| position).collect(),
+        columns: held.map(|found| found.map(|(_, field)| Column::new(field.data_type()))).collect(),
+        dialect,
+        skips_bad_records: index.layout.definition.skip_bad_records,
+        skipped_records: 0,
+    }))
+}
+
+struct TextDecoder {
+    file: OpenFile,
+    records: Records,
+    dialect: Dialect,
+    csv: Option<CsvParser>,
+    /// One for each of the dialect's. None where the table leaves a field out.
+    columns: Vec<Option<Column>>,
+    /// Positions in `columns`.
+    wanted: Vec<usize>,
+    skips_bad_records: bool,
+    skipped_records: u64,
+}
+
+impl Decoder for TextDecoder {
+    fn position(&self, name: &str) -> Option<usize> {
+        self.wanted.iter().position(|&position| self.dialect.columns[position] == name)
+    }
+
+    fn next_rows(&mut self) -> Result<Option<(usize, Vec<ArrayRef>)>, Failure> {
+        let (mut rows, mut bytes) = (0, 0);
+        while rows < BATCH_ROWS && bytes < BATCH_BYTES {
+            let Some(record) = self.records.next()? else { break };
+            if !self.dialect.is_data(&record) {
+                continue;
+            }
+            let pushed = match &mut self.csv {
+                Some(csv) => push_csv(csv, &record, &self.dialect.columns, &mut self.columns),
+                None => push_json(&record, &self.dialect.columns, &mut self.columns, rows),
+            };
+            match pushed {
+                Ok(()) => (rows, bytes) = (rows + 1, bytes + record.bytes.len()),
+                Err(_) if self.skips_bad_records => self.skipped_records += 1,
+                Err(why) => return Err(self.records.failure(&why, BAD_RECORD_ADVICE)),
+            }
+            self.columns
+                .iter_mut()
+                .flatten()
+                .filter(|column| column.len() != rows)
+                .for_each(|column| column.resize(rows));
+        }
+        let finished = self.wanted.iter().filter_map(|&position| self.columns[position].as_mut().map(Column::finish));
+        let arrays = finished.collect::<Result<_, _>>().map_err(|error| self.file.failure(error))?;
+        self.columns.iter_mut().flatten().for_each(|column| column.resize(0));
+        Ok((rows > 0).then_some((rows, arrays)))
+    }
+
+    fn skipped_records(&self) -> u64 {
+        self.skipped_records
+    }
+}
+
+impl Dialect {
+    /// Whether it is meant as a record: neither the header nor a blank line.
+    pub(super) fn is_data(&self, record: &Record) -> bool {
+        let is_blank = match self.delimiter {
+            Some(_) => record.bytes.is_empty() && self.columns.len() != 1,
+            None => record.bytes.trim_ascii().is_empty(),
+        };
+        !is_blank && record.place.start >= self.header_bytes
+    }
+}
+
+fn push_csv(
+    csv: &mut CsvParser,
+    record: &Record,
+    names: &[String],
+    columns: &mut [Option<Column>],
+) -> Result<(), String> {
+    let fields = csv.fields(record)?;
+    if fields.len() != columns.len() {
+        return Err(format!("it has {} fields, not {}", fields.len(), columns.len()));
+    }
+    fields.zip(names).zip(columns).try_for_each(|((text, name), column)| match column {
+        Some(column) => push(column, name, text),
+        None => Ok(()),
+    })
+}
+
+/// If a key is repeated, its last value counts.
+fn push_json(record: &Record, names: &[String], columns: &mut [Option<Column>], row: usize) -> Result<(), String> {
+    let mut pushed = Ok(());
+    // Records mostly have their keys in the order of the columns.
+    let mut likely = 0;
+    for_each_member(record.bytes, |key, value| {
+        let found = names.get(likely).is_some_and(|name| name == key).then_some(likely);
+        let Some(position) = found.or_else(|| position_of(names, key)) else { return };
+        likely = position + 1;
+        if let (Ok(()), Some(column)) = (&pushed, &mut columns[position]) {
+            if column.len() > row {
+                column.resize(row);
+            }
+            pushed = push(column, key, value.as_ref().map(|value| value.text.as_ref()));
+        }
+    })?;
+    pushed
+}
+
+/// A name in a file matches a column in another case, unless one matches it exactly.
+pub fn position_of(columns: &[String], name: &str) -> Option<usize> {
+    let exact = columns.iter().position(|column| column == name);
+    exact.or_else(|| columns.iter().position(|column| column.eq_ignore_ascii_case(name)))
+}
+
+fn push(column: &mut Column, name: &str, text: Option<&str>) -> Result<(), String> {
+    if column.push(text) {
+        return Ok(());
+    }
+    let shown: String = text.unwrap_or_default().chars().take(SHOWN_CHARACTERS).collect();
+    Err(format!("{name} is {shown:?}, which is not of type {}", sql_type_name(column.data_type())))
+}

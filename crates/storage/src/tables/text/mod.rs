@@ -1,0 +1,64 @@
+//! CSV and JSON lines. A block is a range of whole records of a plain file, or all of a compressed one.
+//!
+//! **Whether a record is bad depends on the table alone.** Every column is parsed, whichever ones a query reads, so all
+//! queries see the same rows.
+//!
+//! Lines end in LF or CRLF, and a byte order mark is ignored. Blank lines are not records, except in CSV of one column,
+//! where they are nulls. In CSV, an empty field is null. In JSON, so is a missing key; a key that is no column is
+//! ignored; and an object or an array can be read as `VARCHAR`.
+
+mod column;
+mod csv;
+mod decode;
+mod guess;
+mod header;
+mod json;
+mod records;
+mod split;
+mod survey;
+
+use std::collections::HashMap;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::decode::open;
+pub use self::guess::Guesses;
+pub use self::survey::survey;
+
+/// How one file's records are taken apart.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Dialect {
+    /// None for JSON.
+    delimiter: Option<u8>,
+    /// What comes before the first record, once the file is decompressed.
+    header_bytes: u64,
+    /// For CSV, the column of each field. For JSON, the columns that keys may set.
+    columns: Vec<String>,
+}
+
+/// The dialect of each of a table's files. Most share one.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Dialects {
+    distinct: Vec<Dialect>,
+    by_file: Vec<u32>,
+}
+
+impl Dialects {
+    fn of(&self, file: u32) -> &Dialect {
+        &self.distinct[self.by_file[file as usize] as usize]
+    }
+}
+
+impl FromIterator<Dialect> for Dialects {
+    fn from_iter<Files: IntoIterator<Item = Dialect>>(files: Files) -> Dialects {
+        let (mut dialects, mut positions) = (Dialects::default(), HashMap::new());
+        for dialect in files {
+            let position = *positions.entry(dialect).or_insert_with_key(|dialect| {
+                dialects.distinct.push(dialect.clone());
+                dialects.distinct.len() as u32 - 1
+            });
+            dialects.by_file.push(position);
+        }
+        dialects
+    }
+}

@@ -1,0 +1,130 @@
+//! Streams the records of one block, and knows the line that each starts on.
+
+use std::io::{self, BufRead, BufReader, Read};
+use std::ops::Range;
+
+use firstlight_model::Failure;
+use flate2::read::MultiGzDecoder;
+use memchr::memchr_iter;
+
+use super::split::Quotes;
+use crate::tables::files::OpenFile;
+use crate::tables::names::{Compression, Suffix};
+
+pub const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// Bounds the memory that a file with no newlines, or with a stray quote, can take.
+const LONGEST_RECORD_BYTES: usize = 64 << 20;
+
+pub struct Records {
+    file: OpenFile,
+    input: BufReader<Box<dyn Read + Send>>,
+    delimiter: Option<u8>,
+    block_start: u64,
+    /// Of the next byte, in the file once it is decompressed.
+    position: u64,
+    lines_read: u64,
+    lines_before_record: u64,
+    record: Vec<u8>,
+}
+
+/// A record without its line ending.
+pub struct Record<'a> {
+    pub bytes: &'a [u8],
+    /// Where it is in the file, once that is decompressed.
+    pub place: Range<u64>,
+    /// The file ended inside its quotes.
+    pub is_cut_short: bool,
+}
+
+impl Records {
+    /// JSON has no `delimiter`.
+    pub fn open(file: &OpenFile, block: Range<u64>, delimiter: Option<u8>) -> Result<Records, Failure> {
+        let stored = file.stream(block.clone());
+        let input: Box<dyn Read + Send> = match Suffix::of(&file.path().to_string()).compression {
+            Some(Compression::Gzip) => Box::new(MultiGzDecoder::new(stored)),
+            Some(Compression::Zstd) => Box::new(zstd::Decoder::new(stored).map_err(|error| file.failure(error))?),
+            Some(Compression::Other) | None => Box::new(stored),
+        };
+        Ok(Records {
+            file: file.clone(),
+            input: BufReader::with_capacity(BUFFER_BYTES, input),
+            delimiter,
+            block_start: block.start,
+            position: block.start,
+            lines_read: 0,
+            lines_before_record: 0,
+            record: Vec::new(),
+        })
+    }
+
+    /// The next record, which may be a blank line.
+    pub fn next(&mut self) -> Result<Option<Record<'_>>, Failure> {
+        let start = self.position;
+        self.record.clear();
+        self.lines_before_record = self.lines_read;
+        let mut quotes = self.delimiter.map(Quotes::new);
+        let mut is_inside_quotes = false;
+        while let Some(line) = self.append_line()? {
+            let Some(quotes) = &mut quotes else { break };
+            quotes.pass(line);
+            is_inside_quotes = quotes.is_inside();
+            if !is_inside_quotes {
+                break;
+            }
+        }
+        // To skip this as one bad record would drop all the records after it, uncounted.
+        if is_inside_quotes && self.lines_read > self.lines_before_record + 1 {
+            return Err(self.failure("a quote is opened and never closed", "Fix it, and add the table again"));
+        }
+        let bytes = self.record.strip_suffix(b"\n").unwrap_or(&self.record);
+        let bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
+        let record = Record { bytes, place: start..self.position, is_cut_short: is_inside_quotes };
+        Ok((!self.record.is_empty()).then_some(record))
+    }
+
+    fn append_line(&mut self) -> Result<Option<&[u8]>, Failure> {
+        let held = self.record.len();
+        let mut input = (&mut self.input).take((LONGEST_RECORD_BYTES + 1 - held) as u64);
+        let read = input.read_until(b'\n', &mut self.record).map_err(|error| self.file.failure(error))?;
+        if self.record.len() > LONGEST_RECORD_BYTES {
+            return Err(self.failure("the record is over 64 MiB long", "Look for a quote that is never closed"));
+        }
+        if self.position == 0 && self.record.starts_with(BYTE_ORDER_MARK) {
+            self.record.drain(..BYTE_ORDER_MARK.len());
+        }
+        self.position += read as u64;
+        self.lines_read += u64::from(read > 0);
+        Ok((read > 0).then(|| &self.record[held..]))
+    }
+
+    /// Blames the latest record, unless the file has changed. Lines before the block are counted only now.
+    pub fn failure(&self, why: &str, advice: &str) -> Failure {
+        if let Err(changed) = self.file.check_unchanged() {
+            return changed;
+        }
+        match self.lines_before_block() {
+            Ok(lines) => {
+                let line = lines + self.lines_before_record + 1;
+                Failure::Permanent(format!("{}, line {line}: {why}. {advice}", self.file.path()))
+            }
+            Err(error) => self.file.failure(error),
+        }
+    }
+
+    fn lines_before_block(&self) -> io::Result<u64> {
+        let mut input = BufReader::with_capacity(BUFFER_BYTES, self.file.stream(0..self.block_start));
+        let mut lines = 0;
+        loop {
+            let bytes = input.fill_buf()?;
+            let length = bytes.len();
+            if length == 0 {
+                return Ok(lines);
+            }
+            lines += memchr_iter(b'\n', bytes).count() as u64;
+            input.consume(length);
+        }
+    }
+}

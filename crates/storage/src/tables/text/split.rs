@@ -1,0 +1,89 @@
+//! Splits a plain file into blocks of whole records.
+//!
+//! From the middle of a CSV file, a newline that ends a record cannot be told from one inside quotes. So nothing is
+//! guessed: the quotes are followed from the start of the file, by the same [`Quotes`] that later delimits the records.
+
+use std::io::{self, BufRead, BufReader};
+use std::ops::Range;
+
+use memchr::{memchr, memchr_iter};
+
+use super::records::BYTE_ORDER_MARK;
+use crate::tables::files::OpenFile;
+
+const CSV_BUFFER_BYTES: u64 = 128 << 10;
+const JSON_BUFFER_BYTES: u64 = 4 << 10;
+
+/// Follows whether CSV is inside a quoted field, from the start of a record. A quote opens one only at the field's start.
+pub struct Quotes {
+    delimiter: u8,
+    last_byte: u8,
+    is_inside: bool,
+    last_quote_closed: bool,
+}
+
+impl Quotes {
+    pub fn new(delimiter: u8) -> Quotes {
+        Quotes { delimiter, last_byte: b'\n', is_inside: false, last_quote_closed: false }
+    }
+
+    pub fn is_inside(&self) -> bool {
+        self.is_inside
+    }
+
+    pub fn pass(&mut self, bytes: &[u8]) {
+        for at in memchr_iter(b'"', bytes) {
+            let before = if at == 0 { self.last_byte } else { bytes[at - 1] };
+            let is_doubled = before == b'"' && self.last_quote_closed;
+            self.last_quote_closed = self.is_inside;
+            self.is_inside = !self.is_inside && (is_doubled || before == self.delimiter || before == b'\n');
+        }
+        self.last_byte = bytes.last().copied().unwrap_or(self.last_byte);
+    }
+}
+
+/// Ranges that cover the file. All but the last are at least `block_bytes` long. JSON has no `delimiter`.
+pub fn split(file: &OpenFile, delimiter: Option<u8>, block_bytes: u64) -> io::Result<Vec<Range<u64>>> {
+    let mut blocks = Vec::new();
+    let mut start = 0;
+    while start < file.size_bytes() {
+        let end = end_of_block(file, delimiter, start..start + block_bytes)?;
+        blocks.push(start..end);
+        start = end;
+    }
+    Ok(blocks)
+}
+
+/// The end of the record that holds the last byte of `least`, which must start where a record does.
+fn end_of_block(file: &OpenFile, delimiter: Option<u8>, least: Range<u64>) -> io::Result<u64> {
+    if least.end >= file.size_bytes() {
+        return Ok(file.size_bytes());
+    }
+    let last = least.end - 1;
+    let mut quotes = delimiter.map(Quotes::new);
+    // JSON has no newline inside a record, so there is nothing to follow.
+    let (mut position, buffer_bytes) =
+        if quotes.is_some() { (least.start, CSV_BUFFER_BYTES) } else { (last, JSON_BUFFER_BYTES) };
+    let mut input = BufReader::with_capacity(buffer_bytes as usize, file.stream(position..file.size_bytes()));
+    if position == 0 && input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+        input.consume(BYTE_ORDER_MARK.len());
+        position = BYTE_ORDER_MARK.len() as u64;
+    }
+    loop {
+        let bytes = input.fill_buf()?;
+        if bytes.is_empty() {
+            return Ok(file.size_bytes());
+        }
+        let too_early = last.saturating_sub(position).min(bytes.len() as u64) as usize;
+        let newline = memchr(b'\n', &bytes[too_early..]);
+        let passed = newline.map_or(bytes.len(), |at| too_early + at + 1);
+        if let Some(quotes) = &mut quotes {
+            quotes.pass(&bytes[..passed]);
+        }
+        input.consume(passed);
+        position += passed as u64;
+        if newline.is_some() && !quotes.as_ref().is_some_and(Quotes::is_inside) {
+            return Ok(position);
+        }
+    }
+}
