@@ -1,1 +1,122 @@
 //! Submits jobs, follows their answers, and fails over between nodes.
+//!
+//! Any node serves any request, and every request can be repeated safely. So failing over is one loop, in `nodes`,
+//! that asks another node whenever one fails or is slow. A job's events are one unbroken stream, kept in order by
+//! `floor`, however many connections they took.
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), firstlight_client::Error> {
+//! use futures::TryStreamExt;
+//!
+//! let client = firstlight_client::Client::new(["http://127.0.0.1:7401"], "the token")?;
+//! let mut events = client.submit("SELECT count(*) FROM scans", Default::default());
+//! while let Some(line) = events.try_next().await? {
+//!     println!("{}", line.json());
+//! }
+//! # Ok(()) }
+//! ```
+
+mod events;
+mod floor;
+mod lines;
+mod nodes;
+
+use std::sync::Arc;
+
+use firstlight_model::Options;
+use firstlight_model::api::{Explanation, JobSummary, NodeSummary, Submission, TableDefinition, TableSummary};
+use futures::future::ready;
+use reqwest::{Method, Response};
+use serde::de::DeserializeOwned;
+
+pub use crate::events::Events;
+use crate::events::Target;
+pub use crate::lines::{Kind, Line};
+use crate::nodes::{Nodes, Patience, Request};
+
+/// Why a request, or a job, did not succeed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The client was given something that it cannot use.
+    #[error("{0}")]
+    Invalid(String),
+    /// A node understood the request and said no. Another would say the same.
+    #[error("{0}")]
+    Refused(String),
+    /// The job failed.
+    #[error("{0}")]
+    Failed(String),
+    /// No node could serve the request in time. This holds the last thing that went wrong.
+    #[error("no node of the cluster could serve the request ({0}). Check that it is up, and that its URL is right")]
+    Unavailable(String),
+}
+
+/// A way in to one cluster. Clones share their connections, and what they know of its nodes.
+#[derive(Clone)]
+pub struct Client {
+    nodes: Arc<Nodes>,
+}
+
+impl Client {
+    /// A client that tries `urls` in order, and later the other nodes that it learns of. It does not connect yet.
+    pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, token: &str) -> Result<Client, Error> {
+        Ok(Client { nodes: Arc::new(Nodes::new(urls, token)?) })
+    }
+
+    /// Starts one job, however many tries that takes, and follows it. Nothing is sent until the stream is polled.
+    pub fn submit(&self, sql: impl Into<String>, options: Options) -> Events {
+        let submission = Submission { sql: sql.into(), options };
+        let key = format!("{:032x}", rand::random::<u128>());
+        events::follow(self.clone(), Target::New { submission, key })
+    }
+
+    /// Follows a job from its latest answer on.
+    pub fn watch(&self, job: &str) -> Events {
+        events::follow(self.clone(), Target::Known { job: job.into() })
+    }
+
+    /// Stops a job. Those who follow it get its last estimate.
+    pub async fn cancel(&self, job: &str) -> Result<(), Error> {
+        let request = Request::new(Method::DELETE, &["jobs", job]);
+        self.nodes.send(&request, Patience::BRIEF, |_| ready(Ok(()))).await.map(drop)
+    }
+
+    /// The jobs that run, and those that ended lately.
+    pub async fn jobs(&self) -> Result<Vec<JobSummary>, Error> {
+        self.fetch(Request::new(Method::GET, &["jobs"]), Patience::BRIEF).await
+    }
+
+    /// How a query would run.
+    pub async fn explain(&self, sql: impl Into<String>, options: Options) -> Result<Explanation, Error> {
+        let request = Request::new(Method::POST, &["explain"]).json(&Submission { sql: sql.into(), options })?;
+        self.fetch(request, Patience::PLANNING).await
+    }
+
+    /// Indexes a table's files, and gives it a name. A large table takes minutes.
+    pub async fn add_table(&self, name: &str, definition: &TableDefinition) -> Result<TableSummary, Error> {
+        // Slow work cannot be told from a frozen node, so first find one that is awake.
+        self.nodes().await?;
+        self.fetch(Request::new(Method::PUT, &["tables", name]).json(definition)?, Patience::INDEXING).await
+    }
+
+    /// The catalog.
+    pub async fn tables(&self) -> Result<Vec<TableSummary>, Error> {
+        self.fetch(Request::new(Method::GET, &["tables"]), Patience::BRIEF).await
+    }
+
+    /// The nodes that hold their leases. From now on the client can fail over to them.
+    pub async fn nodes(&self) -> Result<Vec<NodeSummary>, Error> {
+        let members: Vec<NodeSummary> = self.fetch(Request::new(Method::GET, &["nodes"]), Patience::BRIEF).await?;
+        self.nodes.learn(&members);
+        Ok(members)
+    }
+
+    /// The members as the node at `url` sees them. It asks once, asks no other node, and waits for as long as it takes.
+    pub async fn nodes_seen_by(&self, url: &str) -> Result<Vec<NodeSummary>, Error> {
+        self.nodes.send_once(url, &Request::new(Method::GET, &["nodes"]), Response::json).await
+    }
+
+    async fn fetch<T: DeserializeOwned>(&self, request: Request, patience: Patience) -> Result<T, Error> {
+        Ok(self.nodes.send(&request, patience, Response::json).await?.1)
+    }
+}
