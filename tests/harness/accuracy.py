@@ -92,14 +92,6 @@ class Truth:
                     rounding = 1e-9 * abs(exact) + 1e-300
                     yield abs(exact - (low + high) / 2) / ((high - low) / 2 + rounding)
 
-    def share_with_intervals(self, answer: Event) -> float:
-        """Of the scored cells; for a top-k answer, of the ranking column's."""
-        intervals = {group: cells for group, (_, cells) in self._shown(answer).items()}
-        if self.query.kind == "topk":
-            return sum(self.ranked_by in cells for cells in intervals.values()) / self.k
-        given = sum(name in intervals.get(group, {}) for group in self.scored for name in self.values)
-        return given / (len(self.scored) * len(self.values))
-
     def _group(self, row: Row) -> tuple:
         return self.columns.identify(row, self.query.keys)
 

@@ -5,15 +5,16 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from itertools import accumulate, pairwise
 from pathlib import Path
 
 import duckdb
-import pyarrow.dataset as ds
+import pyarrow as pa
 import pyarrow.parquet as pq
 
 from harness.compare import Result
 from harness.tables import COMPRESSIONS, Table, Tables, read_text
+
+STRETCH_ROWS = 1024
 
 Block = dict[str, str | int]
 """As in a receipt: `file` with `first_row` and `rows`, or for text with `start` and `end`."""
@@ -53,7 +54,7 @@ class Oracle:
         extents = defaultdict(list)
         for block in blocks:
             extents[table.folder / block["file"]].append(extent(block))
-        narrow = self._row_groups if table.format == "parquet" else self._text_ranges
+        narrow = self._row_ranges if table.format == "parquet" else self._text_ranges
         with narrow(table, extents) as source:
             self.db.execute(f"CREATE TEMP VIEW {name} AS FROM {source}")
             try:
@@ -69,19 +70,18 @@ class Oracle:
         return {file: file.stat().st_size for file in table.files()}
 
     @contextmanager
-    def _row_groups(self, table: Table, extents: dict[Path, list]) -> Iterator[str]:
-        files = [str(file) for file in table.files()]
-        whole = ds.dataset(files, format="parquet", partitioning="hive", partition_base_dir=str(table.folder))
-        parts = []
-        for file in whole.get_fragments():
-            bounds = accumulate((group.num_rows for group in file.row_groups), initial=0)
-            group_at = {bound: group for group, bound in enumerate(pairwise(bounds))}
-            wanted = [(start, end) for start, end in extents[Path(file.path)] if start < end]
-            assert set(wanted) <= set(group_at), f"a block of {file.path} is not one of its row groups"
-            if wanted:
-                parts.append(file.subset(row_group_ids=sorted(group_at[bound] for bound in wanted)))
-        self.db.register("covered", ds.FileSystemDataset(parts, whole.schema, whole.format, whole.filesystem))
-        yield "covered"
+    def _row_ranges(self, table: Table, extents: dict[Path, list]) -> Iterator[str]:
+        # Each range is listed under every stretch of rows that it touches, so that a row is compared with only a few.
+        covered = [
+            {"_file": index, "_stretch": stretch, "_start": start, "_end": end}
+            for index, file in enumerate(table.files())
+            for start, end in extents[file]
+            for stretch in range(start // STRETCH_ROWS, end // STRETCH_ROWS + 1)
+        ]
+        self.db.register("covered", pa.Table.from_pylist(covered))
+        yield f"""{_reader(table, table.files())} SEMI JOIN covered
+            ON file_index = _file AND file_row_number // {STRETCH_ROWS} = _stretch
+            AND file_row_number >= _start AND file_row_number < _end"""
         self.db.unregister("covered")
 
     @contextmanager
