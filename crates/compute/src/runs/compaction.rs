@@ -9,6 +9,7 @@ use std::ops::Range;
 use super::ledger::Budget;
 use super::merge::mergeable_at_once;
 use super::run::{Run, SAMPLED_HASHES};
+use crate::HashRange;
 
 /// By how much a merge must shrink its runs, and so the most that a pile holds in relation to its combined state.
 const WORTHWHILE_SHRINKAGE: u64 = 3;
@@ -31,6 +32,27 @@ pub(super) fn choose(runs: &[Run], budget: Budget) -> Option<Range<usize>> {
         .find(|tier| is_balanced(&runs[tier.clone()], tier.len() as u64 / 2))
 }
 
+/// When runs are merged for a read anyway, keeping the result is nearly free in memory. On disk it has to shrink them,
+/// or spare the next read a pass.
+pub(super) fn is_worth_keeping_a_read(runs: &[Run], budget: Budget) -> bool {
+    let fits_in_memory = total_bytes(runs) <= budget.held_bytes / 4;
+    runs.len() > 1 && (fits_in_memory || runs.len() > budget.fan_in || shrinkage(runs) >= 1.5)
+}
+
+/// The hashes that a compaction should merge in one go, once it has `reached` some hash.
+pub(super) fn next_step(inputs: &[Run], reached: u64, last_added_bytes: u64, budget: Budget) -> HashRange {
+    // A step must outpace the additions, and dwarf the spilled pages on its edges, which are read twice.
+    let spilled = inputs.iter().filter(|run| run.is_spilled());
+    let edge_bytes: u64 = spilled.map(|run| run.summary().largest_page_bytes).sum();
+    let step_bytes = budget.step_bytes.max(4 * last_added_bytes).max(4 * edge_bytes);
+
+    let first = inputs.iter().filter_map(|run| run.summary().first_hashes.first()).min().map_or(0, |&it| it.into());
+    let past_last = inputs.iter().map(|run| run.summary().past_last_hash).max().unwrap_or(first);
+    let width = (past_last - first).div_ceil((total_bytes(inputs) / step_bytes).max(1));
+    let end = reached.max(first) + width;
+    HashRange { start: reached, end: if end < past_last { end } else { HashRange::ALL.end } }
+}
+
 pub(super) fn total_bytes(runs: &[Run]) -> u64 {
     runs.iter().map(Run::bytes).sum()
 }
@@ -43,7 +65,7 @@ fn is_balanced(runs: &[Run], times: u64) -> bool {
 /// About how many rows would go into a merge for each that came out.
 ///
 /// Below some hash, every run's sample is complete. The keys down there are a fair sample of all, and can be counted.
-pub(super) fn shrinkage(runs: &[Run]) -> f64 {
+fn shrinkage(runs: &[Run]) -> f64 {
     let samples = || runs.iter().map(|run| &run.summary().first_hashes);
     let complete_to = samples().filter_map(|sample| sample.get(SAMPLED_HASHES - 1)).min().unwrap_or(&u32::MAX);
     let mut hashes: Vec<u32> = samples().flatten().filter(|&hash| hash <= complete_to).copied().collect();

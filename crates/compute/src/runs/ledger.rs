@@ -60,6 +60,8 @@ pub(super) struct Budget {
     pub page_bytes: u64,
     /// How much input a merge gives to `combine` at a time.
     pub window_bytes: u64,
+    /// How much input a compaction merges before it lets go of its thread.
+    pub step_bytes: u64,
     /// The most runs that are merged at once.
     pub fan_in: usize,
 }
@@ -76,6 +78,7 @@ impl Budget {
             disk_bytes: limits.disk_bytes,
             page_bytes,
             window_bytes: (merge_bytes / 8).clamp(page_bytes, MIB),
+            step_bytes: 32 * page_bytes,
             fan_in: (merge_bytes / 2 / page_bytes).max(4) as usize,
         }
     }

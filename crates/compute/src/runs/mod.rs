@@ -27,6 +27,7 @@ mod compaction;
 mod ledger;
 mod merge;
 mod pile;
+mod planes;
 mod residence;
 mod run;
 mod sizing;

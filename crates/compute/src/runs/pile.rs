@@ -10,7 +10,7 @@ use std::{iter, mem};
 use firstlight_model::Label;
 use parking_lot::Mutex;
 
-use super::compaction::{choose, shrinkage, total_bytes};
+use super::compaction::{choose, is_worth_keeping_a_read, next_step, total_bytes};
 use super::ledger::Purpose;
 use super::merge::merge;
 use super::run::{Run, RunWriter};
@@ -28,10 +28,23 @@ pub struct Pile {
 #[derive(Default)]
 struct State {
     label: Label,
-    /// The runs that no compaction is reading, from the smallest.
+    /// The runs that are in no compaction, from the smallest.
     idle: Vec<Run>,
-    /// The inputs of each compaction that is under way.
-    compacting: Vec<Vec<Run>>,
+    compactions: Vec<Compaction>,
+    last_added_bytes: u64,
+}
+
+/// A merge of some of a pile's runs, made in steps.
+struct Compaction {
+    inputs: Vec<Run>,
+    /// Absent while a thread has its turn.
+    progress: Option<Progress>,
+}
+
+struct Progress {
+    output: RunWriter,
+    /// The output has all the rows below this hash.
+    reached: u64,
 }
 
 impl State {
@@ -42,8 +55,16 @@ impl State {
     }
 
     fn snapshot(&self) -> Snapshot {
-        let runs = self.idle.iter().chain(self.compacting.iter().flatten());
+        let runs = self.idle.iter().chain(self.compactions.iter().flat_map(|compaction| &compaction.inputs));
         Snapshot { label: self.label.clone(), runs: runs.cloned().collect() }
+    }
+
+    fn abandon(&mut self, compaction: usize) {
+        self.compactions.swap_remove(compaction).inputs.into_iter().for_each(|run| self.insert(run));
+    }
+
+    fn paused_compaction(&self) -> Option<usize> {
+        self.compactions.iter().position(|compaction| compaction.progress.is_some())
     }
 }
 
@@ -73,6 +94,7 @@ impl Pile {
         let mut state = self.state.lock();
         state.label = disjoint_union(&state.label, &other.label)?;
         other.runs.iter().for_each(|run| state.insert(run.held_for(self.purpose)));
+        state.last_added_bytes = other.bytes();
         Ok(())
     }
 
@@ -83,21 +105,22 @@ impl Pile {
 
     /// The pile as it is now, leaving it empty: whatever is being added is in one or the other.
     pub fn take(&self) -> Snapshot {
-        mem::take(&mut *self.state.lock()).snapshot()
+        let taken = mem::take(&mut *self.state.lock());
+        taken.snapshot()
     }
 
-    /// Merges whichever runs are worth it, which is usually none. Call it after adding, on any number of threads.
+    /// Merges whichever runs are worth it, which is usually none. Call it after each addition, on any number of
+    /// threads. A long merge is spread over many calls, so that none keeps its thread from other jobs for long.
     ///
     /// An error means that the state itself cannot be read or combined. Lack of room is none: the runs stay unmerged.
     pub fn compact(&self, program: &dyn Program) -> Result<()> {
-        // One merge a call, so that no thread is kept from its other work for as long as the rest keep adding.
-        let Some(mut compaction) = self.begin_if_worthwhile() else { return Ok(()) };
-        for page in merge(compaction.inputs.clone(), HashRange::ALL, program) {
-            if !compaction.write(page?) {
+        let Some((mut turn, step)) = self.next_turn() else { return Ok(()) };
+        for page in merge(turn.inputs.clone(), step, program) {
+            if !turn.write(page?) {
                 return Ok(());
             }
         }
-        compaction.commit();
+        turn.end_at(step.end);
         Ok(())
     }
 
@@ -106,64 +129,75 @@ impl Pile {
     ///
     /// The last read of a pile has nothing to gain from this: read its [`Pile::snapshot`] instead.
     pub fn read_and_compact<'a>(&'a self, program: &'a dyn Program) -> (Label, Pages<'a>) {
-        let (snapshot, mut compaction) = {
-            let mut state = self.state.lock();
-            let pays = state.compacting.is_empty() && self.is_worth_rewriting(&state.idle);
-            let all = 0..state.idle.len();
-            (state.snapshot(), pays.then(|| Compaction::begin(self, &mut state, all)))
-        };
+        let (snapshot, mut turn) = self.snapshot_with_turn();
         let mut merged = snapshot.read(HashRange::ALL, program);
         let pages = iter::from_fn(move || {
             let next = merged.next();
             match &next {
-                Some(Ok(page)) => drop(compaction.take_if(|compaction| !compaction.write(page.clone()))),
-                Some(Err(_)) => compaction = None,
-                None => compaction.take().into_iter().for_each(Compaction::commit),
+                Some(Ok(page)) => drop(turn.take_if(|turn| !turn.write(page.clone()))),
+                Some(Err(_)) => turn = None,
+                None => turn.take().into_iter().for_each(|turn| turn.end_at(HashRange::ALL.end)),
             }
             next
         });
         (snapshot.label, Box::new(pages))
     }
 
-    fn begin_if_worthwhile(&self) -> Option<Compaction<'_>> {
+    /// A paused compaction, or else a new one if any is worthwhile, and the hashes to merge next.
+    fn next_turn(&self) -> Option<(Turn<'_>, HashRange)> {
         let mut state = self.state.lock();
-        let chosen = choose(&state.idle, self.space.budget())?;
-        self.has_room_to_rewrite(&state.idle[chosen.clone()]).then(|| Compaction::begin(self, &mut state, chosen))
+        let compaction = match state.paused_compaction() {
+            Some(paused) => paused,
+            None => choose(&state.idle, self.space.budget()).and_then(|chosen| self.begin(&mut state, chosen))?,
+        };
+        let Compaction { inputs, progress: Some(progress) } = &state.compactions[compaction] else { return None };
+        let step = next_step(inputs, progress.reached, state.last_added_bytes, self.space.budget());
+        Some((Turn::at(self, &mut state.compactions[compaction]), step))
     }
 
-    /// When runs are being merged anyway, keeping the result is nearly free in memory. On disk it has to shrink them,
-    /// or spare the next read a pass.
-    fn is_worth_rewriting(&self, runs: &[Run]) -> bool {
-        let budget = self.space.budget();
-        let fits_in_memory = total_bytes(runs) <= budget.held_bytes / 4;
-        runs.len() > 1
-            && self.has_room_to_rewrite(runs)
-            && (fits_in_memory || runs.len() > budget.fan_in || shrinkage(runs) >= 1.5)
+    /// A snapshot and, if it pays, a compaction of exactly its runs.
+    fn snapshot_with_turn(&self) -> (Snapshot, Option<Turn<'_>>) {
+        let mut state = self.state.lock();
+        let snapshot = state.snapshot();
+        let is_busy = state.compactions.iter().any(|compaction| compaction.progress.is_none());
+        if is_busy || !is_worth_keeping_a_read(&snapshot.runs, self.space.budget()) {
+            return (snapshot, None);
+        }
+        while let Some(superseded) = state.paused_compaction() {
+            state.abandon(superseded);
+        }
+        let begun = self.begin(&mut state, 0..snapshot.runs.len());
+        (snapshot, begun.map(|compaction| Turn::at(self, &mut state.compactions[compaction])))
     }
 
-    /// A merge is optional, so it must not take the last of the room from a write that is not.
-    fn has_room_to_rewrite(&self, runs: &[Run]) -> bool {
-        total_bytes(runs) <= self.space.spare_bytes() / 2
+    /// Begins a compaction, unless it might take the last of the room from a write that cannot be put off.
+    fn begin(&self, state: &mut State, chosen: Range<usize>) -> Option<usize> {
+        if total_bytes(&state.idle[chosen.clone()]) > self.space.spare_bytes() / 2 {
+            return None;
+        }
+        let progress = Progress { output: RunWriter::new(&self.space, self.purpose), reached: 0 };
+        state.compactions.push(Compaction { inputs: state.idle.drain(chosen).collect(), progress: Some(progress) });
+        Some(state.compactions.len() - 1)
     }
 }
 
-/// A merge of some of a pile's runs. Dropping it gives them back.
-struct Compaction<'a> {
+/// One thread's turn at a compaction. Dropping it before its end abandons the compaction.
+struct Turn<'a> {
     pile: &'a Pile,
     inputs: Vec<Run>,
+    /// Absent once the turn has ended.
     output: Option<RunWriter>,
 }
 
-impl<'a> Compaction<'a> {
-    fn begin(pile: &'a Pile, state: &mut State, chosen: Range<usize>) -> Compaction<'a> {
-        let inputs: Vec<Run> = state.idle.drain(chosen).collect();
-        state.compacting.push(inputs.clone());
-        Compaction { pile, inputs, output: Some(RunWriter::new(&pile.space, pile.purpose)) }
+impl<'a> Turn<'a> {
+    fn at(pile: &'a Pile, compaction: &mut Compaction) -> Turn<'a> {
+        let output = compaction.progress.take().map(|progress| progress.output);
+        Turn { pile, inputs: compaction.inputs.clone(), output }
     }
 
-    /// Where its inputs are in the pile, unless the pile has been taken meanwhile.
+    /// Where its compaction is, unless the pile has been taken meanwhile.
     fn position(&self, state: &State) -> Option<usize> {
-        state.compacting.iter().position(|inputs| inputs[0].is(&self.inputs[0]))
+        state.compactions.iter().position(|compaction| compaction.inputs[0].is(&self.inputs[0]))
     }
 
     /// Adds to the output, and says whether there is any point in going on.
@@ -175,21 +209,26 @@ impl<'a> Compaction<'a> {
         self.position(&self.pile.state.lock()).is_some()
     }
 
-    fn commit(mut self) {
-        let Some(Ok(output)) = self.output.take().map(RunWriter::finish) else { return };
+    /// Pauses the compaction, or commits it if there are no hashes left.
+    fn end_at(mut self, reached: u64) {
         let mut state = self.pile.state.lock();
-        if let Some(position) = self.position(&state) {
-            state.compacting.swap_remove(position);
-            state.insert(output);
+        let (Some(output), Some(position)) = (self.output.take(), self.position(&state)) else { return };
+        if reached < HashRange::ALL.end {
+            state.compactions[position].progress = Some(Progress { output, reached });
+        } else if let Ok(merged) = output.finish() {
+            state.compactions.swap_remove(position);
+            state.insert(merged);
+        } else {
+            state.abandon(position);
         }
     }
 }
 
-impl Drop for Compaction<'_> {
+impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let mut state = self.pile.state.lock();
-        if let Some(position) = self.position(&state) {
-            state.compacting.swap_remove(position).into_iter().for_each(|run| state.insert(run));
+        if self.output.is_some() {
+            let mut state = self.pile.state.lock();
+            self.position(&state).into_iter().for_each(|position| state.abandon(position));
         }
     }
 }

@@ -99,6 +99,10 @@ impl Residence {
         self.state.lock().evicted
     }
 
+    pub fn is_spilled(&self) -> bool {
+        self.state.lock().usage.disk_bytes > 0
+    }
+
     /// Adds a page, in memory. The caller then makes room for it.
     pub fn push(&self, page: Page, outline: Outline) -> Result<()> {
         self.change(|state| {

@@ -32,6 +32,7 @@ pub(super) struct Summary {
     pub largest_page_bytes: u64,
     /// Its least distinct hashes: a random sample of its keys, drawn alike in every run.
     pub first_hashes: Vec<u32>,
+    pub past_last_hash: u64,
 }
 
 /// One reason for some pages to stay.
@@ -98,6 +99,10 @@ impl Run {
         Arc::ptr_eq(&self.hold, &other.hold)
     }
 
+    pub(super) fn is_spilled(&self) -> bool {
+        self.hold.residence.is_spilled()
+    }
+
     pub(super) fn purpose(&self) -> Purpose {
         self.hold.purpose
     }
@@ -146,15 +151,13 @@ impl Iterator for Reader {
 pub struct RunWriter {
     hold: Hold,
     summary: Summary,
-    /// The least hash that the next page may have.
-    next_hash: u64,
     failure: Option<Failure>,
 }
 
 impl RunWriter {
     /// Starts an empty run.
     pub fn new(space: &Space, purpose: Purpose) -> RunWriter {
-        RunWriter { hold: Hold::new(space.admit(), purpose), summary: Summary::default(), next_hash: 0, failure: None }
+        RunWriter { hold: Hold::new(space.admit(), purpose), summary: Summary::default(), failure: None }
     }
 
     /// Appends a page of any size, whose hashes are above all those before. This may spill other runs, or this one.
@@ -178,13 +181,13 @@ impl RunWriter {
 
     fn append(&mut self, page: Page) -> Result<()> {
         let hashes = hashes_of(&page);
-        if hashes.start < self.next_hash {
+        if hashes.start < self.summary.past_last_hash {
             return Err(Failure::Transient(format!(
                 "a page came out of order: it starts at hash {}, but its run has reached {}; send the run again",
-                hashes.start, self.next_hash
+                hashes.start, self.summary.past_last_hash
             )));
         }
-        self.next_hash = hashes.end;
+        self.summary.past_last_hash = hashes.end;
 
         let (page, bytes) = owned(page)?;
         let summary = &mut self.summary;

@@ -67,6 +67,29 @@ fn a_page_of_any_types_is_split_and_spilled_at_about_its_own_size() {
 }
 
 #[test]
+fn planes_restore_any_bytes_at_any_width() {
+    let shapes: [fn(u64) -> u64; 4] = [|_| 7, |row| mix(row, 0), |row| (row * 1000).wrapping_sub(9000), |row| row % 50];
+    for (shape, rows) in shapes.into_iter().flat_map(|shape| [0, 1, 8, 64, 401].map(|rows| (shape, rows))) {
+        let buffer: Vec<u8> = (0..rows).flat_map(|row| shape(row).to_le_bytes()).collect();
+        let widths = [1, 2, 4, 8, 12, 16, 32];
+        let mut packed = Vec::new();
+        widths.iter().for_each(|&width| planes::pack(&buffer, width, &mut packed));
+
+        let mut restored = vec![0xff; buffer.len() * widths.len()];
+        planes::unpack(&packed, &mut restored).unwrap();
+        assert_eq!(restored, buffer.repeat(widths.len()));
+    }
+}
+
+#[test]
+fn a_row_costs_about_the_bytes_in_which_it_differs_from_its_neighbours() {
+    // A step between hashes takes one byte, a key two, and a list of one chunk next to nothing: 3 bytes out of 20.
+    let rows: Rows =
+        (0..10_000).map(|row| (((row * 99 + mix(row, 1) % 99) as u32, mix(row, 2) >> 48), vec![0])).collect();
+    assert!(encode(&page(&rows)).unwrap().len() < 32_000);
+}
+
+#[test]
 fn every_flipped_bit_and_every_truncation_is_refused() {
     let bytes = encode(&varied(0..9)).unwrap();
     for bit in 0..bytes.len() * 8 {
