@@ -153,7 +153,7 @@ impl Table {
     ///
     /// **A `Utf8` column may come as `Dictionary(Int32, Utf8)`**, in some blocks and not in others. Every other column
     /// has its type in [`Table::schema`]. Batches of a block share their dictionary's values where the file does.
-    /// With no columns, the batches carry only their row counts.
+    /// The key under a null is not a valid code. With no columns, the batches carry only their row counts.
     pub fn batches(&self, block: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
         Batches::open(&self.index, block, columns)
     }

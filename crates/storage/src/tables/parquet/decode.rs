@@ -25,7 +25,7 @@ fn reader(
     block: Block,
     fields: &[FieldRef],
 ) -> Result<Option<ParquetRecordBatchReader>, ParquetError> {
-    let footer = footer::for_decoding(file)?;
+    let footer = footer::for_decoding(file, false)?;
     let roots: Vec<usize> =
         fields.iter().filter_map(|field| Some(footer.schema().fields().find(field.name())?.0)).collect();
     if roots.is_empty() {
@@ -37,6 +37,7 @@ fn reader(
         group += 1;
     }
     let is_whole_group = footer.metadata().row_group_num_rows(group)? == block.weight as usize;
+    let footer = if is_whole_group { footer } else { footer::for_decoding(file, true)? };
 
     let projection = ProjectionMask::roots(footer.parquet_schema(), roots);
     let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.clone(), footer)

@@ -21,29 +21,32 @@ const CACHE_BYTES: u64 = 64 << 20;
 /// The cache takes one shard of its bytes for each 32 of these, and holds nothing that outweighs a shard.
 const EXPECTED_FOOTERS: usize = 64;
 
-static CACHE: LazyLock<Cache<FileIdentity, ArrowReaderMetadata, ByMemory>> =
+/// A file, and whether its page index is wanted too.
+type Key = (FileIdentity, bool);
+
+static CACHE: LazyLock<Cache<Key, ArrowReaderMetadata, ByMemory>> =
     LazyLock::new(|| Cache::with_weighter(EXPECTED_FOOTERS, CACHE_BYTES, ByMemory));
 
 #[derive(Clone)]
 struct ByMemory;
 
-impl Weighter<FileIdentity, ArrowReaderMetadata> for ByMemory {
-    fn weight(&self, _: &FileIdentity, footer: &ArrowReaderMetadata) -> u64 {
+impl Weighter<Key, ArrowReaderMetadata> for ByMemory {
+    fn weight(&self, _: &Key, footer: &ArrowReaderMetadata) -> u64 {
         footer.metadata().memory_size() as u64
     }
 }
 
 /// The footer with its statistics and counts of pages.
-pub fn for_survey(file: &OpenFile) -> Result<ArrowReaderMetadata, ParquetError> {
-    let footer = ArrowReaderMetadata::load(file, options().with_encoding_stats_as_mask(false))?;
+pub fn for_survey(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, ParquetError> {
+    let footer = ArrowReaderMetadata::load(file, options().with_encoding_stats_as_mask(false).with_offset_index_policy(page_index(with_page_index)))?;
     retype(&footer, |_, _| None)
 }
 
 /// The footer without them, set to keep strings in their dictionaries.
-pub fn for_decoding(file: &OpenFile) -> Result<ArrowReaderMetadata, ParquetError> {
-    CACHE.get_or_insert_with(file.identity(), || {
+pub fn for_decoding(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, ParquetError> {
+    CACHE.get_or_insert_with(&(file.identity().clone(), with_page_index), || {
         let options = options().with_column_stats_policy(SkipAll).with_size_stats_policy(SkipAll);
-        let footer = ArrowReaderMetadata::load(file, options)?;
+        let footer = ArrowReaderMetadata::load(file, options.with_offset_index_policy(page_index(with_page_index)))?;
         retype(&footer, |field, leaf| {
             let groups = footer.metadata().row_groups();
             let is_coded = groups.iter().all(|group| group.num_rows() == 0 || is_all_dictionary(group.column(leaf)));
@@ -55,7 +58,12 @@ pub fn for_decoding(file: &OpenFile) -> Result<ArrowReaderMetadata, ParquetError
 
 /// Types come from Parquet's own schema. A writer's Arrow schema would add only layouts in memory, which we choose.
 fn options() -> ArrowReaderOptions {
-    ArrowReaderOptions::new().with_skip_arrow_metadata(true).with_offset_index_policy(PageIndexPolicy::Optional)
+    ArrowReaderOptions::new().with_skip_arrow_metadata(true)
+}
+
+/// The index can be larger than the footer, and only helps to read a part of a row group.
+fn page_index(is_wanted: bool) -> PageIndexPolicy {
+    if is_wanted { PageIndexPolicy::Optional } else { PageIndexPolicy::Skip }
 }
 
 /// For each of the file's columns that is not nested, its place among the leaves.

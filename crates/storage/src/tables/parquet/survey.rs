@@ -34,7 +34,10 @@ pub fn survey(listing: &Listing) -> Result<Survey, Failure> {
 }
 
 fn survey_file(file: &OpenFile, block_rows: u64) -> Result<(Fields, FileSurvey), ParquetError> {
-    let footer = footer::for_survey(file)?;
+    let mut footer = footer::for_survey(file, false)?;
+    if footer.metadata().row_groups().iter().any(|group| group.num_rows() as u64 >= 2 * block_rows) {
+        footer = footer::for_survey(file, true)?;
+    }
     let metadata = footer.metadata();
     let mut survey = FileSurvey::default();
     let mut groups_of_blocks = Vec::new();
@@ -67,8 +70,8 @@ fn split(rows: Range<u64>, parts: u64) -> impl Iterator<Item = Range<u64>> {
     rows.clone().step_by(step as usize).map(move |start| start..rows.end.min(start + step))
 }
 
-/// Each part of a row group decompresses about one page of every column that is not its own. This many parts keep that
-/// waste below what they decode to some purpose.
+/// Each part of a row group decompresses every dictionary again, and about one page of each column that is not its own.
+/// This many parts keep that waste below the size of the group.
 fn affordable_parts(metadata: &ParquetMetaData, group: usize) -> u64 {
     let page_index = metadata.page_index_for_row_group(group);
     let (mut total_bytes, mut waste_bytes) = (0, 1);
@@ -78,9 +81,10 @@ fn affordable_parts(metadata: &ParquetMetaData, group: usize) -> u64 {
         let data_pages = counted.into_iter().flatten().filter(|pages| pages.page_type != PageType::DICTIONARY_PAGE);
         let pages =
             page_index.num_data_pages(leaf).unwrap_or(data_pages.map(|pages| pages.count.max(0) as usize).sum());
-        let bytes = column.uncompressed_size().max(0) as u64;
+        let bytes = column.compressed_size().max(0) as u64;
+        let dictionary_bytes = column.dictionary_page_offset().map_or(0, |start| column.data_page_offset().abs_diff(start)).min(bytes);
         total_bytes += bytes;
-        waste_bytes += bytes / pages.max(1) as u64;
+        waste_bytes += dictionary_bytes + (bytes - dictionary_bytes) / pages.max(1) as u64;
     }
     total_bytes / waste_bytes
 }
