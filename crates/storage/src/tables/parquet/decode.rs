@@ -1,36 +1,51 @@
 //! Decodes one block. It yields exactly the rows that the index counted, or fails.
 
 use arrow::array::{ArrayRef, RecordBatchReader};
-use arrow::datatypes::FieldRef;
+use arrow::datatypes::{DataType, FieldRef};
 use firstlight_model::Failure;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
-    ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelectionPolicy, RowSelector,
+    ArrowReaderMetadata, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelectionPolicy, RowSelector,
 };
 use parquet::errors::ParquetError;
+use parquet::schema::types::TypePtr;
 
-use super::{footer, guarded};
+use super::{footer, guarded, uuids};
 use crate::tables::batches::{BATCH_ROWS, Decoder};
 use crate::tables::files::OpenFile;
 use crate::tables::index::Block;
 
 /// Starts to decode those of `fields` that the file holds.
 pub fn open(file: &OpenFile, block: Block, fields: &[FieldRef]) -> Result<Box<dyn Decoder>, Failure> {
-    let reader = if fields.is_empty() { None } else { guarded(file, || reader(file, block, fields))? };
-    Ok(Box::new(ParquetDecoder { file: file.clone(), reader, rows_left: block.weight as usize }))
+    if let Some(field) = fields.iter().find(|field| matches!(field.data_type(), DataType::Interval(_))) {
+        // The library would drop the months, and say nothing.
+        return Err(Failure::Permanent(format!(
+            "cannot read {} in {}: Parquet's INTERVAL is not supported. Store it as a number of seconds",
+            field.name(),
+            file.path()
+        )));
+    }
+    let mut decoder =
+        ParquetDecoder { file: file.clone(), reader: None, uuids: Vec::new(), rows_left: block.weight as usize };
+    if !fields.is_empty() {
+        let footer = guarded(file, || footer::for_decoding(file, false))?;
+        let is_wanted = |column: &TypePtr| fields.iter().any(|field| field.name() == column.name());
+        let columns = footer.parquet_schema().root_schema().get_fields();
+        let roots: Vec<usize> = (0..columns.len()).filter(|&root| is_wanted(&columns[root])).collect();
+        decoder.uuids = (0..roots.len()).filter(|&position| uuids::is_uuid(&columns[roots[position]])).collect();
+        if !roots.is_empty() {
+            decoder.reader = Some(guarded(file, || reader(file, footer, block, roots))?);
+        }
+    }
+    Ok(Box::new(decoder))
 }
 
 fn reader(
     file: &OpenFile,
+    footer: ArrowReaderMetadata,
     block: Block,
-    fields: &[FieldRef],
-) -> Result<Option<ParquetRecordBatchReader>, ParquetError> {
-    let footer = footer::for_decoding(file, false)?;
-    let roots: Vec<usize> =
-        fields.iter().filter_map(|field| Some(footer.schema().fields().find(field.name())?.0)).collect();
-    if roots.is_empty() {
-        return Ok(None);
-    }
+    roots: Vec<usize>,
+) -> Result<ParquetRecordBatchReader, ParquetError> {
     let (mut group, mut rows_before) = (0, block.start as usize);
     while rows_before >= footer.metadata().row_group_num_rows(group)? {
         rows_before -= footer.metadata().row_group_num_rows(group)?;
@@ -48,13 +63,15 @@ fn reader(
         let part = vec![RowSelector::skip(rows_before), RowSelector::select(block.weight as usize)];
         builder = builder.with_row_selection(part.into()).with_row_selection_policy(RowSelectionPolicy::Selectors);
     }
-    builder.build().map(Some)
+    builder.build()
 }
 
 struct ParquetDecoder {
     file: OpenFile,
     /// None if only the count of rows is wanted from the file.
     reader: Option<ParquetRecordBatchReader>,
+    /// Which of the reader's columns are UUIDs.
+    uuids: Vec<usize>,
     rows_left: usize,
 }
 
@@ -74,6 +91,12 @@ impl Decoder for ParquetDecoder {
             }
             columns = batch.map_or(columns, |batch| batch.into_parts().1);
         }
-        Ok((rows > 0).then_some((rows, columns)))
+        if rows == 0 {
+            return Ok(None);
+        }
+        for &position in &self.uuids {
+            columns[position] = guarded(&self.file, || uuids::to_text(&columns[position]))?;
+        }
+        Ok(Some((rows, columns)))
     }
 }

@@ -38,7 +38,10 @@ impl Weighter<Key, ArrowReaderMetadata> for ByMemory {
 
 /// The footer with its statistics and counts of pages.
 pub fn for_survey(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, ParquetError> {
-    let footer = ArrowReaderMetadata::load(file, options().with_encoding_stats_as_mask(false).with_offset_index_policy(page_index(with_page_index)))?;
+    let footer = ArrowReaderMetadata::load(
+        file,
+        options().with_encoding_stats_as_mask(false).with_offset_index_policy(page_index(with_page_index)),
+    )?;
     retype(&footer, |_, _| None)
 }
 

@@ -6,6 +6,7 @@ mod bounds;
 mod decode;
 mod footer;
 mod survey;
+mod uuids;
 
 use std::io::BufReader;
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -10,7 +10,7 @@ use parquet::basic::PageType;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaData;
 
-use super::{bounds, footer, guarded};
+use super::{bounds, footer, guarded, uuids};
 use crate::tables::ColumnStatistics;
 use crate::tables::build::{FileSurvey, Listing, Survey, in_parallel};
 use crate::tables::files::OpenFile;
@@ -53,16 +53,20 @@ fn survey_file(file: &OpenFile, block_rows: u64) -> Result<(Fields, FileSurvey),
     if i64::try_from(first_row) != Ok(metadata.file_metadata().num_rows()) {
         return Err(ParquetError::General("its row groups do not add up to its rows".to_owned()));
     }
-    for (field, leaf) in footer.schema().fields().iter().zip(footer::flat_leaves(metadata)) {
-        let statistics = match leaf {
+    let mut fields = Vec::new();
+    let stored = footer.schema().fields().iter().zip(footer.parquet_schema().root_schema().get_fields());
+    for ((field, column), leaf) in stored.zip(footer::flat_leaves(metadata)) {
+        let data_type = if uuids::is_uuid(column) { &DataType::Utf8 } else { field.data_type() };
+        let statistics = match leaf.filter(|_| data_type == field.data_type()) {
             Some(leaf) => bounds::statistics(metadata, field, leaf, &groups_of_blocks)?,
-            None => ColumnStatistics::unknown(field.data_type(), survey.blocks.len()),
+            None => ColumnStatistics::unknown(data_type, survey.blocks.len()),
         };
+        fields.push(Field::new(field.name(), data_type.clone(), true));
         if survey.columns.insert(field.name().clone(), statistics).is_some() {
             return Err(ParquetError::General(format!("it has two columns called {}", field.name())));
         }
     }
-    Ok((footer.schema().fields().clone(), survey))
+    Ok((fields.into(), survey))
 }
 
 fn split(rows: Range<u64>, parts: u64) -> impl Iterator<Item = Range<u64>> {
@@ -82,7 +86,8 @@ fn affordable_parts(metadata: &ParquetMetaData, group: usize) -> u64 {
         let pages =
             page_index.num_data_pages(leaf).unwrap_or(data_pages.map(|pages| pages.count.max(0) as usize).sum());
         let bytes = column.compressed_size().max(0) as u64;
-        let dictionary_bytes = column.dictionary_page_offset().map_or(0, |start| column.data_page_offset().abs_diff(start)).min(bytes);
+        let dictionary_bytes =
+            column.dictionary_page_offset().map_or(0, |start| column.data_page_offset().abs_diff(start)).min(bytes);
         total_bytes += bytes;
         waste_bytes += dictionary_bytes + (bytes - dictionary_bytes) / pages.max(1) as u64;
     }

@@ -1,7 +1,10 @@
 //! Parquet: columns, schemas that differ, statistics, large row groups and corruption.
 
 use ::parquet::basic::Compression;
+use ::parquet::data_type::{FixedLenByteArrayType, Int96Type};
 use ::parquet::file::properties::{EnabledStatistics, WriterPropertiesBuilder};
+use ::parquet::file::writer::SerializedFileWriter;
+use ::parquet::schema::parser::parse_message_type;
 use arrow::array::{AsArray, Float64Array, Int32Array, ListArray, StringArray, UInt32Array};
 use arrow::datatypes::{DataType, Int32Type};
 use firstlight_model::api::BlockReceipt;
@@ -84,6 +87,33 @@ fn a_schema_picks_and_casts_columns_and_keeps_only_bounds_that_survive_the_cast(
 }
 
 #[test]
+fn types_that_the_library_would_garble_are_converted_or_refused() {
+    let schema = "message t { required int96 at; required fixed_len_byte_array(16) id (UUID); \
+                  required fixed_len_byte_array(12) span (INTERVAL); }";
+    let schema = Arc::new(parse_message_type(schema).unwrap());
+    let mut writer = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap();
+    let mut group = writer.next_row_group().unwrap();
+    let mut column = group.next_column().unwrap().unwrap();
+    let last_julian_day_of_9999 = 5_373_484;
+    column.typed::<Int96Type>().write_batch(&[vec![0, 0, last_julian_day_of_9999].into()], None, None).unwrap();
+    column.close().unwrap();
+    for length in [16, 12] {
+        let mut column = group.next_column().unwrap().unwrap();
+        let bytes: Vec<u8> = (0..length).collect();
+        column.typed::<FixedLenByteArrayType>().write_batch(&[bytes.into()], None, None).unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    let site = Site::new();
+    site.write("a.parquet", writer.into_inner().unwrap());
+
+    let table = site.index();
+    assert_eq!(columns(&table), "at TIMESTAMP, id VARCHAR, span INTERVAL");
+    assert_eq!(try_read(&table, &[1, 0]).unwrap().0, ["00010203-0405-0607-0809-0a0b0c0d0e0f|9999-12-31T00:00:00"]);
+    assert_permanent(table.read(0, &[2]), &["span", "not supported"]);
+}
+
+#[test]
 fn statistics_are_true_or_null() {
     let site = Site::new();
     let floats = Float64Array::from(vec![Some(1.0), Some(f64::NAN), Some(2.0), None]);
@@ -106,14 +136,16 @@ fn statistics_are_true_or_null() {
 }
 
 #[test]
-fn a_large_row_group_is_split_only_if_its_pages_are_small() {
-    let write = |page_rows: usize, has_index: bool| {
+fn a_large_row_group_is_split_only_if_its_pages_and_dictionaries_are_small() {
+    let write = |page_rows: usize, has_index: bool, has_large_dictionaries: bool| {
         let mut site = Site::new();
         site.sizes.parquet_rows = 1000;
         let holes = Int32Array::from_iter((0..7000).map(|n| (n % 5 != 0).then_some(n)));
         let names = strings((0..7000).map(|n| format!("D{}", n % 7)));
         let properties = groups_of(4321)
             .set_write_batch_size(50)
+            .set_dictionary_enabled(has_large_dictionaries)
+            .set_column_dictionary_enabled("depot".into(), true)
             .set_data_page_row_count_limit(page_rows)
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_offset_index_disabled(!has_index);
@@ -122,10 +154,11 @@ fn a_large_row_group_is_split_only_if_its_pages_are_small() {
         let table = site.index();
         (table.row_counts().values().to_vec(), rows(&table), statistics(&table, 1))
     };
-    let (sizes, whole, statistics) = write(10_000, true);
+    let (sizes, whole, statistics) = write(10_000, true, false);
     assert_eq!((sizes, statistics[0].as_str()), (vec![4321, 2679], "1..4319/865"));
+    assert_eq!(write(150, true, true).0, [4321, 2679]);
     for has_index in [true, false] {
-        let (sizes, split, statistics) = write(150, has_index);
+        let (sizes, split, statistics) = write(150, has_index, false);
         assert_eq!((sizes, statistics[3].as_str()), (vec![1081, 1081, 1081, 1078, 1340, 1339], "1..4319/NULL"));
         assert_eq!(split, whole);
     }

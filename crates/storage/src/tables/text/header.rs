@@ -69,21 +69,20 @@ fn match_declared(first: &[String], path: &str, declared: &Schema) -> (bool, Vec
     let spelled = first.iter().map(|name| position_of(&all_names, name).map_or(name, |at| &all_names[at]).clone());
     let by_name = names(&spelled.collect::<Vec<_>>());
     let named = by_name.iter().zip(first).filter(|(name, text)| !text.is_empty() && all_names.contains(name)).count();
-    if named > 0 && named >= first.len().min(stored.len()) {
+    let by_position = if first.len() == all.len() { &all } else { &stored };
+    let is_in_place = |(name, field): (&String, &&Field)| name == field.name() || !all_names.contains(name);
+    let is_aligned = first.len() == by_position.len() && by_name.iter().zip(by_position).all(is_in_place);
+    if (named > 0 && named >= first.len().min(stored.len())) || (named > 1 && !is_aligned) {
         return (true, by_name);
     }
 
-    // A header with other names is known by having words wherever the schema has numbers or times.
-    let by_position = if first.len() == all.len() { all } else { stored };
+    // A header that has other names is known by its words wherever the schema has numbers or times.
     let mut typed = by_position.iter().zip(first).filter(|(field, _)| field.data_type() != &DataType::Utf8).peekable();
     let is_word = |(field, text): (&&Field, &String)| {
         text.starts_with(char::is_alphabetic) && !Column::new(field.data_type()).push(Some(text))
     };
-    let is_header = first.len() == by_position.len() && typed.peek().is_some() && typed.all(is_word);
-    if named > 1 && first.len() != by_position.len() {
-        return (true, by_name);
-    }
-    (is_header || named > 1, names_of(&by_position))
+    let has_evidence = typed.peek().is_some() || (named > 0 && is_aligned);
+    (first.len() == by_position.len() && has_evidence && typed.all(is_word), names_of(by_position))
 }
 
 /// Whether the first record holds some number or time, and no word where the records after it have those.
