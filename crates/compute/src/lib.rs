@@ -1,5 +1,6 @@
 //! Map, combine and reduce: SQL on DataFusion, and estimates.
 
+pub mod aggregate;
 mod page;
 mod program;
 pub mod runs;

@@ -1,0 +1,186 @@
+//! Works out which rows have the same key, and where each key goes in a page.
+//!
+//! Invariant: groups are in order of hash, and those that share a hash are in order of their stored keys, NULLs first.
+//! Every column is then merged by following this one plan, without looking at a key again.
+
+use std::cmp::Ordering;
+
+use arrow::array::{Array, ArrayRef, AsArray, DynComparator, UInt32Array, make_comparator};
+use arrow::compute::SortOptions;
+use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use firstlight_model::Failure;
+
+use super::failure;
+use crate::Result;
+
+/// Below this many rows, clearing the radix sort's counters costs more than comparing.
+const MIN_RADIX_ROWS: usize = 1024;
+const RADIX_BITS: usize = 11;
+
+/// How *sources*, the input rows numbered end to end, make up the groups of one page.
+pub(super) struct Alignment {
+    hashes: UInt32Array,
+    /// The sources, group by group.
+    order: Vec<u32>,
+    /// Where each group starts in `order`, and where the last ends.
+    starts: Vec<u32>,
+    targets: Vec<u32>,
+}
+
+impl Alignment {
+    /// Aligns rows that are in no order.
+    pub fn of_rows(hashes: &[u32], keys: &[ArrayRef]) -> Result<Alignment> {
+        let mut entries = entries([hashes].into_iter())?;
+        if entries.len() < MIN_RADIX_ROWS {
+            entries.sort_unstable();
+        } else {
+            radix_sort(&mut entries);
+        }
+        Alignment::of_sorted(&entries, keys)
+    }
+
+    /// Aligns the rows of several pages, given each page's hashes and all their keys end to end.
+    pub fn of_pages<'a>(hashes: impl Iterator<Item = &'a [u32]> + Clone, keys: &[ArrayRef]) -> Result<Alignment> {
+        let mut entries = entries(hashes)?;
+        // The stable sort finds the sorted stretches, and merges them without branches, the shortest first.
+        entries.sort();
+        Alignment::of_sorted(&entries, keys)
+    }
+
+    fn of_sorted(entries: &[u64], keys: &[ArrayRef]) -> Result<Alignment> {
+        let mut order: Vec<u32> = entries.iter().map(|&entry| entry as u32).collect();
+        let mut opens = Vec::with_capacity(entries.len());
+        opens.push(true);
+        opens.extend(entries.windows(2).map(|pair| hash_of(pair[0]) != hash_of(pair[1])));
+        separate_collisions(&mut order, &mut opens, keys)?;
+
+        // Whether a row opens a group is as good as random, so this loop writes always and branches never.
+        let mut starts = vec![0; order.len() + 1];
+        let mut targets = vec![0; order.len()];
+        let mut groups = 0;
+        for (place, (&source, &opens)) in order.iter().zip(&opens).enumerate() {
+            starts[groups] = place as u32;
+            groups += usize::from(opens);
+            targets[source as usize] = groups as u32 - 1;
+        }
+        starts[groups] = order.len() as u32;
+        starts.truncate(groups + 1);
+        let hashes: Vec<u32> = starts[..groups].iter().map(|&start| hash_of(entries[start as usize])).collect();
+        Ok(Alignment { hashes: hashes.into(), order, starts, targets })
+    }
+
+    pub fn groups(&self) -> usize {
+        self.hashes.len()
+    }
+
+    /// Each group's hash.
+    pub fn hashes(&self) -> UInt32Array {
+        self.hashes.clone()
+    }
+
+    /// Each group's sources.
+    pub fn sources(&self) -> impl ExactSizeIterator<Item = &[u32]> {
+        self.starts.windows(2).map(|span| &self.order[span[0] as usize..span[1] as usize])
+    }
+
+    /// Each source's group.
+    pub fn targets(&self) -> &[u32] {
+        &self.targets
+    }
+
+    /// Each of the columns that were aligned, with the groups of its rows.
+    pub fn targets_of<'a>(&'a self, columns: &[&'a ArrayRef]) -> impl Iterator<Item = (&'a ArrayRef, &'a [u32])> {
+        let mut rest = self.targets();
+        columns.iter().map(move |&column| {
+            let targets;
+            (targets, rest) = rest.split_at(column.len());
+            (column, targets)
+        })
+    }
+}
+
+/// Each row's hash above its number, so that sorting integers sorts rows.
+fn entries<'a>(hashes: impl Iterator<Item = &'a [u32]> + Clone) -> Result<Vec<u64>> {
+    let rows: usize = hashes.clone().map(<[u32]>::len).sum();
+    if u32::try_from(rows).is_err() {
+        return Err(Failure::Permanent(format!("{rows} groups were merged at once; please report this bug")));
+    }
+    let mut entries = Vec::with_capacity(rows);
+    for hashes in hashes {
+        let first = entries.len() as u64;
+        entries.extend(hashes.iter().enumerate().map(|(row, &hash)| u64::from(hash) << 32 | (first + row as u64)));
+    }
+    Ok(entries)
+}
+
+fn hash_of(entry: u64) -> u32 {
+    (entry >> 32) as u32
+}
+
+fn radix_sort(entries: &mut Vec<u64>) {
+    let digit = |entry: u64, pass: usize| (hash_of(entry) as usize >> (pass * RADIX_BITS)) % (1 << RADIX_BITS);
+    let mut places = [[0u32; 1 << RADIX_BITS]; 32usize.div_ceil(RADIX_BITS)];
+    for &entry in entries.iter() {
+        places.iter_mut().enumerate().for_each(|(pass, counts)| counts[digit(entry, pass)] += 1);
+    }
+    let mut sorted = vec![0; entries.len()];
+    for (pass, places) in places.iter_mut().enumerate() {
+        places.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
+        for &entry in entries.iter() {
+            let place = &mut places[digit(entry, pass)];
+            sorted[*place as usize] = entry;
+            *place += 1;
+        }
+        std::mem::swap(entries, &mut sorted);
+    }
+}
+
+/// Given groups that were opened by hash alone, sorts and splits those that hold more than one key.
+fn separate_collisions(order: &mut [u32], opens: &mut [bool], keys: &[ArrayRef]) -> Result<()> {
+    let mut collisions: Vec<usize> = keys.iter().flat_map(|key| collisions(order, opens, key)).collect();
+    if collisions.is_empty() {
+        return Ok(());
+    }
+    collisions.sort_unstable();
+    let comparators = keys.iter().map(|key| make_comparator(key, key, SortOptions::default()).map_err(failure));
+    let comparators: Vec<DynComparator> = comparators.collect::<Result<_>>()?;
+    let compare = |a: &u32, b: &u32| {
+        let mut orderings = comparators.iter().map(|compare| compare(*a as usize, *b as usize));
+        orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+    };
+    let mut end = 0;
+    for collision in collisions {
+        if collision < end {
+            continue;
+        }
+        let start = (0..collision).rfind(|&place| opens[place]).unwrap_or(0);
+        end = (collision..opens.len()).find(|&place| opens[place]).unwrap_or(opens.len());
+        order[start..end].sort_by(compare);
+        (start + 1..end).for_each(|place| opens[place] = compare(&order[place - 1], &order[place]).is_ne());
+    }
+    Ok(())
+}
+
+/// The places in `order` where this key changes although the hash does not.
+fn collisions(order: &[u32], opens: &[bool], key: &ArrayRef) -> Vec<usize> {
+    fn find(order: &[u32], opens: &[bool], collide: impl Fn(bool, usize, usize) -> bool) -> Vec<usize> {
+        let pairs = order.windows(2).zip(&opens[1..]).zip(1..);
+        let found = pairs.filter(|((pair, opens), _)| collide(!**opens, pair[0] as usize, pair[1] as usize));
+        found.map(|(_, place)| place).collect()
+    }
+    fn among_words<T: Eq>(order: &[u32], opens: &[bool], words: &[T]) -> Vec<usize> {
+        find(order, opens, |same_hash, a, b| same_hash & (words[a] != words[b]))
+    }
+    let mut found = match key.data_type() {
+        DataType::Int32 => among_words(order, opens, key.as_primitive::<Int32Type>().values()),
+        DataType::Int64 => among_words(order, opens, key.as_primitive::<Int64Type>().values()),
+        _ => {
+            let strings = key.as_binary::<i32>();
+            find(order, opens, |same_hash, a, b| same_hash && strings.value(a) != strings.value(b))
+        }
+    };
+    if let Some(nulls) = key.nulls() {
+        found.extend(find(order, opens, |same_hash, a, b| same_hash & (nulls.is_valid(a) != nulls.is_valid(b))));
+    }
+    found
+}

@@ -1,0 +1,158 @@
+//! One column of a whole chunk, as a word for each row.
+//!
+//! Invariant: two rows that are not NULL have the same word exactly when they have the same value. A byte string's word
+//! is its place in a dictionary of the chunk's own, so no loop over the rows ever touches a string.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int32Array, Int64Array, NullBufferBuilder};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use hashbrown::HashTable;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::arrays::binary_of_values;
+use super::encoding::{Encoding, cast};
+use crate::Result;
+
+pub(super) struct Column {
+    /// What lies under a NULL is arbitrary.
+    pub words: Vec<i64>,
+    pub nulls: Option<NullBuffer>,
+    stored_type: DataType,
+    strings: Strings,
+}
+
+impl Column {
+    pub fn new(encoding: &Encoding, batches: &[ArrayRef]) -> Result<Column> {
+        let mut words = Vec::with_capacity(batches.iter().map(|batch| batch.len()).sum());
+        let mut strings = Strings::default();
+        // The batches of a block usually share one dictionary, which is then translated once.
+        let mut translated: Option<&ArrayRef> = None;
+        let mut translation = Vec::new();
+        for batch in batches {
+            let Some(dictionary) = batch.as_any_dictionary_opt() else {
+                append(&encoding.encode(batch)?, &mut strings, &mut words);
+                continue;
+            };
+            if !translated.is_some_and(|last| last.to_data().ptr_eq(&dictionary.values().to_data())) {
+                translation.clear();
+                append(&encoding.encode(dictionary.values())?, &mut strings, &mut translation);
+                translated = Some(dictionary.values());
+            }
+            let codes = cast(&arrow::array::make_array(dictionary.keys().to_data()), &DataType::Int32)?;
+            let codes = codes.as_primitive::<Int32Type>().values().iter();
+            words.extend(codes.map(|&code| translation.get(code as usize).copied().unwrap_or(0)));
+        }
+        Ok(Column { words, nulls: nulls_of(batches), stored_type: encoding.stored_type(), strings })
+    }
+
+    /// The same column, with words that sort as its values do.
+    pub fn ordered(mut self) -> Column {
+        if self.stored_type != DataType::Binary {
+            return self;
+        }
+        let mut order: Vec<usize> = (0..self.strings.spans.len()).collect();
+        order.sort_unstable_by_key(|&code| self.strings.get(code));
+        let mut ranks = vec![0; order.len()];
+        order.iter().enumerate().for_each(|(rank, &code)| ranks[code] = rank as i64);
+        self.words.iter_mut().for_each(|word| *word = ranks.get(*word as usize).copied().unwrap_or(0));
+        self.strings.spans = order.iter().map(|&code| self.strings.spans[code]).collect();
+        self
+    }
+
+    /// The least and the greatest that a word can be.
+    pub fn bounds(&self) -> (i64, i64) {
+        if self.stored_type == DataType::Binary {
+            return (0, self.strings.spans.len().saturating_sub(1) as i64);
+        }
+        self.words.iter().fold((i64::MAX, i64::MIN), |(least, greatest), &word| (least.min(word), greatest.max(word)))
+    }
+
+    /// Each row's value, as 64 bits that do not depend on the chunk.
+    pub fn digests(&self) -> Vec<u64> {
+        if self.stored_type != DataType::Binary {
+            return self.words.iter().map(|&word| word as u64).collect();
+        }
+        let digests: Vec<u64> = (0..self.strings.spans.len()).map(|code| xxh3_64(self.strings.get(code))).collect();
+        self.words.iter().map(|&code| digests.get(code as usize).copied().unwrap_or(0)).collect()
+    }
+
+    /// Some of the rows, in their stored form.
+    pub fn take(&self, rows: &[u32]) -> Result<ArrayRef> {
+        let valid = |nulls: &NullBuffer| rows.iter().map(|&row| nulls.is_valid(row as usize)).collect();
+        self.store(rows.iter().map(|&row| self.words[row as usize]).collect(), self.nulls.as_ref().map(valid))
+    }
+
+    /// Words of this column in their stored form, with zeros under the NULLs.
+    pub fn store(&self, mut words: Vec<i64>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        if self.stored_type == DataType::Binary {
+            let valid = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
+            let value = |(row, &code)| valid(row).then(|| self.strings.get(code as usize));
+            return binary_of_values(words.iter().enumerate().map(value));
+        }
+        for_each_null(nulls.as_ref(), |row| words[row] = 0);
+        Ok(match self.stored_type {
+            DataType::Int32 => Arc::new(Int32Array::new(words.iter().map(|&word| word as i32).collect(), nulls)),
+            _ => Arc::new(Int64Array::new(words.into(), nulls)),
+        })
+    }
+}
+
+/// The NULLs of several batches, end to end, if there are any.
+pub(super) fn nulls_of(batches: &[ArrayRef]) -> Option<NullBuffer> {
+    let mut nulls = NullBufferBuilder::new(batches.iter().map(|batch| batch.len()).sum());
+    for batch in batches {
+        match batch.logical_nulls() {
+            Some(some) => nulls.append_buffer(&some),
+            None => nulls.append_n_non_nulls(batch.len()),
+        }
+    }
+    nulls.finish().filter(|nulls| nulls.null_count() > 0)
+}
+
+pub(super) fn for_each_null(nulls: Option<&NullBuffer>, visit: impl FnMut(usize)) {
+    if let Some(nulls) = nulls {
+        (!nulls.inner()).set_indices().for_each(visit);
+    }
+}
+
+fn append(stored: &ArrayRef, strings: &mut Strings, words: &mut Vec<i64>) {
+    match stored.data_type() {
+        DataType::Int32 => words.extend(stored.as_primitive::<Int32Type>().values().iter().map(|&word| word as i64)),
+        DataType::Int64 => words.extend_from_slice(stored.as_primitive::<Int64Type>().values()),
+        _ => {
+            let values: &BinaryArray = stored.as_binary();
+            words.extend(values.iter().map(|value| value.map_or(0, |value| strings.intern(value).into())));
+        }
+    }
+}
+
+/// The distinct byte strings of a column.
+#[derive(Default)]
+struct Strings {
+    bytes: Vec<u8>,
+    spans: Vec<(usize, usize)>,
+    /// Each string's hash and code, while strings are being added.
+    codes: HashTable<(u64, u32)>,
+}
+
+impl Strings {
+    fn get(&self, code: usize) -> &[u8] {
+        let (start, end) = self.spans[code];
+        &self.bytes[start..end]
+    }
+
+    fn intern(&mut self, value: &[u8]) -> u32 {
+        let hash = xxh3_64(value);
+        if let Some(&(_, code)) = self.codes.find(hash, |&(_, code)| self.get(code as usize) == value) {
+            return code;
+        }
+        let code = self.spans.len() as u32;
+        self.spans.push((self.bytes.len(), self.bytes.len() + value.len()));
+        self.bytes.extend_from_slice(value);
+        self.codes.insert_unique(hash, (hash, code), |&(hash, _)| hash);
+        code
+    }
+}

@@ -1,0 +1,175 @@
+//! How keys and values of any SQL type are stored: as 32-bit words, 64-bit words or byte strings.
+//!
+//! Invariant: two values are stored alike exactly when SQL groups them together, and stored values sort as SQL sorts
+//! them. So the code that groups, orders and merges knows only three types.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, make_array, new_null_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type, UInt64Type};
+use arrow::row::{RowConverter, SortField};
+use firstlight_model::Failure;
+
+use super::failure;
+use crate::Result;
+
+/// The most digits that always fit in 64 bits.
+const WORD_DIGITS: u8 = 18;
+
+/// The stored form of one SQL type.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Encoding {
+    data_type: DataType,
+    scheme: Scheme,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Scheme {
+    /// The same bits, seen as this integer type.
+    Retype(DataType),
+    /// Cast to this type, which loses nothing.
+    Cast(DataType),
+    /// With the top bit flipped.
+    Unsigned,
+    /// The bits of a double, with one zero and one NaN, and the negative ones reversed.
+    Float,
+    /// The unscaled integer of a 128-bit decimal with few digits.
+    ShortDecimal,
+    /// Arrow's row format, for wide decimals, intervals and nested types. Floats inside these are compared by bits.
+    Row,
+}
+
+impl Encoding {
+    pub fn of(data_type: &DataType) -> Result<Encoding> {
+        use DataType::*;
+        let scheme = match plain(data_type) {
+            Int32 | Date32 | Time32(_) | Decimal32(..) => Scheme::Retype(Int32),
+            Int64 | Date64 | Time64(_) | Timestamp(..) | Duration(_) | Decimal64(..) => Scheme::Retype(Int64),
+            Boolean | Int8 | Int16 | UInt8 | UInt16 => Scheme::Cast(Int32),
+            UInt32 => Scheme::Cast(Int64),
+            Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => {
+                Scheme::Cast(Binary)
+            }
+            UInt64 => Scheme::Unsigned,
+            Float16 | Float32 | Float64 => Scheme::Float,
+            Decimal128(..=WORD_DIGITS, _) => Scheme::ShortDecimal,
+            other if RowConverter::supports_fields(&[SortField::new(other.clone())]) => Scheme::Row,
+            other => {
+                return Err(Failure::Permanent(format!(
+                    "values of type {other} cannot be grouped or compared; cast them to another type"
+                )));
+            }
+        };
+        Ok(Encoding { data_type: data_type.clone(), scheme })
+    }
+
+    /// `Int32`, `Int64` or `Binary`.
+    pub fn stored_type(&self) -> DataType {
+        match &self.scheme {
+            Scheme::Retype(stored) | Scheme::Cast(stored) => stored.clone(),
+            Scheme::Unsigned | Scheme::Float | Scheme::ShortDecimal => DataType::Int64,
+            Scheme::Row => DataType::Binary,
+        }
+    }
+
+    /// What lies under the NULLs of the result is arbitrary.
+    pub fn encode(&self, array: &ArrayRef) -> Result<ArrayRef> {
+        let typed = || cast(array, plain(&self.data_type));
+        Ok(match &self.scheme {
+            Scheme::Retype(stored) => retype(&typed()?, stored)?,
+            Scheme::Cast(stored) => cast(array, stored)?,
+            Scheme::Unsigned => {
+                Arc::new(typed()?.as_primitive::<UInt64Type>().unary::<_, Int64Type>(|value| value as i64 ^ i64::MIN))
+            }
+            Scheme::Float => {
+                let floats = cast(array, &DataType::Float64)?;
+                Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Int64Type>(float_to_word))
+            }
+            Scheme::ShortDecimal => {
+                let narrow = |value| i64::try_from(value).map_err(|_| self.too_many_digits());
+                Arc::new(typed()?.as_primitive::<Decimal128Type>().try_unary::<_, Int64Type, _>(narrow)?)
+            }
+            Scheme::Row => {
+                let rows = self.converter()?.convert_columns(&[typed()?]).map_err(failure)?;
+                let (offsets, bytes, _) = rows.try_into_binary().map_err(failure)?.into_parts();
+                Arc::new(BinaryArray::new(offsets, bytes, array.logical_nulls()))
+            }
+        })
+    }
+
+    pub fn decode(&self, stored: &ArrayRef) -> Result<ArrayRef> {
+        let plain_type = plain(&self.data_type);
+        let words = || stored.as_primitive::<Int64Type>();
+        let values: ArrayRef = match &self.scheme {
+            Scheme::Retype(_) => retype(stored, plain_type)?,
+            Scheme::Cast(_) => stored.clone(),
+            Scheme::Unsigned => Arc::new(words().unary::<_, UInt64Type>(|word| (word ^ i64::MIN) as u64)),
+            Scheme::Float => Arc::new(words().unary::<_, Float64Type>(word_to_float)),
+            Scheme::ShortDecimal => {
+                Arc::new(words().unary::<_, Decimal128Type>(i128::from).with_data_type(plain_type.clone()))
+            }
+            Scheme::Row => {
+                let converter = self.converter()?;
+                let null = converter.convert_columns(&[new_null_array(plain_type, 1)]).map_err(failure)?;
+                let parser = converter.parser();
+                let rows = stored.as_binary::<i32>().iter().map(|row| row.map_or(null.row(0), |row| parser.parse(row)));
+                converter.convert_rows(rows).map_err(failure)?.swap_remove(0)
+            }
+        };
+        cast(&cast(&values, plain_type)?, &self.data_type)
+    }
+
+    fn converter(&self) -> Result<RowConverter> {
+        RowConverter::new(vec![SortField::new(plain(&self.data_type).clone())]).map_err(failure)
+    }
+
+    fn too_many_digits(&self) -> Failure {
+        Failure::Permanent(format!(
+            "a value has more digits than its type, {}, allows; check the input",
+            self.data_type
+        ))
+    }
+}
+
+/// The type of the values, whether or not they are in a dictionary.
+pub(super) fn plain(data_type: &DataType) -> &DataType {
+    match data_type {
+        DataType::Dictionary(_, values) => plain(values),
+        other => other,
+    }
+}
+
+/// A cast that fails where Arrow's default would give NULL.
+pub(super) fn cast(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    if array.data_type() == to {
+        return Ok(array.clone());
+    }
+    cast_with_options(array, to, &CastOptions { safe: false, ..CastOptions::default() }).map_err(failure)
+}
+
+/// Words as 64 bits each, whichever way they are stored.
+pub(super) fn widen(stored: &ArrayRef) -> Vec<i64> {
+    match stored.as_primitive_opt::<Int32Type>() {
+        Some(narrow) => narrow.values().iter().map(|&word| word.into()).collect(),
+        None => stored.as_primitive::<Int64Type>().values().to_vec(),
+    }
+}
+
+fn retype(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    array.to_data().into_builder().data_type(to.clone()).build().map(make_array).map_err(failure)
+}
+
+fn float_to_word(value: f64) -> i64 {
+    const QUIET_NAN: i64 = 0x7ff8 << 48;
+    // Adding zero turns -0.0 into 0.0.
+    reverse_negatives(if value.is_nan() { QUIET_NAN } else { (value + 0.0).to_bits() as i64 })
+}
+
+fn word_to_float(word: i64) -> f64 {
+    f64::from_bits(reverse_negatives(word) as u64)
+}
+
+fn reverse_negatives(bits: i64) -> i64 {
+    bits ^ ((bits >> 63) & i64::MAX)
+}

@@ -1,0 +1,187 @@
+//! Exact arithmetic, wide enough for any sum of doubles or of their products.
+//!
+//! Invariant: nothing here rounds, except [`Exact::round`], and each number has one encoding. So a sum's bytes depend
+//! only on what was added.
+//!
+//! A number is a sum of digits times powers of 2³². The digits are *balanced*: each is an `i32`, so that negative
+//! numbers need no special case. Zero is encoded as no bytes. Any other finite number is the place of its lowest digit
+//! in one byte, and then its digits, little-endian, with no zero at either end. An infinity or a NaN is one byte.
+//! Ordinary data needs about three digits.
+
+use arrow::datatypes::i256;
+
+pub(super) const DIGIT_BITS: usize = 32;
+
+/// The place of the units. The square of the least double, 2⁻²¹⁴⁸, is in place 0.
+pub(super) const UNIT_PLACE: usize = 68;
+
+/// Enough places for the square of a sum of 2⁶³ of the greatest double.
+const PLACES: usize = 144;
+
+/// The terms of a sum that are not finite, as flags that combine with `|`. Opposite infinities make a NaN.
+pub(super) mod special {
+    pub const NONE: u8 = 0;
+    pub const INFINITY: u8 = 1;
+    pub const NEGATIVE_INFINITY: u8 = 2;
+    pub const NAN: u8 = INFINITY | NEGATIVE_INFINITY;
+
+    pub fn of(value: f64) -> u8 {
+        match value {
+            f64::INFINITY => INFINITY,
+            f64::NEG_INFINITY => NEGATIVE_INFINITY,
+            _ if value.is_nan() => NAN,
+            _ => NONE,
+        }
+    }
+}
+
+/// An encoded number.
+#[derive(Clone, Copy)]
+pub(super) struct Exact<'a>(pub &'a [u8]);
+
+impl<'a> Exact<'a> {
+    fn special(self) -> u8 {
+        if let [flags] = self.0 { *flags } else { special::NONE }
+    }
+
+    /// Each digit with its place, from the lowest.
+    fn digits(self) -> impl DoubleEndedIterator<Item = (usize, i128)> + ExactSizeIterator + 'a {
+        let (&lowest, digits) = self.0.split_first().unwrap_or((&0, &[]));
+        let digits = digits.as_chunks().0.iter().enumerate();
+        digits.map(move |(above, &digit)| (usize::from(lowest) + above, i32::from_le_bytes(digit).into()))
+    }
+
+    /// The nearest number with a double's precision.
+    pub fn round(self) -> Scaled {
+        let unscaled = |significand| Scaled { significand, exponent: 0 };
+        match self.special() {
+            special::NONE => {}
+            special::INFINITY => return unscaled(f64::INFINITY),
+            special::NEGATIVE_INFINITY => return unscaled(f64::NEG_INFINITY),
+            _ => return unscaled(f64::NAN),
+        }
+        // Three digits hold at least 62 bits. The rest can only break a tie, for which their sign is enough.
+        let mut digits = self.digits().rev();
+        let (place, top) = digits
+            .by_ref()
+            .take(3)
+            .fold((UNIT_PLACE, 0), |(_, top), (place, digit)| (place, (top << DIGIT_BITS) + digit));
+        let rest = digits.map(|(_, digit)| digit.signum()).find(|&sign| sign != 0).unwrap_or(0);
+        let exponent = (place as i32 - UNIT_PLACE as i32) * DIGIT_BITS as i32 - 2;
+        Scaled { significand: (4 * top + rest) as f64, exponent }
+    }
+
+    /// A sum of integers as an integer, if it fits.
+    pub fn to_integer(self) -> Option<i256> {
+        let base = i256::from_i128(1 << DIGIT_BITS);
+        let mut digits = self.digits().rev();
+        let (place, top) = digits.try_fold((UNIT_PLACE, i256::ZERO), |(_, top), (place, digit)| {
+            Some((place, top.checked_mul(base)?.checked_add(i256::from_i128(digit))?))
+        })?;
+        (UNIT_PLACE..place).try_fold(top, |top, _| top.checked_mul(base))
+    }
+}
+
+/// `significand × 2^exponent`, with an even exponent. It lets a quotient or a root be taken before anything overflows.
+#[derive(Clone, Copy)]
+pub(super) struct Scaled {
+    significand: f64,
+    exponent: i32,
+}
+
+impl Scaled {
+    pub fn divide(self, divisor: f64) -> Scaled {
+        Scaled { significand: self.significand / divisor, ..self }
+    }
+
+    pub fn to_f64(self) -> f64 {
+        one_nan(libm::scalbn(self.significand, self.exponent))
+    }
+
+    pub fn sqrt(self) -> f64 {
+        one_nan(libm::scalbn(self.significand.sqrt(), self.exponent / 2))
+    }
+
+    /// `self / √(a × b)`.
+    pub fn divide_by_geometric_mean(self, a: Scaled, b: Scaled) -> f64 {
+        let significand = self.significand / (a.significand * b.significand).sqrt();
+        one_nan(libm::scalbn(significand, self.exponent - (a.exponent + b.exponent) / 2))
+    }
+}
+
+/// Processors differ in the sign that they give a NaN.
+pub(super) fn one_nan(value: f64) -> f64 {
+    if value.is_nan() { f64::NAN } else { value }
+}
+
+/// Appends the encoding of a number given as one wide cell for each place from `lowest` up, not yet carried.
+pub(super) fn encode(lowest: usize, cells: &[i128], special: u8, out: &mut Vec<u8>) {
+    if special != special::NONE {
+        return out.push(special);
+    }
+    let start = out.len();
+    let (mut end, mut carry, mut place) = (start, 0, 0);
+    while place < cells.len() || carry != 0 {
+        carry += cells.get(place).unwrap_or(&0);
+        let digit = carry as i32;
+        carry = (carry - i128::from(digit)) >> DIGIT_BITS;
+        if digit != 0 && out.len() == start {
+            out.push((lowest + place) as u8);
+        }
+        if out.len() > start {
+            out.extend_from_slice(&digit.to_le_bytes());
+        }
+        if digit != 0 {
+            end = out.len();
+        }
+        place += 1;
+    }
+    out.truncate(end);
+}
+
+/// Room to add up encoded numbers. It is reused, since only the places that were touched need clearing.
+pub(super) struct Adder {
+    cells: [i128; PLACES],
+    lowest: usize,
+    end: usize,
+    special: u8,
+}
+
+impl Adder {
+    pub fn new() -> Adder {
+        Adder { cells: [0; PLACES], lowest: PLACES, end: 0, special: special::NONE }
+    }
+
+    pub fn add(&mut self, number: Exact) {
+        self.special |= number.special();
+        number.digits().for_each(|(place, digit)| self.add_at(place, digit));
+    }
+
+    /// Appends the encoding of the total, and starts again from zero.
+    pub fn drain_into(&mut self, out: &mut Vec<u8>) {
+        let cells = &mut self.cells[self.lowest.min(self.end)..self.end];
+        encode(self.lowest, cells, self.special, out);
+        cells.fill(0);
+        (self.lowest, self.end, self.special) = (PLACES, 0, special::NONE);
+    }
+
+    /// `count × Σxy − Σx × Σy`. The subtraction that ruins this formula in floats is exact here.
+    pub fn co_moment(&mut self, count: i64, x: Exact, y: Exact, xy: Exact, scratch: &mut Vec<u8>) -> Scaled {
+        if x.special() | y.special() | xy.special() != special::NONE {
+            return Exact(&[special::NAN]).round();
+        }
+        xy.digits().for_each(|(place, digit)| self.add_at(place, digit * i128::from(count)));
+        for (x_place, x_digit) in x.digits() {
+            y.digits().for_each(|(y_place, y_digit)| self.add_at(x_place + y_place - UNIT_PLACE, -x_digit * y_digit));
+        }
+        scratch.clear();
+        self.drain_into(scratch);
+        Exact(scratch).round()
+    }
+
+    fn add_at(&mut self, place: usize, amount: i128) {
+        self.cells[place] += amount;
+        self.lowest = self.lowest.min(place);
+        self.end = self.end.max(place + 1);
+    }
+}

@@ -1,0 +1,93 @@
+//! Turns one chunk's rows into a page.
+//!
+//! The batches are only held until the chunk ends. Seeing all of a column at once tells us its range and its number of
+//! groups, so each state is then built by one tight loop, straight into the page's order, and nothing ever grows.
+
+use arrow::array::{Array, ArrayRef, BooleanArray};
+use firstlight_model::{BlockId, Failure};
+
+use super::alignment::Alignment;
+use super::column::Column;
+use super::state::Rows;
+use super::{Aggregation, arrange_keys, grouping, hash};
+use crate::{Page, Result};
+
+/// Rows are numbered in 32 bits, and the exact sums leave room for this many carries.
+const MAX_CHUNK_ROWS: usize = 1 << 30;
+
+/// Collects the batches of one chunk.
+#[derive(Debug)]
+pub struct Grouper<'a> {
+    aggregation: &'a Aggregation,
+    rows: usize,
+    keys: Vec<Vec<ArrayRef>>,
+    arguments: Vec<Vec<ArrayRef>>,
+    filters: Vec<Vec<BooleanArray>>,
+}
+
+impl<'a> Grouper<'a> {
+    pub(super) fn new(aggregation: &'a Aggregation) -> Self {
+        Grouper {
+            aggregation,
+            rows: 0,
+            keys: vec![Vec::new(); aggregation.keys.len()],
+            arguments: vec![Vec::new(); aggregation.layout.arguments],
+            filters: vec![Vec::new(); aggregation.layout.filters],
+        }
+    }
+
+    /// Adds a batch of `rows` rows that have passed the `WHERE` clause. A NULL in a filter is false.
+    ///
+    /// Larger batches are cheaper: a chunk that comes as one batch is never copied.
+    pub fn update(
+        &mut self,
+        rows: usize,
+        keys: &[ArrayRef],
+        arguments: &[ArrayRef],
+        filters: &[BooleanArray],
+    ) -> Result<()> {
+        let mut lengths = keys.iter().chain(arguments).map(|array| array.len()).chain(filters.iter().map(Array::len));
+        if keys.len() != self.keys.len()
+            || arguments.len() < self.arguments.len()
+            || filters.len() < self.filters.len()
+            || lengths.any(|length| length != rows)
+        {
+            return Err(Failure::Permanent("a batch does not match its aggregation; please report this bug".into()));
+        }
+        self.rows += rows;
+        if self.rows > MAX_CHUNK_ROWS {
+            return Err(Failure::Permanent(format!(
+                "one block gave over {MAX_CHUNK_ROWS} rows to aggregate; check the joins, or use smaller row groups"
+            )));
+        }
+        if rows > 0 {
+            self.keys.iter_mut().zip(keys).for_each(|(held, batch)| held.push(batch.clone()));
+            self.arguments.iter_mut().zip(arguments).for_each(|(held, batch)| held.push(batch.clone()));
+            self.filters.iter_mut().zip(filters).for_each(|(held, batch)| held.push(batch.clone()));
+        }
+        Ok(())
+    }
+
+    /// Makes the chunk's page. With a block to `observe`, each group also records what that block added to it.
+    pub fn finish(self, observe: Option<BlockId>) -> Result<Page> {
+        let aggregation = self.aggregation;
+        if self.rows == 0 {
+            return aggregation.combine(&[]);
+        }
+        let keys = aggregation.keys.iter().zip(&self.keys);
+        let keys = keys.map(|(encoding, batches)| Column::new(encoding, batches)).collect::<Result<Vec<_>>>()?;
+        let (mut group_of_row, first_rows) = grouping::number_groups(&keys, self.rows);
+
+        let keys = keys.iter().map(|key| key.take(&first_rows)).collect::<Result<Vec<_>>>()?;
+        let alignment = Alignment::of_rows(&hash::of_keys(&keys, first_rows.len()), &keys)?;
+        let places = alignment.targets();
+        group_of_row.iter_mut().for_each(|group| *group = places[*group as usize]);
+
+        let rows = Rows::new(group_of_row, alignment.groups(), &self.arguments, &self.filters);
+        let mut columns = arrange_keys(&alignment, &keys)?;
+        for state in &aggregation.layout.states {
+            columns.push(state.accumulate(&rows)?);
+        }
+        aggregation.first_page(columns, observe)
+    }
+}

@@ -1,0 +1,168 @@
+//! Decides which states a list of calls needs, and how each call and each measure is read from them.
+//!
+//! Invariant: no two states are equal, and no two measures have the same state.
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::Int64Type;
+use firstlight_model::Failure;
+
+use super::encoding::Encoding;
+use super::evaluation::{Evaluation, Moment, Reading};
+use super::percentile::Percentile;
+use super::state::{Addend, Input, Selection, State, Sum};
+use super::{Argument, Call, Formula, Function, Measure};
+use crate::Result;
+
+#[derive(Debug, Default)]
+pub(super) struct Layout {
+    pub states: Vec<State>,
+    /// One for each call.
+    pub evaluations: Vec<Evaluation>,
+    /// One for each call.
+    pub formulas: Vec<Option<Formula>>,
+    pub measures: Vec<Measure>,
+    /// The state behind each measure.
+    measured: Vec<usize>,
+    /// How many arguments a batch must have.
+    pub arguments: usize,
+    /// How many filters a batch must have.
+    pub filters: usize,
+}
+
+impl Layout {
+    pub fn new(calls: &[Call]) -> Result<Layout> {
+        let mut layout = Layout::default();
+        for call in calls {
+            let reading = layout.reading(call)?;
+            let formula = layout.formula(&reading);
+            layout.formulas.push(formula);
+            layout.evaluations.push(Evaluation { reading, output: call.output.clone() });
+            layout.arguments =
+                call.arguments.iter().map(|argument| argument.index + 1).fold(layout.arguments, Ord::max);
+            layout.filters = layout.filters.max(call.filter.map_or(0, |filter| filter + 1));
+        }
+        Ok(layout)
+    }
+
+    /// Every measure of every row, given a page's states.
+    pub fn totals(&self, columns: &[ArrayRef]) -> Vec<Vec<f64>> {
+        let totals = |&state: &usize| match &self.states[state] {
+            State::Sum(sum) => sum.addend.to_floats(&columns[state], |_| 1.0),
+            _ => columns[state].as_primitive::<Int64Type>().values().iter().map(|&count| count as f64).collect(),
+        };
+        self.measured.iter().map(totals).collect()
+    }
+
+    fn reading(&mut self, call: &Call) -> Result<Reading> {
+        let arguments = call.arguments.iter().map(|argument| argument.index).collect();
+        let selection = &Selection { filter: call.filter, arguments };
+        let input = |argument: &Argument| -> Result<Input> {
+            let encoding = Encoding::of(&argument.data_type)?;
+            Ok(Input { argument: argument.index, encoding, selection: selection.clone() })
+        };
+        let addend = |argument: &Argument| {
+            let is_exact = |addend: &Addend| *addend != Addend::Float;
+            let addend = Addend::of(&argument.data_type);
+            addend.filter(|addend| is_exact(addend) || call.output.is_floating()).ok_or_else(|| unsupported(call))
+        };
+        Ok(match (call.function, &call.arguments[..]) {
+            (Function::Count, _) => Reading::Count(self.state(State::Count(selection.clone()))),
+            (Function::Sum | Function::Mean, [x]) => Reading::Sum {
+                count: self.state(State::Count(selection.clone())),
+                sum: self.sum(x, addend(x)?, selection),
+                addend: addend(x)?,
+                mean: call.function == Function::Mean,
+            },
+            (Function::Min | Function::Max, [x]) => Reading::Extreme {
+                state: self.state(State::Extreme { input: input(x)?, greatest: call.function == Function::Max }),
+                encoding: input(x)?.encoding,
+            },
+            (Function::Variance { sample, sqrt }, [x]) => {
+                Reading::Covariance { moment: self.moment(x, x, selection), sample, sqrt }
+            }
+            (Function::Covariance { sample }, [x, y]) => {
+                Reading::Covariance { moment: self.moment(x, y, selection), sample, sqrt: false }
+            }
+            (Function::Correlation, [x, y]) => {
+                Reading::Correlation([(x, y), (x, x), (y, y)].map(|(a, b)| self.moment(a, b, selection)))
+            }
+            (Function::CountDistinct, [x]) => {
+                Reading::CountDistinct(self.state(State::Values { input: input(x)?, counted: false }))
+            }
+            (Function::SumDistinct | Function::MeanDistinct, [x]) => Reading::SumDistinct {
+                state: self.state(State::Values { input: input(x)?, counted: false }),
+                encoding: input(x)?.encoding,
+                addend: addend(x)?,
+                mean: call.function == Function::MeanDistinct,
+            },
+            (Function::ApproxDistinct, [x]) => Reading::ApproxDistinct(self.state(State::Sketch(input(x)?))),
+            (Function::Percentile { fraction, interpolate, descending }, [x]) => Reading::Percentile {
+                state: self.state(State::Values { input: input(x)?, counted: true }),
+                encoding: input(x)?.encoding,
+                percentile: Percentile::new(fraction, interpolate, descending)?,
+            },
+            _ => return Err(unsupported(call)),
+        })
+    }
+
+    fn formula(&mut self, reading: &Reading) -> Option<Formula> {
+        Some(match *reading {
+            Reading::Count(count) => Formula::Count { count: self.measure(count, Measure::Count) },
+            Reading::Sum { count, sum, mean, .. } => {
+                let (count, sum) = (self.measure(count, Measure::Count), self.measure(sum, Measure::Sum));
+                if mean { Formula::Mean { count, sum } } else { Formula::Sum { count, sum } }
+            }
+            Reading::Covariance { moment, sample, sqrt } if moment.x == moment.y => Formula::Variance {
+                count: self.measure(moment.count, Measure::Count),
+                sum: self.measure(moment.x, Measure::Sum),
+                squares: self.measure(moment.xy, Measure::SumOfSquares),
+                sample,
+                sqrt,
+            },
+            _ => return None,
+        })
+    }
+
+    fn moment(&mut self, x: &Argument, y: &Argument, selection: &Selection) -> Moment {
+        Moment {
+            count: self.state(State::Count(selection.clone())),
+            x: self.sum(x, Addend::Float, selection),
+            y: self.sum(y, Addend::Float, selection),
+            xy: self.sum(x, Addend::Product(y.index), selection),
+        }
+    }
+
+    fn sum(&mut self, argument: &Argument, addend: Addend, selection: &Selection) -> usize {
+        self.state(State::Sum(Sum { argument: argument.index, addend, selection: selection.clone() }))
+    }
+
+    fn state(&mut self, state: State) -> usize {
+        self.states.iter().position(|known| *known == state).unwrap_or_else(|| {
+            self.states.push(state);
+            self.states.len() - 1
+        })
+    }
+
+    fn measure(&mut self, state: usize, measure: Measure) -> usize {
+        if self.measures.is_empty() {
+            let rows = self.state(State::Count(Selection::default()));
+            self.measured.push(rows);
+            self.measures.push(Measure::Rows);
+        }
+        self.measured.iter().position(|&known| known == state).unwrap_or_else(|| {
+            self.measured.push(state);
+            self.measures.push(measure);
+            self.measures.len() - 1
+        })
+    }
+}
+
+fn unsupported(call: &Call) -> Failure {
+    let types: Vec<String> = call.arguments.iter().map(|argument| argument.data_type.to_string()).collect();
+    Failure::Permanent(format!(
+        "the aggregate {:?} cannot take ({}) and give {}; cast its arguments to other types",
+        call.function,
+        types.join(", "),
+        call.output
+    ))
+}

@@ -1,0 +1,120 @@
+//! What the estimator sees of an aggregation: additive measures, in total and block by block.
+//!
+//! Invariant: a row's observations are in order of block, and there is one for each observed block that held the group.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, ListArray};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::{DataType, Float64Type};
+use firstlight_model::BlockId;
+
+use super::alignment::Alignment;
+use super::arrays::{list_field, list_of, list_rows};
+use crate::Result;
+
+/// A quantity that adds up over rows. Decimals are in their natural units, not scaled to integers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Measure {
+    /// The group's rows. This is always measure 0.
+    Rows,
+    /// The rows that pass a call's filter and have a value.
+    Count,
+    /// The sum of those values.
+    Sum,
+    /// The sum of their squares.
+    SumOfSquares,
+}
+
+/// How a call's value follows from measures. Each `usize` is a place in [`measures`](super::Aggregation::measures).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each field is named for its measure")]
+pub enum Formula {
+    /// `count`.
+    Count { count: usize },
+    /// `sum`, or NULL if `count` is zero.
+    Sum { count: usize, sum: usize },
+    /// `sum / count`.
+    Mean { count: usize, sum: usize },
+    /// `(squares - sum² / count) / count`, with `count - 1` as the last divisor for a `sample`.
+    Variance { count: usize, sum: usize, squares: usize, sample: bool, sqrt: bool },
+}
+
+/// What one block added to one group.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Observation<'a> {
+    /// The block.
+    pub block: BlockId,
+    /// Every measure of the group's rows in that block.
+    pub measures: &'a [f64],
+}
+
+/// A view of a page's observations. Each is stored as its block's number followed by its measures.
+#[derive(Clone, Copy, Debug)]
+pub struct Observations<'a> {
+    offsets: &'a [i32],
+    numbers: &'a [f64],
+    width: usize,
+}
+
+impl<'a> Observations<'a> {
+    pub(super) fn new(column: &'a ArrayRef, measures: usize) -> Self {
+        let list: &ListArray = column.as_list();
+        let numbers = list.values().as_primitive::<Float64Type>().values();
+        Observations { offsets: list.value_offsets(), numbers, width: 1 + measures }
+    }
+
+    /// The observations of one row of the page, in order of block.
+    pub fn of(&self, row: usize) -> impl ExactSizeIterator<Item = Observation<'a>> + Clone + use<'a> {
+        self.numbers[self.offsets[row] as usize..self.offsets[row + 1] as usize]
+            .chunks_exact(self.width)
+            .map(|entry| Observation { block: entry[0] as BlockId, measures: &entry[1..] })
+    }
+}
+
+pub(super) fn observations_type() -> DataType {
+    DataType::List(list_field(DataType::Float64))
+}
+
+/// The column for a chunk that is not observed.
+pub(super) fn unobserved(groups: usize) -> ArrayRef {
+    let nothing = Arc::new(Float64Array::from(Vec::<f64>::new()));
+    Arc::new(ListArray::new(list_field(DataType::Float64), OffsetBuffer::new_zeroed(groups), nothing, None))
+}
+
+/// The column for an observed chunk, given each measure's total for each group.
+pub(super) fn observe(block: BlockId, totals: &[Vec<f64>]) -> Result<ArrayRef> {
+    let (groups, width) = (totals[0].len(), 1 + totals.len());
+    let mut numbers = Vec::with_capacity(groups * width);
+    for group in 0..groups {
+        numbers.push(f64::from(block));
+        numbers.extend(totals.iter().map(|measure| measure[group]));
+    }
+    list_of(&(1..=groups).map(|group| group * width).collect::<Vec<_>>(), Arc::new(Float64Array::from(numbers)))
+}
+
+pub(super) fn merge_observations(columns: &[&ArrayRef], alignment: &Alignment, measures: usize) -> Result<ArrayRef> {
+    let span = |column: &&ArrayRef| {
+        let offsets = column.as_list::<i32>().value_offsets();
+        (offsets[column.len()] - offsets[0]) as usize
+    };
+    let total: usize = columns.iter().map(span).sum();
+    if total == 0 {
+        return Ok(unobserved(alignment.groups()));
+    }
+    let rows = list_rows(columns, columns.iter().map(|column| Observations::new(column, measures).numbers));
+    let mut numbers = Vec::with_capacity(total);
+    let mut ends = Vec::with_capacity(alignment.groups());
+    let mut entries: Vec<&[f64]> = Vec::new();
+    for sources in alignment.sources() {
+        if let [only] = sources {
+            numbers.extend_from_slice(rows[*only as usize]);
+        } else {
+            entries.extend(sources.iter().flat_map(|&source| rows[source as usize].chunks_exact(1 + measures)));
+            entries.sort_by_key(|entry| entry[0] as BlockId);
+            entries.drain(..).for_each(|entry| numbers.extend_from_slice(entry));
+        }
+        ends.push(numbers.len());
+    }
+    list_of(&ends, Arc::new(Float64Array::from(numbers)))
+}

@@ -1,0 +1,184 @@
+//! Grouped aggregate state, as pages.
+//!
+//! Invariant: a page is a function of the *multiset* of rows that it stands for (and of which blocks were observed).
+//! How the rows were split into batches and chunks, how their strings were encoded, and the order of the merges leave
+//! no trace in it. That holds because nothing is rounded until it is evaluated, and every state has one canonical form.
+//!
+//! A page's columns are the key's hash, the keys, the states that the calls share, and the observations. They are in
+//! this module's own encodings: read them with [`Aggregation::evaluate`] and its neighbours.
+//!
+//! ```text
+//! batches -> Grouper -> Page -> combine -> Page -> evaluate -> keys and values
+//! ```
+
+mod alignment;
+mod arrays;
+mod call;
+mod column;
+mod encoding;
+mod evaluation;
+mod exact;
+mod grouper;
+mod grouping;
+mod hash;
+mod layout;
+mod measures;
+mod numbers;
+mod percentile;
+mod state;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::{concat, take};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::error::ArrowError;
+use firstlight_model::{BlockId, Failure};
+
+use self::alignment::Alignment;
+pub use self::call::{Argument, Call, Function};
+use self::encoding::Encoding;
+pub use self::grouper::Grouper;
+use self::layout::Layout;
+pub use self::measures::{Formula, Measure, Observation, Observations};
+use crate::{Page, Result};
+
+/// A `GROUP BY` and its aggregate calls: how to make, merge and read their state.
+#[derive(Debug)]
+pub struct Aggregation {
+    keys: Vec<Encoding>,
+    layout: Layout,
+    observable: bool,
+    schema: SchemaRef,
+}
+
+impl Aggregation {
+    /// Plans the state. With no keys there is one group; with no calls this is `SELECT DISTINCT`.
+    pub fn new(key_types: &[DataType], calls: &[Call]) -> Result<Aggregation> {
+        let keys = key_types.iter().map(Encoding::of).collect::<Result<_>>()?;
+        let layout = Layout::new(calls)?;
+        let observable = layout.formulas.iter().any(Option::is_some);
+        Ok(Aggregation::assemble(keys, layout, observable))
+    }
+
+    /// The same with no observations column, for a stage that will never be estimated.
+    pub fn without_observations(self) -> Aggregation {
+        Aggregation::assemble(self.keys, self.layout, false)
+    }
+
+    fn assemble(keys: Vec<Encoding>, layout: Layout, observable: bool) -> Aggregation {
+        let mut fields = vec![Field::new("hash", DataType::UInt32, false)];
+        fields.extend(keys.iter().enumerate().map(|(n, key)| Field::new(format!("key{n}"), key.stored_type(), true)));
+        let states = layout.states.iter().enumerate();
+        fields.extend(states.map(|(n, state)| Field::new(format!("state{n}"), state.stored_type(), true)));
+        fields.extend(observable.then(|| Field::new("observations", measures::observations_type(), false)));
+        Aggregation { keys, layout, observable, schema: Arc::new(Schema::new(fields)) }
+    }
+
+    /// The schema of every page.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// Starts on one chunk.
+    pub fn grouper(&self) -> Grouper<'_> {
+        Grouper::new(self)
+    }
+
+    /// Merges any number of pages, or slices of them, into one with a single row for each key.
+    pub fn combine(&self, pages: &[Page]) -> Result<Page> {
+        let pages: Vec<&Page> = pages.iter().filter(|page| page.rows() > 0).collect();
+        match pages[..] {
+            [] => return Ok(Page::new(RecordBatch::new_empty(self.schema.clone()))),
+            [only] => return Ok(only.clone()),
+            _ => {}
+        }
+        let column = |index: usize| pages.iter().map(|page| page.batch().column(index)).collect::<Vec<_>>();
+        let keys = (1..=self.keys.len())
+            .map(|index| concat(&column(index).iter().map(AsRef::as_ref).collect::<Vec<_>>()).map_err(failure))
+            .collect::<Result<Vec<_>>>()?;
+        let alignment = Alignment::of_pages(pages.iter().map(|page| page.hashes()), &keys)?;
+
+        let mut columns = arrange_keys(&alignment, &keys)?;
+        for state in &self.layout.states {
+            columns.push(state.merge(&column(columns.len()), &alignment)?);
+        }
+        if self.observable {
+            columns.push(measures::merge_observations(&column(columns.len()), &alignment, self.measures().len())?);
+        }
+        self.page(columns)
+    }
+
+    /// Each row's keys, in the types given to [`new`](Self::new), and each call's value, in its output type.
+    ///
+    /// A sum that does not fit its output type is a permanent failure. A partial sum may overflow where the whole does
+    /// not, so a failure on incomplete state need not be the job's.
+    pub fn evaluate(&self, page: &Page) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>)> {
+        let keys = self.keys.iter().zip(&page.batch().columns()[1..]).map(|(key, stored)| key.decode(stored));
+        let values = self.layout.evaluations.iter().map(|call| call.evaluate(self.states(page)));
+        Ok((keys.collect::<Result<_>>()?, values.collect::<Result<_>>()?))
+    }
+
+    /// What [`evaluate`](Self::evaluate) should give when no row qualified: SQL has one row of zeros and NULLs for an
+    /// aggregation with no keys, and no rows otherwise. (A page never holds a group without rows.)
+    pub fn empty_result(&self) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>)> {
+        if !self.keys.is_empty() {
+            return self.evaluate(&self.combine(&[])?);
+        }
+        Ok((Vec::new(), self.layout.evaluations.iter().map(|call| call.of_no_rows()).collect::<Result<_>>()?))
+    }
+
+    /// The additive measures behind the calls that can be estimated. Empty if there are no such calls.
+    pub fn measures(&self) -> &[Measure] {
+        &self.layout.measures
+    }
+
+    /// For each call, how it follows from the measures, or `None` if it cannot be estimated.
+    pub fn formulas(&self) -> &[Option<Formula>] {
+        &self.layout.formulas
+    }
+
+    /// Every measure of every row, as `totals[measure][row]`.
+    pub fn totals(&self, page: &Page) -> Vec<Vec<f64>> {
+        self.layout.totals(self.states(page))
+    }
+
+    /// What each observed block added to each row, or `None` if this aggregation keeps no observations.
+    pub fn observations<'a>(&self, page: &'a Page) -> Option<Observations<'a>> {
+        let column = page.batch().columns().last().filter(|_| self.observable)?;
+        Some(Observations::new(column, self.measures().len()))
+    }
+
+    fn states<'a>(&self, page: &'a Page) -> &'a [ArrayRef] {
+        &page.batch().columns()[1 + self.keys.len()..][..self.layout.states.len()]
+    }
+
+    /// Completes a chunk's page, given its hashes and keys and then its states.
+    fn first_page(&self, mut columns: Vec<ArrayRef>, observe: Option<BlockId>) -> Result<Page> {
+        if self.observable {
+            columns.push(match observe {
+                Some(block) => measures::observe(block, &self.layout.totals(&columns[1 + self.keys.len()..]))?,
+                None => measures::unobserved(columns[0].len()),
+            });
+        }
+        self.page(columns)
+    }
+
+    fn page(&self, columns: Vec<ArrayRef>) -> Result<Page> {
+        RecordBatch::try_new(self.schema.clone(), columns).map(Page::new).map_err(failure)
+    }
+}
+
+/// The hash and key columns of a page, with one row for each of the alignment's groups.
+fn arrange_keys(alignment: &Alignment, keys: &[ArrayRef]) -> Result<Vec<ArrayRef>> {
+    let firsts = UInt32Array::from_iter_values(alignment.sources().map(|sources| sources[0]));
+    let keys = keys.iter().map(|key| take(key, &firsts, None).map_err(failure));
+    [Ok(Arc::new(alignment.hashes()) as ArrayRef)].into_iter().chain(keys).collect()
+}
+
+/// Arrow's kernels do no I/O, so whatever stops one would stop it anywhere.
+fn failure(error: ArrowError) -> Failure {
+    Failure::Permanent(format!("could not aggregate: {error}"))
+}

@@ -1,0 +1,129 @@
+//! Exact percentiles, from each group's sorted values and their counts. They round as DuckDB's do.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int64Array, UInt32Array};
+use arrow::buffer::NullBuffer;
+use arrow::compute::take;
+use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, Float64Type, i256};
+use firstlight_model::Failure;
+
+use super::encoding::{Encoding, cast, widen};
+use super::exact::one_nan;
+use super::state::values::Lists;
+use super::{failure, numbers};
+use crate::Result;
+
+/// Fractions are held in decimal, as they were written: in binary, 0.07 of 100 values is a little over 7.
+const WHOLE: i128 = 1_000_000_000_000_000;
+
+#[derive(Debug)]
+pub(super) struct Percentile {
+    /// Out of [`WHOLE`].
+    fraction: i128,
+    interpolate: bool,
+    descending: bool,
+}
+
+/// The stored values between which each group's percentile lies.
+struct Neighbours {
+    from: ArrayRef,
+    to: ArrayRef,
+    /// How far it is from one to the other, out of [`WHOLE`].
+    weights: Vec<i128>,
+}
+
+impl Percentile {
+    pub fn new(fraction: f64, interpolate: bool, descending: bool) -> Result<Percentile> {
+        if !(0.0..=1.0).contains(&fraction) {
+            return Err(Failure::Permanent(format!("a percentile must be from 0 to 1, but this one is {fraction}")));
+        }
+        Ok(Percentile { fraction: (fraction * WHOLE as f64).round() as i128, interpolate, descending })
+    }
+
+    pub fn evaluate(&self, lists: &Lists, encoding: &Encoding, output: &DataType) -> Result<ArrayRef> {
+        let has_values_between =
+            output.is_numeric() || (output.is_temporal() && !matches!(output, DataType::Interval(_)));
+        let interpolate = self.interpolate && has_values_between;
+        let Neighbours { from, to, weights } = self.neighbours(lists, interpolate)?;
+        let from = cast(&encoding.decode(&from)?, output)?;
+        if !interpolate {
+            return Ok(from);
+        }
+        let to = cast(&encoding.decode(&to)?, output)?;
+        if output.is_floating() {
+            between_floats(&from, &to, &weights)
+        } else if output.is_decimal() {
+            between_decimals(&from, &to, &weights)
+        } else {
+            between_words(&from, &to, &weights)
+        }
+    }
+
+    fn neighbours(&self, lists: &Lists, interpolate: bool) -> Result<Neighbours> {
+        let counts = lists.counts.as_ref().map_or(&[][..], |counts| counts.values());
+        let (mut from, mut to, mut weights) = (Vec::new(), Vec::new(), Vec::new());
+        for span in lists.offsets.windows(2) {
+            let counts = &counts[span[0]..span[1]];
+            let total = i128::from(counts.iter().sum::<i64>());
+            let (rank, weight) = if interpolate {
+                ((total - 1) * self.fraction / WHOLE, (total - 1) * self.fraction % WHOLE)
+            } else {
+                ((total * self.fraction - 1).max(0) / WHOLE, 0)
+            };
+            let entry = |rank: i128| {
+                let mut left = if self.descending { total - 1 - rank } else { rank } as i64;
+                let found = counts.iter().position(|count| {
+                    left -= count;
+                    left < 0
+                });
+                found.map(|entry| (span[0] + entry) as u32)
+            };
+            from.push(entry(rank));
+            to.push(entry(rank + i128::from(weight > 0)));
+            weights.push(weight);
+        }
+        let values =
+            |entries: Vec<Option<u32>>| take(&lists.values, &UInt32Array::from(entries), None).map_err(failure);
+        Ok(Neighbours { from: values(from)?, to: values(to)?, weights })
+    }
+}
+
+fn between_floats(from: &ArrayRef, to: &ArrayRef, weights: &[i128]) -> Result<ArrayRef> {
+    let (from, to) = (cast(from, &DataType::Float64)?, cast(to, &DataType::Float64)?);
+    let pairs = from.as_primitive::<Float64Type>().iter().zip(to.as_primitive::<Float64Type>());
+    let between = |((from, to), &weight): ((Option<f64>, Option<f64>), &i128)| {
+        let (from, to, share) = (from?, to?, weight as f64 / WHOLE as f64);
+        Some(if from == to { from } else { one_nan(from * (1.0 - share) + to * share) })
+    };
+    Ok(Arc::new(pairs.zip(weights).map(between).collect::<Float64Array>()))
+}
+
+/// Digits past the type's scale are dropped.
+fn between_decimals(from: &ArrayRef, to: &ArrayRef, weights: &[i128]) -> Result<ArrayRef> {
+    let output = from.data_type();
+    let widest = DataType::Decimal256(DECIMAL256_MAX_PRECISION, numbers::scale(output));
+    let (from, to) = (cast(from, &widest)?, cast(to, &widest)?);
+    let (from, to) = (from.as_primitive::<Decimal256Type>(), to.as_primitive::<Decimal256Type>());
+    let nulls = from.nulls().cloned().unwrap_or_else(|| NullBuffer::new_valid(from.len()));
+    let between = |row| weigh(from.value(row), to.value(row), weights[row])?.checked_div(i256::from_i128(WHOLE));
+    numbers::from_integers(&nulls, between, output)
+}
+
+/// Integers and times go to the nearest.
+fn between_words(from: &ArrayRef, to: &ArrayRef, weights: &[i128]) -> Result<ArrayRef> {
+    let encoding = Encoding::of(from.data_type())?;
+    let (from_words, to_words) = (widen(&encoding.encode(from)?), widen(&encoding.encode(to)?));
+    let between = |row: usize| {
+        let weighed =
+            weigh(from_words[row].into(), to_words[row].into(), weights[row]).filter(|_| from.is_valid(row))?;
+        numbers::divide_rounding(weighed, i256::from_i128(WHOLE)).map(|word| word.as_i128() as i64)
+    };
+    let words: ArrayRef = Arc::new((0..from.len()).map(between).collect::<Int64Array>());
+    encoding.decode(&cast(&words, &encoding.stored_type())?)
+}
+
+/// The point between two numbers, times [`WHOLE`].
+fn weigh(from: i256, to: i256, weight: i128) -> Option<i256> {
+    from.checked_mul(i256::from_i128(WHOLE - weight))?.checked_add(to.checked_mul(i256::from_i128(weight))?)
+}

@@ -1,0 +1,86 @@
+//! The kinds of state that a group can keep. Each is one column of a page.
+//!
+//! Invariant, for every kind: merging the columns made from two sets of rows gives the very column that would have been
+//! made from all those rows at once.
+
+mod count;
+mod extreme;
+mod rows;
+pub(super) mod sketch;
+mod sum;
+mod terms;
+mod union;
+pub(super) mod values;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+
+pub(super) use self::rows::{Rows, Selection};
+pub(super) use self::sum::{Addend, Sum};
+use super::alignment::Alignment;
+use super::column::Column;
+use super::encoding::Encoding;
+use crate::Result;
+
+/// One column of state. Calls that need equal states share one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum State {
+    /// How many rows were selected.
+    Count(Selection),
+    /// Their exact sum.
+    Sum(Sum),
+    /// The least or greatest value.
+    Extreme { input: Input, greatest: bool },
+    /// The distinct values in order, each with how often it occurred if `counted`.
+    Values { input: Input, counted: bool },
+    /// A HyperLogLog sketch of the distinct values.
+    Sketch(Input),
+}
+
+/// An argument whose values are compared rather than added.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Input {
+    pub argument: usize,
+    pub encoding: Encoding,
+    pub selection: Selection,
+}
+
+impl Input {
+    fn column(&self, rows: &Rows) -> Result<Column> {
+        Column::new(&self.encoding, rows.batches(self.argument))
+    }
+}
+
+impl State {
+    pub fn stored_type(&self) -> DataType {
+        match self {
+            State::Count(_) => DataType::Int64,
+            State::Sum(sum) => sum.stored_type(),
+            State::Extreme { input, .. } => input.encoding.stored_type(),
+            State::Values { input, counted } => values::stored_type(input.encoding.stored_type(), *counted),
+            State::Sketch(_) => DataType::Binary,
+        }
+    }
+
+    /// Makes the column for one chunk.
+    pub fn accumulate(&self, rows: &Rows) -> Result<ArrayRef> {
+        match self {
+            State::Count(selection) => Ok(count::accumulate(selection, rows)),
+            State::Sum(sum) => sum.accumulate(rows),
+            State::Extreme { input, greatest } => extreme::accumulate(input, *greatest, rows),
+            State::Values { input, counted } => values::accumulate(input, *counted, rows),
+            State::Sketch(input) => sketch::accumulate(input, rows),
+        }
+    }
+
+    /// Merges this column of several pages.
+    pub fn merge(&self, columns: &[&ArrayRef], alignment: &Alignment) -> Result<ArrayRef> {
+        match self {
+            State::Count(_) => Ok(count::merge(columns, alignment)),
+            State::Sum(sum) => sum.merge(columns, alignment),
+            State::Extreme { greatest, .. } => extreme::merge(columns, *greatest, alignment),
+            State::Values { .. } => values::merge(columns, alignment),
+            State::Sketch(_) => sketch::merge(columns, alignment),
+        }
+    }
+}

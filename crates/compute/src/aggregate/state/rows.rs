@@ -1,0 +1,113 @@
+//! A chunk's rows, once each knows its group.
+//!
+//! Rows that a state must skip are not tested for in its loop. They are sent to one extra group, the *bin*, which is
+//! thrown away afterwards. So NULLs and filters cost no branch, and each state needs only one loop.
+
+use std::borrow::Cow;
+use std::cell::OnceCell;
+
+use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder};
+use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::compute::concat;
+use arrow::datatypes::DataType;
+
+use crate::Result;
+use crate::aggregate::column::{for_each_null, nulls_of};
+use crate::aggregate::encoding::cast;
+use crate::aggregate::failure;
+
+/// The rows that pass a filter, and in which none of some arguments is NULL. By default, all of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(in crate::aggregate) struct Selection {
+    pub filter: Option<usize>,
+    pub arguments: Vec<usize>,
+}
+
+pub(in crate::aggregate) struct Rows<'a> {
+    pub groups: usize,
+    pub group_of_row: Vec<u32>,
+    arguments: &'a [Vec<ArrayRef>],
+    filters: &'a [Vec<BooleanArray>],
+    sizes: OnceCell<ScalarBuffer<i64>>,
+}
+
+impl<'a> Rows<'a> {
+    /// Each argument and filter is a list of batches.
+    pub fn new(
+        group_of_row: Vec<u32>,
+        groups: usize,
+        arguments: &'a [Vec<ArrayRef>],
+        filters: &'a [Vec<BooleanArray>],
+    ) -> Self {
+        Rows { groups, group_of_row, arguments, filters, sizes: OnceCell::new() }
+    }
+
+    pub(super) fn batches(&self, argument: usize) -> &[ArrayRef] {
+        &self.arguments[argument]
+    }
+
+    /// An argument as one array of some type.
+    pub(super) fn whole(&self, argument: usize, data_type: &DataType) -> Result<ArrayRef> {
+        let batches = self.batches(argument).iter().map(|batch| cast(batch, data_type)).collect::<Result<Vec<_>>>()?;
+        concat(&batches.iter().map(AsRef::as_ref).collect::<Vec<_>>()).map_err(failure)
+    }
+
+    /// How many rows each group has.
+    pub(super) fn sizes(&self) -> &ScalarBuffer<i64> {
+        self.sizes.get_or_init(|| {
+            let mut sizes = vec![0; self.groups];
+            self.group_of_row.iter().for_each(|&group| sizes[group as usize] += 1);
+            sizes.into()
+        })
+    }
+
+    /// Which rows are selected, unless all are.
+    pub(super) fn mask(&self, selection: &Selection) -> Option<NullBuffer> {
+        let filter = selection.filter.map(|filter| {
+            let mut passed = BooleanBufferBuilder::new(self.group_of_row.len());
+            for batch in &self.filters[filter] {
+                match batch.nulls() {
+                    Some(nulls) => passed.append_buffer(&(batch.values() & nulls.inner())),
+                    None => passed.append_buffer(batch.values()),
+                }
+            }
+            NullBuffer::new(passed.finish())
+        });
+        let nulls = selection.arguments.iter().map(|&argument| nulls_of(self.batches(argument)));
+        nulls.fold(filter, |mask, nulls| NullBuffer::union(mask.as_ref(), nulls.as_ref()))
+    }
+
+    /// Each row's group if it is selected, and otherwise the bin, whose number is `self.groups`.
+    pub(super) fn route(&self, selection: &Selection) -> Cow<'_, [u32]> {
+        let Some(mask) = self.mask(selection) else {
+            return Cow::Borrowed(&self.group_of_row);
+        };
+        let mut routes = self.group_of_row.clone();
+        for_each_null(Some(&mask), |row| routes[row] = self.groups as u32);
+        Cow::Owned(routes)
+    }
+
+    /// Calls `visit` for each group in turn, with the values of its selected rows.
+    pub(super) fn for_each_group<T: Copy + Default>(
+        &self,
+        selection: &Selection,
+        values: &[T],
+        mut visit: impl FnMut(&mut [T]),
+    ) {
+        let routes = self.route(selection);
+        let mut ends = vec![0u32; self.groups + 1];
+        routes.iter().for_each(|&group| ends[group as usize] += 1);
+        ends.iter_mut().fold(0, |before, size| before + std::mem::replace(size, before));
+        let mut gathered = vec![T::default(); values.len()];
+        for (&group, &value) in routes.iter().zip(values) {
+            let end = &mut ends[group as usize];
+            gathered[*end as usize] = value;
+            *end += 1;
+        }
+        let mut start = 0;
+        for &end in &ends[..self.groups] {
+            visit(&mut gathered[start..end as usize]);
+            start = end as usize;
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! HyperLogLog sketches, for `approx_distinct`.
+//!
+//! Invariant: a sketch's bytes depend only on its registers. While that is shorter, it is a list of the registers that
+//! are not zero, in order, three bytes each. Otherwise it is a byte for every register. Its length tells which.
+
+use arrow::array::ArrayRef;
+use firstlight_model::mix;
+
+use super::{Input, Rows};
+use crate::Result;
+use crate::aggregate::alignment::Alignment;
+use crate::aggregate::arrays::{binary_of, binary_rows};
+
+const INDEX_BITS: u32 = 14;
+const REGISTERS: usize = 1 << INDEX_BITS;
+const MAX_RANK: usize = (64 - INDEX_BITS) as usize + 1;
+const SPARSE_ENTRY_BYTES: usize = 3;
+
+/// A register's index and rank.
+type Register = (u16, u8);
+
+pub(super) fn accumulate(input: &Input, rows: &Rows) -> Result<ArrayRef> {
+    let register = |digest| {
+        let hash = mix(0, digest);
+        let rank = ((hash << INDEX_BITS).leading_zeros() as usize + 1).min(MAX_RANK);
+        ((hash >> (64 - INDEX_BITS)) as u16, rank as u8)
+    };
+    let registers: Vec<Register> = input.column(rows)?.digests().into_iter().map(register).collect();
+    let mut sketches = Sketches::new();
+    rows.for_each_group(&input.selection, &registers, |group| {
+        group.iter().for_each(|&register| sketches.raise(register));
+        sketches.end_group();
+    });
+    binary_of(&sketches.ends, sketches.bytes)
+}
+
+pub(super) fn merge(columns: &[&ArrayRef], alignment: &Alignment) -> Result<ArrayRef> {
+    let rows = binary_rows(columns);
+    let mut sketches = Sketches::new();
+    for sources in alignment.sources() {
+        sources.iter().for_each(|&source| sketches.absorb(rows[source as usize]));
+        sketches.end_group();
+    }
+    binary_of(&sketches.ends, sketches.bytes)
+}
+
+/// How many distinct values a sketch has seen. This is the improved estimator of Ertl's "New cardinality estimation
+/// algorithms for HyperLogLog sketches" (2017), which needs no tables of bias. Its correction for full registers is
+/// left out, since it matters only near 2⁶⁴ values.
+pub(in crate::aggregate) fn estimate(sketch: &[u8]) -> i64 {
+    let mut histogram = [0u32; MAX_RANK + 1];
+    if sketch.len() == REGISTERS {
+        sketch.iter().for_each(|&rank| histogram[usize::from(rank)] += 1);
+    } else {
+        histogram[0] = (REGISTERS - sketch.len() / SPARSE_ENTRY_BYTES) as u32;
+        sparse_registers(sketch).for_each(|(_, rank)| histogram[usize::from(rank)] += 1);
+    }
+    let registers = REGISTERS as f64;
+    let filled = histogram[1..].iter().rev().fold(0.0, |sum, &count| (sum + f64::from(count)) / 2.0);
+    let empty = registers * sigma(f64::from(histogram[0]) / registers);
+    (registers * registers / (2.0 * std::f64::consts::LN_2) / (filled + empty)).round() as i64
+}
+
+/// `x + Σ x^(2^k) × 2^(k-1)` over k from 1, which is infinite for an empty sketch.
+fn sigma(x: f64) -> f64 {
+    let (mut sum, mut power, mut weight) = (x, x, 1.0);
+    loop {
+        power *= power;
+        let next = sum + power * weight;
+        if next == sum {
+            return sum;
+        }
+        (sum, weight) = (next, 2.0 * weight);
+    }
+}
+
+fn sparse_registers(sketch: &[u8]) -> impl Iterator<Item = Register> {
+    sketch.as_chunks().0.iter().map(|&[low, high, rank]| (u16::from_le_bytes([low, high]), rank))
+}
+
+/// Builds a column of sketches, a group at a time.
+struct Sketches {
+    ranks: Vec<u8>,
+    /// The registers that are not zero, unless `dense`.
+    raised: Vec<u16>,
+    dense: bool,
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl Sketches {
+    fn new() -> Sketches {
+        Sketches { ranks: vec![0; REGISTERS], raised: Vec::new(), dense: false, bytes: Vec::new(), ends: Vec::new() }
+    }
+
+    fn raise(&mut self, (index, rank): Register) {
+        let register = &mut self.ranks[usize::from(index)];
+        if *register == 0 {
+            self.raised.push(index);
+        }
+        *register = rank.max(*register);
+    }
+
+    fn absorb(&mut self, sketch: &[u8]) {
+        if sketch.len() == REGISTERS {
+            self.dense = true;
+            self.ranks.iter_mut().zip(sketch).for_each(|(register, &rank)| *register = rank.max(*register));
+        } else {
+            sparse_registers(sketch).for_each(|register| self.raise(register));
+        }
+    }
+
+    fn end_group(&mut self) {
+        if self.dense || self.raised.len() * SPARSE_ENTRY_BYTES >= REGISTERS {
+            self.bytes.extend_from_slice(&self.ranks);
+            self.ranks.fill(0);
+        } else {
+            self.raised.sort_unstable();
+            for &index in &self.raised {
+                let [low, high] = index.to_le_bytes();
+                self.bytes.extend([low, high, std::mem::take(&mut self.ranks[usize::from(index)])]);
+            }
+        }
+        self.raised.clear();
+        self.dense = false;
+        self.ends.push(self.bytes.len());
+    }
+}

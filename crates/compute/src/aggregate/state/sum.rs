@@ -1,0 +1,166 @@
+//! Sums that neither wrap nor round.
+//!
+//! Integers of up to 64 bits are added in 128, which 2⁶³ rows cannot overflow. Everything else is added as
+//! [`Exact`] numbers.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, ArrowPrimitiveType, AsArray, Decimal128Array};
+use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, i256};
+
+use super::{Rows, Selection, terms};
+use crate::Result;
+use crate::aggregate::alignment::Alignment;
+use crate::aggregate::arrays::{binary_of, binary_rows};
+use crate::aggregate::encoding::{cast, plain};
+use crate::aggregate::exact::{Adder, Exact};
+
+/// 10¹⁹ × 2⁶³ is less than 2¹²⁷.
+const NARROW_DIGITS: u8 = 19;
+const NARROW_SUM: DataType = DataType::Decimal128(38, 0);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(in crate::aggregate) struct Sum {
+    pub argument: usize,
+    pub addend: Addend,
+    pub selection: Selection,
+}
+
+/// What each row adds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(in crate::aggregate) enum Addend {
+    /// The argument, as an `Int64` or as a `Decimal128` of few digits.
+    Narrow(DataType),
+    /// The argument, as a `Decimal128` or a `Decimal256`.
+    Wide(DataType),
+    /// The argument, as a double.
+    Float,
+    /// The argument times this one, as doubles.
+    Product(usize),
+}
+
+impl Addend {
+    /// How values of some type are added, if they can be.
+    pub fn of(data_type: &DataType) -> Option<Addend> {
+        use DataType::*;
+        Some(match *plain(data_type) {
+            Null | Boolean | Int8 | Int16 | Int32 | Int64 | UInt8 | UInt16 | UInt32 | Duration(_) => {
+                Addend::Narrow(Int64)
+            }
+            Decimal32(digits, scale) | Decimal64(digits, scale) | Decimal128(digits @ ..=NARROW_DIGITS, scale) => {
+                Addend::Narrow(Decimal128(digits, scale))
+            }
+            UInt64 => Addend::Wide(Decimal128(20, 0)),
+            ref wide @ (Decimal128(..) | Decimal256(..)) => Addend::Wide(wide.clone()),
+            Float16 | Float32 | Float64 => Addend::Float,
+            _ => return None,
+        })
+    }
+
+    /// How many of the sum's decimal digits lie after the point.
+    pub fn scale(&self) -> i8 {
+        match self {
+            Addend::Narrow(data_type) | Addend::Wide(data_type) => crate::aggregate::numbers::scale(data_type),
+            Addend::Float | Addend::Product(_) => 0,
+        }
+    }
+
+    /// Each group's sum in its natural units, divided by `divisor(group)`.
+    pub fn to_floats(&self, column: &ArrayRef, divisor: impl Fn(usize) -> f64) -> Vec<f64> {
+        let unit = libm::pow(10.0, self.scale().into());
+        if let Addend::Narrow(_) = self {
+            // The conversion from 64 bits is one instruction, and that from 128 is a call.
+            let to_float = |sum: i128| i64::try_from(sum).map_or_else(|_| sum as f64, |sum| sum as f64);
+            let sums = column.as_primitive::<Decimal128Type>().values().iter().enumerate();
+            return sums.map(|(group, &sum)| to_float(sum) / (unit * divisor(group))).collect();
+        }
+        let sums = binary_rows(&[column]).into_iter().enumerate();
+        sums.map(|(group, sum)| Exact(sum).round().divide(unit * divisor(group)).to_f64()).collect()
+    }
+
+    /// One group's unscaled sum of integers or decimals, if it fits in 256 bits.
+    pub fn integers(column: &ArrayRef) -> impl Fn(usize) -> Option<i256> {
+        let (narrow, wide) = (column.as_primitive_opt::<Decimal128Type>(), column.as_binary_opt::<i32>());
+        move |group| match narrow {
+            Some(sums) => Some(i256::from_i128(sums.value(group))),
+            None => Exact(wide?.value(group)).to_integer(),
+        }
+    }
+}
+
+impl Sum {
+    pub(super) fn stored_type(&self) -> DataType {
+        if let Addend::Narrow(_) = self.addend { NARROW_SUM } else { DataType::Binary }
+    }
+
+    pub fn accumulate(&self, rows: &Rows) -> Result<ArrayRef> {
+        let routes = rows.route(&self.selection);
+        let floats = |argument| {
+            rows.whole(argument, &DataType::Float64).map(|floats| floats.as_primitive::<Float64Type>().values().clone())
+        };
+        match &self.addend {
+            Addend::Narrow(data_type @ DataType::Int64) => self.add_narrow::<Int64Type>(data_type, &routes, rows),
+            Addend::Narrow(data_type) => self.add_narrow::<Decimal128Type>(data_type, &routes, rows),
+            Addend::Wide(data_type) => {
+                let decimals = rows.whole(self.argument, data_type)?;
+                match decimals.as_primitive_opt::<Decimal128Type>() {
+                    Some(decimals) => terms::add_i128(decimals.values(), &routes, rows.groups),
+                    None => terms::add_i256(decimals.as_primitive::<Decimal256Type>().values(), &routes, rows.groups),
+                }
+            }
+            Addend::Float => terms::add_floats(&floats(self.argument)?, &routes, rows.groups),
+            Addend::Product(other) => {
+                let x = floats(self.argument)?;
+                let y = if *other == self.argument { x.clone() } else { floats(*other)? };
+                terms::add_products(&x, &y, &routes, rows.groups)
+            }
+        }
+    }
+
+    fn add_narrow<T>(&self, data_type: &DataType, mut routes: &[u32], rows: &Rows) -> Result<ArrayRef>
+    where
+        T: ArrowPrimitiveType<Native: Into<i128>>,
+    {
+        let mut sums = vec![0i128; rows.groups + 1];
+        for batch in rows.batches(self.argument) {
+            let batch = cast(batch, data_type)?;
+            for (&group, &value) in routes.iter().zip(batch.as_primitive::<T>().values()) {
+                // Only the bin can wrap, since anything may lie under a NULL.
+                let sum = &mut sums[group as usize];
+                *sum = sum.wrapping_add(value.into());
+            }
+            routes = &routes[batch.len()..];
+        }
+        sums.pop();
+        Ok(narrow_column(sums))
+    }
+
+    pub(super) fn merge(&self, columns: &[&ArrayRef], alignment: &Alignment) -> Result<ArrayRef> {
+        if let Addend::Narrow(_) = self.addend {
+            let mut totals = vec![0; alignment.groups()];
+            for (column, targets) in alignment.targets_of(columns) {
+                let sums = column.as_primitive::<Decimal128Type>().values();
+                targets.iter().zip(sums).for_each(|(&group, sum)| totals[group as usize] += sum);
+            }
+            return Ok(narrow_column(totals));
+        }
+        let sums = binary_rows(columns);
+        let mut adder = Adder::new();
+        let mut bytes = Vec::new();
+        let mut ends = Vec::with_capacity(alignment.groups());
+        for sources in alignment.sources() {
+            if let [only] = sources {
+                bytes.extend_from_slice(sums[*only as usize]);
+            } else {
+                sources.iter().for_each(|&source| adder.add(Exact(sums[source as usize])));
+                adder.drain_into(&mut bytes);
+            }
+            ends.push(bytes.len());
+        }
+        binary_of(&ends, bytes)
+    }
+}
+
+fn narrow_column(sums: Vec<i128>) -> ArrayRef {
+    Arc::new(Decimal128Array::from(sums).with_data_type(NARROW_SUM))
+}

@@ -1,0 +1,140 @@
+//! Adds a chunk's floats, products and wide integers exactly, at close to the cost of adding integers.
+//!
+//! Invariant: a *term* has at most 96 bits, and is added to a 128-bit cell, so no carry is needed until the chunk ends.
+//! A group has a cell only for the places that the chunk's values reach: one or two, for ordinary data.
+
+use std::ops::RangeInclusive;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::i256;
+
+use crate::Result;
+use crate::aggregate::arrays::binary_of;
+use crate::aggregate::exact::{self, DIGIT_BITS, UNIT_PLACE, special};
+
+/// Values of wildly different sizes, in very many groups, take several passes rather than more memory than this.
+const MAX_CELLS_PER_ROW: usize = 4;
+const MIN_CELLS: usize = 1 << 12;
+
+const FRACTION_BITS: u32 = 52;
+/// A double is its significand times two to the power of its exponent field less this.
+const EXPONENT_BIAS: usize = 1075;
+const UNIT_BIT: usize = UNIT_PLACE * DIGIT_BITS;
+
+pub(super) fn add_floats(values: &[f64], routes: &[u32], groups: usize) -> Result<ArrayRef> {
+    let bit = |exponent| exponent + UNIT_BIT - EXPONENT_BIAS;
+    let reach = Reach::of(values);
+    let specials = specials(reach.finite, values.iter().map(|&value| special::of(value)), routes, groups);
+    let terms = values.iter().map(|&value| {
+        let (significand, exponent) = split(value);
+        let bit = bit(exponent);
+        (bit / DIGIT_BITS, [i128::from(significand) * i128::from(1i64 << (bit % DIGIT_BITS))])
+    });
+    add(terms, bit(reach.least) / DIGIT_BITS..=bit(reach.greatest) / DIGIT_BITS, &specials, routes)
+}
+
+pub(super) fn add_products(x: &[f64], y: &[f64], routes: &[u32], groups: usize) -> Result<ArrayRef> {
+    let bit = |x_exponent: usize, y_exponent: usize| x_exponent + y_exponent + UNIT_BIT - 2 * EXPONENT_BIAS;
+    let x_reach = Reach::of(x);
+    let y_reach = if std::ptr::eq(x, y) { x_reach } else { Reach::of(y) };
+    let flags =
+        x.iter().zip(y).map(|(x, y)| if x.is_finite() && y.is_finite() { special::NONE } else { special::of(x * y) });
+    let specials = specials(x_reach.finite && y_reach.finite, flags, routes, groups);
+    let terms = x.iter().zip(y).map(|(&x, &y)| {
+        let ((x, x_exponent), (y, y_exponent)) = (split(x), split(y));
+        let (product, bit) = (i128::from(x) * i128::from(y), bit(x_exponent, y_exponent));
+        let shift = i128::from(1i64 << (bit % DIGIT_BITS));
+        (bit / DIGIT_BITS, halves(product).map(|half| half * shift))
+    });
+    let places = bit(x_reach.least, y_reach.least) / DIGIT_BITS..=bit(x_reach.greatest, y_reach.greatest) / DIGIT_BITS;
+    add(terms, places, &specials, routes)
+}
+
+pub(super) fn add_i128(values: &[i128], routes: &[u32], groups: usize) -> Result<ArrayRef> {
+    let terms = values.iter().map(|&value| (UNIT_PLACE, halves(value)));
+    add(terms, UNIT_PLACE..=UNIT_PLACE, &vec![special::NONE; groups], routes)
+}
+
+pub(super) fn add_i256(values: &[i256], routes: &[u32], groups: usize) -> Result<ArrayRef> {
+    let terms = values.iter().map(|value| {
+        let (low, high) = value.to_parts();
+        let [third, fourth] = halves(high);
+        (UNIT_PLACE, [(low as u64).into(), (low >> 64) as i128, third, fourth])
+    });
+    add(terms, UNIT_PLACE..=UNIT_PLACE, &vec![special::NONE; groups], routes)
+}
+
+/// Adds up each group's rows. A row is a place and `N` terms, which go to that place and to every second one above it.
+///
+/// A row's place may be outside `places` only if its terms are zero.
+fn add<const N: usize>(
+    terms: impl Iterator<Item = (usize, [i128; N])> + Clone,
+    places: RangeInclusive<usize>,
+    specials: &[u8],
+    routes: &[u32],
+) -> Result<ArrayRef> {
+    let (lowest, highest_offset) = (*places.start(), places.end() - places.start());
+    let width = highest_offset + 2 * N - 1;
+    let groups_per_pass = (MAX_CELLS_PER_ROW * routes.len()).max(MIN_CELLS) / width;
+    let mut bytes = Vec::new();
+    let mut ends = Vec::with_capacity(specials.len());
+    for specials in specials.chunks(groups_per_pass) {
+        let (first_group, bin) = (ends.len(), specials.len());
+        let mut cells = vec![0i128; (bin + 1) * width];
+        for (&group, (place, terms)) in routes.iter().zip(terms.clone()) {
+            let group = (group as usize).wrapping_sub(first_group).min(bin);
+            let cell = group * width + place.wrapping_sub(lowest).min(highest_offset);
+            let cells = &mut cells[cell..cell + 2 * N - 1];
+            (0..N).for_each(|term| cells[2 * term] += terms[term]);
+        }
+        for (cells, &special) in cells.chunks_exact(width).zip(specials) {
+            exact::encode(lowest, cells, special, &mut bytes);
+            ends.push(bytes.len());
+        }
+    }
+    binary_of(&ends, bytes)
+}
+
+/// Each group's infinities and NaNs. The rows are not read if all are known to be finite.
+fn specials(finite: bool, flags: impl Iterator<Item = u8>, routes: &[u32], groups: usize) -> Vec<u8> {
+    let mut specials = vec![special::NONE; groups + 1];
+    if !finite {
+        routes.iter().zip(flags).for_each(|(&group, flags)| specials[group as usize] |= flags);
+    }
+    specials.pop();
+    specials
+}
+
+/// The exponents of the least and the greatest magnitudes in a column, zeros aside.
+#[derive(Clone, Copy)]
+struct Reach {
+    least: usize,
+    greatest: usize,
+    finite: bool,
+}
+
+impl Reach {
+    fn of(values: &[f64]) -> Reach {
+        // Subtracting one sends zeros to the far end, where they cannot be the least.
+        let magnitudes = values.iter().map(|value| value.abs().to_bits());
+        let (below_least, greatest) = magnitudes
+            .fold((u64::MAX, 0), |(least, greatest), bits| (least.min(bits.wrapping_sub(1)), greatest.max(bits)));
+        let (least, greatest) = (f64::from_bits(below_least.wrapping_add(1)), f64::from_bits(greatest));
+        Reach { least: split(least).1, greatest: split(greatest).1, finite: greatest.is_finite() }
+    }
+}
+
+/// A double's signed significand and exponent field. For an infinity or a NaN, both are harmless nonsense.
+fn split(value: f64) -> (i64, usize) {
+    let bits = value.abs().to_bits();
+    // A subnormal has the exponent of the least normal number, but no leading one.
+    let exponent = (bits >> FRACTION_BITS).max(1);
+    let magnitude = (bits - ((exponent - 1) << FRACTION_BITS)) as i64;
+    let sign = value.to_bits() as i64 >> 63;
+    ((magnitude ^ sign) - sign, exponent as usize)
+}
+
+/// The low 64 bits, unsigned, and the high 64, signed.
+fn halves(value: i128) -> [i128; 2] {
+    [(value as u64).into(), value >> 64]
+}
