@@ -56,8 +56,8 @@ We split them into parts of about 131,072. Four million reference rows, written 
 
 We had guessed that splitting needs the page index. It does not: pages can be skipped by their headers, and the footer
 counts them. Parts cost up to twice as much a row; we put that down to each decompressing the group's dictionaries again.
-So a group gets no more parts than keep the repeated bytes below its own size. DuckDB's files neither index nor count
-their pages, and are not split. A part has its group's bounds.
+So a group gets no more parts than keep the repeated bytes below its own size. By that rule DuckDB's file was not
+split. A part has its group's bounds.
 
 ### What the library gets wrong for us
 
@@ -72,7 +72,7 @@ records. So indexing follows the quotes from the start of each file, with the co
 is one pass at the speed of `memchr`: a CSV file of 390 MB was indexed, inference included, in 0.33 s. JSON needs only
 a seek for each block. A block of 4 MiB of either took 19 to 24 ms to decode.
 
-Arrow's text readers fail a whole batch for one bad record, so we take records apart with `csv-core` and `serde_json` and
+A bad record must be counted, or named by its line, so we take records apart with `csv-core` and `serde_json` and
 fill the columns ourselves. Every column is parsed whichever are read. That costs time, but otherwise `count(*)` and
 `sum(x)` could skip different records of one table.
 

@@ -1,6 +1,6 @@
 //! What an index holds, and its bytes.
 //!
-//! The bytes are a header and one checksummed zstd frame. In the frame is the [`Layout`], as postcard, and then an Arrow
+//! The bytes are a header and one checksummed zstd frame. In the frame is the [`Layout`], as postcard, then an Arrow
 //! stream of one batch, with a row for each block and three columns (min, max, null count) for each of the table's.
 //! The table's schema is that of the min columns.
 

@@ -21,6 +21,16 @@ fn csv_types_are_inferred_from_every_file_and_columns_are_matched_by_name() {
 }
 
 #[test]
+fn types_are_inferred_from_the_start_of_each_of_a_few_large_compressed_files() {
+    let mut site = Site::new();
+    site.sizes.text_bytes = 10;
+    for (name, ending) in [("a.csv.gz", ""), ("b.csv.gz", ".5")] {
+        site.write(name, format!("n\n{}", (0..2000).map(|n| format!("{n}{ending}\n")).collect::<String>()));
+    }
+    assert_eq!(columns(&site.index()), "n DOUBLE");
+}
+
+#[test]
 fn json_types_are_inferred_and_keys_may_be_missing_or_in_any_order() {
     let site = Site::new();
     let lines = [

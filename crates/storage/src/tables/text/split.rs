@@ -14,7 +14,7 @@ use crate::tables::files::OpenFile;
 const CSV_BUFFER_BYTES: u64 = 128 << 10;
 const JSON_BUFFER_BYTES: u64 = 4 << 10;
 
-/// Follows whether CSV is inside a quoted field, from the start of a record. A quote opens one only at the field's start.
+/// Follows whether CSV is inside a quoted field, from the start of a record. Only a field's first byte opens one.
 pub struct Quotes {
     delimiter: u8,
     last_byte: u8,

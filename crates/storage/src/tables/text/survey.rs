@@ -82,8 +82,10 @@ fn lend_header(files: &mut [TextFile]) {
 
 fn infer(listing: &Listing, files: &[TextFile]) -> Result<Vec<Field>, Failure> {
     let budget_bytes = SAMPLED_BLOCKS * listing.sizes.text_bytes;
-    let stride = files.iter().map(|file| file.entry.size_bytes).sum::<u64>().div_ceil(budget_bytes).max(1);
     let blocks = files.iter().flat_map(|file| file.blocks.iter().map(move |block| (file, block)));
+    // A large compressed file counts as one ordinary block, so that the sample takes in many such files.
+    let bytes = blocks.clone().map(|(_, block)| (block.end - block.start).min(listing.sizes.text_bytes));
+    let stride = bytes.sum::<u64>().div_ceil(budget_bytes).max(1);
     let sample: Vec<_> = blocks.step_by(stride as usize).collect();
     // This cuts short only compressed files, whose blocks can be of any length.
     let limit_bytes = (budget_bytes / sample.len().max(1) as u64).max(2 * listing.sizes.text_bytes);
