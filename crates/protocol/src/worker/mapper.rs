@@ -80,10 +80,10 @@ impl<D: Clone> Mapper<D> {
 
     pub(super) fn urgency(&self, settled: bool) -> Option<Urgency> {
         let (_, cursor) = self.foremost()?;
-        Some(match cursor.unstarted.front()? {
-            _ if cursor.refill.is_some() => Urgency::Rerun,
-            _ if settled => Urgency::Settled,
-            chunk => Urgency::Rough(chunk.rank),
+        Some(match (&cursor.refill, settled) {
+            (Some(_), _) => Urgency::Rerun,
+            (None, false) => Urgency::Rough,
+            (None, true) => Urgency::Settled,
         })
     }
 
@@ -153,6 +153,10 @@ impl<D: Clone> Mapper<D> {
             fits
         };
         self.kept.iter().cloned().chain(uncommitted).filter(fits).collect()
+    }
+
+    pub(super) fn uncommitted(&self) -> impl Iterator<Item = &D> {
+        self.cursors.values().flat_map(|cursor| &cursor.parcels).map(|parcel| &parcel.data)
     }
 
     pub(super) fn reports(&self, homes: &[Home]) -> Vec<ShiftReport> {

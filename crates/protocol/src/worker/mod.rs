@@ -129,13 +129,13 @@ pub enum Delivery {
     Unreadable(Failure),
 }
 
-/// How much a job's next chunk matters. The least goes first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// How much a job's next chunk matters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     /// A reducer waits for it, and with it every answer.
     Rerun,
-    /// The job has no good estimate yet, and has read about this many chunks.
-    Rough(u32),
+    /// The job has no good estimate yet.
+    Rough,
     /// The job has a good estimate.
     Settled,
 }
@@ -278,6 +278,11 @@ impl<D: Clone> Worker<D> {
     /// Parcels made here that fit within `wanted`, and do not overlap each other.
     pub fn kept(&self, wanted: &Label) -> Vec<Piece<D>> {
         self.mapper.kept(wanted)
+    }
+
+    /// The data of its parcels that are not yet committed.
+    pub fn uncommitted(&self) -> impl Iterator<Item = &D> {
+        self.mapper.uncommitted()
     }
 
     /// What to do now. Call it after every event, and at least every 100 ms.
