@@ -1,4 +1,6 @@
 //! Tables, spills, the metadata store and the shared store.
 
+mod durable;
+pub mod meta;
 pub mod spill;
 pub mod tables;

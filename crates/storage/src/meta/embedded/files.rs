@@ -1,0 +1,265 @@
+//! A linearizable key-value store in a folder, without locks: a process can freeze or die between any two system calls
+//! and hold up no one.
+//!
+//! ```text
+//! keys/GROUP/KEY/VERSION    the key's head: an empty file, and the only one in its folder
+//! values/VERSION            what that version holds, durable before any head names it
+//! ```
+//!
+//! Each write takes effect in one atomic call, which fails unless the key is as expected:
+//!
+//! - An update renames the head from the expected version to the new one.
+//! - A deletion unlinks the head of the expected version.
+//! - A creation renames a prepared folder onto the key's, which works only if that is missing or empty.
+//!
+//! Versions are random, so a head's name never comes back, and a writer that wakes from a long freeze simply fails.
+//!
+//! A change is visible a moment before it is durable. So a writer *stamps* its value, or removes the emptied folder,
+//! only after syncing; and a reader that finds this undone does it for the writer before reporting anything.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+
+use super::value_file::ValueFile;
+use crate::durable::{create_folder, sync_folder};
+use crate::meta::{Entry, Listing, Put, Version};
+
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
+
+/// Holds the keys that have no slash. It cannot clash with an escaped segment.
+const TOP_GROUP: &str = "@top";
+
+pub(super) struct Files {
+    root: PathBuf,
+}
+
+impl Files {
+    pub(super) fn open(root: &Path) -> io::Result<Self> {
+        for folder in ["keys", "values", "watches"] {
+            create_folder(&root.join(folder))?;
+        }
+        // Another process may have made these a moment ago, and not yet have synced them.
+        sync_folder(root)?;
+        Ok(Self { root: root.to_owned() })
+    }
+
+    pub(super) fn root(&self) -> &Path {
+        &self.root
+    }
+
+    pub(super) fn get(&self, key: &str) -> io::Result<Option<Entry>> {
+        let folder = self.key_folder(key);
+        loop {
+            let Some(version) = head_of(&folder)? else {
+                if settle_deletion(&folder)? {
+                    return Ok(None);
+                }
+                continue;
+            };
+            let Some(file) = if_found(ValueFile::read(&self.value_path(version), version))? else {
+                if head_path(&folder, version).try_exists()? {
+                    return Err(io::Error::new(ErrorKind::InvalidData, "its value's file is missing"));
+                }
+                continue;
+            };
+            if !file.is_stamped() {
+                sync_whole_path(&folder)?;
+                self.stamp(version)?;
+            } else if file.has_expired()? {
+                self.remove(&folder, version)?;
+                continue;
+            }
+            return Ok(Some(Entry { value: file.value, version }));
+        }
+    }
+
+    /// A key written with a `ttl` is deleted by the first reader to find that it was not renewed in time.
+    pub(super) fn put_if(
+        &self,
+        key: &str,
+        expected: Option<Version>,
+        value: &[u8],
+        ttl: Option<Duration>,
+    ) -> io::Result<Put> {
+        let version = Version(rand::random());
+        let path = self.value_path(version);
+        ValueFile::create(&path, version, value, ttl)
+            .and_then(|()| sync_folder(&self.root.join("values")))
+            .inspect_err(|_| discard(&path))?;
+        let written = match expected {
+            Some(expected) => self.update(key, expected, version)?,
+            None => self.create(key, version)?,
+        };
+        if !written {
+            discard(&path);
+            return Ok(Put::Conflict);
+        }
+        self.stamp(version)?;
+        Ok(Put::Written(version))
+    }
+
+    pub(super) fn delete_if(&self, key: &str, expected: Version) -> io::Result<bool> {
+        let deleted = self.remove(&self.key_folder(key), expected)?;
+        if !deleted {
+            self.settle_conflict(key)?;
+        }
+        Ok(deleted)
+    }
+
+    /// Restarts the ttl of `version`, and says whether `key` still holds it.
+    pub(super) fn renew(&self, key: &str, version: Version) -> io::Result<bool> {
+        self.stamp(version)?;
+        head_path(&self.key_folder(key), version).try_exists()
+    }
+
+    pub(super) fn list(&self, prefix: &str) -> io::Result<Listing> {
+        let keys = self.root.join("keys");
+        let groups = if prefix.contains('/') { vec![group_of(prefix)] } else { names_in(&keys)? };
+        let mut listing = Listing::new();
+        for group in groups {
+            for name in names_in(&keys.join(group))? {
+                let key = percent_decode_str(&name).decode_utf8_lossy();
+                if key.starts_with(prefix)
+                    && let Some(entry) = self.get(&key)?
+                {
+                    listing.insert(key.into_owned(), entry);
+                }
+            }
+        }
+        Ok(listing)
+    }
+
+    /// Where the watchers of `prefix` tell each other what they saw.
+    pub(super) fn notice_path(&self, prefix: &str) -> PathBuf {
+        self.root.join("watches").join(format!("{}.notice", escape(prefix)))
+    }
+
+    fn update(&self, key: &str, expected: Version, version: Version) -> io::Result<bool> {
+        let folder = self.key_folder(key);
+        if if_found(fs::rename(head_path(&folder, expected), head_path(&folder, version)))?.is_none() {
+            self.settle_conflict(key)?;
+            return Ok(false);
+        }
+        if_found(sync_folder(&folder))?;
+        discard(&self.value_path(expected));
+        Ok(true)
+    }
+
+    fn create(&self, key: &str, version: Version) -> io::Result<bool> {
+        let folder = self.key_folder(key);
+        fs::create_dir_all(self.root.join("keys").join(group_of(key)))?;
+        let prepared = tempfile::tempdir_in(self.root.join("values"))?;
+        File::create(head_path(prepared.path(), version))?;
+        loop {
+            match fs::rename(prepared.path(), &folder) {
+                Ok(()) => break,
+                Err(error) if !is_occupied(&error) => return Err(error),
+                Err(_) if self.get(key)?.is_some() => return Ok(false),
+                // The key that was in the way has expired or been deleted.
+                Err(_) => {}
+            }
+        }
+        let _moved = prepared.keep();
+        sync_whole_path(&folder)?;
+        Ok(true)
+    }
+
+    fn remove(&self, folder: &Path, version: Version) -> io::Result<bool> {
+        if if_found(fs::remove_file(head_path(folder, version)))?.is_none() {
+            return Ok(false);
+        }
+        if !settle_deletion(folder)? {
+            // The key has been created again, in a new folder: it is that which must be durable now.
+            sync_whole_path(folder)?;
+        }
+        discard(&self.value_path(version));
+        Ok(true)
+    }
+
+    /// A conflict tells of another's write, so that write must be durable first.
+    fn settle_conflict(&self, key: &str) -> io::Result<()> {
+        self.get(key).map(drop)
+    }
+
+    /// A value that has been replaced in the meantime needs no stamp.
+    fn stamp(&self, version: Version) -> io::Result<()> {
+        if_found(ValueFile::stamp(&self.value_path(version))).map(drop)
+    }
+
+    fn key_folder(&self, key: &str) -> PathBuf {
+        self.root.join("keys").join(group_of(key)).join(escape(key))
+    }
+
+    fn value_path(&self, version: Version) -> PathBuf {
+        self.root.join("values").join(name_of(version))
+    }
+}
+
+/// Makes a key's absence durable. Returns false if the key turns out to exist.
+fn settle_deletion(folder: &Path) -> io::Result<bool> {
+    if if_found(sync_folder(folder))?.is_none() {
+        return Ok(true);
+    }
+    match if_found(fs::remove_dir(folder)) {
+        Ok(_) => Ok(true),
+        Err(error) if is_occupied(&error) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+/// Syncs a key's folder, its group, and the folder of groups.
+fn sync_whole_path(folder: &Path) -> io::Result<()> {
+    folder.ancestors().take(3).try_for_each(|folder| if_found(sync_folder(folder)).map(drop))
+}
+
+/// Keys are grouped by their first segment, so that listing the nodes does not walk past every job.
+fn group_of(key: &str) -> String {
+    key.find('/').map_or_else(|| TOP_GROUP.to_owned(), |slash| escape(&key[..=slash]))
+}
+
+fn escape(text: &str) -> String {
+    utf8_percent_encode(text, ESCAPED).to_string()
+}
+
+fn name_of(version: Version) -> String {
+    format!("{:016x}", version.0)
+}
+
+fn head_path(folder: &Path, version: Version) -> PathBuf {
+    folder.join(name_of(version))
+}
+
+fn head_of(folder: &Path) -> io::Result<Option<Version>> {
+    let Some(head) = if_found(fs::read_dir(folder))?.and_then(|mut names| names.next()) else { return Ok(None) };
+    let name = head?.file_name();
+    let version = name.to_str().and_then(|name| u64::from_str_radix(name, 16).ok());
+    let stray = || io::Error::new(ErrorKind::InvalidData, format!("its folder holds the stray file {name:?}"));
+    version.map(|version| Some(Version(version))).ok_or_else(stray)
+}
+
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    let entries = if_found(fs::read_dir(folder))?.into_iter().flatten();
+    entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+/// Removes a value that no head names. Failing to do so only wastes its space.
+fn discard(path: &Path) {
+    let _ = fs::remove_file(path);
+}
+
+fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// POSIX allows either error for a folder that is not empty.
+fn is_occupied(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::AlreadyExists)
+}

@@ -1,0 +1,83 @@
+//! What only the embedded store can suffer: a writer that stops half way, and damage to its files.
+
+use super::value_file::ValueFile;
+use super::*;
+use crate::meta::MetaStore;
+
+/// A store whose key `k` holds `old`.
+fn store_with_one_key() -> (tempfile::TempDir, Files, Version) {
+    let dir = tempfile::tempdir().unwrap();
+    let files = Files::open(dir.path()).unwrap();
+    let Put::Written(version) = files.put_if("k", None, b"old", None).unwrap() else { panic!("the key is new") };
+    (dir, files, version)
+}
+
+fn head(dir: &Path, version: Version) -> std::path::PathBuf {
+    dir.join(format!("keys/@top/k/{:016x}", version.0))
+}
+
+fn value(dir: &Path, version: Version) -> std::path::PathBuf {
+    dir.join(format!("values/{:016x}", version.0))
+}
+
+#[test]
+fn a_reader_completes_an_update_whose_writer_froze_before_syncing() {
+    let (dir, files, old) = store_with_one_key();
+    let new = Version(7);
+    ValueFile::create(&value(dir.path(), new), new, b"new", None).unwrap();
+    assert_eq!(files.get("k").unwrap().unwrap().value, "old");
+
+    fs::rename(head(dir.path(), old), head(dir.path(), new)).unwrap();
+    assert_eq!(files.get("k").unwrap().unwrap().value, "new");
+    assert!(ValueFile::read(&value(dir.path(), new), new).unwrap().is_stamped());
+    assert!(matches!(files.put_if("k", Some(new), b"newer", None).unwrap(), Put::Written(_)));
+}
+
+#[test]
+fn a_key_whose_deleter_froze_half_way_can_be_created_again() {
+    let (dir, files, old) = store_with_one_key();
+    fs::remove_file(head(dir.path(), old)).unwrap();
+    assert!(matches!(files.put_if("k", None, b"again", None).unwrap(), Put::Written(_)));
+    assert_eq!(files.put_if("k", Some(old), b"stale", None).unwrap(), Put::Conflict);
+    assert_eq!(files.get("k").unwrap().unwrap().value, "again");
+}
+
+#[test]
+fn writes_and_conflicts_leave_no_files_behind() {
+    let (dir, files, old) = store_with_one_key();
+    let Put::Written(new) = files.put_if("k", Some(old), b"new", None).unwrap() else { panic!("no one else writes") };
+    assert_eq!(files.put_if("k", Some(old), b"stale", None).unwrap(), Put::Conflict);
+    assert_eq!(files.put_if("k", None, b"stale", None).unwrap(), Put::Conflict);
+    assert!(files.delete_if("k", new).unwrap());
+    for folder in ["values", "keys/@top"] {
+        assert_eq!(fs::read_dir(dir.path().join(folder)).unwrap().count(), 0, "{folder}");
+    }
+}
+
+#[test]
+fn a_lease_from_before_a_reboot_has_expired() {
+    let dir = tempfile::tempdir().unwrap();
+    let files = Files::open(dir.path()).unwrap();
+    let Put::Written(version) = files.put_if("k", None, b"", Some(Duration::from_secs(600))).unwrap() else { panic!() };
+    assert!(files.get("k").unwrap().is_some());
+    let next_week_ms = uptime_ms().unwrap() + 7 * 86_400_000;
+    File::options()
+        .write(true)
+        .open(value(dir.path(), version))
+        .unwrap()
+        .write_all(&next_week_ms.to_le_bytes())
+        .unwrap();
+    assert_eq!(files.get("k").unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_damaged_or_missing_value_is_an_error_and_not_an_absence() {
+    let (dir, _, version) = store_with_one_key();
+    let (store, path) = (MetaStore::embedded(dir.path()).unwrap(), value(dir.path(), version));
+    let mut contents = fs::read(&path).unwrap();
+    *contents.last_mut().unwrap() ^= 1;
+    fs::write(&path, contents).unwrap();
+    assert!(matches!(store.get("k").await, Err(Failure::Permanent(_))));
+    fs::remove_file(&path).unwrap();
+    assert!(matches!(store.get("k").await, Err(Failure::Permanent(_))));
+}

@@ -1,0 +1,73 @@
+//! One version's file: a stamp, a checksum, a ttl and the value. Only the stamp ever changes.
+//!
+//! The stamp is zero until the version is known to be durable. From then on it is the time of the last renewal, on the
+//! clock of [`uptime_ms`]. A wrong stamp can cost a lease or a needless sync, so it needs no checksum and no sync.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::meta::Version;
+
+const UNSTAMPED: u64 = 0;
+const NO_TTL: u64 = u64::MAX;
+const HEADER_BYTES: usize = 24;
+
+pub(super) struct ValueFile {
+    stamp_ms: u64,
+    ttl_ms: u64,
+    pub(super) value: Bytes,
+}
+
+impl ValueFile {
+    /// Writes and syncs a new, unstamped file.
+    pub(super) fn create(path: &Path, version: Version, value: &[u8], ttl: Option<Duration>) -> io::Result<()> {
+        let ttl_ms = ttl.map_or(NO_TTL, |ttl| ttl.as_millis() as u64);
+        let checked = [&ttl_ms.to_le_bytes(), value].concat();
+        let mut contents = Vec::with_capacity(HEADER_BYTES + value.len());
+        contents.put_u64_le(UNSTAMPED);
+        contents.put_u64_le(xxh3_64_with_seed(&checked, version.0));
+        contents.put_slice(&checked);
+        let mut file = File::create_new(path)?;
+        file.write_all(&contents)?;
+        file.sync_data()
+    }
+
+    pub(super) fn read(path: &Path, version: Version) -> io::Result<Self> {
+        let damaged = || io::Error::new(ErrorKind::InvalidData, format!("{} fails its checksum", path.display()));
+        let mut contents = Bytes::from(fs::read(path)?);
+        if contents.len() < HEADER_BYTES {
+            return Err(damaged());
+        }
+        let (stamp_ms, checksum) = (contents.get_u64_le(), contents.get_u64_le());
+        if checksum != xxh3_64_with_seed(&contents, version.0) {
+            return Err(damaged());
+        }
+        Ok(Self { stamp_ms, ttl_ms: contents.get_u64_le(), value: contents })
+    }
+
+    pub(super) fn stamp(path: &Path) -> io::Result<()> {
+        File::options().write(true).open(path)?.write_all(&uptime_ms()?.to_le_bytes())
+    }
+
+    pub(super) fn is_stamped(&self) -> bool {
+        self.stamp_ms != UNSTAMPED
+    }
+
+    /// A stamp far in the future was made before the machine last started.
+    pub(super) fn has_expired(&self) -> io::Result<bool> {
+        Ok(self.ttl_ms != NO_TTL && uptime_ms()?.abs_diff(self.stamp_ms) > self.ttl_ms)
+    }
+}
+
+/// The time since the machine started: the same for all its processes, and untouched when someone sets the date.
+pub(super) fn uptime_ms() -> io::Result<u64> {
+    let text = fs::read_to_string("/proc/uptime").ok();
+    let seconds: Option<f64> = text.and_then(|text| text.split(' ').next()?.parse().ok());
+    let seconds = seconds.ok_or_else(|| io::Error::other("cannot read the time from /proc/uptime"))?;
+    Ok((seconds * 1000.0) as u64)
+}

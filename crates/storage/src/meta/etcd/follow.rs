@@ -1,0 +1,99 @@
+//! Keeps a listing up to date from etcd's stream of changes.
+//!
+//! The listing is always exactly the prefix at some revision. A broken stream resumes from that revision, on whichever
+//! member now answers, so a failover does not make a thousand nodes list a thousand keys.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use serde_json::json;
+use tokio::io::AsyncBufReadExt;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::io::StreamReader;
+
+use super::{Etcd, wire};
+use crate::meta::{Backend, DEADLINE, Listing, Snapshot, publish};
+
+const PROBE_PERIOD: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+pub(super) async fn follow(etcd: &Etcd, prefix: &str, snapshots: &watch::Sender<Snapshot>) {
+    tokio::join!(keep_listing(etcd, prefix, snapshots), keep_probing(etcd, prefix));
+}
+
+/// A frozen member's stream looks just like a quiet one. A hedged read finds it out, and the stream then moves.
+async fn keep_probing(etcd: &Etcd, prefix: &str) -> Infallible {
+    loop {
+        sleep(PROBE_PERIOD).await;
+        let _ = etcd.get(prefix).await;
+    }
+}
+
+async fn keep_listing(etcd: &Etcd, prefix: &str, snapshots: &watch::Sender<Snapshot>) -> Infallible {
+    loop {
+        match etcd.list_with_revision(prefix).await {
+            Ok((listing, revision)) => {
+                publish(snapshots, listing.clone());
+                Follower { etcd, prefix, snapshots, listing, revision }.run_until_compacted().await;
+            }
+            Err(trouble) => tracing::debug!(prefix, %trouble, "a watch keeps its last snapshot"),
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+struct Follower<'a> {
+    etcd: &'a Etcd,
+    prefix: &'a str,
+    snapshots: &'a watch::Sender<Snapshot>,
+    listing: Listing,
+    revision: i64,
+}
+
+impl Follower<'_> {
+    /// Returns when etcd no longer has the changes since our revision.
+    async fn run_until_compacted(mut self) {
+        let mut preferred = self.etcd.members.preferred();
+        loop {
+            let member = *preferred.borrow_and_update();
+            let outcome = tokio::select! {
+                outcome = self.apply_changes_from(member) => outcome,
+                _ = preferred.changed() => continue,
+            };
+            let Err(error) = outcome else { return };
+            tracing::debug!(prefix = self.prefix, %error, "a watch is reconnecting");
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Returns without an error if etcd cancels the watch.
+    async fn apply_changes_from(&mut self, member: usize) -> io::Result<()> {
+        let mut watch = self.etcd.range_below(self.prefix);
+        watch["start_revision"] = (self.revision + 1).to_string().into();
+        let request = json!({"create_request": watch});
+        let response = timeout(DEADLINE, self.etcd.members.post(member, wire::WATCH, &request)).await?;
+        let body = response.map_err(io::Error::other)?.bytes_stream().map_err(io::Error::other);
+        let mut lines = StreamReader::new(body).lines();
+        while let Some(line) = lines.next_line().await? {
+            let changes = serde_json::from_str::<wire::Streamed<wire::Changes>>(&line)?.result;
+            if changes.canceled {
+                return Ok(());
+            }
+            changes.events.into_iter().for_each(|event| self.apply(event));
+            publish(self.snapshots, self.listing.clone());
+        }
+        Err(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    fn apply(&mut self, event: wire::Event) {
+        self.revision = event.kv.mod_revision;
+        let (key, entry) = self.etcd.entry_of(event.kv);
+        match event.kind {
+            wire::EventKind::Put => self.listing.insert(key, entry),
+            wire::EventKind::Delete => self.listing.remove(&key),
+        };
+    }
+}
