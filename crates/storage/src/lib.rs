@@ -2,5 +2,6 @@
 
 mod durable;
 pub mod meta;
+pub mod shared;
 pub mod spill;
 pub mod tables;
