@@ -1,1 +1,3 @@
 //! The process: sockets, disks, scheduling and the API.
+
+pub mod exchange;

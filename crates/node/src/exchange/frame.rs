@@ -1,0 +1,158 @@
+//! What crosses the wire once the handshake is done.
+//!
+//! A frame is a header of fixed size and a payload. The header has a CRC of its own, which is checked before its length
+//! is believed, and holds the payload's CRC.
+
+use std::io::{self, ErrorKind};
+
+use bytes::{Buf, BufMut, Bytes};
+use firstlight_model::JobId;
+
+use super::{MAX_CONTROL_BYTES, MAX_DATA_BYTES};
+
+pub(super) const HEADER_BYTES: usize = 29;
+
+/// The most data in one frame, and so about the most that a control frame waits for.
+pub(super) const MAX_PIECE_BYTES: usize = 64 << 10;
+
+/// Names a call within one connection. It is even at the end that opened the call, and odd at the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct CallId(u64);
+
+impl CallId {
+    /// The `serial`-th call that this end opens.
+    pub(super) fn opened_here(serial: u64) -> Self {
+        Self(serial << 1)
+    }
+
+    pub(super) fn at_other_end(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+}
+
+/// A frame names its call as the frame's sender does.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Frame {
+    /// Asks for a sign of life.
+    Ping,
+    Pong,
+    Message(Bytes),
+    Open {
+        call: CallId,
+        job: JobId,
+        header: Bytes,
+    },
+    /// The next piece of a call's message, which has `total_bytes` in all.
+    Data {
+        call: CallId,
+        total_bytes: usize,
+        piece: Bytes,
+    },
+    /// No more data follows. Unless the sender `finished`, it was dropped.
+    End {
+        call: CallId,
+        finished: bool,
+    },
+    /// The reader has asked for the first `wanted` messages.
+    Credit {
+        call: CallId,
+        wanted: u64,
+    },
+    /// The reader is gone.
+    Stop {
+        call: CallId,
+    },
+}
+
+const PING: u8 = 1;
+const PONG: u8 = 2;
+const MESSAGE: u8 = 3;
+const OPEN: u8 = 4;
+const DATA: u8 = 5;
+const END: u8 = 6;
+const CREDIT: u8 = 7;
+const STOP: u8 = 8;
+
+impl Frame {
+    pub(super) fn wire_bytes(&self) -> usize {
+        HEADER_BYTES + self.fields().3.len()
+    }
+
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        let (kind, call, argument, payload) = self.fields();
+        let start = out.len();
+        out.put_u8(kind);
+        out.put_u64_le(call);
+        out.put_u64_le(argument);
+        out.put_u32_le(payload.len() as u32);
+        out.put_u32_le(crc32fast::hash(payload));
+        out.put_u32_le(crc32fast::hash(&out[start..]));
+        out.put_slice(payload);
+    }
+
+    fn fields(&self) -> (u8, u64, u64, &[u8]) {
+        match self {
+            Self::Ping => (PING, 0, 0, &[]),
+            Self::Pong => (PONG, 0, 0, &[]),
+            Self::Message(bytes) => (MESSAGE, 0, 0, bytes),
+            Self::Open { call, job, header } => (OPEN, call.0, job.0, header),
+            Self::Data { call, total_bytes, piece } => (DATA, call.0, *total_bytes as u64, piece),
+            Self::End { call, finished } => (END, call.0, u64::from(*finished), &[]),
+            Self::Credit { call, wanted } => (CREDIT, call.0, *wanted, &[]),
+            Self::Stop { call } => (STOP, call.0, 0, &[]),
+        }
+    }
+}
+
+/// A header that has passed its checks.
+pub(super) struct Header {
+    kind: u8,
+    call: CallId,
+    argument: u64,
+    pub(super) payload_bytes: usize,
+    payload_crc: u32,
+}
+
+impl Header {
+    pub(super) fn decode(bytes: &[u8; HEADER_BYTES]) -> io::Result<Self> {
+        let mut fields = &bytes[..];
+        let header = Self {
+            kind: fields.get_u8(),
+            call: CallId(fields.get_u64_le()),
+            argument: fields.get_u64_le(),
+            payload_bytes: fields.get_u32_le() as usize,
+            payload_crc: fields.get_u32_le(),
+        };
+        if crc32fast::hash(&bytes[..HEADER_BYTES - fields.len()]) != fields.get_u32_le() {
+            return Err(damaged("a frame's header fails its CRC"));
+        }
+        let within_bounds = match header.kind {
+            MESSAGE | OPEN => header.payload_bytes <= MAX_CONTROL_BYTES,
+            DATA => header.payload_bytes <= MAX_PIECE_BYTES && header.argument <= MAX_DATA_BYTES as u64,
+            _ => header.payload_bytes == 0,
+        };
+        if within_bounds { Ok(header) } else { Err(damaged("a frame is too long")) }
+    }
+
+    pub(super) fn into_frame(self, payload: Bytes) -> io::Result<Frame> {
+        if crc32fast::hash(&payload) != self.payload_crc {
+            return Err(damaged("a frame fails its CRC"));
+        }
+        let Self { call, argument, .. } = self;
+        Ok(match self.kind {
+            PING => Frame::Ping,
+            PONG => Frame::Pong,
+            MESSAGE => Frame::Message(payload),
+            OPEN => Frame::Open { call, job: JobId(argument), header: payload },
+            DATA => Frame::Data { call, total_bytes: argument as usize, piece: payload },
+            END => Frame::End { call, finished: argument != 0 },
+            CREDIT => Frame::Credit { call, wanted: argument },
+            STOP => Frame::Stop { call },
+            _ => return Err(damaged("a frame is of no known kind")),
+        })
+    }
+}
+
+fn damaged(how: &str) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, how)
+}
