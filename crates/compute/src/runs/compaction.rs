@@ -40,11 +40,11 @@ pub(super) fn is_worth_keeping_a_read(runs: &[Run], budget: Budget) -> bool {
 }
 
 /// The hashes that a compaction should merge in one go, once it has `reached` some hash.
-pub(super) fn next_step(inputs: &[Run], reached: u64, last_added_bytes: u64, budget: Budget) -> HashRange {
+pub(super) fn next_step(inputs: &[Run], reached: u64, added_bytes: u64, budget: Budget) -> HashRange {
     // A step must outpace the additions, and dwarf the spilled pages on its edges, which are read twice.
     let spilled = inputs.iter().filter(|run| run.is_spilled());
     let edge_bytes: u64 = spilled.map(|run| run.summary().largest_page_bytes).sum();
-    let step_bytes = budget.step_bytes.max(4 * last_added_bytes).max(4 * edge_bytes);
+    let step_bytes = budget.step_bytes.max(4 * added_bytes).max(4 * edge_bytes);
 
     let first = inputs.iter().filter_map(|run| run.summary().first_hashes.first()).min().map_or(0, |&it| it.into());
     let past_last = inputs.iter().map(|run| run.summary().past_last_hash).max().unwrap_or(first);

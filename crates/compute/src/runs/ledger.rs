@@ -14,7 +14,7 @@ pub struct Limits {
     pub memory_bytes: u64,
     /// For spills.
     pub disk_bytes: u64,
-    /// How many reads and compactions may be under way at once: the number of compute threads.
+    /// How many reads and compactions may be under way at once. A read that waits halfway is still under way.
     pub threads: usize,
 }
 

@@ -21,17 +21,17 @@ use crate::{HashRange, Page, Pages, Program, Result};
 /// A label, and the runs that stand for it.
 pub struct Pile {
     space: Space,
-    purpose: Purpose,
     state: Mutex<State>,
 }
 
-#[derive(Default)]
 struct State {
+    purpose: Purpose,
     label: Label,
     /// The runs that are in no compaction, from the smallest.
     idle: Vec<Run>,
     compactions: Vec<Compaction>,
-    last_added_bytes: u64,
+    /// What has been added since the last call of [`Pile::compact`].
+    added_bytes: u64,
 }
 
 /// A merge of some of a pile's runs, made in steps.
@@ -48,6 +48,14 @@ struct Progress {
 }
 
 impl State {
+    fn empty(purpose: Purpose) -> State {
+        State { purpose, label: Label::default(), idle: Vec::new(), compactions: Vec::new(), added_bytes: 0 }
+    }
+
+    fn hold(&mut self, runs: &[Run]) {
+        runs.iter().for_each(|run| self.insert(run.held_for(self.purpose)));
+    }
+
     fn insert(&mut self, run: Run) {
         if run.rows() > 0 {
             self.idle.insert(self.idle.partition_point(|idle| idle.bytes() <= run.bytes()), run);
@@ -71,7 +79,7 @@ impl State {
 impl Pile {
     /// An empty pile, whose runs will be held for `purpose`.
     pub fn new(space: &Space, purpose: Purpose) -> Pile {
-        Pile { space: space.clone(), purpose, state: Mutex::default() }
+        Pile { space: space.clone(), state: Mutex::new(State::empty(purpose)) }
     }
 
     /// The chunks that it now stands for.
@@ -81,7 +89,8 @@ impl Pile {
 
     /// Adds the page that stands for `label`. It may spill. After an error, the pile is as it was.
     pub fn add_page(&self, label: &Label, page: Page) -> Result<()> {
-        self.add(label, Run::write(&self.space, self.purpose, [Ok(page)])?)
+        let purpose = self.state.lock().purpose;
+        self.add(label, Run::write(&self.space, purpose, [Ok(page)])?)
     }
 
     /// Adds the run that stands for `label`, without I/O. An overlap is an error, and changes nothing.
@@ -93,8 +102,8 @@ impl Pile {
     pub fn absorb(&self, other: &Snapshot) -> Result<()> {
         let mut state = self.state.lock();
         state.label = disjoint_union(&state.label, &other.label)?;
-        other.runs.iter().for_each(|run| state.insert(run.held_for(self.purpose)));
-        state.last_added_bytes = other.bytes();
+        state.hold(&other.runs);
+        state.added_bytes += other.bytes();
         Ok(())
     }
 
@@ -105,12 +114,21 @@ impl Pile {
 
     /// The pile as it is now, leaving it empty: whatever is being added is in one or the other.
     pub fn take(&self) -> Snapshot {
-        let taken = mem::take(&mut *self.state.lock());
-        taken.snapshot()
+        let mut state = self.state.lock();
+        let empty = State::empty(state.purpose);
+        mem::replace(&mut *state, empty).snapshot()
     }
 
-    /// Merges whichever runs are worth it, which is usually none. Call it after each addition, on any number of
-    /// threads. A long merge is spread over many calls, so that none keeps its thread from other jobs for long.
+    /// From now on, holds the pile only for recovery: [`Snapshot::kept`], in place.
+    pub fn keep(&self) {
+        let mut state = self.state.lock();
+        let Snapshot { label, runs } = state.snapshot();
+        *state = State { label, ..State::empty(Purpose::Kept) };
+        state.hold(&runs);
+    }
+
+    /// Merges whichever runs are worth it, which is usually none. Call it after adding, on any number of threads.
+    /// A call works in proportion to what was added since the last, so a long merge may be spread over many.
     ///
     /// An error means that the state itself cannot be read or combined. Lack of room is none: the runs stay unmerged.
     pub fn compact(&self, program: &dyn Program) -> Result<()> {
@@ -146,12 +164,13 @@ impl Pile {
     /// A paused compaction, or else a new one if any is worthwhile, and the hashes to merge next.
     fn next_turn(&self) -> Option<(Turn<'_>, HashRange)> {
         let mut state = self.state.lock();
+        let added_bytes = mem::take(&mut state.added_bytes);
         let compaction = match state.paused_compaction() {
             Some(paused) => paused,
             None => choose(&state.idle, self.space.budget()).and_then(|chosen| self.begin(&mut state, chosen))?,
         };
         let Compaction { inputs, progress: Some(progress) } = &state.compactions[compaction] else { return None };
-        let step = next_step(inputs, progress.reached, state.last_added_bytes, self.space.budget());
+        let step = next_step(inputs, progress.reached, added_bytes, self.space.budget());
         Some((Turn::at(self, &mut state.compactions[compaction]), step))
     }
 
@@ -175,7 +194,7 @@ impl Pile {
         if total_bytes(&state.idle[chosen.clone()]) > self.space.spare_bytes() / 2 {
             return None;
         }
-        let progress = Progress { output: RunWriter::new(&self.space, self.purpose), reached: 0 };
+        let progress = Progress { output: RunWriter::new(&self.space, state.purpose), reached: 0 };
         state.compactions.push(Compaction { inputs: state.idle.drain(chosen).collect(), progress: Some(progress) });
         Some(state.compactions.len() - 1)
     }
@@ -195,7 +214,7 @@ impl<'a> Turn<'a> {
         Turn { pile, inputs: compaction.inputs.clone(), output }
     }
 
-    /// Where its compaction is, unless the pile has been taken meanwhile.
+    /// Where its compaction is, unless the pile has been taken or kept meanwhile.
     fn position(&self, state: &State) -> Option<usize> {
         state.compactions.iter().position(|compaction| compaction.inputs[0].is(&self.inputs[0]))
     }

@@ -101,25 +101,29 @@ fn keys_that_never_recur_are_merged_only_to_bound_the_number_of_runs() {
 }
 
 #[test]
-fn a_long_compaction_is_made_in_steps_that_a_read_or_a_take_may_cut_short() {
-    for interruption in ["none", "read", "take"] {
+fn a_long_compaction_is_made_in_steps_and_may_be_cut_short() {
+    for interruption in ["none", "read", "take", "keep"] {
         let (space, _folder) = space(8 * MIB, u64::MAX);
-        let tally = Tally::new(4000, 6000);
-        let pile = tally.pile(&space, Purpose::Reducing, 0..40);
-        let added_rows = pile.snapshot().rows();
+        let tally = Tally::new(4000, 100_000);
+        let pile = Pile::new(&space, Purpose::Reducing);
+        for chunk in (0..).take_while(|_| tally.combined_rows.load(Relaxed) == 0) {
+            tally.add_chunk(&pile, chunk).unwrap();
+            pile.compact(&tally).unwrap();
+        }
 
-        pile.compact(&tally).unwrap();
-        assert!((1..added_rows / 3).contains(&tally.combined_rows.load(Relaxed)));
+        assert!(tally.combined_rows.load(Relaxed) < pile.snapshot().rows() / 2);
         tally.assert_stands_for_its_label(&pile.snapshot());
         match interruption {
             "read" => drop(collect(pile.read_and_compact(&tally).1).unwrap()),
             "take" => pile.absorb(&pile.take()).unwrap(),
+            "keep" => pile.keep(),
             _ => {}
         }
         (0..10).for_each(|_| pile.compact(&tally).unwrap());
 
         let snapshot = pile.take();
         assert_eq!(snapshot.runs.len(), 1, "{interruption}");
+        assert_eq!(space.usage(Purpose::Reducing) == Usage::default(), interruption == "keep");
         tally.assert_stands_for_its_label(&snapshot);
     }
 }
