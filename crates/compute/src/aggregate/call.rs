@@ -29,7 +29,7 @@ pub struct Argument {
 pub enum Function {
     /// `count(*)` or `count(x)`.
     Count,
-    /// `sum(x)`, of integers, decimals, floats or durations.
+    /// `sum(x)`, of integers, decimals, floats or durations. A sum of floats is the exact one, rounded once.
     Sum,
     /// `avg(x)`. Integers and decimals need not be cast to floats first: their state is narrower as they are.
     Mean,
@@ -49,7 +49,7 @@ pub enum Function {
         /// Divide by one less than the count.
         sample: bool,
     },
-    /// `corr(y, x)`.
+    /// `corr(y, x)`. As in DuckDB, it is NaN if either argument is constant.
     Correlation,
     /// `count(DISTINCT x)`.
     CountDistinct,

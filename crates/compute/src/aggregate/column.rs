@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int32Array, Int64Array, NullBufferBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int32Array, Int64Array, NullBufferBuilder, make_array};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use hashbrown::HashTable;
@@ -40,7 +40,7 @@ impl Column {
                 append(&encoding.encode(dictionary.values())?, &mut strings, &mut translation);
                 translated = Some(dictionary.values());
             }
-            let codes = cast(&arrow::array::make_array(dictionary.keys().to_data()), &DataType::Int32)?;
+            let codes = cast(&make_array(dictionary.keys().to_data()), &DataType::Int32)?;
             let codes = codes.as_primitive::<Int32Type>().values().iter();
             words.extend(codes.map(|&code| translation.get(code as usize).copied().unwrap_or(0)));
         }

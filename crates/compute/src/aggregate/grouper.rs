@@ -37,8 +37,6 @@ impl<'a> Grouper<'a> {
     }
 
     /// Adds a batch of `rows` rows that have passed the `WHERE` clause. A NULL in a filter is false.
-    ///
-    /// Larger batches are cheaper: a chunk that comes as one batch is never copied.
     pub fn update(
         &mut self,
         rows: usize,

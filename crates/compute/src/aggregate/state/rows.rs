@@ -55,6 +55,9 @@ impl<'a> Rows<'a> {
     /// How many rows each group has.
     pub(super) fn sizes(&self) -> &ScalarBuffer<i64> {
         self.sizes.get_or_init(|| {
+            if self.groups == 1 {
+                return vec![self.group_of_row.len() as i64].into();
+            }
             let mut sizes = vec![0; self.groups];
             self.group_of_row.iter().for_each(|&group| sizes[group as usize] += 1);
             sizes.into()

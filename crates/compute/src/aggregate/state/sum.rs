@@ -14,6 +14,7 @@ use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of, binary_rows};
 use crate::aggregate::encoding::{cast, plain};
 use crate::aggregate::exact::{Adder, Exact};
+use crate::aggregate::numbers;
 
 /// 10¹⁹ × 2⁶³ is less than 2¹²⁷.
 const NARROW_DIGITS: u8 = 19;
@@ -60,7 +61,7 @@ impl Addend {
     /// How many of the sum's decimal digits lie after the point.
     pub fn scale(&self) -> i8 {
         match self {
-            Addend::Narrow(data_type) | Addend::Wide(data_type) => crate::aggregate::numbers::scale(data_type),
+            Addend::Narrow(data_type) | Addend::Wide(data_type) => numbers::scale(data_type),
             Addend::Float | Addend::Product(_) => 0,
         }
     }

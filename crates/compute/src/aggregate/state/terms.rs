@@ -28,7 +28,7 @@ pub(super) fn add_floats(values: &[f64], routes: &[u32], groups: usize) -> Resul
     let terms = values.iter().map(|&value| {
         let (significand, exponent) = split(value);
         let bit = bit(exponent);
-        (bit / DIGIT_BITS, [i128::from(significand) * i128::from(1i64 << (bit % DIGIT_BITS))])
+        (bit / DIGIT_BITS, [i128::from(significand) * shift(bit)])
     });
     add(terms, bit(reach.least) / DIGIT_BITS..=bit(reach.greatest) / DIGIT_BITS, &specials, routes)
 }
@@ -43,8 +43,7 @@ pub(super) fn add_products(x: &[f64], y: &[f64], routes: &[u32], groups: usize) 
     let terms = x.iter().zip(y).map(|(&x, &y)| {
         let ((x, x_exponent), (y, y_exponent)) = (split(x), split(y));
         let (product, bit) = (i128::from(x) * i128::from(y), bit(x_exponent, y_exponent));
-        let shift = i128::from(1i64 << (bit % DIGIT_BITS));
-        (bit / DIGIT_BITS, halves(product).map(|half| half * shift))
+        (bit / DIGIT_BITS, halves(product).map(|half| half * shift(bit)))
     });
     let places = bit(x_reach.least, y_reach.least) / DIGIT_BITS..=bit(x_reach.greatest, y_reach.greatest) / DIGIT_BITS;
     add(terms, places, &specials, routes)
@@ -66,7 +65,7 @@ pub(super) fn add_i256(values: &[i256], routes: &[u32], groups: usize) -> Result
 
 /// Adds up each group's rows. A row is a place and `N` terms, which go to that place and to every second one above it.
 ///
-/// A row's place may be outside `places` only if its terms are zero.
+/// A row's place may be outside `places` only if its terms are zero, or its group's sum is not finite.
 fn add<const N: usize>(
     terms: impl Iterator<Item = (usize, [i128; N])> + Clone,
     places: RangeInclusive<usize>,
@@ -105,7 +104,7 @@ fn specials(finite: bool, flags: impl Iterator<Item = u8>, routes: &[u32], group
     specials
 }
 
-/// The exponents of the least and the greatest magnitudes in a column, zeros aside.
+/// The exponents of the least and the greatest magnitudes in a column, zeros and NaNs aside.
 #[derive(Clone, Copy)]
 struct Reach {
     least: usize,
@@ -115,12 +114,24 @@ struct Reach {
 
 impl Reach {
     fn of(values: &[f64]) -> Reach {
-        // Subtracting one sends zeros to the far end, where they cannot be the least.
-        let magnitudes = values.iter().map(|value| value.abs().to_bits());
-        let (below_least, greatest) = magnitudes
-            .fold((u64::MAX, 0), |(least, greatest), bits| (least.min(bits.wrapping_sub(1)), greatest.max(bits)));
-        let (least, greatest) = (f64::from_bits(below_least.wrapping_add(1)), f64::from_bits(greatest));
-        Reach { least: split(least).1, greatest: split(greatest).1, finite: greatest.is_finite() }
+        // The compiler turns independent lanes, and comparisons of just this form, into vector instructions.
+        const LANES: usize = 8;
+        let (mut least, mut greatest, mut zeros) = ([f64::MAX; LANES], [0.0; LANES], [0.0; LANES]);
+        let (whole, rest) = values.as_chunks::<LANES>();
+        let last = std::array::from_fn(|lane| rest.get(lane).copied().unwrap_or(0.0));
+        for values in [whole, &[last]].into_iter().flatten() {
+            for (lane, value) in values.iter().enumerate() {
+                let magnitude = value.abs();
+                let nonzero = if magnitude == 0.0 { f64::MAX } else { magnitude };
+                least[lane] = if nonzero < least[lane] { nonzero } else { least[lane] };
+                greatest[lane] = if magnitude > greatest[lane] { magnitude } else { greatest[lane] };
+                // This is NaN for an infinity or a NaN.
+                zeros[lane] += magnitude * 0.0;
+            }
+        }
+        let greatest = greatest.into_iter().fold(0.0, f64::max);
+        let least = least.into_iter().fold(greatest, f64::min);
+        Reach { least: split(least).1, greatest: split(greatest).1, finite: zeros == [0.0; LANES] }
     }
 }
 
@@ -132,6 +143,20 @@ fn split(value: f64) -> (i64, usize) {
     let magnitude = (bits - ((exponent - 1) << FRACTION_BITS)) as i64;
     let sign = value.to_bits() as i64 >> 63;
     ((magnitude ^ sign) - sign, exponent as usize)
+}
+
+/// Two to the power of a bit's position within its digit. Multiplying by it is quicker than a 128-bit shift, which is
+/// what the compiler would make of it if it were not looked up.
+fn shift(bit: usize) -> i128 {
+    static POWERS: [u32; DIGIT_BITS] = {
+        let (mut powers, mut bit) = ([0; DIGIT_BITS], 0);
+        while bit < DIGIT_BITS {
+            powers[bit] = 1 << bit;
+            bit += 1;
+        }
+        powers
+    };
+    POWERS[bit % DIGIT_BITS].into()
 }
 
 /// The low 64 bits, unsigned, and the high 64, signed.
