@@ -1,6 +1,7 @@
 //! Map, combine and reduce: SQL on DataFusion, and estimates.
 
 pub mod aggregate;
+pub mod estimate;
 mod page;
 mod program;
 pub mod runs;

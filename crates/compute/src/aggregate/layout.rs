@@ -20,6 +20,8 @@ pub(super) struct Layout {
     pub evaluations: Vec<Evaluation>,
     /// One for each call.
     pub formulas: Vec<Option<Formula>>,
+    /// One for each call.
+    pub functions: Vec<Function>,
     pub measures: Vec<Measure>,
     /// The state behind each measure.
     measured: Vec<usize>,
@@ -36,6 +38,7 @@ impl Layout {
             let reading = layout.reading(call)?;
             let formula = layout.formula(&reading);
             layout.formulas.push(formula);
+            layout.functions.push(call.function);
             layout.evaluations.push(Evaluation { reading, output: call.output.clone() });
             layout.arguments =
                 call.arguments.iter().map(|argument| argument.index + 1).fold(layout.arguments, Ord::max);

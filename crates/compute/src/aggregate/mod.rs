@@ -135,6 +135,11 @@ impl Aggregation {
         &self.layout.measures
     }
 
+    /// Each call's function.
+    pub fn functions(&self) -> &[Function] {
+        &self.layout.functions
+    }
+
     /// For each call, how it follows from the measures, or `None` if it cannot be estimated.
     pub fn formulas(&self) -> &[Option<Formula>] {
         &self.layout.formulas

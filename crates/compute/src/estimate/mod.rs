@@ -1,0 +1,101 @@
+//! Estimates of the exact answer from the state at a cut, with 95% intervals where honest ones exist.
+//!
+//! Invariant: an estimate is a function of the plan, the table's index and the cut. Blocks, not rows, are what was
+//! sampled, so every interval comes from how the observed blocks differ. `docs/estimates.md` has the method, and
+//! `journal/08-estimator.md` the measurements behind its constants.
+//!
+//! ```text
+//! Estimator --at a cut--> Sample --evaluate--> scaled values --HAVING, ORDER BY, LIMIT--> the rows that are shown
+//!                            `------intervals(those rows)--> bounds, reasons and grades --> precision
+//! ```
+
+mod clue;
+mod frame;
+mod gauge;
+mod intervals;
+mod margin;
+mod numbers;
+mod peaks;
+mod precision;
+mod reason;
+mod sample;
+mod series;
+mod strata;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
+use firstlight_model::{BlockId, Plan, Scan};
+
+pub use self::clue::{Clue, Role};
+pub use self::intervals::{ColumnIntervals, Intervals, Output, Selection};
+use self::peaks::Peaks;
+pub use self::precision::precision;
+pub use self::reason::Reason;
+pub use self::sample::Sample;
+use self::strata::{Extent, Share, Strata};
+use crate::{Reach, Result};
+
+/// How many chunks should be observed, given about how many groups one block yields.
+///
+/// Observations are shuffled and merged like any state, so there is a budget for them. Later blocks still narrow the
+/// intervals; they only add no more to what is known of how blocks differ.
+pub fn observed_ranks(groups_per_block: u64) -> u32 {
+    const OBSERVATIONS: u64 = 1 << 18;
+    (OBSERVATIONS / groups_per_block.max(1)).clamp(32, 8192) as u32
+}
+
+/// What one job knows before it has read anything.
+pub struct Estimator {
+    scan: Scan,
+    observed_ranks: u32,
+    until_error: Option<f64>,
+    weight: Box<dyn Fn(BlockId) -> u64 + Send + Sync>,
+    clues: Vec<Clue>,
+    /// Worked out on first use, because most nodes only map.
+    foresight: OnceLock<Foresight>,
+}
+
+/// What the index tells of blocks that have not been read.
+struct Foresight {
+    whole: Extent,
+    strata: Option<Strata>,
+    /// By call.
+    peaks: BTreeMap<usize, Peaks>,
+}
+
+impl Estimator {
+    /// `weight` gives the rows (bytes, for text) of a block of the sampled table. Estimates are valid without `clues`,
+    /// but with them are tighter for groups tied to time, and safer on heavy tails.
+    pub fn new(plan: &Plan, weight: impl Fn(BlockId) -> u64 + Send + Sync + 'static, clues: Vec<Clue>) -> Estimator {
+        Estimator {
+            scan: plan.scan.clone(),
+            observed_ranks: plan.observed_ranks,
+            until_error: plan.options.until_error.map(|share| share.fraction()),
+            weight: Box::new(weight),
+            clues,
+            foresight: OnceLock::new(),
+        }
+    }
+
+    /// The sample that an incomplete cut amounts to.
+    pub fn at(&self, reach: &Reach) -> Result<Sample<'_>> {
+        let foresight = self.foresight.get_or_init(|| self.foresee());
+        Ok(Sample::new(self, foresight, reach))
+    }
+
+    /// A clue that cannot be evaluated is dropped: bounds, and values between them, need not occur in any row, so an
+    /// expression may fail on them and still be right for the query.
+    fn foresee(&self) -> Foresight {
+        let peaks = self.clues.iter().filter_map(|clue| match clue.role {
+            Role::Argument(call) => Some((call, Peaks::new(clue, &self.scan).ok()?)),
+            Role::Key(_) | Role::Filter => None,
+        });
+        let mut whole = Extent::default();
+        self.scan.needed().flatten().for_each(|block| whole.add(&Share::whole((self.weight)(block))));
+        let strata = Strata::new(&self.clues, &self.scan, &self.weight).ok().flatten();
+        Foresight { whole, strata, peaks: peaks.collect() }
+    }
+}

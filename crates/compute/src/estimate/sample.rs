@@ -1,0 +1,99 @@
+//! A cut, seen as a sample of the table's blocks.
+
+use arrow::array::{Array, ArrayRef, Float64Array};
+use firstlight_model::{BlockId, Cut};
+
+use super::frame::Frame;
+use super::numbers::{from_floats, to_floats};
+use super::peaks::Peaks;
+use super::strata::{Extent, Share};
+use super::{Estimator, Foresight};
+use crate::aggregate::{Aggregation, Formula};
+use crate::{Page, Reach, Result};
+
+/// Turns state at one cut into estimates.
+pub struct Sample<'a> {
+    foresight: &'a Foresight,
+    pub(super) until_error: Option<f64>,
+    pub(super) scan: Frame,
+    strata: Vec<Frame>,
+    /// One if the cut is a prefix of the planned order, and so is evenly spread. Toward zero, it is so ragged that it
+    /// is no better than blocks drawn at random.
+    pub(super) evenness: f64,
+    /// The largest share of the weight that lies in one stratum of which nothing has been read.
+    pub(super) largest_unread_stratum: f64,
+}
+
+impl<'a> Sample<'a> {
+    pub(super) fn new(estimator: &Estimator, foresight: &'a Foresight, reach: &Reach) -> Sample<'a> {
+        let chunks_read: u32 = reach.cut.prefixes().iter().sum();
+        let read = Extent { blocks: chunks_read, weight: reach.weight as f64, ..Extent::default() };
+        let mut scan = Frame::new(foresight.whole, read);
+        let extents = foresight.strata.iter().flat_map(|strata| strata.extents());
+        let mut strata: Vec<Frame> = extents.map(|&whole| Frame::new(whole, Extent::default())).collect();
+        let shares_of = |block| foresight.strata.iter().flat_map(move |strata| strata.shares_of(block));
+
+        // Only strata need to know which blocks were read past the observed ones.
+        let ranks = if strata.is_empty() { estimator.observed_ranks } else { u32::MAX };
+        let in_cut = estimator.scan.in_order().take(ranks as usize).filter(|chunk| reach.cut.contains(chunk.id));
+        let mut observed: Vec<BlockId> = Vec::new();
+        let (mut walked, mut in_sequence, mut next_rank) = (0, 0, 0);
+        for chunk in in_cut.take(chunks_read as usize) {
+            walked += 1;
+            in_sequence += u32::from(chunk.rank == next_rank);
+            next_rank = chunk.rank + 1;
+            shares_of(chunk.block).for_each(|share| strata[share.stratum].read.add(share));
+            observed.extend((chunk.rank < estimator.observed_ranks).then_some(chunk.block));
+        }
+        observed.sort_unstable();
+        for block in observed {
+            scan.observe(block, &Share::whole((estimator.weight)(block)));
+            shares_of(block).for_each(|share| strata[share.stratum].observe(block, share));
+        }
+
+        let mut evenness = f64::from(in_sequence) / f64::from(walked.max(1));
+        if walked < chunks_read {
+            evenness = evenness.min(levelness(&reach.cut));
+        }
+        let total: f64 = strata.iter().map(|frame| frame.whole.weight).sum();
+        let unread = strata.iter().filter(|frame| frame.read.blocks == 0);
+        let largest_unread_stratum = unread.map(|frame| frame.whole.weight / total).fold(0.0, f64::max);
+        Sample { foresight, until_error: estimator.until_error, scan, strata, evenness, largest_unread_stratum }
+    }
+
+    /// Like [`Aggregation::evaluate`], with sums and counts scaled up. Every other call has its value so far.
+    pub fn evaluate(&self, aggregation: &Aggregation, page: &Page) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>)> {
+        let (keys, mut values) = aggregation.evaluate(page)?;
+        let frames = self.frames(&keys, page.rows())?;
+        for (value, formula) in values.iter_mut().zip(aggregation.formulas()) {
+            if matches!(formula, Some(Formula::Count { .. } | Formula::Sum { .. })) {
+                let so_far = to_floats(value)?;
+                let scaled = so_far.values().iter().zip(&frames).map(|(total, frame)| total * frame.scale());
+                *value = from_floats(&Float64Array::new(scaled.collect(), so_far.nulls().cloned()), value.data_type())?;
+            }
+        }
+        Ok((keys, values))
+    }
+
+    /// The narrowest frame of each group.
+    pub(super) fn frames(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<&Frame>> {
+        let Some(strata) = &self.foresight.strata else { return Ok(vec![&self.scan; rows]) };
+        let frame = |stratum: Option<usize>| {
+            stratum.map(|stratum| &self.strata[stratum]).filter(|frame| frame.read.weight > 0.0).unwrap_or(&self.scan)
+        };
+        Ok(strata.of_groups(keys, rows)?.into_iter().map(frame).collect())
+    }
+
+    pub(super) fn peaks(&self, call: usize) -> Option<&'a Peaks> {
+        self.foresight.peaks.get(&call).filter(|peaks| !peaks.is_empty())
+    }
+}
+
+/// For a chunk of the cut, the mean share of maps that have got as far. It is one if the maps are all level.
+fn levelness(cut: &Cut) -> f64 {
+    let mut prefixes = cut.prefixes().to_vec();
+    prefixes.sort_unstable_by(|a, b| b.cmp(a));
+    let pairs: f64 =
+        prefixes.iter().zip(0..).map(|(&prefix, ahead)| f64::from(prefix) * f64::from(2 * ahead + 1)).sum();
+    pairs / (prefixes.len() as f64 * prefixes.iter().copied().map(f64::from).sum::<f64>())
+}

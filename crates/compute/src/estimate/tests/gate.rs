@@ -1,0 +1,230 @@
+//! The honesty gate: over many seeds, at least 90% of the intervals hold the exact value, and at most 1% miss it by
+//! over three half-widths. Run with `--nocapture` to see the figures.
+
+use std::f64::consts::TAU;
+
+use arrow::array::Array;
+
+use super::log::{Dice, Row, log};
+use super::query::{COUNT, JOB, Job, LATE_RATE, MEAN, Query, STDDEV, SUM, Table, formula, plain};
+use crate::Precision;
+use crate::estimate::{Intervals, Output, precision};
+
+const SEEDS: u64 = 40;
+const EVEN: [u64; 600] = [1500; 600];
+/// How many chunks are in each of a job's answers.
+const CUTS: [u32; 12] = [1, 8, 16, 24, 32, 48, 64, 96, 128, 200, 300, 450];
+
+/// By how many half-widths some intervals' middles were off.
+#[derive(Default)]
+struct Misses(Vec<f64>);
+
+impl Misses {
+    fn of(exact: &Table, (shown, intervals): &(Table, Intervals)) -> Misses {
+        let (places, mut misses) = (exact.places(), Vec::new());
+        for (column, exact) in intervals.columns.iter().zip(&exact.values) {
+            for (row, group) in shown.groups.iter().enumerate().filter(|(row, _)| column.low.is_valid(*row)) {
+                let (low, high, exact) = (column.low.value(row), column.high.value(row), exact[places[group]]);
+                misses.push((exact - (low + high) / 2.0).abs() / ((high - low) / 2.0 + 1e-9 * exact.abs() + 1e-300));
+            }
+        }
+        Misses(misses)
+    }
+
+    fn share(&self, test: fn(f64) -> bool) -> f64 {
+        self.0.iter().filter(|&&miss| test(miss)).count() as f64 / self.0.len() as f64
+    }
+}
+
+/// Whether every group with 0.1% of the rows is shown, and 90% of their cells are known to within 5%.
+fn is_usable(outputs: &[Output<'_>], exact: &Table, (shown, intervals): &(Table, Intervals)) -> bool {
+    let (places, least) = (shown.places(), 0.001 * exact.rows.iter().sum::<f64>());
+    let mut cells = Vec::new();
+    for (place, group) in exact.groups.iter().enumerate().filter(|(place, _)| exact.rows[*place] >= least) {
+        let Some(&row) = places.get(group) else { return false };
+        for (nth, column) in intervals.columns.iter().enumerate() {
+            let x = exact.values[nth][place];
+            let size = if outputs[nth].name.ends_with("_rate") { (x * (1.0 - x)).sqrt().max(0.02) } else { x.abs() };
+            let error = (shown.values[nth][row] - x).abs().max((column.high.value(row) - column.low.value(row)) / 2.0);
+            cells.push((exact.rows[place], f64::from(column.low.is_valid(row) && error <= 0.05 * size)));
+        }
+    }
+    let passes =
+        |weight: fn(f64) -> f64| cells.iter().map(|&(rows, good)| weight(rows) * (good - 0.9)).sum::<f64>() >= 0.0;
+    passes(|_| 1.0) && passes(|rows| rows)
+}
+
+/// Holds each job's first intervals, first usable answer and stopped answer to the gate, and then all its answers
+/// together. Returns the median chunks until an answer is usable.
+fn check(name: &str, queries: &[Query], job: Job, outputs: &[Output<'_>], top: Option<usize>) -> u32 {
+    let mut misses: [Misses; 4] = Default::default();
+    let (mut waits, mut settled_too_soon) = (Vec::new(), 0);
+    for (query, nth) in queries.iter().zip(0..) {
+        let exact = query.exact(outputs);
+        for seed in (nth..SEEDS).step_by(queries.len()) {
+            let job = Job { seed, until_error: Some("10%"), ..job };
+            let answers = CUTS.map(|chunks| query.estimate(job, chunks, outputs, top));
+            let usable = answers.iter().rposition(|answer| !is_usable(outputs, &exact, answer)).map_or(0, |at| at + 1);
+            let reaches = |level| answers.iter().position(|(_, it)| precision(&it.grades, top.is_some()) >= level);
+            let all = answers.each_ref().map(|answer| Misses::of(&exact, answer));
+            let picks = [all.iter().position(|it| !it.0.is_empty()), Some(usable), reaches(Precision::Sufficient)];
+            for (misses, pick) in misses.iter_mut().zip(picks) {
+                misses.0.extend(pick.and_then(|pick| all.get(pick)).iter().flat_map(|it| &it.0));
+            }
+            misses[3].0.extend(all.iter().flat_map(|it| &it.0));
+            waits.push(CUTS.get(usable).copied().unwrap_or(query.blocks()));
+
+            let unasked = |&chunks| query.estimate(Job { until_error: None, ..job }, chunks, outputs, top).1.grades;
+            let last_unusable = CUTS[..usable].last().filter(|_| top.is_none());
+            settled_too_soon +=
+                u64::from(last_unusable.is_some_and(|it| precision(&unasked(it), false) > Precision::Rough));
+        }
+    }
+    waits.sort_unstable();
+    let shares = misses.each_ref().map(|it| (it.share(|miss| miss <= 1.0), it.share(|miss| miss > 3.0)));
+    let shown = shares.map(|(held, wild)| format!("{:5.1} {:3.1}", 100.0 * held, 100.0 * wild)).join(" | ");
+    println!("{name:28} usable at {:3} | {shown} | settled too soon {settled_too_soon}", waits[waits.len() / 2]);
+    assert!(!misses[3].0.is_empty(), "{name} never had an interval");
+    assert!(!shares.iter().any(|&(held, wild)| held < 0.9 || wild > 0.01), "{name} fails the gate");
+    assert!(settled_too_soon <= SEEDS / 10, "{name} was settled before it was usable");
+    waits[waits.len() / 2]
+}
+
+fn usual() -> Vec<Output<'static>> {
+    let ratio = formula("ratio", &[SUM, COUNT], |calls| calls[0] / calls[1]);
+    vec![plain("n", COUNT), plain("late_rate", LATE_RATE), plain("sum", SUM), plain("spread", STDDEV), ratio]
+}
+
+fn query(row: impl FnMut(&mut Dice, f64) -> Option<Row>) -> [Query; 1] {
+    [Query::new(log(&EVEN, 1, row), false)]
+}
+
+fn drifting(dice: &mut Dice, at: f64) -> Option<Row> {
+    let row = Row { amount: dice.row(1).amount * (1.0 + at), is_late: dice.unit() < 0.02 + 0.2 * at, ..dice.row(8) };
+    (dice.unit() < 0.2 + 0.8 * at * at).then_some(row)
+}
+
+#[test]
+fn independent_rows_need_few_more_blocks_than_theory_says() {
+    // A standard deviation of these amounts is within 5% after 3,100 rows, which a group has in 42 blocks.
+    assert!(check("independent", &query(|dice, _| Some(dice.row(20))), JOB, &usual(), None) <= 64);
+}
+
+#[test]
+fn a_drift_costs_little_while_the_cut_is_even() {
+    assert!(check("drift", &query(drifting), JOB, &usual(), None) <= 128);
+}
+
+#[test]
+fn ragged_cuts_pass() {
+    let query = query(drifting);
+    check("drift, ragged", &query, Job { lead: 10, ..JOB }, &usual(), None);
+    check("drift, ragged, few observed", &query, Job { lead: 3, observed_ranks: 32, ..JOB }, &usual(), None);
+}
+
+#[test]
+fn daily_cycles_pass() {
+    let cycle = |dice: &mut Dice, at: f64| {
+        let row = dice.row(12);
+        (dice.unit() < 0.55 + 0.45 * (30.0 * TAU * at + row.key as f64).sin()).then_some(row)
+    };
+    check("cycles", &query(cycle), JOB, &usual(), None);
+}
+
+#[test]
+fn bursts_pass() {
+    let burst = |dice: &mut Dice, at: f64| {
+        let row = dice.row(20);
+        let (start, length) = (row.key as f64 / 22.0, [0.005, 0.02, 0.05, 0.1][row.key as usize % 4]);
+        let is_burst = (start..start + length).contains(&at);
+        (is_burst || dice.unit() < 0.33).then(|| Row { is_late: row.is_late || (is_burst && dice.unit() < 0.3), ..row })
+    };
+    let (query, outputs) = (query(burst), [plain("n", COUNT), plain("late_rate", LATE_RATE)]);
+    check("bursts", &query, JOB, &outputs, None);
+    check("bursts, few observed", &query, Job { observed_ranks: 32, ..JOB }, &outputs, None);
+}
+
+#[test]
+fn keys_that_the_table_is_sorted_by_pass() {
+    let sorted = |dice: &mut Dice, at: f64| Some(Row { key: (at * at * 30.0) as i64, ..dice.row(1) });
+    check("sorted by key", &query(sorted), JOB, &usual(), None);
+}
+
+#[test]
+fn rare_groups_and_rare_events_pass() {
+    let rare_groups = |dice: &mut Dice, _| Some(Row { key: dice.pareto(1.5) as i64, ..dice.row(1) });
+    check("rare groups", &query(rare_groups), JOB, &usual(), None);
+    let rare_events = |dice: &mut Dice, _| {
+        let row = dice.row(12);
+        Some(Row { is_late: dice.unit() < 0.01 * 0.5f64.powi(row.key as i32), ..row })
+    };
+    assert!(check("rare events", &query(rare_events), JOB, &[plain("late_rate", LATE_RATE)], None) <= 96);
+}
+
+#[test]
+fn heavy_tails_pass() {
+    type Draw = fn(&mut Dice) -> f64;
+    let tails: [(&str, Draw); 4] = [
+        ("Pareto 1.2", |dice| dice.pareto(1.2)),
+        ("Pareto 1.5", |dice| dice.pareto(1.5)),
+        ("Pareto 2.5", |dice| -dice.pareto(2.5)),
+        ("lognormal 3", |dice| (3.0 * dice.normal()).exp()),
+    ];
+    for (name, draw) in tails {
+        for keys in [3, 40] {
+            let row = |dice: &mut Dice, _| Some(Row { amount: draw(dice), ..dice.row(keys) });
+            let queries: Vec<Query> = (0..8).map(|seed| Query::new(log(&[200; 500], seed, row), false)).collect();
+            let outputs = [plain("sum", SUM), plain("mean", MEAN)];
+            check(&format!("{name} x{keys}"), &queries, JOB, &outputs, None);
+            check(&format!("{name} x{keys} sd"), &queries, JOB, &[plain("sd", STDDEV)], None);
+        }
+    }
+}
+
+#[test]
+fn one_huge_value_that_only_the_index_has_seen_is_allowed_for() {
+    let whale =
+        |dice: &mut Dice, at: f64| Some(if at == 0.5 { Row { amount: 1e6, ..dice.row(3) } } else { dice.row(3) });
+    check("one whale", &query(whale), JOB, &[plain("sum", SUM)], None);
+}
+
+#[test]
+fn the_index_makes_groups_of_a_day_usable_much_sooner() {
+    let stormy = |dice: &mut Dice, at: f64| {
+        let row = Row { is_late: dice.unit() < if (0.7..0.8).contains(&at) { 0.3 } else { 0.07 }, ..dice.row(2) };
+        (dice.unit() < 0.8).then_some(row)
+    };
+    let query = [Query::new(log(&[3000; 1000], 1, stormy), true)];
+    let outputs = [plain("n", COUNT), plain("late_rate", LATE_RATE)];
+    assert!(check("by day", &query, JOB, &outputs, None) <= 128);
+    check("by day, ragged", &query, Job { lead: 10, ..JOB }, &outputs, None);
+    assert!(check("by day, no index", &query, Job { has_clues: false, ..JOB }, &outputs, None) >= 450);
+}
+
+#[test]
+fn days_with_a_cycle_of_their_own_pass() {
+    let cycle = |dice: &mut Dice, at: f64| (dice.unit() < 0.55 + 0.45 * (30.0 * TAU * at).sin()).then(|| dice.row(4));
+    check("by day, cycles", &[Query::new(log(&EVEN, 1, cycle), true)], JOB, &usual(), None);
+    let unfiltered = [Query::new(log(&[100; 611], 1, |dice, _| Some(dice.row(1))), true)];
+    check("by day, every row", &unfiltered, JOB, &[plain("n", COUNT)], None);
+}
+
+#[test]
+fn the_top_of_many_equal_groups_is_not_trusted_to_be_as_high_as_it_looks() {
+    let query = [Query::new(log(&[400; 500], 1, |dice, _| Some(dice.row(400))), false)];
+    check("top 10 of equals", &query, JOB, &[plain("n", COUNT), plain("sum", SUM)], Some(10));
+}
+
+#[test]
+fn expressions_with_steps_and_differences_pass() {
+    let query = query(|dice, _| Some(dice.row(20)));
+    let outputs = [
+        formula("rounded", &[MEAN], |calls| (calls[0] * 4.0).round()),
+        formula("whole ratio", &[SUM, COUNT], |calls| (calls[0] / calls[1]).floor()),
+        formula("difference", &[SUM, COUNT], |calls| calls[0] - 10.0 * calls[1]),
+        formula("late", &[LATE_RATE, COUNT], |calls| calls[0] * calls[1]),
+    ];
+    for output in outputs {
+        check(output.name, &query, JOB, &[output], None);
+    }
+}
