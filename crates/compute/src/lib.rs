@@ -5,6 +5,7 @@ pub mod estimate;
 mod page;
 mod program;
 pub mod runs;
+pub mod sql;
 
 pub use page::{HashRange, Page};
 pub use program::{Finished, Mapped, Pages, Precision, Program, Reach, Result};

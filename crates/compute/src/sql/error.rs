@@ -1,0 +1,135 @@
+//! Errors, and how they are put to the person who wrote the query.
+
+use arrow::error::ArrowError;
+use datafusion::common::{DataFusionError, Diagnostic, Location, Span};
+use datafusion::sql::sqlparser::parser::ParserError;
+use datafusion::sql::sqlparser::tokenizer;
+use firstlight_model::Failure;
+
+pub(super) type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Lets `?` pass over DataFusion's errors, Arrow's and the engine's alike.
+#[derive(Debug)]
+pub(super) enum Error {
+    /// The query, or the data that it met, is at fault.
+    Query(DataFusionError),
+    /// Already worded by another part of the engine.
+    Engine(Failure),
+}
+
+impl Error {
+    /// A query that will not be run, and why.
+    pub(super) fn refusal(why: impl Into<String>) -> Error {
+        Error::Engine(Failure::Permanent(why.into()))
+    }
+
+    /// The same, when one piece of the text is to blame.
+    pub(super) fn refusal_at(place: tokenizer::Span, why: impl Into<String>) -> Error {
+        let why = why.into();
+        let diagnostic = Diagnostic::new_error(&why, Span::try_from_sqlparser_span(place));
+        Error::Query(DataFusionError::Plan(why).with_diagnostic(diagnostic))
+    }
+
+    /// Words the error, and quotes the line of `sql` that caused it if that is known.
+    pub(super) fn pointing_into(self, sql: &str) -> Failure {
+        let error = match self {
+            Error::Engine(failure) => return failure,
+            Error::Query(error) => error,
+        };
+        let first = error.iter().next().unwrap_or(&error);
+        let mut message = cause(first);
+        let place = first.diagnostic().and_then(|diagnostic| diagnostic.span).or_else(|| parser_place(&message, sql));
+        if let Some(quotation) = place.and_then(|place| quote(sql, place)) {
+            message = format!("{message}\n\n{quotation}");
+        }
+        for help in first.diagnostic().iter().flat_map(|diagnostic| &diagnostic.helps) {
+            message = format!("{message}\nHint: {}", help.message);
+        }
+        Failure::Permanent(message)
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        error.pointing_into("")
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Error {
+        Error::Engine(failure)
+    }
+}
+
+impl From<DataFusionError> for Error {
+    fn from(error: DataFusionError) -> Error {
+        match error.find_root() {
+            DataFusionError::External(inner) if let Some(failure) = inner.downcast_ref::<Failure>() => {
+                Error::Engine(failure.clone())
+            }
+            _ => Error::Query(error),
+        }
+    }
+}
+
+/// For passing one of ours through DataFusion's walks over a plan.
+impl From<Error> for DataFusionError {
+    fn from(error: Error) -> DataFusionError {
+        match error {
+            Error::Query(error) => error,
+            Error::Engine(failure) => DataFusionError::External(Box::new(failure)),
+        }
+    }
+}
+
+impl From<ArrowError> for Error {
+    fn from(error: ArrowError) -> Error {
+        Error::Query(error.into())
+    }
+}
+
+impl From<ParserError> for Error {
+    fn from(error: ParserError) -> Error {
+        Error::Query(error.into())
+    }
+}
+
+/// The root of an error, without the names of the planner's passes and settings, which a user cannot act on.
+fn cause(error: &DataFusionError) -> String {
+    match error.find_root() {
+        DataFusionError::SQL(parser, _) => match &**parser {
+            ParserError::ParserError(why) | ParserError::TokenizerError(why) => format!("Syntax error: {why}"),
+            ParserError::RecursionLimitExceeded => "The query is nested too deeply; simplify it".to_owned(),
+        },
+        DataFusionError::NotImplemented(what) => format!("Not supported: {what}"),
+        root => {
+            let message = root.message();
+            // Our own functions' reasons come wrapped in a description of their signatures, which says nothing.
+            let ours = message.split_once("coercion failed with: Error during planning: ");
+            let ours = ours.and_then(|(_, reason)| reason.split_once(". No function matches"));
+            ours.map_or(&*message, |(reason, _)| reason).trim().to_owned()
+        }
+    }
+}
+
+/// The parser tells the place of a syntax error only in its message.
+fn parser_place(message: &str, sql: &str) -> Option<Span> {
+    let start = if message.ends_with("found: EOF") {
+        let (line, text) = (1..).zip(sql.trim_end().lines()).last()?;
+        Location { line, column: text.chars().count() as u64 + 1 }
+    } else {
+        let (line, column) = message.rsplit_once(" at Line: ")?.1.split_once(", Column: ")?;
+        Location { line: line.parse().ok()?, column: column.parse().ok()? }
+    };
+    Some(Span::new(start, start))
+}
+
+/// The first line of `place`, with carets under it.
+fn quote(sql: &str, place: Span) -> Option<String> {
+    let text = sql.lines().nth((place.start.line as usize).checked_sub(1)?)?.replace('\t', " ");
+    let indent = (place.start.column as usize).checked_sub(1)?;
+    let end = if place.end.line == place.start.line { place.end.column as usize } else { text.chars().count() + 1 };
+    let carets = "^".repeat(end.saturating_sub(indent + 1).max(1));
+    let margin = format!("LINE {}: ", place.start.line);
+    Some(format!("{margin}{text}\n{}{carets}", " ".repeat(margin.len() + indent)))
+}

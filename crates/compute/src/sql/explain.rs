@@ -1,0 +1,56 @@
+//! A plan, put into words.
+
+use datafusion::logical_expr::LogicalPlan;
+use firstlight_model::Plan;
+
+use super::error::Result;
+use super::language::Query;
+use super::operators::Operator;
+use super::shape::Shape;
+
+pub(super) fn describe(query: &Query, plan: &Plan) -> Result<String> {
+    let whole: Vec<&str> = plan.whole.iter().map(|table| table.name.as_str()).collect();
+    let mut lines = Vec::new();
+    let Some(shape) = Shape::of(&query.plan) else {
+        lines.push("No table is sampled, so there are no early answers. The coordinator runs all of this:".to_owned());
+        lines.extend(indented(&query.plan, 2));
+        return Ok(lines.join("\n"));
+    };
+
+    let (route, scan) = (&shape.route, &plan.scan);
+    let unit = if route.is_weighed_in_rows() { "rows" } else { "bytes" };
+    let blocks = route.table.block_count();
+    lines.push(format!("Sampled: {}, {} of its {blocks} blocks ({} {unit})", route.name, scan.len(), plan.weight));
+    if !whole.is_empty() {
+        lines.push(format!("Read whole by every node: {}", whole.join(", ")));
+    }
+
+    let read: Vec<&str> = route.schema.fields().iter().map(|field| field.name().as_str()).collect();
+    lines.push(format!("\nMaps ({})", scan.maps()));
+    lines.push(format!("  Read: {}", if read.is_empty() { "no columns".to_owned() } else { read.join(", ") }));
+    let mapped = route.row_wise().len() + usize::from(shape.grouping.is_some());
+    let reduced = route.operators.len() - shape.on_coordinator.len();
+    lines.extend(route.operators[..mapped].iter().flat_map(step));
+    lines.push(format!("\nReducers ({})\n  Merge the maps' output", plan.reducers));
+    lines.extend(route.operators[mapped..reduced].iter().flat_map(step));
+    lines.push("\nCoordinator\n  Merge the reducers' output".to_owned());
+    lines.extend(shape.on_coordinator.iter().flat_map(step));
+
+    Ok(lines.join("\n"))
+}
+
+/// An operator, and under it whatever it reads whole.
+fn step(operator: &Operator) -> Vec<String> {
+    if matches!(operator.plan, LogicalPlan::SubqueryAlias(_)) {
+        return Vec::new();
+    }
+    let others = operator.plan.inputs().into_iter().enumerate().filter(|(side, _)| *side != operator.side);
+    [format!("  {}", operator.plan.display())]
+        .into_iter()
+        .chain(others.flat_map(|(_, input)| indented(input, 6)))
+        .collect()
+}
+
+fn indented(plan: &LogicalPlan, spaces: usize) -> Vec<String> {
+    plan.display_indent().to_string().lines().map(|line| format!("{:spaces$}{line}", "")).collect()
+}

@@ -1,0 +1,85 @@
+//! Functions that analysts know from DuckDB, written in terms of DataFusion's.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Value, visit_expressions_mut,
+};
+use datafusion::sql::sqlparser::dialect::DuckDbDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+
+use crate::sql::error::Result;
+
+/// The definition of a function, given its name and its arguments.
+fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
+    let text = match (name, arguments) {
+        ("count_if" | "countif", [_]) => "sum(CAST($1 AS TINYINT))",
+        ("if", [_, _, _]) => "CASE WHEN $1 THEN $2 ELSE $3 END",
+        ("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute" | "second" | "epoch" | "isodow", [_]) => {
+            return Some(format!("date_part('{name}', $1)"));
+        }
+        ("dayofweek", [_]) => "date_part('dow', $1)",
+        ("dayofmonth", [_]) => "date_part('day', $1)",
+        ("dayofyear", [_]) => "date_part('doy', $1)",
+        ("dayname", [_]) => "to_char($1, '%A')",
+        ("monthname", [_]) => "to_char($1, '%B')",
+        ("date", [_]) => "CAST($1 AS DATE)",
+        ("strftime", [_, _]) => "to_char($1, $2)",
+        // DuckDB's buckets start on a Monday.
+        ("time_bucket", [_, _]) => "date_bin($1, $2, TIMESTAMP '2000-01-03')",
+        ("date_diff" | "datediff", [Expr::Value(unit), _, _]) => return date_diff(&unit.value.clone().into_string()?),
+        ("regexp_matches", [_, _]) => "regexp_like($1, $2)",
+        ("isfinite", [_]) => "NOT isnan($1) AND abs($1) <> CAST('inf' AS DOUBLE)",
+        _ => return None,
+    };
+    Some(text.to_owned())
+}
+
+/// How many boundaries of `unit` lie between two times.
+fn date_diff(unit: &str) -> Option<String> {
+    let months = "date_part('year', $) * 12 + date_part('month', $)";
+    let whole = |seconds: u32| format!("CAST(floor(date_part('epoch', CAST($ AS TIMESTAMP)) / {seconds}) AS BIGINT)");
+    let position = match unit.to_lowercase().trim_end_matches('s') {
+        "year" => "date_part('year', $)".to_owned(),
+        "month" => months.to_owned(),
+        "day" => whole(86_400),
+        "hour" => whole(3_600),
+        "minute" => whole(60),
+        "second" => whole(1),
+        _ => return None,
+    };
+    Some(format!("({}) - ({})", position.replace('$', "$3"), position.replace('$', "$2")))
+}
+
+/// What a call stands for, if it is a call of one of these functions.
+pub(super) fn expand(call: &Function) -> Result<Option<Expr>> {
+    let FunctionArguments::List(list) = &call.args else { return Ok(None) };
+    let arguments = list.args.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    let plain = list.duplicate_treatment.is_none() && list.clauses.is_empty();
+    let Some(arguments) = arguments.collect::<Option<Vec<_>>>().filter(|_| plain) else { return Ok(None) };
+    let Some(definition) = definition(&call.name.to_string(), &arguments) else { return Ok(None) };
+
+    let mut expansion = parse(&definition)?;
+    match &mut expansion {
+        Expr::Function(outer) => (outer.filter, outer.over) = (call.filter.clone(), call.over.clone()),
+        _ if call.filter.is_some() || call.over.is_some() => return Ok(None),
+        _ => {}
+    }
+    let _: ControlFlow<()> = visit_expressions_mut(&mut expansion, |expr| {
+        if let Expr::Value(literal) = expr
+            && let Value::Placeholder(name) = &literal.value
+            && let Some((argument, _)) = arguments.iter().zip(1..).find(|(_, number)| *name == format!("${number}"))
+        {
+            *expr = Expr::Nested(Box::new((*argument).clone()));
+        }
+        ControlFlow::Continue(())
+    });
+    Ok(Some(expansion))
+}
+
+pub(super) fn parse(expression: &str) -> Result<Expr> {
+    Ok(Parser::new(&DuckDbDialect).try_with_sql(expression)?.parse_expr()?)
+}

@@ -1,0 +1,109 @@
+//! From a query's text to DataFusion's optimised logical plan.
+//!
+//! Invariant: the plan depends only on the text, the tables' schemas and the time of submission. Whatever could give
+//! another answer on another run is refused here.
+
+mod aggregates;
+mod catalog;
+mod macros;
+mod numbers;
+mod syntax;
+
+use std::sync::{Arc, LazyLock};
+
+use chrono::{DateTime, SubsecRound, Utc};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::execution::context::SQLOptions;
+use datafusion::functions_aggregate::expr_fn::count;
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, col};
+use datafusion::optimizer::{Analyzer, Optimizer, OptimizerContext};
+use datafusion::sql::planner::SqlToRel;
+use firstlight_model::api::Column;
+use firstlight_storage::tables::sql_type_name;
+
+pub(super) use self::aggregates::{function_of, window_counterpart};
+use self::catalog::Catalog;
+pub(super) use self::catalog::{CONFIG, Source};
+pub(super) use self::syntax::Syntax;
+use super::Tables;
+use super::error::Result;
+
+/// DataFusion's rules, but for those that only suit its own executor.
+static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
+    let unwanted =
+        ["single_distinct_aggregation_to_group_by", "extract_leaf_expressions", "push_down_leaf_projections"];
+    let mut optimizer = Optimizer::new();
+    optimizer.rules.retain(|rule| !unwanted.contains(&rule.name()));
+    optimizer
+});
+
+/// A query that has been understood.
+pub(super) struct Query {
+    pub plan: LogicalPlan,
+    /// The answer's columns: distinct names, spelled as the query or the table spells them.
+    pub columns: Vec<Column>,
+    /// Every table that the text mentions, even if the plan turned out not to need it.
+    pub mentioned: Vec<String>,
+}
+
+impl Query {
+    pub(super) fn new(sql: &str, tables: &Tables, now: DateTime<Utc>) -> Result<Query> {
+        let Syntax { statement, mentioned, mut spellings } = Syntax::parse(sql)?;
+        let catalog = Catalog::new(&mentioned, tables)?;
+        for (name, spelled) in catalog.spellings() {
+            spellings.entry(name).or_insert(spelled);
+        }
+
+        let plan = SqlToRel::new(&catalog).statement_to_plan(statement)?;
+        SQLOptions::new()
+            .with_allow_ddl(false)
+            .with_allow_dml(false)
+            .with_allow_statements(false)
+            .verify_plan(&plan)?;
+        let plan = Analyzer::new().execute_and_check(numbers::mix_as_duckdb_does(plan)?, &CONFIG, |_, _| {})?;
+        numbers::check_constant_arithmetic(&plan)?;
+        // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
+        let context = OptimizerContext::new_with_config_options(CONFIG.clone())
+            .with_query_execution_start_time(now.trunc_subsecs(6));
+        let plan = OPTIMIZER.optimize(plan, &context, |_, _| {})?;
+        let plan = plan.transform_up(spread_distinct_count)?.data;
+
+        let fields = plan.schema().fields();
+        let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());
+        let columns = distinct_names(names).into_iter().zip(fields);
+        let columns = columns.map(|(name, field)| Column { name, sql_type: sql_type_name(field.data_type()) });
+        Ok(Query { columns: columns.collect(), plan, mentioned: mentioned.into_keys().collect() })
+    }
+}
+
+/// A lone `count(DISTINCT x)` would keep every value in one group, on one reducer. As a count of `GROUP BY x`, its
+/// values spread over all of them.
+fn spread_distinct_count(plan: LogicalPlan) -> datafusion::common::Result<Transformed<LogicalPlan>> {
+    if let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, schema, .. }) = &plan
+        && let ([], [call]) = (&group_expr[..], &aggr_expr[..])
+        && let Expr::AggregateFunction(call) = call.clone().unalias()
+        && let ("count", true, None, [value]) =
+            (call.func.name(), call.params.distinct, &call.params.filter, &call.params.args[..])
+    {
+        let values = Aggregate::try_new(input.clone(), vec![value.clone().alias("value")], Vec::new())?;
+        let values = Arc::new(LogicalPlan::Aggregate(values));
+        let counted = Aggregate::try_new_with_schema(values, Vec::new(), vec![count(col("value"))], schema.clone())?;
+        return Ok(Transformed::yes(LogicalPlan::Aggregate(counted)));
+    }
+    Ok(Transformed::no(plan))
+}
+
+/// Renames repeats as DuckDB does in JSON: `a`, `a:1`, `a:2`.
+fn distinct_names(names: impl IntoIterator<Item = String>) -> Vec<String> {
+    let mut distinct: Vec<String> = Vec::new();
+    for name in names {
+        let mut candidate = name.clone();
+        let mut repeats = 0;
+        while distinct.contains(&candidate) {
+            repeats += 1;
+            candidate = format!("{name}:{repeats}");
+        }
+        distinct.push(candidate);
+    }
+    distinct
+}

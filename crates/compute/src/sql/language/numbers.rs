@@ -1,0 +1,128 @@
+//! Arithmetic as an analyst who knows DuckDB expects it.
+//!
+//! Left to itself, DataFusion truncates when it divides integers or casts to them, turns a float into a decimal when
+//! the two meet (which fails on NaN and on large values), and wraps when it folds constants that overflow.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::AsArray;
+use arrow::datatypes::{DataType, Float64Type};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::functions::math::expr_fn::round;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    Between, BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarUDF, TryCast, Volatility, cast,
+    create_udf,
+};
+use datafusion::sql::sqlparser::ast::BinaryOperator;
+
+use crate::sql::operators::{Expression, Rows};
+
+/// Plans `/`, which always gives a float, and `//`, which keeps integers whole.
+#[derive(Debug)]
+pub(super) struct Division;
+
+impl ExprPlanner for Division {
+    fn plan_binary_op(&self, expr: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let both = |test: fn(&DataType) -> bool| {
+            [&expr.left, &expr.right].iter().all(|side| side.get_type(schema).is_ok_and(|found| test(&found)))
+        };
+        let floats = both(|found| found.is_numeric() || found.is_null());
+        Ok(match expr.op {
+            BinaryOperator::DuckIntegerDivide if both(DataType::is_integer) => {
+                PlannerResult::Planned(expr.left / expr.right)
+            }
+            BinaryOperator::Divide | BinaryOperator::DuckIntegerDivide if floats => {
+                PlannerResult::Planned(cast(expr.left, DataType::Float64) / cast(expr.right, DataType::Float64))
+            }
+            BinaryOperator::BitwiseXor => {
+                return plan_err!("^ means different things in different databases; use power()");
+            }
+            _ => PlannerResult::Original(expr),
+        })
+    }
+}
+
+/// Adds the casts that DuckDB would, before DataFusion adds its own.
+pub(super) fn mix_as_duckdb_does(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mixed = plan.transform_up_with_subqueries(|node| {
+        let schema = merge_schema(&node.inputs());
+        let names = NamePreserver::new(&node);
+        let node = node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(expr
+                .transform_up(|expr| Ok(Transformed::yes(mix(expr, &schema))))?
+                .update_data(|expr| name.restore(expr)))
+        })?;
+        node.data.recompute_schema().map(Transformed::yes)
+    });
+    Ok(mixed?.data)
+}
+
+fn mix(mut expr: Expr, schema: &DFSchema) -> Expr {
+    let is = |expr: &Expr, test: fn(&DataType) -> bool| expr.get_type(schema).is_ok_and(|found| test(&found));
+    let to_float = |expr: &mut Expr| *expr = cast(std::mem::take(expr), DataType::Float64);
+    let prefer_floats = |peers: Vec<&mut Expr>| {
+        if peers.iter().any(|peer| is(peer, DataType::is_floating)) {
+            peers.into_iter().filter(|peer| is(peer, DataType::is_decimal)).for_each(to_float);
+        }
+    };
+    match &mut expr {
+        Expr::BinaryExpr(BinaryExpr { left, right, .. }) => prefer_floats(vec![left, right]),
+        Expr::Between(Between { expr, low, high, .. }) => prefer_floats(vec![expr, low, high]),
+        Expr::InList(list) => prefer_floats(list.list.iter_mut().chain([&mut *list.expr]).collect()),
+        Expr::Case(case) => {
+            let (mut whens, mut thens): (Vec<_>, Vec<_>) =
+                case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
+            whens.extend(case.expr.as_deref_mut());
+            thens.extend(case.else_expr.as_deref_mut());
+            prefer_floats(whens);
+            prefer_floats(thens);
+        }
+        Expr::ScalarFunction(call) if matches!(call.name(), "power" | "log") => {
+            call.args.iter_mut().filter(|argument| is(argument, DataType::is_numeric)).for_each(to_float);
+        }
+        Expr::ScalarFunction(call) => prefer_floats(call.args.iter_mut().collect()),
+        Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })
+            if field.data_type().is_integer() =>
+        {
+            if is(value, DataType::is_floating) {
+                **value = ROUND_TO_EVEN.call(vec![std::mem::take(value)]);
+            } else if is(value, DataType::is_decimal) {
+                **value = round(vec![std::mem::take(value)]);
+            }
+        }
+        _ => {}
+    }
+    expr
+}
+
+static ROUND_TO_EVEN: LazyLock<ScalarUDF> = LazyLock::new(|| {
+    let round = |arguments: &[ColumnarValue]| {
+        let values = ColumnarValue::values_to_arrays(arguments)?;
+        let rounded = values[0].as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even);
+        Ok(ColumnarValue::Array(Arc::new(rounded)))
+    };
+    create_udf("round_to_even", vec![DataType::Float64], DataType::Float64, Volatility::Immutable, Arc::new(round))
+});
+
+/// Fails if arithmetic on integer constants overflows, before the optimiser folds it.
+pub(super) fn check_constant_arithmetic(plan: &LogicalPlan) -> Result<()> {
+    let nothing = DFSchema::empty();
+    let check = |expr: &Expr| {
+        if matches!(expr, Expr::BinaryExpr(BinaryExpr { op, .. }) if op.is_numerical_operators())
+            && !expr.any_column_refs()
+            && let Ok(constant) = Expression::compile(expr, &nothing)
+            && let Err(error) = constant.evaluate(&Rows::new(Vec::new(), 1))
+            && error.to_string().contains("overflow")
+        {
+            return Err(error);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(check)))?;
+    Ok(())
+}

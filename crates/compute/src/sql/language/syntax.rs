@@ -1,0 +1,192 @@
+//! Parses a query, and settles what can be settled from its words alone.
+//!
+//! Invariant: every name in the statement ends up in lower case, quoted or not, because names match in any case.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::ControlFlow;
+
+use datafusion::logical_expr::Volatility;
+use datafusion::sql::parser::Statement;
+use datafusion::sql::resolve::resolve_table_references;
+use datafusion::sql::sqlparser::ast::{
+    self, Distinct, Expr, Function, Ident, Select, SelectItem, SetExpr, Spanned, TableFactor, Value, VisitMut,
+    VisitorMut, WildcardAdditionalOptions,
+};
+use datafusion::sql::sqlparser::dialect::DuckDbDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Span;
+
+use super::catalog::FUNCTIONS;
+use super::{aggregates, distinct_names, macros};
+use crate::sql::error::{Error, Result};
+
+/// One query, parsed.
+pub(in crate::sql) struct Syntax {
+    pub statement: Statement,
+    /// The tables that it reads, and where each is first named.
+    pub mentioned: BTreeMap<String, Span>,
+    /// How its column aliases were written.
+    pub spellings: HashMap<String, String>,
+}
+
+impl Syntax {
+    pub(in crate::sql) fn parse(sql: &str) -> Result<Syntax> {
+        let mut statements = Parser::parse_sql(&DuckDbDialect, sql)?.into_iter();
+        let mut query = match (statements.next(), statements.next()) {
+            (Some(ast::Statement::Query(query)), None) => query,
+            (None, _) => return Err(Error::refusal("The query is empty; write a SELECT")),
+            (Some(_), None) => return Err(Error::refusal(ONLY_QUERIES)),
+            (Some(_), Some(next)) => return Err(Error::refusal_at(next.span(), "Send one statement at a time")),
+        };
+
+        let mut review = Review::default();
+        if let ControlFlow::Break(error) = query.visit(&mut review) {
+            return Err(error);
+        }
+        let statement = Statement::Statement(Box::new(ast::Statement::Query(query)));
+        let mentioned = resolve_table_references(&statement, true)?.0.into_iter().map(|table| {
+            let place = review.places.get(table.table()).copied().unwrap_or(Span::empty());
+            (table.table().to_owned(), place)
+        });
+        Ok(Syntax { mentioned: mentioned.collect(), statement, spellings: review.spellings })
+    }
+}
+
+const ONLY_QUERIES: &str =
+    "Only SELECT queries can be run: tables are read-only, and are added with `firstlight table add`";
+
+#[derive(Default)]
+struct Review {
+    places: HashMap<String, Span>,
+    spellings: HashMap<String, String>,
+}
+
+impl VisitorMut for Review {
+    type Break = Error;
+
+    fn pre_visit_statement(&mut self, statement: &mut ast::Statement) -> ControlFlow<Error> {
+        ControlFlow::Break(Error::refusal_at(statement.span(), ONLY_QUERIES))
+    }
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        name_columns_of(&mut query.body);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        if let Some(into) = &select.into {
+            return ControlFlow::Break(Error::refusal_at(into.span(), ONLY_QUERIES));
+        }
+        if let Some(Distinct::On(_)) = &select.distinct {
+            let why = "DISTINCT ON depends on the order in which rows arrive; filter on row_number() instead";
+            return ControlFlow::Break(Error::refusal_at(select.select_token.0.span, why));
+        }
+        if select.projection.is_empty() {
+            select.projection.push(SelectItem::Wildcard(WildcardAdditionalOptions::default()));
+        }
+        for item in &select.projection {
+            if let SelectItem::ExprWithAlias { alias, .. } = item {
+                self.spellings.entry(alias.value.to_lowercase()).or_insert_with(|| alias.value.clone());
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        let TableFactor::Table { name, args, sample, .. } = factor else { return ControlFlow::Continue(()) };
+        let Some(table) = name.0.last().and_then(|part| part.as_ident()) else { return ControlFlow::Continue(()) };
+        let why = if args.is_some() || table.quote_style == Some('\'') {
+            "Queries read tables, not files or table functions; add the files with `firstlight table add NAME PATH`"
+        } else if name.0.len() > 1 {
+            "Tables have plain names, with no schema; add files with `firstlight table add NAME PATH`"
+        } else if sample.is_some() {
+            "A random sample would differ from run to run; leave it out, and stop early with `--until-error`"
+        } else {
+            self.places.entry(table.value.to_lowercase()).or_insert(table.span);
+            return ControlFlow::Continue(());
+        };
+        ControlFlow::Break(Error::refusal_at(name.span(), why))
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        let rewritten = match expr {
+            Expr::Function(function) => check_repeatable(function).and_then(|()| macros::expand(function)),
+            Expr::Value(literal) => match &literal.value {
+                Value::Number(digits, _) if digits.contains(['e', 'E']) => {
+                    macros::parse(&format!("CAST('{digits}' AS DOUBLE)")).map(Some)
+                }
+                _ => Ok(None),
+            },
+            _ => Ok(None),
+        };
+        match rewritten {
+            Ok(Some(rewritten)) => *expr = rewritten,
+            Ok(None) => {}
+            Err(error) => return ControlFlow::Break(error),
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_ident(&mut self, ident: &mut Ident) -> ControlFlow<Error> {
+        ident.value = ident.value.to_lowercase();
+        ControlFlow::Continue(())
+    }
+}
+
+fn check_repeatable(function: &Function) -> Result<()> {
+    let name = function.name.to_string();
+    let why = if FUNCTIONS.scalar.get(&name).is_some_and(|known| known.signature().volatility == Volatility::Volatile) {
+        Some(format!(
+            "{name}() gives another value each time, so a piece of work that is retried would change the answer"
+        ))
+    } else {
+        let aggregate = FUNCTIONS.aggregate.get(&name).filter(|_| function.over.is_none());
+        aggregate.and_then(|known| aggregates::why_refused(known.name()))
+    };
+    why.map_or(Ok(()), |why| Err(Error::refusal_at(function.name.span(), why)))
+}
+
+/// Gives each computed column the name that DuckDB would, and makes repeated names distinct, as DataFusion requires.
+fn name_columns_of(body: &mut SetExpr) {
+    match body {
+        SetExpr::SetOperation { left, right, .. } => [left, right].into_iter().for_each(|side| name_columns_of(side)),
+        SetExpr::Select(select) => {
+            let names = distinct_names(select.projection.iter().filter_map(name_of));
+            for (item, name) in select.projection.iter_mut().filter(|item| name_of(item).is_some()).zip(names) {
+                match item {
+                    SelectItem::ExprWithAlias { alias, .. } => alias.value = name,
+                    SelectItem::UnnamedExpr(expr) if column_name(expr) != Some(&name) => {
+                        *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+                    }
+                    _ => {}
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+fn name_of(item: &SelectItem) -> Option<String> {
+    match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(alias.value.clone()),
+        SelectItem::UnnamedExpr(expr) => Some(match (column_name(expr), expr) {
+            (Some(name), _) => name.clone(),
+            (None, Expr::Function(function)) => {
+                let text = function.to_string();
+                let (name, rest) = text.split_at(function.name.to_string().len());
+                format!("{}{rest}", name.to_lowercase()).replace("count(*)", "count_star()")
+            }
+            (None, _) => expr.to_string(),
+        }),
+        _ => None,
+    }
+}
+
+fn column_name(expr: &Expr) -> Option<&String> {
+    match expr {
+        Expr::Identifier(column) => Some(&column.value),
+        Expr::CompoundIdentifier(path) => path.last().map(|column| &column.value),
+        Expr::Nested(inner) => column_name(inner),
+        _ => None,
+    }
+}

@@ -1,0 +1,63 @@
+//! From a block to a page.
+
+use std::sync::Arc;
+
+use firstlight_model::{BlockId, Chunk, Plan};
+use firstlight_storage::tables::Table;
+
+use super::error::Result;
+use super::operators::{Grouping, Pipeline, Rows, Sink};
+use super::shape::Shape;
+use super::shortlist::Shortlist;
+use crate::Mapped;
+
+pub(super) struct Mapper {
+    table: Arc<Table>,
+    columns: Vec<usize>,
+    pipeline: Pipeline,
+    /// When rows go to the reducers as they are, a `LIMIT` applies to each chunk too.
+    limit: Option<Shortlist>,
+    pub grouping: Grouping,
+    observed_ranks: u32,
+}
+
+impl Mapper {
+    pub(super) fn new(shape: &Shape, plan: &Plan) -> Result<Mapper> {
+        let (grouping, limit) = match &shape.grouping {
+            Some(node) => (Grouping::new(node, plan.observed_ranks > 0)?, None),
+            None => {
+                (Grouping::of_rows(shape.mapped_schema())?, Some(Shortlist::new(shape)?).filter(Shortlist::is_limited))
+            }
+        };
+        Ok(Mapper {
+            table: shape.route.table.clone(),
+            columns: shape.route.columns.clone(),
+            pipeline: Pipeline::feeding(shape.route.row_wise(), grouping.inputs(shape.mapped_schema().fields().len()))?,
+            limit,
+            grouping,
+            observed_ranks: plan.observed_ranks,
+        })
+    }
+
+    pub(super) fn map(&self, chunk: &Chunk) -> Result<Mapped> {
+        let mut grouper = self.grouping.aggregation.grouper();
+        let skipped_records = self.read(chunk.block, &mut |rows| self.grouping.update(&mut grouper, &rows))?;
+        let page = grouper.finish((chunk.rank < self.observed_ranks).then_some(chunk.block))?;
+        Ok(Mapped { page, weight: self.table.weight(chunk.block), skipped_records })
+    }
+
+    /// Gives `sink` the rows of a block that are to be grouped. Says how many bad records were skipped.
+    pub(super) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
+        let block = self.table.read(block, &self.columns)?;
+        let mut batches = block.batches.into_iter().map(Rows::from);
+        match &self.limit {
+            None => batches.try_for_each(|rows| self.pipeline.run(rows, sink))?,
+            Some(shortlist) => {
+                let mut best = shortlist.start(true);
+                batches.try_for_each(|rows| self.pipeline.run(rows, &mut |rows| best.offer(rows, Ok)))?;
+                best.into_rows()?.map_or(Ok(()), sink)?;
+            }
+        }
+        Ok(block.skipped_records)
+    }
+}

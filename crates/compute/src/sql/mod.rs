@@ -1,0 +1,105 @@
+//! SQL as a [`Program`]: DataFusion plans it and evaluates its expressions, and the engine aggregates.
+//!
+//! Invariant: [`load`] depends on nothing but the plan and the tables that it pins, so every node derives the same
+//! program from the query's text. Every call here blocks, needs no async runtime, and starts no thread.
+//!
+//! The plan is cut along the *route* from the sampled table's scan to its top. Whatever joins that route is read whole.
+//!
+//! ```text
+//! map      scan -> filters, projections, joins -> first aggregate
+//! reduce   its groups -> HAVING, projections, joins -> the best k, or a second aggregate
+//! finish   the partitions merged in a canonical order -> whatever is left -> JSON
+//! ```
+
+mod error;
+mod explain;
+mod finisher;
+mod json;
+mod language;
+mod lineage;
+mod mapper;
+mod operators;
+mod program;
+mod reducer;
+mod route;
+mod shape;
+mod shortlist;
+mod sizing;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chrono::{DateTime, Utc};
+use firstlight_model::api::PlanReceipt;
+use firstlight_model::{BlockId, Options, Plan, Work};
+use firstlight_storage::tables::Table;
+
+use self::language::{Query, Syntax};
+use crate::{Program, Result};
+
+/// Tables by their names in the catalog.
+pub type Tables = BTreeMap<String, Arc<Table>>;
+
+/// A query as it was submitted, and the cluster that will run it.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// The query.
+    pub sql: String,
+    /// Who asked.
+    pub user: String,
+    /// When.
+    pub submitted: DateTime<Utc>,
+    /// What they asked of the answers. The caller has chosen the seed by now; without one, it is zero.
+    pub options: Options,
+    /// How many nodes the cluster has.
+    pub nodes: u32,
+    /// How many compute threads they have between them.
+    pub threads: u32,
+}
+
+/// The tables that a query mentions, each once and in lower case, so that the caller can fetch them.
+pub fn table_names(sql: &str) -> Result<Vec<String>> {
+    let syntax = Syntax::parse(sql).map_err(|error| error.pointing_into(sql))?;
+    Ok(syntax.mentioned.into_keys().collect())
+}
+
+/// Plans a query. Leave a table that does not exist out of `tables`: the error then points at its name.
+pub fn plan(request: &Request, tables: &Tables) -> Result<Plan> {
+    Query::new(&request.sql, tables, request.submitted)
+        .and_then(|query| sizing::plan(request, &query, tables))
+        .map_err(|error| error.pointing_into(&request.sql))
+}
+
+/// The program of a plan. `tables` holds those that the plan pins (`sampled` and `whole`), at those versions.
+pub fn load(plan: &Plan, tables: &Tables) -> Result<Arc<dyn Program>> {
+    let Work::Sql(sql) = &plan.work;
+    Query::new(sql, tables, plan.submitted)
+        .and_then(|query| program::load(query, plan))
+        .map_err(|error| error.pointing_into(sql))
+}
+
+/// How a query would run, for people to read.
+pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
+    Query::new(&request.sql, tables, request.submitted)
+        .and_then(|query| explain::describe(&query, &sizing::plan(request, &query, tables)?))
+        .map_err(|error| error.pointing_into(&request.sql))
+}
+
+/// Every block of the `sampled` table, and the chunk that reads it.
+pub fn plan_receipt(plan: &Plan, sampled: &Table) -> PlanReceipt {
+    let mut maps = vec![Vec::new(); plan.scan.maps() as usize];
+    let mut skipped = vec![true; sampled.block_count() as usize];
+    for chunk in plan.scan.in_order() {
+        maps[chunk.id.map as usize].push(vec![sampled.receipt(chunk.block)]);
+        skipped[chunk.block as usize] = false;
+    }
+    let skipped = (0..sampled.block_count()).filter(|&block: &BlockId| skipped[block as usize]);
+    PlanReceipt {
+        table: plan.sampled.as_ref().map(|table| table.name.clone()).unwrap_or_default(),
+        skipped: skipped.map(|block| sampled.receipt(block)).collect(),
+        maps,
+        also_whole: plan.sampled.as_ref().is_some_and(|table| plan.whole.contains(table)),
+    }
+}

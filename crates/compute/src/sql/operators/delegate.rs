@@ -1,0 +1,90 @@
+//! Hands one node to DataFusion's executor: a window, a join of two things in memory, `VALUES`, `unnest`.
+//!
+//! Invariant: it gets one partition for each input, so it spawns no task, needs no runtime, and keeps to one order.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::{CastOptions, cast_with_options, concat_batches};
+use arrow::datatypes::Field;
+use datafusion::common::{DFSchema, Result as FusionResult};
+use datafusion::datasource::{MemTable, provider_as_source};
+use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, TableScanBuilder, Window, WindowFunctionDefinition, cast,
+};
+use datafusion::physical_plan::collect;
+use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
+use datafusion::prelude::SessionConfig;
+
+use super::Rows;
+use crate::sql::error::{Error, Result};
+use crate::sql::language::{CONFIG, window_counterpart};
+
+/// Starts the names of carried columns. A query's own names are in lower case, so they cannot clash.
+const CARRIED: &str = "CARRIED";
+
+static SESSION: LazyLock<SessionState> =
+    LazyLock::new(|| SessionStateBuilder::new().with_config(SessionConfig::from((**CONFIG).clone())).build());
+
+pub(super) fn run(plan: &LogicalPlan, inputs: Vec<Rows>) -> Result<Rows> {
+    let leaves = plan.inputs().into_iter().zip(inputs).map(|(input, rows)| leaf(input.schema(), rows));
+    let leaves = leaves.collect::<Result<Vec<_>>>()?;
+    let node = match (plan, &leaves[..]) {
+        (_, []) => plan.clone(),
+        (LogicalPlan::Window(window), [input]) => {
+            let functions = window.window_expr.iter().map(|function| with_counterpart(function, input.schema()));
+            LogicalPlan::Window(Window::try_new(functions.collect::<FusionResult<_>>()?, Arc::new(input.clone()))?)
+        }
+        (LogicalPlan::Unnest(_), _) => plan.with_new_exprs(Vec::new(), leaves)?,
+        _ => plan.with_new_exprs(plan.expressions(), leaves)?,
+    };
+    let output = futures::executor::block_on(async {
+        let physical = DefaultPhysicalPlanner::default().create_physical_plan(&node, &*SESSION).await?;
+        let batches = collect(physical.clone(), SESSION.task_ctx()).await?;
+        Ok::<_, Error>(concat_batches(&physical.schema(), &batches)?)
+    })?;
+
+    let mut rows = Rows::new(Vec::new(), output.num_rows());
+    for (field, column) in node.schema().fields().iter().zip(output.columns()) {
+        if field.name().starts_with(CARRIED) {
+            rows.carried.push(column.clone());
+        } else {
+            let planned = plan.schema().field(rows.columns.len()).data_type();
+            rows.columns.push(cast_with_options(column, planned, &CastOptions { safe: false, ..Default::default() })?);
+        }
+    }
+    Ok(rows)
+}
+
+/// A plan that yields `rows` under the names of `schema`, with the carried columns last.
+fn leaf(schema: &DFSchema, rows: Rows) -> Result<LogicalPlan> {
+    let visible =
+        schema.iter().map(|(table, field)| (table.cloned(), Arc::new(Field::clone(field).with_nullable(true))));
+    let carried = rows.carried.iter().enumerate();
+    let carried = carried
+        .map(|(n, column)| (None, Arc::new(Field::new(format!("{CARRIED}{n}"), column.data_type().clone(), true))));
+    let schema = DFSchema::new_with_metadata(visible.chain(carried).collect(), schema.metadata().clone())?;
+
+    let options = RecordBatchOptions::new().with_row_count(Some(rows.count));
+    let batch =
+        RecordBatch::try_new_with_options(schema.inner().clone(), [rows.columns, rows.carried].concat(), &options)?;
+    let table = Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?);
+    // Two columns may have the same name and different qualifiers, which a scan of a real table cannot.
+    let nameless = Arc::new(MemTable::try_new(Arc::new(arrow::datatypes::Schema::empty()), vec![Vec::new()])?);
+    let mut scan = TableScanBuilder::new("input", provider_as_source(nameless)).build()?;
+    (scan.source, scan.projected_schema) = (provider_as_source(table), Arc::new(schema));
+    Ok(LogicalPlan::TableScan(scan))
+}
+
+/// Swaps an aggregate that only the engine can compute for DataFusion's own.
+fn with_counterpart(function: &Expr, input: &DFSchema) -> FusionResult<Expr> {
+    let Expr::WindowFunction(mut call) = function.clone().unalias_nested().data else { return Ok(function.clone()) };
+    if let (WindowFunctionDefinition::AggregateUDF(ours), Some(argument)) = (&call.fun, call.params.args.first_mut())
+        && let Some((theirs, wanted)) = window_counterpart(ours.name(), argument.get_type(input)?)
+    {
+        *argument = cast(argument.clone(), wanted);
+        call.fun = WindowFunctionDefinition::AggregateUDF(theirs);
+    }
+    Ok(Expr::WindowFunction(call).alias(function.schema_name().to_string()))
+}

@@ -1,0 +1,53 @@
+//! Runs single nodes of a logical plan, on the calling thread.
+//!
+//! Invariant: an operator's output, order included, is a function of its input. Nothing here depends on memory, on
+//! threads or on a random seed, which is why the engine does not hand whole plans to DataFusion's executor.
+
+mod delegate;
+mod expression;
+mod grouping;
+mod join;
+mod join_index;
+mod order;
+mod pipeline;
+mod rows;
+pub(super) mod whole;
+
+use datafusion::logical_expr::LogicalPlan;
+
+pub(super) use self::expression::Expression;
+pub(super) use self::grouping::{Grouping, too_many_rows};
+pub(super) use self::order::{Order, Slice};
+pub(super) use self::pipeline::Pipeline;
+pub(super) use self::rows::Rows;
+use super::error::Result;
+
+/// Takes rows, a batch at a time.
+pub(super) type Sink<'a> = &'a mut dyn FnMut(Rows) -> Result<()>;
+
+/// A node of a plan, as seen from one of its inputs.
+#[derive(Clone, Debug)]
+pub(super) struct Operator {
+    pub plan: LogicalPlan,
+    /// Which input.
+    pub side: usize,
+}
+
+impl Operator {
+    pub(super) fn input(&self) -> &LogicalPlan {
+        self.plan.inputs()[self.side]
+    }
+
+    pub(super) fn is_aggregate(&self) -> bool {
+        matches!(self.plan, LogicalPlan::Aggregate(_))
+    }
+
+    /// Whether what it makes of a row of this input does not depend on that input's other rows.
+    pub(super) fn is_row_wise(&self) -> bool {
+        match &self.plan {
+            LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => true,
+            LogicalPlan::Join(node) => join::Kind::of(node, self.side).is_some(),
+            _ => false,
+        }
+    }
+}

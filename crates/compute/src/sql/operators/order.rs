@@ -1,0 +1,85 @@
+//! `ORDER BY` and `LIMIT`.
+//!
+//! Invariant: sorting is stable, so ties never leave the order to chance.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, UInt32Array};
+use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions};
+use arrow::datatypes::{DataType, Float64Type};
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr};
+
+use super::{Expression, Rows};
+use crate::sql::error::{Error, Result};
+
+pub(in crate::sql) struct Order(Vec<(Expression, SortOptions)>);
+
+impl Order {
+    pub(in crate::sql) fn new(keys: &[SortExpr], schema: &DFSchema) -> Result<Order> {
+        let keys = keys
+            .iter()
+            .map(|key| Ok((Expression::compile(&key.expr, schema)?, SortOptions::new(!key.asc, key.nulls_first))));
+        keys.collect::<Result<_>>().map(Order)
+    }
+
+    /// By `keys`, and then by every column from the left: rows that still tie cannot be told apart.
+    pub(in crate::sql) fn canonical(keys: &[SortExpr], schema: &DFSchema) -> Result<Order> {
+        let columns = schema.columns().into_iter().map(|column| Expr::Column(column).sort(true, false));
+        Order::new(&keys.iter().cloned().chain(columns).collect::<Vec<_>>(), schema)
+    }
+
+    /// The first `most` of `rows`, in order.
+    pub(in crate::sql) fn first(&self, rows: &Rows, most: usize) -> Result<Rows> {
+        let keys = self
+            .0
+            .iter()
+            .map(|(key, options)| Ok(SortColumn { values: comparable(key.evaluate(rows)?), options: Some(*options) }));
+        let comparator = LexicographicalComparator::try_new(&keys.collect::<Result<Vec<_>>>()?)?;
+        let compare = |a: &u32, b: &u32| comparator.compare(*a as usize, *b as usize).then(a.cmp(b));
+
+        let mut indices: Vec<u32> = (0..rows.count as u32).collect();
+        if most < indices.len() {
+            indices.select_nth_unstable_by(most, compare);
+            indices.truncate(most);
+        }
+        indices.sort_unstable_by(compare);
+        Ok(rows.take(&UInt32Array::from(indices))?)
+    }
+}
+
+/// Arrow orders floats by their bits, and the NaN that a processor makes of `0 / 0` may have its sign bit set.
+fn comparable(values: ArrayRef) -> ArrayRef {
+    if values.data_type() != &DataType::Float64 {
+        return values;
+    }
+    let positive_nan = |value: f64| if value.is_nan() { f64::NAN } else { value };
+    Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(positive_nan))
+}
+
+/// The rows that a `LIMIT`, or a sort that was given one, lets through.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::sql) struct Slice {
+    pub skip: usize,
+    pub fetch: usize,
+}
+
+impl Slice {
+    /// Any other node lets everything through.
+    pub(in crate::sql) fn of(plan: &LogicalPlan) -> Result<Slice> {
+        let (skip, fetch) = match plan {
+            LogicalPlan::Sort(sort) => (0, sort.fetch),
+            LogicalPlan::Limit(limit) => match (limit.get_skip_type()?, limit.get_fetch_type()?) {
+                (SkipType::Literal(skip), FetchType::Literal(fetch)) => (skip, fetch),
+                _ => return Err(Error::refusal("LIMIT and OFFSET must be constants")),
+            },
+            _ => (0, None),
+        };
+        Ok(Slice { skip, fetch: fetch.unwrap_or(usize::MAX) })
+    }
+
+    /// How many rows from the start it looks at.
+    pub(in crate::sql) fn end(self) -> usize {
+        self.skip.saturating_add(self.fetch)
+    }
+}

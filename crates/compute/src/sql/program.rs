@@ -1,0 +1,133 @@
+//! A query's [`Program`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::logical_expr::LogicalPlan;
+use firstlight_model::api::Column;
+use firstlight_model::{Chunk, Failure, Plan};
+
+use super::error::Result;
+use super::finisher::{Finisher, Shown};
+use super::json;
+use super::language::Query;
+use super::mapper::Mapper;
+use super::operators::whole;
+use super::reducer::{Listing, Reducer, Share};
+use super::shape::Shape;
+use crate::{Finished, Mapped, Page, Pages, Precision, Program, Reach};
+
+pub(super) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
+    let columns = query.columns;
+    if plan.sampled.is_none() {
+        return Ok(Arc::new(Unsampled { columns, plan: query.plan }));
+    }
+    let shape = Shape::of(&whole::settle_subqueries(query.plan)?).ok_or_else(|| {
+        Failure::Permanent(
+            "This node plans the query differently from the one that took it; run one version everywhere".into(),
+        )
+    })?;
+    Ok(Arc::new(Sampled {
+        mapper: Mapper::new(&shape, plan)?,
+        reducer: Reducer::new(&shape)?,
+        finisher: Finisher::new(&shape)?,
+        receipt: plan.options.receipt,
+        columns,
+    }))
+}
+
+/// A query that scans one table in chunks.
+struct Sampled {
+    columns: Vec<Column>,
+    mapper: Mapper,
+    reducer: Reducer,
+    finisher: Finisher,
+    receipt: bool,
+}
+
+impl Program for Sampled {
+    fn columns(&self) -> Vec<Column> {
+        self.columns.clone()
+    }
+
+    fn map(&self, chunk: &Chunk) -> crate::Result<Mapped> {
+        Ok(self.mapper.map(chunk)?)
+    }
+
+    fn combine(&self, pages: &[Page]) -> crate::Result<Page> {
+        self.mapper.grouping.aggregation.combine(pages)
+    }
+
+    fn reduce(&self, state: Pages<'_>, reach: &Reach) -> crate::Result<Bytes> {
+        let grouping = &self.mapper.grouping;
+        self.reducer.plain(grouping, state, reach.complete)?.to_bytes()
+    }
+
+    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> crate::Result<Finished> {
+        let shares = partitions.iter().map(|bytes| Share::from_bytes(bytes)).collect::<crate::Result<Vec<_>>>()?;
+        if reach.complete {
+            return Ok(exact(&self.columns, &self.merge(&shares, |share| &share.plain, true)?)?);
+        }
+        Ok(self.early_answer(&shares)?)
+    }
+}
+
+impl Sampled {
+    fn merge(&self, shares: &[Share], listing: fn(&Share) -> &Listing, exact: bool) -> Result<Shown> {
+        if shares.iter().all(|share| share.groups == 0) {
+            return self.finisher.of_no_groups(&self.mapper.grouping, &self.reducer, exact);
+        }
+        self.finisher.merge(&self.reducer, shares.iter().map(listing), exact)
+    }
+
+    fn early_answer(&self, shares: &[Share]) -> Result<Finished> {
+        let shown = self.merge(shares, |share| &share.plain, false)?;
+        let so_far = exact(&self.columns, &shown)?;
+        Ok(Finished {
+            unscaled_rows: self.receipt.then(|| so_far.rows.clone()),
+            precision: Precision::Settled,
+            ..so_far
+        })
+    }
+}
+
+/// A query with no table to sample. Its scan has no chunks, and the coordinator works out the whole answer.
+struct Unsampled {
+    columns: Vec<Column>,
+    plan: LogicalPlan,
+}
+
+impl Program for Unsampled {
+    fn columns(&self) -> Vec<Column> {
+        self.columns.clone()
+    }
+
+    fn map(&self, chunk: &Chunk) -> crate::Result<Mapped> {
+        Err(Failure::Permanent(format!("{:?} is not a chunk of this job, which has none", chunk.id)))
+    }
+
+    fn combine(&self, _pages: &[Page]) -> crate::Result<Page> {
+        crate::aggregate::Aggregation::new(&[], &[])?.combine(&[])
+    }
+
+    fn reduce(&self, _state: Pages<'_>, _reach: &Reach) -> crate::Result<Bytes> {
+        Ok(Bytes::new())
+    }
+
+    fn finish(&self, _partitions: &[Bytes], _reach: &Reach) -> crate::Result<Finished> {
+        let rows = whole::evaluate(&whole::settle_subqueries(self.plan.clone())?)?;
+        Ok(exact(&self.columns, &Shown { row_count: rows.count, rows })?)
+    }
+}
+
+fn exact(columns: &[Column], shown: &Shown) -> Result<Finished> {
+    Ok(Finished {
+        row_count: shown.row_count as u64,
+        rows: json::rows(columns, &shown.rows)?,
+        intervals: None,
+        no_interval: BTreeMap::new(),
+        unscaled_rows: None,
+        precision: Precision::Sufficient,
+    })
+}

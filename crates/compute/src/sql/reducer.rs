@@ -1,0 +1,104 @@
+//! From one partition's state to its share of an answer.
+//!
+//! Invariant: the state is read once, a page at a time, and only rows that can appear in the answer are held.
+
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use firstlight_model::Failure;
+use serde::{Deserialize, Serialize};
+
+use super::error::Result;
+use super::operators::{Grouping, Pipeline, Rows};
+use super::shape::Shape;
+use super::shortlist::Shortlist;
+use crate::Pages;
+
+/// What a reducer sends to the coordinator.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Share {
+    /// How many groups the partition has.
+    pub groups: usize,
+    /// The rows so far, as they are: an exact answer's, or a receipt's. Under a second aggregate, its state.
+    pub plain: Listing,
+}
+
+impl Share {
+    pub(super) fn to_bytes(&self) -> Result<Bytes, Failure> {
+        let bytes = postcard::to_stdvec(self);
+        bytes.map(Bytes::from).map_err(|error| Failure::Permanent(format!("could not encode an answer: {error}")))
+    }
+
+    pub(super) fn from_bytes(bytes: &[u8]) -> Result<Share, Failure> {
+        postcard::from_bytes(bytes)
+            .map_err(|error| Failure::Transient(format!("a reducer's answer is damaged: {error}")))
+    }
+}
+
+/// The best of some rows.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Listing {
+    /// How many there were to choose from.
+    pub offered: usize,
+    visible_columns: usize,
+    /// An Arrow stream of one batch, or nothing.
+    encoded: Bytes,
+}
+
+impl Listing {
+    fn new(offered: usize, rows: Option<Rows>) -> Result<Listing> {
+        let Some(rows) = rows else { return Ok(Listing::default()) };
+        let visible_columns = rows.columns.len();
+        let batch = Rows::new([rows.columns, rows.carried].concat(), rows.count).batch()?;
+        let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema())?;
+        writer.write(&batch)?;
+        Ok(Listing { offered, visible_columns, encoded: writer.into_inner()?.into() })
+    }
+
+    pub(super) fn rows(&self) -> Result<Option<Rows>> {
+        if self.encoded.is_empty() {
+            return Ok(None);
+        }
+        let batch = StreamReader::try_new(&self.encoded[..], None)?.next().transpose()?;
+        Ok(batch.map(Rows::from).map(|mut rows| {
+            rows.carried = rows.columns.split_off(self.visible_columns);
+            rows
+        }))
+    }
+}
+
+pub(super) struct Reducer {
+    pub pipeline: Pipeline,
+    pub regrouping: Option<Grouping>,
+    pub shortlist: Shortlist,
+}
+
+impl Reducer {
+    pub(super) fn new(shape: &Shape) -> Result<Reducer> {
+        Ok(Reducer {
+            pipeline: Pipeline::new(&shape.on_reducers)?,
+            regrouping: shape.regrouping.as_ref().map(|node| Grouping::new(node, false)).transpose()?,
+            shortlist: Shortlist::new(shape)?,
+        })
+    }
+
+    /// The share of an answer in which nothing is scaled.
+    pub(super) fn plain(&self, grouping: &Grouping, state: Pages<'_>, exact: bool) -> Result<Share> {
+        let (mut groups, mut best, mut regrouped) = (0, self.shortlist.start(exact), Vec::new());
+        for page in state {
+            let page = page?;
+            groups += page.rows();
+            self.pipeline.run(grouping.evaluate(&page)?, &mut |rows| match &self.regrouping {
+                Some(regrouping) => regrouping.fold(&mut regrouped, &rows),
+                None => best.offer(rows, Ok),
+            })?;
+        }
+        let plain = match &self.regrouping {
+            Some(regrouping) => {
+                Listing::new(0, Some(regrouping.aggregation.combine(&regrouped)?.batch().clone().into()))?
+            }
+            None => Listing::new(best.offered, best.into_rows()?)?,
+        };
+        Ok(Share { groups, plain })
+    }
+}

@@ -1,0 +1,134 @@
+//! The way from one scan of a table up to the top of a plan, and the blocks that it needs.
+//!
+//! Invariant: a block is left out only if its statistics prove that none of its rows could reach the answer.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray};
+use datafusion::common::pruning::PruningStatistics;
+use datafusion::common::{Column, DFSchemaRef, ScalarValue};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
+use firstlight_model::BlockId;
+use firstlight_storage::tables::{ColumnStatistics, Table};
+
+use super::language::Source;
+use super::lineage::{Lineage, Origin};
+use super::operators::{Expression, Operator};
+
+/// A guess, for comparing text files with tables that know their rows.
+const BYTES_IN_A_TEXT_ROW: u64 = 100;
+
+pub(super) struct Route {
+    pub name: String,
+    pub table: Arc<Table>,
+    /// The table's columns that are read, and what the plan calls them.
+    pub columns: Vec<usize>,
+    pub schema: DFSchemaRef,
+    /// From the scan upward.
+    pub operators: Vec<Operator>,
+}
+
+impl Route {
+    /// The route through `operators`, if `plan` is a scan.
+    pub(super) fn from_scan(plan: &LogicalPlan, operators: Vec<Operator>) -> Option<Route> {
+        let (LogicalPlan::TableScan(scan), Some(source)) = (plan, Source::of(plan)) else { return None };
+        let columns = scan.projection.clone().unwrap_or_else(|| (0..source.table.schema().fields().len()).collect());
+        let schema = scan.projected_schema.clone();
+        Some(Route { name: source.name.clone(), table: source.table.clone(), columns, schema, operators })
+    }
+
+    /// One for each scan in `plan`, from left to right, leaving out those in subqueries that are used as values.
+    pub(super) fn all_in(plan: &LogicalPlan) -> Vec<Route> {
+        let mut routes = Vec::from_iter(Route::from_scan(plan, Vec::new()));
+        for (side, input) in plan.inputs().into_iter().enumerate() {
+            for mut route in Route::all_in(input) {
+                route.operators.push(Operator { plan: plan.clone(), side });
+                routes.push(route);
+            }
+        }
+        routes
+    }
+
+    /// The operators that see the table's rows one by one.
+    pub(super) fn row_wise(&self) -> &[Operator] {
+        &self.operators[..self.operators.iter().take_while(|operator| operator.is_row_wise()).count()]
+    }
+
+    /// What a row must meet to get past those, as far as that can be said of the table's own columns.
+    pub(super) fn conditions(&self) -> Vec<Expr> {
+        let (mut lineage, mut conditions) = (Lineage::new(&self.schema), Vec::new());
+        for operator in self.row_wise() {
+            if let LogicalPlan::Filter(filter) = &operator.plan {
+                for conjunct in split_conjunction(&filter.predicate) {
+                    if let Origin::Formula(condition) = lineage.origin(conjunct) {
+                        conditions.push(condition);
+                    }
+                }
+            }
+            lineage.pass(operator);
+        }
+        conditions
+    }
+
+    /// The blocks that may hold a row that meets those conditions, in order.
+    pub(super) fn needed_blocks(&self) -> Vec<BlockId> {
+        let mut needed: Vec<BlockId> = (0..self.table.block_count()).collect();
+        // A condition that cannot be judged from statistics rules nothing out.
+        for possible in self.conditions().iter().filter_map(|condition| self.may_meet(condition).ok()) {
+            needed.retain(|&block| possible[block as usize]);
+        }
+        needed
+    }
+
+    fn may_meet(&self, condition: &Expr) -> datafusion::common::Result<Vec<bool>> {
+        let builder = PruningPredicateBuilder::new().with_file_schema(self.schema.inner().clone());
+        builder.try_build(Expression::physical(condition, &self.schema)?)?.prune(self)
+    }
+
+    pub(super) fn weight_of(&self, blocks: impl IntoIterator<Item = BlockId>) -> u64 {
+        blocks.into_iter().map(|block| self.table.weight(block)).sum()
+    }
+
+    /// About how many rows `blocks` hold.
+    pub(super) fn rows_in(&self, blocks: impl IntoIterator<Item = BlockId>) -> u64 {
+        self.weight_of(blocks) / if self.is_weighed_in_rows() { 1 } else { BYTES_IN_A_TEXT_ROW }
+    }
+
+    pub(super) fn is_weighed_in_rows(&self) -> bool {
+        self.table.format() == firstlight_storage::tables::Format::Parquet
+    }
+
+    fn statistics(&self, column: &Column) -> Option<&ColumnStatistics> {
+        let place = self.schema.index_of_column_by_name(None, &column.name)?;
+        Some(self.table.statistics(self.columns[place]))
+    }
+}
+
+impl PruningStatistics for Route {
+    fn min_values(&self, column: &Column) -> Option<ArrayRef> {
+        Some(self.statistics(column)?.min.clone())
+    }
+
+    fn max_values(&self, column: &Column) -> Option<ArrayRef> {
+        Some(self.statistics(column)?.max.clone())
+    }
+
+    fn num_containers(&self) -> usize {
+        self.table.block_count() as usize
+    }
+
+    fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
+        Some(Arc::new(self.statistics(column)?.null_counts.clone()))
+    }
+
+    fn row_counts(&self) -> Option<ArrayRef> {
+        Some(Arc::new(self.table.row_counts().clone()))
+    }
+
+    fn contained(&self, _column: &Column, _values: &HashSet<ScalarValue>) -> Option<BooleanArray> {
+        None
+    }
+}

@@ -1,0 +1,107 @@
+//! Chooses the table to sample, and cuts its route into what mappers, reducers and the coordinator each run.
+//!
+//! Invariant: between the sampled scan and the first aggregate there are only row-wise operators. So the state of a set
+//! of blocks is the merge of each block's state, and an early answer is the query's own result over the blocks read.
+
+use std::cmp::Reverse;
+
+use datafusion::common::DFSchemaRef;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::{Aggregate, LogicalPlan};
+use firstlight_model::BlockId;
+
+use super::error::Result;
+use super::operators::{Operator, Slice};
+use super::route::Route;
+
+pub(super) struct Shape {
+    /// Mappers run its row-wise start.
+    pub route: Route,
+    /// What they then group by. Without it, the rows themselves go to the reducers.
+    pub grouping: Option<Aggregate>,
+    /// Row-wise operators on its groups.
+    pub on_reducers: Vec<Operator>,
+    /// An aggregate of those, which each reducer starts and the coordinator completes.
+    pub regrouping: Option<Aggregate>,
+    /// All the rest.
+    pub on_coordinator: Vec<Operator>,
+}
+
+impl Shape {
+    /// Samples the largest table that can be, if any can.
+    pub(super) fn of(plan: &LogicalPlan) -> Option<Shape> {
+        let routes = Route::all_in(plan).into_iter().filter(can_be_sampled);
+        let route = routes.min_by_key(|route| Reverse(route.rows_in(0..route.table.block_count())))?;
+
+        let mut above = route.operators[route.row_wise().len()..].iter().cloned().peekable();
+        let aggregate = |next: Option<Operator>| match next?.plan {
+            LogicalPlan::Aggregate(node) => Some(node),
+            _ => None,
+        };
+        let grouping = aggregate(above.next_if(Operator::is_aggregate));
+        let on_reducers = std::iter::from_fn(|| above.next_if(Operator::is_row_wise)).collect();
+        let regrouping = aggregate(above.next_if(Operator::is_aggregate));
+        let on_coordinator = above.collect();
+        Some(Shape { route, grouping, on_reducers, regrouping, on_coordinator })
+    }
+
+    /// The columns that reach the first aggregate.
+    pub(super) fn mapped_schema(&self) -> &DFSchemaRef {
+        self.route.row_wise().last().map_or(&self.route.schema, |last| last.plan.schema())
+    }
+
+    /// The columns that reach the coordinator's operators.
+    pub(super) fn reduced_schema(&self) -> &DFSchemaRef {
+        let below = &self.route.operators[..self.route.operators.len() - self.on_coordinator.len()];
+        below.last().map_or(&self.route.schema, |last| last.plan.schema())
+    }
+
+    /// Whether sums and counts are scaled up in early answers. Those that feed another aggregate cannot be.
+    pub(super) fn is_estimated(&self) -> bool {
+        self.grouping.is_some() && self.route.operators.iter().filter(|operator| operator.is_aggregate()).count() == 1
+    }
+
+    /// Whether each row of the table becomes exactly one row on the reducers.
+    pub(super) fn passes_every_row(&self) -> bool {
+        let drops_rows = |operator: &Operator| matches!(operator.plan, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
+        self.grouping.is_none() && !self.route.row_wise().iter().any(drops_rows)
+    }
+
+    /// The blocks that the job must read.
+    pub(super) fn needed_blocks(&self) -> Result<Vec<BlockId>> {
+        let mut needed = self.route.needed_blocks();
+        // Any rows will do for `SELECT * FROM t LIMIT 10`, so a look at a huge table reads only its start.
+        if let Some(Operator { plan: limit @ LogicalPlan::Limit(_), .. }) = self.on_coordinator.first()
+            && self.passes_every_row()
+            && self.route.is_weighed_in_rows()
+        {
+            let mut missing = Slice::of(limit)?.end() as u64;
+            needed.retain(|&block| {
+                let wanted = missing > 0;
+                missing = missing.saturating_sub(self.route.table.weight(block));
+                wanted
+            });
+        }
+        Ok(needed)
+    }
+}
+
+/// A table cannot be sampled if its rows must meet each other in a join, as on the NULL side of an outer one. Nor if
+/// they are pooled with other rows before they are aggregated.
+fn can_be_sampled(route: &Route) -> bool {
+    route.operators.get(route.row_wise().len()).is_none_or(|barrier| barrier.plan.inputs().len() == 1)
+}
+
+/// Every scan of `plan` but the sampled one, including those in subqueries.
+pub(super) fn whole_routes(plan: &LogicalPlan, shape: Option<&Shape>) -> Result<Vec<Route>> {
+    let sides = |route: &Route| route.operators.iter().map(|operator| operator.side).collect::<Vec<_>>();
+    let mut routes = Route::all_in(plan);
+    routes.retain(|route| shape.is_none_or(|shape| sides(route) != sides(&shape.route)));
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::Subquery(inner) = node {
+            routes.extend(Route::all_in(&inner.subquery));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(routes)
+}

@@ -1,0 +1,140 @@
+//! Makes the stored plan: which blocks, how many maps and reducers, and how many blocks to observe.
+//!
+//! The last two depend on how large the state will grow, which is judged from a *pilot*: a few thousand rows of the
+//! first block. A wrong judgement costs time or intervals, and never a right answer.
+
+use firstlight_model::{PinnedTable, Plan, Scan, Work};
+
+use super::error::{Error, Result};
+use super::language::Query;
+use super::mapper::Mapper;
+use super::operators::whole::{self, MOST_ROWS};
+use super::operators::{Rows, too_many_rows};
+use super::route::Route;
+use super::shape::{Shape, whole_routes};
+use super::shortlist::Shortlist;
+use super::{Request, Tables};
+use crate::Page;
+
+const MAPS_FOR_A_NODE: u32 = 15;
+const MOST_REDUCERS: u32 = 200;
+const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
+
+const PILOT_ROWS: usize = 1 << 14;
+/// With fewer rows than this, a pilot cannot tell how fast the state grows.
+const LEAST_TELLING_PILOT_ROWS: usize = 16;
+/// A pilot must read whatever is read whole, so it is left out when that would hold up the job.
+const MOST_WHOLE_ROWS_FOR_A_PILOT: u64 = 1 << 20;
+
+/// How large a job's state is expected to be.
+struct Forecast {
+    groups_in_a_block: u64,
+    state_bytes: f64,
+}
+
+impl Forecast {
+    /// For when nothing is known: a guess that is not far wrong for either small or large state.
+    const MIDDLING: Forecast = Forecast { groups_in_a_block: 1_000, state_bytes: 8.0 * STATE_BYTES_FOR_A_REDUCER };
+    const TINY: Forecast = Forecast { groups_in_a_block: 1, state_bytes: 0.0 };
+}
+
+pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
+    let shape = Shape::of(&query.plan);
+    let whole = whole_routes(&query.plan, shape.as_ref())?;
+    let whole_rows = whole.iter().map(rows_read_whole).sum::<Result<u64>>()?;
+
+    let sampled = shape.as_ref().map(|shape| &shape.route.name);
+    let pin = |name: &String| PinnedTable { name: name.clone(), version: tables[name].version() };
+    // A table that the optimiser dropped is pinned too, since every node plans the text again.
+    let is_whole = |name: &&String| Some(*name) != sampled || whole.iter().any(|route| &route.name == *name);
+    let options = &request.options;
+    let seed = options.seed.unwrap_or_default();
+    let mut plan = Plan {
+        user: request.user.clone(),
+        submitted: request.submitted,
+        work: Work::Sql(request.sql.clone()),
+        options: options.clone(),
+        sampled: sampled.map(pin),
+        whole: query.mentioned.iter().filter(is_whole).map(pin).collect(),
+        scan: Scan::new(seed, 1, []),
+        weight: 0,
+        reducers: 1,
+        observed_ranks: 0,
+    };
+    let Some(shape) = shape else { return Ok(plan) };
+
+    let needed = shape.needed_blocks()?;
+    if shape.passes_every_row()
+        && !Shortlist::new(&shape)?.is_limited()
+        && shape.route.rows_in(needed.clone()) > MOST_ROWS
+    {
+        return Err(too_many_rows());
+    }
+    let maps = options.maps.unwrap_or((MAPS_FOR_A_NODE * request.nodes).min(shape.route.table.block_count()));
+    plan.weight = shape.route.weight_of(needed.iter().copied());
+    plan.scan = Scan::new(seed, maps, needed);
+
+    let (forecast, estimable) = if whole_rows <= MOST_WHOLE_ROWS_FOR_A_PILOT {
+        let settled = Shape::of(&whole::settle_subqueries(query.plan.clone())?);
+        let mapper = Mapper::new(settled.as_ref().unwrap_or(&shape), &plan)?;
+        (pilot(&mapper, &shape, &plan)?, !mapper.grouping.aggregation.measures().is_empty())
+    } else {
+        (Forecast::MIDDLING, true)
+    };
+    let wanted = (forecast.state_bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
+    plan.reducers = options.reducers.unwrap_or(wanted.min(request.threads).min(MOST_REDUCERS)).max(1);
+    if estimable && shape.is_estimated() && !options.blocking {
+        plan.observed_ranks = ((1 << 18) / forecast.groups_in_a_block.max(1)) as u32;
+    }
+    Ok(plan)
+}
+
+fn rows_read_whole(route: &Route) -> Result<u64> {
+    let rows = route.rows_in(route.needed_blocks());
+    if rows > MOST_ROWS {
+        return Err(Error::refusal(format!(
+            "{} would have to be read whole by every node, and has about {rows} rows where the most is {MOST_ROWS}. \
+             Only one table in a query can be large, and it cannot be in a subquery of a condition or a value, in a \
+             UNION, or on the NULL side of an outer join. Filter it, or aggregate it in a subquery in FROM",
+            route.name
+        )));
+    }
+    Ok(rows)
+}
+
+/// Sees how much the state grows from a quarter of the pilot's rows to all of them, and supposes that it goes on so.
+fn pilot(mapper: &Mapper, shape: &Shape, plan: &Plan) -> Result<Forecast> {
+    let Some(first) = plan.scan.in_order().next() else { return Ok(Forecast::TINY) };
+    if shape.grouping.as_ref().is_some_and(|node| node.group_expr.is_empty()) {
+        return Ok(Forecast::TINY);
+    }
+    let (mut passed, mut kept) = (0, Vec::<Rows>::new());
+    mapper.read(first.block, &mut |rows| {
+        kept.push(rows.slice(0, PILOT_ROWS.saturating_sub(passed)));
+        passed += rows.count;
+        Ok(())
+    })?;
+    if passed < LEAST_TELLING_PILOT_ROWS {
+        // The filter may be rare, or may only match in other blocks.
+        return Ok(Forecast::MIDDLING);
+    }
+    let state_of = |mut wanted: usize| -> Result<Page> {
+        let mut grouper = mapper.grouping.aggregation.grouper();
+        for rows in &kept {
+            mapper.grouping.update(&mut grouper, &rows.slice(0, wanted))?;
+            wanted = wanted.saturating_sub(rows.count);
+        }
+        Ok(grouper.finish(None)?)
+    };
+    let rows = passed.min(PILOT_ROWS);
+    let (quarter, all) = (state_of(rows / 4)?, state_of(rows)?);
+    let extrapolate = |size: fn(&Page) -> usize, to_rows: f64| {
+        let exponent = (size(&all) as f64 / size(&quarter) as f64).log(4.0).clamp(0.0, 1.0);
+        size(&all) as f64 * (to_rows / rows as f64).powf(exponent)
+    };
+    let rows_in_job = passed as f64 * plan.weight as f64 / shape.route.table.weight(first.block) as f64;
+    Ok(Forecast {
+        groups_in_a_block: extrapolate(Page::rows, passed as f64) as u64,
+        state_bytes: extrapolate(|page| Rows::from(page.batch().clone()).bytes(), rows_in_job),
+    })
+}
