@@ -1,3 +1,35 @@
 //! The process: sockets, disks, scheduling and the API.
+//!
+//! Every node is the same. It makes no decision about a job itself: it feeds events to the state machines of
+//! `firstlight_protocol`, and carries out the actions that they return.
+//!
+//! | Module | Role |
+//! | --- | --- |
+//! | `api`, `submit`, `follow` | serve clients, for any job on any node |
+//! | `coordinating` | drives the coordinators of the jobs that this node has taken |
+//! | `working` | drives this node's worker in every job: maps, sends, reduces, rebuilds |
+//! | `pool` | the compute threads, and whose turn it is |
+//! | `exchange`, `wire`, `router` | the connections between nodes, what they carry, and who gets it |
+//! | `membership`, `catalog`, `records` | nodes, tables and jobs in the metadata and shared stores |
+//!
+//! Network I/O runs on the caller's tokio runtime. Whatever computes, or waits for a local disk, runs on the pool.
 
+mod api;
+mod catalog;
+mod coordinating;
 pub mod exchange;
+mod follow;
+mod job;
+mod membership;
+mod metrics;
+mod node;
+mod pool;
+mod records;
+mod router;
+mod settings;
+mod submit;
+mod wire;
+mod working;
+
+pub use node::Node;
+pub use settings::Settings;

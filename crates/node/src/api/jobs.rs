@@ -1,0 +1,118 @@
+//! Requests about jobs.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use bytes::Bytes;
+use firstlight_model::api::{Explanation, JobSummary, Submitted};
+use firstlight_model::{JobId, Work};
+use firstlight_protocol::Ending;
+use serde::Deserialize;
+use tokio::time::timeout;
+
+use super::refusal::{Refused, parse};
+use super::{Node, User};
+use crate::follow::{Start, current_ledger, follow};
+use crate::job::{Job, coverage};
+use crate::node::Context;
+use crate::submit::{self, Accepted};
+
+/// While there is no event, a space is sent this often. JSON ignores it, and a client can tell that the node is not frozen.
+const KEEPALIVE: Duration = Duration::from_millis(500);
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Parameters {
+    follow: bool,
+    after: u64,
+}
+
+pub(super) async fn submit(
+    State(context): Node,
+    Extension(User(user)): Extension<User>,
+    Query(parameters): Query<Parameters>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Response, Refused> {
+    let key = headers.get("idempotency-key").map(|key| key.as_bytes());
+    match submit::submit(&context, user, key, parse(&body)?).await? {
+        Accepted { job, .. } if !parameters.follow => Ok(Json(Submitted { job: job.id.to_string() }).into_response()),
+        Accepted { job, news: Some(news) } => Ok(stream(context, job, Start::Birth(news))),
+        Accepted { job, news: None } => attach(context, job, 0).await,
+    }
+}
+
+pub(super) async fn events(
+    State(context): Node,
+    Path(id): Path<String>,
+    Query(parameters): Query<Parameters>,
+) -> Result<Response, Refused> {
+    let job = find(&context, &id).await?;
+    attach(context, job, parameters.after).await
+}
+
+pub(super) async fn cancel(State(context): Node, Path(id): Path<String>) -> Result<Json<Submitted>, Refused> {
+    submit::cancel(&context, find(&context, &id).await?.id).await?;
+    Ok(Json(Submitted { job: id }))
+}
+
+pub(super) async fn explain(
+    State(context): Node,
+    Extension(User(user)): Extension<User>,
+    body: Bytes,
+) -> Result<Json<Explanation>, Refused> {
+    Ok(Json(Explanation { text: submit::explain(&context, user, parse(&body)?).await? }))
+}
+
+/// Every job, the oldest first.
+pub(super) async fn list(State(context): Node) -> Result<Json<Vec<JobSummary>>, Refused> {
+    let members = context.membership.members();
+    let mut jobs = context.records.jobs().await?;
+    jobs.sort_by_key(|(_, plan, _)| plan.submitted);
+    let summaries = jobs.into_iter().map(|(job, plan, ledger)| {
+        let state = match ledger.ending {
+            None => "running",
+            Some(Ending::Finished) => "finished",
+            Some(Ending::Stopped) => "stopped",
+            Some(Ending::Failed(_)) => "failed",
+        };
+        let (coverage, Work::Sql(sql)) = (coverage(&plan, &ledger.commit), plan.work);
+        let coordinator = ledger.ending.is_none().then(|| members.name_of(ledger.coordinator));
+        JobSummary {
+            job: job.to_string(),
+            user: plan.user,
+            submitted: plan.submitted,
+            state: state.to_owned(),
+            coverage,
+            coordinator,
+            sql,
+        }
+    });
+    Ok(Json(summaries.collect()))
+}
+
+async fn find(context: &Context, id: &str) -> Result<Arc<Job>, Refused> {
+    let unknown = || Refused::new(StatusCode::NOT_FOUND, format!("there is no job {id}; `firstlight jobs` lists them"));
+    let id: JobId = id.parse().map_err(|_| unknown())?;
+    let plan = context.records.plan(id).await?.ok_or_else(unknown)?;
+    Ok(context.jobs.share(id, Arc::new(plan)))
+}
+
+async fn attach(context: Arc<Context>, job: Arc<Job>, after: u64) -> Result<Response, Refused> {
+    let ledger = current_ledger(&context, &job).await?;
+    Ok(stream(context, job, Start::After(after, Box::new(ledger))))
+}
+
+fn stream(context: Arc<Context>, job: Arc<Job>, start: Start) -> Response {
+    let lines = futures::stream::unfold(follow(context, job, start), async |mut lines| {
+        let line = timeout(KEEPALIVE, lines.recv()).await.unwrap_or(Some(Bytes::from_static(b" ")))?;
+        Some((Ok::<_, Infallible>(line), lines))
+    });
+    ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
+}

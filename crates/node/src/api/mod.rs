@@ -1,0 +1,77 @@
+//! The HTTP API, as `docs/api.md` lists it.
+
+mod jobs;
+mod refusal;
+
+use std::sync::Arc;
+
+use axum::extract::{Path, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{delete, get, post, put};
+use axum::serve::ListenerExt;
+use axum::{Json, Router};
+use bytes::Bytes;
+use firstlight_model::api::{NodeSummary, TableSummary};
+use subtle::ConstantTimeEq;
+use tokio::net::TcpListener;
+
+use self::refusal::{Refused, parse};
+use crate::membership::Member;
+use crate::metrics;
+use crate::node::Context;
+
+type Node = State<Arc<Context>>;
+
+/// Who made a request.
+#[derive(Clone)]
+struct User(&'static str);
+
+pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener, token: String) {
+    let routes = Router::new()
+        .route("/v1/jobs", post(jobs::submit).get(jobs::list))
+        .route("/v1/jobs/{job}", delete(jobs::cancel))
+        .route("/v1/jobs/{job}/events", get(jobs::events))
+        .route("/v1/explain", post(jobs::explain))
+        .route("/v1/tables", get(list_tables))
+        .route("/v1/tables/{name}", put(add_table))
+        .route("/v1/nodes", get(list_nodes))
+        .route("/metrics", get(report_metrics))
+        .fallback(async || Refused::new(StatusCode::NOT_FOUND, "there is no such path; docs/api.md lists them"))
+        .layer(middleware::from_fn_with_state(Arc::<str>::from(token), authenticate))
+        .with_state(context);
+    // An estimate is a small write, which must not wait for the acknowledgement of the last.
+    let listener = listener.tap_io(|socket| drop(socket.set_nodelay(true)));
+    if let Err(error) = axum::serve(listener, routes).await {
+        tracing::error!(%error, "stopped serving clients");
+    }
+}
+
+async fn authenticate(State(token): State<Arc<str>>, mut request: Request, next: Next) -> Response {
+    let offered =
+        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    if !offered.is_some_and(|offered| offered.ct_eq(token.as_bytes()).into()) {
+        let advice = "the token is missing or wrong; set FIRSTLIGHT_TOKEN to the one in the cluster's cluster.json";
+        return ([(header::WWW_AUTHENTICATE, "Bearer")], Refused::new(StatusCode::UNAUTHORIZED, advice))
+            .into_response();
+    }
+    request.extensions_mut().insert(User("admin"));
+    next.run(request).await
+}
+
+async fn add_table(State(context): Node, Path(name): Path<String>, body: Bytes) -> Result<Json<TableSummary>, Refused> {
+    Ok(Json(context.catalog.add(&name, parse(&body)?).await?))
+}
+
+async fn list_tables(State(context): Node) -> Result<Json<Vec<TableSummary>>, Refused> {
+    Ok(Json(context.catalog.list().await?))
+}
+
+async fn list_nodes(State(context): Node) -> Json<Vec<NodeSummary>> {
+    Json(context.membership.members().iter().map(Member::summary).collect())
+}
+
+async fn report_metrics(State(context): Node) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], metrics::render(&context))
+}

@@ -1,0 +1,40 @@
+//! Replies that are not a success.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use firstlight_model::Failure;
+use firstlight_model::api::Refusal;
+use serde::de::DeserializeOwned;
+
+pub(super) struct Refused {
+    status: StatusCode,
+    message: String,
+}
+
+impl Refused {
+    pub(super) fn new(status: StatusCode, message: impl Into<String>) -> Refused {
+        Refused { status, message: message.into() }
+    }
+}
+
+impl From<Failure> for Refused {
+    fn from(failure: Failure) -> Refused {
+        match failure {
+            Failure::Permanent(message) => Refused::new(StatusCode::BAD_REQUEST, message),
+            Failure::Transient(message) => Refused::new(StatusCode::SERVICE_UNAVAILABLE, message),
+        }
+    }
+}
+
+impl IntoResponse for Refused {
+    fn into_response(self) -> Response {
+        (self.status, Json(Refusal { message: self.message })).into_response()
+    }
+}
+
+/// Reads a body as JSON, whatever its `Content-Type` claims, since `curl -d` claims otherwise.
+pub(super) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Refused> {
+    serde_json::from_slice(body)
+        .map_err(|error| Refused::new(StatusCode::BAD_REQUEST, format!("cannot read the request: {error}")))
+}

@@ -1,0 +1,114 @@
+//! Tables by name.
+//!
+//! An index is immutable, and is stored under its own digest before the catalog points at it. So a job that has pinned
+//! a version can always load it, and a node's copy of one never goes stale.
+
+use std::sync::Arc;
+
+use firstlight_compute::sql::Tables;
+use firstlight_model::api::{TableDefinition, TableSummary};
+use firstlight_model::{Failure, PinnedTable, TableVersion};
+use firstlight_storage::meta::{MetaStore, Put};
+use firstlight_storage::shared::SharedStore;
+use firstlight_storage::tables::Table;
+use futures::future::try_join_all;
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+
+use crate::wire::{decode, encode};
+
+const PREFIX: &str = "tables/";
+const CACHED_INDEXES: usize = 256;
+const NAME_BYTES_MAX: usize = 63;
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    version: TableVersion,
+    summary: TableSummary,
+}
+
+pub(crate) struct Catalog {
+    meta: MetaStore,
+    store: SharedStore,
+    indexes: Cache<TableVersion, Arc<Table>>,
+}
+
+impl Catalog {
+    pub(crate) fn new(meta: MetaStore, store: SharedStore) -> Catalog {
+        Catalog { meta, store, indexes: Cache::new(CACHED_INDEXES) }
+    }
+
+    /// Indexes a table's files as they are now, in place of any table of that name. Running jobs keep their version.
+    pub(crate) async fn add(&self, name: &str, definition: TableDefinition) -> Result<TableSummary, Failure> {
+        let name = name.to_lowercase();
+        if !is_plain(&name) {
+            let rule = format!("up to {NAME_BYTES_MAX} letters, digits and underscores, not starting with a digit");
+            return Err(Failure::Permanent(format!("{name:?} cannot name a table: use {rule}")));
+        }
+        let table = off_the_runtime(move || Table::index(&definition)).await?;
+        let entry = Entry { version: table.version(), summary: table.summary(&name) };
+        self.store.put(&index_key(entry.version), table.to_bytes()).await?;
+        self.indexes.insert(entry.version, Arc::new(table));
+
+        let key = format!("{PREFIX}{name}");
+        loop {
+            let expected = self.meta.get(&key).await?.map(|entry| entry.version);
+            if let Put::Written(_) = self.meta.put_if(&key, expected, encode(&entry)).await? {
+                return Ok(entry.summary);
+            }
+        }
+    }
+
+    pub(crate) async fn list(&self) -> Result<Vec<TableSummary>, Failure> {
+        self.meta.list(PREFIX).await?.values().map(|entry| Ok(decode::<Entry>(&entry.value)?.summary)).collect()
+    }
+
+    /// The latest versions of those of `names` that exist.
+    pub(crate) async fn latest(&self, names: Vec<String>) -> Result<Tables, Failure> {
+        let pin = async |name: String| {
+            let Some(entry) = self.meta.get(&format!("{PREFIX}{}", name.to_lowercase())).await? else {
+                return Ok(None);
+            };
+            decode(&entry.value).map(|Entry { version, .. }| Some(PinnedTable { name, version }))
+        };
+        let pins = try_join_all(names.into_iter().filter(|name| is_plain(name)).map(pin)).await?;
+        self.pinned(pins.into_iter().flatten().collect()).await
+    }
+
+    pub(crate) async fn pinned(&self, pins: Vec<PinnedTable>) -> Result<Tables, Failure> {
+        let mut tables = Tables::new();
+        for pin in pins {
+            let table = self.indexes.get_or_insert_async(&pin.version, self.fetch(&pin)).await?;
+            tables.insert(pin.name, table);
+        }
+        Ok(tables)
+    }
+
+    async fn fetch(&self, PinnedTable { name, version }: &PinnedTable) -> Result<Arc<Table>, Failure> {
+        let bytes = self.store.get(&index_key(*version)).await?.ok_or_else(|| {
+            Failure::Permanent(format!(
+                "the index of table {name} is gone from the store; run `firstlight table add` again"
+            ))
+        })?;
+        off_the_runtime(move || Table::from_bytes(&bytes).map(Arc::new)).await
+    }
+}
+
+fn is_plain(name: &str) -> bool {
+    let starts_well = name.starts_with(|first: char| first.is_ascii_alphabetic() || first == '_');
+    starts_well
+        && name.len() <= NAME_BYTES_MAX
+        && name.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '_')
+}
+
+fn index_key(version: TableVersion) -> String {
+    format!("indexes/{version}")
+}
+
+/// Indexing can take minutes, and mostly waits for files, so it takes no thread from the pool.
+async fn off_the_runtime<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+) -> Result<T, Failure> {
+    let outcome = tokio::task::spawn_blocking(work).await;
+    outcome.map_err(|error| Failure::Permanent(format!("cannot index the table: {error}")))?
+}

@@ -1,0 +1,75 @@
+//! Finding jobs that have no coordinator, and giving them one.
+//!
+//! Each hint is one node's to look after: the node that it names, or that node's heir once it has lost its lease.
+//! Two nodes may for a moment both believe that it is theirs. The fence on the ledger lets only one of them act.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chrono::{TimeDelta, Utc};
+use firstlight_model::{Failure, JobId};
+use firstlight_protocol::heir;
+use futures::StreamExt;
+use tokio::time::sleep;
+
+use super::Claim;
+use crate::node::Context;
+use crate::records::{Hint, Stored};
+
+const PERIOD: Duration = Duration::from_millis(500);
+const JOBS_AT_ONCE: usize = 16;
+
+/// A hint is written beside its plan, not after it. One that has had no plan for this long will never get one.
+const PLAN_WAIT: TimeDelta = TimeDelta::hours(1);
+
+pub(crate) async fn adopt_orphans(context: Arc<Context>) {
+    let (mut member_changes, mut hint_changes) = (context.membership.changes(), context.records.hint_changes());
+    loop {
+        let members = context.membership.members().ids();
+        let is_mine = |(job, hint): &(JobId, Stored<Hint>)| match members.contains(&hint.value.coordinator) {
+            true => hint.value.coordinator == context.id,
+            false => heir(*job, &members) == Some(context.id),
+        };
+        let mine: Vec<_> = context.records.hints().into_iter().filter(is_mine).collect();
+        let look_after = async |(job, hint)| {
+            if let Err(failure) = look_after(&context, job, hint).await {
+                tracing::warn!(%job, %failure, "cannot look after a job; will try again");
+            }
+        };
+        futures::stream::iter(mine).for_each_concurrent(JOBS_AT_ONCE, look_after).await;
+
+        tokio::select! {
+            Ok(()) = member_changes.changed() => {}
+            Ok(()) = hint_changes.changed() => {}
+            () = sleep(PERIOD) => {}
+        }
+    }
+}
+
+async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> Result<(), Failure> {
+    let Context { records, membership, id, .. } = &**context;
+    let Some(claim) = Claim::new(context, job) else {
+        // This node coordinates it already.
+        return if hint.value.coordinator == *id { Ok(()) } else { records.hint(job, Some(hint.version), *id).await };
+    };
+    let ledger = records.ledger(job).await?;
+    if ledger.as_ref().is_some_and(|ledger| ledger.value.ending.is_some()) {
+        return records.tidy(job, hint.version).await;
+    }
+    let coordinator = ledger.as_ref().map_or(hint.value.coordinator, |ledger| ledger.value.coordinator);
+    if coordinator != *id && membership.is_alive(coordinator).await? {
+        let is_right = coordinator == hint.value.coordinator;
+        return if is_right { Ok(()) } else { records.hint(job, Some(hint.version), coordinator).await };
+    }
+    let Some(plan) = records.plan(job).await? else {
+        return if Utc::now() - hint.value.written > PLAN_WAIT {
+            records.tidy(job, hint.version).await
+        } else {
+            Ok(())
+        };
+    };
+    tracing::info!(%job, from = %coordinator, "taking a job over");
+    context.metrics.jobs_adopted.inc();
+    claim.coordinate(context.jobs.share(job, Arc::new(plan)), ledger);
+    records.hint(job, Some(hint.version), *id).await
+}

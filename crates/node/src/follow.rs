@@ -1,0 +1,160 @@
+//! One client's stream of one job's events, served by any node and across any change of coordinator.
+//!
+//! Every estimate passes the stream's [`Floor`] (rule 6). The last event is either passed on from the coordinator that
+//! has just stored it, or read from where the ledger says that it is.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use firstlight_model::{Failure, NodeId};
+use firstlight_protocol::{Ending, Floor, Ledger};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::coordinating::{Subscription, error_line, recovery_line, started_line};
+use crate::exchange::Call;
+use crate::job::Job;
+use crate::node::Context;
+use crate::records::persistently;
+use crate::wire::{News, Request, decode, encode};
+
+/// After this long without news, the ledger is read again: the coordinator may be deposed, and not know it.
+const DOUBT: Duration = Duration::from_millis(1500);
+
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Where a stream begins.
+pub(crate) enum Start {
+    /// At the job's birth, on this node.
+    Birth(Subscription),
+    /// After this answer, or later if the ledger is.
+    After(u64, Box<Ledger>),
+}
+
+/// The job's events, as lines. They end without a last event if this node cannot go on, so that the client tries another.
+pub(crate) fn follow(context: Arc<Context>, job: Arc<Job>, start: Start) -> mpsc::Receiver<Bytes> {
+    let (lines, receiver) = mpsc::channel(1);
+    context.clone().spawn(async move {
+        let follower = Follower { context, job, lines: lines.clone(), floor: Floor::new(0, 0) };
+        tokio::select! {
+            () = lines.closed() => {}
+            outcome = follower.run(start) => match outcome {
+                Ok(last_line) => drop(lines.send(last_line).await),
+                Err(Failure::Permanent(why)) => drop(lines.send(error_line(&why)).await),
+                Err(Failure::Transient(why)) => tracing::warn!(why, "gave up a client's stream"),
+            }
+        }
+    });
+    receiver
+}
+
+/// The job's ledger, read linearizably. A job that was just submitted gets one within moments.
+pub(crate) async fn current_ledger(context: &Context, job: &Job) -> Result<Ledger, Failure> {
+    for _ in 0..100 {
+        if let Some(ledger) = context.records.ledger(job.id).await? {
+            return Ok(ledger.value);
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+    Err(Failure::Transient(format!("job {} is waiting for a coordinator; try again", job.id)))
+}
+
+struct Follower {
+    context: Arc<Context>,
+    job: Arc<Job>,
+    lines: mpsc::Sender<Bytes>,
+    floor: Floor,
+}
+
+/// News from one coordinator.
+enum Feed {
+    Here(Subscription),
+    From(Call),
+}
+
+impl Follower {
+    /// Sends every event but the last, and returns that.
+    async fn run(mut self, start: Start) -> Result<Bytes, Failure> {
+        let mut ledger = match start {
+            Start::Birth(news) => {
+                self.introduce(self.context.id).await?;
+                if let Some(last_line) = self.relay(Feed::Here(news), 1).await {
+                    return Ok(last_line);
+                }
+                self.ledger().await?
+            }
+            Start::After(after, ledger) => {
+                self.floor = Floor::new(after, ledger.commit.seq);
+                self.introduce(ledger.coordinator).await?;
+                *ledger
+            }
+        };
+        let mut lost_epoch = None;
+        loop {
+            match &ledger.ending {
+                Some(Ending::Failed(why)) => return Ok(error_line(why)),
+                Some(_) => return persistently(|| self.context.records.result(self.job.id, ledger.epoch)).await,
+                None => {}
+            }
+            let call = self.context.exchange.call(ledger.coordinator, self.job.id, encode(&Request::Follow));
+            if let Some(last_line) = self.relay(Feed::From(call), ledger.epoch).await {
+                return Ok(last_line);
+            }
+            let epoch = ledger.epoch;
+            ledger = self.ledger().await?;
+            if ledger.ending.is_none() && ledger.epoch == epoch {
+                if lost_epoch.replace(epoch) != Some(epoch) {
+                    self.send(recovery_line(true)).await;
+                }
+                sleep(RECONNECT_PAUSE).await;
+            }
+        }
+    }
+
+    async fn introduce(&self, coordinator: NodeId) -> Result<(), Failure> {
+        let name = self.context.membership.members().name_of(coordinator);
+        self.send(started_line(&self.context, &self.job, name).await?).await;
+        Ok(())
+    }
+
+    /// Passes on the news of one epoch, until the job's last event or the loss of that coordinator.
+    async fn relay(&mut self, mut feed: Feed, epoch: u32) -> Option<Bytes> {
+        loop {
+            let Ok(news) = timeout(DOUBT, feed.next()).await else {
+                let stored = self.context.records.ledger(self.job.id).await.ok().flatten();
+                if stored.is_some_and(|stored| stored.value.epoch != epoch || stored.value.ending.is_some()) {
+                    return None;
+                }
+                continue;
+            };
+            match news? {
+                News::Ending(line) => return Some(line),
+                News::Status(line) => self.send(line).await,
+                News::Estimate { seq, line } => {
+                    if self.floor.admit(seq) {
+                        self.send(line).await;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn ledger(&self) -> Result<Ledger, Failure> {
+        current_ledger(&self.context, &self.job).await
+    }
+
+    async fn send(&self, line: Bytes) {
+        // If the client has gone, the task that runs this is about to be dropped.
+        let _ = self.lines.send(line).await;
+    }
+}
+
+impl Feed {
+    async fn next(&mut self) -> Option<News> {
+        match self {
+            Feed::Here(subscription) => subscription.next().await,
+            Feed::From(call) => decode(&call.recv().await.ok()??).ok(),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! A job's plan and code, as one node holds them. Its worker and its coordinator share one copy.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use firstlight_compute::{Program, Reach, sql};
+use firstlight_model::{Failure, JobId, Plan};
+use firstlight_protocol::{Commit, Terms};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::node::Context;
+use crate::pool::Lane;
+
+pub(crate) struct Job {
+    pub(crate) id: JobId,
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) terms: Arc<Terms>,
+    program: OnceCell<Arc<dyn Program>>,
+}
+
+impl Job {
+    /// The job's code, which is loaded when it is first needed.
+    pub(crate) async fn program(&self, context: &Context) -> Result<Arc<dyn Program>, Failure> {
+        let load = async || {
+            let plan = self.plan.clone();
+            let tables = context.catalog.pinned(plan.sampled.iter().chain(&plan.whole).cloned().collect()).await?;
+            context.pool.run(Lane::Quick, async move { sql::load(&plan, &tables) }).await
+        };
+        self.program.get_or_try_init(load).await.cloned()
+    }
+
+    pub(crate) fn loaded_program(&self) -> Option<&Arc<dyn Program>> {
+        self.program.get()
+    }
+
+    /// Whether the job answers at this cut. A blocking job commits as it goes, but answers only once.
+    pub(crate) fn answers_at(&self, commit: &Commit) -> bool {
+        commit.complete || !self.plan.options.blocking
+    }
+}
+
+pub(crate) fn reach_of(commit: &Commit) -> Reach {
+    Reach { cut: commit.cut.clone(), weight: commit.tally.weight, complete: commit.complete }
+}
+
+/// The share of the planned input that a cut holds.
+pub(crate) fn coverage(plan: &Plan, commit: &Commit) -> f64 {
+    if commit.complete { 1.0 } else { commit.tally.weight as f64 / plan.weight as f64 }
+}
+
+/// The jobs that some part of this node holds.
+#[derive(Default)]
+pub(crate) struct Jobs(Mutex<HashMap<JobId, Weak<Job>>>);
+
+impl Jobs {
+    /// The job with this id. `plan` must be its stored plan.
+    pub(crate) fn share(&self, id: JobId, plan: Arc<Plan>) -> Arc<Job> {
+        let mut jobs = self.0.lock();
+        if let Some(job) = jobs.get(&id).and_then(Weak::upgrade) {
+            return job;
+        }
+        jobs.retain(|_, job| job.strong_count() > 0);
+        let job = Arc::new(Job { id, terms: Arc::new(Terms::from(&*plan)), plan, program: OnceCell::new() });
+        jobs.insert(id, Arc::downgrade(&job));
+        job
+    }
+}

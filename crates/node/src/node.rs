@@ -1,0 +1,154 @@
+//! Starting and stopping a node, and what its parts share.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context as _, ensure};
+use firstlight_compute::runs::Space;
+use firstlight_model::NodeId;
+use firstlight_protocol::Time;
+use firstlight_storage::meta::{Announcement, MetaStore};
+use firstlight_storage::shared::SharedStore;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use crate::catalog::Catalog;
+use crate::coordinating::{self, Coordinations};
+use crate::exchange::Exchange;
+use crate::job::Jobs;
+use crate::membership::{self, Member, Membership};
+use crate::metrics::Metrics;
+use crate::pool::Pool;
+use crate::records::Records;
+use crate::working::Workers;
+use crate::{Settings, api, router};
+
+/// A running node.
+pub struct Node {
+    context: Arc<Context>,
+    url: String,
+    lease: Announcement,
+}
+
+/// What every part of a node can reach.
+pub(crate) struct Context {
+    pub(crate) id: NodeId,
+    pub(crate) name: String,
+    pub(crate) membership: Membership,
+    pub(crate) catalog: Catalog,
+    pub(crate) records: Records,
+    pub(crate) exchange: Exchange,
+    pub(crate) pool: Pool,
+    pub(crate) space: Space,
+    pub(crate) jobs: Jobs,
+    pub(crate) workers: Workers,
+    pub(crate) coordinations: Coordinations,
+    pub(crate) metrics: Metrics,
+    started: Instant,
+    runtime: Handle,
+    stopping: CancellationToken,
+}
+
+impl Node {
+    /// Starts a node on the current runtime. It returns once the node serves clients and is a member of its cluster.
+    pub async fn start(settings: Settings) -> anyhow::Result<Node> {
+        let (meta, store) = open_stores(&settings)?;
+        let (clients, client_address) = listen(settings.listen, "--listen").await?;
+        let (peers, exchange_address) = listen(settings.exchange_listen, "--exchange-listen").await?;
+        let limits = settings.limits();
+        let space = Space::new(&settings.dir.join("spills"), limits)?;
+
+        let id = membership::claim_id(&meta, &settings.name).await?;
+        let (exchange, incoming) = Exchange::start(peers, id, settings.token.as_bytes());
+        let url = format!("http://{client_address}");
+        let me = Member {
+            id,
+            name: settings.name.clone(),
+            url: url.clone(),
+            exchange_address,
+            threads: limits.threads as u32,
+            memory_bytes: settings.memory.as_u64(),
+        };
+        let (membership, lease) = Membership::join(&meta, &me, exchange.clone()).await?;
+
+        let context = Arc::new(Context {
+            id,
+            name: settings.name,
+            membership,
+            catalog: Catalog::new(meta.clone(), store.clone()),
+            records: Records::open(meta, store).await?,
+            exchange,
+            pool: Pool::start(limits.threads).context("cannot start the compute threads")?,
+            space,
+            jobs: Jobs::default(),
+            workers: Workers::default(),
+            coordinations: Coordinations::default(),
+            metrics: Metrics::default(),
+            started: Instant::now(),
+            runtime: Handle::current(),
+            stopping: CancellationToken::new(),
+        });
+        context.spawn(router::route(context.clone(), incoming));
+        context.spawn(coordinating::adopt_orphans(context.clone()));
+        context.spawn(api::serve(context.clone(), clients, settings.token));
+        tracing::info!(name = context.name, %id, url, threads = limits.threads, "the node is up");
+        Ok(Node { context, url, lease })
+    }
+
+    /// Where it serves clients.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Stops at once, as a crash would, except that the others need not wait for its lease to run out.
+    pub async fn shutdown(self) {
+        self.context.stopping.cancel();
+        self.context.pool.stop();
+        self.lease.withdraw().await;
+    }
+}
+
+impl Context {
+    /// The protocol's clock. Setting the date does not move it.
+    pub(crate) fn now(&self) -> Time {
+        self.started.elapsed()
+    }
+
+    /// Runs `task` on the network runtime, until it ends or the node stops.
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(self.stopping.clone().run_until_cancelled_owned(task));
+    }
+}
+
+fn open_stores(settings: &Settings) -> anyhow::Result<(MetaStore, SharedStore)> {
+    let embedded = |part: &str| {
+        ensure!(
+            settings.exchange_listen.ip().is_loopback(),
+            "the embedded {part} serves one machine only, but --exchange-listen is not a loopback address; \
+             for a cluster that spans machines, give --etcd and --store"
+        );
+        Ok(settings.cluster_dir.as_ref().context("give --cluster-dir, or both --etcd and --store")?.join(part))
+    };
+    let meta = match settings.etcd.as_slice() {
+        [] => MetaStore::embedded(embedded("metadata")?)?,
+        endpoints => MetaStore::etcd(endpoints, &settings.etcd_namespace())?,
+    };
+    let store = match &settings.store {
+        Some(location) => SharedStore::open(location)?,
+        None => SharedStore::open(&embedded("store")?.to_string_lossy())?,
+    };
+    Ok((meta, store))
+}
+
+async fn listen(address: SocketAddr, option: &str) -> anyhow::Result<(TcpListener, SocketAddr)> {
+    ensure!(
+        !address.ip().is_unspecified(),
+        "{option} is also how others reach this node, so name one address, not {address}"
+    );
+    let listener = TcpListener::bind(address).await;
+    let listener = listener.with_context(|| format!("cannot listen on {address}; choose another with {option}"))?;
+    let bound = listener.local_addr()?;
+    Ok((listener, bound))
+}

@@ -1,0 +1,175 @@
+//! The compute threads.
+//!
+//! A map holds no thread. Whenever a thread is free it asks [`turns`] what matters most, and runs one chunk of that
+//! job, or one step of an *errand*: any other computation, as a future, so that it can wait for the network between
+//! steps without holding a thread either.
+
+mod turns;
+
+use std::any::Any;
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Instant;
+
+use async_task::Runnable;
+use firstlight_model::{Failure, JobId};
+use firstlight_protocol::Urgency;
+use futures::FutureExt;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::runtime::Handle;
+
+pub(crate) use self::turns::Lane;
+use self::turns::{Turn, Turns};
+
+/// Planning recurses as deeply as the query nests.
+const STACK_BYTES: usize = 16 << 20;
+
+thread_local! {
+    /// Whether this thread is in the middle of background work, which should give way to anything more urgent.
+    static IN_BACKGROUND: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A job's chunks on this node.
+pub(crate) trait Backlog: Send + Sync {
+    /// Runs the next chunk, if there still is one.
+    fn run_chunk(self: Arc<Self>);
+}
+
+#[derive(Clone)]
+pub(crate) struct Pool(Arc<Shared>);
+
+struct Shared {
+    threads: usize,
+    state: Mutex<State>,
+    work_arrived: Condvar,
+}
+
+struct State {
+    turns: Turns<Runnable>,
+    backlogs: HashMap<JobId, Arc<dyn Backlog>>,
+    stopped: bool,
+}
+
+impl Pool {
+    pub(crate) fn start(threads: usize) -> std::io::Result<Pool> {
+        let state = State { turns: Turns::new(threads as u32), backlogs: HashMap::new(), stopped: false };
+        let pool = Pool(Arc::new(Shared { threads, state: Mutex::new(state), work_arrived: Condvar::new() }));
+        for number in 0..threads {
+            let (pool, runtime) = (pool.clone(), Handle::current());
+            std::thread::Builder::new().name(format!("compute-{number}")).stack_size(STACK_BYTES).spawn(move || {
+                // Errands use the runtime's timers and files.
+                let _entered = runtime.enter();
+                pool.work();
+            })?;
+        }
+        Ok(pool)
+    }
+
+    pub(crate) fn threads(&self) -> usize {
+        self.0.threads
+    }
+
+    pub(crate) fn stop(&self) {
+        self.0.state.lock().stopped = true;
+        self.0.work_arrived.notify_all();
+    }
+
+    /// Runs an errand. Dropping the future abandons it.
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        errand: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let shared = self.0.clone();
+        let schedule = move |step| {
+            shared.state.lock().turns.push(lane, step);
+            shared.work_arrived.notify_one();
+        };
+        let (first_step, outcome) = async_task::spawn(AssertUnwindSafe(errand).catch_unwind(), schedule);
+        first_step.schedule();
+        outcome.await.unwrap_or_else(|panic| Err(crashed(&*panic)))
+    }
+
+    pub(crate) fn enrol(&self, job: JobId, user: String, backlog: Arc<dyn Backlog>) {
+        let mut state = self.0.state.lock();
+        state.turns.enrol(job, user);
+        state.backlogs.insert(job, backlog);
+    }
+
+    pub(crate) fn dismiss(&self, job: JobId) {
+        let mut state = self.0.state.lock();
+        state.turns.dismiss(job);
+        state.backlogs.remove(&job);
+    }
+
+    /// Says how much a job's next chunk matters, or that it has none.
+    pub(crate) fn set_urgency(&self, job: JobId, urgency: Option<Urgency>) {
+        self.0.state.lock().turns.set_urgency(job, urgency);
+        if urgency.is_some() {
+            self.0.work_arrived.notify_all();
+        }
+    }
+
+    /// Called now and then by long computations that cannot be split into steps. If this is background work, the
+    /// thread first runs whatever is more urgent, so a large merge never keeps a new query waiting.
+    pub(crate) fn give_way(&self) {
+        if !IN_BACKGROUND.get() {
+            return;
+        }
+        let mut state = self.0.state.lock();
+        while let Some(turn) = state.turns.next_urgent() {
+            take(turn, &mut state);
+        }
+        IN_BACKGROUND.set(true);
+    }
+
+    fn work(&self) {
+        let mut state = self.0.state.lock();
+        while !state.stopped {
+            match state.turns.next() {
+                Some(turn) => take(turn, &mut state),
+                None => self.0.work_arrived.wait(&mut state),
+            }
+        }
+    }
+}
+
+fn take(turn: Turn<Runnable>, state: &mut MutexGuard<'_, State>) {
+    match turn {
+        Turn::Errand(step, lane) => {
+            IN_BACKGROUND.set(lane == Lane::Heavy);
+            MutexGuard::unlocked(state, || step.run());
+        }
+        Turn::Chunk { job, background } => {
+            IN_BACKGROUND.set(background);
+            let (backlog, began) = (state.backlogs[&job].clone(), Instant::now());
+            MutexGuard::unlocked(state, || backlog.run_chunk());
+            state.turns.charge(job, background, began.elapsed());
+        }
+    }
+}
+
+/// Ends an errand's step, and queues the next behind whatever else is waiting.
+pub(crate) async fn next_turn() {
+    let mut waited = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut waited, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+/// A panic in a job's code fails that job, and no other.
+pub(crate) fn crashed(panic: &(dyn Any + Send)) -> Failure {
+    let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    Failure::Permanent(format!(
+        "the query crashed: {}; this is a bug, please report it",
+        text.unwrap_or("no reason given")
+    ))
+}

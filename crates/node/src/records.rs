@@ -1,0 +1,186 @@
+//! What is stored about jobs.
+//!
+//! | Where | Key | Holds | Written |
+//! | --- | --- | --- | --- |
+//! | metadata | `plans/JOB` | the plan | once |
+//! | metadata | `ledgers/JOB` | the ledger | by the coordinator, each time in place of the version that it knows |
+//! | metadata | `running/JOB` | who coordinates it | as a hint, so that orphans are found without reading ledgers |
+//! | shared | `results/JOB/EPOCH` | the last event | before the ledger that ends the job, which makes it the result |
+//! | shared | `checkpoints/JOB/PARTITION/SEQ` | a label and its state | by any reducer, unfenced: a label cannot go stale |
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use firstlight_model::{Failure, JobId, NodeId, Partition, Plan};
+use firstlight_protocol::Ledger;
+use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
+use firstlight_storage::shared::SharedStore;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::wire::{decode, encode};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// How long [`persistently`] keeps trying. It outlasts an election in etcd.
+const PERSISTENCE: Duration = Duration::from_secs(20);
+
+/// A value, and the write that stored it.
+pub(crate) struct Stored<T> {
+    pub(crate) value: T,
+    pub(crate) version: Version,
+}
+
+/// Says that a job may need a coordinator, and who was last known to be it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hint {
+    pub(crate) coordinator: NodeId,
+    pub(crate) written: DateTime<Utc>,
+}
+
+pub(crate) struct Records {
+    meta: MetaStore,
+    store: SharedStore,
+    running: watch::Receiver<Snapshot>,
+}
+
+impl Records {
+    pub(crate) async fn open(meta: MetaStore, store: SharedStore) -> Result<Records, Failure> {
+        Ok(Records { running: persistently(|| meta.watch("running/")).await?, meta, store })
+    }
+
+    pub(crate) fn store(&self) -> &SharedStore {
+        &self.store
+    }
+
+    /// Says whether this call was the one that created the job.
+    pub(crate) async fn create_plan(&self, job: JobId, plan: &Plan) -> Result<bool, Failure> {
+        Ok(self.meta.put_if(&format!("plans/{job}"), None, encode(plan)).await? != Put::Conflict)
+    }
+
+    pub(crate) async fn plan(&self, job: JobId) -> Result<Option<Plan>, Failure> {
+        Ok(self.get(&format!("plans/{job}")).await?.map(|stored| stored.value))
+    }
+
+    pub(crate) async fn ledger(&self, job: JobId) -> Result<Option<Stored<Ledger>>, Failure> {
+        self.get(&format!("ledgers/{job}")).await
+    }
+
+    /// Every job that has begun.
+    pub(crate) async fn jobs(&self) -> Result<Vec<(JobId, Plan, Ledger)>, Failure> {
+        let (plans, ledgers) = tokio::try_join!(self.meta.list("plans/"), self.meta.list("ledgers/"))?;
+        let mut ledgers = by_job(&ledgers);
+        let joined =
+            by_job(&plans).into_iter().filter_map(|(job, plan)| Some((job, plan.value, ledgers.remove(&job)?.value)));
+        Ok(joined.collect())
+    }
+
+    /// Rule 5: stores `ledger` only in place of `previous`. `None` means that another coordinator has the job.
+    ///
+    /// It waits out any outage, because a write that seemed to fail may have happened, and only the store can say.
+    pub(crate) async fn replace_ledger(
+        &self,
+        job: JobId,
+        previous: Option<Version>,
+        ledger: &Ledger,
+    ) -> Option<Version> {
+        let (key, bytes) = (format!("ledgers/{job}"), encode(ledger));
+        let attempt = async || match self.meta.put_if(&key, previous, bytes.clone()).await? {
+            Put::Written(version) => Ok(Some(version)),
+            // The conflict may be with an earlier try of this very write.
+            Put::Conflict => {
+                self.meta.get(&key).await.map(|found| found.filter(|it| it.value == bytes).map(|it| it.version))
+            }
+        };
+        loop {
+            match attempt().await {
+                Ok(version) => return version,
+                Err(failure) => tracing::warn!(%job, %failure, "cannot store the ledger; the job waits"),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// The hints, as of a moment ago.
+    pub(crate) fn hints(&self) -> BTreeMap<JobId, Stored<Hint>> {
+        by_job(&self.running.borrow())
+    }
+
+    pub(crate) fn hint_changes(&self) -> watch::Receiver<Snapshot> {
+        self.running.clone()
+    }
+
+    pub(crate) fn seems_running(&self, job: JobId) -> bool {
+        self.running.borrow().contains_key(&hint_key(job))
+    }
+
+    /// Writes a hint in place of `previous`. A conflict is no error: someone else has just seen to the job.
+    pub(crate) async fn hint(&self, job: JobId, previous: Option<Version>, coordinator: NodeId) -> Result<(), Failure> {
+        let hint = Hint { coordinator, written: Utc::now() };
+        self.meta.put_if(&hint_key(job), previous, encode(&hint)).await.map(drop)
+    }
+
+    /// Deletes what only a running job needs. The hint goes last, so that someone else finishes this if it fails.
+    pub(crate) async fn tidy(&self, job: JobId, hint: Version) -> Result<(), Failure> {
+        self.store.delete_prefix(&format!("checkpoints/{job}")).await?;
+        self.meta.delete_if(&hint_key(job), hint).await.map(drop)
+    }
+
+    pub(crate) async fn save_result(&self, job: JobId, epoch: u32, line: Bytes) -> Result<(), Failure> {
+        self.store.put(&result_key(job, epoch), line).await
+    }
+
+    pub(crate) async fn result(&self, job: JobId, epoch: u32) -> Result<Bytes, Failure> {
+        let gone =
+            || Failure::Permanent(format!("the result of job {job} is gone from the store; run the query again"));
+        self.store.get(&result_key(job, epoch)).await?.ok_or_else(gone)
+    }
+
+    async fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<Stored<T>>, Failure> {
+        let entry = self.meta.get(key).await?;
+        entry.map(|entry| Ok(Stored { value: decode(&entry.value)?, version: entry.version })).transpose()
+    }
+}
+
+/// Below this prefix, a partition's checkpoints sort from the oldest to the newest.
+pub(crate) fn checkpoint_prefix(job: JobId, partition: Partition) -> String {
+    format!("checkpoints/{job}/{partition}")
+}
+
+pub(crate) fn checkpoint_key(job: JobId, partition: Partition, seq: u64) -> String {
+    format!("{}/{seq:020}", checkpoint_prefix(job, partition))
+}
+
+/// Tries something that is safe to repeat until it works, fails for good, or has failed for a long time.
+pub(crate) async fn persistently<T, F>(mut attempt: impl FnMut() -> F) -> Result<T, Failure>
+where
+    F: Future<Output = Result<T, Failure>>,
+{
+    let deadline = Instant::now() + PERSISTENCE;
+    loop {
+        match attempt().await {
+            Err(Failure::Transient(_)) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+fn hint_key(job: JobId) -> String {
+    format!("running/{job}")
+}
+
+fn result_key(job: JobId, epoch: u32) -> String {
+    format!("results/{job}/{epoch}")
+}
+
+fn by_job<T: DeserializeOwned>(listing: &Listing) -> BTreeMap<JobId, Stored<T>> {
+    let parsed = listing.iter().filter_map(|(key, entry)| {
+        let job = key.rsplit('/').next()?.parse().ok()?;
+        Some((job, Stored { value: decode(&entry.value).ok()?, version: entry.version }))
+    });
+    parsed.collect()
+}

@@ -1,0 +1,55 @@
+//! Hands what arrives from other nodes to the worker or coordinator that it is for.
+//!
+//! Whatever has no taker is dropped. The sender's call then fails, or its message is lost, and the protocol says it again.
+
+use std::sync::Arc;
+
+use firstlight_model::{Failure, NodeId};
+use tokio::sync::mpsc;
+
+use crate::coordinating::{self, Input};
+use crate::exchange::Incoming;
+use crate::node::Context;
+use crate::wire::{Message, Request, decode};
+use crate::working;
+
+pub(crate) async fn route(context: Arc<Context>, mut incoming: mpsc::Receiver<Incoming>) {
+    while let Some(arrival) = incoming.recv().await {
+        if let Err(failure) = dispatch(&context, arrival) {
+            tracing::warn!(%failure, "dropped what a node sent");
+        }
+    }
+}
+
+fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
+    let (from, job, header, call) = match arrival {
+        Incoming::Message { from, bytes } => return decode(&bytes).map(|message| on_message(context, from, message)),
+        Incoming::Call { from, job, header, call } => (from, job, header, call),
+    };
+    match decode(&header)? {
+        Request::Slice(slice) => context.spawn(working::receive_slice(context.clone(), job, slice, call)),
+        Request::Kept { partition, wanted } => {
+            if let Some(working) = context.workers.get(job) {
+                context.spawn(working.serve_kept(from, partition, wanted, call));
+            }
+        }
+        Request::Yield { home, seq } => {
+            context.spawn(coordinating::receive_yield(context.clone(), job, home, seq, call))
+        }
+        Request::Follow => context.spawn(coordinating::serve_follower(context.clone(), job, call)),
+    }
+    Ok(())
+}
+
+fn on_message(context: &Arc<Context>, from: NodeId, message: Message) {
+    match message {
+        Message::Orders(job, orders, plan) => working::on_orders(context, job, *orders, plan),
+        Message::Collect(job, shift) => {
+            if let Some(working) = context.workers.get(job) {
+                working.step(|worker, _| worker.on_collect(shift));
+            }
+        }
+        Message::Report(job, report) => drop(context.coordinations.tell(job, Input::Report(from, report))),
+        Message::Cancel(job) => drop(context.coordinations.tell(job, Input::Cancel)),
+    }
+}

@@ -1,0 +1,103 @@
+//! Everything that an operator can set on a node.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use firstlight_compute::runs::Limits;
+
+/// How to run one node.
+#[derive(Clone, clap::Args)]
+pub struct Settings {
+    /// This node's name, unique in its cluster. Keep it across restarts, and work returns to the same node.
+    #[arg(long)]
+    pub name: String,
+
+    /// This node's own folder. It holds only spills, and may be lost at any time.
+    #[arg(long)]
+    pub dir: PathBuf,
+
+    /// The folder that the nodes of a one-machine cluster share. It holds the embedded metadata and store.
+    #[arg(long, required_unless_present_all = ["etcd", "store"])]
+    pub cluster_dir: Option<PathBuf>,
+
+    /// The administrator's token. Nodes also prove to each other that they know it.
+    #[arg(long, env = "FIRSTLIGHT_TOKEN", hide_env_values = true)]
+    pub token: String,
+
+    /// Where to serve clients. Port 0 picks a free one.
+    #[arg(long, default_value = ANY_LOOPBACK_PORT)]
+    pub listen: SocketAddr,
+
+    /// Where to meet other nodes. Port 0 picks a free one.
+    #[arg(long, default_value = ANY_LOOPBACK_PORT)]
+    pub exchange_listen: SocketAddr,
+
+    /// Keep the metadata in this etcd cluster, given as URLs with commas between.
+    #[arg(long, value_delimiter = ',')]
+    pub etcd: Vec<String>,
+
+    /// Keep table indexes, results and checkpoints here. Every node must see the same place.
+    #[arg(long)]
+    pub store: Option<String>,
+
+    /// How many threads compute. [default: one for each core]
+    #[arg(long)]
+    pub threads: Option<u32>,
+
+    /// The memory budget, such as 8GiB. State beyond it is spilled to disk.
+    #[arg(long, default_value_t = DEFAULT_MEMORY)]
+    pub memory: ByteSize,
+
+    /// The budget for spills, such as 100GiB.
+    #[arg(long, default_value_t = DEFAULT_DISK)]
+    pub disk: ByteSize,
+}
+
+const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
+const DEFAULT_MEMORY: ByteSize = ByteSize::gib(4);
+const DEFAULT_DISK: ByteSize = ByteSize::gib(64);
+
+/// What the process needs before it holds any state: its code, tables' indexes and network buffers.
+const BASE_BYTES: u64 = 32 << 20;
+
+/// What a thread needs to decode and group one block.
+const THREAD_BYTES: u64 = 24 << 20;
+
+impl Settings {
+    /// The defaults, for a node with embedded metadata and store in `cluster_dir`.
+    pub fn new(name: String, dir: PathBuf, cluster_dir: PathBuf, token: String) -> Settings {
+        let any_loopback_port = SocketAddr::from(([127, 0, 0, 1], 0));
+        Settings {
+            name,
+            dir,
+            cluster_dir: Some(cluster_dir),
+            token,
+            listen: any_loopback_port,
+            exchange_listen: any_loopback_port,
+            etcd: Vec::new(),
+            store: None,
+            threads: None,
+            memory: DEFAULT_MEMORY,
+            disk: DEFAULT_DISK,
+        }
+    }
+
+    /// How the memory is divided. A small budget runs fewer threads, so that half of it is left for state.
+    pub(crate) fn limits(&self) -> Limits {
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+        let memory_bytes = self.memory.as_u64();
+        let threads = self.threads.map_or(cores, u64::from).min(memory_bytes / 2 / THREAD_BYTES).max(1);
+        let left_bytes = memory_bytes.saturating_sub(BASE_BYTES + threads * THREAD_BYTES);
+        // The allocator does not give freed memory back at once, hence the last quarter.
+        let memory_bytes = (left_bytes / 4 * 3).max(memory_bytes / 8);
+        Limits { memory_bytes, disk_bytes: self.disk.as_u64(), threads: threads as usize }
+    }
+
+    /// Clusters that share an etcd keep apart. What makes nodes one cluster is that they share a store.
+    pub(crate) fn etcd_namespace(&self) -> String {
+        let embedded = self.cluster_dir.as_ref().map(|dir| dir.to_string_lossy());
+        let store = self.store.as_deref().or(embedded.as_deref()).unwrap_or_default();
+        format!("firstlight/{:016x}", xxhash_rust::xxh3::xxh3_64(store.trim_end_matches('/').as_bytes()))
+    }
+}

@@ -1,0 +1,115 @@
+//! Turning a query into a job, and stopping one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chrono::Utc;
+use firstlight_compute::sql::{self, Request, Tables};
+use firstlight_model::api::Submission;
+use firstlight_model::{Failure, JobId, Options};
+use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::coordinating::{Claim, Subscription};
+use crate::job::Job;
+use crate::node::Context;
+use crate::pool::Lane;
+use crate::wire::{Message, encode};
+
+const MAPS_MAX: u32 = 20_000;
+const REDUCERS_MAX: u32 = 2_000;
+const EVERY_MIN: Duration = Duration::from_millis(10);
+const EVERY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// How long a cancel waits to see that it has taken effect. It outlasts a change of coordinator.
+const CANCEL_WAIT: Duration = Duration::from_secs(10);
+
+/// A job that is stored, and will run whatever happens to this node.
+pub(crate) struct Accepted {
+    pub(crate) job: Arc<Job>,
+    /// Its news from the very start, unless an earlier submit with the same key had already started it.
+    pub(crate) news: Option<Subscription>,
+}
+
+pub(crate) async fn submit(
+    context: &Arc<Context>,
+    user: &str,
+    key: Option<&[u8]>,
+    submission: Submission,
+) -> Result<Accepted, Failure> {
+    let id = JobId(key.map_or_else(rand::random, |key| xxh3_64(&[user.as_bytes(), b"\0", key].concat())));
+    let plan = Arc::new(with_tables(context, user, submission, sql::plan).await?);
+
+    let claim = Claim::new(context, id);
+    let (created, ()) =
+        tokio::try_join!(context.records.create_plan(id, &plan), context.records.hint(id, None, context.id))?;
+    if !created {
+        let stored = context.records.plan(id).await?.filter(|stored| stored.work == plan.work);
+        let reused =
+            || Failure::Permanent("that Idempotency-Key was used for another query; send a new key".to_owned());
+        return Ok(Accepted { job: context.jobs.share(id, Arc::new(stored.ok_or_else(reused)?)), news: None });
+    }
+    context.metrics.jobs_submitted.inc();
+    let job = context.jobs.share(id, plan);
+    let news = claim.and_then(|claim| {
+        let news = context.coordinations.subscribe(id);
+        claim.coordinate(job.clone(), None);
+        news
+    });
+    Ok(Accepted { job, news })
+}
+
+pub(crate) async fn explain(context: &Context, user: &str, submission: Submission) -> Result<String, Failure> {
+    with_tables(context, user, submission, sql::explain).await
+}
+
+/// Returns once the job's end is stored. The job must exist.
+pub(crate) async fn cancel(context: &Context, job: JobId) -> Result<(), Failure> {
+    let deadline = Instant::now() + CANCEL_WAIT;
+    let mut pause = Duration::from_millis(5);
+    while Instant::now() < deadline {
+        match context.records.ledger(job).await?.map(|stored| stored.value) {
+            Some(ledger) if ledger.ending.is_some() => return Ok(()),
+            Some(ledger) => context.exchange.send(ledger.coordinator, encode(&Message::Cancel(job))),
+            None => {}
+        }
+        sleep(pause).await;
+        pause = (pause * 2).min(Duration::from_millis(200));
+    }
+    Err(Failure::Transient(format!("job {job} is recovering, and has not stopped yet; cancel it again")))
+}
+
+/// Hands the planner a query, with the latest versions of the tables that it names.
+async fn with_tables<T: Send + 'static>(
+    context: &Context,
+    user: &str,
+    Submission { sql, mut options }: Submission,
+    planner: fn(&Request, &Tables) -> Result<T, Failure>,
+) -> Result<T, Failure> {
+    check(&options)?;
+    // Clients that read numbers as doubles must be able to repeat the seed.
+    options.seed.get_or_insert_with(|| u64::from(rand::random::<u32>()));
+    let members = context.membership.members();
+    let (nodes, threads) = (members.iter().count() as u32, members.iter().map(|member| member.threads).sum());
+    let request = Request { sql, user: user.to_owned(), submitted: Utc::now(), options, nodes, threads };
+
+    let (names, request) =
+        context.pool.run(Lane::Quick, async move { Ok((sql::table_names(&request.sql)?, request)) }).await?;
+    let tables = context.catalog.latest(names).await?;
+    context.pool.run(Lane::Quick, async move { planner(&request, &tables) }).await
+}
+
+fn check(options: &Options) -> Result<(), Failure> {
+    let complaint = if options.maps.is_some_and(|maps| !(1..=MAPS_MAX).contains(&maps)) {
+        format!("maps must be from 1 to {MAPS_MAX}")
+    } else if options.reducers.is_some_and(|reducers| !(1..=REDUCERS_MAX).contains(&reducers)) {
+        format!("reducers must be from 1 to {REDUCERS_MAX}")
+    } else if !(EVERY_MIN..=EVERY_MAX).contains(&options.every) {
+        format!("every must be from {EVERY_MIN:?} to a day")
+    } else if options.blocking && options.until_error.is_some() {
+        "a blocking job has no estimates, so it cannot stop at an error; leave out one of the two options".to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(Failure::Permanent(complaint))
+}

@@ -1,0 +1,53 @@
+//! What nodes say to each other over the exchange, and how values become bytes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use firstlight_model::{Failure, JobId, Label, Partition, Plan};
+use firstlight_protocol::{Home, Orders, Report, ShiftId, Slice};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// A message about one job. It may be lost.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// With the plan, until the worker is known to have it.
+    Orders(JobId, Box<Orders>, Option<Arc<Plan>>),
+    Collect(JobId, ShiftId),
+    Report(JobId, Box<Report>),
+    Cancel(JobId),
+}
+
+/// What a call is for.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// The caller sends a slice's pages. The reply is an [`ACKNOWLEDGEMENT`].
+    Slice(Slice),
+    /// The caller sends a partition's yield. The reply is an [`ACKNOWLEDGEMENT`].
+    Yield { home: Home, seq: u64 },
+    /// The reply is a label within `wanted`, then that partition's pages of it.
+    Kept { partition: Partition, wanted: Label },
+    /// The replies are the job's [`News`], from the latest estimate on.
+    Follow,
+}
+
+pub(crate) const ACKNOWLEDGEMENT: Bytes = Bytes::from_static(b"held");
+
+/// An event for clients, already written as a line of JSON.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum News {
+    Estimate { seq: u64, line: Bytes },
+    Status(Bytes),
+    Ending(Bytes),
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("plain data always serialises").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
+    postcard::from_bytes(bytes).map_err(|error| {
+        let what = std::any::type_name::<T>();
+        Failure::Transient(format!("cannot decode a {what}: {error}; check that all nodes run the same build"))
+    })
+}

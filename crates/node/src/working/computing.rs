@@ -1,0 +1,102 @@
+//! Where a job's code runs: mapping a chunk into its parcel, and evaluating a partition at a cut.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use firstlight_compute::runs::{Pile, Purpose, Snapshot};
+use firstlight_compute::{HashRange, Mapped, Program};
+use firstlight_model::{Failure, Label};
+use firstlight_protocol::{Assignment, Commit, Home, Output, Tally, Worker};
+
+use super::courtesy::Courteous;
+use super::{Data, Working};
+use crate::job::reach_of;
+use crate::pool::{Backlog, Lane, crashed};
+
+/// State of this size is merged in about the time of one chunk.
+const QUICK_BYTES: u64 = 8 << 20;
+
+impl Backlog for Working {
+    fn run_chunk(self: Arc<Self>) {
+        let Some(program) = self.job.loaded_program().cloned() else { return };
+        let Some(assignment) = self.step(|worker, _| self.next_chunk(worker)).flatten() else { return };
+        let program = Courteous { program, working: self.clone() };
+        let output = catch_unwind(AssertUnwindSafe(|| map(&assignment, &program)));
+        self.context.metrics.chunks_mapped.inc();
+        self.step(|worker, _| {
+            worker.on_mapped(assignment.parcel, output.unwrap_or_else(|panic| Err(crashed(&*panic))))
+        });
+    }
+}
+
+impl Working {
+    /// Loads the job's code. If that fails, so does the chunk that was waiting for it.
+    pub(super) async fn load(self: Arc<Self>) {
+        let loaded = self.job.program(&self.context).await;
+        self.step(|worker, _| {
+            self.loading.store(false, Relaxed);
+            if let Err(failure) = loaded
+                && let Some(assignment) = self.next_chunk(worker)
+            {
+                worker.on_mapped(assignment.parcel, Err(failure));
+            }
+        });
+    }
+
+    pub(super) async fn evaluate(self: Arc<Self>, home: Home, commit: Commit, pieces: Vec<Data>) {
+        let outcome = self.reduce(commit, pieces).await;
+        self.step(|worker, _| worker.on_evaluated(home, outcome));
+    }
+
+    async fn reduce(self: &Arc<Self>, commit: Commit, pieces: Vec<Data>) -> Result<(Data, Bytes), Failure> {
+        let state = Arc::new(Pile::new(&self.context.space, Purpose::Reducing));
+        pieces.into_iter().try_for_each(|piece| state.absorb(&piece.snapshot()))?;
+        let lane = lane_for(snapshot_of(&state, &commit.cut.label())?.bytes());
+        let (program, answers) = (self.program().await?, self.job.answers_at(&commit));
+
+        let errand = async move {
+            if !answers {
+                return state.compact(&program).map(|()| (state.clone(), Bytes::new()));
+            }
+            let pages = match commit.complete {
+                true => state.snapshot().read(HashRange::ALL, &program),
+                false => state.read_and_compact(&program).1,
+            };
+            program.reduce(pages, &reach_of(&commit)).map(|bytes| (state.clone(), bytes))
+        };
+        self.context.pool.run(lane, errand).await
+    }
+
+    fn next_chunk(&self, worker: &mut Worker<Data>) -> Option<Assignment<Data>> {
+        // Reruns use the room that is reserved for reducers, or a recovery could wait on the backlog that waits on it.
+        let open =
+            |rerun| Arc::new(Pile::new(&self.context.space, if rerun { Purpose::Reducing } else { Purpose::Mapping }));
+        worker.next_chunk(open)
+    }
+}
+
+fn map(Assignment { chunk, into, .. }: &Assignment<Data>, program: &dyn Program) -> Result<Output, Failure> {
+    let Mapped { page, weight, skipped_records } = program.map(chunk)?;
+    let bytes = page.batch().get_array_memory_size() as u64;
+    into.add_page(&chunk.id.into(), page)?;
+    into.compact(program)?;
+    Ok(Output { tally: Tally { weight, skipped_records }, bytes })
+}
+
+/// The contents of `data`, once it is checked that they are what the protocol takes them for (rule 2).
+pub(super) fn snapshot_of(data: &Pile, label: &Label) -> Result<Snapshot, Failure> {
+    let snapshot = data.snapshot();
+    if snapshot.label() != label {
+        let found = snapshot.label();
+        return Err(Failure::Permanent(format!(
+            "state for {label:?} holds {found:?}; this is a bug, please report it"
+        )));
+    }
+    Ok(snapshot)
+}
+
+pub(super) fn lane_for(bytes: u64) -> Lane {
+    if bytes <= QUICK_BYTES { Lane::Quick } else { Lane::Heavy }
+}

@@ -1,0 +1,191 @@
+//! Drives this node's [`Worker`] in each job.
+//!
+//! Whichever thread has news for a worker tells it, under its lock, and starts what it then asks for: see
+//! [`Working::step`]. So a compute thread goes from one chunk to the next without waking any other.
+
+mod computing;
+mod courtesy;
+mod pages;
+mod rebuilding;
+mod sending;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use firstlight_compute::runs::Pile;
+use firstlight_model::{JobId, Plan};
+use firstlight_protocol::{Orders, Time, Urgency, Worker, WorkerAction};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use self::sending::Outlets;
+pub(crate) use self::sending::receive_slice;
+use crate::job::Job;
+use crate::node::Context;
+use crate::wire::{Message, encode};
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// How often a worker checks that its job still runs, in case the last orders were lost.
+const DOUBT_PERIOD: Duration = Duration::from_secs(2);
+
+/// How long an ended job is remembered, so that orders that come late do not start it again.
+const MOURNING: Duration = Duration::from_secs(10);
+
+/// A job that holds less than this is not why the node is short of room, and is not paused for it.
+const HARMLESS_BYTES: u64 = 1 << 20;
+
+/// The protocol's handle on data. The pile checks rule 1 again, on the data's own labels.
+type Data = Arc<Pile>;
+
+/// This node's workers, by job. `None` is a job that has just ended.
+#[derive(Default)]
+pub(crate) struct Workers(Mutex<HashMap<JobId, Option<Arc<Working>>>>);
+
+impl Workers {
+    pub(crate) fn get(&self, job: JobId) -> Option<Arc<Working>> {
+        self.0.lock().get(&job)?.clone()
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.0.lock().values().flatten().count()
+    }
+}
+
+/// One worker, and what it needs to act.
+pub(crate) struct Working {
+    context: Arc<Context>,
+    job: Arc<Job>,
+    state: Mutex<State>,
+    outlets: Outlets,
+    loading: AtomicBool,
+    ended: CancellationToken,
+}
+
+struct State {
+    /// Gone once the job has ended, and with it all the job's data.
+    worker: Option<Worker<Data>>,
+    /// What the pool was last told.
+    urgency: Option<Urgency>,
+}
+
+/// Passes orders on, or starts a worker with them.
+pub(crate) fn on_orders(context: &Arc<Context>, id: JobId, orders: Orders, plan: Option<Arc<Plan>>) {
+    let known = context.workers.0.lock().get(&id).cloned();
+    match (known, plan) {
+        (Some(Some(working)), _) if orders.ended => working.end(),
+        (Some(Some(working)), _) => drop(working.step(|worker, _| worker.on_orders(orders))),
+        (None, Some(plan)) if !orders.ended => Working::start(context, context.jobs.share(id, plan), orders),
+        _ => {}
+    }
+}
+
+impl Working {
+    fn start(context: &Arc<Context>, job: Arc<Job>, orders: Orders) {
+        let worker = Worker::new(context.id, job.terms.clone(), orders);
+        let working = Arc::new(Working {
+            context: context.clone(),
+            state: Mutex::new(State { worker: Some(worker), urgency: None }),
+            outlets: Outlets::new(context.pool.threads(), context.membership.members().iter().count()),
+            loading: AtomicBool::new(false),
+            ended: CancellationToken::new(),
+            job,
+        });
+        context.workers.0.lock().insert(working.job.id, Some(working.clone()));
+        context.pool.enrol(working.job.id, working.job.plan.user.clone(), working.clone());
+        working.step(|_, _| ());
+        working.spawn(working.clone().keep_time());
+    }
+
+    /// Gives the worker an event, and starts what follows from it. `None` if the job has ended.
+    pub(crate) fn step<T>(self: &Arc<Self>, event: impl FnOnce(&mut Worker<Data>, Time) -> T) -> Option<T> {
+        let (outcome, actions) = {
+            let mut guard = self.state.lock();
+            let State { worker, urgency } = &mut *guard;
+            let (worker, now) = (worker.as_mut()?, self.context.now());
+            let outcome = event(worker, now);
+            let runnable = self.runnable(worker);
+            if std::mem::replace(urgency, runnable) != runnable {
+                self.context.pool.set_urgency(self.job.id, runnable);
+            }
+            (outcome, worker.poll(now))
+        };
+        actions.into_iter().for_each(|action| self.perform(action));
+        Some(outcome)
+    }
+
+    /// The urgency of the worker's next chunk, if that may start now.
+    fn runnable(self: &Arc<Self>, worker: &mut Worker<Data>) -> Option<Urgency> {
+        let urgency = worker.urgency()?;
+        if self.job.loaded_program().is_none() {
+            if !self.loading.swap(true, Relaxed) {
+                self.spawn(self.clone().load());
+            }
+            return None;
+        }
+        let held_bytes = || worker.uncommitted().map(|pile| pile.snapshot().bytes()).sum::<u64>();
+        if urgency != Urgency::Rerun && !self.context.space.has_room_to_map() && held_bytes() > HARMLESS_BYTES {
+            worker.on_no_room();
+            return None;
+        }
+        Some(urgency)
+    }
+
+    fn perform(self: &Arc<Self>, action: WorkerAction<Data>) {
+        let this = self.clone();
+        match action {
+            WorkerAction::Report { to, report } => {
+                self.context.exchange.send(to, encode(&Message::Report(self.job.id, Box::new(report))));
+            }
+            WorkerAction::Keep(parcel) => parcel.keep(),
+            WorkerAction::Deliver { slice, parcel } => self.spawn(this.deliver(slice, parcel)),
+            WorkerAction::Evaluate { home, commit, pieces } => self.spawn(this.evaluate(home, commit, pieces)),
+            WorkerAction::Yield { to, home, seq, bytes } => self.spawn(this.send_yield(to, home, seq, bytes)),
+            WorkerAction::Checkpoint { home, seq, state } => self.spawn(this.checkpoint(home, seq, state)),
+            WorkerAction::Fetch { home, source, wanted } => self.spawn(this.fetch(home, source, wanted)),
+        }
+    }
+
+    /// Runs `task` until it ends or the job does.
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let task = self.ended.clone().run_until_cancelled_owned(task);
+        self.context.spawn(async { task.await.unwrap_or_default() });
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        let mut doubted = Instant::now();
+        loop {
+            sleep(TICK).await;
+            self.step(|_, _| ());
+            if doubted.elapsed() > DOUBT_PERIOD && !self.context.records.seems_running(self.job.id) {
+                doubted = Instant::now();
+                self.spawn(self.clone().end_if_over());
+            }
+        }
+    }
+
+    async fn end_if_over(self: Arc<Self>) {
+        if let Ok(Some(ledger)) = self.context.records.ledger(self.job.id).await
+            && ledger.value.ending.is_some()
+        {
+            self.end();
+        }
+    }
+
+    fn end(&self) {
+        let (context, id) = (self.context.clone(), self.job.id);
+        let worker = self.state.lock().worker.take();
+        self.ended.cancel();
+        context.pool.dismiss(id);
+        context.workers.0.lock().insert(id, None);
+        self.context.spawn(async move {
+            // Freeing gigabytes, and deleting spills, takes too long for a network thread.
+            tokio::task::spawn_blocking(move || drop(worker));
+            sleep(MOURNING).await;
+            context.workers.0.lock().remove(&id);
+        });
+    }
+}

@@ -1,0 +1,109 @@
+//! Moving a run out of this node or into it, a page at a time: over the exchange, or through the shared store.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use firstlight_compute::HashRange;
+use firstlight_compute::runs::{self, Pile, Purpose, RunWriter, Snapshot};
+use firstlight_model::{Failure, Label};
+use firstlight_storage::shared::{FrameReader, FrameWriter};
+
+use super::computing::lane_for;
+use super::{Data, Working};
+use crate::exchange::Call;
+use crate::pool::{Lane, next_turn};
+
+/// Where encoded pages go.
+pub(super) trait Sink: Send + 'static {
+    fn put(&mut self, page: Bytes, rows: u64) -> impl Future<Output = Result<(), Failure>> + Send;
+}
+
+/// Where encoded pages come from. It gives `None` only at the true end of the run.
+pub(super) trait Spring: Send + 'static {
+    fn take(&mut self) -> impl Future<Output = Result<Option<Bytes>, Failure>> + Send;
+}
+
+/// Which end of a move failed.
+pub(super) enum Mishap {
+    /// This node could not read or hold the state.
+    Here(Failure),
+    /// The other end, or the way there.
+    There(Failure),
+}
+
+impl Mishap {
+    pub(super) fn into_failure(self) -> Failure {
+        let (Mishap::Here(failure) | Mishap::There(failure)) = self;
+        failure
+    }
+}
+
+impl Working {
+    /// Merges one range of `snapshot` into `sink`, and gives that back to be finished.
+    pub(super) async fn pour<S: Sink>(
+        self: &Arc<Self>,
+        snapshot: Snapshot,
+        range: HashRange,
+        mut sink: S,
+    ) -> Result<S, Mishap> {
+        let program = self.program().await.map_err(Mishap::Here)?;
+        let lane = lane_for(snapshot.bytes());
+        let errand = async move {
+            for page in snapshot.read(range, &program) {
+                let (bytes, rows) = page.and_then(|page| Ok((runs::encode(&page)?, page.rows() as u64)))?;
+                if let Err(failure) = sink.put(bytes, rows).await {
+                    return Ok(Err(Mishap::There(failure)));
+                }
+                if lane == Lane::Heavy {
+                    next_turn().await;
+                }
+            }
+            Ok(Ok(sink))
+        };
+        self.context.pool.run(lane, errand).await.map_err(Mishap::Here)?
+    }
+
+    /// Stores all that `spring` gives, as the data of `label`. Each page is a short step, so this is always quick work.
+    pub(super) async fn draw(&self, label: &Label, spring: &mut impl Spring) -> Result<Data, Mishap> {
+        let Working { context, .. } = self;
+        let mut writer = RunWriter::new(&context.space, Purpose::Reducing);
+        while let Some(bytes) = spring.take().await.map_err(Mishap::There)? {
+            let errand = async move {
+                let page = match runs::decode(bytes) {
+                    Ok(page) => page,
+                    Err(failure) => return Ok(Err(Mishap::There(failure))),
+                };
+                writer.push(page).map(|()| Ok(writer))
+            };
+            writer = context.pool.run(Lane::Quick, errand).await.map_err(Mishap::Here)??;
+        }
+        let pile = Pile::new(&context.space, Purpose::Reducing);
+        writer.finish().and_then(|run| pile.add(label, run)).map_err(Mishap::Here)?;
+        Ok(Arc::new(pile))
+    }
+}
+
+impl Spring for Call {
+    async fn take(&mut self) -> Result<Option<Bytes>, Failure> {
+        self.recv().await
+    }
+}
+
+impl Spring for FrameReader {
+    async fn take(&mut self) -> Result<Option<Bytes>, Failure> {
+        self.next().await
+    }
+}
+
+/// A checkpoint being written.
+pub(super) struct Saving {
+    pub(super) writer: FrameWriter,
+    pub(super) working: Arc<Working>,
+}
+
+impl Sink for Saving {
+    async fn put(&mut self, page: Bytes, _rows: u64) -> Result<(), Failure> {
+        self.working.context.metrics.checkpoint_bytes.inc_by(page.len() as u64);
+        self.writer.write(page).await
+    }
+}

@@ -1,0 +1,99 @@
+//! Saving a partition's state, and finding it again for a reducer that starts empty.
+//!
+//! All of this only saves time. Whatever fails here is logged and passed over, and the chunks are mapped again.
+
+use std::sync::Arc;
+
+use firstlight_compute::HashRange;
+use firstlight_compute::runs::Snapshot;
+use firstlight_model::{Failure, Label, NodeId, Partition};
+use firstlight_protocol::{Home, Piece, Source};
+
+use super::computing::snapshot_of;
+use super::pages::{Mishap, Saving, Spring};
+use super::{Data, Working};
+use crate::exchange::Call;
+use crate::records::{checkpoint_key, checkpoint_prefix};
+use crate::wire::{Request, decode, encode};
+
+impl Working {
+    pub(super) async fn checkpoint(self: Arc<Self>, home: Home, seq: u64, state: Piece<Data>) {
+        if let Err(failure) = self.save(home.partition, seq, state).await {
+            tracing::warn!(job = %self.job.id, home.partition, %failure, "skipped a checkpoint");
+        }
+        self.step(|worker, now| worker.on_checkpointed(now, home));
+    }
+
+    pub(super) async fn fetch(self: Arc<Self>, home: Home, source: Source, wanted: Label) {
+        let found = match source {
+            Source::Checkpoint => self.restore(home.partition, &wanted).await,
+            Source::Kept(node) => self.fetch_kept(node, home.partition, &wanted).await,
+        };
+        let found =
+            found.inspect_err(|failure| tracing::info!(job = %self.job.id, ?source, %failure, "found no state"));
+        self.step(|worker, now| worker.on_fetched(now, home, source, found.ok().flatten()));
+    }
+
+    /// Answers with everything kept here that fits within `wanted`, merged into one run.
+    pub(crate) async fn serve_kept(
+        self: Arc<Self>,
+        asker: NodeId,
+        partition: Partition,
+        wanted: Label,
+        mut call: Call,
+    ) {
+        let kept = self.step(|worker, _| worker.kept(&wanted)).unwrap_or_default();
+        let mut present = kept.into_iter().map(|piece| piece.data.snapshot()).filter(|snapshot| !snapshot.is_gone());
+        let Ok(snapshot) = present.try_fold(Snapshot::default(), |all, one| all.join(&one)) else { return };
+
+        let label = encode(snapshot.label());
+        let open = async move { call.send(label).await.map(|()| call) };
+        if let Err(Mishap::Here(failure)) = self.shuffle(snapshot, partition, asker, open).await {
+            tracing::warn!(job = %self.job.id, %failure, "cannot serve kept runs");
+        }
+    }
+
+    async fn save(self: &Arc<Self>, partition: Partition, seq: u64, state: Piece<Data>) -> Result<(), Failure> {
+        let (store, key) = (self.context.records.store(), checkpoint_key(self.job.id, partition, seq));
+        let snapshot = snapshot_of(&state.data, &state.label)?;
+        let mut writer = store.writer(&key)?;
+        writer.write(encode(&state.label)).await?;
+        drop(state);
+        let saving = self.pour(snapshot, HashRange::ALL, Saving { writer, working: self.clone() }).await;
+        saving.map_err(Mishap::into_failure)?.writer.finish().await?;
+
+        for older in store.list(&checkpoint_prefix(self.job.id, partition)).await?.iter().filter(|other| **other < key)
+        {
+            store.delete(older).await?;
+        }
+        Ok(())
+    }
+
+    async fn restore(&self, partition: Partition, wanted: &Label) -> Result<Option<Piece<Data>>, Failure> {
+        let store = self.context.records.store();
+        let Some(newest) = store.list(&checkpoint_prefix(self.job.id, partition)).await?.pop() else { return Ok(None) };
+        let Some(mut reader) = store.reader(&newest).await? else { return Ok(None) };
+        self.draw_labelled(&mut reader, wanted).await
+    }
+
+    async fn fetch_kept(
+        &self,
+        node: NodeId,
+        partition: Partition,
+        wanted: &Label,
+    ) -> Result<Option<Piece<Data>>, Failure> {
+        self.draw_labelled(&mut self.call(node, &Request::Kept { partition, wanted: wanted.clone() }), wanted).await
+    }
+
+    /// Reads a label and then its pages, unless it would be of no use.
+    async fn draw_labelled(&self, spring: &mut impl Spring, wanted: &Label) -> Result<Option<Piece<Data>>, Failure> {
+        let Some(label) = spring.take().await?.map(|bytes| decode::<Label>(&bytes)).transpose()? else {
+            return Ok(None);
+        };
+        if label.is_empty() || !wanted.covers(&label) {
+            return Ok(None);
+        }
+        let data = self.draw(&label, spring).await.map_err(Mishap::into_failure)?;
+        Ok(Some(Piece { label, data }))
+    }
+}

@@ -1,0 +1,160 @@
+//! Slices from mappers to reducers, and yields from reducers to the coordinator.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use firstlight_compute::HashRange;
+use firstlight_compute::runs::Snapshot;
+use firstlight_model::{Failure, JobId, NodeId, Partition};
+use firstlight_protocol::{Delivery, Home, Slice};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::computing::{lane_for, snapshot_of};
+use super::pages::{Mishap, Sink};
+use super::{Data, Working};
+use crate::exchange::Call;
+use crate::node::Context;
+use crate::pool::Lane;
+use crate::wire::{ACKNOWLEDGEMENT, Request, encode};
+
+/// How long a slice may wait for the orders that make this node its home. They are usually a millisecond behind.
+const ORDERS_WAIT: Duration = Duration::from_secs(1);
+
+/// A receiver that takes this long over one page is slow, and must not keep slices from the others.
+const STALL: Duration = Duration::from_millis(250);
+
+/// Bounds how many large slices are being merged and sent at once, for each holds memory.
+pub(super) struct Outlets {
+    all: Arc<Semaphore>,
+    each: usize,
+    by_node: Mutex<HashMap<NodeId, Arc<Semaphore>>>,
+}
+
+impl Outlets {
+    pub(super) fn new(threads: usize, nodes: usize) -> Outlets {
+        Outlets {
+            all: Arc::new(Semaphore::new(threads)),
+            each: (2 * threads).div_ceil(nodes),
+            by_node: Mutex::default(),
+        }
+    }
+
+    fn toward(&self, node: NodeId) -> Arc<Semaphore> {
+        self.by_node.lock().entry(node).or_insert_with(|| Arc::new(Semaphore::new(self.each))).clone()
+    }
+}
+
+/// Pages on their way to a reducer.
+struct Shuffling {
+    call: Call,
+    working: Arc<Working>,
+    outlet: Option<OwnedSemaphorePermit>,
+}
+
+impl Sink for Shuffling {
+    async fn put(&mut self, page: Bytes, rows: u64) -> Result<(), Failure> {
+        let bytes = page.len() as u64;
+        self.working.context.metrics.shuffle_bytes.inc_by(bytes);
+        self.working.step(|worker, _| worker.on_shuffled(bytes, rows));
+
+        let mut sending = std::pin::pin!(self.call.send(page));
+        if let Ok(sent) = timeout(STALL, &mut sending).await {
+            return sent;
+        }
+        self.outlet = None;
+        sending.await
+    }
+}
+
+impl Working {
+    pub(super) async fn deliver(self: Arc<Self>, slice: Slice, parcel: Data) {
+        let Slice { parcel: id, home, .. } = slice;
+        let attempt = async {
+            let snapshot = snapshot_of(&parcel, &slice.label).map_err(Mishap::Here)?;
+            let open = async || Ok(self.call(home.node, &Request::Slice(slice.clone())));
+            let call = self.shuffle(snapshot, home.partition, home.node, open()).await?;
+            acknowledgement(call).await.map_err(Mishap::There)
+        };
+        let delivery = match attempt.await {
+            Ok(()) => Delivery::Held,
+            Err(Mishap::Here(failure)) => Delivery::Unreadable(failure),
+            Err(Mishap::There(_)) => Delivery::Lost,
+        };
+        self.step(|worker, now| worker.on_delivered(now, id, home, delivery));
+    }
+
+    /// Sends `node` one partition of `snapshot`, on the call that `open` gives once there is an outlet for it.
+    pub(super) async fn shuffle(
+        self: &Arc<Self>,
+        snapshot: Snapshot,
+        partition: Partition,
+        node: NodeId,
+        open: impl Future<Output = Result<Call, Failure>>,
+    ) -> Result<Call, Mishap> {
+        let (_toward_node, outlet) = match lane_for(snapshot.bytes()) {
+            Lane::Quick => (None, None),
+            Lane::Heavy => (
+                self.outlets.toward(node).acquire_owned().await.ok(),
+                self.outlets.all.clone().acquire_owned().await.ok(),
+            ),
+        };
+        let sink = Shuffling { call: open.await.map_err(Mishap::There)?, working: self.clone(), outlet };
+        let mut call = self.pour(snapshot, HashRange::of(partition, self.job.plan.reducers), sink).await?.call;
+        call.finish();
+        Ok(call)
+    }
+
+    pub(super) async fn send_yield(self: Arc<Self>, to: NodeId, home: Home, seq: u64, bytes: Bytes) {
+        let mut call = self.call(to, &Request::Yield { home, seq });
+        let received = call.send(bytes).await.is_ok() && acknowledgement(call).await.is_ok();
+        self.step(|worker, now| worker.on_yielded(now, home, received));
+    }
+
+    pub(super) fn call(&self, to: NodeId, request: &Request) -> Call {
+        self.context.exchange.call(to, self.job.id, encode(request))
+    }
+}
+
+/// Takes in a slice. If anything goes wrong the call is dropped, and its sender tries again.
+pub(crate) async fn receive_slice(context: Arc<Context>, job: JobId, slice: Slice, mut call: Call) {
+    let Some(working) = once_home(&context, job, &slice).await else { return };
+    let data = match working.draw(&slice.label, &mut call).await {
+        Ok(data) => Ok(data),
+        Err(Mishap::Here(failure)) => Err(failure),
+        Err(Mishap::There(_)) => return,
+    };
+    if working.step(|worker, _| worker.on_slice(slice, data)) == Some(true) && call.send(ACKNOWLEDGEMENT).await.is_ok()
+    {
+        call.finish();
+    }
+}
+
+/// The job's worker, once it knows itself to be the slice's home.
+async fn once_home(context: &Context, job: JobId, slice: &Slice) -> Option<Arc<Working>> {
+    let deadline = Instant::now() + ORDERS_WAIT;
+    while Instant::now() < deadline {
+        if let Some(working) = context.workers.get(job) {
+            let orders = |worker: &mut firstlight_protocol::Worker<Data>, _| {
+                (worker.orders().homes.contains(&slice.home), worker.orders().revision)
+            };
+            match working.step(orders)? {
+                (true, _) => return Some(working),
+                (false, revision) if revision >= slice.revision => return None,
+                (false, _) => {}
+            }
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
+    None
+}
+
+async fn acknowledgement(mut call: Call) -> Result<(), Failure> {
+    match call.recv().await? {
+        Some(reply) if reply == ACKNOWLEDGEMENT => Ok(()),
+        _ => Err(Failure::Transient("the other node did not take what it was sent".to_owned())),
+    }
+}
