@@ -109,13 +109,7 @@ impl MetaStore {
     /// one stays.
     pub async fn watch(&self, prefix: &str) -> Result<watch::Receiver<Snapshot>, Failure> {
         let (sender, receiver) = watch::channel(Arc::new(self.list(prefix).await?));
-        let (backend, prefix) = (self.backend.clone(), prefix.to_owned());
-        tokio::spawn(async move {
-            tokio::select! {
-                () = backend.follow(&prefix, &sender) => {}
-                () = sender.closed() => {}
-            }
-        });
+        self.backend.clone().follow(prefix.to_owned(), sender)?;
         Ok(receiver)
     }
 
@@ -139,8 +133,8 @@ trait Backend: Send + Sync {
     async fn put_if(&self, key: &str, expected: Option<Version>, value: Bytes) -> Result<Put, Failure>;
     async fn delete_if(&self, key: &str, expected: Version) -> Result<bool, Failure>;
     async fn list(&self, prefix: &str) -> Result<Listing, Failure>;
-    /// Publishes the prefix's changes for ever.
-    async fn follow(&self, prefix: &str, snapshots: &watch::Sender<Snapshot>);
+    /// Starts to publish the prefix's changes, until no one is watching.
+    fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure>;
     /// Writes a key that vanishes unless it is renewed within `ttl`.
     async fn lease(&self, key: &str, value: Bytes, ttl: Duration) -> Result<LeaseId, Failure>;
     /// Returns false if the lease has already run out.

@@ -1,33 +1,23 @@
 //! The metadata store of one machine: a folder that its nodes share. `files` explains why it is right.
-//!
-//! Watching is by polling, since inotify allows a user only 128 watchers and knows nothing of expiry. So that its cost
-//! does not grow with the square of the nodes, the watchers of a prefix share the work: whoever finds their *notice*
-//! stale lists the prefix and posts a digest of it, and the others list only when that digest is not their own.
 
 mod files;
+mod follow;
 #[cfg(test)]
 mod tests;
 mod value_file;
 
-use std::fs::{self, File};
-use std::hash::{Hash, Hasher};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use firstlight_model::Failure;
 use tokio::sync::watch;
-use xxhash_rust::xxh3::Xxh3;
 
-use super::{Backend, Entry, LeaseId, Listing, Put, Snapshot, Version, publish};
+use super::{Backend, Entry, LeaseId, Listing, Put, Snapshot, Version};
 use files::Files;
-use value_file::uptime_ms;
-
-/// How often a watcher reads the notice, and how old a notice may be.
-const POLL_PERIOD_MS: u64 = 200;
 
 pub(super) struct Embedded {
     files: Arc<Files>,
@@ -80,19 +70,10 @@ impl Backend for Embedded {
         self.run(prefix, Files::list).await
     }
 
-    async fn follow(&self, prefix: &str, snapshots: &watch::Sender<Snapshot>) {
-        let mut known = digest_of(&snapshots.borrow());
-        loop {
-            tokio::time::sleep(Duration::from_millis(POLL_PERIOD_MS)).await;
-            match self.run(prefix, move |files, prefix| list_unless_known(files, prefix, known)).await {
-                Ok(Some(listing)) => {
-                    known = digest_of(&listing);
-                    publish(snapshots, listing);
-                }
-                Ok(None) => {}
-                Err(failure) => tracing::debug!(prefix, %failure, "a watch keeps its last snapshot"),
-            }
-        }
+    fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure> {
+        let thread = std::thread::Builder::new().name("meta-watch".to_owned());
+        let started = thread.spawn(move || follow::follow(&self.files, &prefix, &snapshots));
+        started.map(drop).map_err(|error| Failure::Transient(format!("cannot start a thread for a watch: {error}")))
     }
 
     async fn lease(&self, key: &str, value: Bytes, ttl: Duration) -> Result<LeaseId, Failure> {
@@ -114,31 +95,4 @@ impl Backend for Embedded {
     async fn release(&self, key: &str, lease: LeaseId) -> Result<(), Failure> {
         self.delete_if(key, Version(lease.0)).await.map(drop)
     }
-}
-
-/// Lists `prefix`, unless a fresh notice says that its digest is still `known`.
-///
-/// A notice is only a hint: one that is torn, lost or posted late costs a listing, or one period's delay.
-fn list_unless_known(files: &Files, prefix: &str, known: u64) -> io::Result<Option<Listing>> {
-    let (path, now_ms) = (files.notice_path(prefix), uptime_ms()?);
-    let notice = fs::read(&path).unwrap_or_default();
-    let mut notice = notice.as_slice();
-    if let (Ok(posted_ms), Ok(digest)) = (notice.try_get_u64_le(), notice.try_get_u64_le())
-        && now_ms.abs_diff(posted_ms) < POLL_PERIOD_MS
-        && digest == known
-    {
-        return Ok(None);
-    }
-    let listing = files.list(prefix)?;
-    let notice = [now_ms.to_le_bytes(), digest_of(&listing).to_le_bytes()].concat();
-    // On a full disk, every watcher lists for itself.
-    let _ =
-        File::options().write(true).create(true).truncate(false).open(path).and_then(|mut to| to.write_all(&notice));
-    Ok(Some(listing))
-}
-
-fn digest_of(listing: &Listing) -> u64 {
-    let mut hasher = Xxh3::new();
-    listing.values().for_each(|entry| entry.version.hash(&mut hasher));
-    hasher.finish()
 }

@@ -1,6 +1,9 @@
 //! What only the embedded store can suffer: a writer that stops half way, and damage to its files.
 
-use super::value_file::ValueFile;
+use std::fs::{self, File};
+use std::io::Write;
+
+use super::value_file::{ValueFile, uptime_ms};
 use super::*;
 use crate::meta::MetaStore;
 

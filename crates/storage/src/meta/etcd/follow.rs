@@ -21,14 +21,21 @@ const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub(super) async fn follow(etcd: &Etcd, prefix: &str, snapshots: &watch::Sender<Snapshot>) {
-    tokio::join!(keep_listing(etcd, prefix, snapshots), keep_probing(etcd, prefix));
+    tokio::select! {
+        _ = keep_listing(etcd, prefix, snapshots) => {}
+        _ = keep_probing(etcd, prefix) => {}
+        () = snapshots.closed() => {}
+    }
 }
 
-/// A frozen member's stream looks just like a quiet one. A hedged read finds it out, and the stream then moves.
+/// A frozen member's stream looks just like a quiet one. Any hedged request finds it out, and the stream then moves.
+/// A node's renewals are such requests, so a probe is seldom needed.
 async fn keep_probing(etcd: &Etcd, prefix: &str) -> Infallible {
     loop {
         sleep(PROBE_PERIOD).await;
-        let _ = etcd.get(prefix).await;
+        if etcd.members.since_last_answer() >= PROBE_PERIOD {
+            let _ = etcd.get(prefix).await;
+        }
     }
 }
 

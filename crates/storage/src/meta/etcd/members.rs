@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use reqwest::{Client, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -32,6 +33,7 @@ pub(super) struct Members {
     client: Client,
     urls: Vec<Url>,
     preferred: watch::Sender<usize>,
+    answered_at: Mutex<Instant>,
 }
 
 /// The reply that settled a hedged request.
@@ -74,12 +76,16 @@ impl Members {
             Client::builder().no_proxy().tcp_keepalive(KEEPALIVE_PERIOD).tcp_keepalive_interval(KEEPALIVE_PERIOD);
         // Nodes start at different members, to share the load.
         let preferred = watch::Sender::new(rand::random_range(0..urls.len()));
-        Ok(Self { client: client.build()?, urls, preferred })
+        Ok(Self { client: client.build()?, urls, preferred, answered_at: Mutex::new(Instant::now()) })
     }
 
     /// Follows which member answered last.
     pub(super) fn preferred(&self) -> watch::Receiver<usize> {
         self.preferred.subscribe()
+    }
+
+    pub(super) fn since_last_answer(&self) -> Duration {
+        self.answered_at.lock().elapsed()
     }
 
     /// Sends a request to the preferred member, exactly once.
@@ -122,6 +128,7 @@ impl Members {
             };
             match outcome {
                 Ok(reply) => {
+                    *self.answered_at.lock() = Instant::now();
                     self.preferred.send_if_modified(|preferred| std::mem::replace(preferred, member) != member);
                     if conclusive(&reply) {
                         return Ok(Answer { reply, in_doubt: false });

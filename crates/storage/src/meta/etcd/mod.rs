@@ -8,6 +8,7 @@ mod follow;
 mod members;
 mod wire;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -116,8 +117,9 @@ impl Backend for Etcd {
         Ok(self.list_with_revision(prefix).await.map_err(self.failed("list", prefix))?.0)
     }
 
-    async fn follow(&self, prefix: &str, snapshots: &watch::Sender<Snapshot>) {
-        follow::follow(self, prefix, snapshots).await;
+    fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure> {
+        tokio::spawn(async move { follow::follow(&self, &prefix, &snapshots).await });
+        Ok(())
     }
 
     /// Repeats do no harm here: a spare lease holds no key, and a late put fails once its lease has gone.
