@@ -30,6 +30,8 @@ struct Peer {
     progressed: Time,
     /// The revision last sent to it, and when.
     ordered: (u64, Time),
+    /// The oldest revision that it has been sent and has not confirmed.
+    unconfirmed: Option<u64>,
     offences: u32,
     shunned_until: Time,
 }
@@ -60,9 +62,13 @@ impl Peers {
         }
     }
 
+    /// A node that speaks but does not hear is as useless as a silent one, so it is heard only as far as it obeys.
     pub(super) fn on_report(&mut self, now: Time, from: NodeId, report: Report) {
         let peer = self.peers.entry(from).or_default();
-        peer.heard = Some(now);
+        peer.unconfirmed.take_if(|revision| *revision <= report.revision);
+        if peer.unconfirmed.is_none() {
+            peer.heard = Some(now);
+        }
         let progress = |report: &Report| (report.chunks_mapped, report.costs.shuffle_bytes, report.shifts.len());
         if peer.report.as_ref().is_some_and(|last| last.number >= report.number) {
             return;
@@ -107,6 +113,7 @@ impl Peers {
             let unsent = peer.ordered.0 < revision || now - peer.ordered.1 > HEARTBEAT * 3 / 2;
             if !confirmed && unsent && (node == self.me || peer.is_member || !peer.is_silent(now)) {
                 peer.ordered = (revision, now);
+                peer.unconfirmed.get_or_insert(revision);
                 due.push(node);
             }
         }
