@@ -68,8 +68,7 @@ impl Coordinator {
         let offered: u64 = offers.values().flat_map(|offers| offers.iter()).map(|offer| offer.label.len()).sum();
         let waiting: BTreeSet<ShiftId> =
             offers.iter().filter(|(_, offers)| offers.is_empty()).map(|(&id, _)| id).collect();
-        let committed: u64 = self.ledger.commit.cut.prefixes().iter().copied().map(u64::from).sum();
-        let finishes = committed + offered >= u64::from(self.terms.scan.len());
+        let finishes = offered >= self.uncommitted_chunks();
         let bulky = self.peers.reports().any(|(_, report)| report.bulky);
         let due = now >= self.refresh.due;
 
@@ -98,6 +97,14 @@ impl Coordinator {
         self.ledger.shifts.iter().filter(|shift| matches!(shift.duty, Duty::Advance { .. }))
     }
 
+    pub(super) fn unraced(&self) -> impl Iterator<Item = &Shift> {
+        self.ledger.shifts.iter().filter(|shift| matches!(shift.duty, Duty::Advance { raced: false, .. }))
+    }
+
+    pub(super) fn uncommitted_chunks(&self) -> u64 {
+        u64::from(self.terms.scan.len() - self.ledger.commit.cut.prefixes().iter().sum::<u32>())
+    }
+
     /// The parcels of `shift` that could be committed now.
     pub(super) fn offers_of(&self, shift: &Shift) -> &[Offer] {
         let reported = self.peers.shift_report(shift).map_or(&[][..], |report| &report.offers);
@@ -116,8 +123,7 @@ impl Coordinator {
             return;
         }
         let mut asked = self.refresh.asked.take().map(|(_, asked)| asked).unwrap_or_default();
-        let unraced = self.advancing().filter(|shift| matches!(shift.duty, Duty::Advance { raced: false, .. }));
-        let mut shifts: Vec<&Shift> = unraced.filter(|shift| waiting.contains(&shift.id)).collect();
+        let mut shifts: Vec<&Shift> = self.unraced().filter(|shift| waiting.contains(&shift.id)).collect();
         if bulky {
             let unsent = |shift: &Shift| self.peers.shift_report(shift).map_or(0, |report| report.unsent);
             shifts.sort_by_cached_key(|shift| (asked.contains(&shift.id), Reverse(unsent(shift))));

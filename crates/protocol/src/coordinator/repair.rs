@@ -70,10 +70,7 @@ impl Coordinator {
         }
         self.rehome(&trusted, |home| distrusted(home.node));
         self.withdraw(|shift| distrusted(shift.node));
-        // Chunks lose their shift only by a change to the ledger.
-        if self.changed {
-            self.deal_orphans(&trusted);
-        }
+        self.deal_orphans(&trusted);
         self.refill(&trusted);
         self.race_stragglers(now, &trusted);
     }
@@ -131,6 +128,7 @@ impl Coordinator {
         let nodes = trusted.iter().cycle().skip(first);
         self.ledger.homes =
             (0..self.terms.reducers).zip(nodes).map(|(partition, &node)| Home { partition, node, moves: 0 }).collect();
+        self.changed = true;
     }
 
     /// Moves each home that `must_move` to the trusted node that has the fewest.
@@ -161,8 +159,11 @@ impl Coordinator {
 
     /// Gives out the chunks that are neither committed nor in a shift, other than a straggler's.
     fn deal_orphans(&mut self, trusted: &[NodeId]) {
-        let unraced = self.advancing().filter(|shift| matches!(shift.duty, Duty::Advance { raced: false, .. }));
-        let given: Label = unraced.flat_map(|shift| shift.todo.spans()).copied().collect();
+        // These shifts overlap neither the cut nor each other, so counting tells whether anything is left out.
+        if self.unraced().map(|shift| shift.todo.len()).sum::<u64>() == self.uncommitted_chunks() {
+            return;
+        }
+        let given: Label = self.unraced().flat_map(|shift| shift.todo.spans()).copied().collect();
         let orphans = self.end.label().minus(&self.ledger.commit.cut.label()).minus(&given);
         self.deal(&orphans, trusted, 0);
     }
