@@ -60,7 +60,7 @@ pub enum CoordinatorAction {
     Show,
     /// Tell clients that answers wait for a recovery, or no longer do.
     Recovering(bool),
-    /// The coordinator is done: the stored ledger has an ending, or names another node.
+    /// The coordinator is done: the stored ledger has an ending, names another node, or is another coordinator's.
     Retire,
 }
 
@@ -92,6 +92,8 @@ pub struct Coordinator {
     /// Whether `ledger` has decisions that are yet to be stored.
     changed: bool,
     storing: bool,
+    /// Whether a worker follows a later ledger than this one.
+    deposed: bool,
     peers: Peers,
     answer: Answer,
     refresh: Refresh,
@@ -120,6 +122,7 @@ impl Coordinator {
             began: now,
             changed: true,
             storing: false,
+            deposed: false,
             peers: Peers::new(now, me, members, holders, predecessor),
             answer: if unanswered { Answer::Gathering { since: now, yields: BTreeMap::new() } } else { Answer::Made },
             refresh: Refresh::new(now + terms.every),
@@ -147,6 +150,7 @@ impl Coordinator {
 
     /// A worker has reported.
     pub fn on_report(&mut self, now: Time, from: NodeId, report: Report) {
+        self.deposed |= report.revision > self.ledger.revision;
         self.peers.on_report(now, from, report);
     }
 
@@ -201,7 +205,7 @@ impl Coordinator {
         if !self.changed {
             self.send_orders(now, &mut actions);
         }
-        if self.ledger.ending.is_some() || self.ledger.coordinator != self.me {
+        if self.deposed || self.ledger.ending.is_some() || self.ledger.coordinator != self.me {
             actions.push(CoordinatorAction::Retire);
             return actions;
         }
