@@ -1,0 +1,220 @@
+//! The judge: one checker a promise, and then that the job ends, for a good reason, and leaves nothing behind.
+//!
+//! The checkers see only what outsiders could: what is stored, what is shown, and what clients are given. Each runs in
+//! the very step that changes what it looks at, so a violation is reported at the step that commits it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use firstlight_model::{ChunkId, Cut};
+use firstlight_protocol::{Commit, Ending, Ledger, Tally, Terms, Time};
+
+use crate::dice::millis;
+use crate::world::{World, trace};
+use crate::{Mark, Moment, Scenario, data};
+
+/// The message of every permanent failure.
+pub(crate) const POISONED: &str = "the input is poisoned";
+
+/// A job may give up only after this many transient failures.
+const FAILURES_TO_GIVE_UP: u64 = 8;
+
+/// How long after the job's end, and after the last fault, anything of the job may remain.
+const TIDYING: Duration = millis(10_000);
+
+/// What a run is held to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    /// Promise 1: a finished job's output holds every chunk once, and stands.
+    ExactResult,
+    /// Promise 2: an early answer holds exactly a stored cut, and states its coverage.
+    WholePrefix,
+    /// Promise 3: the coverage that a client sees never goes backward.
+    RisingCoverage,
+    /// Once the faults are over, the job ends in good time.
+    Progress,
+    /// A job fails or stops only if it was given cause to.
+    JustCause,
+    /// After the end, every client is told, and every role and every pile is freed.
+    Tidiness,
+    /// Nothing panics, as the protocol does when it finds a rule broken.
+    Assertion,
+}
+
+/// A check that failed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Violation {
+    /// Which.
+    pub check: Check,
+    /// When.
+    pub at: Time,
+    /// What was seen.
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} at {:.3?}: {}", self.check, self.at, self.detail)
+    }
+}
+
+/// What a coordinator made of its partitions' yields.
+pub(crate) struct Answer {
+    pub(crate) commit: Commit,
+    pub(crate) yields: Vec<Bytes>,
+}
+
+pub(crate) struct Judge {
+    end: Cut,
+    /// Every cut that was ever stored, by its number.
+    stored_cuts: BTreeMap<u64, Vec<Cut>>,
+    /// When the last fault so far heals, or struck if it never does.
+    pub(crate) calm_from: Time,
+    time_allowed: Duration,
+    /// Whether the job was cancelled, or has had an estimate that suffices.
+    pub(crate) may_stop: bool,
+}
+
+impl Judge {
+    pub(crate) fn new(scenario: &Scenario, terms: &Terms) -> Judge {
+        Judge {
+            end: terms.scan.end(),
+            stored_cuts: BTreeMap::new(),
+            calm_from: scenario.hazards.until,
+            time_allowed: scenario.time_allowed(),
+            may_stop: false,
+        }
+    }
+}
+
+impl World {
+    pub(crate) fn violate(&mut self, check: Check, detail: String) {
+        self.outcome.violation.get_or_insert(Violation { check, at: self.now, detail });
+    }
+
+    pub(crate) fn percent_of(&self, commit: &Commit) -> u32 {
+        (100 * commit.cut.prefixes().iter().sum::<u32>()).checked_div(self.scenario.chunks).unwrap_or(100)
+    }
+
+    pub(crate) fn on_ledger_stored(&mut self, before: Option<&Ledger>, ledger: &Ledger) {
+        trace!(self, "stored {ledger:?}");
+        let cuts = self.judge.stored_cuts.entry(ledger.commit.seq).or_default();
+        if !cuts.contains(&ledger.commit.cut) {
+            cuts.push(ledger.commit.cut.clone());
+        }
+        if let Some(before) = before {
+            self.mark_decisions(before, ledger);
+            if let Some(ending) = &before.ending {
+                self.violate(Check::ExactResult, format!("a job that had ended as {ending:?} was written again"));
+            }
+        }
+        let percent = self.percent_of(&ledger.commit);
+        self.reach(|moment| matches!(moment, Moment::Coverage(due) if due <= percent));
+        if let Some(ending) = &ledger.ending {
+            self.check_ending(ending, ledger.epoch);
+            self.outcome.ended_at = Some(self.now);
+            self.heal_everything();
+        }
+    }
+
+    /// Promise 1.
+    fn check_result(&mut self, result: Option<&Answer>) {
+        let flaw = result.map_or(Some("there is none".to_owned()), |answer| self.flaw_in(answer, &self.judge.end));
+        if let Some(flaw) = flaw {
+            self.violate(Check::ExactResult, format!("the result is wrong: {flaw}"));
+        }
+    }
+
+    /// Promise 2.
+    pub(crate) fn check_early_answer(&mut self, answer: &Answer) {
+        let Commit { seq, cut, .. } = &answer.commit;
+        let is_stored = self.judge.stored_cuts.get(seq).is_some_and(|cuts| cuts.contains(cut));
+        let flaw = if is_stored { self.flaw_in(answer, cut) } else { Some("that cut was never stored".to_owned()) };
+        if let Some(flaw) = flaw {
+            self.violate(Check::WholePrefix, format!("the answer at cut {seq} is wrong: {flaw}"));
+        }
+    }
+
+    /// Promise 3.
+    pub(crate) fn check_coverage(&mut self, client: usize, rows_before: u64, rows: u64) {
+        if rows < rows_before {
+            self.violate(Check::RisingCoverage, format!("client {client} went from {rows_before} rows to {rows}"));
+        }
+    }
+
+    /// How `answer` differs from one that counts each chunk of `cut` once.
+    fn flaw_in(&self, answer: &Answer, cut: &Cut) -> Option<String> {
+        let expected: Vec<ChunkId> = cut.label().chunks().collect();
+        let tally =
+            Tally { weight: expected.iter().copied().map(data::weight).sum(), skipped_records: expected.len() as u64 };
+        if answer.commit.tally != tally {
+            return Some(format!("it claims {:?}, and its cut has {tally:?}", answer.commit.tally));
+        }
+        (0..self.scenario.reducers).find_map(|partition| {
+            let found = answer.yields.get(partition as usize).map(|bytes| data::decode(bytes));
+            let Some((_, chunks)) = found.filter(|(number, _)| *number == partition) else {
+                return Some(format!("partition {partition} is missing"));
+            };
+            let chunks: Vec<ChunkId> = chunks.collect();
+            let count = |among: &[ChunkId], chunk| among.iter().filter(|&other| other == chunk).count();
+            let first_difference =
+                chunks.iter().zip(&expected).take_while(|(found, expected)| found == expected).count();
+            let odd = chunks.get(first_difference).into_iter().chain(expected.get(first_difference)).min()?;
+            Some(format!(
+                "partition {partition} holds {odd:?} {} times, not {}",
+                count(&chunks, odd),
+                count(&expected, odd)
+            ))
+        })
+    }
+
+    fn check_ending(&mut self, ending: &Ending, epoch: u32) {
+        let result = self.store.results[&epoch].clone();
+        let (mark, has_cause) = match ending {
+            Ending::Finished => {
+                self.check_result(result.as_deref());
+                (Mark::Finished, self.scenario.poison.is_none())
+            }
+            Ending::Stopped => {
+                result.inspect(|answer| self.check_early_answer(answer));
+                (Mark::Stopped, self.judge.may_stop)
+            }
+            Ending::Failed(why) if why == POISONED => (Mark::FailedForGood, self.scenario.poison.is_some()),
+            Ending::Failed(_) => (Mark::GaveUp, self.outcome.count(Mark::TransientFailure) >= FAILURES_TO_GIVE_UP),
+        };
+        self.mark(mark);
+        if !has_cause {
+            self.violate(Check::JustCause, format!("the job had no cause to end as {ending:?}"));
+        }
+    }
+
+    pub(crate) fn check_progress(&mut self) {
+        let Judge { calm_from, time_allowed, .. } = self.judge;
+        match self.outcome.ended_at {
+            None if self.now > calm_from + time_allowed => {
+                self.violate(Check::Progress, format!("the job still runs, with no new fault since {calm_from:.3?}"));
+            }
+            Some(ended_at) if self.now > ended_at.max(calm_from) + TIDYING => {
+                self.violate(Check::Tidiness, format!("{} remains", self.remnant().unwrap_or("nothing")));
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn is_at_rest(&self) -> bool {
+        self.outcome.ended_at.is_some() && self.remnant().is_none()
+    }
+
+    fn remnant(&self) -> Option<&'static str> {
+        let mut processes = self.nodes.iter().flat_map(|node| &node.process);
+        if self.clients.iter().any(|client| !client.has_ending) {
+            Some("a client that waits")
+        } else if self.heap.piles_alive() > 0 {
+            Some("a pile")
+        } else {
+            processes.any(|process| process.working.is_some()).then_some("a worker")
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! Drives the job's [`Coordinator`] as a node does, and finds the job a new one when it has none.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use firstlight_model::{Failure, JobId, NodeId};
+use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ledger, Report, Time, Verdict, heir};
+
+use crate::checks::{Answer, POISONED};
+use crate::clients::Stream;
+use crate::dice::millis;
+use crate::store::Version;
+use crate::world::{World, trace};
+use crate::{Mark, Moment, Poison};
+
+const RETRY_PAUSE: Duration = millis(100);
+
+/// A coordinator is polled after each batch of events, and the larger the cluster, the larger the batch.
+const BATCH_PER_NODE: Duration = Duration::from_micros(10);
+
+pub(crate) struct Coordinating {
+    coordinator: Coordinator,
+    /// The version of the last ledger that it read or wrote.
+    version: Version,
+    poll_at: Time,
+    /// The answer that was made last.
+    answer: Option<Rc<Answer>>,
+    pub(crate) shown: Option<Rc<Answer>>,
+    pub(crate) followers: BTreeSet<Stream>,
+    /// Work that is under way for this coordinator holds a weak handle on this, and ends when it does.
+    life: Rc<()>,
+}
+
+impl World {
+    pub(crate) fn submit(&mut self) {
+        let id = self.nodes[0].id;
+        self.store.hint = Some(id);
+        self.coordinate(id, 0, None);
+    }
+
+    /// Gives the node's coordinator an event. Says whether it has one.
+    pub(crate) fn tell_coordinator(&mut self, id: NodeId, event: impl FnOnce(&mut Coordinator, Time)) -> bool {
+        let now = self.clock(id);
+        let Some(coordinating) = &mut self.process(id).coordinating else { return false };
+        event(&mut coordinating.coordinator, now);
+        self.poll_after(id, BATCH_PER_NODE * self.scenario.nodes);
+        true
+    }
+
+    pub(crate) fn on_report(&mut self, id: NodeId, from: NodeId, report: Report) {
+        let began = Instant::now();
+        self.tell_coordinator(id, |coordinator, now| coordinator.on_report(now, from, report));
+        self.outcome.reports.add(began.elapsed());
+    }
+
+    pub(crate) fn on_members(&mut self, id: NodeId, members: Rc<[NodeId]>) {
+        let known = std::mem::replace(&mut self.process(id).members, members.clone());
+        if !Rc::ptr_eq(&known, &members) && known != members {
+            self.tell_coordinator(id, |coordinator, now| coordinator.on_members(now, &members));
+        }
+    }
+
+    /// The job is looked after by the node that its hint names, or once that has lost its lease, by its heir.
+    pub(crate) fn adopt_if_orphaned(&mut self, id: NodeId, named: NodeId) {
+        let job = JobId(self.scenario.seed);
+        let process = self.process(id);
+        let guardian =
+            if process.members.binary_search(&named).is_ok() { Some(named) } else { heir(job, &process.members) };
+        if guardian != Some(id) {
+            return;
+        }
+        if process.coordinating.is_some() {
+            return self.replace_hint(id, named, Some(id));
+        }
+        self.ask_store(
+            id,
+            |world| world.store.read(),
+            move |world, stored| {
+                let Some((version, ledger)) = stored else { return };
+                if ledger.as_ref().is_some_and(|ledger| ledger.ending.is_some()) {
+                    return world.replace_hint(id, named, None);
+                }
+                let owner = ledger.as_ref().map_or(named, |ledger| ledger.coordinator);
+                let is_taken = move |world: &mut World| owner != id && world.store.holds_lease(world.now, owner);
+                world.ask_store(id, is_taken, move |world, is_taken| match is_taken {
+                    Some(true) => world.replace_hint(id, named, Some(owner)),
+                    Some(false) if world.process(id).coordinating.is_none() => world.coordinate(id, version, ledger),
+                    _ => {}
+                });
+            },
+        );
+    }
+
+    fn replace_hint(&mut self, id: NodeId, previous: NodeId, hint: Option<NodeId>) {
+        let replace = move |world: &mut World| {
+            if world.store.hint == Some(previous) {
+                world.store.hint = hint;
+            }
+        };
+        if hint != Some(previous) {
+            self.ask_store(id, replace, |_, _| ());
+        }
+    }
+
+    fn coordinate(&mut self, id: NodeId, version: Version, stored: Option<Rc<Ledger>>) {
+        trace!(self, "{id} takes the job on");
+        let (now, terms) = (self.clock(id), self.terms.clone());
+        let process = self.process(id);
+        process.coordinating = Some(Coordinating {
+            coordinator: Coordinator::new(now, id, terms, stored.map(Rc::unwrap_or_clone), &process.members),
+            version,
+            poll_at: Time::MAX,
+            answer: None,
+            shown: None,
+            followers: BTreeSet::new(),
+            life: Rc::default(),
+        });
+        self.poll_after(id, Duration::ZERO);
+    }
+
+    fn coordinating(&mut self, id: NodeId) -> &mut Coordinating {
+        self.process(id).coordinating.as_mut().expect("a coordinator's work ends when it does")
+    }
+
+    fn poll_after(&mut self, id: NodeId, delay: Duration) {
+        let at = self.now + delay;
+        if at >= self.coordinating(id).poll_at {
+            return;
+        }
+        self.coordinating(id).poll_at = at;
+        self.on(id, delay, move |world| {
+            if world.process(id).coordinating.as_ref().is_some_and(|coordinating| coordinating.poll_at == at) {
+                world.poll_coordinator(id);
+            }
+        });
+    }
+
+    fn poll_coordinator(&mut self, id: NodeId) {
+        let (now, began) = (self.clock(id), Instant::now());
+        let Coordinating { coordinator, poll_at, .. } = self.coordinating(id);
+        *poll_at = Time::MAX;
+        let (actions, sleep) = (coordinator.poll(now), coordinator.next_wake(now) - now);
+        self.outcome.polls.add(began.elapsed());
+        self.poll_after(id, self.true_span(id, sleep));
+        actions.into_iter().for_each(|action| self.perform_for_coordinator(id, action));
+    }
+
+    fn perform_for_coordinator(&mut self, id: NodeId, action: CoordinatorAction) {
+        match action {
+            CoordinatorAction::Store(ledger) => {
+                if ledger.ending.is_some() {
+                    let answer = self.coordinating(id).answer.take();
+                    self.store.results.insert(ledger.epoch, answer);
+                    self.reach(|moment| moment == Moment::FinalCommit);
+                }
+                self.store_ledger(id, Rc::from(ledger));
+            }
+            CoordinatorAction::Order { to, orders, introduce } => {
+                self.send(id, to, move |world| world.on_orders(to, orders, introduce));
+            }
+            CoordinatorAction::Collect { to, shift } => {
+                self.send(id, to, move |world| _ = world.tell_worker(to, |worker, _| worker.on_collect(shift)));
+            }
+            CoordinatorAction::Finish { commit, yields } => self.finish(id, commit, yields),
+            CoordinatorAction::Show => self.show(id),
+            CoordinatorAction::Recovering(false) => {}
+            CoordinatorAction::Recovering(true) => {
+                self.mark(Mark::Recovering);
+                self.reach(|moment| moment == Moment::Recovery);
+            }
+            CoordinatorAction::Retire => self.process(id).coordinating = None,
+        }
+    }
+
+    /// Tries until the store says what became of the write. A conflict may be with an earlier try of the same one.
+    fn store_ledger(&mut self, id: NodeId, ledger: Rc<Ledger>) {
+        let Coordinating { version: previous, life, .. } = self.coordinating(id);
+        let (previous, life, written) = (*previous, Rc::downgrade(life), ledger.clone());
+        let write = move |world: &mut World| {
+            let before = world.store.ledger().cloned();
+            if world.store.replace(previous, written.clone()) {
+                world.on_ledger_stored(before.as_deref(), &written);
+            } else if before.as_ref() == Some(&written) {
+                world.mark(Mark::DoubtfulWriteFound);
+            } else {
+                return None;
+            }
+            Some(world.store.read().0)
+        };
+        self.ask_store(id, write, move |world, outcome| match outcome {
+            _ if life.upgrade().is_none() => {}
+            None => world.on(id, RETRY_PAUSE, move |world| world.store_ledger(id, ledger)),
+            Some(Some(version)) => {
+                world.coordinating(id).version = version;
+                world.tell_coordinator(id, |coordinator, _| coordinator.on_stored());
+            }
+            Some(None) => {
+                trace!(world, "{id} is deposed");
+                world.mark(Mark::Deposed);
+                world.process(id).coordinating = None;
+            }
+        });
+    }
+
+    fn finish(&mut self, id: NodeId, commit: Commit, yields: Vec<Bytes>) {
+        let life = Rc::downgrade(&self.coordinating(id).life);
+        let answer = Rc::new(Answer { commit, yields });
+        let verdict = self.verdict_on(&answer);
+        let delay = self.dice.about(self.scenario.reduce_time);
+        self.on(id, delay, move |world| {
+            if life.upgrade().is_some() {
+                world.coordinating(id).answer = (answer.commit.complete || !world.scenario.blocking).then_some(answer);
+                world.tell_coordinator(id, |coordinator, now| coordinator.on_finished(now, verdict));
+            }
+        });
+    }
+
+    fn verdict_on(&mut self, answer: &Answer) -> Result<Verdict, Failure> {
+        let percent = self.percent_of(&answer.commit);
+        if self.scenario.poison == Some(Poison::Finishing) && answer.commit.complete {
+            Err(Failure::Permanent(POISONED.to_owned()))
+        } else if self.scenario.sufficient_percent.is_some_and(|enough| percent >= enough) {
+            self.judge.may_stop = true;
+            Ok(Verdict::Sufficient)
+        } else if self.scenario.blocking || percent >= self.scenario.settled_percent {
+            Ok(Verdict::Settled)
+        } else {
+            Ok(Verdict::Rough)
+        }
+    }
+
+    fn show(&mut self, id: NodeId) {
+        let coordinating = self.coordinating(id);
+        let Some(answer) = coordinating.answer.clone() else { return };
+        coordinating.shown = Some(answer.clone());
+        let followers = coordinating.followers.clone();
+        trace!(self, "{id} shows cut {}", answer.commit.seq);
+        self.check_early_answer(&answer);
+        followers.into_iter().for_each(|stream| self.pass_on(id, stream, answer.clone()));
+    }
+}

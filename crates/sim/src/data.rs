@@ -1,0 +1,83 @@
+//! Data, as the chunks that are truly in it.
+//!
+//! Invariant: nothing here looks at a label. A chunk that is merged in twice is there twice, and one that is lost is
+//! gone, whatever the protocol believes.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use firstlight_model::{ChunkId, Partition};
+
+/// The protocol's handle on data.
+pub(crate) type Data = Rc<Pile>;
+
+/// A multiset of chunks' output.
+#[derive(Debug)]
+pub(crate) struct Pile {
+    /// The partition that it was sliced to. A parcel has all of them.
+    partition: Option<Partition>,
+    chunks: RefCell<Vec<ChunkId>>,
+    /// Whether a reducer has merged it into its state.
+    pub(crate) folded: Cell<bool>,
+    _alive: Rc<()>,
+}
+
+impl Pile {
+    pub(crate) fn add(&self, chunk: ChunkId) {
+        self.chunks.borrow_mut().push(chunk);
+    }
+
+    pub(crate) fn evict(&self) {
+        self.chunks.take();
+    }
+
+    pub(crate) fn is_evicted(&self) -> bool {
+        self.chunks.borrow().is_empty()
+    }
+}
+
+/// Makes piles, and counts those that are not yet freed.
+#[derive(Default)]
+pub(crate) struct Heap(Rc<()>);
+
+impl Heap {
+    pub(crate) fn pile(&self, partition: Option<Partition>, chunks: Vec<ChunkId>) -> Data {
+        Rc::new(Pile { partition, chunks: RefCell::new(chunks), folded: Cell::new(false), _alive: self.0.clone() })
+    }
+
+    pub(crate) fn piles_alive(&self) -> usize {
+        Rc::strong_count(&self.0) - 1
+    }
+}
+
+/// What `piles` hold of one partition, in order, with any repeats.
+pub(crate) fn read<'a>(piles: impl IntoIterator<Item = &'a Data>, partition: Partition) -> Vec<ChunkId> {
+    let mut chunks = Vec::new();
+    for pile in piles.into_iter().filter(|pile| pile.partition.is_none_or(|own| own == partition)) {
+        chunks.extend_from_slice(&pile.chunks.borrow());
+    }
+    chunks.sort();
+    chunks
+}
+
+/// A partition's yield: its number, and then every chunk in its state.
+pub(crate) fn encode(partition: Partition, chunks: &[ChunkId]) -> Bytes {
+    let mut bytes = partition.to_le_bytes().to_vec();
+    for chunk in chunks {
+        bytes.extend_from_slice(&chunk.map.to_le_bytes());
+        bytes.extend_from_slice(&chunk.seq.to_le_bytes());
+    }
+    bytes.into()
+}
+
+pub(crate) fn decode(bytes: &[u8]) -> (Partition, impl Iterator<Item = ChunkId>) {
+    let (words, _) = bytes.as_chunks::<4>();
+    let chunk = |&[map, seq]: &[[u8; 4]; 2]| ChunkId { map: u32::from_le_bytes(map), seq: u32::from_le_bytes(seq) };
+    (u32::from_le_bytes(words[0]), words[1..].as_chunks::<2>().0.iter().map(chunk))
+}
+
+/// How many rows a chunk has. They differ, so that a total shows which chunks went into it.
+pub(crate) fn weight(chunk: ChunkId) -> u64 {
+    1 + u64::from(chunk.map) * 1009 + u64::from(chunk.seq).pow(2)
+}

@@ -1,0 +1,164 @@
+//! Faults: what harm is done to whom, when, and for how long.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use firstlight_model::Partition;
+use firstlight_protocol::Time;
+
+use crate::node::Ailments;
+use crate::world::{World, trace};
+
+/// A fault that lasts this long does not heal while the job runs.
+pub const FOREVER: Duration = Duration::from_secs(1 << 24);
+
+/// One thing that goes wrong.
+#[derive(Clone, Debug)]
+pub struct Fault {
+    /// When it is set off.
+    pub moment: Moment,
+    /// How long after that it strikes.
+    pub delay: Duration,
+    /// Whom.
+    pub victim: Victim,
+    /// What happens to them.
+    pub harm: Harm,
+    /// How long until it heals. A crashed node is then started again.
+    pub lasts: Duration,
+}
+
+/// A point in a job's life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    /// It is submitted.
+    Start,
+    /// A cut is stored that has this percentage of its chunks.
+    Coverage(u32),
+    /// A coordinator says that it is recovering.
+    Recovery,
+    /// The write that would end it sets out for the store.
+    FinalCommit,
+}
+
+/// Some nodes. Roles are as the stored ledger has them when the fault strikes.
+#[derive(Clone, Debug)]
+pub enum Victim {
+    /// The nodes in these seats.
+    Seats(Range<u32>),
+    /// The job's coordinator.
+    Coordinator,
+    /// The homes of these partitions.
+    Homes(Range<Partition>),
+}
+
+/// What is done to a fault's victims.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// They lose all that they hold.
+    Crash,
+    /// They stop, and later go on as if nothing had happened.
+    Freeze,
+    /// All their work takes a hundred times as long.
+    Slow,
+    /// Only their reducers' work does.
+    SlowReducing,
+    /// They have no room for more output.
+    NoRoom,
+    /// They reach neither the store nor the other nodes.
+    Isolate,
+    /// They reach the other nodes, but not the store.
+    CutFromStore,
+    /// They reach the store, but not the other nodes.
+    CutFromNodes,
+    /// They hear the other nodes, but are not heard.
+    Mute,
+    /// They are heard by the other nodes, but do not hear them.
+    Deafen,
+    /// They are cut off from the node in this seat alone.
+    CutFrom(u32),
+}
+
+impl World {
+    pub(crate) fn plan_faults(&mut self) {
+        self.lurking = self.scenario.faults.clone();
+        self.reach(|moment| moment == Moment::Start);
+    }
+
+    /// Sets off the faults whose moment has come.
+    pub(crate) fn reach(&mut self, has_come: impl Fn(Moment) -> bool) {
+        for fault in self.lurking.extract_if(.., |fault| has_come(fault.moment)).collect::<Vec<_>>() {
+            self.after(fault.delay, move |world| world.strike(&fault));
+        }
+    }
+
+    /// Once the job has ended, even the nodes that were lost for good must let go of it.
+    pub(crate) fn heal_everything(&mut self) {
+        for seat in 0..self.scenario.nodes {
+            self.nodes[seat as usize].ailments = Ailments::default();
+            self.wake(seat);
+            self.restart(seat);
+        }
+    }
+
+    fn strike(&mut self, fault: &Fault) {
+        if self.outcome.ended_at.is_some() {
+            return;
+        }
+        let seats = self.seats_of(&fault.victim);
+        trace!(self, "FAULT {:?} of seats {seats:?} for {:?}", fault.harm, fault.lasts);
+        self.outcome.struck_at.push(self.now);
+        let until = self.now + fault.lasts;
+        self.judge.calm_from = self.judge.calm_from.max(if fault.lasts == FOREVER { self.now } else { until });
+        for &seat in &seats {
+            self.afflict(seat, &seats, fault.harm, until);
+            match fault.harm {
+                Harm::Crash => self.after(fault.lasts, move |world| world.restart(seat)),
+                Harm::Freeze => self.after(fault.lasts, move |world| world.wake(seat)),
+                _ => {}
+            }
+        }
+    }
+
+    fn restart(&mut self, seat: u32) {
+        if self.nodes[seat as usize].process.is_none() {
+            self.start_process(seat);
+        }
+    }
+
+    fn seats_of(&self, victim: &Victim) -> Vec<u32> {
+        let ledger = self.store.ledger();
+        match victim {
+            Victim::Seats(seats) => seats.clone().collect(),
+            Victim::Coordinator => vec![ledger.map_or(0, |ledger| ledger.coordinator.seat)],
+            Victim::Homes(partitions) => {
+                let homes = ledger.iter().flat_map(|ledger| &ledger.homes);
+                homes.filter(|home| partitions.contains(&home.partition)).map(|home| home.node.seat).collect()
+            }
+        }
+    }
+
+    /// The victims of one fault still reach each other.
+    fn afflict(&mut self, seat: u32, victims: &[u32], harm: Harm, until: Time) {
+        let prolong = |end: &mut Time| *end = until.max(*end);
+        let node = &mut self.nodes[seat as usize];
+        let (id, ailments) = (node.id, &mut node.ailments);
+        match harm {
+            Harm::Crash => self.crash(id),
+            Harm::Freeze => prolong(&mut ailments.frozen),
+            Harm::Slow => [&mut ailments.slow_mapping, &mut ailments.slow_reducing].into_iter().for_each(prolong),
+            Harm::SlowReducing => prolong(&mut ailments.slow_reducing),
+            Harm::NoRoom => prolong(&mut ailments.no_room),
+            Harm::Isolate | Harm::CutFromStore => prolong(&mut ailments.no_store),
+            Harm::CutFromNodes | Harm::Mute | Harm::Deafen | Harm::CutFrom(_) => {}
+        }
+        for other in (0..self.scenario.nodes).filter(|other| !victims.contains(other)) {
+            let both_ways = matches!(harm, Harm::Isolate | Harm::CutFromNodes) || harm == Harm::CutFrom(other);
+            if both_ways || harm == Harm::Mute {
+                prolong(self.nodes[seat as usize].ailments.unheard_by.entry(other).or_default());
+            }
+            if both_ways || harm == Harm::Deafen {
+                prolong(self.nodes[other as usize].ailments.unheard_by.entry(seat).or_default());
+            }
+        }
+    }
+}

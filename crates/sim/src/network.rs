@@ -1,0 +1,109 @@
+//! Messages and calls between nodes.
+//!
+//! This promises less than the real exchange does: anything may be lost, repeated or overtaken, and a call that fails
+//! may have been served, or be served later. All that holds is that every call ends, once.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use firstlight_model::NodeId;
+
+use crate::Mark;
+use crate::dice::millis;
+use crate::world::World;
+
+/// A call fails once the other end has been silent for this long.
+const CALL_SILENCE: Duration = millis(2000);
+
+/// The longest that a hazard holds a message up.
+const DELAY_MAX: Duration = millis(3000);
+
+type OnEnd<T> = Box<dyn FnOnce(&mut World, Option<T>)>;
+
+/// A call that has been made, and that [`World::reply`] ends.
+pub(crate) struct Call<T> {
+    caller: NodeId,
+    server: NodeId,
+    on_end: RefCell<Option<OnEnd<T>>>,
+}
+
+impl<T> Call<T> {
+    fn end(&self, world: &mut World, reply: Option<T>) {
+        if let Some(on_end) = self.on_end.take() {
+            on_end(world, reply);
+        }
+    }
+}
+
+impl World {
+    /// Has `to` run `receive`: once, or twice, or never. Says whether it is on its way.
+    pub(crate) fn send(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        receive: impl FnOnce(&mut World) + Clone + 'static,
+    ) -> bool {
+        if self.hazard(self.scenario.hazards.repeat_percent) && self.transmit(from, to, receive.clone()) {
+            self.mark(Mark::MessageRepeated);
+        }
+        self.transmit(from, to, receive)
+    }
+
+    /// Has `server` run `serve`, and then `caller` run `on_end` with the reply, or with none if the call failed.
+    pub(crate) fn call<T: 'static>(
+        &mut self,
+        caller: NodeId,
+        server: NodeId,
+        serve: impl FnOnce(&mut World, Rc<Call<T>>) + Clone + 'static,
+        on_end: impl FnOnce(&mut World, Option<T>) + 'static,
+    ) {
+        let call = Rc::new(Call { caller, server, on_end: RefCell::new(Some(Box::new(on_end))) });
+        let served = call.clone();
+        if self.is_alive(server) && self.send(caller, server, move |world| serve(world, served)) {
+            self.watch(call);
+        } else {
+            self.break_off(call);
+        }
+    }
+
+    pub(crate) fn reply<T: 'static>(&mut self, call: Rc<Call<T>>, reply: Option<T>) {
+        let ended = call.clone();
+        if !self.transmit(call.server, call.caller, move |world| ended.end(world, reply)) {
+            self.break_off(call);
+        }
+    }
+
+    fn transmit(&mut self, from: NodeId, to: NodeId, receive: impl FnOnce(&mut World) + 'static) -> bool {
+        if !self.is_heard(from, to) || self.hazard(self.scenario.hazards.loss_percent) {
+            return false;
+        }
+        let mut delay = self.dice.about(self.scenario.latency);
+        if self.hazard(self.scenario.hazards.delay_percent) {
+            delay += self.dice.up_to(DELAY_MAX);
+        }
+        self.on(to, delay, receive);
+        true
+    }
+
+    fn is_heard(&self, from: NodeId, to: NodeId) -> bool {
+        self.node(from).ailments.unheard_by.get(&to.seat).is_none_or(|&until| until <= self.now)
+    }
+
+    /// A connection may be reset at once, or found dead only by its silence.
+    fn break_off<T: 'static>(&mut self, call: Rc<Call<T>>) {
+        let delay = self.dice.pick(&[millis(1), millis(400), CALL_SILENCE]);
+        self.on(call.caller, delay, move |world| call.end(world, None));
+    }
+
+    fn watch<T: 'static>(&mut self, call: Rc<Call<T>>) {
+        self.on(call.caller, CALL_SILENCE, move |world| {
+            let Call { caller, server, .. } = *call;
+            if !world.is_alive(server) || world.is_frozen(server) || !world.is_heard(server, caller) {
+                call.end(world, None);
+            } else if call.on_end.borrow().is_some() {
+                world.watch(call);
+            }
+        });
+    }
+}

@@ -1,0 +1,160 @@
+//! A machine, and the process on it: its clock, its pace, its lease, and what is wrong with it.
+//!
+//! A crash loses everything that the process held, and the next one has a new incarnation. What ails the machine, such
+//! as a cut cable, outlasts the process.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use firstlight_model::NodeId;
+use firstlight_protocol::Time;
+
+use crate::Scenario;
+use crate::coordinating::Coordinating;
+use crate::dice::{Dice, millis};
+use crate::working::Working;
+use crate::world::{Task, World, trace};
+
+/// How often a node renews its lease, and catches up with the store.
+const BEAT: Duration = millis(400);
+
+/// How many times longer work takes on a node that has been slowed.
+const SLOWDOWN: u32 = 100;
+
+pub(crate) struct Node {
+    pub(crate) id: NodeId,
+    pub(crate) process: Option<Process>,
+    /// What it would have done while it was frozen.
+    pub(crate) backlog: Vec<Task>,
+    pub(crate) ailments: Ailments,
+    clock_offset: Duration,
+    /// How far its clock moves while true time moves a thousand.
+    clock_rate: u32,
+    /// How long work takes here, in percent of the usual.
+    work_percent: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Process {
+    /// The nodes that held leases when it last heard.
+    pub(crate) members: Rc<[NodeId]>,
+    pub(crate) coordinating: Option<Coordinating>,
+    pub(crate) working: Option<Working>,
+    /// Until then, late orders do not start the job again.
+    pub(crate) mourning_until: Time,
+}
+
+/// When each thing that is wrong with a machine ends.
+#[derive(Default)]
+pub(crate) struct Ailments {
+    pub(crate) frozen: Time,
+    pub(crate) slow_mapping: Time,
+    pub(crate) slow_reducing: Time,
+    pub(crate) no_room: Time,
+    pub(crate) no_store: Time,
+    /// By the seat that what it sends does not reach.
+    pub(crate) unheard_by: BTreeMap<u32, Time>,
+}
+
+impl Node {
+    pub(crate) fn new(seat: u32, scenario: &Scenario, dice: &mut Dice) -> Node {
+        Node {
+            id: NodeId { seat, incarnation: 0 },
+            process: None,
+            backlog: Vec::new(),
+            ailments: Ailments::default(),
+            clock_offset: dice.up_to(millis(100_000_000)) * dice.within(0..=1),
+            clock_rate: dice.within(1000 - scenario.drift_per_mille..=1000 + scenario.drift_per_mille),
+            work_percent: dice.within(100..=100 + scenario.unevenness_percent),
+        }
+    }
+}
+
+impl World {
+    pub(crate) fn node(&self, id: NodeId) -> &Node {
+        &self.nodes[id.seat as usize]
+    }
+
+    pub(crate) fn node_mut(&mut self, id: NodeId) -> &mut Node {
+        &mut self.nodes[id.seat as usize]
+    }
+
+    pub(crate) fn process(&mut self, id: NodeId) -> &mut Process {
+        self.node_mut(id).process.as_mut().expect("only a living node runs events")
+    }
+
+    pub(crate) fn is_alive(&self, id: NodeId) -> bool {
+        self.node(id).id == id && self.node(id).process.is_some()
+    }
+
+    pub(crate) fn is_frozen(&self, id: NodeId) -> bool {
+        self.now < self.node(id).ailments.frozen
+    }
+
+    /// The time by the node's own clock.
+    pub(crate) fn clock(&self, id: NodeId) -> Time {
+        self.node(id).clock_offset + self.now * self.node(id).clock_rate / 1000
+    }
+
+    /// How long the node must truly wait for its clock to move on by `span`.
+    pub(crate) fn true_span(&self, id: NodeId, span: Duration) -> Duration {
+        span * 1000 / self.node(id).clock_rate + Duration::from_micros(1)
+    }
+
+    /// How long the node takes over work that usually takes `usual`, if it is slow at that until `slow_until`.
+    pub(crate) fn time_for(&mut self, id: NodeId, usual: Duration, slow_until: Time) -> Duration {
+        let healthy = self.dice.about(usual) * self.node(id).work_percent / 100;
+        (healthy * SLOWDOWN).min(slow_until.saturating_sub(self.now) + healthy)
+    }
+
+    pub(crate) fn start_cluster(&mut self) {
+        for seat in 0..self.scenario.nodes {
+            let id = self.start_process(seat);
+            self.store.renew_lease(self.now, id);
+        }
+        let members = self.store.members(self.now);
+        self.nodes.iter_mut().flat_map(|node| &mut node.process).for_each(|process| process.members = members.clone());
+    }
+
+    pub(crate) fn start_process(&mut self, seat: u32) -> NodeId {
+        let node = &mut self.nodes[seat as usize];
+        node.id.incarnation += 1;
+        let id = node.id;
+        node.process = Some(Process { members: [id].into(), ..Process::default() });
+        trace!(self, "{id} starts");
+        let phase = self.dice.up_to(BEAT);
+        self.on(id, phase, move |world| world.beat(id));
+        id
+    }
+
+    pub(crate) fn crash(&mut self, id: NodeId) {
+        let node = self.node_mut(id);
+        (node.process, node.backlog, node.ailments.frozen) = (None, Vec::new(), Time::ZERO);
+    }
+
+    /// A process that wakes finds all its timers due and all its sockets full, and sees to them in any order.
+    pub(crate) fn wake(&mut self, seat: u32) {
+        let id = self.nodes[seat as usize].id;
+        for task in std::mem::take(&mut self.node_mut(id).backlog) {
+            let delay = self.dice.up_to(millis(2));
+            self.plan(Some(id), delay, task);
+        }
+    }
+
+    fn beat(&mut self, id: NodeId) {
+        self.on(id, BEAT, move |world| world.beat(id));
+        let renew = move |world: &mut World| {
+            world.store.renew_lease(world.now, id);
+            (world.store.members(world.now), world.store.hint)
+        };
+        self.ask_store(id, renew, move |world, view| {
+            let Some((members, hint)) = view else { return };
+            world.on_members(id, members);
+            match hint {
+                Some(named) => world.adopt_if_orphaned(id, named),
+                None => world.end_work(id),
+            }
+        });
+    }
+}

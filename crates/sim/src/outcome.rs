@@ -1,0 +1,124 @@
+//! What came of one run, and of many.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use firstlight_protocol::{Ledger, Time};
+use rayon::prelude::*;
+
+use crate::{Check, Mark, Scenario, Violation};
+
+/// What came of one run. Times are virtual, and count from the job's submission.
+#[derive(Debug, Default)]
+pub struct Outcome {
+    /// The first check that failed.
+    pub violation: Option<Violation>,
+    /// The last ledger that was stored.
+    pub ledger: Option<Ledger>,
+    /// When the job ended.
+    pub ended_at: Option<Time>,
+    /// When each fault struck.
+    pub struck_at: Vec<Time>,
+    /// When the first client was given an answer with more coverage.
+    pub refreshed_at: Vec<Time>,
+    /// When each chunk was mapped, reruns included.
+    pub mapped_at: Vec<Time>,
+    /// How often each thing happened.
+    pub marks: BTreeMap<Mark, u64>,
+    /// How many events ran.
+    pub steps: u64,
+    /// What coordinators spent on taking reports.
+    pub reports: Effort,
+    /// What they spent on being polled.
+    pub polls: Effort,
+}
+
+impl Outcome {
+    /// How often `mark` happened.
+    pub fn count(&self, mark: Mark) -> u64 {
+        self.marks.get(&mark).copied().unwrap_or(0)
+    }
+
+    /// The longest that the first client waited for more coverage.
+    pub fn longest_refresh_gap(&self) -> Duration {
+        let previous = [Time::ZERO].into_iter().chain(self.refreshed_at.iter().copied());
+        self.refreshed_at.iter().zip(previous).map(|(&at, previous)| at - previous).max().unwrap_or_default()
+    }
+}
+
+/// Real time spent on some calls. It is only reported: nothing in a run depends on it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Effort {
+    calls: u32,
+    total: Duration,
+    longest: Duration,
+}
+
+impl Effort {
+    pub(crate) fn add(&mut self, took: Duration) {
+        *self = Effort { calls: self.calls + 1, total: self.total + took, longest: self.longest.max(took) };
+    }
+}
+
+impl fmt::Display for Effort {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} calls, {:.1?} each, at most {:.1?}", self.calls, self.total / self.calls.max(1), self.longest)
+    }
+}
+
+/// What came of a range of seeds.
+#[derive(Default)]
+pub struct Survey {
+    /// The seeds that failed each check.
+    pub violations: BTreeMap<Check, BTreeMap<u64, Violation>>,
+    /// In how many seeds each thing happened.
+    pub marks: BTreeMap<Mark, u64>,
+    seeds: u64,
+    steps: u64,
+    faults: u64,
+}
+
+impl Survey {
+    /// Runs each seed's scenario, on all cores.
+    pub fn of(seeds: Range<u64>) -> Survey {
+        seeds.into_par_iter().map(Survey::of_one).reduce(Survey::default, Survey::merge)
+    }
+
+    fn of_one(seed: u64) -> Survey {
+        let Outcome { violation, marks, steps, struck_at, .. } = Scenario::random(seed).run();
+        Survey {
+            violations: violation.map(|violation| (violation.check, [(seed, violation)].into())).into_iter().collect(),
+            marks: marks.into_keys().map(|mark| (mark, 1)).collect(),
+            seeds: 1,
+            steps,
+            faults: struck_at.len() as u64,
+        }
+    }
+
+    fn merge(mut self, other: Survey) -> Survey {
+        other.violations.into_iter().for_each(|(check, seeds)| self.violations.entry(check).or_default().extend(seeds));
+        other.marks.into_iter().for_each(|(mark, seeds)| *self.marks.entry(mark).or_default() += seeds);
+        Survey {
+            seeds: self.seeds + other.seeds,
+            steps: self.steps + other.steps,
+            faults: self.faults + other.faults,
+            ..self
+        }
+    }
+}
+
+impl fmt::Display for Survey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{} seeds, {} steps, {} faults that struck a running job", self.seeds, self.steps, self.faults)?;
+        for mark in Mark::ALL {
+            writeln!(f, "{:>9} {mark:?}", self.marks.get(mark).unwrap_or(&0))?;
+        }
+        for (check, seeds) in &self.violations {
+            writeln!(f, "FAILED {check:?} in {} of {} seeds", seeds.len(), self.seeds)?;
+            seeds.iter().take(10).try_for_each(|(seed, violation)| writeln!(f, "  seed {seed}: {violation}"))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,259 @@
+//! Everything that decides a run, and how a seed draws it.
+//!
+//! Each seed turns on only some kinds of trouble. With all of them always on, the job would seldom get far enough for
+//! the late ones to matter.
+
+use std::time::Duration;
+
+use firstlight_model::{BlockId, Partition};
+use firstlight_protocol::Time;
+
+use crate::dice::{Dice, millis};
+use crate::working::HUGE;
+use crate::{FOREVER, Fault, Harm, Moment, Victim};
+
+/// A cluster, a job, and what befalls them.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Decides the order of the scan, and every draw during the run.
+    pub seed: u64,
+    /// The size of the cluster.
+    pub nodes: u32,
+    /// How many chunks a node maps at once.
+    pub threads: u32,
+    /// How many clients watch.
+    pub clients: u32,
+    /// The job's maps.
+    pub maps: u32,
+    /// The chunks in all of them.
+    pub chunks: u32,
+    /// Its partitions.
+    pub reducers: u32,
+    /// Its refresh period.
+    pub every: Duration,
+    /// Whether it has no early answers.
+    pub blocking: bool,
+    /// Whether its chunks' output is large.
+    pub bulky: bool,
+    /// The coverage at which its estimate is good.
+    pub settled_percent: u32,
+    /// The coverage at which its estimate is all that was asked for.
+    pub sufficient_percent: Option<u32>,
+    /// When its clients begin to cancel it.
+    pub cancel_at: Option<Time>,
+    /// The usual time to map a chunk.
+    pub map_time: Duration,
+    /// The usual time to evaluate a partition, finish an answer or serve kept runs. A slice takes a quarter of it.
+    pub reduce_time: Duration,
+    /// The usual time from one node to another.
+    pub latency: Duration,
+    /// The usual time to the store and back.
+    pub store_latency: Duration,
+    /// How much longer than usual the slowest healthy node takes.
+    pub unevenness_percent: u32,
+    /// How much a clock may run fast or slow.
+    pub drift_per_mille: u32,
+    /// A block that takes a hundred times as long, on any node.
+    pub huge_block: Option<BlockId>,
+    /// A partition that does.
+    pub huge_partition: Option<Partition>,
+    /// Whether every node always lacks room, so that it maps only while it holds nothing uncommitted.
+    pub cramped: bool,
+    /// How many kept runs are evicted, and checkpoints lost.
+    pub eviction_percent: u32,
+    /// What fails wherever it is tried.
+    pub poison: Option<Poison>,
+    /// What goes wrong by chance.
+    pub hazards: Hazards,
+    /// What goes wrong by plan.
+    pub faults: Vec<Fault>,
+}
+
+/// Work that can never succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Poison {
+    /// Mapping this block.
+    Block(BlockId),
+    /// Evaluating this partition at the last cut.
+    Partition(Partition),
+    /// Making the last answer.
+    Finishing,
+}
+
+/// The chances of small mishaps.
+#[derive(Clone, Debug, Default)]
+pub struct Hazards {
+    /// When they all cease.
+    pub until: Time,
+    /// That a message, a call or a reply is lost.
+    pub loss_percent: u32,
+    /// That a message or a call arrives twice.
+    pub repeat_percent: u32,
+    /// That one is held up for seconds.
+    pub delay_percent: u32,
+    /// That a request to the store times out, and yet takes effect, before that or after.
+    pub store_doubt_percent: u32,
+    /// That mapping a chunk, reading or storing a slice, or evaluating a partition fails.
+    pub failure_percent: u32,
+    /// That a client goes to another node for no reason, each half second.
+    pub reattach_percent: u32,
+}
+
+impl Scenario {
+    /// A job of about twenty seconds on eight nodes, to which nothing happens. Stories start from this.
+    pub fn calm(seed: u64) -> Scenario {
+        Scenario {
+            seed,
+            nodes: 8,
+            threads: 2,
+            clients: 1,
+            maps: 64,
+            chunks: 3200,
+            reducers: 4,
+            every: millis(1000),
+            blocking: false,
+            bulky: false,
+            settled_percent: 5,
+            sufficient_percent: None,
+            cancel_at: None,
+            map_time: millis(100),
+            reduce_time: millis(20),
+            latency: millis(1),
+            store_latency: millis(5),
+            unevenness_percent: 10,
+            drift_per_mille: 1,
+            huge_block: None,
+            huge_partition: None,
+            cramped: false,
+            eviction_percent: 0,
+            poison: None,
+            hazards: Hazards::default(),
+            faults: Vec::new(),
+        }
+    }
+
+    /// The scenario that `seed` stands for.
+    pub fn random(seed: u64) -> Scenario {
+        let dice = &mut Dice::new(seed);
+        let (nodes, threads, reducers) = (dice.within(1..=12), dice.within(1..=3), dice.pick(&[1, 1, 2, 3, 4, 7]));
+        let chunks = if dice.percent(10) { dice.within(0..=3) } else { dice.within(4..=120) };
+        let length = millis(dice.pick(&[50, 1000, 3000, 6000, 10_000]));
+        let blocking = dice.percent(15);
+        let any_block = |dice: &mut Dice| dice.within(0..=chunks.saturating_sub(1));
+        let poisons = [Poison::Block(any_block(dice)), Poison::Partition(reducers - 1), Poison::Finishing];
+        let map_time = length / chunks.div_ceil(nodes * threads).max(4);
+        let mut scenario = Scenario {
+            seed,
+            nodes,
+            threads,
+            clients: dice.within(1..=3),
+            maps: dice.within(1..=2 * nodes + 2),
+            chunks,
+            reducers,
+            every: millis(dice.pick(&[100, 500, 1000, 1000, 3000])),
+            blocking,
+            bulky: dice.percent(30),
+            settled_percent: dice.pick(&[0, 10, 50, 100]),
+            sufficient_percent: (!blocking && dice.percent(4)).then(|| dice.within(1..=99)),
+            cancel_at: dice.percent(6).then(|| dice.up_to(2 * length)),
+            map_time,
+            reduce_time: millis(dice.pick(&[1, 10, 50, 200])),
+            latency: Duration::from_micros(dice.pick(&[100, 1000, 20_000])),
+            store_latency: millis(dice.pick(&[1, 10, 100])),
+            unevenness_percent: dice.pick(&[0, 20, 200]),
+            drift_per_mille: dice.pick(&[0, 1, 200]),
+            huge_block: (dice.percent(10) && map_time < millis(300)).then(|| any_block(dice)),
+            huge_partition: None,
+            cramped: dice.percent(5),
+            eviction_percent: dice.pick(&[0, 0, 30, 100]),
+            poison: (chunks > 0 && dice.percent(3)).then(|| dice.pick(&poisons)),
+            hazards: Hazards::random(dice, length),
+            faults: Vec::new(),
+        };
+        scenario.huge_partition = (dice.percent(5) && scenario.reduce_time <= millis(50)).then_some(reducers - 1);
+        scenario.faults = (0..dice.pick(&[0, 1, 1, 2, 3, 5, 8])).map(|_| scenario.random_fault(dice, length)).collect();
+        if nodes >= 3 && dice.percent(20) {
+            scenario.faults.push(scenario.random_lasting_fault(dice, length));
+        }
+        scenario
+    }
+
+    fn random_fault(&self, dice: &mut Dice, length: Duration) -> Fault {
+        use Harm::*;
+        let (moment, delay_max) = match dice.within(0..=9) {
+            0..=2 => (Moment::Start, length * 3 / 2),
+            3..=5 => (Moment::Coverage(dice.within(0..=100)), dice.pick(&[self.store_latency, millis(500)])),
+            6 => (Moment::Coverage(100), self.store_latency + 2 * self.reduce_time),
+            7..=8 => (Moment::Recovery, dice.pick(&[self.store_latency, millis(300), millis(2000)])),
+            _ => (Moment::FinalCommit, self.store_latency / 2),
+        };
+        let (seat, partition) = (dice.within(0..=self.nodes - 1), dice.within(0..=self.reducers - 1));
+        let victim = match dice.within(0..=9) {
+            0..=2 => Victim::Coordinator,
+            3..=4 => Victim::Homes(partition..partition + 1),
+            5..=6 => Victim::Seats(seat..seat + 1),
+            7..=8 => Victim::Seats(seat..dice.within(seat + 1..=self.nodes)),
+            _ => Victim::Seats(0..self.nodes),
+        };
+        let cut = CutFrom(dice.within(0..=self.nodes - 1));
+        let harm = dice.pick(&[
+            Crash,
+            Crash,
+            Crash,
+            Freeze,
+            Freeze,
+            Slow,
+            SlowReducing,
+            NoRoom,
+            Isolate,
+            CutFromStore,
+            CutFromNodes,
+            Mute,
+            Deafen,
+            cut,
+        ]);
+        let lasts_max = millis(dice.pick(&[500, 5000, 5000, 15_000]));
+        Fault { moment, delay: dice.up_to(delay_max), victim, harm, lasts: dice.up_to(lasts_max) }
+    }
+
+    /// Harm to one node that never heals, so that waiting it out is no way to finish.
+    fn random_lasting_fault(&self, dice: &mut Dice, length: Duration) -> Fault {
+        use Harm::*;
+        let (seat, cut) = (dice.within(0..=self.nodes - 1), CutFrom(dice.within(0..=self.nodes - 1)));
+        Fault {
+            victim: if dice.percent(40) { Victim::Coordinator } else { Victim::Seats(seat..seat + 1) },
+            harm: dice.pick(&[Crash, Freeze, Isolate, CutFromStore, CutFromNodes, Mute, Deafen, cut]),
+            lasts: FOREVER,
+            ..self.random_fault(dice, length)
+        }
+    }
+
+    /// How long the job may take once its faults are over: time to notice them and take the job over a few times, and
+    /// for one slow node to do all of the work twice.
+    pub(crate) fn time_allowed(&self) -> Duration {
+        let size = |is_huge: bool| if is_huge { HUGE } else { 1 };
+        let mapping = self.map_time * (self.chunks.div_ceil(self.threads) + size(self.huge_block.is_some()));
+        let answering = self.reduce_time * 3 * size(self.huge_partition.is_some()) + 2 * self.store_latency;
+        // With no room, each chunk waits for the one before it to be committed.
+        let waiting =
+            if self.cramped { (self.map_time + answering + 4 * self.every) * self.chunks } else { Time::ZERO };
+        millis(30_000) + (2 * mapping + 4 * answering + waiting) * (100 + self.unevenness_percent) / 100
+    }
+}
+
+impl Hazards {
+    fn random(dice: &mut Dice, length: Duration) -> Hazards {
+        if dice.percent(30) {
+            return Hazards::default();
+        }
+        Hazards {
+            until: dice.up_to(2 * length + millis(5000)),
+            loss_percent: dice.pick(&[0, 0, 2, 10, 40]),
+            repeat_percent: dice.pick(&[0, 5, 30]),
+            delay_percent: dice.pick(&[0, 2, 20]),
+            store_doubt_percent: dice.pick(&[0, 0, 5, 30]),
+            failure_percent: dice.pick(&[0, 0, 0, 1, 5, 40]),
+            reattach_percent: dice.pick(&[0, 10, 50]),
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Virtual time, and the events that wait in it.
+//!
+//! Invariant: events run one at a time, by their time and then in the order in which they were planned. An event that
+//! belongs to a node runs only in that life of it: never after a crash, and during a freeze not until it wakes.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use firstlight_model::{NodeId, Scan};
+use firstlight_protocol::{Terms, Time};
+
+use crate::checks::Judge;
+use crate::clients::Client;
+use crate::data::Heap;
+use crate::dice::Dice;
+use crate::node::Node;
+use crate::store::Store;
+use crate::{Check, Fault, Mark, Outcome, Scenario};
+
+/// Prints a line of the trace, if the run has one.
+macro_rules! trace {
+    ($world:expr, $($line:tt)*) => {
+        if $world.tracing {
+            println!("{:>10.4}  {}", $world.now.as_secs_f64(), format_args!($($line)*));
+        }
+    };
+}
+pub(crate) use trace;
+
+pub(crate) type Task = Box<dyn FnOnce(&mut World)>;
+
+pub(crate) struct World {
+    pub(crate) scenario: Scenario,
+    pub(crate) terms: Arc<Terms>,
+    pub(crate) now: Time,
+    pub(crate) dice: Dice,
+    pub(crate) heap: Heap,
+    /// By seat.
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) store: Store,
+    pub(crate) clients: Vec<Client>,
+    /// The faults that wait for the job to reach their moment.
+    pub(crate) lurking: Vec<Fault>,
+    pub(crate) judge: Judge,
+    pub(crate) outcome: Outcome,
+    pub(crate) tracing: bool,
+    events: BinaryHeap<Event>,
+    events_planned: u64,
+}
+
+struct Event {
+    at: Time,
+    number: u64,
+    node: Option<NodeId>,
+    task: Task,
+}
+
+impl Scenario {
+    /// Runs the job until it has ended and all is freed, or until a check fails.
+    pub fn run(&self) -> Outcome {
+        World::new(self.clone(), false).run()
+    }
+
+    /// The same run, printing what happens.
+    pub fn trace(&self) -> Outcome {
+        World::new(self.clone(), true).run()
+    }
+}
+
+impl World {
+    fn new(scenario: Scenario, tracing: bool) -> World {
+        let Scenario { seed, maps, chunks, reducers, every, blocking, .. } = scenario;
+        let terms = Arc::new(Terms { scan: Scan::new(seed, maps, 0..chunks), reducers, every, blocking });
+        let mut dice = Dice::new(!seed);
+        World {
+            now: Time::ZERO,
+            heap: Heap::default(),
+            nodes: (0..scenario.nodes).map(|seat| Node::new(seat, &scenario, &mut dice)).collect(),
+            store: Store::default(),
+            clients: Vec::new(),
+            lurking: Vec::new(),
+            judge: Judge::new(&scenario, &terms),
+            outcome: Outcome::default(),
+            events: BinaryHeap::new(),
+            events_planned: 0,
+            scenario,
+            terms,
+            dice,
+            tracing,
+        }
+    }
+
+    fn run(mut self) -> Outcome {
+        let run = catch_unwind(AssertUnwindSafe(|| {
+            self.start_cluster();
+            self.submit();
+            self.start_clients();
+            self.plan_faults();
+            while self.outcome.violation.is_none() && !self.is_at_rest() {
+                self.step();
+                self.check_progress();
+            }
+        }));
+        if let Err(panic) = run {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            self.violate(Check::Assertion, text.unwrap_or("a panic").to_owned());
+        }
+        self.outcome.ledger = self.store.ledger().map(|ledger| (**ledger).clone());
+        self.outcome
+    }
+
+    fn step(&mut self) {
+        let Event { at, node, task, .. } = self.events.pop().expect("leases are renewed for ever");
+        self.now = at;
+        self.outcome.steps += 1;
+        match node {
+            Some(id) if !self.is_alive(id) => {}
+            Some(id) if self.is_frozen(id) => self.node_mut(id).backlog.push(task),
+            _ => task(self),
+        }
+    }
+
+    /// Plans something that happens outside every node.
+    pub(crate) fn after(&mut self, delay: Duration, task: impl FnOnce(&mut World) + 'static) {
+        self.plan(None, delay, Box::new(task));
+    }
+
+    /// Plans something that `node` does.
+    pub(crate) fn on(&mut self, node: NodeId, delay: Duration, task: impl FnOnce(&mut World) + 'static) {
+        self.plan(Some(node), delay, Box::new(task));
+    }
+
+    pub(crate) fn plan(&mut self, node: Option<NodeId>, delay: Duration, task: Task) {
+        self.events_planned += 1;
+        self.events.push(Event { at: self.now + delay, number: self.events_planned, node, task });
+    }
+
+    /// Whether one of the scenario's hazards strikes now.
+    pub(crate) fn hazard(&mut self, percent: u32) -> bool {
+        self.now < self.scenario.hazards.until && self.dice.percent(percent)
+    }
+
+    pub(crate) fn mark(&mut self, mark: Mark) {
+        *self.outcome.marks.entry(mark).or_default() += 1;
+    }
+}
+
+/// The earliest event is the greatest, so that the heap gives it first.
+impl Ord for Event {
+    fn cmp(&self, other: &Event) -> Ordering {
+        (other.at, other.number).cmp(&(self.at, self.number))
+    }
+}
+
+impl PartialOrd for Event {
+    fn partial_cmp(&self, other: &Event) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Event {
+    fn eq(&self, other: &Event) -> bool {
+        self.number == other.number
+    }
+}
+
+impl Eq for Event {}
