@@ -6,6 +6,7 @@ use firstlight_model::Plan;
 use super::error::Result;
 use super::language::Query;
 use super::operators::Operator;
+use super::outlook::Outlook;
 use super::shape::Shape;
 
 pub(super) fn describe(query: &Query, plan: &Plan) -> Result<String> {
@@ -36,7 +37,26 @@ pub(super) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     lines.push("\nCoordinator\n  Merge the reducers' output".to_owned());
     lines.extend(shape.on_coordinator.iter().flat_map(step));
 
+    lines.push("\nEarly answers".to_owned());
+    lines.extend(early_answers(&shape, &Outlook::new(&shape, &query.columns)?, plan));
     Ok(lines.join("\n"))
+}
+
+fn early_answers(shape: &Shape, outlook: &Outlook, plan: &Plan) -> Vec<String> {
+    if plan.options.blocking {
+        return vec!["  None: this is a blocking run".to_owned()];
+    }
+    let mut lines = Vec::new();
+    let estimated: Vec<&str> = outlook.estimated().collect();
+    if shape.is_estimated() && plan.observed_ranks > 0 && !estimated.is_empty() {
+        lines.push(format!("  Estimated, with intervals wherever honest ones exist: {}", estimated.join(", ")));
+    } else if shape.is_estimated() && plan.observed_ranks > 0 {
+        lines.push("  Sums and counts are scaled up".to_owned());
+    } else {
+        lines.push("  The result so far, not scaled up".to_owned());
+    }
+    lines.extend(outlook.hopeless.iter().map(|(name, why)| format!("  No interval for {name}: {why}")));
+    lines
 }
 
 /// An operator, and under it whatever it reads whole.

@@ -4,13 +4,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, DurationMicrosecondType, Float64Type, Int64Type, TimeUnit, UInt64Type};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use firstlight_model::api::Column;
 use serde_json::value::RawValue;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use super::error::{Error, Result};
 use super::operators::Rows;
@@ -36,6 +36,15 @@ pub(super) fn rows(columns: &[Column], rows: &Rows) -> Result<Box<RawValue>> {
     }
     text.push(']');
     RawValue::from_string(text).map_err(unwritable)
+}
+
+/// An array with an object for each of `count` rows, which has `[low, high]` for each cell with an interval.
+pub(super) fn intervals(bounds: &[(&str, [&Float64Array; 2])], count: usize) -> Result<Box<RawValue>> {
+    let of_row = |row| {
+        let known = bounds.iter().filter(|(_, [low, high])| low.is_valid(row) && high.is_valid(row));
+        known.map(|(name, [low, high])| ((*name).to_owned(), json!([low.value(row), high.value(row)]))).collect()
+    };
+    serde_json::value::to_raw_value(&(0..count).map(of_row).collect::<Vec<Map<_, _>>>()).map_err(unwritable)
 }
 
 fn unwritable(error: impl std::fmt::Display) -> Error {

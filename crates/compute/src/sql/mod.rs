@@ -19,6 +19,7 @@ mod language;
 mod lineage;
 mod mapper;
 mod operators;
+mod outlook;
 mod program;
 mod reducer;
 mod route;

@@ -14,9 +14,13 @@ use super::json;
 use super::language::Query;
 use super::mapper::Mapper;
 use super::operators::whole;
+use super::outlook::{self, Outlook};
 use super::reducer::{Listing, Reducer, Share};
 use super::shape::Shape;
+use crate::estimate::Estimator;
 use crate::{Finished, Mapped, Page, Pages, Precision, Program, Reach};
+
+const NOTHING_YET: &str = "no row has qualified yet";
 
 pub(super) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
     let columns = query.columns;
@@ -28,10 +32,19 @@ pub(super) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
             "This node plans the query differently from the one that took it; run one version everywhere".into(),
         )
     })?;
+    let estimator = match shape.is_estimated() && !plan.options.blocking {
+        true => {
+            let table = shape.route.table.clone();
+            Some(Estimator::new(plan, move |block| table.weight(block), outlook::clues(&shape)?))
+        }
+        false => None,
+    };
     Ok(Arc::new(Sampled {
         mapper: Mapper::new(&shape, plan)?,
         reducer: Reducer::new(&shape)?,
         finisher: Finisher::new(&shape)?,
+        outlook: Outlook::new(&shape, &columns)?,
+        estimator,
         receipt: plan.options.receipt,
         columns,
     }))
@@ -43,6 +56,9 @@ struct Sampled {
     mapper: Mapper,
     reducer: Reducer,
     finisher: Finisher,
+    outlook: Outlook,
+    /// Without one, early answers are the result so far.
+    estimator: Option<Estimator>,
     receipt: bool,
 }
 
@@ -61,7 +77,13 @@ impl Program for Sampled {
 
     fn reduce(&self, state: Pages<'_>, reach: &Reach) -> crate::Result<Bytes> {
         let grouping = &self.mapper.grouping;
-        self.reducer.plain(grouping, state, reach.complete)?.to_bytes()
+        let share = match self.estimator.as_ref().filter(|_| !reach.complete) {
+            Some(estimator) => {
+                self.reducer.scaled(grouping, state, (&self.outlook, &estimator.at(reach)?), self.receipt)?
+            }
+            None => self.reducer.plain(grouping, state, reach.complete)?,
+        };
+        share.to_bytes()
     }
 
     fn finish(&self, partitions: &[Bytes], reach: &Reach) -> crate::Result<Finished> {
@@ -82,12 +104,24 @@ impl Sampled {
     }
 
     fn early_answer(&self, shares: &[Share]) -> Result<Finished> {
-        let shown = self.merge(shares, |share| &share.plain, false)?;
-        let so_far = exact(&self.columns, &shown)?;
+        let plain = || self.merge(shares, |share| &share.plain, false);
+        let shown = if self.estimator.is_some() { self.merge(shares, |share| &share.scaled, false)? } else { plain()? };
+
+        let mut no_interval = self.outlook.hopeless.clone();
+        for (place, name) in self.outlook.estimated().enumerate() {
+            if let Some(reason) = shares.iter().filter_map(|share| *share.reasons.get(place)?).min() {
+                no_interval.insert(name.to_owned(), reason.to_string());
+            } else if shares.iter().all(|share| share.groups == 0) {
+                no_interval.insert(name.to_owned(), NOTHING_YET.to_owned());
+            }
+        }
         Ok(Finished {
-            unscaled_rows: self.receipt.then(|| so_far.rows.clone()),
-            precision: Precision::Settled,
-            ..so_far
+            row_count: shown.row_count as u64,
+            rows: json::rows(&self.columns, &shown.rows)?,
+            intervals: Some(json::intervals(&self.outlook.bounds(&shown.rows), shown.rows.count)?),
+            no_interval,
+            unscaled_rows: self.receipt.then(|| json::rows(&self.columns, &plain()?.rows)).transpose()?,
+            precision: self.outlook.precision(&shown.rows),
         })
     }
 }

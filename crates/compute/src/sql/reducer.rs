@@ -2,6 +2,12 @@
 //!
 //! Invariant: the state is read once, a page at a time, and only rows that can appear in the answer are held.
 
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch, UInt32Array};
+use arrow::compute::{sort_to_indices, take};
+use arrow::datatypes::UInt32Type;
+use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
@@ -10,9 +16,11 @@ use serde::{Deserialize, Serialize};
 
 use super::error::Result;
 use super::operators::{Grouping, Pipeline, Rows};
+use super::outlook::Outlook;
 use super::shape::Shape;
-use super::shortlist::Shortlist;
-use crate::Pages;
+use super::shortlist::{Contest, Shortlist};
+use crate::estimate::{Reason, Sample};
+use crate::{Page, Pages};
 
 /// What a reducer sends to the coordinator.
 #[derive(Default, Serialize, Deserialize)]
@@ -21,6 +29,10 @@ pub(super) struct Share {
     pub groups: usize,
     /// The rows so far, as they are: an exact answer's, or a receipt's. Under a second aggregate, its state.
     pub plain: Listing,
+    /// The same scaled up, carrying their intervals.
+    pub scaled: Listing,
+    /// For each estimated column, why some cells have no interval.
+    pub reasons: Vec<Option<Reason>>,
 }
 
 impl Share {
@@ -99,6 +111,49 @@ impl Reducer {
             }
             None => Listing::new(best.offered, best.into_rows()?)?,
         };
-        Ok(Share { groups, plain })
+        Ok(Share { groups, plain, ..Share::default() })
+    }
+
+    /// The share of an estimate, and of its receipt if one is wanted.
+    pub(super) fn scaled(
+        &self,
+        grouping: &Grouping,
+        state: Pages<'_>,
+        (outlook, sample): (&Outlook, &Sample<'_>),
+        receipt: bool,
+    ) -> Result<Share> {
+        let (mut groups, mut best, mut best_plain) = (0, self.shortlist.start(false), self.shortlist.start(false));
+        for page in state {
+            let page = page?;
+            groups += page.rows();
+            let (keys, values) = sample.evaluate(&grouping.aggregation, &page)?;
+            self.offer_with_state(Rows::new([keys, values].concat(), page.rows()), &page, &mut best)?;
+            if receipt {
+                self.pipeline.run(grouping.evaluate(&page)?, &mut |rows| best_plain.offer(rows, Ok))?;
+            }
+        }
+
+        let (offered, mut reasons) = (best.offered, Vec::new());
+        let mut survivors = best.into_rows()?;
+        if let Some(rows) = &mut survivors {
+            *rows = rows.take(&sort_to_indices(&rows.carried[0], None, None)?)?;
+            let state = RecordBatch::try_new(grouping.aggregation.schema().clone(), std::mem::take(&mut rows.carried))?;
+            let selection = outlook.selection(groups, offered > rows.count);
+            (rows.carried, reasons) =
+                outlook.intervals(sample, &grouping.aggregation, &Page::new(state), &selection)?;
+        }
+        let plain = Listing::new(best_plain.offered, best_plain.into_rows()?)?;
+        Ok(Share { groups, plain, scaled: Listing::new(offered, survivors)?, reasons })
+    }
+
+    /// Those of the page's `groups` that stay in the contest carry their rows of state, for their intervals.
+    fn offer_with_state(&self, mut groups: Rows, page: &Page, best: &mut Contest<'_>) -> Result<()> {
+        groups.carried.push(Arc::new(UInt32Array::from_iter_values(0..page.rows() as u32)));
+        let attach_state = |rows: Rows| {
+            let places = rows.carried[0].as_primitive::<UInt32Type>();
+            let state = page.batch().columns().iter().map(|column| take(column, places, None));
+            Ok(Rows { carried: state.collect::<Result<_, ArrowError>>()?, ..rows })
+        };
+        self.pipeline.run(groups, &mut |rows| best.offer(rows, attach_state))
     }
 }

@@ -14,7 +14,7 @@ use super::route::Route;
 use super::shape::{Shape, whole_routes};
 use super::shortlist::Shortlist;
 use super::{Request, Tables};
-use crate::Page;
+use crate::{Page, estimate};
 
 const MAPS_FOR_A_NODE: u32 = 15;
 const MOST_REDUCERS: u32 = 200;
@@ -84,7 +84,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     let wanted = (forecast.state_bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
     plan.reducers = options.reducers.unwrap_or(wanted.min(request.threads).min(MOST_REDUCERS)).max(1);
     if estimable && shape.is_estimated() && !options.blocking {
-        plan.observed_ranks = ((1 << 18) / forecast.groups_in_a_block.max(1)) as u32;
+        plan.observed_ranks = estimate::observed_ranks(forecast.groups_in_a_block);
     }
     Ok(plan)
 }

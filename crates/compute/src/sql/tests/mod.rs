@@ -1,6 +1,7 @@
 //! Queries run through `plan`, `load` and `Program`, as a node runs them.
 
 mod answers;
+mod early;
 mod planning;
 mod repeatable;
 

@@ -1,0 +1,84 @@
+//! Early answers: what is scaled, what gets an interval, and receipts.
+
+use firstlight_model::Options;
+use serde_json::{Value, json};
+
+use super::{BLOCKS, ROWS, Warehouse, at, parse};
+use crate::{Finished, Precision};
+
+fn halfway(sql: &str, reducers: u32) -> Finished {
+    let warehouse = Warehouse::new();
+    let options = Options { reducers: Some(reducers), receipt: true, ..Options::default() };
+    warehouse.answer(&warehouse.plan(sql, options).unwrap(), BLOCKS / 2).unwrap()
+}
+
+/// Each row with its intervals.
+fn cells(answer: &Finished) -> Vec<(Value, Value)> {
+    let list = |json| serde_json::from_value::<Vec<Value>>(parse(json)).unwrap();
+    let (rows, intervals) = (list(&answer.rows), list(answer.intervals.as_ref().unwrap()));
+    assert_eq!(rows.len(), intervals.len());
+    rows.into_iter().zip(intervals).collect()
+}
+
+fn brackets(interval: &Value, value: &Value) -> bool {
+    let [low, high, value] = [&interval[0], &interval[1], value].map(|number| number.as_f64().unwrap());
+    low <= value && value <= high && high - low < 0.2 * value
+}
+
+#[test]
+fn counts_are_scaled_and_the_receipt_is_not() {
+    let answer =
+        halfway("SELECT depot, count(*) AS n, sum(kg) / count(kg) AS mean, max(kg) AS most FROM scans GROUP BY 1", 3);
+    let receipt = parse(answer.unscaled_rows.as_ref().unwrap());
+    assert_eq!(receipt.as_array().unwrap().iter().map(|row| row["n"].as_u64().unwrap()).sum::<u64>(), ROWS / 2);
+    for (row, intervals) in cells(&answer) {
+        assert!(
+            brackets(&intervals["n"], &row["n"]) && brackets(&intervals["mean"], &row["mean"]),
+            "{row} {intervals}"
+        );
+        assert_eq!(intervals.as_object().unwrap().len(), 2);
+    }
+    let estimate = cells(&answer)[0].0["n"].as_f64().unwrap();
+    assert!((estimate / at("a") as f64 - 1.0).abs() < 0.05);
+    assert_eq!(answer.no_interval.keys().collect::<Vec<_>>(), ["most"]);
+}
+
+#[test]
+fn intervals_follow_their_rows_through_joins_windows_and_sorts() {
+    let answer = halfway(
+        "SELECT region, 2 * n AS twice, n / sum(n) OVER () AS share
+         FROM depots LEFT JOIN (SELECT depot, count(*) AS n FROM scans GROUP BY 1) USING (depot) ORDER BY n, region",
+        3,
+    );
+    let cells = cells(&answer);
+    assert_eq!(cells.len(), 5);
+    for (row, intervals) in &cells[..3] {
+        assert!(brackets(&intervals["twice"], &row["twice"]) && intervals.get("share").is_none(), "{row} {intervals}");
+    }
+    assert_eq!(cells[3].1, json!({}), "no scans were joined to this depot");
+    assert!(answer.no_interval["share"].contains("several groups"));
+}
+
+#[test]
+fn having_sees_scaled_values() {
+    let answer = halfway(&format!("SELECT depot FROM scans GROUP BY 1 HAVING count(*) > {}", ROWS * 3 / 10), 2);
+    assert_eq!(parse(&answer.rows), json!([{"depot": "a"}]));
+    assert_eq!(parse(answer.unscaled_rows.as_ref().unwrap()), json!([]));
+}
+
+#[test]
+fn an_aggregate_of_aggregates_is_shown_so_far() {
+    let answer = halfway("SELECT sum(n) AS total FROM (SELECT id // 10, count(*) AS n FROM scans GROUP BY 1)", 3);
+    assert_eq!(cells(&answer), [(json!({"total": ROWS / 2}), json!({}))]);
+    assert!(answer.no_interval.contains_key("total"));
+    assert_eq!(answer.precision, Precision::Settled);
+}
+
+#[test]
+fn an_estimate_shows_its_first_ten_thousand_rows() {
+    let [one, many] =
+        [1, 5].map(|reducers| halfway("SELECT id, count(*) FROM scans GROUP BY 1 ORDER BY id DESC OFFSET 7", reducers));
+    assert_eq!((one.row_count, cells(&one).len()), (ROWS / 2 - 7, 10_000));
+    assert!(cells(&one).iter().map(|(row, _)| row["id"].as_i64()).rev().is_sorted());
+    assert_eq!((one.row_count, one.rows.get()), (many.row_count, many.rows.get()));
+}
