@@ -1,24 +1,165 @@
-//! The `firstlight` command.
+//! The `firstlight` command: the node itself, and everything that people do with nodes.
+//!
+//! Results go to standard output, and all else to standard error. The exit code is 0 for success, 1 for an error, 2 for
+//! a command that is not understood, and 130 if Ctrl-C cut the work short.
 
+mod catalog;
+mod cluster;
+mod connect;
+mod demo;
 mod generate;
+mod jobs;
+mod machine;
+mod node;
+mod output;
+mod query;
+mod signals;
 
-use std::ops::ControlFlow;
+use std::io;
+use std::process::ExitCode;
 
+use anyhow::Result;
 use clap::Parser;
+use firstlight_model::api::Event;
+use tokio::runtime;
+
+use crate::connect::Remote;
+use crate::output::Format;
+use crate::query::Query;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A pipelined MapReduce engine: estimates at once, which tighten until they are exact.
+/// SQL over big tables, with estimates at once that tighten until they are exact.
 #[derive(Parser)]
-#[command(name = "firstlight", version)]
+#[command(name = "firstlight", version, max_term_width = 120)]
+#[command(after_help = "Start here:
+  firstlight demo
+  firstlight sql --table scans=data/scans \"SELECT depot, count(*) FROM scans GROUP BY depot\"")]
 enum Command {
+    /// Run a query, and watch its estimates tighten. Ctrl-C stops it and keeps the last one
+    #[command(after_help = "Examples:
+  firstlight sql --table scans=data/scans \"SELECT depot, count(*) FROM scans GROUP BY depot\"
+  firstlight sql --cluster http://127.0.0.1:7401 --until-error 2% \"SELECT avg(charge) FROM scans\"
+  firstlight sql --format csv - < report.sql > report.csv")]
+    Sql {
+        /// How to print the answers
+        #[arg(long, value_enum, default_value_t = Format::Table)]
+        format: Format,
+        #[command(flatten)]
+        query: Query,
+    },
+    /// Show how a query would run, without running it
+    Explain(Query),
+    /// Attach to a job, and show what `sql` would. Ctrl-C leaves it running
+    Watch {
+        /// Its id, from `firstlight jobs`
+        job: String,
+        #[command(flatten)]
+        remote: Remote,
+        /// How to print the answers
+        #[arg(long, value_enum, default_value_t = Format::Table)]
+        format: Format,
+    },
+    /// List a cluster's jobs
+    Jobs(Remote),
+    /// Stop a job at its last estimate
+    Cancel {
+        /// Its id, from `firstlight jobs`
+        job: String,
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// Add and list a cluster's tables
+    #[command(subcommand)]
+    Table(catalog::Command),
+    /// Start, end and look at a cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Run one node until SIGTERM. It logs to standard error, at the level in FIRSTLIGHT_LOG
+    #[command(args_override_self = true)]
+    Node(firstlight_node::Settings),
     /// Write a month of made-up shipment scans, and their depots, as Parquet
+    #[command(after_help = "Example:\n  firstlight generate --rows 100000000 --out data")]
     Generate(generate::Dataset),
+    /// See it work: generate data, start four nodes, run a query, and clean up
+    Demo {
+        /// How many scans [default: what suits the machine]
+        #[arg(long, value_name = "N")]
+        rows: Option<u64>,
+    },
 }
 
-fn main() -> anyhow::Result<()> {
-    match Command::parse() {
-        Command::Generate(dataset) => dataset.write(&|_| ControlFlow::Continue(())),
+impl Command {
+    async fn run(self) -> Result<ExitCode> {
+        match self {
+            Command::Sql { format, query } => return query.run(format).await,
+            Command::Explain(query) => return query.explain().await,
+            Command::Watch { job, remote, format } => return query::watch(&job, &remote, format).await,
+            Command::Generate(dataset) => return dataset.run(),
+            Command::Demo { rows } => return demo::run(rows).await,
+            Command::Jobs(remote) => jobs::list(&remote).await?,
+            Command::Cancel { job, remote } => jobs::cancel(&job, &remote).await?,
+            Command::Table(command) => command.run().await?,
+            Command::Cluster(command) => command.run().await?,
+            Command::Node(settings) => node::serve(settings).await?,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    /// A mere client starts no threads for its I/O: its start-up is part of the wait for an estimate.
+    fn runtime(&self) -> io::Result<runtime::Runtime> {
+        let compute_threads = match self {
+            Command::Node(settings) => settings.threads.unwrap_or_else(machine::cores),
+            Command::Sql { query, .. } | Command::Explain(query) if query.is_local() => machine::cores(),
+            _ => return runtime::Builder::new_current_thread().enable_all().build(),
+        };
+        // A node computes on threads of its own. These only move messages.
+        let workers = compute_threads.div_ceil(2).clamp(2, 8);
+        runtime::Builder::new_multi_thread().worker_threads(workers as usize).enable_all().build()
+    }
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    let prints_events =
+        matches!(command, Command::Sql { format: Format::Jsonl, .. } | Command::Watch { format: Format::Jsonl, .. });
+    let outcome = command.runtime().map_err(Into::into).and_then(|runtime| {
+        let outcome = runtime.block_on(command.run());
+        runtime.shutdown_background();
+        outcome
+    });
+    outcome.unwrap_or_else(|error| report(&error, prints_events))
+}
+
+fn report(error: &anyhow::Error, prints_events: bool) -> ExitCode {
+    // A reader such as `head` has seen all that it wants.
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    let message = format!("{error:#}");
+    output::note(format!("{} {message}", console::style("error:").for_stderr().red().bold()));
+    if prints_events {
+        // The error has been told once already, so it is no loss if this fails.
+        output::print(serde_json::to_string(&Event::<()>::Error { message })).ok();
+    }
+    ExitCode::FAILURE
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn the_options_are_consistent() {
+        Command::command().debug_assert();
+    }
+
+    #[test]
+    fn a_query_may_open_with_a_comment_but_a_mistyped_option_is_no_query() {
+        assert!(Command::try_parse_from(["firstlight", "sql", "-- late\nSELECT 1", "--blocking"]).is_ok());
+        assert!(Command::try_parse_from(["firstlight", "sql", "--blockin"]).is_err());
     }
 }

@@ -8,22 +8,32 @@ use std::collections::HashSet;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::ops::{ControlFlow, Range};
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::thread;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::RecordBatch;
 use arrow::error::ArrowError;
+use parking_lot::Mutex;
 use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_writer::{ArrowColumnChunk, ArrowColumnWriter, ArrowWriterOptions, compute_leaves};
+use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowWriterOptions, compute_leaves};
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use rayon::prelude::*;
 
 use self::rows::ScanLog;
+use crate::output::{self, Screen, bar, counted, percent, seconds};
+use crate::signals::{INTERRUPTED, Signals};
 
 const FILE_ROWS: u64 = 4_000_000;
 const BLOCK_ROWS: u64 = 122_880;
 const ZSTD_LEVEL: i32 = 3;
+
+/// Rows are made this many at a time, so that they are still in the cache when they are encoded.
+const BATCH_ROWS: u64 = 8192;
 
 /// A dictionary does not pay for these: over a fifth of a block's values are distinct.
 const PLAIN_COLUMNS: [&str; 3] = ["shipment_id", "customer_id", "scanner_id"];
@@ -46,8 +56,36 @@ pub struct Dataset {
 type OnRows<'a> = &'a (dyn Fn(u64) -> ControlFlow<()> + Sync);
 
 impl Dataset {
+    /// Writes both tables, and says so.
+    pub fn run(&self) -> Result<ExitCode> {
+        let (began, signals) = (Instant::now(), Signals::listen()?);
+        if let Err(error) = self.write_with_progress(&signals) {
+            ensure!(signals.is_interrupted(), error);
+            output::note(format!("Interrupted: the tables in {} are not whole.", self.out.display()));
+            return Ok(INTERRUPTED.into());
+        }
+        let (scans, took) = (counted(self.rows, "scan"), seconds(began.elapsed()));
+        output::print([format!("Wrote {scans}, and their depots, to {} in {took}.", self.out.display())])?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    /// Writes both tables, with a bar on the terminal meanwhile. Ctrl-C makes it fail.
+    pub fn write_with_progress(&self, signals: &Signals) -> Result<()> {
+        let progress = Mutex::new((0, Screen::stdout()));
+        let outcome = self.write(&|rows| {
+            let (done, screen) = &mut *progress.lock();
+            *done += rows;
+            let share = *done as f64 / self.rows as f64;
+            let line = format!("Generating {} {} {}", counted(self.rows, "scan"), bar(share, 30), percent(share));
+            let goes_on = screen.draw(&[line]).is_ok() && !signals.is_interrupted();
+            if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        progress.into_inner().1.clear()?;
+        outcome
+    }
+
     /// Writes both tables, on every core.
-    pub fn write(&self, on_rows: OnRows) -> Result<()> {
+    fn write(&self, on_rows: OnRows) -> Result<()> {
         let log = ScanLog::new(self.rows, self.seed);
         let mut files = split(0..self.rows, FILE_ROWS);
         if files.is_empty() {
@@ -56,8 +94,17 @@ impl Dataset {
         }
         let names: Vec<OsString> = (0..files.len()).map(|file| format!("part-{file:05}.parquet").into()).collect();
         let scans = prepare_folder(self.out.join("scans"), &names)?;
-        files.into_par_iter().zip(names).try_for_each(|(positions, name)| {
-            write_file(&scans.join(name), positions, &|block| log.batch(block), on_rows)
+        // A file's blocks wait in memory until all are encoded. So only as many files are open as keep every core busy.
+        let lanes = rayon::current_num_threads().div_ceil(16) + 1;
+        let write_lane = |lane| {
+            let mut mine = files.iter().zip(&names).skip(lane).step_by(lanes);
+            mine.try_for_each(|(rows, name)| {
+                write_file(&scans.join(name), rows.clone(), &|rows| log.batch(rows), on_rows)
+            })
+        };
+        thread::scope(|scope| {
+            let writers: Vec<_> = (0..lanes).map(|lane| scope.spawn(move || write_lane(lane))).collect();
+            writers.into_iter().try_for_each(|writer| writer.join().unwrap_or_else(|panic| resume_unwind(panic)))
         })?;
 
         let depots = rows::depots()?;
@@ -95,12 +142,14 @@ fn write_file(
         let (mut writer, encoders) =
             ArrowWriter::try_new_with_options(draft, batch(0..0)?.schema(), options)?.into_serialized_writer()?;
         let blocks = split(positions, BLOCK_ROWS).into_par_iter().enumerate().map(|(index, block)| {
-            let batch = batch(block)?;
-            let columns = encode(&batch, encoders.create_column_writers(index)?)?;
-            if on_rows(batch.num_rows() as u64).is_break() {
+            let mut columns = encoders.create_column_writers(index)?;
+            for positions in split(block.clone(), BATCH_ROWS) {
+                encode(&batch(positions)?, &mut columns)?;
+            }
+            if on_rows(block.end - block.start).is_break() {
                 bail!("it was interrupted");
             }
-            Ok(columns)
+            columns.into_iter().map(|column| Ok(column.close()?)).collect::<Result<Vec<_>>>()
         });
         for columns in blocks.collect::<Result<Vec<_>>>()? {
             let mut row_group = writer.next_row_group()?;
@@ -113,13 +162,11 @@ fn write_file(
     write().with_context(|| format!("could not write {}", path.display()))
 }
 
-fn encode(batch: &RecordBatch, encoders: Vec<ArrowColumnWriter>) -> Result<Vec<ArrowColumnChunk>> {
-    let columns = batch.schema_ref().fields().iter().zip(batch.columns()).zip(encoders);
-    let encoded = columns.map(|((field, values), mut encoder)| {
-        compute_leaves(field, values)?.iter().try_for_each(|leaf| encoder.write(leaf))?;
-        Ok(encoder.close()?)
-    });
-    encoded.collect()
+fn encode(batch: &RecordBatch, columns: &mut [ArrowColumnWriter]) -> Result<()> {
+    for ((field, values), column) in batch.schema_ref().fields().iter().zip(batch.columns()).zip(columns) {
+        compute_leaves(field, values)?.iter().try_for_each(|leaf| column.write(leaf))?;
+    }
+    Ok(())
 }
 
 /// One page a column in each block, with statistics for the block: what is read is always a whole block.

@@ -1,0 +1,87 @@
+//! `firstlight table`: the tables that a cluster knows by name.
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use firstlight_model::api::{TableDefinition, TableSummary};
+
+use crate::connect::Remote;
+use crate::output::{self, Cell, Table, counted, grouped};
+
+/// What to do with the catalog.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Index a table's files and give it a name. Add it again after its files change
+    #[command(after_help = "Examples:
+  firstlight table add scans data/scans
+  firstlight table add visits logs/ --schema \"at TIMESTAMP, page VARCHAR, ms INTEGER\" --skip-bad-records")]
+    Add {
+        /// What queries will call it
+        name: String,
+        /// A file, or a folder that is read at any depth. Parquet, CSV or JSON lines; plain, gzip or zstd
+        path: String,
+        #[command(flatten)]
+        remote: Remote,
+        /// A text table's columns, in place of those that would be inferred
+        #[arg(long, value_name = "\"col TYPE, ...\"")]
+        schema: Option<String>,
+        /// Count and skip text records that cannot be parsed, instead of failing the job
+        #[arg(long)]
+        skip_bad_records: bool,
+    },
+    /// List the tables
+    List {
+        #[command(flatten)]
+        remote: Remote,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Command::Add { name, path, remote, schema, skip_bad_records } => {
+                let table = remote.client()?.add_table(&name, &definition(&path, schema, skip_bad_records)?).await?;
+                let columns =
+                    table.columns.iter().map(|column| [&column.name, &column.sql_type].map(Cell::text).into());
+                let columns = Table::new(["column", "type"], columns.collect());
+                output::print([format!("Added {}: {}.", table.name, size(&table)), String::new()])?;
+                output::print(columns.lines())
+            }
+            Command::List { remote } => {
+                let rows = remote.client()?.tables().await?.iter().map(row).collect();
+                output::print(Table::new(["table", "format", "columns", "rows", "files", "size", "path"], rows).lines())
+            }
+        }
+    }
+}
+
+/// A table's definition. A relative path is taken from here, since nodes have their own working folders.
+pub fn definition(path: &str, schema: Option<String>, skip_bad_records: bool) -> Result<TableDefinition> {
+    Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records })
+}
+
+/// A URL as it is, or a path made absolute.
+pub fn absolute(place: &str) -> Result<String> {
+    if place.contains("://") {
+        return Ok(place.into());
+    }
+    let path = std::path::absolute(place).with_context(|| format!("{place:?} is not a path"))?;
+    path.to_str().map(String::from).with_context(|| format!("{} is not valid UTF-8", path.display()))
+}
+
+fn size(table: &TableSummary) -> String {
+    let rows = table.rows.map(|rows| format!("{}, ", counted(rows, "row"))).unwrap_or_default();
+    format!("{rows}{} of {} in {}", ByteSize(table.bytes), table.format, counted(table.files, "file"))
+}
+
+fn row(table: &TableSummary) -> Vec<Cell> {
+    let count = |count: u64| Cell::Number(grouped(&count.to_string()));
+    vec![
+        Cell::text(&table.name),
+        Cell::text(&table.format),
+        count(table.columns.len() as u64),
+        table.rows.map_or(Cell::Number("?".into()), count),
+        count(table.files),
+        Cell::Number(ByteSize(table.bytes).to_string()),
+        Cell::text(&table.path),
+    ]
+}

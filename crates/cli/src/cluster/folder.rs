@@ -1,0 +1,143 @@
+//! A cluster's folder, and the processes that run from it.
+//!
+//! ```text
+//! cluster.json    the token, the nodes and their settings
+//! shared/         the embedded metadata and store
+//! nodes/ID/       a node's own folder
+//! logs/ID.log     what it printed, over all its lives
+//! run/ID.pid      its pid, locked for as long as it lives
+//! ```
+//!
+//! Invariant: a node is alive exactly while its pid file is locked. The node gets the locked file as its standard
+//! input, and the kernel lets go when the process dies. So a zombie, or a stranger with a reused pid, counts as dead
+//! and is never signalled; and a frozen node counts as alive.
+
+use std::fs::{self, File, TryLockError};
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use sysinfo::Signal;
+
+use super::manifest::{Manifest, Member};
+use crate::machine;
+
+/// How long a node has to end after each signal.
+const GRACE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(5);
+const LOG_LINES_QUOTED: usize = 8;
+
+/// The folder of one cluster.
+#[derive(Clone)]
+pub struct Folder {
+    root: PathBuf,
+}
+
+impl Folder {
+    /// The folder at `path`, with whatever is missing of it created, for its owner only.
+    pub fn create(path: &Path) -> Result<Folder> {
+        let create = || {
+            fs::create_dir_all(path)?;
+            for part in ["shared", "nodes", "logs", "run"] {
+                fs::DirBuilder::new().recursive(true).mode(0o700).create(path.join(part))?;
+            }
+            path.canonicalize()
+        };
+        Ok(Folder { root: create().with_context(|| format!("could not create {}", path.display()))? })
+    }
+
+    /// The folder of a cluster that has been started before.
+    pub fn open(path: &Path) -> Result<(Folder, Manifest)> {
+        let manifest = Manifest::read(path)?;
+        Ok((Folder::create(path)?, manifest))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.root
+    }
+
+    pub fn node_dir(&self, id: &str) -> PathBuf {
+        self.root.join("nodes").join(id)
+    }
+
+    /// Keeps any other `up` or `down` waiting until the file is dropped.
+    pub fn lock(&self) -> Result<File> {
+        let lock = File::create(self.root.join("run/lock"))?;
+        lock.lock()?;
+        Ok(lock)
+    }
+
+    /// A node's process, if it is alive.
+    pub fn live_pid(&self, id: &str) -> Option<u32> {
+        let file = File::open(self.pid_path(id)).ok()?;
+        let is_held = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+        is_held.then(|| std::io::read_to_string(file).ok()?.trim().parse().ok())?
+    }
+
+    /// Starts a dead node, as a process that outlives this one and that the terminal's Ctrl-C does not reach.
+    pub fn spawn(&self, member: &Member, token: &str, options: &[String]) -> Result<Child> {
+        let spawn = || -> Result<Child> {
+            // A new file, so that a lock on the old one can never be taken for this life's.
+            let mut pid_file = tempfile::NamedTempFile::new_in(self.root.join("run"))?;
+            pid_file.as_file().lock()?;
+            let log = File::options().create(true).append(true).open(self.log_path(&member.id))?;
+            let mut command = Command::new(std::env::current_exe()?);
+            command.args(["node", "--name", &member.id, "--listen", &member.address()?.to_string()]);
+            command.arg("--dir").arg(&member.dir).arg("--cluster-dir").arg(self.root.join("shared")).args(options);
+            command.env("FIRSTLIGHT_TOKEN", token).process_group(0);
+            let child = command.stdin(pid_file.as_file().try_clone()?).stdout(log.try_clone()?).stderr(log).spawn()?;
+            writeln!(pid_file, "{}", child.id())?;
+            pid_file.persist(self.pid_path(&member.id))?;
+            Ok(child)
+        };
+        spawn().with_context(|| format!("could not start {}", member.id))
+    }
+
+    /// Ends every live node, and waits until they are gone. Returns how many there were.
+    pub fn end_nodes(&self) -> Result<usize> {
+        let ids = fs::read_dir(self.root.join("run"))?
+            .filter_map(|entry| entry.ok()?.file_name().to_str()?.strip_suffix(".pid").map(String::from));
+        self.end(&ids.collect::<Vec<_>>())
+    }
+
+    /// Ends those of these nodes that are alive, and waits until they are gone. Returns how many there were.
+    pub fn end(&self, ids: &[String]) -> Result<usize> {
+        let alive = || ids.iter().filter_map(|id| self.live_pid(id)).collect::<Vec<_>>();
+        let count = alive().len();
+        // A frozen node acts on SIGTERM only once it is woken.
+        for signals in [&[Signal::Term, Signal::Continue][..], &[Signal::Kill]] {
+            for pid in alive() {
+                signals.iter().try_for_each(|&signal| machine::signal(pid, signal))?;
+            }
+            let began = Instant::now();
+            while began.elapsed() < GRACE {
+                if alive().is_empty() {
+                    return Ok(count);
+                }
+                std::thread::sleep(POLL);
+            }
+        }
+        bail!("could not end the nodes with pids {:?}. Do they belong to another user?", alive())
+    }
+
+    /// The end of a node's log, and where the rest is.
+    pub fn last_words(&self, id: &str) -> String {
+        let log = fs::read(self.log_path(id)).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<&str> = log.lines().collect();
+        let last = lines[lines.len().saturating_sub(LOG_LINES_QUOTED)..].iter().map(|line| format!("\n  {line}"));
+        format!("{} ends:{}", self.log_path(id).display(), last.collect::<String>())
+    }
+
+    fn pid_path(&self, id: &str) -> PathBuf {
+        self.root.join(format!("run/{id}.pid"))
+    }
+
+    fn log_path(&self, id: &str) -> PathBuf {
+        self.root.join(format!("logs/{id}.log"))
+    }
+}

@@ -1,0 +1,137 @@
+//! `cluster.json`: all that is needed to reach a cluster, and to restart its nodes as they were.
+//!
+//! Invariant: the file is always whole, and only its owner can ever read it, for it holds the token.
+
+use std::fs;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use firstlight_client::Client;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::absolute;
+
+const FILE_NAME: &str = "cluster.json";
+
+/// One cluster on this machine.
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    /// The administrator's token.
+    pub token: String,
+    pub nodes: Vec<Member>,
+    pub settings: Shared,
+}
+
+/// One node, dead or alive.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Member {
+    pub id: String,
+    /// Its process when it was last started.
+    pub pid: u32,
+    /// Its own folder, which may be lost at any time.
+    pub dir: PathBuf,
+    pub url: String,
+}
+
+/// What every node is started with. An option that is left out keeps the value that it had the last time.
+#[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
+pub struct Shared {
+    /// Keep the metadata in this etcd, given as URLs with commas between [default: embedded, in DIR]
+    #[arg(long, value_name = "ENDPOINTS")]
+    pub etcd: Option<String>,
+    /// Keep table indexes, results and checkpoints here [default: in DIR]
+    #[arg(long, value_name = "URL", value_parser = absolute)]
+    pub store: Option<String>,
+    /// A place below which jobs may write. May be repeated
+    #[arg(long, value_name = "DIR", value_parser = absolute)]
+    pub allow_output: Vec<String>,
+    /// Each node's compute threads [default: its share of the cores]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub threads: Option<u32>,
+    /// Each node's memory budget, such as 8GiB [default: its share of 70% of the memory]
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    pub memory: Option<u64>,
+    /// Each node's budget for spills, such as 100GiB
+    #[arg(long, value_name = "SIZE", value_parser = bytes)]
+    pub disk: Option<u64>,
+    /// More options for each node: see `firstlight node --help`
+    #[arg(last = true, value_name = "NODE OPTIONS")]
+    pub node_options: Vec<String>,
+}
+
+fn bytes(size: &str) -> Result<u64, String> {
+    size.parse::<ByteSize>().map(|size| size.as_u64())
+}
+
+impl Manifest {
+    /// Whether `dir` holds a cluster.
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(FILE_NAME).exists()
+    }
+
+    pub fn read(dir: &Path) -> Result<Manifest> {
+        let path = dir.join(FILE_NAME);
+        ensure!(Self::exists(dir), "{} holds no cluster. Start one with `firstlight cluster up`", dir.display());
+        let json = fs::read(&path).with_context(|| format!("could not read {}", path.display()))?;
+        serde_json::from_slice(&json).with_context(|| format!("{} is damaged", path.display()))
+    }
+
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        let write = || -> Result<()> {
+            // A temporary file is created for its owner only.
+            let mut draft = tempfile::NamedTempFile::new_in(dir)?;
+            draft.write_all((serde_json::to_string_pretty(self)? + "\n").as_bytes())?;
+            draft.as_file().sync_all()?;
+            draft.persist(dir.join(FILE_NAME))?;
+            Ok(())
+        };
+        write().with_context(|| format!("could not write {}", dir.join(FILE_NAME).display()))
+    }
+
+    /// Forgets a cluster that never ran. If that fails, the next `up` reports what is wrong with the file.
+    pub fn remove(dir: &Path) {
+        fs::remove_file(dir.join(FILE_NAME)).ok();
+    }
+
+    /// A client that starts at any node, so that many clients spread over the cluster.
+    pub fn client(&self) -> Result<Client> {
+        let mut urls: Vec<&str> = self.nodes.iter().map(|member| member.url.as_str()).collect();
+        urls.shuffle(&mut rand::rng());
+        Ok(Client::new(urls, &self.token)?)
+    }
+}
+
+impl Member {
+    /// Where it listens.
+    pub fn address(&self) -> Result<SocketAddr> {
+        let address = self.url.trim_start_matches("http://").parse();
+        address
+            .with_context(|| format!("{FILE_NAME} gives {} the URL {}, which cannot be listened at", self.id, self.url))
+    }
+}
+
+impl Shared {
+    /// These settings, with whatever `given` gives in their place.
+    pub fn updated(self, given: Shared) -> Result<Shared> {
+        let moved = |old: &Option<String>, new: &Option<String>| new.is_some() && new != old;
+        let places_stay = self.etcd.is_some() >= given.etcd.is_some() && !moved(&self.store, &given.store);
+        ensure!(
+            places_stay,
+            "this cluster keeps its metadata or its store elsewhere. For a new one, use another --dir"
+        );
+        let newer = |old: Vec<String>, new: Vec<String>| if new.is_empty() { old } else { new };
+        Ok(Shared {
+            etcd: given.etcd.or(self.etcd),
+            store: self.store,
+            allow_output: newer(self.allow_output, given.allow_output),
+            threads: given.threads.or(self.threads),
+            memory: given.memory.or(self.memory),
+            disk: given.disk.or(self.disk),
+            node_options: newer(self.node_options, given.node_options),
+        })
+    }
+}

@@ -1,0 +1,131 @@
+//! `firstlight cluster`: a cluster of real processes on this machine, kept in one folder.
+
+mod folder;
+mod manifest;
+mod up;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use firstlight_model::api::NodeSummary;
+use futures::future::join_all;
+
+pub use self::folder::Folder;
+pub use self::manifest::{Manifest, Shared};
+pub use self::up::up;
+use crate::connect::Remote;
+use crate::machine;
+use crate::output::{self, Cell, Table, counted};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What to do with a cluster.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start nodes on free ports, and leave them running. Run it again to restart those that have died
+    #[command(after_help = "Examples:
+  firstlight cluster up --nodes 4 --dir cluster
+  firstlight cluster up --nodes 8 --dir cluster --etcd http://127.0.0.1:2379 --memory 2GiB")]
+    Up {
+        /// How many nodes [default: as many as before]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
+        nodes: Option<u32>,
+        /// The cluster's folder. DIR/cluster.json gets the token and the nodes' URLs, and DIR/logs their logs
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        settings: Shared,
+    },
+    /// End the nodes. The folder stays, so that `up` brings back the same tables and jobs
+    Down {
+        /// The cluster's folder
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Show the nodes
+    Status {
+        /// The cluster's folder. With it, dead and frozen nodes are shown too
+        #[arg(long, conflicts_with = "cluster")]
+        dir: Option<PathBuf>,
+        #[command(flatten)]
+        remote: Remote,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Command::Up { nodes, dir, settings } => {
+                let folder = Folder::create(&dir)?;
+                report(&up(&folder, nodes, settings).await?, &folder)
+            }
+            Command::Down { dir } => {
+                let (folder, _) = Folder::open(&dir)?;
+                let _lock = folder.lock()?;
+                output::print([format!("Ended {}.", counted(folder.end_nodes()? as u64, "node"))])
+            }
+            Command::Status { dir, remote } => match dir.as_deref().or(remote.folder().as_deref()) {
+                Some(dir) => status_of_processes(dir).await,
+                None => status_of_members(&remote).await,
+            },
+        }
+    }
+}
+
+/// A secret that cannot be guessed.
+pub fn new_token() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+fn report(report: &up::Report, folder: &Folder) -> Result<()> {
+    for id in &report.silent {
+        output::note(format!("{id} is alive, but frozen or cut off. It was left as it is."));
+    }
+    let ready = counted((report.manifest.nodes.len() - report.silent.len()) as u64, "node");
+    let dir = folder.path().display().to_string();
+    output::print([
+        format!("{ready} ready, {} of them started just now. To use the cluster:", report.started),
+        format!("  export FIRSTLIGHT_CLUSTER={}", shlex::try_quote(&dir)?),
+    ])
+}
+
+async fn status_of_members(remote: &Remote) -> Result<()> {
+    let mut members = remote.client()?.nodes().await?;
+    members.sort_by_key(|member| (member.id.len(), member.id.clone()));
+    let row =
+        |member: &NodeSummary| [[&member.id, &member.url].map(Cell::text).into(), resources(Some(member))].concat();
+    let names = ["node", "url", "starts", "threads", "memory"];
+    output::print(Table::new(names, members.iter().map(row).collect()).lines())
+}
+
+async fn status_of_processes(dir: &Path) -> Result<()> {
+    let (folder, manifest) = Folder::open(dir)?;
+    machine::raise_open_file_limit()?;
+    let client = manifest.client()?;
+    let rows = manifest.nodes.iter().map(async |member| {
+        let pid = folder.live_pid(&member.id);
+        let (state, summary) = match pid {
+            None => ("dead", None),
+            Some(pid) if machine::is_frozen(pid) => ("frozen", None),
+            Some(_) => {
+                let seen = tokio::time::timeout(STATUS_TIMEOUT, client.nodes_seen_by(&member.url)).await;
+                let summary = seen.into_iter().flatten().flatten().find(|node| node.id == member.id);
+                (if summary.is_some() { "ready" } else { "silent" }, summary)
+            }
+        };
+        let pid = Cell::Number(pid.map_or("-".into(), |pid| pid.to_string()));
+        [vec![Cell::text(&member.id), Cell::text(state), pid, Cell::text(&member.url)], resources(summary.as_ref())]
+            .concat()
+    });
+    let names = ["node", "state", "pid", "url", "starts", "threads", "memory"];
+    output::print(Table::new(names, join_all(rows).await).lines())
+}
+
+fn resources(node: Option<&NodeSummary>) -> Vec<Cell> {
+    let Some(node) = node else { return vec![Cell::text("-"); 3] };
+    [node.incarnation.to_string(), node.threads.to_string(), ByteSize(node.memory_bytes).to_string()]
+        .map(Cell::Number)
+        .into()
+}

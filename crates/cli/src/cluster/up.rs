@@ -1,0 +1,196 @@
+//! Bringing a cluster up: start each node that is dead, and wait until all see each other.
+//!
+//! Invariant: a node that has once served keeps its URL for good, and a node that is alive is never touched.
+
+use std::collections::{HashMap, HashSet};
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use futures::future::join_all;
+
+use super::folder::Folder;
+use super::manifest::{Manifest, Member, Shared};
+use crate::machine;
+
+/// Below the ports that the kernel lends to outgoing connections. One of those could take a dead node's port.
+const PORTS: Range<u16> = 10_000..32_000;
+
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(10);
+
+/// How long to wait for a node that was already running, but does not answer or cannot be seen.
+const OLD_NODE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// How long a port may stay taken before its node is given up on.
+const PORT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What came of bringing a cluster up.
+pub struct Report {
+    pub manifest: Manifest,
+    /// How many nodes were started.
+    pub started: usize,
+    /// The nodes that are alive, but frozen or cut off.
+    pub silent: Vec<String>,
+}
+
+/// Makes the cluster in `folder` run, with `count` nodes or else as many as before. If that fails, the nodes that
+/// were started for it are ended.
+pub async fn up(folder: &Folder, count: Option<u32>, given: Shared) -> Result<Report> {
+    let _lock = folder.lock()?;
+    machine::raise_open_file_limit()?;
+    let is_new = !Manifest::exists(folder.path());
+    let mut manifest = if is_new {
+        Manifest { token: super::new_token(), nodes: Vec::new(), settings: given }
+    } else {
+        let old = Manifest::read(folder.path())?;
+        Manifest { settings: old.settings.updated(given)?, ..old }
+    };
+    let settled = manifest.nodes.len();
+    resize(&mut manifest, folder, count)?;
+
+    let options = node_options(&manifest)?;
+    let mut launch = Launch { folder, manifest, options, settled, children: HashMap::new(), began: Instant::now() };
+    match launch.run().await {
+        Ok(silent) => Ok(Report { started: launch.children.len(), manifest: launch.manifest, silent }),
+        Err(error) => {
+            folder.end(&launch.children.into_keys().collect::<Vec<_>>())?;
+            if is_new {
+                // Settings that never worked should not bind the next try.
+                Manifest::remove(folder.path());
+            }
+            Err(error)
+        }
+    }
+}
+
+fn resize(manifest: &mut Manifest, folder: &Folder, count: Option<u32>) -> Result<()> {
+    let count = count.map_or(manifest.nodes.len(), |count| count as usize);
+    ensure!(count > 0, "how many nodes? Give --nodes N");
+    if let Some(extra) = manifest.nodes.iter().skip(count).find(|member| folder.live_pid(&member.id).is_some()) {
+        bail!("{} is running, so the cluster cannot shrink to {count}. Run `firstlight cluster down` first", extra.id);
+    }
+    manifest.nodes.truncate(count);
+    for index in manifest.nodes.len()..count {
+        let id = format!("node{index}");
+        manifest.nodes.push(Member { pid: 0, dir: folder.node_dir(&id), url: free_url(&manifest.nodes)?, id });
+    }
+    Ok(())
+}
+
+/// The URL of a port that is free just now. It is drawn at random, so that clusters seldom race for one.
+fn free_url(members: &[Member]) -> Result<String> {
+    let ports = std::iter::repeat_with(|| rand::random_range(PORTS)).take(PORTS.len());
+    let free = ports.filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
+    let mut urls = free.map(|port| format!("http://127.0.0.1:{port}"));
+    urls.find(|url| members.iter().all(|member| member.url != *url)).context("found no free port for a node")
+}
+
+fn node_options(manifest: &Manifest) -> Result<Vec<String>> {
+    let (settings, nodes) = (&manifest.settings, manifest.nodes.len() as u32);
+    let threads = settings.threads.unwrap_or(machine::cores().div_ceil(nodes));
+    let share_of_memory = ByteSize::mib(machine::memory_for_nodes()?.as_u64() / u64::from(nodes) / bytesize::MIB);
+    let options = [
+        ("threads", Some(threads.to_string())),
+        ("memory", Some(settings.memory.unwrap_or(share_of_memory.as_u64()).to_string())),
+        ("disk", settings.disk.map(|bytes| bytes.to_string())),
+        ("etcd", settings.etcd.clone()),
+        ("store", settings.store.clone()),
+    ];
+    let options = options.into_iter().filter_map(|(name, value)| Some(format!("--{name}={}", value?)));
+    Ok(options.chain(settings.node_options.iter().cloned()).collect())
+}
+
+struct Launch<'a> {
+    folder: &'a Folder,
+    manifest: Manifest,
+    options: Vec<String>,
+    /// This many of the nodes have URLs that clients may know. The others can still move to another port.
+    settled: usize,
+    /// The processes started so far, by node.
+    children: HashMap<String, Child>,
+    began: Instant,
+}
+
+/// The members that one node sees, each with its incarnation.
+type Sight = HashMap<String, u32>;
+
+impl Launch<'_> {
+    /// Returns the nodes that were not waited for.
+    async fn run(&mut self) -> Result<Vec<String>> {
+        loop {
+            // This is done on every round: a node that was killed a moment ago may only now be dead.
+            self.start_the_dead()?;
+            let is_frozen =
+                |member: &&Member| !self.children.contains_key(&member.id) && machine::is_frozen(member.pid);
+            let awake: Vec<&Member> = self.manifest.nodes.iter().filter(|member| !is_frozen(member)).collect();
+            let mut sights = self.sights(&awake).await?;
+            let mut awaited: HashSet<&str> = awake.iter().map(|member| member.id.as_str()).collect();
+            if self.began.elapsed() > OLD_NODE_TIMEOUT {
+                awaited.retain(|id| self.children.contains_key(*id) || is_seen_by_all(id, &sights));
+                sights.retain(|id, _| awaited.contains(id.as_str()));
+            }
+            let Some(laggard) = awaited.iter().find(|id| !is_seen_by_all(id, &sights)) else {
+                let ids = self.manifest.nodes.iter().map(|member| member.id.clone());
+                return Ok(ids.filter(|id| !awaited.contains(id.as_str())).collect());
+            };
+            if self.began.elapsed() > READY_TIMEOUT {
+                bail!("{laggard} was not ready after {READY_TIMEOUT:?}. {}", self.folder.last_words(laggard));
+            }
+            tokio::time::sleep(POLL).await;
+        }
+    }
+
+    fn start_the_dead(&mut self) -> Result<()> {
+        let mut changed = false;
+        for index in 0..self.manifest.nodes.len() {
+            let member = &self.manifest.nodes[index];
+            let pid = match self.folder.live_pid(&member.id) {
+                Some(pid) => pid,
+                None => self.start(index)?.unwrap_or(self.manifest.nodes[index].pid),
+            };
+            changed |= std::mem::replace(&mut self.manifest.nodes[index].pid, pid) != pid;
+        }
+        if changed { self.manifest.write(self.folder.path()) } else { Ok(()) }
+    }
+
+    /// Starts a dead node and returns its pid, unless it has to wait for its port.
+    fn start(&mut self, index: usize) -> Result<Option<u32>> {
+        let member = &self.manifest.nodes[index];
+        let port_is_taken = TcpListener::bind(member.address()?).is_err();
+        if port_is_taken && index >= self.settled {
+            self.manifest.nodes[index].url = free_url(&self.manifest.nodes)?;
+        } else if port_is_taken {
+            let (id, url) = (&member.id, &member.url);
+            ensure!(self.began.elapsed() < PORT_TIMEOUT, "{id} cannot restart: another program listens at {url}");
+            return Ok(None);
+        } else if let Some(child) = self.children.get_mut(&member.id) {
+            bail!("{} ended as it started ({}). {}", member.id, child.wait()?, self.folder.last_words(&member.id));
+        }
+        let member = &self.manifest.nodes[index];
+        let child = self.folder.spawn(member, &self.manifest.token, &self.options)?;
+        let pid = child.id();
+        self.children.insert(member.id.clone(), child);
+        Ok(Some(pid))
+    }
+
+    /// What each of these nodes sees, if it answers. Only this cluster's nodes accept its token.
+    async fn sights(&self, members: &[&Member]) -> Result<HashMap<String, Sight>> {
+        let client = self.manifest.client()?;
+        let sights = members.iter().map(async |member| {
+            let seen = tokio::time::timeout(REPLY_TIMEOUT, client.nodes_seen_by(&member.url)).await.ok()?.ok()?;
+            Some((member.id.clone(), seen.into_iter().map(|node| (node.id, node.incarnation)).collect()))
+        });
+        Ok(join_all(sights).await.into_iter().flatten().collect())
+    }
+}
+
+/// Whether a node answers, and every node that answers sees this life of it, not one whose lease has yet to run out.
+fn is_seen_by_all(id: &str, sights: &HashMap<String, Sight>) -> bool {
+    let incarnation = sights.get(id).and_then(|own| own.get(id));
+    incarnation.is_some() && sights.values().all(|sight| sight.get(id) == incarnation)
+}

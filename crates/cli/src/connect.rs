@@ -1,0 +1,46 @@
+//! Finding the cluster that a command is meant for.
+
+use std::env;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use firstlight_client::Client;
+
+use crate::cluster::Manifest;
+
+const CLUSTER_VARIABLE: &str = "FIRSTLIGHT_CLUSTER";
+const TOKEN_VARIABLE: &str = "FIRSTLIGHT_TOKEN";
+
+/// The `--cluster` option.
+#[derive(clap::Args)]
+pub struct Remote {
+    /// Any node's URL, or several with commas between, with the token in FIRSTLIGHT_TOKEN. Or the folder that was given
+    /// to `cluster up` [default: FIRSTLIGHT_CLUSTER]
+    // The variable is read by hand: clap would count it as a conflict with `--table`.
+    #[arg(long, value_name = "URL")]
+    cluster: Option<String>,
+}
+
+impl Remote {
+    /// The cluster that was named, if any was.
+    pub fn named(&self) -> Option<String> {
+        self.cluster.clone().or_else(|| env::var(CLUSTER_VARIABLE).ok().filter(|cluster| !cluster.is_empty()))
+    }
+
+    /// The cluster's folder, if that is how it was named.
+    pub fn folder(&self) -> Option<PathBuf> {
+        self.named().map(PathBuf::from).filter(|path| path.is_dir())
+    }
+
+    /// A client of the cluster.
+    pub fn client(&self) -> Result<Client> {
+        if let Some(folder) = self.folder() {
+            return Manifest::read(&folder)?.client();
+        }
+        let urls = self.named().with_context(|| format!("which cluster? Give --cluster, or set {CLUSTER_VARIABLE}"))?;
+        let token = env::var(TOKEN_VARIABLE).unwrap_or_default();
+        let client = Client::new(urls.split(',').filter(|url| !url.trim().is_empty()), &token)?;
+        ensure!(!token.is_empty(), "{TOKEN_VARIABLE} is not set. `cluster up` writes the token to cluster.json");
+        Ok(client)
+    }
+}

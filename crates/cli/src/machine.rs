@@ -1,0 +1,48 @@
+//! What this machine, or the container that the command runs in, has to offer.
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use sysinfo::{MemoryRefreshKind, Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, RefreshKind, System};
+
+/// The rest is for the page cache, which holds the tables, and for whatever else runs here.
+const MEMORY_PERCENT_FOR_NODES: u64 = 70;
+
+/// The cores that this process may use.
+pub fn cores() -> u32 {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32)
+}
+
+/// The memory that nodes may share among them.
+pub fn memory_for_nodes() -> Result<ByteSize> {
+    let me = std::process::id();
+    let mut system = look_at(me)?;
+    system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
+    let limits = system.process(Pid::from_u32(me)).and_then(|process| process.cgroup_limits());
+    let bytes = system.total_memory().min(limits.map_or(u64::MAX, |limits| limits.total_memory));
+    Ok(ByteSize(bytes / 100 * MEMORY_PERCENT_FOR_NODES))
+}
+
+/// Whether a process has been stopped, as by SIGSTOP.
+pub fn is_frozen(pid: u32) -> bool {
+    look_at(pid).is_ok_and(|system| {
+        system.process(Pid::from_u32(pid)).is_some_and(|process| process.status() == ProcessStatus::Stop)
+    })
+}
+
+/// Sends a signal to a process, if it is still there.
+pub fn signal(pid: u32, signal: sysinfo::Signal) -> Result<()> {
+    look_at(pid)?.process(Pid::from_u32(pid)).and_then(|process| process.kill_with(signal));
+    Ok(())
+}
+
+/// Lifts the limit on open files as far as is allowed. The usual 1,024 is too few for a connection to every node.
+pub fn raise_open_file_limit() -> Result<()> {
+    rlimit::increase_nofile_limit(u64::MAX).map(drop).context("could not raise the limit on open files")
+}
+
+fn look_at(pid: u32) -> Result<System> {
+    let mut system = System::new_with_specifics(RefreshKind::nothing()).context("could not look at processes")?;
+    let only_status = ProcessRefreshKind::nothing().without_tasks();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[Pid::from_u32(pid)]), true, only_status);
+    Ok(system)
+}

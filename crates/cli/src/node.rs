@@ -1,0 +1,43 @@
+//! Running a node: as the whole process, or inside a command that has no cluster.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::Result;
+use firstlight_client::Client;
+use firstlight_node::{Node, Settings};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::signals::Signals;
+use crate::{cluster, machine};
+
+/// Serves until SIGTERM or Ctrl-C.
+pub async fn serve(settings: Settings) -> Result<()> {
+    prepare_process("info")?;
+    let node = Node::start(settings).await?;
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    node.shutdown().await;
+    Ok(())
+}
+
+/// Starts a node that has the whole machine, and that nothing outlives.
+pub async fn start_private(signals: &Signals) -> Result<(Node, Client)> {
+    prepare_process("off")?;
+    let (folder, token) = (signals.temporary_folder()?, cluster::new_token());
+    let mut settings = Settings::new("local".into(), folder.join("node"), folder.join("shared"), token.clone());
+    settings.memory = machine::memory_for_nodes()?;
+    let node = Node::start(settings).await?;
+    let client = Client::new([node.url()], &token)?;
+    Ok((node, client))
+}
+
+fn prepare_process(default_log_level: &str) -> Result<()> {
+    let filter = EnvFilter::try_from_env("FIRSTLIGHT_LOG").unwrap_or_else(|_| EnvFilter::new(default_log_level));
+    let coloured = io::stderr().is_terminal() && console::colors_enabled_stderr();
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(coloured).init();
+    machine::raise_open_file_limit()
+}

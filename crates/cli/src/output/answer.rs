@@ -1,0 +1,145 @@
+//! An answer's JSON as cells.
+//!
+//! Invariant: an exact value keeps the very digits that the node wrote. It never passes through a float.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::Result;
+use firstlight_client::{Kind, Line};
+use firstlight_model::api::{self, Column, Started};
+use serde_json::value::RawValue;
+
+use super::table::Cell;
+use super::{counted, figures};
+
+/// One answer. Each row stays as text until it is asked for: a window shows few of an estimate's thousands.
+pub struct Answer {
+    /// Everything that the node said.
+    pub event: api::Answer<Vec<Box<RawValue>>>,
+    /// Whether it is the job's result, and no estimate.
+    pub is_exact: bool,
+}
+
+/// A value as JSON has it.
+pub enum Value {
+    Null,
+    Number(String),
+    Text(String),
+}
+
+type Fields<'a> = HashMap<String, &'a RawValue>;
+
+/// The columns that a `started` event names.
+pub fn columns(started: &Line) -> Result<Vec<Column>> {
+    Ok(serde_json::from_str::<Started>(started.json())?.columns)
+}
+
+impl Answer {
+    /// Reads an `estimate`, `final` or `stopped` event.
+    pub fn parse(line: &Line) -> Result<Answer> {
+        Ok(Answer { event: serde_json::from_str(line.json())?, is_exact: line.kind() == Kind::Final })
+    }
+
+    /// One row's values, with all their digits.
+    pub fn values(&self, row: usize, columns: &[Column]) -> Result<Vec<Value>> {
+        let fields: Fields = serde_json::from_str(self.event.rows[row].get())?;
+        columns.iter().map(|column| Value::parse(fields.get(&column.name).copied(), column)).collect()
+    }
+
+    /// The first `limit` rows, for people to read.
+    pub fn cells(&self, columns: &[Column], limit: usize) -> Result<Vec<Vec<Cell>>> {
+        let row_cells = |row| {
+            let intervals = self.event.intervals.as_ref().and_then(|rows| rows.get(row)).filter(|_| !self.is_exact);
+            let intervals: Fields =
+                intervals.map_or(Ok(Fields::new()), |row: &Box<_>| serde_json::from_str(RawValue::get(row)))?;
+            let values = self.values(row, columns)?.into_iter().zip(columns);
+            Ok(values.map(|(value, column)| self.cell(value, column, intervals.get(&column.name).copied())).collect())
+        };
+        (0..self.event.rows.len().min(limit)).map(row_cells).collect()
+    }
+
+    fn cell(&self, value: Value, column: &Column, interval: Option<&RawValue>) -> Cell {
+        let digits = match value {
+            Value::Null => return Cell::Null,
+            Value::Text(text) => return Cell::text(text),
+            Value::Number(digits) => digits,
+        };
+        let is_estimated = !self.is_exact && (interval.is_some() || self.event.no_interval.contains_key(&column.name));
+        let Some(value) = digits.parse::<f64>().ok().filter(|_| is_estimated) else { return Cell::Number(digits) };
+        let is_integer = !digits.contains(['.', 'e', 'E']);
+        let interval = interval.and_then(ends);
+        if let Some((value, margin)) = interval.and_then(|ends| figures::with_margin(value, ends, is_integer)) {
+            return Cell::Estimate(value, Some(margin));
+        }
+        let shown = if is_integer || is_decimal(column) { figures::grouped(&digits) } else { figures::roughly(value) };
+        Cell::Estimate(shown, interval.filter(|[low, high]| low == high).map(|_| "0".into()))
+    }
+
+    /// What a reader must know beside the rows: why cells have no interval, and that records were skipped.
+    pub fn caveats(&self) -> Vec<String> {
+        let mut columns_by_reason: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
+        for (column, reason) in self.event.no_interval.iter().filter(|_| !self.is_exact) {
+            columns_by_reason.entry(reason).or_default().push(column);
+        }
+        let reasons =
+            columns_by_reason.iter().map(|(reason, columns)| format!("± ? in {}: {reason}", columns.join(", ")));
+        let skipped = self.event.skipped_records.filter(|&records| records > 0);
+        reasons.chain(skipped.map(|records| format!("{} skipped", counted(records, "bad record")))).collect()
+    }
+}
+
+impl Value {
+    fn parse(json: Option<&RawValue>, column: &Column) -> Result<Value> {
+        let json = json.map_or("null", RawValue::get);
+        Ok(match json.as_bytes().first() {
+            Some(b'n') => Value::Null,
+            Some(b'-' | b'0'..=b'9') => Value::Number(json.into()),
+            Some(b'"') if is_decimal(column) => Value::Number(serde_json::from_str(json)?),
+            Some(b'"') => Value::Text(serde_json::from_str(json)?),
+            _ => Value::Text(json.into()),
+        })
+    }
+}
+
+fn is_decimal(column: &Column) -> bool {
+    column.sql_type.to_ascii_uppercase().starts_with("DECIMAL")
+}
+
+/// An interval's ends, which are numbers, or strings for a decimal.
+fn ends(interval: &RawValue) -> Option<[f64; 2]> {
+    let ends: [&RawValue; 2] = serde_json::from_str(interval.get()).ok()?;
+    let [low, high] = ends.map(|end| end.get().trim_matches('"').parse().ok());
+    Some([low?, high?])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cells(is_exact: bool) -> Vec<Cell> {
+        let event = r#"{"job": "", "seq": 1, "coverage": 0.5, "row_count": 1, "no_interval": {"most": "a maximum"},
+            "rows": [{"year": 2026, "n": 170141183460469231731687303715884105727, "paid": "1234.56", "most": 0.123456}],
+            "intervals": [{"paid": ["1200.00", "1269.00"]}],
+            "stats": {"shuffle_bytes": 0, "shuffle_rows": 0, "chunks_rerun": 0, "recovery_fetches": 0,
+                      "partitions_rebuilt": 0}}"#;
+        let columns = [("year", "INT"), ("n", "HUGEINT"), ("paid", "DECIMAL(12,2)"), ("most", "DOUBLE")];
+        let columns = columns.map(|(name, sql_type)| Column { name: name.into(), sql_type: sql_type.into() });
+        Answer { event: serde_json::from_str(event).unwrap(), is_exact }.cells(&columns, 1).unwrap().remove(0)
+    }
+
+    #[test]
+    fn an_estimate_rounds_and_marks_only_what_is_estimated() {
+        let cells = cells(false);
+        assert_eq!(cells[0], Cell::Number("2026".into()));
+        assert_eq!(
+            cells[2..],
+            [Cell::Estimate("1,235".into(), Some("35".into())), Cell::Estimate("0.1235".into(), None)]
+        );
+    }
+
+    #[test]
+    fn an_exact_answer_keeps_every_digit() {
+        let digits = ["2026", "170141183460469231731687303715884105727", "1234.56", "0.123456"];
+        assert_eq!(cells(true), digits.map(|digits| Cell::Number(digits.into())));
+    }
+}

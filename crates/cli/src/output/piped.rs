@@ -1,0 +1,97 @@
+//! Output for other programs and for files: no colour, and nothing drawn twice.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use firstlight_client::{Kind, Line};
+use firstlight_model::api::Column;
+
+use super::answer::{self, Answer, Value};
+use super::{Table, View, counted, note, percent, print};
+
+/// Passes each event through as the node wrote it.
+pub struct JsonLines;
+
+impl View for JsonLines {
+    fn show(&mut self, line: &Line) -> Result<()> {
+        print([line.json()])
+    }
+}
+
+/// Prints only the answer that ends the job. Anything else worth knowing goes to standard error.
+pub struct LastAnswer {
+    columns: Vec<Column>,
+    print: fn(&Answer, &[Column]) -> Result<()>,
+}
+
+impl LastAnswer {
+    pub fn new(print: fn(&Answer, &[Column]) -> Result<()>) -> Self {
+        LastAnswer { columns: Vec::new(), print }
+    }
+}
+
+impl View for LastAnswer {
+    fn show(&mut self, line: &Line) -> Result<()> {
+        match line.kind() {
+            Kind::Started => self.columns = answer::columns(line)?,
+            Kind::Final | Kind::Stopped => {
+                let answer = Answer::parse(line)?;
+                (self.print)(&answer, &self.columns)?;
+                answer.caveats().iter().for_each(note);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// Aligned columns. An estimate has its margins, and a last line that says what it is.
+pub fn print_table(answer: &Answer, columns: &[Column]) -> Result<()> {
+    let table = Table::new(columns.iter().map(|column| &column.name), answer.cells(columns, usize::MAX)?);
+    print(table.lines().chain(warning(answer)))
+}
+
+/// RFC 4180, in which NULL is an empty field and the empty string is `""`.
+pub fn print_csv(answer: &Answer, columns: &[Column]) -> Result<()> {
+    let mut out = io::BufWriter::new(io::stdout().lock());
+    writeln!(out, "{}", csv_record(columns.iter().map(|column| Value::Text(column.name.clone()))))?;
+    for row in 0..answer.event.rows.len() {
+        writeln!(out, "{}", csv_record(answer.values(row, columns)?))?;
+    }
+    out.flush()?;
+    warning(answer).into_iter().for_each(note);
+    Ok(())
+}
+
+fn csv_record(values: impl IntoIterator<Item = Value>) -> String {
+    let fields = values.into_iter().map(|value| match value {
+        Value::Null => String::new(),
+        Value::Text(text) if text.is_empty() || text.contains(['"', ',', '\n', '\r']) => {
+            format!("\"{}\"", text.replace('"', "\"\""))
+        }
+        Value::Text(text) | Value::Number(text) => text,
+    });
+    fields.collect::<Vec<_>>().join(",")
+}
+
+fn warning(answer: &Answer) -> Option<String> {
+    let event = &answer.event;
+    let mut warning =
+        format!("This is an ESTIMATE: the job stopped with {} of its input read.", percent(event.coverage));
+    if event.row_count > event.rows.len() as u64 {
+        warning += &format!(" It holds only the first {} of {}.", event.rows.len(), counted(event.row_count, "row"));
+    }
+    (!answer.is_exact).then_some(warning)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn csv_tells_null_from_the_empty_string() {
+        let text = |text: &str| Value::Text(text.into());
+        let values = [Value::Null, text(""), text("a \"b\",\nc"), text("d"), Value::Number("-1.50".into())];
+        assert_eq!(csv_record(values), ",\"\",\"a \"\"b\"\",\nc\",d,-1.50");
+    }
+}

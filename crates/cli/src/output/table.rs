@@ -1,0 +1,197 @@
+//! Rows and columns as lines of text. Numbers line up on their decimal points, and so do their margins.
+
+use console::{Alignment, Style, measure_text_width, pad_str, style, truncate_str};
+
+const GAP: &str = "   ";
+
+/// What one row has in one column.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Cell {
+    /// Words, set to the left.
+    Text(String),
+    /// A number, set to the right.
+    Number(String),
+    /// An estimate: a number, and how far off it may be, if that is known.
+    Estimate(String, Option<String>),
+    /// SQL's NULL.
+    Null,
+}
+
+impl Cell {
+    /// Text from anywhere. Control characters are spelled out, or they would break rows and command the terminal.
+    pub fn text(text: impl AsRef<str>) -> Cell {
+        let mut safe = String::new();
+        for c in text.as_ref().chars() {
+            if c.is_control() { safe.extend(c.escape_default()) } else { safe.push(c) }
+        }
+        Cell::Text(safe)
+    }
+
+    /// The same, with text cut to `width`. A number is never cut.
+    pub fn clipped(self, width: usize) -> Cell {
+        match self {
+            Cell::Text(text) => Cell::Text(truncate_str(&text, width, "…").into_owned()),
+            other => other,
+        }
+    }
+}
+
+/// Rows under named columns.
+pub struct Table {
+    columns: Vec<Column>,
+    rows: Vec<Vec<Cell>>,
+}
+
+struct Column {
+    name: String,
+    text: usize,
+    value: Digits,
+    margin: Option<Digits>,
+    least_width: usize,
+}
+
+/// The room that numbers need on each side of their decimal point.
+#[derive(Clone, Copy, Default)]
+struct Digits {
+    whole: usize,
+    fraction: usize,
+}
+
+impl Table {
+    /// Each row has a cell for each name.
+    pub fn new(names: impl IntoIterator<Item = impl AsRef<str>>, rows: Vec<Vec<Cell>>) -> Table {
+        let named = names.into_iter().enumerate();
+        let columns = named.map(|(at, name)| Column::around(name.as_ref(), rows.iter().map(|row| &row[at]))).collect();
+        Table { columns, rows }
+    }
+
+    /// Makes no column narrower than in `widths`, and records the new widths there. So a table that is drawn again and
+    /// again stands still.
+    pub fn hold_still(&mut self, widths: &mut Vec<usize>) {
+        self.columns.iter_mut().zip(&*widths).for_each(|(column, &width)| column.least_width = width);
+        *widths = self.columns.iter().map(Column::width).collect();
+    }
+
+    /// Drops the columns that end beyond `width`, but never the first. Returns how many it dropped.
+    pub fn fit(&mut self, width: usize) -> usize {
+        let all = self.columns.len();
+        let used = |columns: &[Column]| columns.iter().map(|column| column.width() + GAP.len()).sum::<usize>();
+        while self.columns.len() > 1 && used(&self.columns) > width + GAP.len() {
+            self.columns.pop();
+        }
+        all - self.columns.len()
+    }
+
+    /// The names, a rule, and the rows.
+    pub fn lines(&self) -> impl Iterator<Item = String> + '_ {
+        let stroke = if console::user_attended() { "─" } else { "-" };
+        let names = self.columns.iter().map(|column| column.place(&style(&column.name).bold().to_string()));
+        let rule = self.columns.iter().map(|column| style(stroke.repeat(column.width())).dim().to_string());
+        let rows =
+            self.rows.iter().map(|row| join(self.columns.iter().zip(row).map(|(column, cell)| column.set(cell))));
+        [join(names), join(rule)].into_iter().chain(rows)
+    }
+}
+
+fn join(cells: impl Iterator<Item = String>) -> String {
+    let mut line = cells.collect::<Vec<_>>().join(GAP);
+    line.truncate(line.trim_end_matches(' ').len());
+    line
+}
+
+impl Column {
+    const NULL: &str = "NULL";
+    const UNKNOWN_MARGIN: &str = "?";
+    const PLUS_OR_MINUS_WIDTH: usize = 3;
+
+    fn around<'a>(name: &str, cells: impl Iterator<Item = &'a Cell>) -> Column {
+        let name = name.replace(char::is_control, " ");
+        let mut column = Column { name, text: 0, value: Digits::default(), margin: None, least_width: 0 };
+        for cell in cells {
+            match cell {
+                Cell::Text(text) => column.text = column.text.max(measure_text_width(text)),
+                Cell::Null => column.text = column.text.max(Self::NULL.len()),
+                Cell::Number(number) => column.value.admit(number),
+                Cell::Estimate(number, margin) => {
+                    column.value.admit(number);
+                    column.margin.get_or_insert_default().admit(margin.as_deref().unwrap_or(Self::UNKNOWN_MARGIN));
+                }
+            }
+        }
+        column
+    }
+
+    fn margin_width(&self) -> usize {
+        self.margin.map_or(0, |margin| Self::PLUS_OR_MINUS_WIDTH + margin.width())
+    }
+
+    fn width(&self) -> usize {
+        let numbers = self.value.width() + self.margin_width();
+        measure_text_width(&self.name).max(self.text).max(numbers).max(self.least_width)
+    }
+
+    fn place(&self, text: &str) -> String {
+        let side = if self.value.width() > 0 { Alignment::Right } else { Alignment::Left };
+        pad_str(text, self.width(), side, None).into_owned()
+    }
+
+    fn set(&self, cell: &Cell) -> String {
+        match cell {
+            Cell::Text(text) => self.place(text),
+            Cell::Null => self.place(&style(Self::NULL).dim().to_string()),
+            Cell::Number(number) => self.place(&(self.value.align(number) + &" ".repeat(self.margin_width()))),
+            Cell::Estimate(number, margin) => {
+                let digits = self.margin.unwrap_or_default().align(margin.as_deref().unwrap_or(Self::UNKNOWN_MARGIN));
+                let margin = Style::new().dim().apply_to(format!("± {digits}"));
+                self.place(&format!("{} {margin}", style(self.value.align(number)).yellow()))
+            }
+        }
+    }
+}
+
+impl Digits {
+    fn split(number: &str) -> (&str, &str) {
+        number.split_at(number.find('.').unwrap_or(number.len()))
+    }
+
+    fn admit(&mut self, number: &str) {
+        let (whole, fraction) = Self::split(number);
+        *self = Digits { whole: self.whole.max(whole.len()), fraction: self.fraction.max(fraction.len()) };
+    }
+
+    fn width(self) -> usize {
+        self.whole + self.fraction
+    }
+
+    fn align(self, number: &str) -> String {
+        let (whole, fraction) = Self::split(number);
+        format!("{whole:>0$}{fraction:<1$}", self.whole, self.fraction)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn table() -> Table {
+        let estimate = |value: &str, margin: Option<&str>| Cell::Estimate(value.into(), margin.map(Into::into));
+        let rows = vec![
+            vec![Cell::text("東京"), estimate("12.5", Some("1.5"))],
+            vec![Cell::text("a\nb"), estimate("0.125", Some("0.010"))],
+            vec![Cell::Null, estimate("3", None)],
+        ];
+        Table::new(["city", "rate"], rows)
+    }
+
+    #[test]
+    fn numbers_line_up_on_their_points() {
+        let plain = |line: String| console::strip_ansi_codes(&line).trim_end().to_string();
+        let rows: Vec<_> = table().lines().skip(2).map(plain).collect();
+        assert_eq!(rows, ["東京   12.5   ± 1.5", "a\\nb    0.125 ± 0.010", "NULL    3     ± ?"]);
+    }
+
+    #[test]
+    fn a_column_fits_whole_or_not_at_all() {
+        assert_eq!([21, 20, 1].map(|width| table().fit(width)), [0, 1, 1]);
+    }
+}

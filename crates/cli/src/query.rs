@@ -1,0 +1,225 @@
+//! `firstlight sql`, `explain` and `watch`: the commands that plan or follow a query.
+
+use std::io;
+use std::pin::pin;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use firstlight_client::{Client, Events, Kind};
+use firstlight_model::{Options, Share};
+use futures::TryStreamExt;
+use futures::future::{Fuse, FutureExt, try_join_all};
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
+
+use crate::connect::Remote;
+use crate::output::{self, Format, View};
+use crate::signals::{INTERRUPTED, Signals};
+use crate::{catalog, node};
+
+/// How often the clock on the terminal moves.
+const TICK: Duration = Duration::from_millis(100);
+
+/// What the terminal says of Ctrl-C while it follows a job that it started.
+pub const STOP_HINT: &str = "Ctrl-C stops the job";
+
+/// A query, and where and how to run it.
+#[derive(clap::Args)]
+pub struct Query {
+    /// The query, or - to read it from standard input
+    // SQL may open with a `--` comment.
+    #[arg(value_name = "SQL", allow_hyphen_values = true, value_parser = not_an_option)]
+    sql: String,
+    #[command(flatten)]
+    remote: Remote,
+    /// The refresh period wanted. The first estimates come as soon as they can
+    #[arg(long, value_name = "PERIOD", default_value = "1s", value_parser = humantime::parse_duration)]
+    every: Duration,
+    /// Stop once the intervals are this tight, such as 2%
+    #[arg(long, value_name = "SHARE", conflicts_with = "blocking")]
+    until_error: Option<Share>,
+    #[command(flatten)]
+    tables: LocalTables,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "With no cluster")]
+struct LocalTables {
+    /// A table: a file, or a folder that is read at any depth. Parquet, CSV or JSON lines. May be repeated
+    #[arg(long, value_name = "NAME=PATH", value_parser = named, conflicts_with = "cluster")]
+    table: Vec<(String, String)>,
+    /// A text table's columns, in place of those that would be inferred. May be repeated
+    #[arg(long, value_name = "NAME=\"col TYPE, ...\"", value_parser = named, requires = "table")]
+    schema: Vec<(String, String)>,
+    /// Count and skip text records that cannot be parsed, instead of failing
+    #[arg(long, requires = "table")]
+    skip_bad_records: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "For measuring and checking")]
+struct Tuning {
+    /// Override the planner's number of maps
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    maps: Option<u32>,
+    /// Override the planner's number of reducers
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    reducers: Option<u32>,
+    /// Fix the order in which blocks are read
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// The classic batch run: combine once per map, send when the map ends, no early answers
+    #[arg(long)]
+    blocking: bool,
+    /// With --format jsonl, add what an outsider needs to recompute each early answer
+    #[arg(long)]
+    receipt: bool,
+}
+
+fn named(text: &str) -> Result<(String, String), &'static str> {
+    let pair = text.split_once('=').filter(|(name, value)| !name.is_empty() && !value.is_empty());
+    pair.map(|(name, value)| (name.into(), value.into())).ok_or("put the table's name and = first, like scans=...")
+}
+
+fn not_an_option(text: &str) -> Result<String, &'static str> {
+    let is_option = text.len() > 1 && text.starts_with('-') && !text.contains('\n');
+    if is_option { Err("there is no such option") } else { Ok(text.into()) }
+}
+
+impl Query {
+    /// Runs the query, and shows its answers.
+    pub async fn run(&self, format: Format) -> Result<ExitCode> {
+        let sql = self.text()?;
+        let run = async |client: &Client, signals: &Signals| {
+            let events = client.submit(sql, self.options());
+            follow(events, format.view(STOP_HINT).as_mut(), signals, OnInterrupt::Cancel(client)).await
+        };
+        self.with_client(run).await
+    }
+
+    /// Prints how the query would run.
+    pub async fn explain(&self) -> Result<ExitCode> {
+        let sql = self.text()?;
+        let explain = async |client: &Client, signals: &Signals| {
+            let Some(explanation) = signals.unless_interrupted(client.explain(sql, self.options())).await else {
+                return Ok(INTERRUPTED.into());
+            };
+            output::print([explanation?.text.trim_end()]).map(|()| ExitCode::SUCCESS)
+        };
+        self.with_client(explain).await
+    }
+
+    /// Whether the query runs inside this process.
+    pub fn is_local(&self) -> bool {
+        !self.tables.table.is_empty() || self.remote.named().is_none()
+    }
+
+    async fn with_client(&self, work: impl AsyncFnOnce(&Client, &Signals) -> Result<ExitCode>) -> Result<ExitCode> {
+        let signals = Signals::listen()?;
+        if !self.is_local() {
+            return work(&self.remote.client()?, &signals).await;
+        }
+        let (node, client) = node::start_private(&signals).await?;
+        let outcome = match signals.unless_interrupted(self.tables.add_to(&client)).await {
+            Some(Ok(())) => work(&client, &signals).await,
+            Some(Err(error)) => Err(error),
+            None => Ok(INTERRUPTED.into()),
+        };
+        node.shutdown().await;
+        outcome
+    }
+
+    fn text(&self) -> Result<String> {
+        if self.sql == "-" {
+            io::read_to_string(io::stdin()).context("could not read the query")
+        } else {
+            Ok(self.sql.clone())
+        }
+    }
+
+    fn options(&self) -> Options {
+        let Tuning { maps, reducers, seed, blocking, receipt } = self.tuning;
+        Options { every: self.every, until_error: self.until_error, maps, reducers, seed, blocking, receipt }
+    }
+}
+
+impl LocalTables {
+    async fn add_to(&self, client: &Client) -> Result<()> {
+        let is_table = |name: &String| self.table.iter().any(|(table, _)| table == name);
+        if let Some((name, _)) = self.schema.iter().find(|(name, _)| !is_table(name)) {
+            bail!("--schema names the table {name}, but no --table does");
+        }
+        let additions = self.table.iter().map(async |(name, path)| {
+            let schema = self.schema.iter().find(|(table, _)| table == name).map(|(_, schema)| schema.clone());
+            let definition = catalog::definition(path, schema, self.skip_bad_records)?;
+            anyhow::Ok(client.add_table(name, &definition).await?)
+        });
+        try_join_all(additions).await.map(drop)
+    }
+}
+
+/// Follows a job that is already there. Ctrl-C leaves it running.
+pub async fn watch(job: &str, remote: &Remote, format: Format) -> Result<ExitCode> {
+    let (events, signals) = (remote.client()?.watch(job), Signals::listen()?);
+    let code = follow(events, format.view("Ctrl-C detaches").as_mut(), &signals, OnInterrupt::Detach).await?;
+    if signals.is_interrupted() {
+        output::note(format!("The job goes on. To stop it: firstlight cancel {job}"));
+    }
+    Ok(code)
+}
+
+/// What Ctrl-C does to the job that is being followed.
+pub enum OnInterrupt<'a> {
+    /// Stops it, and waits for its last estimate.
+    Cancel(&'a Client),
+    /// Leaves it running.
+    Detach,
+}
+
+/// Shows a job's events until it ends.
+pub async fn follow(
+    mut events: Events,
+    view: &mut dyn View,
+    signals: &Signals,
+    on_interrupt: OnInterrupt<'_>,
+) -> Result<ExitCode> {
+    let mut ticks = interval_at(Instant::now() + TICK, TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut interrupt = pin!(signals.interrupted().fuse());
+    let mut cancel = pin!(Fuse::terminated());
+    // A job cannot be cancelled until `started` has named it.
+    let mut uncancelled_job: Option<String> = None;
+    let mut is_exact = false;
+    let outcome = loop {
+        tokio::select! {
+            line = events.try_next() => match line {
+                Ok(Some(line)) => {
+                    if line.kind() == Kind::Started {
+                        uncancelled_job = line.job().map(String::from);
+                    }
+                    is_exact = line.kind() == Kind::Final;
+                    view.show(&line)?;
+                }
+                Ok(None) if signals.is_interrupted() && !is_exact => return Ok(INTERRUPTED.into()),
+                Ok(None) => return Ok(ExitCode::SUCCESS),
+                Err(error) => break Err(error.into()),
+            },
+            () = &mut interrupt => match on_interrupt {
+                OnInterrupt::Cancel(_) => view.stopping(),
+                OnInterrupt::Detach => break Ok(INTERRUPTED.into()),
+            },
+            Err(error) = &mut cancel => break Err(error),
+            _ = ticks.tick() => view.tick()?,
+        }
+        if let OnInterrupt::Cancel(client) = on_interrupt
+            && let Some(job) = uncancelled_job.take_if(|_| signals.is_interrupted())
+        {
+            let request = async move { client.cancel(&job).await.with_context(|| format!("could not stop job {job}")) };
+            cancel.set(request.fuse());
+        }
+    };
+    view.leave()?;
+    outcome
+}
