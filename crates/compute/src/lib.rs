@@ -6,6 +6,8 @@ mod page;
 mod program;
 pub mod runs;
 pub mod sql;
+mod stage;
 
 pub use page::{HashRange, Page};
 pub use program::{Finished, Mapped, Pages, Precision, Program, Reach, Result};
+pub use stage::{Feed, Stage, Task};

@@ -5,8 +5,11 @@
 //! can be merged a window of hashes at a time, by code that knows nothing of what the other columns mean.
 
 use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::interleave_record_batch;
 use arrow::datatypes::UInt32Type;
-use firstlight_model::Partition;
+use firstlight_model::{Failure, Partition};
+
+use crate::Result;
 
 /// Rows of state, one for each key, sorted by the key's hash.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,6 +21,20 @@ impl Page {
         let page = Page(batch);
         debug_assert!(page.hashes().is_sorted());
         page
+    }
+
+    /// Every row of one or more pages of the same schema, as one page.
+    pub fn interleave(pages: &[Page]) -> Result<Page> {
+        let mut rows = Vec::with_capacity(pages.iter().map(Page::rows).sum());
+        for (page, at) in pages.iter().zip(0u32..) {
+            rows.extend(page.hashes().iter().zip(0u32..).map(|(&hash, row)| (hash, at, row)));
+        }
+        // The stable sort finds the stretches that are already in order, and only merges them.
+        rows.sort_by_key(|&(hash, ..)| hash);
+        let places: Vec<(usize, usize)> = rows.into_iter().map(|(_, at, row)| (at as usize, row as usize)).collect();
+        let batches: Vec<&RecordBatch> = pages.iter().map(Page::batch).collect();
+        let merged = interleave_record_batch(&batches, &places);
+        merged.map(Page).map_err(|error| Failure::Permanent(format!("cannot merge a stage's pages: {error}")))
     }
 
     /// All the columns, the hash first.

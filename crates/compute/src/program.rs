@@ -1,13 +1,14 @@
 //! What the engine asks of a job's code.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Cut, Failure};
 use serde_json::value::RawValue;
 
-use crate::Page;
+use crate::{Page, Stage};
 
 /// The result of any computation.
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
@@ -31,7 +32,12 @@ pub trait Program: Send + Sync {
     /// Merges pages that stand for different chunks into one, with a single row for each key.
     fn combine(&self, pages: &[Page]) -> Result<Page>;
 
-    /// What one partition adds to the answer, given its whole state at a cut.
+    /// The code of each stage in the plan's wiring, in order. Most programs have none.
+    fn stages(&self) -> &[Arc<dyn Stage>] {
+        &[]
+    }
+
+    /// What one partition adds to the answer at a cut, given its whole state, or else what its last stage gives.
     fn reduce(&self, state: Pages<'_>, reach: &Reach) -> Result<Bytes>;
 
     /// Makes the answer from what `reduce` gave for every partition, in order, at the same cut.

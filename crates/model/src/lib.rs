@@ -13,6 +13,7 @@ mod mix;
 mod plan;
 mod scan;
 mod spread;
+mod wiring;
 
 pub use cut::Cut;
 pub use failure::Failure;
@@ -21,3 +22,4 @@ pub use label::{ChunkId, Label, Overlap, Span};
 pub use mix::mix;
 pub use plan::{Options, PinnedTable, Plan, Share, TableVersion, Work};
 pub use scan::{Chunk, Scan};
+pub use wiring::{Input, StageId, Wiring};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
-use crate::Scan;
+use crate::{Scan, Wiring};
 
 /// Fixes what every chunk of a job yields. Membership decides only *where* a chunk runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub struct Plan {
     pub weight: u64,
     /// How many partitions the keys are hashed into.
     pub reducers: u32,
+    /// The stages between each partition's state and its yield.
+    pub wiring: Wiring,
     /// Chunks of a lower rank also record what they added to each group. Intervals are computed from those records.
     pub observed_ranks: u32,
 }

@@ -12,13 +12,25 @@ use super::run::{Reader, Run};
 use super::sizing::{hashes_of, split, used_bytes};
 use crate::{HashRange, Page, Pages, Program, Result};
 
+/// A cheap handle on the code that merges one kind of page: a program's state, or a stage's output.
+pub trait Combine: Clone + Send {
+    /// Merges pages into one. See [`Program::combine`].
+    fn merge(&self, pages: &[Page]) -> Result<Page>;
+}
+
+impl<P: Program + ?Sized> Combine for &P {
+    fn merge(&self, pages: &[Page]) -> Result<Page> {
+        self.combine(pages)
+    }
+}
+
 /// The combined rows of `runs` in `range`. No work is done until the first page is asked for.
-pub(super) fn merge<'a>(runs: Vec<Run>, range: HashRange, program: &'a dyn Program) -> Pages<'a> {
+pub(super) fn merge<'a>(runs: Vec<Run>, range: HashRange, combiner: impl Combine + 'a) -> Pages<'a> {
     let opened = iter::once_with(move || -> Pages<'a> {
-        match narrow(runs, range, program).as_deref() {
+        match narrow(runs, range, &combiner).as_deref() {
             Ok([]) => Box::new(iter::empty()),
             Ok([only]) => only.read(range),
-            Ok(runs) => Box::new(Merge::new(runs, range, program)),
+            Ok(runs) => Box::new(Merge::new(runs, range, combiner)),
             Err(failure) => Box::new(iter::once(Err(failure.clone()))),
         }
     });
@@ -36,7 +48,7 @@ pub(super) fn mergeable_at_once(runs: &[Run], budget: Budget) -> usize {
 }
 
 /// Merges the smallest runs, and as few as will do, until one pass can take all that are left.
-fn narrow(mut runs: Vec<Run>, range: HashRange, program: &dyn Program) -> Result<Vec<Run>> {
+fn narrow(mut runs: Vec<Run>, range: HashRange, combiner: &impl Combine) -> Result<Vec<Run>> {
     runs.retain(|run| run.reader(range).upcoming().is_some());
     let Some(space) = runs.first().map(|run| run.space().clone()) else { return Ok(runs) };
     // Kept runs are read only for a recovery, whose work in progress must not be evicted.
@@ -50,25 +62,25 @@ fn narrow(mut runs: Vec<Run>, range: HashRange, program: &dyn Program) -> Result
             return Ok(runs);
         }
         let smallest: Vec<Run> = runs.drain(..at_once.min(runs.len() - at_once + 1)).collect();
-        let merged = Run::write(&space, purpose, Merge::new(&smallest, range, program))?;
+        let merged = Run::write(&space, purpose, Merge::new(&smallest, range, combiner.clone()))?;
         // The others' sizes include rows outside the range, so this one's must not be compared with them.
         runs.push(merged);
     }
 }
 
 /// One pass over some runs. It ends at the first error.
-struct Merge<'a> {
+struct Merge<C> {
     inputs: Vec<Input>,
-    program: &'a dyn Program,
+    combiner: C,
     budget: Budget,
     /// What is left of the last window.
     ready: vec::IntoIter<Page>,
 }
 
-impl<'a> Merge<'a> {
-    fn new(runs: &[Run], range: HashRange, program: &'a dyn Program) -> Merge<'a> {
+impl<C: Combine> Merge<C> {
+    fn new(runs: &[Run], range: HashRange, combiner: C) -> Merge<C> {
         let inputs = runs.iter().map(|run| Input { reader: run.reader(range), head: None, bytes_per_row: 0.0 });
-        Merge { inputs: inputs.collect(), program, budget: runs[0].space().budget(), ready: Vec::new().into_iter() }
+        Merge { inputs: inputs.collect(), combiner, budget: runs[0].space().budget(), ready: Vec::new().into_iter() }
     }
 
     fn next_window(&mut self) -> Result<Vec<Page>> {
@@ -86,7 +98,7 @@ impl<'a> Merge<'a> {
         if contributors <= 1 {
             return Ok(pieces);
         }
-        Ok(split(self.program.combine(&pieces)?, self.budget.page_bytes))
+        Ok(split(self.combiner.merge(&pieces)?, self.budget.page_bytes))
     }
 
     /// Hashes are spread evenly, so the pages at hand tell how far a window of the right size reaches. Should they
@@ -103,7 +115,7 @@ impl<'a> Merge<'a> {
     }
 }
 
-impl Iterator for Merge<'_> {
+impl<C: Combine> Iterator for Merge<C> {
     type Item = Result<Page>;
 
     fn next(&mut self) -> Option<Result<Page>> {

@@ -38,6 +38,7 @@ mod tests;
 
 pub use codec::{decode, encode};
 pub use ledger::{Limits, Purpose, Usage};
+pub use merge::Combine;
 pub use pile::Pile;
 pub use run::{Run, RunWriter};
 pub use snapshot::Snapshot;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::compaction::{choose, is_worth_keeping_a_read, next_step, total_bytes};
 use super::ledger::Purpose;
-use super::merge::merge;
+use super::merge::{Combine, merge};
 use super::run::{Run, RunWriter};
 use super::snapshot::{Snapshot, disjoint_union};
 use super::space::Space;
@@ -131,9 +131,9 @@ impl Pile {
     /// A call works in proportion to what was added since the last, so a long merge may be spread over many.
     ///
     /// An error means that the state itself cannot be read or combined. Lack of room is none: the runs stay unmerged.
-    pub fn compact(&self, program: &dyn Program) -> Result<()> {
+    pub fn compact(&self, combiner: impl Combine) -> Result<()> {
         let Some((mut turn, step)) = self.next_turn() else { return Ok(()) };
-        for page in merge(turn.inputs.clone(), step, program) {
+        for page in merge(turn.inputs.clone(), step, combiner) {
             if !turn.write(page?) {
                 return Ok(());
             }

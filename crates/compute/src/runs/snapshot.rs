@@ -4,9 +4,9 @@ use firstlight_model::{Failure, Label};
 
 use super::compaction::total_bytes;
 use super::ledger::Purpose;
-use super::merge::merge;
+use super::merge::{Combine, merge};
 use super::run::Run;
-use crate::{HashRange, Pages, Program, Result};
+use crate::{HashRange, Pages, Result};
 
 /// Some state at one moment. It holds its runs, so they stay charged until it is dropped. A clone shares them.
 #[derive(Clone, Default)]
@@ -54,8 +54,8 @@ impl Snapshot {
     }
 
     /// The fully combined rows in `range`, as pages of bounded size. The pages end at the first error.
-    pub fn read<'a>(&self, range: HashRange, program: &'a dyn Program) -> Pages<'a> {
-        merge(self.runs.clone(), range, program)
+    pub fn read<'a>(&self, range: HashRange, combiner: impl Combine + 'a) -> Pages<'a> {
+        merge(self.runs.clone(), range, combiner)
     }
 }
 

@@ -3,7 +3,7 @@
 //! The last two depend on how large the state will grow, which is judged from a *pilot*: a few thousand rows of the
 //! first block. A wrong judgement costs time or intervals, and never a right answer.
 
-use firstlight_model::{PinnedTable, Plan, Scan, Work};
+use firstlight_model::{PinnedTable, Plan, Scan, Wiring, Work};
 
 use super::error::{Error, Result};
 use super::language::Query;
@@ -59,6 +59,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         scan: Scan::new(seed, 1, []),
         weight: 0,
         reducers: 1,
+        wiring: Wiring::default(),
         observed_ranks: 0,
     };
     let Some(shape) = shape else { return Ok(plan) };

@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, TimestampSecondA
 use arrow::compute::cast;
 use arrow::compute::kernels::numeric::div;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
-use firstlight_model::{Cut, Options, Plan, Scan, Work};
+use firstlight_model::{Cut, Options, Plan, Scan, Wiring, Work};
 
 use super::log::{Block, DAY_SECONDS};
 use crate::aggregate::{Aggregation, Argument, Call, Function};
@@ -125,6 +125,7 @@ impl Query {
             scan: Scan::new(job.seed, MAPS, 0..self.blocks()),
             weight: weights.iter().sum(),
             reducers: 1,
+            wiring: Wiring::default(),
             observed_ranks: job.observed_ranks,
         };
         let mut order: Vec<_> = plan.scan.in_order().collect();

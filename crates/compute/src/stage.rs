@@ -1,0 +1,71 @@
+//! Stages: what a job computes between its committed state and `reduce`.
+//!
+//! ```text
+//! chunks ─► map ─► state ─► stage 1 ══► stage 2 ─► reduce ─► finish
+//!                  a table ─► stage 0 ══╝                  ══ crosses the exchange
+//! ```
+//!
+//! The plan's [`Wiring`](firstlight_model::Wiring) says what each stage reads. Every stage runs once on each of the
+//! job's partitions, on one thread, so a job with large stages wants about as many partitions as the cluster has
+//! threads. A *constant* stage, which the state does not reach, runs once, as soon as the job starts. The others run
+//! at every cut, and what they give replaces what they gave at the last.
+
+use std::sync::Arc;
+
+use firstlight_model::Partition;
+
+use crate::runs::Space;
+use crate::{HashRange, Page, Pages, Reach, Result};
+
+/// The code of one stage. Its methods may be called from many threads at once.
+///
+/// When a node is lost its partitions are run again, and some readers will have had one attempt and some the other. So
+/// there is a third law: **given the same rows, `run` gives the same rows under the same hashes**, on any node, however
+/// its inputs are cut into pages, and in whatever order [`Stage::combine`] leaves rows that share a hash.
+pub trait Stage: Send + Sync {
+    /// One partition's output, in any number of pages. It is best to do the work as the pages are asked for.
+    ///
+    /// Each page is sorted by hash and combined within itself, and all have one schema. Pages may overlap in their
+    /// hashes: the engine merges and spills them. That is cheapest when they are a few megabytes each, and free when
+    /// each starts above the one before. The hash decides which partition gets a row: see [`HashRange::of`]. All the rows
+    /// of one hash end up in one page, in memory, so a hot key should be combined, or spread over many hashes.
+    ///
+    /// The last stage's pages go straight to [`reduce`](crate::Program::reduce) on the same partition, in the order in
+    /// which they are given. Their hashes mean nothing to the engine.
+    fn run(&self, task: Task) -> Result<Pages<'_>>;
+
+    /// Merges pages of this stage's output. It must be associative and commutative. By default it keeps every row.
+    fn combine(&self, pages: &[Page]) -> Result<Page> {
+        Page::interleave(pages)
+    }
+}
+
+/// One run of a stage, on one partition.
+#[derive(Clone)]
+pub struct Task {
+    /// Which partition.
+    pub partition: Partition,
+    /// How many there are.
+    pub partitions: u32,
+    /// The cut that the inputs stand for. A constant stage has none.
+    pub reach: Option<Reach>,
+    /// What the stage reads, in the order in which it was wired.
+    pub inputs: Vec<Arc<dyn Feed>>,
+    /// The node's memory and disk, for runs of the stage's own.
+    pub space: Space,
+    /// Gives way to more urgent work, and fails if the run is no longer wanted. The engine calls it for each page that
+    /// is read or given. A stage calls it during other long work, such as between a table's blocks, holding no lock.
+    pub pause: Arc<dyn Fn() -> Result<()> + Send + Sync>,
+}
+
+/// One input of a [`Task`]. It is all on this node, in memory or on disk, and can be read any number of times.
+pub trait Feed: Send + Sync {
+    /// Its rows in `range`, as a run: fully combined, in hash order, and with no hash in two pages.
+    fn read(&self, range: HashRange) -> Pages<'static>;
+
+    /// How many rows it has at most. This may differ between attempts, so it must decide only how the work is done.
+    fn rows(&self) -> u64;
+
+    /// The size of those rows in memory.
+    fn bytes(&self) -> u64;
+}
