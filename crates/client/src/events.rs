@@ -100,6 +100,8 @@ impl Follower {
             (Kind::Started, Some(job)) => self.target = Target::Known { job: job.into() },
             // A new answer says well enough that the outage is over.
             (Kind::Estimate, _) => self.outage = None,
+            // The node's news replaces the client's, which must not then say that all is well.
+            (Kind::Status, _) => self.outage.iter_mut().for_each(|outage| outage.announced = false),
             _ => {}
         }
         Ok(Some(line))

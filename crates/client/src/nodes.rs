@@ -21,8 +21,8 @@ use crate::Error;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// In a large cluster, this many failures in a row say as much as a round of every node.
-const FAILURES_BEFORE_PAUSE: usize = 8;
+/// In a large cluster, this many busy nodes in a row say as much as a round of all. Trying a dead one burdens no one.
+const BUSY_NODES_BEFORE_PAUSE: usize = 8;
 
 /// How long a request is worth trying.
 #[derive(Clone, Copy)]
@@ -139,7 +139,7 @@ impl Nodes {
         let mut tries = FuturesUnordered::new();
         let mut awaited: Vec<Url> = Vec::new();
         let mut next_try = began;
-        let (mut failures, mut reached_any, mut last_trouble) = (0, false, None);
+        let (mut failures, mut interruptions, mut last_trouble) = (0, 0, None);
         loop {
             // Checked here, not left to the timer, which would round the first try up to the next millisecond.
             if Instant::now() >= next_try {
@@ -157,7 +157,7 @@ impl Nodes {
                 () = sleep_until(began + patience.total) => break,
                 () = sleep_until(next_try) => continue,
             };
-            reached_any |= matches!(outcome, Err(Miss::Interrupted(_)));
+            let was_interrupted = matches!(outcome, Err(Miss::Interrupted(_)));
             match outcome {
                 Ok(reply) => return Ok((node, reply)),
                 Err(Miss::Refused(message)) => return Err(Error::Refused(message)),
@@ -166,11 +166,14 @@ impl Nodes {
             awaited.retain(|other| *other != node);
             self.demote(&node);
             failures += 1;
+            interruptions += usize::from(was_interrupted);
             let known = self.queue.lock().len();
-            if !reached_any && awaited.is_empty() && failures >= known && began.elapsed() >= patience.unreachable {
+            let reached_none = interruptions == 0 && awaited.is_empty() && failures >= known;
+            if reached_none && began.elapsed() >= patience.unreachable {
                 break;
             }
-            let round_is_over = failures % (known - awaited.len()).min(FAILURES_BEFORE_PAUSE) == 0;
+            let round_is_over = failures % (known - awaited.len()) == 0
+                || (was_interrupted && interruptions % BUSY_NODES_BEFORE_PAUSE == 0);
             next_try = Instant::now() + if round_is_over { pause() } else { Duration::ZERO };
         }
         let silent = awaited.first().map(|node| format!("{} did not reply", name(node)));

@@ -23,6 +23,7 @@ const STARTED: &str = "{\"type\":\"started\",\"job\":\"j1\",\"coordinator\":\"a\
 /// What a node does with one request about a job.
 enum Reply {
     SendThenClose(String),
+    SendInPieces(Vec<String>),
     SendThenFreeze(String),
     Freeze,
     Refuse(StatusCode),
@@ -54,6 +55,7 @@ async fn node(script: impl Into<VecDeque<Reply>>, peers: &[&Node]) -> Node {
 async fn perform(reply: Reply) -> Response {
     match reply {
         Reply::SendThenClose(text) => text.into_response(),
+        Reply::SendInPieces(pieces) => Body::from_stream(stream::iter(pieces).map(Ok::<_, Infallible>)).into_response(),
         Reply::SendThenFreeze(text) => {
             Body::from_stream(stream::iter([Ok::<_, Infallible>(text)]).chain(stream::pending())).into_response()
         }
@@ -95,6 +97,16 @@ async fn a_frozen_node_is_left_for_one_that_was_learned_from_it() {
     let b = node([Reply::SendThenClose(answers(&[("final", 2, 1.0)]))], &[]).await;
     let a = node([Reply::SendThenFreeze(answers(&[("estimate", 1, 0.5)]))], &[&b]).await;
     assert_eq!(seen(submit(&[&a])).await, [(Kind::Started, 0), (Kind::Estimate, 1), (Kind::Final, 2)]);
+}
+
+#[tokio::test]
+async fn a_new_connection_does_not_hide_that_the_job_is_recovering() {
+    let recovering = format!("{STARTED}{}\n", json!({"type": "status", "state": "recovering", "message": ""}));
+    let b = node([Reply::SendInPieces(vec![recovering, " ".into(), answers(&[("final", 1, 1.0)])])], &[]).await;
+    let a = node([Reply::SendThenClose(STARTED.into())], &[]).await;
+    let lines: Vec<_> = submit(&[&a, &b]).try_collect().await.unwrap();
+    let state = |json| serde_json::from_str::<Value>(json).unwrap()["state"].as_str().map(String::from);
+    assert_eq!(lines.iter().filter_map(|line| state(line.json())).collect::<Vec<_>>(), ["reconnecting", "recovering"]);
 }
 
 #[tokio::test]
