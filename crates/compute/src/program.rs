@@ -41,6 +41,9 @@ pub trait Program: Send + Sync {
     fn reduce(&self, state: Pages<'_>, reach: &Reach) -> Result<Bytes>;
 
     /// Makes the answer from what `reduce` gave for every partition, in order, at the same cut.
+    ///
+    /// At an incomplete cut, a permanent failure means only that this cut has no answer. A partial sum may overflow, or
+    /// a partial count be a zero divisor, in a query whose exact answer is sound.
     fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished>;
 }
 

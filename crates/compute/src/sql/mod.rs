@@ -11,6 +11,7 @@
 //! finish   the partitions merged in a canonical order -> whatever is left -> JSON
 //! ```
 
+mod clues;
 mod error;
 mod explain;
 mod finisher;

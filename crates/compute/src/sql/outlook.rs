@@ -6,20 +6,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, NullArray, UInt64Array};
+use arrow::array::{ArrayRef, AsArray, Float64Array, UInt64Array};
 use arrow::datatypes::{Float64Type, UInt64Type};
 use datafusion::common::DFSchemaRef;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use firstlight_model::Failure;
+
 use firstlight_model::api::Column;
 
 use super::error::{Error, Result};
 use super::lineage::{Lineage, Origin, columns_of};
 use super::operators::{Expression, Operator, Rows, Slice};
-use super::route::Route;
+
 use super::shape::Shape;
 use crate::aggregate::Aggregation;
-use crate::estimate::{self, Clue, Output, Reason, Role, Sample, Selection};
+use crate::estimate::{self, Output, Reason, Sample, Selection};
 use crate::{Page, Precision};
 
 const BLENDED: &str = "it is computed from several groups, or with another table's values, after aggregating";
@@ -127,7 +127,9 @@ impl Outlook {
         }
         let outputs = self.estimated.iter().map(|column| {
             let formula = Expression::compile(&column.formula, &column.base)?;
-            let evaluate = move |group: &[ArrayRef]| evaluate(&formula, Rows::new(group.to_vec(), group[0].len()));
+            let evaluate = move |group: &[ArrayRef]| {
+                Ok(formula.evaluate(&Rows::new(group.to_vec(), group[0].len())).map_err(Error::from)?)
+            };
             Ok(Output { name: &column.name, calls: column.calls.clone(), evaluate: Box::new(evaluate) })
         });
         let intervals = sample.intervals(aggregation, page, &outputs.collect::<Result<Vec<_>>>()?, selection)?;
@@ -151,34 +153,4 @@ impl Outlook {
         let grades = rows.carried.last().into_iter().flat_map(|grades| grades.as_primitive::<UInt64Type>()).flatten();
         estimate::precision(&UInt64Array::from_iter_values(grades), self.limited && !self.ranked_by.is_empty())
     }
-}
-
-/// The keys and conditions that depend on a single column of the sampled table, whose bounds in each block are known.
-pub(super) fn clues(shape: &Shape) -> Result<Vec<Clue>> {
-    let route = &shape.route;
-    let mut lineage = Lineage::new(&route.schema);
-    route.row_wise().iter().for_each(|operator| lineage.pass(operator));
-    let keys = shape.grouping.iter().flat_map(|node| node.group_expr.iter().enumerate());
-    let keys = keys.filter_map(|(place, key)| match lineage.origin(key) {
-        Origin::Formula(Expr::GroupingSet(_)) | Origin::Blend(_) => None,
-        Origin::Formula(formula) => Some((Role::Key(place), formula)),
-    });
-    let candidates = keys.chain(route.conditions().into_iter().map(|condition| (Role::Filter, condition)));
-    candidates.filter_map(|(role, formula)| clue(route, role, &formula).transpose()).collect()
-}
-
-fn clue(route: &Route, role: Role, formula: &Expr) -> Result<Option<Clue>> {
-    let [place] = columns_of(formula, &route.schema)[..] else { return Ok(None) };
-    let (formula, statistics) =
-        (Expression::compile(formula, &route.schema)?, route.table.statistics(route.columns[place]));
-    let evaluate = move |values: &ArrayRef| {
-        let mut columns = vec![Arc::new(NullArray::new(values.len())) as ArrayRef; place];
-        columns.push(values.clone());
-        evaluate(&formula, Rows::new(columns, values.len()))
-    };
-    Ok(Some(Clue { role, min: statistics.min.clone(), max: statistics.max.clone(), evaluate: Box::new(evaluate) }))
-}
-
-fn evaluate(formula: &Expression, rows: Rows) -> Result<ArrayRef, Failure> {
-    formula.evaluate(&rows).map_err(|error| Error::from(error).into())
 }

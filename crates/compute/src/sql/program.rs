@@ -8,13 +8,14 @@ use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Failure, Plan};
 
+use super::clues::clues;
 use super::error::Result;
 use super::finisher::{Finisher, Shown};
 use super::json;
 use super::language::Query;
 use super::mapper::Mapper;
 use super::operators::whole;
-use super::outlook::{self, Outlook};
+use super::outlook::Outlook;
 use super::reducer::{Listing, Reducer, Share};
 use super::shape::Shape;
 use crate::estimate::Estimator;
@@ -35,13 +36,13 @@ pub(super) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
     let estimator = match shape.is_estimated() && !plan.options.blocking {
         true => {
             let table = shape.route.table.clone();
-            Some(Estimator::new(plan, move |block| table.weight(block), outlook::clues(&shape)?))
+            Some(Estimator::new(plan, move |block| table.weight(block), clues(&shape)?))
         }
         false => None,
     };
     Ok(Arc::new(Sampled {
         mapper: Mapper::new(&shape, plan)?,
-        reducer: Reducer::new(&shape)?,
+        reducer: Reducer::new(&shape, plan.reducers)?,
         finisher: Finisher::new(&shape)?,
         outlook: Outlook::new(&shape, &columns)?,
         estimator,
@@ -76,14 +77,13 @@ impl Program for Sampled {
     }
 
     fn reduce(&self, state: Pages<'_>, reach: &Reach) -> crate::Result<Bytes> {
-        let grouping = &self.mapper.grouping;
-        let share = match self.estimator.as_ref().filter(|_| !reach.complete) {
-            Some(estimator) => {
-                self.reducer.scaled(grouping, state, (&self.outlook, &estimator.at(reach)?), self.receipt)?
+        match self.share(state, reach).map_err(Failure::from) {
+            // The partition is sound, so its reducer carries on. It is `finish` that declines to answer.
+            Err(Failure::Permanent(why)) if !reach.complete => {
+                Share { failure: Some(why), ..Share::default() }.to_bytes()
             }
-            None => self.reducer.plain(grouping, state, reach.complete)?,
-        };
-        share.to_bytes()
+            outcome => outcome?.to_bytes(),
+        }
     }
 
     fn finish(&self, partitions: &[Bytes], reach: &Reach) -> crate::Result<Finished> {
@@ -96,6 +96,16 @@ impl Program for Sampled {
 }
 
 impl Sampled {
+    fn share(&self, state: Pages<'_>, reach: &Reach) -> Result<Share> {
+        let grouping = &self.mapper.grouping;
+        match self.estimator.as_ref().filter(|_| !reach.complete) {
+            Some(estimator) => {
+                self.reducer.scaled(grouping, state, (&self.outlook, &estimator.at(reach)?), self.receipt)
+            }
+            None => self.reducer.plain(grouping, state, reach.complete),
+        }
+    }
+
     fn merge(&self, shares: &[Share], listing: fn(&Share) -> &Listing, exact: bool) -> Result<Shown> {
         if shares.iter().all(|share| share.groups == 0) {
             return self.finisher.of_no_groups(&self.mapper.grouping, &self.reducer, exact);
@@ -104,6 +114,9 @@ impl Sampled {
     }
 
     fn early_answer(&self, shares: &[Share]) -> Result<Finished> {
+        if let Some(why) = shares.iter().find_map(|share| share.failure.as_ref()) {
+            return Err(Failure::Permanent(why.clone()).into());
+        }
         let plain = || self.merge(shares, |share| &share.plain, false);
         let shown = if self.estimator.is_some() { self.merge(shares, |share| &share.scaled, false)? } else { plain()? };
 

@@ -15,7 +15,8 @@ use firstlight_model::Failure;
 use serde::{Deserialize, Serialize};
 
 use super::error::Result;
-use super::operators::{Grouping, Pipeline, Rows};
+use super::operators::whole::MOST_BYTES;
+use super::operators::{Grouping, Pipeline, Rows, too_many_rows};
 use super::outlook::Outlook;
 use super::shape::Shape;
 use super::shortlist::{Contest, Shortlist};
@@ -33,6 +34,8 @@ pub(super) struct Share {
     pub scaled: Listing,
     /// For each estimated column, why some cells have no interval.
     pub reasons: Vec<Option<Reason>>,
+    /// Why the query has no value at this cut, though it may have one at the last: a partial sum overflows, say.
+    pub failure: Option<String>,
 }
 
 impl Share {
@@ -83,14 +86,17 @@ pub(super) struct Reducer {
     pub pipeline: Pipeline,
     pub regrouping: Option<Grouping>,
     pub shortlist: Shortlist,
+    /// The coordinator holds every share at once, so each has a part of its allowance, with room for some skew.
+    most_bytes: usize,
 }
 
 impl Reducer {
-    pub(super) fn new(shape: &Shape) -> Result<Reducer> {
+    pub(super) fn new(shape: &Shape, reducers: u32) -> Result<Reducer> {
         Ok(Reducer {
             pipeline: Pipeline::new(&shape.on_reducers)?,
             regrouping: shape.regrouping.as_ref().map(|node| Grouping::new(node, false)).transpose()?,
             shortlist: Shortlist::new(shape)?,
+            most_bytes: (MOST_BYTES / reducers as usize * 2).clamp(MOST_BYTES / 32, MOST_BYTES),
         })
     }
 
@@ -104,6 +110,9 @@ impl Reducer {
                 Some(regrouping) => regrouping.fold(&mut regrouped, &rows),
                 None => best.offer(rows, Ok),
             })?;
+            self.check_size(
+                best.held_bytes + regrouped.iter().map(|page| Rows::from(page.batch().clone()).bytes()).sum::<usize>(),
+            )?;
         }
         let plain = match &self.regrouping {
             Some(regrouping) => {
@@ -128,6 +137,7 @@ impl Reducer {
             groups += page.rows();
             let (keys, values) = sample.evaluate(&grouping.aggregation, &page)?;
             self.offer_with_state(Rows::new([keys, values].concat(), page.rows()), &page, &mut best)?;
+            self.check_size(best.held_bytes)?;
             if receipt {
                 self.pipeline.run(grouping.evaluate(&page)?, &mut |rows| best_plain.offer(rows, Ok))?;
             }
@@ -143,7 +153,11 @@ impl Reducer {
                 outlook.intervals(sample, &grouping.aggregation, &Page::new(state), &selection)?;
         }
         let plain = Listing::new(best_plain.offered, best_plain.into_rows()?)?;
-        Ok(Share { groups, plain, scaled: Listing::new(offered, survivors)?, reasons })
+        Ok(Share { groups, plain, scaled: Listing::new(offered, survivors)?, reasons, failure: None })
+    }
+
+    fn check_size(&self, bytes: usize) -> Result<()> {
+        if bytes > self.most_bytes { Err(too_many_rows()) } else { Ok(()) }
     }
 
     /// Those of the page's `groups` that stay in the contest carry their rows of state, for their intervals.

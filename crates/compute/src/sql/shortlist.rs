@@ -6,8 +6,8 @@
 use datafusion::logical_expr::LogicalPlan;
 
 use super::error::Result;
-use super::operators::whole::MOST_BYTES;
-use super::operators::{Operator, Order, Rows, Slice, too_many_rows};
+
+use super::operators::{Operator, Order, Rows, Slice};
 use super::shape::Shape;
 
 /// The most rows that an early answer shows.
@@ -77,7 +77,7 @@ pub(super) struct Contest<'a> {
     order: &'a Order,
     length: usize,
     held: Vec<Rows>,
-    held_bytes: usize,
+    pub held_bytes: usize,
     pub offered: usize,
 }
 
@@ -92,7 +92,7 @@ impl Contest<'_> {
             self.held = Vec::from_iter(self.best_held()?);
             self.held_bytes = self.held.iter().map(Rows::bytes).sum();
         }
-        if self.held_bytes > MOST_BYTES { Err(too_many_rows()) } else { Ok(()) }
+        Ok(())
     }
 
     /// The winners, in no particular order.

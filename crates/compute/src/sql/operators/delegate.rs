@@ -1,13 +1,14 @@
 //! Hands one node to DataFusion's executor: a window, a join of two things in memory, `VALUES`, `unnest`.
 //!
-//! Invariant: it gets one partition for each input, so it spawns no task, needs no runtime, and keeps to one order.
+//! Invariant: it gets one partition for each input, so it keeps to one order, and a runtime of its own on the calling
+//! thread, so none of its work lands on the threads that serve the network.
 
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast_with_options, concat_batches};
-use arrow::datatypes::Field;
-use datafusion::common::{DFSchema, Result as FusionResult};
+use arrow::datatypes::{Field, Schema};
+use datafusion::common::{DFSchema, DataFusionError, Result as FusionResult};
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::{
@@ -39,11 +40,12 @@ pub(super) fn run(plan: &LogicalPlan, inputs: Vec<Rows>) -> Result<Rows> {
         (LogicalPlan::Unnest(_), _) => plan.with_new_exprs(Vec::new(), leaves)?,
         _ => plan.with_new_exprs(plan.expressions(), leaves)?,
     };
-    let output = futures::executor::block_on(async {
-        let physical = DefaultPhysicalPlanner::default().create_physical_plan(&node, &*SESSION).await?;
-        let batches = collect(physical.clone(), SESSION.task_ctx()).await?;
-        Ok::<_, Error>(concat_batches(&physical.schema(), &batches)?)
-    })?;
+    let output =
+        tokio::runtime::Builder::new_current_thread().build().map_err(DataFusionError::from)?.block_on(async {
+            let physical = DefaultPhysicalPlanner::default().create_physical_plan(&node, &*SESSION).await?;
+            let batches = collect(physical.clone(), SESSION.task_ctx()).await?;
+            Ok::<_, Error>(concat_batches(&physical.schema(), &batches)?)
+        })?;
 
     let mut rows = Rows::new(Vec::new(), output.num_rows());
     for (field, column) in node.schema().fields().iter().zip(output.columns()) {
@@ -71,7 +73,7 @@ fn leaf(schema: &DFSchema, rows: Rows) -> Result<LogicalPlan> {
         RecordBatch::try_new_with_options(schema.inner().clone(), [rows.columns, rows.carried].concat(), &options)?;
     let table = Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?);
     // Two columns may have the same name and different qualifiers, which a scan of a real table cannot.
-    let nameless = Arc::new(MemTable::try_new(Arc::new(arrow::datatypes::Schema::empty()), vec![Vec::new()])?);
+    let nameless = Arc::new(MemTable::try_new(Arc::new(Schema::empty()), vec![Vec::new()])?);
     let mut scan = TableScanBuilder::new("input", provider_as_source(nameless)).build()?;
     (scan.source, scan.projected_schema) = (provider_as_source(table), Arc::new(schema));
     Ok(LogicalPlan::TableScan(scan))

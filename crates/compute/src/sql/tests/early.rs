@@ -4,7 +4,7 @@ use firstlight_model::Options;
 use serde_json::{Value, json};
 
 use super::{BLOCKS, ROWS, Warehouse, at, parse};
-use crate::{Finished, Precision};
+use crate::{Finished, Precision, Reach};
 
 fn halfway(sql: &str, reducers: u32) -> Finished {
     let warehouse = Warehouse::new();
@@ -81,4 +81,36 @@ fn an_estimate_shows_its_first_ten_thousand_rows() {
     assert_eq!((one.row_count, cells(&one).len()), (ROWS / 2 - 7, 10_000));
     assert!(cells(&one).iter().map(|(row, _)| row["id"].as_i64()).rev().is_sorted());
     assert_eq!((one.row_count, one.rows.get()), (many.row_count, many.rows.get()));
+}
+
+#[test]
+fn a_cut_with_no_answer_does_not_stop_the_reducers() {
+    let warehouse = Warehouse::new();
+    let sql = format!("SELECT max(id) // count(DISTINCT CASE WHEN id = {} THEN 1 END) AS x FROM scans", ROWS - 1);
+    let plan = warehouse.plan(&sql, Options::default()).unwrap();
+    let program = warehouse.load(&plan).unwrap();
+    let chunk = plan.scan.in_order().find(|chunk| chunk.id.seq == 0 && chunk.block != BLOCKS - 1).unwrap();
+    let mapped = program.map(&chunk).unwrap();
+    let cut = (0..plan.scan.maps()).map(|map| u32::from(map == chunk.id.map)).collect::<Vec<_>>().into();
+    let reach = Reach { cut, weight: mapped.weight, complete: false };
+
+    let share = program.reduce(Box::new([Ok(mapped.page)].into_iter()), &reach).unwrap();
+    assert!(program.finish(&[share], &reach).unwrap_err().to_string().contains("Divide by zero"));
+    assert_eq!(warehouse.rows(&sql), json!([{"x": ROWS - 1}]));
+}
+
+#[test]
+fn an_unread_outlier_that_the_index_knows_of_is_allowed_for_unless_it_is_filtered_out() {
+    let outlier = format!("CASE WHEN id = {} THEN 1000000000 ELSE 1 END", ROWS - 1);
+    let warehouse = Warehouse::new();
+    let bounds = |filter: &str| {
+        let plan =
+            warehouse.plan(&format!("SELECT sum({outlier} + id % 2) AS s FROM scans {filter}"), Options::default());
+        let plan = plan.unwrap();
+        let before_it = plan.scan.in_order().position(|chunk| chunk.block == BLOCKS - 1).unwrap();
+        assert!(before_it > 40, "choose a seed that reads the last block later");
+        cells(&warehouse.answer(&plan, 40).unwrap())[0].1["s"][1].as_f64()
+    };
+    assert!(bounds("").is_none_or(|high| high > 1e9));
+    assert!(bounds(&format!("WHERE id < {}", ROWS - 1)).is_some_and(|high| high < 1e6));
 }
