@@ -73,14 +73,14 @@ class Oracle:
     def _row_ranges(self, table: Table, extents: dict[Path, list]) -> Iterator[str]:
         # Each range is listed under every stretch of rows that it touches, so that a row is compared with only a few.
         covered = [
-            {"_file": index, "_stretch": stretch, "_start": start, "_end": end}
-            for index, file in enumerate(table.files())
+            {"_file": str(file), "_stretch": stretch, "_start": start, "_end": end}
+            for file in table.files()
             for start, end in extents[file]
             for stretch in range(start // STRETCH_ROWS, end // STRETCH_ROWS + 1)
         ]
         self.db.register("covered", pa.Table.from_pylist(covered))
         yield f"""{_reader(table, table.files())} SEMI JOIN covered
-            ON file_index = _file AND file_row_number // {STRETCH_ROWS} = _stretch
+            ON filename = _file AND file_row_number // {STRETCH_ROWS} = _stretch
             AND file_row_number >= _start AND file_row_number < _end"""
         self.db.unregister("covered")
 

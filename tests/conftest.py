@@ -1,0 +1,94 @@
+"""Fixtures. Each worker of the suite has its own clusters; tables are made once, and shared among the workers."""
+
+import fcntl
+import os
+import pickle
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from functools import cache
+from pathlib import Path
+
+import pytest
+
+from harness import data, endless
+from harness.binary import Firstlight
+from harness.cluster import STORES, Cluster, running_cluster
+from harness.oracle import Oracle
+from harness.tables import Tables
+
+Maker = Callable[[Path], Tables]
+
+
+@pytest.fixture(scope="session")
+def firstlight() -> Firstlight:
+    firstlight = Firstlight()
+    assert firstlight.path.exists(), "there is no binary to test: run `make build`"
+    return firstlight
+
+
+@pytest.fixture(scope="session")
+def made_once(tmp_path_factory) -> Callable[[str, Maker], Tables]:
+    """The tables that `make` writes into a folder. The first worker to ask makes them, and the rest wait for it."""
+    shared = tmp_path_factory.getbasetemp()
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        shared = shared.parent
+
+    def made_once(name: str, make: Maker) -> Tables:
+        with (shared / f"{name}.pickle").open("a+b") as note:
+            fcntl.flock(note, fcntl.LOCK_EX)
+            note.seek(0)
+            if not (made := note.read()):
+                made = pickle.dumps(make(shared / name))
+                note.write(made)
+        return pickle.loads(made)
+
+    return made_once
+
+
+@pytest.fixture(scope="session")
+def reference(firstlight, made_once) -> Tables:
+    return made_once("reference", lambda folder: data.write_reference(firstlight, folder, 3_000_000, block_rows=4096))
+
+
+@pytest.fixture(scope="session")
+def reference_oracle(reference) -> Oracle:
+    return Oracle(reference, threads=2)
+
+
+@pytest.fixture(scope="session")
+def endless_tables(made_once) -> Tables:
+    return made_once("endless", endless.write_tables)
+
+
+@pytest.fixture(scope="session")
+def cluster_on(firstlight, tmp_path_factory) -> Iterator[Callable[[str], Cluster]]:
+    """This worker's four nodes on a store. They start when they are first asked for."""
+    with ExitStack() as stack:
+
+        @cache
+        def cluster_on(store: str) -> Cluster:
+            folder = tmp_path_factory.mktemp(store)
+            return stack.enter_context(running_cluster(firstlight, folder, store, nodes=4, threads=2, memory="1GiB"))
+
+        yield cluster_on
+
+
+@pytest.fixture(params=STORES)
+def cluster(request, cluster_on) -> Iterator[Cluster]:
+    """A test that takes this runs against both stores. It may replace any table, but must not harm a node."""
+    cluster = cluster_on(request.param)
+    yield cluster
+    for job in cluster.api.json("GET", "/v1/jobs"):
+        if job["state"] == "running":
+            cluster.api.cancel(job["job"])
+
+
+@pytest.fixture
+def load(cluster) -> Callable[[Tables], Oracle]:
+    """Gives tables to the cluster, and to a new oracle."""
+
+    def load(tables: Tables) -> Oracle:
+        cluster.add_tables(tables)
+        return Oracle(tables, threads=2)
+
+    return load
