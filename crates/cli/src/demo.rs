@@ -50,7 +50,7 @@ pub async fn run(rows: Option<u64>) -> Result<ExitCode> {
         "",
         "The nodes and the data are gone again. To ask your own questions:",
         "  firstlight generate --rows 100000000 --out data",
-        "  firstlight sql --table scans=data/scans \"SELECT service, avg(charge) FROM scans GROUP BY service\"",
+        "  firstlight sql --table scans=data/scans \"SELECT avg(charge) FROM scans\"",
     ])?;
     Ok(code)
 }

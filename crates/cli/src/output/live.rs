@@ -11,7 +11,7 @@ use firstlight_model::api::{Column, Event};
 
 use super::answer::{self, Answer};
 use super::pace::Pace;
-use super::{Cell, Screen, Table, View, bar, counted, percent, print, seconds};
+use super::{Cell, Screen, Table, View, bar, counted, grouped, percent, print, seconds};
 
 /// While the table must fit the window, text is cut to this.
 const WIDEST_TEXT: usize = 32;
@@ -20,6 +20,7 @@ const HEADER_LINES: usize = 2;
 /// With a history below it, the table shows this many rows at most, and the history this many answers.
 const EXCERPT_ROWS: usize = 8;
 const HISTORY_ANSWERS: usize = 8;
+const HISTORY_DECIMALS: usize = 6;
 
 /// Draws a job's answers as they come.
 pub struct Live {
@@ -68,7 +69,8 @@ impl Live {
         if let Some(history) = &mut self.history {
             let read = (answer.event.coverage * 1000.0).floor() / 10.0;
             let when = [Cell::Number(now.as_millis().to_string()), Cell::Number(format!("{read:.1}%"))];
-            history.extend(answer.cells(&self.columns, 1)?.into_iter().map(|row| [when.to_vec(), row].concat()));
+            let rows = answer.cells(&self.columns, 1)?.into_iter();
+            history.extend(rows.map(|row| when.iter().cloned().chain(row.into_iter().map(abridged)).collect()));
         }
         Ok(())
     }
@@ -192,6 +194,16 @@ impl View for Live {
     fn leave(&mut self) -> Result<()> {
         let frame = self.frame(self.latest.iter().map(|answer| self.estimate_banner(answer)).collect())?;
         Ok(self.screen.draw(&frame)?)
+    }
+}
+
+/// An exact number, written so that it lines up under its estimates.
+fn abridged(cell: Cell) -> Cell {
+    let Cell::Number(digits) = cell else { return cell };
+    let cut = digits.find('.').map(|point| point + 1 + HISTORY_DECIMALS).filter(|_| !digits.contains('e'));
+    match cut.filter(|&cut| cut < digits.len()) {
+        Some(cut) => Cell::Number(grouped(&digits[..cut]) + "…"),
+        None => Cell::Number(grouped(&digits)),
     }
 }
 

@@ -52,13 +52,20 @@ impl Screen {
 
     /// Erases the frame.
     pub fn clear(&mut self) -> io::Result<()> {
-        self.draw(&[])
+        if self.drawn.is_empty() {
+            return Ok(());
+        }
+        // Erased from its top corner, a screen is first copied to the scrollback by some terminals. So keep one line.
+        self.draw(&[String::new()])?;
+        self.drawn.clear();
+        self.term.write_all(b"\x1b[A")
     }
 }
 
-/// A bar of `width` columns, with `share` of it filled. Only the whole fills it.
+/// A bar of `width` columns, with `share` of it filled. Only nothing leaves it empty, and only the whole fills it.
 pub fn bar(share: f64, width: usize) -> String {
     let halves = (share.clamp(0.0, 1.0) * (2 * width) as f64) as usize;
+    let halves = halves.max(usize::from(share > 0.0));
     let filled = "━".repeat(halves / 2) + &"╸".repeat(halves % 2);
     format!("{}{}", style(filled).yellow(), style("┄".repeat(width - halves.div_ceil(2))).dim())
 }

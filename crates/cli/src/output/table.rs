@@ -156,7 +156,7 @@ impl Digits {
 
     fn admit(&mut self, number: &str) {
         let (whole, fraction) = Self::split(number);
-        *self = Digits { whole: self.whole.max(whole.len()), fraction: self.fraction.max(fraction.len()) };
+        *self = Digits { whole: self.whole.max(whole.len()), fraction: self.fraction.max(fraction.chars().count()) };
     }
 
     fn width(self) -> usize {
