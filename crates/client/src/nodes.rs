@@ -29,26 +29,33 @@ const BUSY_NODES_BEFORE_PAUSE: usize = 8;
 pub(crate) struct Patience {
     /// Before another node is asked as well.
     hedge: Duration,
-    /// While no node has so much as accepted a connection.
+    /// From the first failure, if no node has so much as accepted a connection.
     unreachable: Duration,
+    /// From the first failure, if some node has.
+    failing: Duration,
     /// In all.
     pub(crate) total: Duration,
 }
 
 impl Patience {
-    const HOUR: Duration = Duration::from_secs(3600);
-
     /// For what a node answers at once.
-    pub(crate) const BRIEF: Patience =
-        Patience { hedge: Duration::from_secs(1), unreachable: Duration::from_secs(3), total: Duration::from_secs(15) };
+    pub(crate) const BRIEF: Patience = Patience::seconds(1, 3, 15, 15);
     /// For what a node answers once it has planned a query.
-    pub(crate) const PLANNING: Patience =
-        Patience { hedge: Duration::from_secs(2), total: Duration::from_secs(120), ..Self::BRIEF };
+    pub(crate) const PLANNING: Patience = Patience::seconds(2, 3, 60, 120);
     /// For work that is too heavy to start twice.
-    pub(crate) const INDEXING: Patience = Patience { hedge: Self::HOUR, total: Self::HOUR, ..Self::BRIEF };
+    pub(crate) const INDEXING: Patience = Patience::seconds(3600, 3, 15, 3600);
     /// For a job that is known to exist: long enough for every node to restart.
-    pub(crate) const RESTART: Patience =
-        Patience { unreachable: Duration::from_secs(150), total: Duration::from_secs(150), ..Self::BRIEF };
+    pub(crate) const RESTART: Patience = Patience::seconds(1, 150, 150, 150);
+
+    const fn seconds(hedge: u64, unreachable: u64, failing: u64, total: u64) -> Patience {
+        let seconds = Duration::from_secs;
+        Patience {
+            hedge: seconds(hedge),
+            unreachable: seconds(unreachable),
+            failing: seconds(failing),
+            total: seconds(total),
+        }
+    }
 
     /// The same, but no longer than `limit` in all.
     pub(crate) fn at_most(self, limit: Duration) -> Patience {
@@ -139,7 +146,8 @@ impl Nodes {
         let mut tries = FuturesUnordered::new();
         let mut awaited: Vec<Url> = Vec::new();
         let mut next_try = began;
-        let (mut failures, mut interruptions, mut last_trouble) = (0, 0, None);
+        let (mut failures, mut interruptions) = (0, 0);
+        let (mut first_failure, mut last_trouble) = (None, None);
         loop {
             // Checked here, not left to the timer, which would round the first try up to the next millisecond.
             if Instant::now() >= next_try {
@@ -168,8 +176,9 @@ impl Nodes {
             failures += 1;
             interruptions += usize::from(was_interrupted);
             let known = self.queue.lock().len();
-            let reached_none = interruptions == 0 && awaited.is_empty() && failures >= known;
-            if reached_none && began.elapsed() >= patience.unreachable {
+            let limit = if interruptions == 0 { patience.unreachable } else { patience.failing };
+            let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
+            if awaited.is_empty() && failures >= known && failing_for >= limit {
                 break;
             }
             let round_is_over = failures % (known - awaited.len()) == 0
