@@ -30,6 +30,8 @@ struct Driver {
     version: Option<Version>,
     /// The answer that was made last. It is not yet shown, if the coordinator has not said to.
     answer: Option<Answer>,
+    /// False if the latest cut had no answer, so that `answer` has been shown before.
+    answer_is_new: bool,
     /// The job's last event, once the ledger that ends it is stored.
     last_line: Option<Bytes>,
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
@@ -48,8 +50,17 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
     let coordinator =
         Coordinator::new(context.now(), context.id, job.terms.clone(), ledger, &members.borrow_and_update().ids());
     let replies = FuturesUnordered::new();
-    let mut driver =
-        Driver { context: context.clone(), claim, job, coordinator, version, answer: None, last_line: None, replies };
+    let mut driver = Driver {
+        context: context.clone(),
+        claim,
+        job,
+        coordinator,
+        version,
+        answer: None,
+        answer_is_new: false,
+        last_line: None,
+        replies,
+    };
 
     loop {
         for action in driver.coordinator.poll(context.now()) {
@@ -92,7 +103,8 @@ impl Driver {
             }
             Reply::Finished(outcome) => {
                 let verdict = outcome.map(|(answer, verdict)| {
-                    self.answer = answer;
+                    self.answer_is_new = answer.is_some();
+                    self.answer = answer.or(self.answer.take());
                     verdict
                 });
                 self.coordinator.on_finished(self.context.now(), verdict);
@@ -121,7 +133,7 @@ impl Driver {
                 self.replies.push(finishing.map(|outcome| Reply::Finished(Box::new(outcome))).boxed());
             }
             CoordinatorAction::Show => {
-                if let Some(answer) = &mut self.answer {
+                if let Some(answer) = self.answer.as_mut().filter(|_| self.answer_is_new) {
                     answer.stats = self.coordinator.ledger().stats();
                     context.metrics.estimates.inc();
                     self.claim.publish(News::Estimate {
@@ -175,7 +187,13 @@ async fn finish(
         return Ok((None, Verdict::Settled));
     }
     let (program, reach) = (persistently(|| job.program(&context)).await?, reach_of(&commit));
-    let finished = context.pool.run(Lane::Quick, async move { program.finish(&yields, &reach) }).await?;
+    let finished = match context.pool.run(Lane::Quick, async move { program.finish(&yields, &reach) }).await {
+        Err(Failure::Permanent(why)) if !commit.complete => {
+            tracing::info!(job = %job.id, why, "this cut has no answer");
+            return Ok((None, Verdict::Settled));
+        }
+        outcome => outcome?,
+    };
     let verdict = match finished.precision {
         Precision::Rough => Verdict::Rough,
         Precision::Settled => Verdict::Settled,
