@@ -1,21 +1,27 @@
 //! Arithmetic as an analyst who knows DuckDB expects it.
 //!
 //! Left to itself, DataFusion truncates when it divides integers or casts to them, turns a float into a decimal when
-//! the two meet (which fails on NaN and on large values), and wraps when it folds constants that overflow.
+//! the two meet (which fails on NaN and on large values), wraps when it folds constants that overflow,
+//! ranks any number of hours below one day, and drops the hours that are added to a date.
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::AsArray;
-use arrow::datatypes::{DataType, Float64Type};
+use arrow::array::{ArrowNativeTypeOp, AsArray};
+use arrow::datatypes::{
+    DataType, DurationMicrosecondType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
+    TimeUnit,
+};
+use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions::math::expr_fn::round;
+use datafusion::logical_expr::expr::InSubquery;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarUDF, TryCast, Volatility, cast,
-    create_udf,
+    Between, BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, TryCast,
+    Volatility, cast, create_udf,
 };
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
@@ -54,7 +60,7 @@ pub(super) fn mix_as_duckdb_does(plan: LogicalPlan) -> Result<LogicalPlan> {
         let node = node.map_expressions(|expr| {
             let name = names.save(&expr);
             Ok(expr
-                .transform_up(|expr| Ok(Transformed::yes(mix(expr, &schema))))?
+                .transform_up(|expr| mix(expr, &schema).map(Transformed::yes))?
                 .update_data(|expr| name.restore(expr)))
         })?;
         node.data.recompute_schema().map(Transformed::yes)
@@ -62,30 +68,60 @@ pub(super) fn mix_as_duckdb_does(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(mixed?.data)
 }
 
-fn mix(mut expr: Expr, schema: &DFSchema) -> Expr {
+fn mix(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let is = |expr: &Expr, test: fn(&DataType) -> bool| expr.get_type(schema).is_ok_and(|found| test(&found));
     let to_float = |expr: &mut Expr| *expr = cast(std::mem::take(expr), DataType::Float64);
-    let prefer_floats = |peers: Vec<&mut Expr>| {
+    let to_duration = |expr: &mut Expr| match is(expr, is_interval) {
+        true => *expr = LENGTH_OF.call(vec![std::mem::take(expr)]),
+        false => *expr = cast(std::mem::take(expr), DataType::Duration(TimeUnit::Microsecond)),
+    };
+    let unify = |peers: Vec<&mut Expr>| {
         if peers.iter().any(|peer| is(peer, DataType::is_floating)) {
             peers.into_iter().filter(|peer| is(peer, DataType::is_decimal)).for_each(to_float);
+        } else if peers.iter().any(|peer| is(peer, is_duration)) && peers.iter().any(|peer| is(peer, is_interval)) {
+            peers.into_iter().for_each(to_duration);
         }
     };
     match &mut expr {
-        Expr::BinaryExpr(BinaryExpr { left, right, .. }) => prefer_floats(vec![left, right]),
-        Expr::Between(Between { expr, low, high, .. }) => prefer_floats(vec![expr, low, high]),
-        Expr::InList(list) => prefer_floats(list.list.iter_mut().chain([&mut *list.expr]).collect()),
+        Expr::BinaryExpr(BinaryExpr { left, op, right })
+            if !op.is_numerical_operators() && is(left, is_interval) && is(right, is_interval) =>
+        {
+            [left, right].into_iter().for_each(|side| to_duration(side));
+        }
+        Expr::BinaryExpr(BinaryExpr { left, right, .. }) if is(left, is_interval) || is(right, is_interval) => {
+            for date in
+                [&mut *left, &mut *right].into_iter().filter(|side| is(side, |found| found == &DataType::Date32))
+            {
+                **date = cast(std::mem::take(&mut **date), DataType::Timestamp(TimeUnit::Microsecond, None));
+            }
+            unify(vec![left, right]);
+        }
+        Expr::InSubquery(InSubquery { expr: value, subquery, .. }) => {
+            let member = Expr::Column(subquery.subquery.schema().qualified_field(0).into());
+            match subquery.subquery.schema().field(0).data_type() {
+                members if members.is_floating() && is(value, DataType::is_decimal) => to_float(value),
+                members if members.is_decimal() && is(value, DataType::is_floating) => {
+                    let floats = Projection::try_new(vec![cast(member, DataType::Float64)], subquery.subquery.clone())?;
+                    subquery.subquery = Arc::new(LogicalPlan::Projection(floats));
+                }
+                _ => {}
+            }
+        }
+        Expr::BinaryExpr(BinaryExpr { left, right, .. }) => unify(vec![left, right]),
+        Expr::Between(Between { expr, low, high, .. }) => unify(vec![expr, low, high]),
+        Expr::InList(list) => unify(list.list.iter_mut().chain([&mut *list.expr]).collect()),
         Expr::Case(case) => {
             let (mut whens, mut thens): (Vec<_>, Vec<_>) =
                 case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
             whens.extend(case.expr.as_deref_mut());
             thens.extend(case.else_expr.as_deref_mut());
-            prefer_floats(whens);
-            prefer_floats(thens);
+            unify(whens);
+            unify(thens);
         }
         Expr::ScalarFunction(call) if matches!(call.name(), "power" | "log") => {
             call.args.iter_mut().filter(|argument| is(argument, DataType::is_numeric)).for_each(to_float);
         }
-        Expr::ScalarFunction(call) => prefer_floats(call.args.iter_mut().collect()),
+        Expr::ScalarFunction(call) => unify(call.args.iter_mut().collect()),
         Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })
             if field.data_type().is_integer() =>
         {
@@ -97,8 +133,31 @@ fn mix(mut expr: Expr, schema: &DFSchema) -> Expr {
         }
         _ => {}
     }
-    expr
+    Ok(expr)
 }
+
+fn is_interval(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Interval(_))
+}
+
+fn is_duration(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Duration(_))
+}
+
+/// How long an interval is, when a month is 30 days.
+static LENGTH_OF: LazyLock<ScalarUDF> = LazyLock::new(|| {
+    let micros = |interval: IntervalMonthDayNano| {
+        let days = i64::from(interval.months) * 30 + i64::from(interval.days);
+        days.mul_checked(MICROSECONDS_IN_DAY)?.add_checked(interval.nanoseconds / 1000)
+    };
+    let length = move |arguments: &[ColumnarValue]| {
+        let intervals = ColumnarValue::values_to_arrays(arguments)?;
+        let intervals = intervals[0].as_primitive::<IntervalMonthDayNanoType>();
+        Ok(ColumnarValue::Array(Arc::new(intervals.try_unary::<_, DurationMicrosecondType, _>(micros)?)))
+    };
+    let (from, to) = (DataType::Interval(IntervalUnit::MonthDayNano), DataType::Duration(TimeUnit::Microsecond));
+    create_udf("length_of", vec![from], to, Volatility::Immutable, Arc::new(length))
+});
 
 static ROUND_TO_EVEN: LazyLock<ScalarUDF> = LazyLock::new(|| {
     let round = |arguments: &[ColumnarValue]| {

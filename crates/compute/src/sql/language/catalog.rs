@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
-use super::{aggregates, distinct_names, numbers};
+use super::{aggregates, arithmetic, distinct_names};
 use crate::sql::Tables;
 use crate::sql::error::Error;
 
@@ -54,7 +54,7 @@ impl Functions {
             table
         }
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
-        let ours: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(numbers::Division), Arc::new(aggregates::NameCasts)];
+        let ours: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(arithmetic::Division), Arc::new(aggregates::NameCasts)];
         let planners = [ours, SessionStateDefaults::default_expr_planners()].concat();
         Functions {
             scalar: by_name(SessionStateDefaults::default_scalar_functions(), |f| (f.name(), f.aliases())),

@@ -4,9 +4,10 @@
 //! another answer on another run is refused here.
 
 mod aggregates;
+mod aliases;
+mod arithmetic;
 mod catalog;
 mod macros;
-mod numbers;
 mod syntax;
 
 use std::sync::{Arc, LazyLock};
@@ -17,7 +18,7 @@ use datafusion::execution::context::SQLOptions;
 use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, col};
 use datafusion::optimizer::{Analyzer, Optimizer, OptimizerContext};
-use datafusion::sql::planner::SqlToRel;
+
 use firstlight_model::api::Column;
 use firstlight_storage::tables::sql_type_name;
 
@@ -54,14 +55,14 @@ impl Query {
             spellings.entry(name).or_insert(spelled);
         }
 
-        let plan = SqlToRel::new(&catalog).statement_to_plan(statement)?;
+        let plan = aliases::plan(statement, &catalog)?;
         SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
-        let plan = Analyzer::new().execute_and_check(numbers::mix_as_duckdb_does(plan)?, &CONFIG, |_, _| {})?;
-        numbers::check_constant_arithmetic(&plan)?;
+        let plan = Analyzer::new().execute_and_check(arithmetic::mix_as_duckdb_does(plan)?, &CONFIG, |_, _| {})?;
+        arithmetic::check_constant_arithmetic(&plan)?;
         // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
         let context = OptimizerContext::new_with_config_options(CONFIG.clone())
             .with_query_execution_start_time(now.trunc_subsecs(6));

@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::ControlFlow;
 
 use datafusion::logical_expr::Volatility;
-use datafusion::sql::parser::Statement;
+use datafusion::sql::parser;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
-    self, Distinct, Expr, Function, Ident, Select, SelectItem, SetExpr, Spanned, TableFactor, Value, VisitMut,
-    VisitorMut, WildcardAdditionalOptions,
+    self, Distinct, Expr, Function, Ident, JoinOperator, Select, SelectItem, SetExpr, Spanned, TableFactor, Value,
+    VisitMut, VisitorMut, WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -22,7 +22,7 @@ use crate::sql::error::{Error, Result};
 
 /// One query, parsed.
 pub(in crate::sql) struct Syntax {
-    pub statement: Statement,
+    pub statement: ast::Statement,
     /// The tables that it reads, and where each is first named.
     pub mentioned: BTreeMap<String, Span>,
     /// How its column aliases were written.
@@ -43,8 +43,9 @@ impl Syntax {
         if let ControlFlow::Break(error) = query.visit(&mut review) {
             return Err(error);
         }
-        let statement = Statement::Statement(Box::new(ast::Statement::Query(query)));
-        let mentioned = resolve_table_references(&statement, true)?.0.into_iter().map(|table| {
+        let statement = ast::Statement::Query(query);
+        let wrapped = parser::Statement::Statement(Box::new(statement.clone()));
+        let mentioned = resolve_table_references(&wrapped, true)?.0.into_iter().map(|table| {
             let place = review.places.get(table.table()).copied().unwrap_or(Span::empty());
             (table.table().to_owned(), place)
         });
@@ -80,6 +81,13 @@ impl VisitorMut for Review {
         if let Some(Distinct::On(_)) = &select.distinct {
             let why = "DISTINCT ON depends on the order in which rows arrive; filter on row_number() instead";
             return ControlFlow::Break(Error::refusal_at(select.select_token.0.span, why));
+        }
+        for join in select.from.iter_mut().flat_map(|from| &mut from.joins) {
+            match &join.join_operator {
+                JoinOperator::Semi(on) => join.join_operator = JoinOperator::LeftSemi(on.clone()),
+                JoinOperator::Anti(on) => join.join_operator = JoinOperator::LeftAnti(on.clone()),
+                _ => {}
+            }
         }
         if select.projection.is_empty() {
             select.projection.push(SelectItem::Wildcard(WildcardAdditionalOptions::default()));

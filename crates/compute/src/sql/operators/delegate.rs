@@ -9,6 +9,7 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast_with_options, concat_batches};
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::{DFSchema, DataFusionError, Result as FusionResult};
+use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::{
@@ -72,8 +73,8 @@ fn leaf(schema: &DFSchema, rows: Rows) -> Result<LogicalPlan> {
     let batch =
         RecordBatch::try_new_with_options(schema.inner().clone(), [rows.columns, rows.carried].concat(), &options)?;
     let table = Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?);
-    // Two columns may have the same name and different qualifiers, which a scan of a real table cannot.
-    let nameless = Arc::new(MemTable::try_new(Arc::new(Schema::empty()), vec![Vec::new()])?);
+    // Two columns may have the same name and different qualifiers, which the builder would refuse in one table.
+    let nameless = Arc::new(EmptyTable::new(Arc::new(Schema::empty())));
     let mut scan = TableScanBuilder::new("input", provider_as_source(nameless)).build()?;
     (scan.source, scan.projected_schema) = (provider_as_source(table), Arc::new(schema));
     Ok(LogicalPlan::TableScan(scan))

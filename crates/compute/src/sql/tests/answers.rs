@@ -129,6 +129,10 @@ fn numbers_behave_as_in_duckdb() {
     for (expression, expected) in [
         ("7 / 2", json!(3.5)),
         ("7 // 2", json!(3)),
+        ("TIMESTAMP '2026-01-03' - TIMESTAMP '2026-01-01' > INTERVAL '1 day'", json!(true)),
+        ("INTERVAL '25 hours' > INTERVAL '1 day'", json!(true)),
+        ("DATE '2026-01-02' - INTERVAL '6 hours'", json!("2026-01-01T18:00:00Z")),
+        ("(SELECT count(*) FROM (VALUES (4.01e0)) v(x) WHERE x IN (SELECT 4.01))", json!(1)),
         ("1 / 0", json!("Infinity")),
         ("0 / 0", json!("NaN")),
         ("0.1 + 0.2", json!("0.3")),
@@ -162,5 +166,16 @@ fn values_and_names_in_json() {
             "min(time)": "2026-12-01T00:00:00Z", "Now": "2026-12-11T00:00:00.123456Z", "x": "2026-12-11",
             "x:1": "1 day 01:01:00", "count_star()": 1502, "list": [1, null],
         }])
+    );
+}
+
+#[test]
+fn an_alias_can_be_reused_unless_a_column_has_its_name() {
+    assert_eq!(
+        Warehouse::new().rows(
+            "SELECT id // 2 AS half, count(*) AS n, n * 2 AS twice, twice + n AS thrice, 7 AS id, max(id) AS last
+             FROM scans WHERE half = 5 GROUP BY 1"
+        ),
+        json!([{"half": 5, "n": 2, "twice": 4, "thrice": 6, "id": 7, "last": 11}])
     );
 }
