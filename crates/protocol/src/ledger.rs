@@ -70,6 +70,11 @@ impl Ledger {
         Ledger { epoch: self.epoch + 1, coordinator, ..self }
     }
 
+    /// Whether `home` is where its partition is now.
+    pub(crate) fn has_home(&self, home: Home) -> bool {
+        self.homes.get(home.partition as usize) == Some(&home)
+    }
+
     /// What the job has cost so far.
     pub fn stats(&self) -> Stats {
         let sum = |cost: fn(&Costs) -> u64| self.costs.values().map(cost).sum();

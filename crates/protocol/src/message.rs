@@ -52,7 +52,7 @@ pub struct Report {
     pub number: u64,
     /// The revision of the orders that the worker follows.
     pub revision: u64,
-    /// Its shifts.
+    /// Its shifts, by id.
     pub shifts: Vec<ShiftReport>,
     /// Its reducers that are short of the cut.
     pub rebuilds: Vec<RebuildReport>,

@@ -5,6 +5,7 @@
 
 mod cutting;
 mod dealing;
+mod pace;
 mod peers;
 mod refill;
 mod repair;
@@ -20,6 +21,7 @@ use firstlight_model::{Cut, Failure, NodeId, Partition};
 use self::cutting::Refresh;
 pub use self::dealing::heir;
 use self::peers::Peers;
+use self::refill::Dawdlers;
 use crate::{Commit, Ending, Home, Ledger, Orders, Report, ShiftId, Terms, Time};
 
 /// The longest that a coordinator asks to sleep.
@@ -105,6 +107,9 @@ pub struct Coordinator {
     /// How the job will end, once that can be stored.
     ending: Option<Ending>,
     last_setback: Option<Time>,
+    /// When a partition was last moved, or seen to be rebuilding.
+    last_rebuilding: Time,
+    dawdlers: Dawdlers,
     recovering: bool,
     told_recovering: bool,
 }
@@ -131,6 +136,8 @@ impl Coordinator {
             stop_wanted: false,
             ending: None,
             last_setback: None,
+            last_rebuilding: now,
+            dawdlers: Dawdlers::default(),
             recovering: ledger.epoch > 1,
             told_recovering: false,
             terms,
@@ -176,7 +183,7 @@ impl Coordinator {
         (self.unshown, self.can_stop) = (true, true);
         self.stop_wanted |= verdict == Verdict::Sufficient;
         self.refresh.on_answered(now, now - since, self.terms.every, self.recovering, verdict != Verdict::Rough);
-        self.recovering = false;
+        (self.recovering, self.dawdlers) = (false, Dawdlers::default());
     }
 
     /// The reply to [`CoordinatorAction::Store`].

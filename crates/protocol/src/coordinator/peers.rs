@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use firstlight_model::NodeId;
 
+use super::pace::Pace;
 use crate::terms::{HEARTBEAT, SILENCE};
 use crate::{Report, Shift, ShiftReport, Time};
 
@@ -26,8 +27,7 @@ struct Peer {
     /// When it was last heard, or first expected to be. `None` if it is not expected to be.
     heard: Option<Time>,
     report: Option<Report>,
-    /// When its count of mapped chunks, or of sent bytes, last rose.
-    progressed: Time,
+    pace: Pace,
     /// The revision last sent to it, and when.
     ordered: (u64, Time),
     /// The oldest revision that it has been sent and has not confirmed.
@@ -45,7 +45,7 @@ impl Peers {
         holders: impl Iterator<Item = NodeId>,
         predecessor: Option<NodeId>,
     ) -> Peers {
-        let expected = |node| (node, Peer { heard: Some(now), progressed: now, ..Peer::default() });
+        let expected = |node| (node, Peer { heard: Some(now), ..Peer::default() });
         let mut peers = Peers { me, peers: holders.chain([me]).map(expected).collect(), last_tick: now };
         peers.on_members(now, members);
         if let Some(peer) = predecessor.and_then(|node| peers.peers.get_mut(&node)) {
@@ -57,7 +57,7 @@ impl Peers {
     pub(super) fn on_members(&mut self, now: Time, members: &[NodeId]) {
         self.peers.values_mut().for_each(|peer| peer.is_member = false);
         for &node in members {
-            let newcomer = || Peer { heard: Some(now), progressed: now, ..Peer::default() };
+            let newcomer = || Peer { heard: Some(now), ..Peer::default() };
             self.peers.entry(node).or_insert_with(newcomer).is_member = true;
         }
     }
@@ -69,13 +69,10 @@ impl Peers {
         if peer.unconfirmed.is_none() {
             peer.heard = Some(now);
         }
-        let progress = |report: &Report| (report.chunks_mapped, report.costs.shuffle_bytes, report.shifts.len());
         if peer.report.as_ref().is_some_and(|last| last.number >= report.number) {
             return;
         }
-        if peer.report.as_ref().map(progress) != Some(progress(&report)) {
-            peer.progressed = now;
-        }
+        peer.pace.on_report(now, peer.report.as_ref(), &report);
         peer.report = Some(report);
     }
 
@@ -98,11 +95,20 @@ impl Peers {
     }
 
     pub(super) fn shift_report(&self, shift: &Shift) -> Option<&ShiftReport> {
-        self.report(shift.node)?.shifts.iter().find(|report| report.id == shift.id)
+        let reports = &self.report(shift.node)?.shifts;
+        reports.binary_search_by_key(&shift.id, |report| report.id).ok().map(|at| &reports[at])
     }
 
-    pub(super) fn last_progress(&self, node: NodeId) -> Time {
-        self.peers.get(&node).map_or(Time::ZERO, |peer| peer.progressed)
+    /// How long `node` will take over `chunks` more.
+    pub(super) fn time_for(&self, node: NodeId, chunks: u32) -> Duration {
+        self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.pace.time_for(chunks))
+    }
+
+    /// The time for a chunk that half of the nodes achieve, once any has mapped one.
+    pub(super) fn usual_pace(&self) -> Option<Duration> {
+        let mut paces: Vec<Duration> = self.peers.values().filter_map(|peer| peer.pace.per_chunk()).collect();
+        let middle = paces.len().checked_sub(1)? / 2;
+        Some(*paces.select_nth_unstable(middle).1)
     }
 
     /// The nodes that should be sent `revision` now: for the first time, or because they have not confirmed it.
@@ -122,19 +128,18 @@ impl Peers {
 
     /// The nodes that are heard from.
     pub(super) fn reachable(&self, now: Time) -> Vec<NodeId> {
-        self.peers
-            .iter()
-            .filter(|(node, peer)| **node == self.me || !peer.is_silent(now))
-            .map(|(&node, _)| node)
-            .collect()
+        self.heard(now).map(|(&node, _)| node).collect()
+    }
+
+    fn heard(&self, now: Time) -> impl Iterator<Item = (&NodeId, &Peer)> {
+        self.peers.iter().filter(move |(node, peer)| **node == self.me || !peer.is_silent(now))
     }
 
     /// The nodes to give work to, in order. There is always at least one.
     pub(super) fn trusted(&self, now: Time) -> Vec<NodeId> {
-        let reachable = self.reachable(now);
         let blameless: Vec<NodeId> =
-            reachable.iter().copied().filter(|node| self.peers[node].shunned_until <= now).collect();
-        if blameless.is_empty() { reachable } else { blameless }
+            self.heard(now).filter(|(_, peer)| peer.shunned_until <= now).map(|(&node, _)| node).collect();
+        if blameless.is_empty() { self.reachable(now) } else { blameless }
     }
 
     pub(super) fn shun(&mut self, now: Time, node: NodeId) {

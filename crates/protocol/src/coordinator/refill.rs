@@ -3,19 +3,31 @@
 //! A refill is one parcel, so a reducer takes it whole or not at all. It is wanted for as long as some reducer lacks
 //! all of it. A chunk that several reducers lack, as when they died together, is mapped once for all of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use firstlight_model::{Label, NodeId};
 
 use super::Coordinator;
 use super::dealing::deal_evenly;
-use crate::{Duty, Home};
+use crate::terms::patience;
+use crate::{Duty, Home, Shift, Time};
+
+/// The nodes that were too slow with a refill since the last answer.
+#[derive(Default)]
+pub(super) struct Dawdlers {
+    nodes: BTreeSet<NodeId>,
+    /// How many times refills were taken back. Each makes the next less likely, for the cause may be a large block.
+    rounds: u32,
+}
 
 impl Coordinator {
-    pub(super) fn refill(&mut self, trusted: &[NodeId]) {
+    pub(super) fn refill(&mut self, now: Time, trusted: &[NodeId]) {
+        self.withdraw_late_refills();
         let rebuilds = self.peers.reports().flat_map(|(_, report)| &report.rebuilds);
-        let current: Vec<_> = rebuilds.filter(|rebuild| self.ledger.homes.contains(&rebuild.home)).collect();
-        self.recovering |= !current.is_empty();
+        let current: Vec<_> = rebuilds.filter(|rebuild| self.ledger.has_home(rebuild.home)).collect();
+        if !current.is_empty() {
+            (self.recovering, self.last_rebuilding) = (true, now);
+        }
         let still_searching = current.iter().any(|rebuild| rebuild.lacking.is_none());
         let mut lacking: BTreeMap<Home, Label> =
             current.iter().filter_map(|rebuild| Some((rebuild.home, rebuild.lacking.clone()?))).collect();
@@ -24,7 +36,7 @@ impl Coordinator {
         self.ledger.shifts.retain(|shift| {
             let Duty::Refill(targets) = &shift.duty else { return true };
             let mut wanted = false;
-            for target in targets.iter().filter(|target| homes.contains(target)) {
+            for target in targets.iter().filter(|&target| homes[target.partition as usize] == *target) {
                 match lacking.get_mut(target) {
                     Some(lacks) if lacks.covers(&shift.todo) => (*lacks, wanted) = (lacks.minus(&shift.todo), true),
                     // After a change of coordinator, a reducer that has yet to report may still be waiting for it.
@@ -39,11 +51,32 @@ impl Coordinator {
         }
 
         while let Some((shared, targets)) = take_shared(&mut lacking) {
+            let brisk: Vec<NodeId> = trusted.iter().copied().filter(|it| !self.dawdlers.nodes.contains(it)).collect();
             self.ledger.chunks_rerun += shared.len();
-            for (node, todo) in deal_evenly(&shared, trusted) {
+            for (node, todo) in deal_evenly(&shared, if brisk.is_empty() { trusted } else { &brisk }) {
                 self.ledger.add_shift(node, todo, Duty::Refill(targets.clone()));
             }
             self.changed = true;
+        }
+    }
+
+    /// Every answer waits for the slowest part of a refill, and no node is idle to race it. So it is dealt again.
+    fn withdraw_late_refills(&mut self) {
+        let is_refill = |shift: &Shift| matches!(shift.duty, Duty::Refill(_));
+        if !self.ledger.shifts.iter().any(is_refill) {
+            return;
+        }
+        let Some(usual) = self.peers.usual_pace() else { return };
+        let is_late = |shift: &&Shift| {
+            let unmapped = self.peers.shift_report(shift).map_or(0, |report| report.unmapped);
+            let allowed = patience(usual * shift.todo.len() as u32, self.dawdlers.rounds);
+            is_refill(shift) && unmapped > 0 && self.peers.time_for(shift.node, unmapped) > allowed
+        };
+        let late: BTreeSet<NodeId> = self.ledger.shifts.iter().filter(is_late).map(|shift| shift.node).collect();
+        if !late.is_empty() {
+            self.ledger.shifts.retain(|shift| !(is_refill(shift) && late.contains(&shift.node)));
+            self.dawdlers.nodes.extend(late);
+            (self.dawdlers.rounds, self.changed) = (self.dawdlers.rounds + 1, true);
         }
     }
 }

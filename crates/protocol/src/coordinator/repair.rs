@@ -32,7 +32,7 @@ impl Coordinator {
         for (node, Setback { role, failure }) in reported.collect::<Vec<_>>() {
             let current = match role {
                 Role::Shift(id) => self.ledger.shifts.iter().any(|shift| shift.id == id),
-                Role::Home(home) => self.ledger.homes.contains(&home),
+                Role::Home(home) => self.ledger.has_home(home),
             };
             if !current {
                 continue;
@@ -50,7 +50,7 @@ impl Coordinator {
             }
             match role {
                 Role::Shift(id) => self.withdraw(|shift| shift.id == id),
-                Role::Home(home) => self.rehome(&self.peers.trusted(now), |other| *other == home),
+                Role::Home(home) => self.rehome(now, &self.peers.trusted(now), |other| *other == home),
             }
         }
     }
@@ -68,11 +68,11 @@ impl Coordinator {
         if self.ledger.homes.is_empty() {
             self.place_homes(&trusted);
         }
-        self.rehome(&trusted, |home| distrusted(home.node));
+        self.rehome(now, &trusted, |home| distrusted(home.node));
         self.withdraw(|shift| distrusted(shift.node));
         self.deal_orphans(&trusted);
-        self.refill(&trusted);
-        self.race_stragglers(now, &trusted);
+        self.refill(now, &trusted);
+        self.race_stragglers(&trusted);
     }
 
     fn hand_over_if_isolated(&mut self, now: Time) {
@@ -88,15 +88,13 @@ impl Coordinator {
     fn obstacles(&self, now: Time) -> BTreeSet<NodeId> {
         let home_nodes: BTreeSet<NodeId> = self.ledger.homes.iter().map(|home| home.node).collect();
         let mut obstacles = BTreeSet::new();
-        for (sender, report) in self.peers.reports().filter(|(_, report)| !report.stuck_on.is_empty()) {
-            if !self.ledger.shifts.iter().any(|shift| shift.node == sender) {
-                continue;
-            }
-            let current = report.stuck_on.iter().filter(|home| self.ledger.homes.contains(home));
+        for shift in &self.ledger.shifts {
+            let Some(report) = self.peers.report(shift.node).filter(|it| !it.stuck_on.is_empty()) else { continue };
+            let current = report.stuck_on.iter().filter(|&&home| self.ledger.has_home(home));
             let accused: BTreeSet<NodeId> = current.map(|home| home.node).collect();
             // A sender that cannot reach most homes is itself the one that is cut off.
             if 2 * accused.len() > home_nodes.len().max(2) {
-                obstacles.insert(sender);
+                obstacles.insert(shift.node);
             } else {
                 obstacles.extend(accused);
             }
@@ -108,10 +106,11 @@ impl Coordinator {
     /// Reducers that are taking far longer to yield than most did, with no rebuild to excuse them.
     fn slow_homes(&self, now: Time) -> impl Iterator<Item = &Home> {
         let gathering = match &self.answer {
-            Answer::Gathering { since, yields } if !self.recovering && now - *since > patience(Duration::ZERO, 0) => {
+            Answer::Gathering { since, yields } if now - *since > patience(Duration::ZERO, 0) => {
                 let mut took: Vec<Duration> = yields.values().map(|(at, _)| *at - *since).collect();
                 took.sort_unstable();
-                took.get(self.ledger.homes.len() / 2).map(|&usual| (now - *since, usual, yields))
+                took.get(self.ledger.homes.len() / 2)
+                    .map(|&usual| (now - self.last_rebuilding.max(*since), usual, yields))
             }
             _ => None,
         };
@@ -132,7 +131,7 @@ impl Coordinator {
     }
 
     /// Moves each home that `must_move` to the trusted node that has the fewest.
-    fn rehome(&mut self, trusted: &[NodeId], must_move: impl Fn(&Home) -> bool) {
+    fn rehome(&mut self, now: Time, trusted: &[NodeId], must_move: impl Fn(&Home) -> bool) {
         if !self.ledger.homes.iter().any(&must_move) {
             return;
         }
@@ -146,7 +145,7 @@ impl Coordinator {
             *homes += 1;
             *home = Home { node, moves: home.moves + 1, ..*home };
         }
-        (self.recovering, self.changed) = (true, true);
+        (self.recovering, self.last_rebuilding, self.changed) = (true, now, true);
     }
 
     fn withdraw(&mut self, must_go: impl Fn(&Shift) -> bool) {

@@ -1,0 +1,46 @@
+//! How fast a node maps, as its reports show.
+//!
+//! Only its last few chunks count, and only the time in which it had some to map. So a node that turns slow late in a
+//! job is soon seen to be, and one that had nothing to do is not.
+
+use std::time::Duration;
+
+use crate::{Report, Time};
+
+/// About this many chunks make up a node's pace.
+const RECENT_CHUNKS: f64 = 32.0;
+
+#[derive(Default)]
+pub(super) struct Pace {
+    reported: Time,
+    /// When it last mapped or sent anything, or had nothing to do.
+    progressed: Time,
+    busy: Duration,
+    chunks: f64,
+}
+
+impl Pace {
+    pub(super) fn on_report(&mut self, now: Time, last: Option<&Report>, report: &Report) {
+        let elapsed = now - std::mem::replace(&mut self.reported, now);
+        let progress = |it: &Report| (it.chunks_mapped, it.costs.shuffle_bytes, it.shifts.last().map(|shift| shift.id));
+        if last.map(progress) != Some(progress(report)) {
+            self.progressed = now;
+        }
+        let Some(last) = last.filter(|last| last.shifts.iter().any(|shift| shift.unmapped > 0)) else { return };
+        self.busy += elapsed;
+        self.chunks += report.chunks_mapped.saturating_sub(last.chunks_mapped) as f64;
+        if self.chunks > RECENT_CHUNKS {
+            (self.busy, self.chunks) = (self.busy.mul_f64(RECENT_CHUNKS / self.chunks), RECENT_CHUNKS);
+        }
+    }
+
+    /// The time from one chunk to the next, once it has been seen to map any.
+    pub(super) fn per_chunk(&self) -> Option<Duration> {
+        (self.chunks > 0.0).then(|| self.busy.div_f64(self.chunks))
+    }
+
+    /// How long it will take over `chunks` more. What has been stuck for a while is likely to be for as long again.
+    pub(super) fn time_for(&self, chunks: u32) -> Duration {
+        (self.per_chunk().unwrap_or(self.busy) * chunks).max(self.reported - self.progressed)
+    }
+}
