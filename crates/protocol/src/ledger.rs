@@ -34,7 +34,7 @@ pub struct Ledger {
     /// Transient failures since the last answer.
     pub setbacks: u32,
     /// Coordinators that gave the job up since the last answer.
-    pub handovers: u32,
+    pub resigned: Vec<NodeId>,
     /// Chunks whose output was lost, and that were given out again.
     pub chunks_rerun: u64,
     /// What each node last reported having spent.
@@ -58,7 +58,7 @@ impl Ledger {
             next_shift: 0,
             settled: terms.blocking,
             setbacks: 0,
-            handovers: 0,
+            resigned: Vec::new(),
             chunks_rerun: 0,
             costs: BTreeMap::new(),
             ending: None,

@@ -58,7 +58,7 @@ impl Coordinator {
         if let Some(Answered { settled }) = self.refresh.answered.take() {
             self.changed |= settled && !self.ledger.settled;
             self.ledger.settled |= settled;
-            (self.ledger.setbacks, self.ledger.handovers) = (0, 0);
+            (self.ledger.setbacks, self.ledger.resigned) = (0, Vec::new());
         }
         if !matches!(self.answer, Answer::Made) || self.ledger.commit.complete {
             return;
@@ -122,6 +122,8 @@ impl Coordinator {
         if self.refresh.asked.as_ref().is_some_and(|(at, _)| now - *at < ask_again_after) {
             return;
         }
+        // Perhaps someone no longer hears. A new revision must be confirmed, and so will show who.
+        self.changed |= self.refresh.asked.is_some();
         let mut asked = self.refresh.asked.take().map(|(_, asked)| asked).unwrap_or_default();
         let mut shifts: Vec<&Shift> = self.unraced().filter(|shift| waiting.contains(&shift.id)).collect();
         if bulky {

@@ -117,7 +117,8 @@ pub struct Coordinator {
 impl Coordinator {
     /// Takes a job on: from its stored ledger, or from the start if it has none.
     pub fn new(now: Time, me: NodeId, terms: Arc<Terms>, stored: Option<Ledger>, members: &[NodeId]) -> Coordinator {
-        let predecessor = stored.as_ref().map(|ledger| ledger.coordinator).filter(|&node| node != me);
+        let former = stored.iter().flat_map(|ledger| ledger.resigned.last().into_iter().chain([&ledger.coordinator]));
+        let predecessors: Vec<NodeId> = former.copied().filter(|&node| node != me).collect();
         let ledger = stored.unwrap_or_else(|| Ledger::blank(&terms, me)).taken_over_by(me);
         let unanswered = ledger.commit.seq > 0;
         let holders = ledger.homes.iter().map(|home| home.node).chain(ledger.shifts.iter().map(|shift| shift.node));
@@ -128,7 +129,7 @@ impl Coordinator {
             changed: true,
             storing: false,
             deposed: false,
-            peers: Peers::new(now, me, members, holders, predecessor),
+            peers: Peers::new(now, me, members, holders, &predecessors),
             answer: if unanswered { Answer::Gathering { since: now, yields: BTreeMap::new() } } else { Answer::Made },
             refresh: Refresh::new(now + terms.every),
             unshown: false,

@@ -37,19 +37,19 @@ struct Peer {
 }
 
 impl Peers {
-    /// `predecessor` lost its lease or could not reach the others, so it is not waited for.
+    /// `predecessors` lost their leases or could not reach the others, so they are not waited for.
     pub(super) fn new(
         now: Time,
         me: NodeId,
         members: &[NodeId],
         holders: impl Iterator<Item = NodeId>,
-        predecessor: Option<NodeId>,
+        predecessors: &[NodeId],
     ) -> Peers {
         let expected = |node| (node, Peer { heard: Some(now), ..Peer::default() });
         let mut peers = Peers { me, peers: holders.chain([me]).map(expected).collect(), last_tick: now };
         peers.on_members(now, members);
-        if let Some(peer) = predecessor.and_then(|node| peers.peers.get_mut(&node)) {
-            peer.heard = None;
+        for &node in predecessors {
+            peers.peers.entry(node).or_default().heard = None;
         }
         peers
     }
@@ -133,6 +133,11 @@ impl Peers {
 
     fn heard(&self, now: Time) -> impl Iterator<Item = (&NodeId, &Peer)> {
         self.peers.iter().filter(move |(node, peer)| **node == self.me || !peer.is_silent(now))
+    }
+
+    /// Whether `node` has missed a heartbeat, and so may be about to fall silent.
+    pub(super) fn is_overdue(&self, now: Time, node: NodeId) -> bool {
+        self.peers.get(&node).and_then(|peer| peer.heard).is_none_or(|heard| now - heard > 2 * HEARTBEAT)
     }
 
     /// The nodes to give work to, in order. There is always at least one.

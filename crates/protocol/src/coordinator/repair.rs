@@ -22,7 +22,7 @@ const SETBACK_SPACING: Duration = Duration::from_secs(1);
 const ISOLATION: Duration = Duration::from_secs(4);
 
 /// If this many coordinators in a row could not reach a majority, nobody can, and the job goes on with whoever is left.
-const HANDOVERS_MAX: u32 = 2;
+const HANDOVERS_MAX: usize = 2;
 
 impl Coordinator {
     /// Takes back the roles that workers have given up, or fails the job if trying again is no use.
@@ -57,7 +57,8 @@ impl Coordinator {
 
     pub(super) fn repair(&mut self, now: Time) {
         // A coordinator that hears from few is more likely cut off itself. It should not tear down the others' work.
-        if self.ledger.handovers < HANDOVERS_MAX && self.peers.silent_majority(now, SILENCE - HEARTBEAT).is_some() {
+        if self.ledger.resigned.len() < HANDOVERS_MAX && self.peers.silent_majority(now, SILENCE - HEARTBEAT).is_some()
+        {
             return self.hand_over_if_isolated(now);
         }
         for node in self.obstacles(now) {
@@ -79,7 +80,7 @@ impl Coordinator {
         let silent = self.peers.silent_majority(now, ISOLATION).unwrap_or_default();
         if let Some(successor) = silent.into_iter().max_by_key(|&node| affinity(self.ledger.revision, node)) {
             self.ledger.coordinator = successor;
-            self.ledger.handovers += 1;
+            self.ledger.resigned.push(self.me);
             self.changed = true;
         }
     }
@@ -130,7 +131,8 @@ impl Coordinator {
         self.changed = true;
     }
 
-    /// Moves each home that `must_move` to the trusted node that has the fewest.
+    /// Moves each home that `must_move` to the trusted node that has the fewest. Nodes often fail together, so one that
+    /// has missed a heartbeat is the last choice.
     fn rehome(&mut self, now: Time, trusted: &[NodeId], must_move: impl Fn(&Home) -> bool) {
         if !self.ledger.homes.iter().any(&must_move) {
             return;
@@ -140,7 +142,9 @@ impl Coordinator {
             load.entry(home.node).and_modify(|homes| *homes += 1);
         }
         for home in self.ledger.homes.iter_mut().filter(|home| must_move(home)) {
-            let lightest = load.iter_mut().min_by_key(|(node, homes)| (**homes, **node != self.me));
+            let lightest = load
+                .iter_mut()
+                .min_by_key(|(node, homes)| (self.peers.is_overdue(now, **node), **homes, **node != self.me));
             let (&node, homes) = lightest.expect("some node is always trusted");
             *homes += 1;
             *home = Home { node, moves: home.moves + 1, ..*home };
