@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use firstlight_model::Label;
+use firstlight_model::{Label, Span};
 
 use super::{Piece, Source, WorkerAction};
 use crate::terms::patience;
@@ -181,25 +181,31 @@ impl<D: Clone> Reducer<D> {
         if self.missing.is_empty() {
             return;
         }
-        for piece in &found {
-            self.fold(piece);
-        }
         // The parcels that the cut names go first: part of an abandoned attempt could otherwise get in their way.
         let mut tentative = std::mem::take(&mut self.tentative);
-        for piece in commit.parcels.iter().filter_map(|parcel| tentative.get(parcel)).chain(tentative.values()) {
-            self.fold(piece);
-        }
+        let named = commit.parcels.iter().filter_map(|parcel| tentative.get(parcel));
+        self.fold(found.iter().chain(named).chain(tentative.values()));
         tentative.retain(|_, piece| self.label.intersection(&piece.label).is_empty());
         self.tentative = tentative;
     }
 
-    fn fold(&mut self, piece: &Piece<D>) {
-        if !self.missing.covers(&piece.label) {
-            return;
+    /// Takes each piece that is wholly missing. The labels are rewritten once, as a cut may add a thousand pieces.
+    fn fold<'a>(&mut self, pieces: impl Iterator<Item = &'a Piece<D>>)
+    where
+        D: 'a,
+    {
+        let mut taken = BTreeSet::new();
+        for Piece { label, data } in pieces {
+            if self.missing.covers(label) && !label.spans().iter().any(|span| overlaps(&taken, span)) {
+                taken.extend(label.spans());
+                self.folded.push(data.clone());
+            }
         }
-        self.label = self.label.join(&piece.label).expect("what is missing is not in the state");
-        self.missing = self.missing.minus(&piece.label);
-        self.folded.push(piece.data.clone());
+        if !taken.is_empty() {
+            let gained: Label = taken.into_iter().collect();
+            self.label = self.label.join(&gained).expect("what is missing is not in the state");
+            self.missing = self.missing.minus(&gained);
+        }
     }
 
     fn search(
@@ -233,6 +239,12 @@ impl<D: Clone> Reducer<D> {
             *send_at = Some(at);
         }
     }
+}
+
+/// Whether `span` shares a chunk with any of `disjoint`. Only the last of them that starts before its end can.
+fn overlaps(disjoint: &BTreeSet<Span>, span: &Span) -> bool {
+    let last = disjoint.range(..Span { map: span.map, start: span.end, end: 0 }).next_back();
+    last.is_some_and(|last| last.map == span.map && last.end > span.start)
 }
 
 impl Search {
