@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use super::{Answer, Coordinator, CoordinatorAction};
 use crate::message::placement;
+use crate::terms::HEARTBEAT;
 use crate::{Duty, Offer, ParcelId, Shift, ShiftId, Time};
 
 /// When state is large, one shift in this many sends for each refresh.
@@ -26,6 +27,8 @@ pub(super) struct Refresh {
     due: Time,
     /// When shifts were last asked to send for it, and which.
     asked: Option<(Time, BTreeSet<ShiftId>)>,
+    /// When it is strange that none of them has.
+    doubt_at: Option<Time>,
     /// When to stop waiting for the shifts that have not offered yet.
     impatient_at: Option<Time>,
     /// What the last answer means for the ledger, until that is stored.
@@ -38,7 +41,7 @@ struct Answered {
 
 impl Refresh {
     pub(super) fn new(due: Time) -> Refresh {
-        Refresh { due, asked: None, impatient_at: None, answered: None }
+        Refresh { due, asked: None, doubt_at: None, impatient_at: None, answered: None }
     }
 
     pub(super) fn on_answered(&mut self, now: Time, effort: Duration, every: Duration, recovered: bool, settled: bool) {
@@ -49,7 +52,7 @@ impl Refresh {
     }
 
     pub(super) fn deadlines(&self) -> impl Iterator<Item = Time> {
-        [Some(self.due), self.impatient_at].into_iter().flatten()
+        [Some(self.due), self.doubt_at, self.impatient_at].into_iter().flatten()
     }
 }
 
@@ -76,6 +79,8 @@ impl Coordinator {
             self.collect(now, &waiting, bulky, actions);
         }
         if offered == 0 {
+            // Perhaps someone no longer hears. A new revision must be confirmed, and so will show who.
+            self.changed |= self.refresh.doubt_at.take_if(|at| *at <= now).is_some();
             self.refresh.impatient_at = None;
             return;
         }
@@ -122,8 +127,6 @@ impl Coordinator {
         if self.refresh.asked.as_ref().is_some_and(|(at, _)| now - *at < ask_again_after) {
             return;
         }
-        // Perhaps someone no longer hears. A new revision must be confirmed, and so will show who.
-        self.changed |= self.refresh.asked.is_some();
         let mut asked = self.refresh.asked.take().map(|(_, asked)| asked).unwrap_or_default();
         let mut shifts: Vec<&Shift> = self.unraced().filter(|shift| waiting.contains(&shift.id)).collect();
         if bulky {
@@ -133,7 +136,7 @@ impl Coordinator {
         }
         asked.extend(shifts.iter().map(|shift| shift.id));
         actions.extend(shifts.iter().map(|shift| CoordinatorAction::Collect { to: shift.node, shift: shift.id }));
-        self.refresh.asked = Some((now, asked));
+        (self.refresh.asked, self.refresh.doubt_at) = (Some((now, asked)), Some(now + HEARTBEAT));
     }
 
     /// Whether enough time has passed since the first offer. The wait adds at most a quarter to the job's age.
@@ -171,6 +174,6 @@ impl Coordinator {
             .shifts
             .retain(|shift| matches!(shift.duty, Duty::Refill(_)) || !shift.todo.is_empty() && continues_cut(shift));
         self.answer = Answer::Gathering { since: now, yields: BTreeMap::new() };
-        (self.refresh.asked, self.refresh.impatient_at, self.changed) = (None, None, true);
+        (self.refresh, self.changed) = (Refresh::new(self.refresh.due), true);
     }
 }

@@ -22,7 +22,7 @@ pub(super) struct Dawdlers {
 
 impl Coordinator {
     pub(super) fn refill(&mut self, now: Time, trusted: &[NodeId]) {
-        self.withdraw_late_refills();
+        self.withdraw_late_refills(now);
         let rebuilds = self.peers.reports().flat_map(|(_, report)| &report.rebuilds);
         let current: Vec<_> = rebuilds.filter(|rebuild| self.ledger.has_home(rebuild.home)).collect();
         if !current.is_empty() {
@@ -61,12 +61,12 @@ impl Coordinator {
     }
 
     /// Every answer waits for the slowest part of a refill, and no node is idle to race it. So it is dealt again.
-    fn withdraw_late_refills(&mut self) {
+    fn withdraw_late_refills(&mut self, now: Time) {
         let is_refill = |shift: &Shift| matches!(shift.duty, Duty::Refill(_));
         if !self.ledger.shifts.iter().any(is_refill) {
             return;
         }
-        let Some(usual) = self.peers.usual_pace() else { return };
+        let Some(usual) = self.usual_pace(now) else { return };
         let is_late = |shift: &&Shift| {
             let unmapped = self.peers.shift_report(shift).map_or(0, |report| report.unmapped);
             let allowed = patience(usual * shift.todo.len() as u32, self.dawdlers.rounds);

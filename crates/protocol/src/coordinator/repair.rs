@@ -18,9 +18,6 @@ const SETBACKS_MAX: u32 = 8;
 /// Failures this close together count as one, as when a store's hiccup strikes every node.
 const SETBACK_SPACING: Duration = Duration::from_secs(1);
 
-/// Longer than a lease lasts, so that the dead are not mistaken for a majority that cannot be reached.
-const ISOLATION: Duration = Duration::from_secs(4);
-
 /// If this many coordinators in a row could not reach a majority, nobody can, and the job goes on with whoever is left.
 const HANDOVERS_MAX: usize = 2;
 
@@ -73,11 +70,12 @@ impl Coordinator {
         self.withdraw(|shift| distrusted(shift.node));
         self.deal_orphans(&trusted);
         self.refill(now, &trusted);
-        self.race_stragglers(&trusted);
+        self.race_stragglers(now, &trusted);
     }
 
+    /// If the others are in fact dead, and their leases have yet to lapse, the job comes to an heir a moment later.
     fn hand_over_if_isolated(&mut self, now: Time) {
-        let silent = self.peers.silent_majority(now, ISOLATION).unwrap_or_default();
+        let silent = self.peers.silent_majority(now, SILENCE).unwrap_or_default();
         if let Some(successor) = silent.into_iter().max_by_key(|&node| affinity(self.ledger.revision, node)) {
             self.ledger.coordinator = successor;
             self.ledger.resigned.push(self.me);

@@ -9,11 +9,11 @@ use std::time::Duration;
 use firstlight_model::NodeId;
 
 use super::Coordinator;
-use crate::terms::patience;
-use crate::{Duty, Shift};
+use crate::terms::{HEARTBEAT, patience};
+use crate::{Duty, Shift, Time};
 
 impl Coordinator {
-    pub(super) fn race_stragglers(&mut self, trusted: &[NodeId]) {
+    pub(super) fn race_stragglers(&mut self, now: Time, trusted: &[NodeId]) {
         let all_offered = |shift: &Shift| {
             self.offers_of(shift).iter().map(|offer| offer.label.len()).sum::<u64>() == shift.todo.len()
         };
@@ -23,7 +23,7 @@ impl Coordinator {
         if idle.is_empty() {
             return;
         }
-        let Some(usual) = self.peers.usual_pace() else { return };
+        let Some(usual) = self.usual_pace(now) else { return };
         let Some(straggler) = unfinished.into_iter().find(|shift| self.is_worth_racing(shift, idle.len(), usual))
         else {
             return;
@@ -36,6 +36,11 @@ impl Coordinator {
             let attempt = *attempt + 1;
             self.deal(&todo, &idle, attempt);
         }
+    }
+
+    /// A coordinator's first reports come too close together to show a pace.
+    pub(super) fn usual_pace(&self, now: Time) -> Option<Duration> {
+        self.peers.usual_pace().filter(|_| now - self.began > 2 * HEARTBEAT)
     }
 
     /// Whether `idle` nodes, starting afresh, would finish in well under the time that the shift's node still needs.
