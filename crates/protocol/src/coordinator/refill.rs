@@ -69,7 +69,7 @@ impl Coordinator {
         let Some(usual) = self.usual_pace(now) else { return };
         let is_late = |shift: &&Shift| {
             let unmapped = self.peers.shift_report(shift).map_or(0, |report| report.unmapped);
-            let allowed = patience(usual * shift.todo.len() as u32, self.dawdlers.rounds);
+            let allowed = 2 * usual * shift.todo.len() as u32 + patience(usual, self.dawdlers.rounds);
             is_refill(shift) && unmapped > 0 && self.peers.time_for(shift.node, unmapped) > allowed
         };
         let late: BTreeSet<NodeId> = self.ledger.shifts.iter().filter(is_late).map(|shift| shift.node).collect();

@@ -194,7 +194,7 @@ impl<D: Clone> Reducer<D> {
     where
         D: 'a,
     {
-        let mut taken = BTreeSet::new();
+        let mut taken = BTreeSet::<Span>::new();
         for Piece { label, data } in pieces {
             if self.missing.covers(label) && !label.spans().iter().any(|span| overlaps(&taken, span)) {
                 taken.extend(label.spans());
