@@ -15,7 +15,7 @@ use bytes::Bytes;
 use firstlight_model::{Label, Span};
 
 use super::{Piece, Source, WorkerAction};
-use crate::terms::patience;
+use crate::terms::{HEARTBEAT, patience};
 use crate::{Commit, Home, Orders, ParcelId, RebuildReport, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -255,6 +255,11 @@ impl Search {
             Source::Kept(node) => orders.keepers.contains(node),
         };
         let usual = self.replies.get((self.replies.len() + self.awaited.len()) / 2);
-        !self.awaited.iter().any(worth_waiting_for) || usual.is_some_and(|&usual| now - self.since > patience(usual, 0))
+        let waited = now - self.since;
+        // The last few get less patience. If they do answer before the rerun is done, their runs are still used.
+        let slowest = self.replies.last().filter(|_| self.replies.len() >= 3 * self.awaited.len());
+        !self.awaited.iter().any(worth_waiting_for)
+            || usual.is_some_and(|&usual| waited > patience(usual, 0))
+            || slowest.is_some_and(|&slowest| waited > HEARTBEAT.max(slowest * 5))
     }
 }
