@@ -10,7 +10,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
-.PHONY: help build demo test lint format test-rust test-binary bench rush rust-tools python-tools test-tools
+.PHONY: help build demo test lint format test-rust break-rules test-binary bench rush rust-tools python-tools test-tools
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
@@ -21,7 +21,7 @@ build: rust-tools ## Build target/release/firstlight
 demo: build ## Generate data, start four nodes, watch the main job, and clean up
 	$(FIRSTLIGHT) demo
 
-test: lint test-rust test-binary ## Run formatting, lints and every test
+test: lint test-rust break-rules test-binary ## Run formatting, lints and every test
 
 lint: rust-tools python-tools ## Check formatting and lints
 	cargo fmt --all --check
@@ -36,6 +36,9 @@ format: rust-tools python-tools ## Format the sources
 
 test-rust: rust-tools test-tools ## Run the crates' own tests
 	cargo test --release --locked --workspace
+
+break-rules: rust-tools ## Break each of the six rules in turn, and show which check catches it
+	scripts/break-rules
 
 test-binary: build python-tools test-tools ## Test the binary from outside, against DuckDB (ARGS="-k text" picks tests)
 	$(PYTHON) -m pytest --numprocesses $(WORKERS) $(ARGS)

@@ -17,7 +17,7 @@ use crate::world::World;
 /// How often a stream looks at the ledger, and a client at its stream.
 const LOOK: Duration = millis(500);
 
-/// A client tries another node once its own has not been able to serve it for this long.
+/// A client goes to another node once its own has not reached the store and the coordinator for this long.
 const CLIENT_PATIENCE: Duration = millis(1500);
 
 pub(crate) struct Client {
@@ -101,7 +101,6 @@ impl World {
 
     fn serve(&mut self, stream: Stream, after: u64, ledger: &Ledger) {
         let client = &mut self.clients[stream.client];
-        client.served_at = self.now;
         client.floor.get_or_insert(Floor::new(after, ledger.commit.seq));
         client.has_ending |= ledger.ending.is_some();
         match ledger.ending {
@@ -112,11 +111,16 @@ impl World {
                 let owner = ledger.coordinator;
                 self.send(stream.node, owner, move |world| _ = world.tell_coordinator(owner, |it, _| it.cancel()));
             }
-            None => self.follow(stream, ledger.coordinator),
+            None => {
+                let owner = ledger.coordinator;
+                self.follow(stream, owner);
+                self.follow(stream, stream.node);
+                self.send(stream.node, owner, move |world| world.confirm(stream, owner));
+            }
         }
     }
 
-    /// A stream goes on hearing from every coordinator that it has ever followed, deposed or not.
+    /// A stream hears from any coordinator on its own node, and from all that it has ever followed, deposed or not.
     fn follow(&mut self, stream: Stream, owner: NodeId) {
         self.send(stream.node, owner, move |world| {
             let Some(coordinating) = &mut world.process(owner).coordinating else { return };
@@ -125,6 +129,12 @@ impl World {
                 world.pass_on(owner, stream, answer);
             }
         });
+    }
+
+    fn confirm(&mut self, stream: Stream, owner: NodeId) {
+        if self.process(owner).coordinating.is_some() {
+            self.send(owner, stream.node, move |world| world.clients[stream.client].served_at = world.now);
+        }
     }
 
     fn give_answer(&mut self, client: usize, answer: Option<&Answer>) {

@@ -1,0 +1,67 @@
+//! The largest job that the engine is meant for: 6,000 maps and 200 reducers, on 1,000 nodes.
+
+use std::time::Duration;
+
+use firstlight_protocol::Ending;
+use firstlight_sim::{FOREVER, Fault, Harm, Mark, Moment, Outcome, Scenario, Victim};
+
+const NODES: u32 = 1000;
+const CHUNKS: u32 = 30_000;
+
+fn finish(name: &str, faults: &[(u32, Victim, Harm)]) -> Outcome {
+    let fault = |(percent, victim, harm): (u32, Victim, Harm)| Fault {
+        moment: Moment::Coverage(percent),
+        delay: Duration::from_millis(100),
+        victim,
+        harm,
+        lasts: FOREVER,
+    };
+    let outcome = Scenario {
+        nodes: NODES,
+        threads: 1,
+        maps: 6000,
+        chunks: CHUNKS,
+        reducers: 200,
+        bulky: true,
+        map_time: Duration::from_secs(1),
+        faults: faults.iter().cloned().map(fault).collect(),
+        ..Scenario::calm(1)
+    }
+    .run();
+    assert_eq!(outcome.violation, None);
+    assert_eq!(outcome.struck_at.len(), faults.len());
+    let ledger = outcome.ledger.as_ref().expect("the job began");
+    assert_eq!(ledger.ending, Some(Ending::Finished));
+    println!("{name}: ended at {:.1?}, {:?}", outcome.ended_at.expect("the job ended"), ledger.stats());
+    println!(
+        "  a refresh at least every {:.1?}; {} chunks mapped",
+        outcome.longest_refresh_gap(),
+        outcome.mapped_at.len()
+    );
+    println!("  reports: {}\n  polls: {}", outcome.reports, outcome.polls);
+    assert!(outcome.longest_refresh_gap() < Duration::from_secs(10));
+    outcome
+}
+
+#[test]
+fn a_reducer_that_dies_at_80_percent_is_rebuilt_alone_with_one_fetch_a_node() {
+    let outcome = finish("a reducer dies", &[(80, Victim::Homes(77..78), Harm::Crash)]);
+    let stats = outcome.ledger.as_ref().unwrap().stats();
+    assert_eq!(stats.partitions_rebuilt, 1);
+    assert!(stats.recovery_fetches <= u64::from(NODES));
+    assert!(outcome.mapped_at.len() as u32 <= CHUNKS + CHUNKS / 100);
+}
+
+#[test]
+fn a_job_outlives_its_coordinator_and_then_a_rack() {
+    let faults = [(20, Victim::Coordinator, Harm::Freeze), (50, Victim::Seats(180..220), Harm::Isolate)];
+    let outcome = finish("a coordinator and a rack", &faults);
+    assert_eq!(outcome.count(Mark::Takeover), 1);
+    assert_eq!(outcome.ledger.unwrap().stats().partitions_rebuilt, 1 + 20, "only the homes that were lost");
+}
+
+#[test]
+fn slow_reducers_and_slow_mappers_are_worked_around() {
+    let faults = [(10, Victim::Homes(50..60), Harm::SlowReducing), (10, Victim::Seats(900..920), Harm::Slow)];
+    assert!(finish("slow nodes", &faults).count(Mark::RaceWonByHelpers) > 0);
+}
