@@ -27,6 +27,10 @@ use crate::{Commit, Ending, Home, Ledger, Orders, Report, ShiftId, Terms, Time};
 /// The longest that a coordinator asks to sleep.
 const TICK: Duration = Duration::from_millis(100);
 
+/// The longest that a coordinator goes without a write. Only the fence can tell it that it has been deposed, and until
+/// it knows, its node cannot take the job on again.
+const STORE_PERIOD: Duration = Duration::from_secs(3);
+
 /// What a coordinator asks its node to do.
 #[derive(Debug)]
 pub enum CoordinatorAction {
@@ -62,7 +66,7 @@ pub enum CoordinatorAction {
     Show,
     /// Tell clients that answers wait for a recovery, or no longer do.
     Recovering(bool),
-    /// The coordinator is done: the stored ledger has an ending, names another node, or is another coordinator's.
+    /// The coordinator is done: the stored ledger has an ending, or names another node.
     Retire,
 }
 
@@ -94,8 +98,8 @@ pub struct Coordinator {
     /// Whether `ledger` has decisions that are yet to be stored.
     changed: bool,
     storing: bool,
-    /// Whether a worker follows a later ledger than this one.
-    deposed: bool,
+    /// When the ledger is next stored, even if nothing has changed.
+    store_due: Time,
     peers: Peers,
     answer: Answer,
     refresh: Refresh,
@@ -128,7 +132,7 @@ impl Coordinator {
             began: now,
             changed: true,
             storing: false,
-            deposed: false,
+            store_due: now,
             peers: Peers::new(now, me, members, holders, &predecessors),
             answer: if unanswered { Answer::Gathering { since: now, yields: BTreeMap::new() } } else { Answer::Made },
             refresh: Refresh::new(now + terms.every),
@@ -158,7 +162,6 @@ impl Coordinator {
 
     /// A worker has reported.
     pub fn on_report(&mut self, now: Time, from: NodeId, report: Report) {
-        self.deposed |= report.revision > self.ledger.revision;
         self.peers.on_report(now, from, report);
     }
 
@@ -213,7 +216,7 @@ impl Coordinator {
         if !self.changed {
             self.send_orders(now, &mut actions);
         }
-        if self.deposed || self.ledger.ending.is_some() || self.ledger.coordinator != self.me {
+        if self.ledger.ending.is_some() || self.ledger.coordinator != self.me {
             actions.push(CoordinatorAction::Retire);
             return actions;
         }
@@ -226,8 +229,8 @@ impl Coordinator {
             self.told_recovering = self.recovering;
             actions.push(CoordinatorAction::Recovering(self.recovering));
         }
-        if std::mem::take(&mut self.changed) {
-            self.storing = true;
+        if std::mem::take(&mut self.changed) || now >= self.store_due {
+            (self.storing, self.store_due) = (true, now + STORE_PERIOD);
             self.ledger.revision += 1;
             self.ledger.costs.extend(self.peers.reports().map(|(node, report)| (node, report.costs)));
             actions.push(CoordinatorAction::Store(Box::new(self.ledger.clone())));
