@@ -11,6 +11,14 @@ fn every_seed_keeps_the_promises_and_every_rare_branch_runs() {
     }
 }
 
+/// These hold their stories only while [`Scenario::random`] and the order of events stay as they are.
+#[test]
+fn seeds_that_once_found_a_bug_pass() {
+    for seed in [38_971, 39_683, 162_764, 187_590, 425_138, 433_462] {
+        assert_eq!(Scenario::random(seed).run().violation, None, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..100 {

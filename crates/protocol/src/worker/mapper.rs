@@ -42,6 +42,8 @@ struct Cursor<D> {
     next_index: u32,
     /// Whether the open parcel should close as soon as the window allows.
     close_wanted: bool,
+    /// Whether other nodes have its chunks too, so that it is committed only if it finishes first.
+    raced: bool,
 }
 
 impl<D: Clone> Mapper<D> {
@@ -56,6 +58,7 @@ impl<D: Clone> Mapper<D> {
             while let Some(parcel) = cursor.parcels.pop_front_if(|parcel| parcel.id.index < shift.committed_parcels) {
                 self.kept.extend(parcel.piece());
             }
+            cursor.raced = matches!(shift.duty, Duty::Advance { raced: true, .. });
             self.cursors.insert(shift.id, cursor);
         }
         // A shift that is gone was finished or withdrawn. Its delivered parcels are true either way.
@@ -73,9 +76,14 @@ impl<D: Clone> Mapper<D> {
         }
     }
 
-    pub(super) fn close_all(&mut self) {
-        let advancing = self.cursors.values_mut().filter(|cursor| cursor.refill.is_none());
-        advancing.for_each(Cursor::close);
+    /// Sends what is open. A straggler drops out of its race instead, for no commit would free the part that it has.
+    pub(super) fn make_room(&mut self) {
+        for cursor in self.cursors.values_mut().filter(|cursor| cursor.refill.is_none()) {
+            if cursor.raced && !cursor.unstarted.is_empty() {
+                (cursor.unstarted, cursor.parcels) = Default::default();
+            }
+            cursor.close();
+        }
     }
 
     pub(super) fn urgency(&self, settled: bool) -> Option<Urgency> {
@@ -217,6 +225,7 @@ impl<D: Clone> Cursor<D> {
             parcels: VecDeque::new(),
             next_index: shift.committed_parcels,
             close_wanted: false,
+            raced: false,
         }
     }
 

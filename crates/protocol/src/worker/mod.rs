@@ -194,7 +194,7 @@ impl<D: Clone> Worker<D> {
 
     /// The node has no room to map. Whatever is open is sent, so that a paused map holds nothing.
     pub fn on_no_room(&mut self) {
-        self.mapper.close_all();
+        self.mapper.make_room();
     }
 
     /// How much its next chunk matters, if it has one.
