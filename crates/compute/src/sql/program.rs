@@ -36,7 +36,7 @@ pub(super) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
     let estimator = match shape.is_estimated() && !plan.options.blocking {
         true => {
             let table = shape.route.table.clone();
-            Some(Estimator::new(plan, move |block| table.weight(block), clues(&shape)?))
+            Some(Estimator::new(plan, move |block| table.weight(block), clues(&shape)))
         }
         false => None,
     };

@@ -114,3 +114,28 @@ fn an_unread_outlier_that_the_index_knows_of_is_allowed_for_unless_it_is_filtere
     assert!(bounds("").is_none_or(|high| high > 1e9));
     assert!(bounds(&format!("WHERE id < {}", ROWS - 1)).is_some_and(|high| high < 1e6));
 }
+
+#[test]
+fn a_day_is_scaled_by_what_was_read_of_that_day() {
+    // A day is 14.4 blocks, so half the table's blocks hold some 700 or 800 of its rows, and hardly ever 720.
+    let answer = halfway("SELECT date_trunc('day', time) AS day, count(*) AS n FROM scans GROUP BY 1 ORDER BY 1", 2);
+    for (row, intervals) in &cells(&answer)[..16] {
+        assert!(row["n"].as_i64().unwrap().abs_diff(1440) < 10 && brackets(&intervals["n"], &json!(1440)), "{row}");
+    }
+}
+
+#[test]
+fn outliers_are_also_known_through_products_and_cases() {
+    // Only the last row is huge.
+    let huge = format!("power(2.0, greatest(id - {}, 0) * 30)", ROWS - 2);
+    let warehouse = Warehouse::new();
+    let high = |sql: String| {
+        let plan = warehouse.plan(&sql, Options::default()).unwrap();
+        assert!(plan.scan.in_order().take(20).all(|chunk| chunk.block != BLOCKS - 1));
+        cells(&warehouse.answer(&plan, 20).unwrap())[0].1["total"][1].as_f64()
+    };
+    assert_eq!(high(format!("SELECT sum({huge}) AS total FROM scans")), None);
+    assert_eq!(high(format!("SELECT sum({huge} * kg) AS total FROM scans")), None);
+    assert_eq!(high(format!("SELECT sum(CASE WHEN kg > 1 THEN {huge} ELSE 0 END) AS total FROM scans")), None);
+    assert!(high(format!("SELECT sum({huge}) AS total FROM scans WHERE id % {ROWS} <> {}", ROWS - 1)).is_some());
+}
