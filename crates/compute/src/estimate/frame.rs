@@ -15,6 +15,7 @@ pub(super) struct Frame {
     pub(super) weights: Vec<f64>,
     pub(super) observed_weight: f64,
     observed_squares: f64,
+    observed_fourths: f64,
 }
 
 impl Frame {
@@ -27,7 +28,8 @@ impl Frame {
         self.blocks.push(block);
         self.weights.push(share.weight);
         self.observed_weight += share.weight;
-        self.observed_squares += share.weight * share.weight;
+        self.observed_squares += share.weight.powi(2);
+        self.observed_fourths += share.weight.powi(4);
     }
 
     /// What a total over the cut is multiplied by, to estimate the total over the table.
@@ -57,6 +59,11 @@ impl Frame {
     /// How many equal blocks would tell as much as the observed ones.
     pub(super) fn effective_blocks(&self) -> f64 {
         self.observed_weight * self.observed_weight / self.observed_squares
+    }
+
+    /// The same for a variance, which the largest blocks dominate far more than they do a total.
+    pub(super) fn effective_freedom(&self) -> f64 {
+        self.observed_squares * self.observed_squares / self.observed_fourths
     }
 
     /// The relative standard error of the frame's weight, owing to unread blocks that straddle its edge.

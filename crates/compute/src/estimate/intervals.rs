@@ -104,7 +104,7 @@ impl Sample<'_> {
         page: &'a Page,
         keys: &[ArrayRef],
     ) -> Result<Result<Groups<'a>, Reason>> {
-        let observations = aggregation.observations(page).filter(|_| self.scan.blocks.len() >= MIN_BLOCKS);
+        let observations = aggregation.observations(page).filter(|_| self.telling_blocks >= MIN_BLOCKS);
         let Some(observations) = observations else { return Ok(Err(Reason::FewBlocks)) };
         let (frames, totals) = (self.frames(keys, page.rows())?, aggregation.totals(page));
         // Until the strata have been read about in proportion, the blocks read are not yet a picture of the table.

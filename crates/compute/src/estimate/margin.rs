@@ -14,6 +14,8 @@ pub(super) const MIN_BLOCKS: usize = 16;
 const MIN_SIGHTINGS: usize = 4;
 /// With this many blocks, an event that has hardly been seen is taken to be rare, rather than to come in bursts.
 const MIN_BLOCKS_FOR_RARITY: u32 = 64;
+/// With fewer degrees of freedom, a variance is a guess.
+const MIN_FREEDOM: f64 = 2.0;
 /// The degrees of freedom that a group in a small frame borrows from the others, if they have four times as many.
 const BORROWED_FREEDOM: f64 = 4.0;
 /// A skewed error's long side gains this many standard errors for each unit of skew.
@@ -21,8 +23,8 @@ const OWN_SKEW_WIDENING: f64 = 1.5;
 /// It gains this many for the square of the skew that is typical of the column: a group that shows none has probably
 /// just missed its own large values.
 const TYPICAL_SKEW_WIDENING: f64 = 12.0;
-/// The same, where the index cannot say how large the values may be.
-const BLIND_SKEW_WIDENING: f64 = 48.0;
+/// Where the index cannot say how large the values may be, it gains this many more: for that skew, and for its square.
+const BLIND_SKEW_WIDENING: (f64, f64) = (8.0, 36.0);
 /// There, no widening is enough if many groups typically have more skew than this.
 const MAX_BLIND_SKEW: f64 = 0.45;
 
@@ -85,7 +87,7 @@ pub(super) fn axes(groups: &Groups<'_>, gauges: &[Gauge<'_>], allow_rare: bool) 
     };
     let mut rows: Vec<_> = (0..groups.frames.len()).map(of_row).collect();
     gauges.iter().enumerate().for_each(|(place, gauge)| lend_freedom(groups, gauge, place, &mut rows));
-    let is_sound = |axis: &Axis| axis.spread.freedom >= 2.0 && axis.spread.variance.is_finite();
+    let is_sound = |axis: &Axis| axis.spread.freedom >= MIN_FREEDOM && axis.spread.variance.is_finite();
     let vetted = |axes: Vec<Axis>| if axes.iter().all(is_sound) { Ok(axes) } else { Err(Reason::RareGroup) };
     rows.into_iter().map(|row| row.and_then(vetted)).collect()
 }
@@ -99,6 +101,8 @@ pub(super) fn margins(
 ) -> Vec<Result<Vec<Margin>, Reason>> {
     let typical: Vec<f64> = gauges.iter().enumerate().map(|(place, gauge)| typical_skew(gauge, place, axes)).collect();
     let has_many_groups = axes.iter().flatten().count() >= 16;
+    // A job that stops at its first narrow interval picks out the samples that underrate their variance.
+    let caution: f64 = if groups.sample.until_error.is_some() { 2.0 } else { 1.0 };
     let scan = &groups.sample.scan;
     // All the blocks read may agree, and yet a block be unlike them: one at the edge of a time filter, say.
     let odd_blocks =
@@ -109,7 +113,8 @@ pub(super) fn margins(
         let mut margins = Vec::with_capacity(2 * gauges.len() + 1);
         for (place, (gauge, axis)) in gauges.iter().zip(axes).enumerate() {
             let is_blind = gauge.peaks.is_none() && !gauge.is_indicator;
-            let (down, up) = limits(axis.spread, typical[place], is_blind, extra);
+            let spread = Spread { freedom: (axis.spread.freedom / caution).max(MIN_FREEDOM), ..axis.spread };
+            let (down, up) = limits(spread, typical[place], if is_blind { caution.powi(2) } else { 0.0 }, extra);
             let (peaks_down, peaks_up) = gauge.unseen_peaks(row);
             if (is_blind && has_many_groups && typical[place].abs() > MAX_BLIND_SKEW)
                 || peaks_down.max(peaks_up) > gauge.value(row).abs().max(down + up)
@@ -144,12 +149,12 @@ impl Margin {
 }
 
 /// How far below and above an estimate its 95% limits lie.
-fn limits(spread: Spread, typical_skew: f64, is_blind: bool, extra: f64) -> (f64, f64) {
+fn limits(spread: Spread, typical_skew: f64, blindness: f64, extra: f64) -> (f64, f64) {
     let error = spread.variance.sqrt();
     let skew = if spread.skew.abs() > typical_skew.abs() { spread.skew } else { typical_skew };
-    let typical_widening = if is_blind { BLIND_SKEW_WIDENING } else { TYPICAL_SKEW_WIDENING };
     let short = student(spread.freedom) + extra;
-    let long = short + OWN_SKEW_WIDENING * skew.abs() + typical_widening * typical_skew * typical_skew;
+    let blind = blindness * (BLIND_SKEW_WIDENING.0 + BLIND_SKEW_WIDENING.1 * typical_skew.abs()) * typical_skew.abs();
+    let long = short + OWN_SKEW_WIDENING * skew.abs() + TYPICAL_SKEW_WIDENING * typical_skew.powi(2) + blind;
     if skew < 0.0 { (long * error, short * error) } else { (short * error, long * error) }
 }
 

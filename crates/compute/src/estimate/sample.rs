@@ -17,6 +17,8 @@ pub struct Sample<'a> {
     pub(super) until_error: Option<f64>,
     pub(super) scan: Frame,
     strata: Vec<Frame>,
+    /// The observed blocks that may hold rows of the answer.
+    pub(super) telling_blocks: usize,
     /// One if the cut is a prefix of the planned order, and so is evenly spread. Toward zero, it is so ragged that it
     /// is no better than blocks drawn at random.
     pub(super) evenness: f64,
@@ -46,6 +48,9 @@ impl<'a> Sample<'a> {
             observed.extend((chunk.rank < estimator.observed_ranks).then_some(chunk.block));
         }
         observed.sort_unstable();
+        // A block that a time filter is known to reject tells nothing of how the others differ.
+        let is_telling = |&&block: &&BlockId| strata.is_empty() || shares_of(block).next().is_some();
+        let telling_blocks = observed.iter().filter(is_telling).count();
         for block in observed {
             scan.observe(block, &Share::whole((estimator.weight)(block)));
             shares_of(block).for_each(|share| strata[share.stratum].observe(block, share));
@@ -58,7 +63,15 @@ impl<'a> Sample<'a> {
         let total: f64 = strata.iter().map(|frame| frame.whole.weight).sum();
         let unread = strata.iter().filter(|frame| frame.read.blocks == 0);
         let largest_unread_stratum = unread.map(|frame| frame.whole.weight / total).fold(0.0, f64::max);
-        Sample { foresight, until_error: estimator.until_error, scan, strata, evenness, largest_unread_stratum }
+        Sample {
+            foresight,
+            until_error: estimator.until_error,
+            scan,
+            strata,
+            telling_blocks,
+            evenness,
+            largest_unread_stratum,
+        }
     }
 
     /// Like [`Aggregation::evaluate`], with sums and counts scaled up. Every other call has its value so far.

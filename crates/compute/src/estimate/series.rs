@@ -8,6 +8,8 @@ use crate::aggregate::Observation;
 
 /// With fewer blocks than this, neighbours are no more alike than others.
 const MIN_BLOCKS_FOR_NEIGHBOURS: usize = 16;
+/// The degrees of freedom left when a few blocks outweigh the rest. Skew, not freedom, answers for anything worse.
+const FEW_LARGE_BLOCKS: f64 = 6.0;
 /// A group is sparse if it is in fewer than one of this many blocks.
 const SPARSE: usize = 16;
 
@@ -137,11 +139,12 @@ impl Series {
             step_fourths += step_square * step_square;
             before = residual;
         }
-        let mut freedom = blocks - 1.0;
+        let mut freedom = (blocks - 1.0).min(frame.effective_freedom().max(FEW_LARGE_BLOCKS));
         if slots.evenness > 0.0 {
             // Steps overlap, which costs a third of the freedom, and a few large ones may outweigh the rest.
             let large_steps = 2.0 * step_squares * step_squares / step_fourths;
-            freedom = (freedom * 2.0 / 3.0).min(if step_fourths > 0.0 { large_steps.max(6.0) } else { freedom });
+            freedom =
+                (freedom * 2.0 / 3.0).min(if step_fourths > 0.0 { large_steps.max(FEW_LARGE_BLOCKS) } else { freedom });
         }
 
         let observed = frame.observed();

@@ -6,11 +6,12 @@ use std::f64::consts::TAU;
 use arrow::array::Array;
 
 use super::log::{Dice, Row, log};
-use super::query::{COUNT, JOB, Job, LATE_RATE, MEAN, Query, STDDEV, SUM, Table, formula, plain};
+use super::query::{self, COUNT, Job, LATE_RATE, MEAN, Query, STDDEV, SUM, Table, formula, plain};
 use crate::Precision;
 use crate::estimate::{Intervals, Output, precision};
 
 const SEEDS: u64 = 40;
+const JOB: Job = Job { until_error: Some("10%"), ..query::JOB };
 const EVEN: [u64; 600] = [1500; 600];
 /// How many chunks are in each of a job's answers.
 const CUTS: [u32; 12] = [1, 8, 16, 24, 32, 48, 64, 96, 128, 200, 300, 450];
@@ -62,22 +63,21 @@ fn check(name: &str, queries: &[Query], job: Job, outputs: &[Output<'_>], top: O
     for (query, nth) in queries.iter().zip(0..) {
         let exact = query.exact(outputs);
         for seed in (nth..SEEDS).step_by(queries.len()) {
-            let job = Job { seed, until_error: Some("10%"), ..job };
-            let answers = CUTS.map(|chunks| query.estimate(job, chunks, outputs, top));
+            let answers =
+                CUTS.map(|chunks| query.estimate(Job { seed, until_error: None, ..job }, chunks, outputs, top));
             let usable = answers.iter().rposition(|answer| !is_usable(outputs, &exact, answer)).map_or(0, |at| at + 1);
-            let reaches = |level| answers.iter().position(|(_, it)| precision(&it.grades, top.is_some()) >= level);
-            let all = answers.each_ref().map(|answer| Misses::of(&exact, answer));
-            let picks = [all.iter().position(|it| !it.0.is_empty()), Some(usable), reaches(Precision::Sufficient)];
-            for (misses, pick) in misses.iter_mut().zip(picks) {
-                misses.0.extend(pick.and_then(|pick| all.get(pick)).iter().flat_map(|it| &it.0));
-            }
-            misses[3].0.extend(all.iter().flat_map(|it| &it.0));
             waits.push(CUTS.get(usable).copied().unwrap_or(query.blocks()));
+            let precision = |(_, intervals): &(Table, Intervals)| precision(&intervals.grades, top.is_some());
+            settled_too_soon += u64::from(answers[..usable].iter().any(|answer| precision(answer) > Precision::Rough));
 
-            let unasked = |&chunks| query.estimate(Job { until_error: None, ..job }, chunks, outputs, top).1.grades;
-            let last_unusable = CUTS[..usable].last().filter(|_| top.is_none());
-            settled_too_soon +=
-                u64::from(last_unusable.is_some_and(|it| precision(&unasked(it), false) > Precision::Rough));
+            let stopping = Job { seed, ..job };
+            let mut stopping = CUTS.iter().map(|&chunks| query.estimate(stopping, chunks, outputs, top));
+            let stopped = stopping.find(|answer| precision(answer) == Precision::Sufficient);
+            let of = |answer| Misses::of(&exact, answer).0;
+            misses[0].0.extend(answers.iter().map(of).find(|misses| !misses.is_empty()).unwrap_or_default());
+            misses[1].0.extend(answers.get(usable).into_iter().flat_map(of));
+            misses[2].0.extend(stopped.iter().flat_map(of));
+            misses[3].0.extend(answers.iter().flat_map(of));
         }
     }
     waits.sort_unstable();
@@ -151,6 +151,15 @@ fn keys_that_the_table_is_sorted_by_pass() {
 }
 
 #[test]
+fn very_uneven_blocks_pass() {
+    let mut dice = Dice(0);
+    let sizes: Vec<u64> = (0..600).map(|_| (6.0 + 1.5 * dice.normal()).exp().ceil() as u64).collect();
+    let query = [Query::new(log(&sizes, 1, drifting), false)];
+    check("uneven blocks", &query, JOB, &usual(), None);
+    check("uneven blocks, early stop", &query, Job { until_error: Some("30%"), ..JOB }, &usual(), None);
+}
+
+#[test]
 fn rare_groups_and_rare_events_pass() {
     let rare_groups = |dice: &mut Dice, _| Some(Row { key: dice.pareto(1.5) as i64, ..dice.row(1) });
     check("rare groups", &query(rare_groups), JOB, &usual(), None);
@@ -177,6 +186,15 @@ fn heavy_tails_pass() {
             let outputs = [plain("sum", SUM), plain("mean", MEAN)];
             check(&format!("{name} x{keys}"), &queries, JOB, &outputs, None);
             check(&format!("{name} x{keys} sd"), &queries, JOB, &[plain("sd", STDDEV)], None);
+            // A known limit, stated in `docs/estimates.md`: with no index, a stop on this tail is too often wild.
+            let until_error = JOB.until_error.filter(|_| name != "Pareto 1.2");
+            check(
+                &format!("{name} x{keys} blind"),
+                &queries,
+                Job { has_clues: false, until_error, ..JOB },
+                &outputs,
+                None,
+            );
         }
     }
 }
