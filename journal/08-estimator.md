@@ -47,10 +47,10 @@ Real queries on the 600 million rows, through `Program`, scored by the workload'
 `storm_week` was settled before it was usable for good in 3 of 40 runs, and the others never. A whole `reduce` of
 `late_by_depot` at 100 blocks took a median of 2.6 ms, on a machine that was shared and overloaded.
 
-`estimate/tests/gate.rs` holds 47 awkward cases to the gate. With 200 seeds instead of its 40, the worst first intervals
+`estimate/tests/gate.rs` holds 47 awkward cases to the gate. Over its 200 seeds, the worst first intervals
 held 95.7% of the time and the worst first usable ones 95.2%; the most that were wild was 0.8%. **One case fails**, and
 the test leaves it out: an answer stopped by `--until-error` on a Pareto 1.2 tail with no bounds in the index had 2 wild
-intervals in 42.
+intervals in 42. Pareto 1.5 with no bounds is near the edge: it passes over the 200 seeds, but not over their first 40.
 
 ## What failed, and wrong guesses
 

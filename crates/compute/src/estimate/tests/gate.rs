@@ -10,7 +10,8 @@ use super::query::{self, COUNT, Job, LATE_RATE, MEAN, Query, STDDEV, SUM, Table,
 use crate::Precision;
 use crate::estimate::{Intervals, Output, precision};
 
-const SEEDS: u64 = 40;
+/// With fewer, a case of three groups has so few intervals that two wild ones are over 1%.
+const SEEDS: u64 = 200;
 const JOB: Job = Job { until_error: Some("10%"), ..query::JOB };
 const EVEN: [u64; 600] = [1500; 600];
 /// How many chunks are in each of a job's answers.
@@ -170,33 +171,37 @@ fn rare_groups_and_rare_events_pass() {
     assert!(check("rare events", &query(rare_events), JOB, &[plain("late_rate", LATE_RATE)], None) <= 96);
 }
 
-#[test]
-fn heavy_tails_pass() {
-    type Draw = fn(&mut Dice) -> f64;
-    let tails: [(&str, Draw); 4] = [
-        ("Pareto 1.2", |dice| dice.pareto(1.2)),
-        ("Pareto 1.5", |dice| dice.pareto(1.5)),
-        ("Pareto 2.5", |dice| -dice.pareto(2.5)),
-        ("lognormal 3", |dice| (3.0 * dice.normal()).exp()),
-    ];
-    for (name, draw) in tails {
-        for keys in [3, 40] {
-            let row = |dice: &mut Dice, _| Some(Row { amount: draw(dice), ..dice.row(keys) });
-            let queries: Vec<Query> = (0..8).map(|seed| Query::new(log(&[200; 500], seed, row), false)).collect();
-            let outputs = [plain("sum", SUM), plain("mean", MEAN)];
-            check(&format!("{name} x{keys}"), &queries, JOB, &outputs, None);
-            check(&format!("{name} x{keys} sd"), &queries, JOB, &[plain("sd", STDDEV)], None);
-            // A known limit, stated in `docs/estimates.md`: with no index, a stop on this tail is too often wild.
-            let until_error = JOB.until_error.filter(|_| name != "Pareto 1.2");
-            check(
-                &format!("{name} x{keys} blind"),
-                &queries,
-                Job { has_clues: false, until_error, ..JOB },
-                &outputs,
-                None,
-            );
-        }
+/// `blind` is how a job is run on a table whose index has no bounds.
+fn check_tail(name: &str, draw: fn(&mut Dice) -> f64, blind: Job) {
+    for keys in [3, 40] {
+        let row = |dice: &mut Dice, _| Some(Row { amount: draw(dice), ..dice.row(keys) });
+        let queries: Vec<Query> = (0..8).map(|seed| Query::new(log(&[200; 500], seed, row), false)).collect();
+        let outputs = [plain("sum", SUM), plain("mean", MEAN)];
+        check(&format!("{name} x{keys}"), &queries, JOB, &outputs, None);
+        check(&format!("{name} x{keys} sd"), &queries, JOB, &[plain("sd", STDDEV)], None);
+        check(&format!("{name} x{keys} blind"), &queries, Job { has_clues: false, ..blind }, &outputs, None);
     }
+}
+
+#[test]
+fn a_tail_with_barely_a_mean_passes() {
+    // A known limit, stated in `docs/estimates.md`: with no bounds, a stop on this tail is too often wild.
+    check_tail("Pareto 1.2", |dice| dice.pareto(1.2), Job { until_error: None, ..JOB });
+}
+
+#[test]
+fn a_tail_with_no_variance_passes() {
+    check_tail("Pareto 1.5", |dice| dice.pareto(1.5), JOB);
+}
+
+#[test]
+fn a_heavy_lower_tail_passes() {
+    check_tail("Pareto 2.5", |dice| -dice.pareto(2.5), JOB);
+}
+
+#[test]
+fn a_lognormal_tail_passes() {
+    check_tail("lognormal 3", |dice| (3.0 * dice.normal()).exp(), JOB);
 }
 
 #[test]
