@@ -24,12 +24,13 @@ pub async fn serve(settings: Settings) -> Result<()> {
     Ok(())
 }
 
-/// Starts a node that has the whole machine, and that nothing outlives.
+/// Starts a node that has the whole machine, and that nothing outlives. It may write wherever its user may.
 pub async fn start_private(signals: &Signals) -> Result<(Node, Client)> {
     prepare_process("off")?;
     let (folder, token) = (signals.temporary_folder()?, cluster::new_token());
     let mut settings = Settings::new("local".into(), folder.join("node"), folder.join("shared"), token.clone());
     settings.memory = machine::memory_for_nodes()?;
+    settings.allow_output = vec!["/".into()];
     let node = Node::start(settings).await?;
     let client = Client::new([node.url()], &token)?;
     Ok((node, client))

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use firstlight_client::{Client, Events, Kind};
-use firstlight_model::{Options, Share};
+use firstlight_model::{Options, OutputFormat, Share};
 use futures::TryStreamExt;
 use futures::future::{Fuse, FutureExt, try_join_all};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
@@ -38,6 +38,12 @@ pub struct Query {
     /// Stop once the intervals are this tight, such as 2%
     #[arg(long, value_name = "SHARE", conflicts_with = "blocking")]
     until_error: Option<Share>,
+    /// Write the exact answer into this new folder, which appears whole or not at all
+    #[arg(long, value_name = "DIR", value_parser = catalog::absolute, conflicts_with = "until_error")]
+    output: Option<String>,
+    /// How to write it: parquet, csv or jsonl
+    #[arg(long, value_name = "FORMAT", default_value = "parquet", requires = "output")]
+    output_format: OutputFormat,
     #[command(flatten)]
     tables: LocalTables,
     #[command(flatten)]
@@ -140,8 +146,15 @@ impl Query {
     }
 
     fn options(&self) -> Options {
-        let Tuning { maps, reducers, seed, blocking, receipt } = self.tuning;
-        Options { every: self.every, until_error: self.until_error, maps, reducers, seed, blocking, receipt }
+        let Query { every, until_error, output_format, .. } = *self;
+        Options { every, until_error, output: self.output.clone(), output_format, ..self.tuning.options() }
+    }
+}
+
+impl Tuning {
+    fn options(&self) -> Options {
+        let Tuning { maps, reducers, seed, blocking, receipt } = *self;
+        Options { maps, reducers, seed, blocking, receipt, ..Options::default() }
     }
 }
 

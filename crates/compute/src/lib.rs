@@ -2,6 +2,7 @@
 
 pub mod aggregate;
 pub mod estimate;
+pub mod output;
 mod page;
 mod program;
 pub mod runs;

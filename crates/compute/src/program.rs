@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use firstlight_model::api::Column;
+use firstlight_model::api::{Column, Counters};
 use firstlight_model::{Chunk, Cut, Failure};
 use serde_json::value::RawValue;
 
+use crate::output::Part;
 use crate::{Page, Stage};
 
 /// The result of any computation.
@@ -84,6 +85,32 @@ pub struct Finished {
     pub unscaled_rows: Option<Box<RawValue>>,
     /// How good an estimate is.
     pub precision: Precision,
+    /// The files that hold an exact answer's rows, in order, if the plan has an output: see [`crate::output`].
+    pub written: Option<Vec<Part>>,
+    /// What the program has counted.
+    pub counters: Counters,
+}
+
+impl Finished {
+    /// An answer with no intervals, which more time will not make more precise.
+    pub fn plain(row_count: u64, rows: Box<RawValue>) -> Finished {
+        Finished {
+            row_count,
+            rows,
+            intervals: None,
+            no_interval: BTreeMap::new(),
+            unscaled_rows: None,
+            precision: Precision::Settled,
+            written: None,
+            counters: Counters::new(),
+        }
+    }
+
+    /// An exact answer whose rows are in these parts.
+    pub fn written(row_count: u64, parts: Vec<Part>) -> Finished {
+        let no_rows = serde_json::value::to_raw_value(&[(); 0]).expect("an empty list is JSON");
+        Finished { written: Some(parts), ..Finished::plain(row_count, no_rows) }
+    }
 }
 
 /// What the engine needs to know of an estimate's quality. Each level implies those before it.

@@ -113,9 +113,18 @@ pub struct Answer<Rows> {
     /// The cut and the unscaled result, if a receipt was asked for.
     #[serde(default = "Option::default", skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Receipt<Rows>>,
+    /// The folder that holds the rows of an exact answer, if they went there instead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub output: Option<String>,
+    /// What a user's program has counted, over just the chunks in the cut.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub counters: Counters,
     /// What the job has cost so far.
     pub stats: Stats,
 }
+
+/// Totals, by group and then by name.
+pub type Counters = BTreeMap<String, BTreeMap<String, i64>>;
 
 /// What an outsider needs, with the plan, to recompute an estimate.
 #[derive(Clone, Debug, Serialize, Deserialize)]

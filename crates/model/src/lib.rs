@@ -20,6 +20,6 @@ pub use failure::Failure;
 pub use ids::{BlockId, JobId, MapId, NodeId, Partition};
 pub use label::{ChunkId, Label, Overlap, Span};
 pub use mix::mix;
-pub use plan::{Options, PinnedTable, Plan, Share, TableVersion, Work};
+pub use plan::{Options, OutputFormat, PinnedTable, Plan, Share, TableVersion, Work};
 pub use scan::{Chunk, Scan};
 pub use wiring::{Input, StageId, Wiring};

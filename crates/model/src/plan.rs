@@ -81,12 +81,50 @@ pub struct Options {
     pub blocking: bool,
     /// Add what an outsider needs to recompute each early answer.
     pub receipt: bool,
+    /// Write the exact answer into this new folder, instead of sending it.
+    pub output: Option<String>,
+    /// How rows are written there.
+    pub output_format: OutputFormat,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        let every = Duration::from_secs(1);
-        Options { every, until_error: None, maps: None, reducers: None, seed: None, blocking: false, receipt: false }
+        Options {
+            every: Duration::from_secs(1),
+            until_error: None,
+            maps: None,
+            reducers: None,
+            seed: None,
+            blocking: false,
+            receipt: false,
+            output: None,
+            output_format: OutputFormat::Parquet,
+        }
+    }
+}
+
+/// How a job's rows are written to its output. Each can be read back as a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum OutputFormat {
+    /// Parquet, the only one that keeps every type and value as it is.
+    Parquet,
+    /// CSV, with a header in each file.
+    Csv,
+    /// One JSON object a line.
+    Jsonl,
+}
+
+impl FromStr for OutputFormat {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, &'static str> {
+        match text {
+            "parquet" => Ok(OutputFormat::Parquet),
+            "csv" => Ok(OutputFormat::Csv),
+            "jsonl" => Ok(OutputFormat::Jsonl),
+            _ => Err("choose parquet, csv or jsonl"),
+        }
     }
 }
 

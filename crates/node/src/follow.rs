@@ -16,6 +16,7 @@ use crate::coordinating::{Subscription, error_line, recovery_line, started_line}
 use crate::exchange::Call;
 use crate::job::Job;
 use crate::node::Context;
+use crate::output;
 use crate::records::persistently;
 use crate::wire::{News, Request, decode, encode};
 
@@ -92,6 +93,9 @@ impl Follower {
         };
         let mut lost_epoch = None;
         loop {
+            if ledger.ending.is_some() {
+                output::settle(&self.job.plan, &ledger).await?;
+            }
             match &ledger.ending {
                 Some(Ending::Failed(why)) => return Ok(error_line(why)),
                 Some(_) => return persistently(|| self.context.records.result(self.job.id, ledger.epoch)).await,

@@ -8,6 +8,7 @@
 //! | `api`, `submit`, `follow` | serve clients, for any job on any node |
 //! | `coordinating` | drives the coordinators of the jobs that this node has taken |
 //! | `working` | drives this node's worker in every job: maps, sends, reduces, rebuilds |
+//! | `output` | commits the files that a job writes |
 //! | `pool` | the compute threads, and whose turn it is |
 //! | `exchange`, `wire`, `router` | the connections between nodes, what they carry, and who gets it |
 //! | `membership`, `catalog`, `records` | nodes, tables and jobs in the metadata and shared stores |
@@ -23,6 +24,7 @@ mod job;
 mod membership;
 mod metrics;
 mod node;
+mod output;
 mod pool;
 mod records;
 mod router;

@@ -9,6 +9,7 @@ use firstlight_compute::runs::Space;
 use firstlight_model::NodeId;
 use firstlight_protocol::Time;
 use firstlight_storage::meta::{Announcement, MetaStore};
+use firstlight_storage::output::Places;
 use firstlight_storage::shared::SharedStore;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -42,6 +43,7 @@ pub(crate) struct Context {
     pub(crate) exchange: Exchange,
     pub(crate) pool: Pool,
     pub(crate) space: Space,
+    pub(crate) places: Places,
     pub(crate) jobs: Jobs,
     pub(crate) workers: Workers,
     pub(crate) coordinations: Coordinations,
@@ -59,6 +61,7 @@ impl Node {
         let (peers, exchange_address) = listen(settings.exchange_listen, "--exchange-listen").await?;
         let limits = settings.limits();
         let space = Space::new(&settings.dir.join("spills"), limits)?;
+        let places = Places::open(&settings.allow_output)?;
 
         let id = membership::claim_id(&meta, &settings.name).await?;
         let (exchange, incoming) = Exchange::start(peers, id, settings.token.as_bytes());
@@ -82,6 +85,7 @@ impl Node {
             exchange,
             pool: Pool::start(limits.threads).context("cannot start the compute threads")?,
             space,
+            places,
             jobs: Jobs::default(),
             workers: Workers::default(),
             coordinations: Coordinations::default(),

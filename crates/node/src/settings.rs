@@ -41,6 +41,10 @@ pub struct Settings {
     #[arg(long)]
     pub store: Option<String>,
 
+    /// A place below which jobs may write. Every node must see the same folder there. May be repeated.
+    #[arg(long, value_name = "DIR")]
+    pub allow_output: Vec<PathBuf>,
+
     /// How many threads compute. [default: one for each core]
     #[arg(long)]
     pub threads: Option<u32>,
@@ -77,6 +81,7 @@ impl Settings {
             exchange_listen: any_loopback_port,
             etcd: Vec::new(),
             store: None,
+            allow_output: Vec::new(),
             threads: None,
             memory: DEFAULT_MEMORY,
             disk: DEFAULT_DISK,

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::coordinating::{Claim, Subscription};
 use crate::job::Job;
 use crate::node::Context;
+use crate::output;
 use crate::pool::Lane;
 use crate::wire::{Message, encode};
 
@@ -35,16 +36,29 @@ pub(crate) async fn submit(
     context: &Arc<Context>,
     user: &str,
     key: Option<&[u8]>,
-    submission: Submission,
+    mut submission: Submission,
 ) -> Result<Accepted, Failure> {
     let id = JobId(key.map_or_else(rand::random, |key| xxh3_64(&[user.as_bytes(), b"\0", key].concat())));
+    if let Some(target) = &mut submission.options.output {
+        match context.places.admit(target) {
+            Ok(admitted) => *target = admitted,
+            // An earlier try of this very submit may be what made the target.
+            Err(_) if context.records.plan(id).await?.is_some() => submission.options.output = None,
+            Err(refusal) => return Err(refusal),
+        }
+    }
     let plan = Arc::new(with_tables(context, user, submission, sql::plan).await?);
+    output::prepare(&plan).await?;
 
     let claim = Claim::new(context, id);
     let (created, ()) =
         tokio::try_join!(context.records.create_plan(id, &plan), context.records.hint(id, None, context.id))?;
     if !created {
-        let stored = context.records.plan(id).await?.filter(|stored| stored.work == plan.work);
+        let stored = context.records.plan(id).await?;
+        if stored.as_ref() != Some(&plan) {
+            output::discard(&plan).await;
+        }
+        let stored = stored.filter(|stored| stored.work == plan.work);
         let reused =
             || Failure::Permanent("that Idempotency-Key was used for another query; send a new key".to_owned());
         return Ok(Accepted { job: context.jobs.share(id, Arc::new(stored.ok_or_else(reused)?)), news: None });
@@ -108,6 +122,8 @@ fn check(options: &Options) -> Result<(), Failure> {
         format!("every must be from {EVERY_MIN:?} to a day")
     } else if options.blocking && options.until_error.is_some() {
         "a blocking job has no estimates, so it cannot stop at an error; leave out one of the two options".to_owned()
+    } else if options.output.is_some() && options.until_error.is_some() {
+        "only an exact answer is written to an output; leave out until_error or output".to_owned()
     } else {
         return Ok(());
     };

@@ -102,7 +102,8 @@ fn node_options(manifest: &Manifest) -> Result<Vec<String>> {
         ("store", settings.store.clone()),
     ];
     let options = options.into_iter().filter_map(|(name, value)| Some(format!("--{name}={}", value?)));
-    Ok(options.chain(settings.node_options.iter().cloned()).collect())
+    let places = settings.allow_output.iter().map(|place| format!("--allow-output={place}"));
+    Ok(options.chain(places).chain(settings.node_options.iter().cloned()).collect())
 }
 
 struct Launch<'a> {

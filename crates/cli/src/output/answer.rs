@@ -75,7 +75,7 @@ impl Answer {
         Cell::Estimate(shown, interval.filter(|[low, high]| low == high).map(|_| "0".into()))
     }
 
-    /// What a reader must know beside the rows: why cells have no interval, and that records were skipped.
+    /// What a reader must know beside the rows: why cells have no interval, what was skipped, counted and written.
     pub fn caveats(&self) -> Vec<String> {
         let mut columns_by_reason: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
         for (column, reason) in self.event.no_interval.iter().filter(|_| !self.is_exact) {
@@ -84,7 +84,15 @@ impl Answer {
         let reasons =
             columns_by_reason.iter().map(|(reason, columns)| format!("± ? in {}: {reason}", columns.join(", ")));
         let skipped = self.event.skipped_records.filter(|&records| records > 0);
-        reasons.chain(skipped.map(|records| format!("{} skipped", counted(records, "bad record")))).collect()
+        let skipped = skipped.map(|records| format!("{} skipped", counted(records, "bad record")));
+        let counters = self.event.counters.iter().flat_map(|(group, counters)| {
+            counters
+                .iter()
+                .map(move |(name, total)| format!("{group}, {name}: {}", figures::grouped(&total.to_string())))
+        });
+        let rows = counted(self.event.row_count, "row");
+        let written = self.event.output.iter().map(|folder| format!("Wrote {rows} to {folder}"));
+        reasons.chain(skipped).chain(counters).chain(written).collect()
     }
 }
 

@@ -145,6 +145,9 @@ impl Live {
             let banner = format!("{} · stopped after {took}", self.estimate_banner(answer));
             vec![banner, style(format!("± is a 95% interval · {rows}")).dim().to_string()]
         };
+        if answer.event.output.is_some() {
+            return print(footer.into_iter().chain(answer.caveats()));
+        }
         let cells = answer.cells(&self.columns, self.most_rows())?;
         let more = and_more(answer.event.row_count.saturating_sub(cells.len() as u64), 0);
         let below = [self.history_lines(), vec![String::new()], footer, dimmed(answer.caveats(), self.screen.room().1)];

@@ -36,7 +36,9 @@ impl View for LastAnswer {
             Kind::Started => self.columns = answer::columns(line)?,
             Kind::Final | Kind::Stopped => {
                 let answer = Answer::parse(line)?;
-                (self.print)(&answer, &self.columns)?;
+                if answer.event.output.is_none() {
+                    (self.print)(&answer, &self.columns)?;
+                }
                 answer.caveats().iter().for_each(note);
             }
             _ => {}

@@ -1,12 +1,12 @@
 //! A query's [`Program`].
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::api::Column;
-use firstlight_model::{Chunk, Failure, Plan};
+use firstlight_model::{Chunk, Failure, OutputFormat, Plan};
 
 use super::clues::clues;
 use super::error::Result;
@@ -19,14 +19,16 @@ use super::outlook::Outlook;
 use super::reducer::{Listing, Reducer, Share};
 use super::shape::Shape;
 use crate::estimate::Estimator;
-use crate::{Finished, Mapped, Page, Pages, Precision, Program, Reach};
+use crate::output::{Output, PartWriter};
+use crate::{Finished, Mapped, Page, Pages, Program, Reach};
 
 const NOTHING_YET: &str = "no row has qualified yet";
 
 pub(super) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
     let columns = query.columns;
+    let destination = Output::of(plan).map(|output| (output, plan.options.output_format));
     if plan.sampled.is_none() {
-        return Ok(Arc::new(Unsampled { columns, plan: query.plan }));
+        return Ok(Arc::new(Unsampled { columns, destination, plan: query.plan }));
     }
     let shape = Shape::of(&whole::settle_subqueries(query.plan)?).ok_or_else(|| {
         Failure::Permanent(
@@ -48,12 +50,14 @@ pub(super) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
         estimator,
         receipt: plan.options.receipt,
         columns,
+        destination,
     }))
 }
 
 /// A query that scans one table in chunks.
 struct Sampled {
     columns: Vec<Column>,
+    destination: Destination,
     mapper: Mapper,
     reducer: Reducer,
     finisher: Finisher,
@@ -89,7 +93,7 @@ impl Program for Sampled {
     fn finish(&self, partitions: &[Bytes], reach: &Reach) -> crate::Result<Finished> {
         let shares = partitions.iter().map(|bytes| Share::from_bytes(bytes)).collect::<crate::Result<Vec<_>>>()?;
         if reach.complete {
-            return Ok(exact(&self.columns, &self.merge(&shares, |share| &share.plain, true)?)?);
+            return Ok(exact(&self.columns, &self.merge(&shares, |share| &share.plain, true)?, &self.destination)?);
         }
         Ok(self.early_answer(&shares)?)
     }
@@ -129,12 +133,11 @@ impl Sampled {
             }
         }
         Ok(Finished {
-            row_count: shown.row_count as u64,
-            rows: json::rows(&self.columns, &shown.rows)?,
             intervals: Some(json::intervals(&self.outlook.bounds(&shown.rows), shown.rows.count)?),
             no_interval,
             unscaled_rows: self.receipt.then(|| json::rows(&self.columns, &plain()?.rows)).transpose()?,
             precision: self.outlook.precision(&shown.rows),
+            ..Finished::plain(shown.row_count as u64, json::rows(&self.columns, &shown.rows)?)
         })
     }
 }
@@ -142,6 +145,7 @@ impl Sampled {
 /// A query with no table to sample. Its scan has no chunks, and the coordinator works out the whole answer.
 struct Unsampled {
     columns: Vec<Column>,
+    destination: Destination,
     plan: LogicalPlan,
 }
 
@@ -164,17 +168,21 @@ impl Program for Unsampled {
 
     fn finish(&self, _partitions: &[Bytes], _reach: &Reach) -> crate::Result<Finished> {
         let rows = whole::evaluate(&whole::settle_subqueries(self.plan.clone())?)?;
-        Ok(exact(&self.columns, &Shown { row_count: rows.count, rows })?)
+        Ok(exact(&self.columns, &Shown { row_count: rows.count, rows }, &self.destination)?)
     }
 }
 
-fn exact(columns: &[Column], shown: &Shown) -> Result<Finished> {
-    Ok(Finished {
-        row_count: shown.row_count as u64,
-        rows: json::rows(columns, &shown.rows)?,
-        intervals: None,
-        no_interval: BTreeMap::new(),
-        unscaled_rows: None,
-        precision: Precision::Sufficient,
-    })
+/// Where the exact answer goes, if not to the client.
+type Destination = Option<(Output, OutputFormat)>;
+
+fn exact(columns: &[Column], shown: &Shown, destination: &Destination) -> Result<Finished> {
+    let Some((output, format)) = destination else {
+        return Ok(Finished::plain(shown.row_count as u64, json::rows(columns, &shown.rows)?));
+    };
+    let names = columns.iter().map(|column| &column.name);
+    let named = names.zip(shown.rows.decoded()?.columns).map(|(name, column)| (name, column, true));
+    let batch = RecordBatch::try_from_iter_with_nullable(named)?;
+    let mut writer = PartWriter::new(output, *format, batch.schema())?;
+    writer.write(&batch)?;
+    Ok(Finished::written(shown.row_count as u64, vec![writer.finish()?]))
 }

@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::Claim;
 use crate::node::Context;
+use crate::output;
 use crate::records::{Hint, Stored};
 
 const PERIOD: Duration = Duration::from_millis(500);
@@ -53,7 +54,13 @@ async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> R
         return if hint.value.coordinator == *id { Ok(()) } else { records.hint(job, Some(hint.version), *id).await };
     };
     let ledger = records.ledger(job).await?;
-    if ledger.as_ref().is_some_and(|ledger| ledger.value.ending.is_some()) {
+    if let Some(ledger) = ledger.as_ref().filter(|ledger| ledger.value.ending.is_some()) {
+        // The coordinator may have died between its commit and its rename, with no client there to finish that.
+        if let Some(plan) = records.plan(job).await?
+            && let Err(failure @ Failure::Transient(_)) = output::settle(&plan, &ledger.value).await
+        {
+            return Err(failure);
+        }
         return records.tidy(job, hint.version).await;
     }
     let coordinator = ledger.as_ref().map_or(hint.value.coordinator, |ledger| ledger.value.coordinator);

@@ -8,6 +8,7 @@ use firstlight_model::Failure;
 use firstlight_model::api::Event;
 use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ending, Ledger, Verdict};
 use firstlight_storage::meta::Version;
+use firstlight_storage::output::Part;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -17,6 +18,7 @@ use super::events::{self, Answer};
 use super::{Claim, Input};
 use crate::job::{Job, reach_of};
 use crate::node::Context;
+use crate::output;
 use crate::pool::Lane;
 use crate::records::{Stored, persistently};
 use crate::wire::{Message, News, encode};
@@ -32,6 +34,8 @@ struct Driver {
     answer: Option<Answer>,
     /// False if the latest cut had no answer, so that `answer` has been shown before.
     answer_is_new: bool,
+    /// The files of the exact answer, if it has any.
+    parts: Vec<Part>,
     /// The job's last event, once the ledger that ends it is stored.
     last_line: Option<Bytes>,
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
@@ -40,7 +44,18 @@ struct Driver {
 enum Reply {
     Stored { version: Version, last_line: Option<Bytes> },
     Deposed,
-    Finished(Box<Result<(Option<Answer>, Verdict), Failure>>),
+    Finished(Box<Result<Made, Failure>>),
+}
+
+/// What came of finishing a cut.
+struct Made {
+    answer: Option<Answer>,
+    parts: Vec<Part>,
+    verdict: Verdict,
+}
+
+impl Made {
+    const NOTHING: Made = Made { answer: None, parts: Vec::new(), verdict: Verdict::Settled };
 }
 
 pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Ledger>>) {
@@ -58,6 +73,7 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
         version,
         answer: None,
         answer_is_new: false,
+        parts: Vec::new(),
         last_line: None,
         replies,
     };
@@ -102,9 +118,10 @@ impl Driver {
                 self.coordinator.on_stored();
             }
             Reply::Finished(outcome) => {
-                let verdict = outcome.map(|(answer, verdict)| {
+                let verdict = outcome.map(|Made { answer, parts, verdict }| {
                     self.answer_is_new = answer.is_some();
                     self.answer = answer.or(self.answer.take());
+                    self.parts = parts;
                     verdict
                 });
                 self.coordinator.on_finished(self.context.now(), verdict);
@@ -126,7 +143,8 @@ impl Driver {
             }
             CoordinatorAction::Store(ledger) => {
                 let answer = if ledger.ending.is_some() { self.answer.take() } else { None };
-                self.replies.push(store(context.clone(), job.clone(), self.version, *ledger, answer).boxed());
+                let parts = self.parts.clone();
+                self.replies.push(store(context.clone(), job.clone(), self.version, *ledger, answer, parts).boxed());
             }
             CoordinatorAction::Finish { commit, yields } => {
                 let finishing = finish(context.clone(), job.clone(), commit, yields);
@@ -161,8 +179,14 @@ async fn store(
     previous: Option<Version>,
     mut ledger: Ledger,
     answer: Option<Answer>,
+    parts: Vec<Part>,
 ) -> Reply {
     tracing::debug!(job = %job.id, ledger.revision, ledger.commit.seq, shifts = ledger.shifts.len(), "storing a ledger");
+    if ledger.ending == Some(Ending::Finished)
+        && let Err(failure) = output::assemble(&job.plan, ledger.epoch, parts).await
+    {
+        ledger.ending = Some(Ending::Failed(failure.to_string()));
+    }
     let mut last_line = events::last_line(&job, &ledger, answer);
     if let (Some(Ending::Finished | Ending::Stopped), Some(line)) = (&ledger.ending, &last_line)
         && let Err(failure) = persistently(|| context.records.save_result(job.id, ledger.epoch, line.clone())).await
@@ -171,26 +195,23 @@ async fn store(
         ledger.ending = Some(Ending::Failed(failure.to_string()));
     }
     context.metrics.ledger_writes.inc();
-    match context.records.replace_ledger(job.id, previous, &ledger).await {
-        Some(version) => Reply::Stored { version, last_line },
-        None => Reply::Deposed,
+    let Some(version) = context.records.replace_ledger(job.id, previous, &ledger).await else { return Reply::Deposed };
+    if ledger.ending.is_some() && output::settle(&job.plan, &ledger).await.is_err() {
+        // Each follower then reads the ledger, and tries for itself.
+        last_line = None;
     }
+    Reply::Stored { version, last_line }
 }
 
-async fn finish(
-    context: Arc<Context>,
-    job: Arc<Job>,
-    commit: Commit,
-    yields: Vec<Bytes>,
-) -> Result<(Option<Answer>, Verdict), Failure> {
+async fn finish(context: Arc<Context>, job: Arc<Job>, commit: Commit, yields: Vec<Bytes>) -> Result<Made, Failure> {
     if !job.answers_at(&commit) {
-        return Ok((None, Verdict::Settled));
+        return Ok(Made::NOTHING);
     }
     let (program, reach) = (persistently(|| job.program(&context)).await?, reach_of(&commit));
-    let finished = match context.pool.run(Lane::Quick, async move { program.finish(&yields, &reach) }).await {
+    let mut finished = match context.pool.run(Lane::Quick, async move { program.finish(&yields, &reach) }).await {
         Err(Failure::Permanent(why)) if !commit.complete => {
             tracing::info!(job = %job.id, why, "this cut has no answer");
-            return Ok((None, Verdict::Settled));
+            return Ok(Made::NOTHING);
         }
         outcome => outcome?,
     };
@@ -199,5 +220,9 @@ async fn finish(
         Precision::Settled => Verdict::Settled,
         Precision::Sufficient => Verdict::Sufficient,
     };
-    Ok((Some(events::answer(&job, &commit, finished)), verdict))
+    if commit.complete && job.plan.options.output.is_some() && finished.written.is_none() {
+        return Err(Failure::Permanent("this program writes no files; run it without an output".to_owned()));
+    }
+    let parts = finished.written.take().unwrap_or_default();
+    Ok(Made { answer: Some(events::answer(&job, &commit, finished)), parts, verdict })
 }

@@ -51,6 +51,8 @@ pub(super) fn answer(job: &Job, commit: &Commit, finished: Finished) -> Answer {
         no_interval: finished.no_interval,
         skipped_records: Some(commit.tally.skipped_records).filter(|&skipped| skipped > 0),
         receipt: finished.unscaled_rows.map(receipt),
+        output: job.plan.options.output.clone().filter(|_| commit.complete),
+        counters: finished.counters,
         stats: Stats::default(),
     }
 }
@@ -89,6 +91,8 @@ fn no_answer(job: &Job) -> Answer {
         no_interval: Default::default(),
         skipped_records: None,
         receipt: None,
+        output: None,
+        counters: Default::default(),
         stats: Stats::default(),
     }
 }

@@ -1,0 +1,189 @@
+//! A job's output folder, which appears whole or not at all.
+//!
+//! Invariant: the only thing that ever touches the target is one rename, of a folder that was complete and durable
+//! before the ledger that chose it was stored. Everything else happens in a hidden folder beside the target.
+//!
+//! | Step | Who | In `.TARGET.TAG/` |
+//! | --- | --- | --- |
+//! | [`Output::prepare`] | the node that takes the submit | creates it, empty |
+//! | [`Output::draft`] | any attempt at any partition | writes `draft-RANDOM` |
+//! | [`Output::assemble`] | the coordinator of an epoch | links its chosen drafts into `EPOCH/`, beside `_SUCCESS` |
+//! | the commit | that coordinator | nothing: it stores the ledger that ends the job in that epoch |
+//! | [`Output::publish`] | whoever learns of that ledger | renames `EPOCH/` to the target |
+//! | [`Output::discard`] | whoever learns of any ending | removes it |
+//!
+//! A retry or a zombie can only add a draft that nobody chose, or the folder of an epoch that never commits. Once the
+//! hidden folder is gone, it cannot even do that.
+
+mod places;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use firstlight_model::{Failure, Plan, mix};
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+pub use self::places::Places;
+use crate::durable::{create_folder, sync_folder};
+
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// Where one job writes.
+#[derive(Clone, Debug)]
+pub struct Output {
+    target: PathBuf,
+    staging: PathBuf,
+}
+
+/// One attempt at one file. If it is dropped unfinished, it leaves nothing.
+pub struct Draft {
+    file: BufWriter<NamedTempFile>,
+    output: Output,
+    extension: &'static str,
+}
+
+/// A finished draft. It becomes output only if the job's exact answer lists it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    draft: String,
+    extension: String,
+}
+
+impl Output {
+    /// The plan's output, if it has one. Its path must have come from [`Places::admit`].
+    pub fn of(plan: &Plan) -> Option<Output> {
+        let submitted_ns = plan.submitted.timestamp_nanos_opt().unwrap_or_default();
+        Some(Output::new(Path::new(plan.options.output.as_ref()?), mix(submitted_ns as u64, plan.scan.seed())))
+    }
+
+    fn new(target: &Path, tag: u64) -> Output {
+        let name: String = target.file_name().unwrap_or_default().to_string_lossy().chars().take(40).collect();
+        Output { target: target.to_owned(), staging: target.with_file_name(format!(".{name}.{tag:016x}")) }
+    }
+
+    /// Makes room for drafts. Nothing else creates the hidden folder, so a zombie cannot bring it back.
+    pub fn prepare(&self) -> Result<(), Failure> {
+        self.check_way()?;
+        create_folder(&self.staging).map_err(|error| self.failure(&error))
+    }
+
+    /// Starts a file, whose name will end in `extension`.
+    pub fn draft(&self, extension: &'static str) -> Result<Draft, Failure> {
+        self.check_way()?;
+        // Made as any file is, so that others can read the output if the umask allows it.
+        let file =
+            tempfile::Builder::new().prefix("draft-").rand_bytes(16).make_in(&self.staging, |it| File::create_new(it));
+        let file = BufWriter::with_capacity(BUFFER_BYTES, file.map_err(|error| self.failure(&error))?);
+        Ok(Draft { file, output: self.clone(), extension })
+    }
+
+    /// Builds the folder that will be the target if `epoch` ends the job. The parts are numbered in the order given.
+    pub fn assemble(&self, epoch: u32, parts: &[Part]) -> Result<(), Failure> {
+        self.check_way()?;
+        places::check_vacant(&self.target)?;
+        let folder = self.folder_of(epoch);
+        let build = || {
+            remove(&folder)?;
+            fs::create_dir(&folder)?;
+            for (number, Part { draft, extension }) in parts.iter().enumerate() {
+                // The draft stays where it is, for the next coordinator if this one never commits.
+                link_or_copy(&self.staging.join(draft), &folder.join(format!("part-{number:05}{extension}")))?;
+            }
+            File::create_new(folder.join("_SUCCESS"))?.sync_all()?;
+            sync_folder(&folder).and_then(|()| sync_folder(&self.staging))
+        };
+        build().map_err(|error| self.failure(&error))
+    }
+
+    /// Puts in place the folder of the `epoch` that finished the job. Any number of nodes may call it, at any time.
+    pub fn publish(&self, epoch: u32) -> Result<(), Failure> {
+        let folder = self.folder_of(epoch);
+        let renamed = fs::rename(&folder, &self.target);
+        match renamed.and_then(|()| sync_folder(self.parent())) {
+            Ok(()) => Ok(()),
+            // Someone else has renamed it, and may not have synced that yet.
+            Err(error) if error.kind() == ErrorKind::NotFound => match sync_folder(self.parent()) {
+                Err(error) if error.kind() != ErrorKind::NotFound => Err(self.failure(&error)),
+                _ => Ok(()),
+            },
+            Err(_) if folder.exists() && self.target.symlink_metadata().is_ok() => Err(Failure::Permanent(format!(
+                "the job finished, but something else took {} at that very moment; its output is in {}",
+                self.target.display(),
+                folder.display()
+            ))),
+            Err(error) => Err(self.failure(&error)),
+        }
+    }
+
+    /// Removes all that is hidden. Call it only once the job has ended, and its output, if any, is published.
+    pub fn discard(&self) -> Result<(), Failure> {
+        remove(&self.staging).map_err(|error| self.failure(&error))
+    }
+
+    /// What to tell the user of an error in writing here.
+    pub fn failure(&self, error: &io::Error) -> Failure {
+        let message = format!("cannot write the output {}: {error}", self.target.display());
+        match error.kind() {
+            ErrorKind::NotFound => Failure::Permanent(format!("{message}; every node must see the same folder there")),
+            ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem | ErrorKind::NotADirectory => {
+                Failure::Permanent(format!("{message}; choose another place"))
+            }
+            _ => Failure::Transient(message),
+        }
+    }
+
+    /// The path had no link in it when it was admitted. One that has appeared since could lead anywhere.
+    fn check_way(&self) -> Result<(), Failure> {
+        if places::resolve(&self.staging).map_err(|error| self.failure(&error))? == self.staging {
+            return Ok(());
+        }
+        let target = self.target.display();
+        Err(Failure::Permanent(format!("the way to {target} now leads through a link; submit the job again")))
+    }
+
+    fn parent(&self) -> &Path {
+        self.target.parent().unwrap_or(&self.target)
+    }
+
+    fn folder_of(&self, epoch: u32) -> PathBuf {
+        self.staging.join(epoch.to_string())
+    }
+}
+
+impl Draft {
+    /// Makes the file durable.
+    pub fn finish(self) -> Result<Part, Failure> {
+        let Draft { file, output, extension } = self;
+        let keep = || {
+            let file = file.into_inner()?;
+            file.as_file().sync_all()?;
+            let (_, path) = file.keep()?;
+            sync_folder(&output.staging)?;
+            Ok(path.file_name().unwrap_or_default().to_string_lossy().into_owned())
+        };
+        Ok(Part { draft: keep().map_err(|error| output.failure(&error))?, extension: extension.to_owned() })
+    }
+}
+
+impl Write for Draft {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+fn remove(folder: &Path) -> io::Result<()> {
+    fs::remove_dir_all(folder).or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Some file systems have no hard links.
+fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
+    fs::hard_link(from, to).or_else(|_| fs::copy(from, to).and_then(|_| File::open(to)?.sync_all()))
+}

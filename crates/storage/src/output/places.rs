@@ -1,0 +1,62 @@
+//! Where jobs may write.
+//!
+//! Invariant: an admitted path is absolute, has no `..` and no link in it, and lies strictly below an allowed place.
+
+use std::io::{self, ErrorKind};
+use std::path::{Component, Path, PathBuf};
+
+use firstlight_model::Failure;
+
+use crate::durable::create_folder;
+
+/// The folders that `--allow-output` names.
+#[derive(Clone, Debug)]
+pub struct Places(Vec<PathBuf>);
+
+impl Places {
+    /// Creates those that are missing.
+    pub fn open(folders: &[PathBuf]) -> Result<Places, Failure> {
+        let open = |folder: &PathBuf| {
+            let opened = create_folder(folder).and_then(|()| folder.canonicalize());
+            opened
+                .map_err(|error| Failure::Permanent(format!("cannot use --allow-output {}: {error}", folder.display())))
+        };
+        folders.iter().map(open).collect::<Result<_, _>>().map(Places)
+    }
+
+    /// The true path of `target`, if a job may create it.
+    pub fn admit(&self, target: &str) -> Result<String, Failure> {
+        let refusal = |why: &str| Failure::Permanent(format!("cannot write to {target}: {why}"));
+        let path = Path::new(target);
+        if !path.is_absolute() || path.components().any(|component| component == Component::ParentDir) {
+            return Err(refusal("give a folder's full path, with no `..` in it"));
+        }
+        let resolved = resolve(path).map_err(|error| refusal(&error.to_string()))?;
+        if !self.0.iter().any(|place| resolved.starts_with(place)) {
+            let places: Vec<_> = self.0.iter().map(|place| place.to_string_lossy()).collect();
+            return Err(refusal(&match places.is_empty() {
+                true => "this cluster lets jobs write nowhere; start it with --allow-output DIR".to_owned(),
+                false => format!("--allow-output lets jobs write only below {}", places.join(" and ")),
+            }));
+        }
+        check_vacant(&resolved)?;
+        resolved.into_os_string().into_string().map_err(|_| refusal("its true path is not UTF-8"))
+    }
+}
+
+/// Follows the links in as much of `path` as exists. A link to nothing is an error.
+pub(super) fn resolve(path: &Path) -> io::Result<PathBuf> {
+    match (path.symlink_metadata(), path.parent(), path.file_name()) {
+        (Err(error), Some(parent), Some(name)) if error.kind() == ErrorKind::NotFound => {
+            Ok(resolve(parent)?.join(name))
+        }
+        _ => path.canonicalize(),
+    }
+}
+
+pub(super) fn check_vacant(target: &Path) -> Result<(), Failure> {
+    if target.symlink_metadata().is_err() {
+        return Ok(());
+    }
+    Err(Failure::Permanent(format!("the output {} already exists; remove it, or name another", target.display())))
+}

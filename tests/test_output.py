@@ -1,0 +1,57 @@
+"""A job's output appears whole or not at all, and only where the cluster allows."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import Cluster, running_cluster
+from harness.events import final
+
+QUERY = "SELECT n % 7 AS k, count(*) AS n, min(word) AS word, sum(n / 4) AS total FROM t GROUP BY k ORDER BY k"
+
+
+@pytest.fixture(scope="module")
+def home(tmp_path_factory) -> Path:
+    home = tmp_path_factory.mktemp("output").resolve()
+    (home / "t.csv").write_text("n,word\n" + "".join(f'{n},"a, ""{n}"""\n' for n in range(1000)))
+    return home
+
+
+@pytest.fixture(scope="module")
+def writer(firstlight, home) -> Iterator[Cluster]:
+    with running_cluster(firstlight, home, nodes=2, threads=2, allow_output=home / "allowed") as cluster:
+        cluster.run("table", "add", "t", home / "t.csv")
+        yield cluster
+
+
+@pytest.mark.parametrize("format", ["parquet", "csv", "jsonl"])
+def test_an_output_can_become_a_table(writer, home, format):
+    target = home / "allowed" / format / "out"
+    answer = final(writer.sql(QUERY, output=target, output_format=format))
+    assert (answer["rows"], answer["row_count"], answer["output"]) == ([], 7, str(target))
+    assert os.listdir(target.parent) == ["out"]
+    assert {part.suffix or part.name for part in target.iterdir()} == {"_SUCCESS", f".{format}"}
+
+    writer.run("table", "add", "written", target)
+    assert final(writer.sql("SELECT * FROM written ORDER BY k"))["rows"] == final(writer.sql(QUERY))["rows"]
+    assert "already exists" in writer.fail("sql", QUERY, output=target)
+
+
+def test_nothing_is_written_outside_the_allowed_places(writer, home):
+    (home / "allowed" / "up").symlink_to(home)
+    for target in ("out", "allowed/../out", "allowed/up/out", "allowed-too/out"):
+        assert "cannot write to" in writer.fail("sql", QUERY, output=home / target)
+    assert not list(home.glob("*out*"))
+
+
+def test_a_job_that_fails_leaves_nothing(writer, home):
+    target = home / "allowed" / "failed" / "out"
+    writer.fail("sql", "SELECT n % 7, min(CAST(word AS INT)) FROM t GROUP BY 1", output=target)
+    assert not list(target.parent.glob("*"))
+
+
+def test_a_query_with_no_cluster_writes_wherever_its_user_may(firstlight, home, tmp_path):
+    firstlight.run("sql", QUERY, table=f"t={home / 't.csv'}", output=tmp_path / "out")
+    assert (tmp_path / "out" / "_SUCCESS").exists()
