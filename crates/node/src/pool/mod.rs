@@ -12,16 +12,15 @@ use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_task::Runnable;
 use firstlight_model::{Failure, JobId};
-use firstlight_protocol::Urgency;
 use futures::FutureExt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 
-pub(crate) use self::turns::Lane;
+pub(crate) use self::turns::{Demand, Lane};
 use self::turns::{Turn, Turns};
 
 /// Planning recurses as deeply as the query nests.
@@ -30,6 +29,9 @@ const STACK_BYTES: usize = 16 << 20;
 thread_local! {
     /// Whether this thread is in the middle of background work, which should give way to anything more urgent.
     static IN_BACKGROUND: Cell<bool> = const { Cell::new(false) };
+
+    /// The time that this thread's background work has given to others, and is not to be charged for.
+    static GIVEN_AWAY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// A job's chunks on this node.
@@ -105,10 +107,9 @@ impl Pool {
         state.backlogs.remove(&job);
     }
 
-    /// Says how much a job's next chunk matters, or that it has none.
-    pub(crate) fn set_urgency(&self, job: JobId, urgency: Option<Urgency>) {
-        self.0.state.lock().turns.set_urgency(job, urgency);
-        if urgency.is_some() {
+    pub(crate) fn set_demand(&self, job: JobId, demand: Demand) {
+        self.0.state.lock().turns.set_demand(job, demand);
+        if demand.has_chunk {
             self.0.work_arrived.notify_all();
         }
     }
@@ -119,10 +120,11 @@ impl Pool {
         if !IN_BACKGROUND.get() {
             return;
         }
-        let mut state = self.0.state.lock();
+        let (began, mut state) = (Instant::now(), self.0.state.lock());
         while let Some(turn) = state.turns.next_urgent() {
             take(turn, &mut state);
         }
+        GIVEN_AWAY.set(GIVEN_AWAY.get() + began.elapsed());
         IN_BACKGROUND.set(true);
     }
 
@@ -138,16 +140,16 @@ impl Pool {
 }
 
 fn take(turn: Turn<Runnable>, state: &mut MutexGuard<'_, State>) {
+    IN_BACKGROUND.set(matches!(turn, Turn::Job { background: true, .. }));
     match turn {
-        Turn::Errand(step, lane) => {
-            IN_BACKGROUND.set(lane == Lane::Heavy);
-            MutexGuard::unlocked(state, || step.run());
-        }
-        Turn::Chunk { job, background } => {
-            IN_BACKGROUND.set(background);
-            let (backlog, began) = (state.backlogs[&job].clone(), Instant::now());
-            MutexGuard::unlocked(state, || backlog.run_chunk());
-            state.turns.charge(job, background, began.elapsed());
+        Turn::Quick(step) => _ = MutexGuard::unlocked(state, || step.run()),
+        Turn::Job { job, errand, background } => {
+            let (backlog, began, given_before) = (state.backlogs[&job].clone(), Instant::now(), GIVEN_AWAY.get());
+            MutexGuard::unlocked(state, || match errand {
+                Some(step) => _ = step.run(),
+                None => backlog.run_chunk(),
+            });
+            state.turns.charge(job, background, began.elapsed().saturating_sub(GIVEN_AWAY.get() - given_before));
         }
     }
 }

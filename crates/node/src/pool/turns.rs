@@ -3,10 +3,11 @@
 //! 1. Quick errands, in order: they stand between finished work and an analyst.
 //! 2. The foreground: jobs with no good estimate yet, the one that has had the least time first. A new query therefore
 //!    starts within one chunk, however busy the node is, and a query that is hard to estimate delays only its like.
-//! 3. The background: heavy errands, then every other job, in equal shares.
+//! 3. The background: every other job, in equal shares. It always gets a small part of the time, so nothing starves.
 //!
-//! The background always gets a small part of the time, so nothing starves. Time is charged to a job multiplied by
-//! the number of jobs that its user is running, so it is users who get equal shares.
+//! A job spends its turn on its own errands before it maps any more, since they turn what is mapped into an answer.
+//! Background time is charged multiplied by the number of jobs that the user is running, so it is users who get equal
+//! shares. `journal/18-scheduling.md` has the measurements.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,6 +17,9 @@ use firstlight_protocol::Urgency;
 
 /// While both have work, the background gets one part of the time for this many of the foreground's.
 const FOREGROUND_WEIGHT: u32 = 15;
+
+/// What the background is owed is paid in instalments of about one chunk.
+const INSTALMENT: Duration = Duration::from_millis(5);
 
 /// A job that is still rough after this much of every thread's time will not be quick, and goes to the background.
 const FOREGROUND_ALLOWANCE: Duration = Duration::from_secs(1);
@@ -28,62 +32,78 @@ const RERUN_HANDICAP: Duration = Duration::from_millis(50);
 pub(crate) enum Lane {
     /// It takes about as long as a chunk, or less.
     Quick,
-    /// It may take seconds. It must give way now and then.
-    Heavy,
+    /// It may take seconds, so it waits for this job's turn, and must give way now and then.
+    Of(JobId),
 }
 
-/// Something to run, and whether that counts as background time.
-#[derive(Debug, PartialEq)]
+/// What a job wants of the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Demand {
+    pub(crate) urgency: Urgency,
+    pub(crate) has_chunk: bool,
+}
+
+impl Demand {
+    pub(crate) const NOTHING_YET: Demand = Demand { urgency: Urgency::Rough, has_chunk: false };
+}
+
+/// Something to run.
+#[derive(Debug)]
 pub(super) enum Turn<E> {
-    Errand(E, Lane),
-    Chunk { job: JobId, background: bool },
+    Quick(E),
+    /// A step of one of the job's errands, or else one of its chunks.
+    Job {
+        job: JobId,
+        errand: Option<E>,
+        background: bool,
+    },
 }
 
 pub(super) struct Turns<E> {
     threads: u32,
     quick: VecDeque<E>,
-    heavy: VecDeque<E>,
-    jobs: BTreeMap<JobId, Standing>,
-    /// The foreground time that has been spent while the background waited, less what the background got for it.
+    jobs: BTreeMap<JobId, Standing<E>>,
+    /// The background's part of the time that the foreground has had while it waited, less what it has had since.
     owed_to_background: Duration,
     /// The share of the job that last ran in the background. Others join at this, so idleness earns no credit.
     background_clock: Duration,
 }
 
-struct Standing {
+struct Standing<E> {
     user: String,
-    urgency: Option<Urgency>,
+    demand: Demand,
+    errands: VecDeque<E>,
     foreground_time: Duration,
     background_time: Duration,
 }
 
 impl<E> Turns<E> {
     pub(super) fn new(threads: u32) -> Self {
-        let (quick, heavy, jobs) = (VecDeque::new(), VecDeque::new(), BTreeMap::new());
-        Turns { threads, quick, heavy, jobs, owed_to_background: Duration::ZERO, background_clock: Duration::ZERO }
+        let (quick, jobs) = (VecDeque::new(), BTreeMap::new());
+        Turns { threads, quick, jobs, owed_to_background: Duration::ZERO, background_clock: Duration::ZERO }
     }
 
     pub(super) fn push(&mut self, lane: Lane, errand: E) {
-        match lane {
-            Lane::Quick => self.quick.push_back(errand),
-            Lane::Heavy => self.heavy.push_back(errand),
-        }
+        let standing = match lane {
+            Lane::Quick => None,
+            Lane::Of(job) => self.jobs.get_mut(&job),
+        };
+        standing.map_or(&mut self.quick, |standing| &mut standing.errands).push_back(errand);
     }
 
     pub(super) fn enrol(&mut self, job: JobId, user: String) {
-        let standing =
-            Standing { user, urgency: None, foreground_time: Duration::ZERO, background_time: Duration::ZERO };
-        self.jobs.insert(job, standing);
+        let (demand, errands, none) = (Demand::NOTHING_YET, VecDeque::new(), Duration::ZERO);
+        self.jobs.insert(job, Standing { user, demand, errands, foreground_time: none, background_time: none });
     }
 
+    /// The job's errands still run, if only to find that they are no longer wanted.
     pub(super) fn dismiss(&mut self, job: JobId) {
-        self.jobs.remove(&job);
+        self.quick.extend(self.jobs.remove(&job).into_iter().flat_map(|standing| standing.errands));
     }
 
-    /// `None` means that the job has no chunk to run.
-    pub(super) fn set_urgency(&mut self, job: JobId, urgency: Option<Urgency>) {
+    pub(super) fn set_demand(&mut self, job: JobId, demand: Demand) {
         if let Some(standing) = self.jobs.get_mut(&job) {
-            standing.urgency = urgency;
+            standing.demand = demand;
         }
     }
 
@@ -94,25 +114,24 @@ impl<E> Turns<E> {
     /// The next turn, unless it is the background's.
     pub(super) fn next_urgent(&mut self) -> Option<Turn<E>> {
         if let Some(errand) = self.quick.pop_front() {
-            return Some(Turn::Errand(errand, Lane::Quick));
+            return Some(Turn::Quick(errand));
         }
-        let placed = self.jobs.iter().filter_map(|(&job, standing)| Some((self.foreground_place(standing)?, job)));
-        let (_, job) = placed.min()?;
-        // A few chunks' worth is enough to settle the debt, and new queries are not held up by a burst of repayment.
-        if self.owed_to_background > Duration::from_millis(5) * FOREGROUND_WEIGHT && self.background_has_work() {
-            self.owed_to_background = Duration::ZERO;
+        if self.owed_to_background >= INSTALMENT && self.background_has_work() {
+            self.owed_to_background -= INSTALMENT;
             return None;
         }
-        Some(Turn::Chunk { job, background: false })
+        let waiting = self.jobs.iter().filter(|(_, standing)| standing.has_work());
+        let (_, job) = waiting.filter_map(|(&job, standing)| Some((self.foreground_place(standing)?, job))).min()?;
+        Some(Turn::Job { job, errand: self.jobs.get_mut(&job)?.errands.pop_front(), background: false })
     }
 
-    /// Accounts for a chunk that has run.
+    /// Accounts for a job's turn.
     pub(super) fn charge(&mut self, job: JobId, background: bool, took: Duration) {
         if !background && self.background_has_work() {
-            self.owed_to_background += took;
+            self.owed_to_background += took / FOREGROUND_WEIGHT;
         }
         let Some(user) = self.jobs.get(&job).map(|standing| &standing.user) else { return };
-        let siblings = self.jobs.values().filter(|other| other.urgency.is_some() && other.user == *user).count();
+        let siblings = self.jobs.values().filter(|other| other.has_work() && other.user == *user).count();
         let Some(standing) = self.jobs.get_mut(&job) else { return };
         match background {
             true => standing.background_time += took * siblings.max(1) as u32,
@@ -121,31 +140,34 @@ impl<E> Turns<E> {
     }
 
     fn next_in_background(&mut self) -> Option<Turn<E>> {
-        if let Some(errand) = self.heavy.pop_front() {
-            return Some(Turn::Errand(errand, Lane::Heavy));
-        }
-        let waiting = self.jobs.iter().filter(|(_, standing)| self.is_in_background(standing));
+        let waiting = self.jobs.iter().filter(|(_, standing)| self.waits_in_background(standing));
         let (_, job) = waiting.map(|(&job, standing)| (standing.background_time, job)).min()?;
         let standing = self.jobs.get_mut(&job)?;
         standing.background_time = standing.background_time.max(self.background_clock);
         self.background_clock = standing.background_time;
-        Some(Turn::Chunk { job, background: true })
+        Some(Turn::Job { job, errand: standing.errands.pop_front(), background: true })
     }
 
-    fn foreground_place(&self, standing: &Standing) -> Option<Duration> {
-        match standing.urgency? {
+    fn foreground_place(&self, standing: &Standing<E>) -> Option<Duration> {
+        match standing.demand.urgency {
             Urgency::Rerun => Some(RERUN_HANDICAP * self.threads),
             Urgency::Rough => Some(standing.foreground_time).filter(|&time| time < FOREGROUND_ALLOWANCE * self.threads),
             Urgency::Settled => None,
         }
     }
 
-    fn is_in_background(&self, standing: &Standing) -> bool {
-        standing.urgency.is_some() && self.foreground_place(standing).is_none()
+    fn waits_in_background(&self, standing: &Standing<E>) -> bool {
+        standing.has_work() && self.foreground_place(standing).is_none()
     }
 
     fn background_has_work(&self) -> bool {
-        !self.heavy.is_empty() || self.jobs.values().any(|standing| self.is_in_background(standing))
+        self.jobs.values().any(|standing| self.waits_in_background(standing))
+    }
+}
+
+impl<E> Standing<E> {
+    fn has_work(&self) -> bool {
+        self.demand.has_chunk || !self.errands.is_empty()
     }
 }
 
@@ -153,17 +175,21 @@ impl<E> Turns<E> {
 mod tests {
     use super::*;
 
-    /// Runs `chunks` turns of 5 ms each, and counts them by job.
-    fn shares(jobs: &[(&str, Urgency)], chunks: usize) -> Vec<usize> {
-        let mut turns = Turns::<()>::new(8);
-        for (job, (user, urgency)) in (0..).map(JobId).zip(jobs) {
+    fn busy_with<E>(jobs: &[(&str, Urgency)]) -> Turns<E> {
+        let mut turns = Turns::new(8);
+        for (job, &(user, urgency)) in (0..).map(JobId).zip(jobs) {
             turns.enrol(job, user.to_string());
-            turns.set_urgency(job, Some(*urgency));
+            turns.set_demand(job, Demand { urgency, has_chunk: true });
         }
-        let mut counts = vec![0; jobs.len()];
-        for _ in 0..chunks {
-            let Some(Turn::Chunk { job, background }) = turns.next() else { panic!("there is always a chunk") };
-            turns.charge(job, background, Duration::from_millis(5));
+        turns
+    }
+
+    /// Runs `count` turns of 15 ms in the foreground and 5 ms in the background, and counts them by job.
+    fn shares(jobs: &[(&str, Urgency)], count: usize) -> Vec<usize> {
+        let (mut turns, mut counts) = (busy_with::<()>(jobs), vec![0; jobs.len()]);
+        for _ in 0..count {
+            let Some(Turn::Job { job, background, .. }) = turns.next() else { panic!("there is always a chunk") };
+            turns.charge(job, background, Duration::from_millis(if background { 5 } else { 15 }));
             counts[job.0 as usize] += 1;
         }
         counts
@@ -171,7 +197,7 @@ mod tests {
 
     #[test]
     fn rough_jobs_go_first_but_starve_nobody() {
-        assert_eq!(shares(&[("ann", Urgency::Settled), ("bob", Urgency::Rough)], 170), [10, 160]);
+        assert_eq!(shares(&[("ann", Urgency::Settled), ("bob", Urgency::Rough)], 120), [20, 100]);
     }
 
     #[test]
@@ -184,5 +210,14 @@ mod tests {
     fn a_job_that_stays_rough_loses_its_head_start() {
         let counts = shares(&[("ann", Urgency::Settled), ("bob", Urgency::Rough)], 20_000);
         assert!(counts[0] > 9_000, "{counts:?}");
+    }
+
+    #[test]
+    fn an_errand_has_its_jobs_place_and_goes_before_its_chunks() {
+        let mut turns = busy_with(&[("ann", Urgency::Settled), ("bob", Urgency::Rough)]);
+        turns.push(Lane::Of(JobId(0)), "ann's merge");
+        turns.push(Lane::Of(JobId(1)), "bob's merge");
+        assert!(matches!(turns.next(), Some(Turn::Job { errand: Some("bob's merge"), .. })));
+        assert!(matches!(turns.next(), Some(Turn::Job { job: JobId(1), errand: None, .. })));
     }
 }

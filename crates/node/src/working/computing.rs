@@ -16,7 +16,7 @@ use crate::job::reach_of;
 use crate::pool::{Backlog, Lane, crashed};
 
 /// State of this size is merged in about the time of one chunk.
-const QUICK_BYTES: u64 = 8 << 20;
+const QUICK_BYTES: u64 = 2 << 20;
 
 impl Backlog for Working {
     fn run_chunk(self: Arc<Self>) {
@@ -53,7 +53,7 @@ impl Working {
     async fn reduce(self: &Arc<Self>, commit: Commit, pieces: Vec<Data>) -> Result<(Data, Bytes), Failure> {
         let state = Arc::new(Pile::new(&self.context.space, Purpose::Reducing));
         pieces.into_iter().try_for_each(|piece| state.absorb(&piece.snapshot()))?;
-        let lane = lane_for(snapshot_of(&state, &commit.cut.label())?.bytes());
+        let lane = self.lane_for(snapshot_of(&state, &commit.cut.label())?.bytes());
         let (program, answers) = (self.program().await?, self.job.answers_at(&commit));
 
         let errand = async move {
@@ -67,6 +67,11 @@ impl Working {
             program.reduce(pages, &reach_of(&commit)).map(|bytes| (state.clone(), bytes))
         };
         self.context.pool.run(lane, errand).await
+    }
+
+    /// Where to queue the merging of this much state.
+    pub(super) fn lane_for(&self, bytes: u64) -> Lane {
+        if bytes <= QUICK_BYTES { Lane::Quick } else { Lane::Of(self.job.id) }
     }
 
     fn next_chunk(&self, worker: &mut Worker<Data>) -> Option<Assignment<Data>> {
@@ -95,8 +100,4 @@ pub(super) fn snapshot_of(data: &Pile, label: &Label) -> Result<Snapshot, Failur
         )));
     }
     Ok(snapshot)
-}
-
-pub(super) fn lane_for(bytes: u64) -> Lane {
-    if bytes <= QUICK_BYTES { Lane::Quick } else { Lane::Heavy }
 }

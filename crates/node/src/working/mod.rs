@@ -25,6 +25,7 @@ use self::sending::Outlets;
 pub(crate) use self::sending::receive_slice;
 use crate::job::Job;
 use crate::node::Context;
+use crate::pool::Demand;
 use crate::wire::{Message, encode};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -69,7 +70,7 @@ struct State {
     /// Gone once the job has ended, and with it all the job's data.
     worker: Option<Worker<Data>>,
     /// What the pool was last told.
-    urgency: Option<Urgency>,
+    demand: Demand,
 }
 
 /// Passes orders on, or starts a worker with them.
@@ -88,7 +89,7 @@ impl Working {
         let worker = Worker::new(context.id, job.terms.clone(), orders);
         let working = Arc::new(Working {
             context: context.clone(),
-            state: Mutex::new(State { worker: Some(worker), urgency: None }),
+            state: Mutex::new(State { worker: Some(worker), demand: Demand::NOTHING_YET }),
             outlets: Outlets::new(context.pool.threads(), context.membership.members().iter().count()),
             loading: AtomicBool::new(false),
             ended: CancellationToken::new(),
@@ -104,12 +105,12 @@ impl Working {
     pub(crate) fn step<T>(self: &Arc<Self>, event: impl FnOnce(&mut Worker<Data>, Time) -> T) -> Option<T> {
         let (outcome, actions) = {
             let mut guard = self.state.lock();
-            let State { worker, urgency } = &mut *guard;
+            let State { worker, demand } = &mut *guard;
             let (worker, now) = (worker.as_mut()?, self.context.now());
             let outcome = event(worker, now);
-            let runnable = self.runnable(worker);
-            if std::mem::replace(urgency, runnable) != runnable {
-                self.context.pool.set_urgency(self.job.id, runnable);
+            let wanted = self.demand(worker);
+            if std::mem::replace(demand, wanted) != wanted {
+                self.context.pool.set_demand(self.job.id, wanted);
             }
             (outcome, worker.poll(now))
         };
@@ -117,21 +118,25 @@ impl Working {
         Some(outcome)
     }
 
-    /// The urgency of the worker's next chunk, if that may start now.
-    fn runnable(self: &Arc<Self>, worker: &mut Worker<Data>) -> Option<Urgency> {
-        let urgency = worker.urgency()?;
+    fn demand(self: &Arc<Self>, worker: &mut Worker<Data>) -> Demand {
+        let next = worker.urgency();
+        let otherwise = if worker.orders().settled { Urgency::Settled } else { Urgency::Rough };
+        Demand { urgency: next.unwrap_or(otherwise), has_chunk: next.is_some_and(|next| self.may_map(worker, next)) }
+    }
+
+    fn may_map(self: &Arc<Self>, worker: &mut Worker<Data>, urgency: Urgency) -> bool {
         if self.job.loaded_program().is_none() {
             if !self.loading.swap(true, Relaxed) {
                 self.spawn(self.clone().load());
             }
-            return None;
+            return false;
         }
         let held_bytes = || worker.uncommitted().map(|pile| pile.snapshot().bytes()).sum::<u64>();
         if urgency != Urgency::Rerun && !self.context.space.has_room_to_map() && held_bytes() > HARMLESS_BYTES {
             worker.on_no_room();
-            return None;
+            return false;
         }
-        Some(urgency)
+        true
     }
 
     fn perform(self: &Arc<Self>, action: WorkerAction<Data>) {

@@ -8,7 +8,6 @@ use firstlight_compute::runs::{self, Pile, Purpose, RunWriter, Snapshot};
 use firstlight_model::{Failure, Label};
 use firstlight_storage::shared::{FrameReader, FrameWriter};
 
-use super::computing::lane_for;
 use super::{Data, Working};
 use crate::exchange::Call;
 use crate::pool::{Lane, next_turn};
@@ -47,14 +46,14 @@ impl Working {
         mut sink: S,
     ) -> Result<S, Mishap> {
         let program = self.program().await.map_err(Mishap::Here)?;
-        let lane = lane_for(snapshot.bytes());
+        let lane = self.lane_for(snapshot.bytes());
         let errand = async move {
             for page in snapshot.read(range, &program) {
                 let (bytes, rows) = page.and_then(|page| Ok((runs::encode(&page)?, page.rows() as u64)))?;
                 if let Err(failure) = sink.put(bytes, rows).await {
                     return Ok(Err(Mishap::There(failure)));
                 }
-                if lane == Lane::Heavy {
+                if lane != Lane::Quick {
                     next_turn().await;
                 }
             }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::computing::{lane_for, snapshot_of};
+use super::computing::snapshot_of;
 use super::pages::{Mishap, Sink};
 use super::{Data, Working};
 use crate::exchange::Call;
@@ -95,9 +95,9 @@ impl Working {
         node: NodeId,
         open: impl Future<Output = Result<Call, Failure>>,
     ) -> Result<Call, Mishap> {
-        let (_toward_node, outlet) = match lane_for(snapshot.bytes()) {
+        let (_toward_node, outlet) = match self.lane_for(snapshot.bytes()) {
             Lane::Quick => (None, None),
-            Lane::Heavy => (
+            Lane::Of(_) => (
                 self.outlets.toward(node).acquire_owned().await.ok(),
                 self.outlets.all.clone().acquire_owned().await.ok(),
             ),
