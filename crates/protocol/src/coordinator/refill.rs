@@ -20,9 +20,17 @@ pub(super) struct Dawdlers {
     rounds: u32,
 }
 
+impl Dawdlers {
+    /// The nodes to give a refill to. There is always at least one.
+    fn others_among(&self, trusted: &[NodeId]) -> Vec<NodeId> {
+        let brisk: Vec<NodeId> = trusted.iter().copied().filter(|node| !self.nodes.contains(node)).collect();
+        if brisk.is_empty() { trusted.to_vec() } else { brisk }
+    }
+}
+
 impl Coordinator {
     pub(super) fn refill(&mut self, now: Time, trusted: &[NodeId]) {
-        self.withdraw_late_refills(now);
+        self.withdraw_late_refills(now, trusted);
         let rebuilds = self.peers.reports().flat_map(|(_, report)| &report.rebuilds);
         let current: Vec<_> = rebuilds.filter(|rebuild| self.ledger.has_home(rebuild.home)).collect();
         if !current.is_empty() {
@@ -51,9 +59,8 @@ impl Coordinator {
         }
 
         while let Some((shared, targets)) = take_shared(&mut lacking) {
-            let brisk: Vec<NodeId> = trusted.iter().copied().filter(|it| !self.dawdlers.nodes.contains(it)).collect();
             self.ledger.chunks_rerun += shared.len();
-            for (node, todo) in deal_evenly(&shared, if brisk.is_empty() { trusted } else { &brisk }) {
+            for (node, todo) in deal_evenly(&shared, &self.dawdlers.others_among(trusted)) {
                 self.ledger.add_shift(node, todo, Duty::Refill(targets.clone()));
             }
             self.changed = true;
@@ -61,15 +68,17 @@ impl Coordinator {
     }
 
     /// Every answer waits for the slowest part of a refill, and no node is idle to race it. So it is dealt again.
-    fn withdraw_late_refills(&mut self, now: Time) {
+    fn withdraw_late_refills(&mut self, now: Time, trusted: &[NodeId]) {
         let is_refill = |shift: &Shift| matches!(shift.duty, Duty::Refill(_));
-        if !self.ledger.shifts.iter().any(is_refill) {
+        let chunks: u64 = self.ledger.shifts.iter().filter(|it| is_refill(it)).map(|shift| shift.todo.len()).sum();
+        if chunks == 0 {
             return;
         }
         let Some(usual) = self.usual_pace(now) else { return };
+        let afresh = usual * chunks.div_ceil(self.dawdlers.others_among(trusted).len() as u64) as u32;
+        let allowed = 2 * afresh + patience(usual, self.dawdlers.rounds);
         let is_late = |shift: &&Shift| {
             let unmapped = self.peers.shift_report(shift).map_or(0, |report| report.unmapped);
-            let allowed = 2 * usual * shift.todo.len() as u32 + patience(usual, self.dawdlers.rounds);
             is_refill(shift) && unmapped > 0 && self.peers.time_for(shift.node, unmapped) > allowed
         };
         let late: BTreeSet<NodeId> = self.ledger.shifts.iter().filter(is_late).map(|shift| shift.node).collect();
