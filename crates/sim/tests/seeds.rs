@@ -14,7 +14,7 @@ fn every_seed_keeps_the_promises_and_every_rare_branch_runs() {
 /// These hold their stories only while [`Scenario::random`] and the order of events stay as they are.
 #[test]
 fn seeds_that_once_found_a_bug_pass() {
-    for seed in [38_971, 39_683, 162_764, 187_590, 425_138, 433_462] {
+    for seed in [162_764, 187_590, 382_253, 433_462, 514_734] {
         assert_eq!(Scenario::random(seed).run().violation, None, "seed {seed}");
     }
 }

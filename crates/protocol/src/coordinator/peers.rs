@@ -147,7 +147,11 @@ impl Peers {
         if blameless.is_empty() { self.reachable(now) } else { blameless }
     }
 
+    /// If that would leave nobody, the others are pardoned. Blame that falls on everyone could steer no work away.
     pub(super) fn shun(&mut self, now: Time, node: NodeId) {
+        if self.heard(now).all(|(&other, peer)| other == node || peer.shunned_until > now) {
+            self.peers.values_mut().for_each(|peer| peer.shunned_until = now);
+        }
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.shunned_until <= now) {
             peer.shunned_until = now + SHUNNING * 2u32.pow(peer.offences.min(8));
             peer.offences += 1;
