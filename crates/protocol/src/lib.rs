@@ -20,9 +20,9 @@
 //!
 //! | Rule | Where |
 //! | --- | --- |
-//! | 1. Disjoint | `Reducer::fold`, and `Label::join` wherever data is merged |
-//! | 2. Label equals cut | `Reducer::poll` |
-//! | 3. Same cut | [`Coordinator::on_yield`] |
+//! | 1. Disjoint | `Reducer::fold`, `Intake::on_pulled`, and `Label::join` wherever data is merged |
+//! | 2. Label equals cut | `Reducer::poll`, `Staging::start` |
+//! | 3. Same cut | [`Coordinator::on_yield`]; between stages, the cut is part of an [`Edition`]'s label |
 //! | 4. Write ahead | [`Coordinator::poll`] says nothing while a ledger is being stored |
 //! | 5. Fence | [`CoordinatorAction::Store`] replaces exactly the ledger before it; [`Ledger::taken_over_by`] |
 //! | 6. Reader's floor | [`Floor`] |
@@ -30,6 +30,7 @@
 //! Nothing else in this crate can make an answer wrong. The rest decides how soon it comes.
 
 mod coordinator;
+mod edition;
 mod floor;
 mod ledger;
 mod message;
@@ -37,8 +38,9 @@ mod terms;
 mod worker;
 
 pub use coordinator::{Coordinator, CoordinatorAction, Verdict, heir};
+pub use edition::{Edition, Lap, Portion, Progress, Pull, StageRun};
 pub use floor::Floor;
 pub use ledger::{Commit, Costs, Duty, Ending, Home, Ledger, ParcelId, Shift, ShiftId, Tally};
 pub use message::{Offer, Orders, RebuildReport, Report, Role, Setback, ShiftReport, Slice};
 pub use terms::{Terms, Time};
-pub use worker::{Assignment, Delivery, Output, Piece, Source, Urgency, Worker, WorkerAction};
+pub use worker::{Assignment, Delivery, Gathered, Made, Output, Piece, Pulled, Source, Urgency, Worker, WorkerAction};

@@ -3,7 +3,7 @@
 use firstlight_model::{Failure, Label, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Costs, Home, Ledger, ParcelId, Shift, ShiftId, Tally};
+use crate::{Commit, Costs, Home, Lap, Ledger, ParcelId, Shift, ShiftId, Tally};
 
 /// One node's view of a stored ledger.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,7 +56,9 @@ pub struct Report {
     pub shifts: Vec<ShiftReport>,
     /// Its reducers that are short of the cut.
     pub rebuilds: Vec<RebuildReport>,
-    /// Homes that do not take its slices, or take them far more slowly than the others do.
+    /// Its runs of stages, for the current cut and constant.
+    pub laps: Vec<Lap>,
+    /// Homes that do not take its slices or give their stages' output, or do so far more slowly than the others.
     pub stuck_on: Vec<Home>,
     /// Roles that it has had to give up.
     pub setbacks: Vec<Setback>,

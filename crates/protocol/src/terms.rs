@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use firstlight_model::{Plan, Scan};
+use firstlight_model::{Plan, Scan, Wiring};
+
+use crate::Commit;
 
 /// A reading of a clock that never goes back. Only differences between readings on one node are used.
 pub type Time = Duration;
@@ -31,10 +33,19 @@ pub struct Terms {
     pub scan: Scan,
     /// How many partitions there are.
     pub reducers: u32,
+    /// The stages between each partition's state and its yield.
+    pub wiring: Wiring,
     /// The refresh period wanted.
     pub every: Duration,
     /// Whether each map is sent whole, when it ends.
     pub blocking: bool,
+}
+
+impl Terms {
+    /// Whether the yields at this cut come from stages. A blocking job runs them only at its last.
+    pub fn runs_stages_at(&self, commit: &Commit) -> bool {
+        !self.wiring.is_empty() && commit.seq > 0 && (commit.complete || !self.blocking)
+    }
 }
 
 impl From<&Plan> for Terms {
@@ -42,6 +53,7 @@ impl From<&Plan> for Terms {
         Terms {
             scan: plan.scan.clone(),
             reducers: plan.reducers,
+            wiring: plan.wiring.clone(),
             every: plan.options.every,
             blocking: plan.options.blocking,
         }

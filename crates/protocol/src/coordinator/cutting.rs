@@ -3,6 +3,9 @@
 //! The cut moves only once the last one has been answered, because folding cannot be undone. While the estimate is
 //! rough, it moves whenever the nodes finish a round; a node that is late is waited for briefly, then left behind.
 //! Once the estimate is good, it moves once a period, and if the state is large only a few nodes send each time.
+//!
+//! Stages can take many seconds at each cut, whatever is in it. So a job that has them rests after every estimate, and
+//! gives one up rather than keep the exact answer waiting.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,8 +25,16 @@ const REST_PER_EFFORT: u32 = 8;
 /// But a refresh is never put off for longer than this, nor for more than four periods.
 const REST_MAX: Duration = Duration::from_secs(4);
 
+/// After running its stages, a job rests this many times as long. So estimates take at most a third of its time.
+const REST_PER_STAGED_EFFORT: u32 = 2;
+
+/// An estimate whose stages have run for this long is given up, once the last cut could be made.
+const STAGED_ESTIMATE_GRACE: Duration = Duration::from_secs(1);
+
 /// The timing of the next refresh.
 pub(super) struct Refresh {
+    /// Until then, only the last cut may be made.
+    resting_until: Time,
     due: Time,
     /// When shifts were last asked to send for it, and which.
     asked: Option<(Time, BTreeSet<ShiftId>)>,
@@ -41,7 +52,7 @@ struct Answered {
 
 impl Refresh {
     pub(super) fn new(due: Time) -> Refresh {
-        Refresh { due, asked: None, doubt_at: None, impatient_at: None, answered: None }
+        Refresh { resting_until: Time::ZERO, due, asked: None, doubt_at: None, impatient_at: None, answered: None }
     }
 
     pub(super) fn on_answered(&mut self, now: Time, effort: Duration, every: Duration, recovered: bool, settled: bool) {
@@ -51,8 +62,12 @@ impl Refresh {
         self.answered = Some(Answered { settled });
     }
 
+    pub(super) fn rest_after_stages(&mut self, now: Time, effort: Duration) {
+        self.resting_until = now + effort * REST_PER_STAGED_EFFORT;
+    }
+
     pub(super) fn deadlines(&self) -> impl Iterator<Item = Time> {
-        [Some(self.due), self.doubt_at, self.impatient_at].into_iter().flatten()
+        [Some(self.due), Some(self.resting_until), self.doubt_at, self.impatient_at].into_iter().flatten()
     }
 }
 
@@ -63,7 +78,8 @@ impl Coordinator {
             self.ledger.settled |= settled;
             (self.ledger.setbacks, self.ledger.resigned) = (0, Vec::new());
         }
-        if !matches!(self.answer, Answer::Made) || self.ledger.commit.complete {
+        let is_answered = matches!(self.answer, Answer::Made);
+        if !(is_answered || self.may_give_up_estimate(now)) || self.ledger.commit.complete {
             return;
         }
         let offers: BTreeMap<ShiftId, &[Offer]> =
@@ -72,6 +88,9 @@ impl Coordinator {
         let waiting: BTreeSet<ShiftId> =
             offers.iter().filter(|(_, offers)| offers.is_empty()).map(|(&id, _)| id).collect();
         let finishes = offered >= self.uncommitted_chunks();
+        if !finishes && (!is_answered || now < self.refresh.resting_until) {
+            return;
+        }
         let bulky = self.peers.reports().any(|(_, report)| report.bulky);
         let due = now >= self.refresh.due;
 
@@ -96,6 +115,12 @@ impl Coordinator {
             let first_only = finishes && self.ledger.commit.seq == 0 && !self.terms.blocking;
             self.commit_offers(now, if first_only { 1 } else { usize::MAX });
         }
+    }
+
+    /// That is safe, for a reducer reaches the newest cut from any that came before, and drops what it made for those.
+    fn may_give_up_estimate(&self, now: Time) -> bool {
+        self.terms.runs_stages_at(&self.ledger.commit)
+            && matches!(self.answer, Answer::Gathering { since, .. } if now - since > STAGED_ESTIMATE_GRACE)
     }
 
     pub(super) fn advancing(&self) -> impl Iterator<Item = &Shift> {

@@ -5,6 +5,7 @@
 
 mod cutting;
 mod dealing;
+mod laps;
 mod pace;
 mod peers;
 mod refill;
@@ -187,6 +188,10 @@ impl Coordinator {
         (self.unshown, self.can_stop) = (true, true);
         self.stop_wanted |= verdict == Verdict::Sufficient;
         self.refresh.on_answered(now, now - since, self.terms.every, self.recovering, verdict != Verdict::Rough);
+        // The first answer also waited for the constant stages, which are not run again.
+        if self.terms.runs_stages_at(&self.ledger.commit) && self.ledger.commit.seq > 1 && !self.recovering {
+            self.refresh.rest_after_stages(now, now - since);
+        }
         (self.recovering, self.dawdlers) = (false, Dawdlers::default());
     }
 

@@ -87,18 +87,22 @@ impl Coordinator {
     fn obstacles(&self, now: Time) -> BTreeSet<NodeId> {
         let home_nodes: BTreeSet<NodeId> = self.ledger.homes.iter().map(|home| home.node).collect();
         let mut obstacles = BTreeSet::new();
-        for shift in &self.ledger.shifts {
-            let Some(report) = self.peers.report(shift.node).filter(|it| !it.stuck_on.is_empty()) else { continue };
+        let pullers = home_nodes.iter().copied().filter(|_| !self.terms.wiring.is_empty());
+        for sender in self.ledger.shifts.iter().map(|shift| shift.node).chain(pullers) {
+            let Some(report) = self.peers.report(sender).filter(|it| !it.stuck_on.is_empty()) else { continue };
             let current = report.stuck_on.iter().filter(|&&home| self.ledger.has_home(home));
             let accused: BTreeSet<NodeId> = current.map(|home| home.node).collect();
             // A sender that cannot reach most homes is itself the one that is cut off.
             if 2 * accused.len() > home_nodes.len().max(2) {
-                obstacles.insert(shift.node);
+                obstacles.insert(sender);
             } else {
                 obstacles.extend(accused);
             }
         }
-        obstacles.extend(self.slow_homes(now).map(|home| home.node));
+        obstacles.extend(self.slow_at_stages());
+        if !self.terms.runs_stages_at(&self.ledger.commit) {
+            obstacles.extend(self.slow_homes(now).map(|home| home.node));
+        }
         obstacles
     }
 

@@ -1,12 +1,14 @@
-//! One node's part in one job: its shifts and its reducers.
+//! One node's part in one job: its shifts, its reducers and their stages.
 //!
 //! The worker holds data only as handles, of a type `D` that it never looks into. Dropping the last handle frees the
 //! data, so nothing outlives the role that it belongs to.
 
+mod intake;
 mod mapper;
 mod parcel;
 mod reducer;
 mod rounds;
+mod staging;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,10 +16,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use firstlight_model::{Chunk, Failure, Label, NodeId};
 
+pub use self::intake::Pulled;
 use self::mapper::Mapper;
 use self::reducer::Reducer;
+use self::staging::Staging;
+pub use self::staging::{Gathered, Made};
 use crate::terms::HEARTBEAT;
-use crate::{Commit, Costs, Home, Orders, ParcelId, Report, Role, Setback, ShiftId, Slice, Tally, Terms, Time};
+use crate::{
+    Commit, Costs, Home, Orders, ParcelId, Pull, Report, Role, Setback, ShiftId, Slice, StageRun, Tally, Terms, Time,
+};
 
 /// What a worker asks its node to do. Each action that names a reply must get it, sooner or later.
 #[derive(Debug)]
@@ -39,6 +46,8 @@ pub enum WorkerAction<D> {
     /// This parcel is committed. It is held only to speed up a recovery, so it may be evicted.
     Keep(D),
     /// Merge pieces that together are exactly the cut, and reduce them. Reply: [`Worker::on_evaluated`].
+    ///
+    /// If [`Terms::runs_stages_at`] this cut, only gather them, which must take no I/O: the stages do the rest.
     Evaluate {
         /// The reducer.
         home: Home,
@@ -46,6 +55,22 @@ pub enum WorkerAction<D> {
         commit: Commit,
         /// Its state.
         pieces: Vec<D>,
+    },
+    /// Run a stage, for as long as [`Worker::wants`] it. Reply: [`Worker::on_stage_run`].
+    RunStage {
+        /// Which, and where.
+        run: StageRun,
+        /// The cut, unless the stage is constant.
+        commit: Option<Commit>,
+        /// What it reads, as wired.
+        inputs: Vec<Gathered<D>>,
+    },
+    /// Get stages' output from a node: see [`Worker::output`]. Reply: [`Worker::on_pulled`].
+    Pull {
+        /// The node, which may be this one.
+        from: NodeId,
+        /// What to ask for.
+        pull: Pull,
     },
     /// Give the coordinator a partition's yield. Reply: [`Worker::on_yielded`].
     Yield {
@@ -143,9 +168,11 @@ pub enum Urgency {
 /// One node's part in one job.
 pub struct Worker<D> {
     me: NodeId,
+    terms: Arc<Terms>,
     orders: Orders,
     mapper: Mapper<D>,
     reducers: BTreeMap<Home, Reducer<D>>,
+    staging: Staging<D>,
     setbacks: Vec<Setback>,
     costs: Costs,
     reports_sent: u64,
@@ -158,8 +185,10 @@ impl<D: Clone> Worker<D> {
         let mut worker = Worker {
             me,
             orders,
-            mapper: Mapper::new(terms),
+            mapper: Mapper::new(terms.clone()),
             reducers: BTreeMap::new(),
+            staging: Staging::new(terms.clone()),
+            terms,
             setbacks: Vec::new(),
             costs: Costs::default(),
             reports_sent: 0,
@@ -246,6 +275,7 @@ impl<D: Clone> Worker<D> {
 
     /// The reply to [`WorkerAction::Evaluate`]: the merged state, and its yield.
     pub fn on_evaluated(&mut self, home: Home, outcome: Result<(D, Bytes), Failure>) {
+        self.staging.wake();
         match (self.reducers.get_mut(&home), outcome) {
             (None, _) => {}
             (Some(reducer), Ok((state, bytes))) => reducer.on_evaluated(state, bytes),
@@ -291,8 +321,9 @@ impl<D: Clone> Worker<D> {
         self.mapper.poll(now, &self.orders, &mut actions);
         let mut news = false;
         for reducer in self.reducers.values_mut() {
-            news |= reducer.poll(now, &self.orders, &mut actions);
+            news |= reducer.poll(now, &self.terms, &self.orders, &mut actions);
         }
+        self.staging.poll(now, &self.orders, &self.reducers, &mut actions);
         if news || now >= self.report_due {
             self.report_due = now + HEARTBEAT;
             actions.push(WorkerAction::Report { to: self.orders.coordinator, report: self.report(now) });
@@ -302,6 +333,7 @@ impl<D: Clone> Worker<D> {
 
     /// Starts the roles that the orders give, and drops those that they no longer do.
     fn obey(&mut self) {
+        self.staging.wake();
         let Worker { me, orders, setbacks, .. } = self;
         setbacks.retain(|setback| match setback.role {
             Role::Shift(id) => orders.shifts.iter().any(|shift| shift.id == id),
@@ -328,6 +360,7 @@ impl<D: Clone> Worker<D> {
         if matches!(failure, Failure::Permanent(_)) {
             self.report_at_once();
         }
+        self.staging.wake();
         self.setbacks.push(Setback { role, failure });
     }
 
@@ -342,7 +375,8 @@ impl<D: Clone> Worker<D> {
             revision: self.orders.revision,
             shifts: self.mapper.reports(&self.orders.homes),
             rebuilds: self.reducers.values().filter_map(Reducer::report).collect(),
-            stuck_on: self.mapper.stuck_on(now),
+            laps: self.staging.laps(now),
+            stuck_on: [self.mapper.stuck_on(now), self.staging.stuck_on(now, &self.orders.homes)].concat(),
             setbacks: self.setbacks.clone(),
             chunks_mapped: self.mapper.chunks_mapped(),
             bulky: self.mapper.is_bulky(),

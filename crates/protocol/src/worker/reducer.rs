@@ -16,7 +16,7 @@ use firstlight_model::{Label, Span};
 
 use super::{Piece, Source, WorkerAction};
 use crate::terms::{HEARTBEAT, patience};
-use crate::{Commit, Home, Orders, ParcelId, RebuildReport, Time};
+use crate::{Commit, Home, Orders, ParcelId, RebuildReport, Terms, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -37,13 +37,15 @@ pub(super) struct Reducer<D> {
     found: Vec<Piece<D>>,
     /// The cut being reached or answered for.
     seq: u64,
+    /// Whether stages are run at that cut.
+    staged: bool,
     /// What that cut has, and the state does not.
     missing: Label,
-    stage: Stage,
+    phase: Phase,
     checkpoint: Checkpoint,
 }
 
-enum Stage {
+enum Phase {
     /// Nothing has been done about the cut.
     Behind,
     /// Looking for saved state.
@@ -51,6 +53,8 @@ enum Stage {
     /// Waiting for chunks to be mapped again.
     Lacking,
     Evaluating,
+    /// The state is at the cut, and the yield is to come from the job's stages.
+    Merged,
     /// The yield is to be sent at `send_at`, or has been.
     Evaluated {
         bytes: Bytes,
@@ -83,8 +87,9 @@ impl<D: Clone> Reducer<D> {
             tentative: BTreeMap::new(),
             found: Vec::new(),
             seq: 0,
+            staged: false,
             missing: Label::default(),
-            stage: Stage::Behind,
+            phase: Phase::Behind,
             checkpoint: Checkpoint::Unscheduled,
         }
     }
@@ -98,7 +103,7 @@ impl<D: Clone> Reducer<D> {
 
     pub(super) fn on_fetched(&mut self, now: Time, source: Source, found: Option<Piece<D>>) {
         self.found.extend(found);
-        if let Stage::Searching(search) = &mut self.stage
+        if let Phase::Searching(search) = &mut self.phase
             && search.awaited.remove(&source)
         {
             search.replies.push(now - search.since);
@@ -107,7 +112,18 @@ impl<D: Clone> Reducer<D> {
 
     pub(super) fn on_evaluated(&mut self, state: D, bytes: Bytes) {
         self.folded = vec![state];
-        self.stage = Stage::Evaluated { bytes, send_at: Some(Time::ZERO) };
+        self.phase = if self.staged { Phase::Merged } else { Phase::Evaluated { bytes, send_at: Some(Time::ZERO) } };
+    }
+
+    /// The state, if stages may read it as that of cut `seq`.
+    pub(super) fn merged_at(&self, seq: u64) -> Option<&[D]> {
+        (self.seq == seq && matches!(self.phase, Phase::Merged | Phase::Evaluated { .. })).then_some(&self.folded)
+    }
+
+    pub(super) fn on_last_stage(&mut self, seq: Option<u64>, bytes: Bytes) {
+        if seq == Some(self.seq) {
+            self.phase = Phase::Evaluated { bytes, send_at: Some(Time::ZERO) };
+        }
     }
 
     pub(super) fn yield_again(&mut self) {
@@ -125,30 +141,37 @@ impl<D: Clone> Reducer<D> {
     }
 
     pub(super) fn report(&self) -> Option<RebuildReport> {
-        match self.stage {
-            Stage::Searching(_) => Some(RebuildReport { home: self.home, lacking: None }),
-            Stage::Lacking => Some(RebuildReport { home: self.home, lacking: Some(self.missing.clone()) }),
+        match self.phase {
+            Phase::Searching(_) => Some(RebuildReport { home: self.home, lacking: None }),
+            Phase::Lacking => Some(RebuildReport { home: self.home, lacking: Some(self.missing.clone()) }),
             _ => None,
         }
     }
 
     /// Moves toward the cut in `orders`. Says whether the coordinator should hear of it at once.
-    pub(super) fn poll(&mut self, now: Time, orders: &Orders, actions: &mut Vec<WorkerAction<D>>) -> bool {
+    pub(super) fn poll(
+        &mut self,
+        now: Time,
+        terms: &Terms,
+        orders: &Orders,
+        actions: &mut Vec<WorkerAction<D>>,
+    ) -> bool {
         let Some(commit) = orders.commit.as_ref().filter(|commit| commit.seq > 0) else { return false };
-        if matches!(self.stage, Stage::Evaluating) {
+        if matches!(self.phase, Phase::Evaluating) {
             return false;
         }
         if commit.seq > self.seq {
             (self.seq, self.missing) = (commit.seq, commit.cut.label().minus(&self.label));
+            self.staged = terms.runs_stages_at(commit);
             // A rebuild that is under way carries on toward the new cut.
-            if matches!(self.stage, Stage::Evaluated { .. }) {
-                self.stage = Stage::Behind;
+            if matches!(self.phase, Phase::Merged | Phase::Evaluated { .. }) {
+                self.phase = Phase::Behind;
             }
         }
         self.fold_what_fits(commit);
 
-        match &mut self.stage {
-            Stage::Evaluated { bytes, send_at } => {
+        match &mut self.phase {
+            Phase::Evaluated { bytes, send_at } => {
                 if send_at.take_if(|at| *at <= now).is_some() {
                     let (to, home, seq) = (orders.coordinator, self.home, self.seq);
                     actions.push(WorkerAction::Yield { to, home, seq, bytes: bytes.clone() });
@@ -156,23 +179,24 @@ impl<D: Clone> Reducer<D> {
                 }
                 false
             }
+            Phase::Merged => false,
             _ if self.missing.is_empty() => {
                 let was_rebuilding = self.report().is_some();
-                self.stage = Stage::Evaluating;
+                self.phase = Phase::Evaluating;
                 let pieces = std::mem::take(&mut self.folded);
                 actions.push(WorkerAction::Evaluate { home: self.home, commit: commit.clone(), pieces });
                 was_rebuilding
             }
-            Stage::Behind if self.label.is_empty() => self.search(now, false, [Source::Checkpoint], actions),
-            Stage::Searching(search) if !search.is_over(now, orders) => false,
-            Stage::Behind | Stage::Searching(Search { among_keepers: false, .. }) => {
+            Phase::Behind if self.label.is_empty() => self.search(now, false, [Source::Checkpoint], actions),
+            Phase::Searching(search) if !search.is_over(now, orders) => false,
+            Phase::Behind | Phase::Searching(Search { among_keepers: false, .. }) => {
                 self.search(now, true, orders.keepers.iter().map(|&node| Source::Kept(node)), actions)
             }
-            Stage::Searching(_) => {
-                self.stage = Stage::Lacking;
+            Phase::Searching(_) => {
+                self.phase = Phase::Lacking;
                 true
             }
-            Stage::Lacking | Stage::Evaluating => false,
+            Phase::Lacking | Phase::Evaluating => false,
         }
     }
 
@@ -218,7 +242,7 @@ impl<D: Clone> Reducer<D> {
         let awaited: BTreeSet<Source> = sources.into_iter().collect();
         let fetch = |&source| WorkerAction::Fetch { home: self.home, source, wanted: self.missing.clone() };
         actions.extend(awaited.iter().map(fetch));
-        self.stage = Stage::Searching(Search { since: now, among_keepers, awaited, replies: Vec::new() });
+        self.phase = Phase::Searching(Search { since: now, among_keepers, awaited, replies: Vec::new() });
         true
     }
 
@@ -235,7 +259,7 @@ impl<D: Clone> Reducer<D> {
     }
 
     fn yield_at(&mut self, at: Time) {
-        if let Stage::Evaluated { send_at, .. } = &mut self.stage {
+        if let Phase::Evaluated { send_at, .. } = &mut self.phase {
             *send_at = Some(at);
         }
     }

@@ -1,0 +1,55 @@
+//! Finding the node that holds up a job's stages.
+//!
+//! Yields cannot show it: every home waits for the slowest at each stage, so they all yield late together. Instead each
+//! run is timed from when its inputs were there, and compared with the same stage's runs at the other homes. Stages are
+//! often lopsided by design, so only runs that had about as much to read count as a comparison.
+
+use std::time::Duration;
+
+use firstlight_model::NodeId;
+
+use super::Coordinator;
+use crate::terms::patience;
+use crate::{Lap, Progress, Report};
+
+/// Inputs that differ by less than this take about as long.
+const NEGLIGIBLE_BYTES: u64 = 1 << 20;
+
+impl Coordinator {
+    /// The nodes at which every run that is under way is overdue. One that is rightly long may be keeping the others
+    /// from a thread.
+    pub(super) fn slow_at_stages(&self) -> impl Iterator<Item = NodeId> {
+        let is_slow = |report| {
+            let mut running = self.current_laps(report).filter(|lap| matches!(lap.progress, Progress::Stalled(_)));
+            running.next().is_some_and(|lap| self.is_overdue(lap)) && running.all(|lap| self.is_overdue(lap))
+        };
+        self.peers.reports().filter(move |(_, report)| is_slow(report)).map(|(node, _)| node)
+    }
+
+    fn is_overdue(&self, lap: &Lap) -> bool {
+        let is_past =
+            |usual| matches!(lap.progress, Progress::Stalled(time) if time > patience(usual, lap.run.home.moves));
+        is_past(Duration::ZERO) && self.usual_time(lap).is_some_and(is_past)
+    }
+
+    /// The time within which most homes did the like of `lap`, if they have.
+    fn usual_time(&self, lap: &Lap) -> Option<Duration> {
+        let is_like = |other: &&Lap| {
+            other.run.edition == lap.run.edition && 2 * other.input_bytes + NEGLIGIBLE_BYTES >= lap.input_bytes
+        };
+        let took = |other: &Lap| match other.progress {
+            Progress::Took(time) => Some(time),
+            Progress::Stalled(_) => None,
+        };
+        let laps = self.peers.reports().flat_map(|(_, report)| self.current_laps(report));
+        let mut times: Vec<Duration> = laps.filter(is_like).filter_map(took).collect();
+        times.sort_unstable();
+        times.get(self.ledger.homes.len() / 2).copied()
+    }
+
+    fn current_laps<'a>(&'a self, report: &'a Report) -> impl Iterator<Item = &'a Lap> {
+        report.laps.iter().filter(|Lap { run, .. }| {
+            self.ledger.has_home(run.home) && run.edition.seq.is_none_or(|seq| seq == self.ledger.commit.seq)
+        })
+    }
+}

@@ -1,0 +1,82 @@
+//! The names of what stages give, and what nodes say about it.
+//!
+//! A stage's output is labelled as chunks are: each edition counts as a map, whose chunks are the partitions that it
+//! ran on. So rule 1 refuses a source that comes twice, and rule 2 one that is missing or from another cut (rule 3).
+
+use std::time::Duration;
+
+use firstlight_model::{ChunkId, Label, Partition, StageId, mix};
+use serde::{Deserialize, Serialize};
+
+use crate::Home;
+
+/// What one stage gives at one cut. It is the same wherever, and however often, it is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edition {
+    /// The stage.
+    pub stage: StageId,
+    /// The cut. A constant stage has a single edition, which has none.
+    pub seq: Option<u64>,
+}
+
+impl Edition {
+    /// The label of what it gives on these partitions.
+    pub fn label(self, sources: impl IntoIterator<Item = Partition>) -> Label {
+        let map = mix(self.seq.unwrap_or(0), u64::from(self.stage)) as u32;
+        sources.into_iter().map(|seq| ChunkId { map, seq }).collect()
+    }
+}
+
+/// The making of an edition at one home. It is asked for once: if it fails, the partition moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StageRun {
+    /// Where.
+    pub home: Home,
+    /// What.
+    pub edition: Edition,
+}
+
+impl StageRun {
+    /// The label of its output.
+    pub fn label(self) -> Label {
+        self.edition.label([self.home.partition])
+    }
+}
+
+/// As much of an edition as one reader takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Portion {
+    /// The edition.
+    pub edition: Edition,
+    /// The partition whose hashes are wanted, unless all are.
+    pub share: Option<Partition>,
+}
+
+/// Asks a node for a portion of what its homes have given.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pull {
+    /// Which portion.
+    pub portion: Portion,
+    /// Whose output: all of it, or none.
+    pub wanted: Label,
+}
+
+/// How a run is getting on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lap {
+    /// The run.
+    pub run: StageRun,
+    /// The size of what was pulled for it.
+    pub input_bytes: u64,
+    /// How far it has got.
+    pub progress: Progress,
+}
+
+/// How far a run has got. Time spent waiting for its inputs is never counted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Progress {
+    /// It is under way, and for this long its node has finished no run. Runs share threads, so that excuses a queue.
+    Stalled(Duration),
+    /// It was done in this time.
+    Took(Duration),
+}

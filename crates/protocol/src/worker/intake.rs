@@ -1,0 +1,124 @@
+//! Gathering one portion of an edition from the homes that made it.
+//!
+//! Invariant: the pieces stand for exactly the sources that are not `missing`. A piece is taken only if all of it is
+//! missing (rule 1), and nothing is given out until nothing is (rule 2).
+//!
+//! Each node is asked for all the missing sources that it is now the home of. So a home that moves needs no handling of
+//! its own: its new node is asked, and has nothing to give until it has caught up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firstlight_model::{Failure, Label, NodeId, Partition};
+
+use super::{Piece, WorkerAction};
+use crate::terms::{SILENCE, patience};
+use crate::{Home, Portion, Pull, Time};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// What a pull came to.
+#[derive(Debug)]
+pub enum Pulled<D> {
+    /// It is here.
+    Held {
+        /// The data, with the label that its source gave it.
+        piece: Piece<D>,
+        /// Its size.
+        bytes: u64,
+    },
+    /// The other node waited a while, and still does not have it. It is asked again at once.
+    NotYet,
+    /// The call failed.
+    Lost,
+    /// There was no room for it here.
+    Unstorable(Failure),
+}
+
+pub(super) struct Intake<D> {
+    missing: Label,
+    pieces: Vec<D>,
+    bytes: u64,
+    /// The nodes that missing sources are at.
+    asks: BTreeMap<NodeId, Ask>,
+    /// How long each piece took to come, from the quickest.
+    times: Vec<Duration>,
+}
+
+struct Ask {
+    /// When it was last made, or will be.
+    at: Time,
+    flying: bool,
+    /// Since when it has failed every time.
+    failing_since: Option<Time>,
+}
+
+impl<D: Clone> Intake<D> {
+    pub(super) fn new(portion: Portion, partitions: u32) -> Self {
+        let missing = portion.edition.label(0..partitions);
+        Intake { missing, pieces: Vec::new(), bytes: 0, asks: BTreeMap::new(), times: Vec::new() }
+    }
+
+    /// The pieces and their size, once every source is in them.
+    pub(super) fn complete(&self) -> Option<(&[D], u64)> {
+        self.missing.is_empty().then_some((&self.pieces, self.bytes))
+    }
+
+    pub(super) fn on_pulled(&mut self, now: Time, from: NodeId, pulled: Pulled<D>) {
+        let asked_at = self.asks.get(&from).map_or(now, |ask| ask.at);
+        if let Some(ask) = self.asks.get_mut(&from) {
+            let failing_since = matches!(pulled, Pulled::Lost).then(|| ask.failing_since.unwrap_or(now));
+            let at = if failing_since.is_some() { now + RETRY_PAUSE } else { now };
+            *ask = Ask { at, flying: false, failing_since };
+        }
+        if let Pulled::Held { piece, bytes } = pulled
+            && self.missing.covers(&piece.label)
+        {
+            self.missing = self.missing.minus(&piece.label);
+            self.pieces.push(piece.data);
+            self.bytes += bytes;
+            let took = now.saturating_sub(asked_at);
+            self.times.insert(self.times.partition_point(|&other| other < took), took);
+        }
+    }
+
+    /// Asks for what is missing. Says when to be polled again, if no event comes first.
+    pub(super) fn poll(
+        &mut self,
+        now: Time,
+        portion: Portion,
+        homes: &[Home],
+        actions: &mut Vec<WorkerAction<D>>,
+    ) -> Option<Time> {
+        let mut sources: BTreeMap<NodeId, Vec<Partition>> = BTreeMap::new();
+        for home in self.awaited(homes) {
+            sources.entry(home.node).or_default().push(home.partition);
+        }
+        self.asks.retain(|node, _| sources.contains_key(node));
+        for (from, sources) in sources {
+            let ask = self.asks.entry(from).or_insert(Ask { at: now, flying: false, failing_since: None });
+            if !ask.flying && ask.at <= now {
+                (ask.at, ask.flying) = (now, true);
+                actions
+                    .push(WorkerAction::Pull { from, pull: Pull { portion, wanted: portion.edition.label(sources) } });
+            }
+        }
+        self.asks.values().filter(|ask| !ask.flying).map(|ask| ask.at).min()
+    }
+
+    /// The homes that cannot be reached, or whose output comes far more slowly than most did. One that only has nothing
+    /// to give yet is not among them. The rest get extra patience, since some sources simply give more.
+    pub(super) fn stuck_on<'a>(&'a self, now: Time, homes: &'a [Home]) -> impl Iterator<Item = Home> + 'a {
+        let usual = self.times.get((self.times.len() + self.asks.len()) / 2);
+        self.awaited(homes).filter(move |home| {
+            self.asks.get(&home.node).is_some_and(|ask| {
+                let lags = ask.flying && usual.is_some_and(|&usual| now - ask.at > patience(usual, home.moves + 1));
+                lags || ask.failing_since.is_some_and(|since| now - since > 2 * SILENCE)
+            })
+        })
+    }
+
+    fn awaited<'a>(&'a self, homes: &'a [Home]) -> impl Iterator<Item = Home> + 'a {
+        self.missing.chunks().map(|source| homes[source.seq as usize])
+    }
+}
