@@ -4,14 +4,15 @@
 //! the very step that changes what it looks at, so a violation is reported at the step that commits it.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::time::Duration;
+use std::{fmt, slice};
 
 use bytes::Bytes;
 use firstlight_model::{ChunkId, Cut};
 use firstlight_protocol::{Commit, Ending, Ledger, Tally, Terms, Time};
 
 use crate::dice::millis;
+use crate::staging::clean_run;
 use crate::world::{World, trace};
 use crate::{Mark, Moment, Scenario, data};
 
@@ -33,6 +34,8 @@ pub enum Check {
     WholePrefix,
     /// Promise 3: the coverage that a client sees never goes backward.
     RisingCoverage,
+    /// A stage reads each of its sources exactly once, and all at one cut.
+    WholeInputs,
     /// Once the faults are over, the job ends in good time.
     Progress,
     /// A job fails or stops only if it was given cause to.
@@ -152,7 +155,9 @@ impl World {
         if answer.commit.tally != tally {
             return Some(format!("it claims {:?}, and its cut has {tally:?}", answer.commit.tally));
         }
+        let last_stage = clean_run(&self.terms.wiring, self.terms.reducers, cut).pop();
         (0..self.scenario.reducers).find_map(|partition| {
+            let expected = last_stage.as_ref().map_or(&expected[..], |made| slice::from_ref(&made[partition as usize]));
             let found = answer.yields.get(partition as usize).map(|bytes| data::decode(bytes));
             let Some((_, chunks)) = found.filter(|(number, _)| *number == partition) else {
                 return Some(format!("partition {partition} is missing"));
@@ -160,12 +165,12 @@ impl World {
             let chunks: Vec<ChunkId> = chunks.collect();
             let count = |among: &[ChunkId], chunk| among.iter().filter(|&other| other == chunk).count();
             let first_difference =
-                chunks.iter().zip(&expected).take_while(|(found, expected)| found == expected).count();
+                chunks.iter().zip(expected).take_while(|(found, expected)| found == expected).count();
             let odd = chunks.get(first_difference).into_iter().chain(expected.get(first_difference)).min()?;
             Some(format!(
                 "partition {partition} holds {odd:?} {} times, not {}",
                 count(&chunks, odd),
-                count(&expected, odd)
+                count(expected, odd)
             ))
         })
     }

@@ -238,6 +238,7 @@ impl World {
         let followers = coordinating.followers.clone();
         trace!(self, "{id} shows cut {}", answer.commit.seq);
         self.check_early_answer(&answer);
+        self.last_shown = self.last_shown.max(answer.commit.seq);
         followers.into_iter().for_each(|stream| self.pass_on(id, stream, answer.clone()));
     }
 }

@@ -15,6 +15,7 @@
 //! | `network`, `store` | the exchange; the metadata store and the shared store |
 //! | `data` | piles of state, as the chunks that are truly in them, whatever their labels say |
 //! | `working`, `coordinating`, `clients` | the node's drivers, and the people who watch |
+//! | `staging` | jobs of several stages, which seeds from [`FIRST_STAGED_SEED`] on draw |
 //! | `scenario`, `faults` | what goes wrong, and when |
 //! | `checks`, `marks` | the judge: one checker a promise, and proof that the rare branches ran |
 
@@ -29,6 +30,7 @@ mod network;
 mod node;
 mod outcome;
 mod scenario;
+mod staging;
 mod store;
 mod working;
 mod world;
@@ -37,4 +39,4 @@ pub use checks::{Check, Violation};
 pub use faults::{FOREVER, Fault, Harm, Moment, Victim};
 pub use marks::Mark;
 pub use outcome::{Effort, Outcome, Survey};
-pub use scenario::{Hazards, Poison, Scenario};
+pub use scenario::{FIRST_STAGED_SEED, Hazards, Poison, Scenario};

@@ -74,6 +74,19 @@ marks! {
     ClientReattached,
     /// A floor held back an answer older than the client's last.
     StaleAnswerRefused,
+    /// A pull was held for as long as it could be, and the output was still not made.
+    OutputAwaited,
+    /// A constant stage was run at a home that had moved.
+    ConstantStageRedone,
+    /// The last cut was stored while the stages of the one before were still running.
+    EstimateGivenUp,
+}
+
+impl Mark {
+    /// Whether it can happen only to a job that has stages.
+    pub fn needs_stages(self) -> bool {
+        matches!(self, Mark::OutputAwaited | Mark::ConstantStageRedone | Mark::EstimateGivenUp)
+    }
 }
 
 impl World {
@@ -92,6 +105,7 @@ impl World {
             (Mark::Takeover, after.epoch > before.epoch),
             (Mark::TakeoverAtLastCut, after.epoch > before.epoch && before.commit.complete),
             (Mark::Handover, after.epoch == before.epoch && after.coordinator != before.coordinator),
+            (Mark::EstimateGivenUp, is_new_cut && !self.scenario.blocking && self.last_shown < before.commit.seq),
             (Mark::ReducerMoved, moved.clone().next().is_some()),
             (Mark::SlowReducerMoved, moved.any(is_slow)),
             (Mark::Refill, refilled().any(|duty| matches!(duty, Duty::Refill(_)))),

@@ -5,12 +5,16 @@
 
 use std::time::Duration;
 
-use firstlight_model::{BlockId, Partition};
+use firstlight_model::{BlockId, Partition, Wiring};
 use firstlight_protocol::Time;
 
 use crate::dice::{Dice, millis};
+use crate::staging::random_wiring;
 use crate::working::HUGE;
 use crate::{FOREVER, Fault, Harm, Moment, Victim};
+
+/// The seeds from this one on draw jobs that have stages.
+pub const FIRST_STAGED_SEED: u64 = 1_000_000_000;
 
 /// A cluster, a job, and what befalls them.
 #[derive(Clone, Debug)]
@@ -29,6 +33,8 @@ pub struct Scenario {
     pub chunks: u32,
     /// Its partitions.
     pub reducers: u32,
+    /// Its stages.
+    pub wiring: Wiring,
     /// Its refresh period.
     pub every: Duration,
     /// Whether it has no early answers.
@@ -45,6 +51,8 @@ pub struct Scenario {
     pub map_time: Duration,
     /// The usual time to evaluate a partition, finish an answer or serve kept runs. A slice takes a quarter of it.
     pub reduce_time: Duration,
+    /// The usual time to run a stage on one partition.
+    pub stage_time: Duration,
     /// The usual time from one node to another.
     pub latency: Duration,
     /// The usual time to the store and back.
@@ -110,6 +118,7 @@ impl Scenario {
             maps: 64,
             chunks: 3200,
             reducers: 4,
+            wiring: Wiring::default(),
             every: millis(1000),
             blocking: false,
             bulky: false,
@@ -118,6 +127,7 @@ impl Scenario {
             cancel_at: None,
             map_time: millis(100),
             reduce_time: millis(20),
+            stage_time: millis(20),
             latency: millis(1),
             store_latency: millis(5),
             unevenness_percent: 10,
@@ -150,6 +160,7 @@ impl Scenario {
             maps: dice.within(1..=2 * nodes + 2),
             chunks,
             reducers,
+            wiring: Wiring::default(),
             every: millis(dice.pick(&[100, 500, 1000, 1000, 3000])),
             blocking,
             bulky: dice.percent(30),
@@ -158,6 +169,7 @@ impl Scenario {
             cancel_at: dice.percent(6).then(|| dice.up_to(2 * length)),
             map_time,
             reduce_time: millis(dice.pick(&[1, 10, 50, 200])),
+            stage_time: Duration::ZERO,
             latency: Duration::from_micros(dice.pick(&[100, 1000, 20_000])),
             store_latency: millis(dice.pick(&[1, 10, 100])),
             unevenness_percent: dice.pick(&[0, 20, 200]),
@@ -174,6 +186,11 @@ impl Scenario {
         scenario.faults = (0..dice.pick(&[0, 1, 1, 2, 3, 5, 8])).map(|_| scenario.random_fault(dice, length)).collect();
         if nodes >= 3 && dice.percent(20) {
             scenario.faults.push(scenario.random_lasting_fault(dice, length));
+        }
+        if seed >= FIRST_STAGED_SEED {
+            let is_long = scenario.huge_partition.is_none() && dice.percent(25);
+            scenario.stage_time = millis(if is_long { dice.pick(&[500, 4000]) } else { dice.pick(&[1, 10, 50]) });
+            scenario.wiring = random_wiring(dice);
         }
         scenario
     }
@@ -234,6 +251,9 @@ impl Scenario {
         let size = |is_huge: bool| if is_huge { HUGE } else { 1 };
         let mapping = self.map_time * (self.chunks.div_ceil(self.threads) + size(self.huge_block.is_some()));
         let answering = self.reduce_time * 3 * size(self.huge_partition.is_some()) + 2 * self.store_latency;
+        // Each stage is run, and pulled, and rested after for twice as long.
+        let stage = self.stage_time * size(self.huge_partition.is_some()) + self.reduce_time + 2 * self.latency;
+        let answering = answering + 3 * stage * self.wiring.stages().end;
         // With no room, each chunk waits for the one before it to be committed.
         let waiting =
             if self.cramped { (self.map_time + answering + 4 * self.every) * self.chunks } else { Time::ZERO };

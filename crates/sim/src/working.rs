@@ -89,7 +89,7 @@ impl World {
         }
     }
 
-    fn compute(&mut self, id: NodeId, takes: Duration, then: impl FnOnce(&mut World) + 'static) {
+    pub(crate) fn compute(&mut self, id: NodeId, takes: Duration, then: impl FnOnce(&mut World) + 'static) {
         let Some(working) = &mut self.process(id).working else { return };
         working.errands_begun += 1;
         let number = working.errands_begun;
@@ -135,7 +135,7 @@ impl World {
         });
     }
 
-    fn try_work(&mut self, poisoned: bool) -> Result<(), Failure> {
+    pub(crate) fn try_work(&mut self, poisoned: bool) -> Result<(), Failure> {
         if poisoned {
             return Err(Failure::Permanent(POISONED.to_owned()));
         }
@@ -146,7 +146,7 @@ impl World {
         Ok(())
     }
 
-    fn time_to_reduce(&mut self, home: Home, usual: Duration) -> Duration {
+    pub(crate) fn time_to_reduce(&mut self, home: Home, usual: Duration) -> Duration {
         let size = if self.scenario.huge_partition == Some(home.partition) { HUGE } else { 1 };
         self.time_for(home.node, usual * size, self.node(home.node).ailments.slow_reducing)
     }
@@ -164,6 +164,8 @@ impl World {
             }
             WorkerAction::Deliver { slice, parcel } => self.deliver(id, slice, &parcel),
             WorkerAction::Evaluate { home, commit, pieces } => self.evaluate(home, &commit, pieces),
+            WorkerAction::RunStage { run, commit, inputs } => self.run_stage(run, commit, inputs),
+            WorkerAction::Pull { from, pull } => self.pull(id, from, pull),
             WorkerAction::Yield { to, home, seq, bytes } => {
                 trace!(self, "  {id} yields partition {} at cut {seq}", home.partition);
                 let receive = move |world: &mut World, call| {
@@ -217,8 +219,9 @@ impl World {
 
     fn evaluate(&mut self, home: Home, commit: &Commit, pieces: Vec<Data>) {
         self.note_dropped_slices(home, &pieces);
-        let poisoned = self.scenario.poison == Some(Poison::Partition(home.partition)) && commit.complete;
-        let delay = self.time_to_reduce(home, self.scenario.reduce_time);
+        let reduces = !self.terms.runs_stages_at(commit);
+        let poisoned = reduces && self.scenario.poison == Some(Poison::Partition(home.partition)) && commit.complete;
+        let delay = if reduces { self.time_to_reduce(home, self.scenario.reduce_time) } else { Duration::ZERO };
         self.compute(home.node, delay, move |world| {
             let outcome = world.try_work(poisoned).map(|()| {
                 let chunks = data::read(&pieces, home.partition);

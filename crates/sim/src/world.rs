@@ -44,6 +44,8 @@ pub(crate) struct World {
     pub(crate) clients: Vec<Client>,
     /// The faults that wait for the job to reach their moment.
     pub(crate) lurking: Vec<Fault>,
+    /// The latest cut that any coordinator has shown an estimate for.
+    pub(crate) last_shown: u64,
     pub(crate) judge: Judge,
     pub(crate) outcome: Outcome,
     pub(crate) tracing: bool,
@@ -73,7 +75,8 @@ impl Scenario {
 impl World {
     fn new(scenario: Scenario, tracing: bool) -> World {
         let Scenario { seed, maps, chunks, reducers, every, blocking, .. } = scenario;
-        let terms = Arc::new(Terms { scan: Scan::new(seed, maps, 0..chunks), reducers, every, blocking });
+        let (scan, wiring) = (Scan::new(seed, maps, 0..chunks), scenario.wiring.clone());
+        let terms = Arc::new(Terms { scan, reducers, wiring, every, blocking });
         let mut dice = Dice::new(!seed);
         World {
             now: Time::ZERO,
@@ -82,6 +85,7 @@ impl World {
             store: Store::default(),
             clients: Vec::new(),
             lurking: Vec::new(),
+            last_shown: 0,
             judge: Judge::new(&scenario, &terms),
             outcome: Outcome::default(),
             events: BinaryHeap::new(),

@@ -1,0 +1,135 @@
+//! Jobs of several stages: how a seed wires them, what they compute, and how a node runs them.
+//!
+//! A stage gives one record on each partition: a digest of every record and chunk that it truly read. So a source that
+//! was missed, repeated or taken from another cut changes every digest after it, and differs from a clean run's.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use firstlight_model::{ChunkId, Cut, Input, Label, NodeId, Partition, StageId, Wiring, mix};
+use firstlight_protocol::{Commit, Gathered, Made, Piece, Pull, Pulled, StageRun};
+
+use crate::data::{self, Data};
+use crate::dice::{Dice, millis};
+use crate::network::Call;
+use crate::working::HUGE;
+use crate::world::{World, trace};
+use crate::{Check, Mark, Poison};
+
+/// How long a pull is held for output that is not yet made, and how often it looks.
+const OUTPUT_WAIT: Duration = millis(1000);
+const OUTPUT_LOOK: Duration = millis(20);
+
+/// Stands for all partitions: no data that was sliced to one is of it.
+const UNSLICED: Partition = Partition::MAX;
+
+/// The reply to a pull, unless the output was not yet made.
+type Served = Option<(Label, Vec<ChunkId>)>;
+
+/// Up to five stages, of up to three inputs each.
+pub(crate) fn random_wiring(dice: &mut Dice) -> Wiring {
+    let mut wiring = Wiring::default();
+    for stage in 0..dice.within(1..=5) {
+        let mut input = || match stage.checked_sub(1).map(|latest| dice.within(0..=latest)) {
+            Some(source) => {
+                dice.pick(&[Input::State, Input::Share(source), Input::Share(source), Input::Whole(source)])
+            }
+            None => Input::State,
+        };
+        let inputs = [input(), input(), input()];
+        wiring.add(&inputs[..dice.pick(&[0, 1, 1, 2, 2, 3])]);
+    }
+    wiring
+}
+
+/// What each stage gives on each partition, when nothing is distributed and nothing goes wrong.
+pub(crate) fn clean_run(wiring: &Wiring, partitions: u32, cut: &Cut) -> Vec<Vec<ChunkId>> {
+    let state: Vec<ChunkId> = cut.label().chunks().collect();
+    let mut outputs: Vec<Vec<ChunkId>> = Vec::new();
+    for stage in wiring.stages() {
+        let read = |input: &Input| sorted(input.stage().map_or(&state, |source| &outputs[source as usize]).clone());
+        let inputs: Vec<Vec<ChunkId>> = wiring.inputs(stage).iter().map(read).collect();
+        outputs.push((0..partitions).map(|partition| record(stage, partition, &inputs)).collect());
+    }
+    outputs
+}
+
+fn sorted(mut records: Vec<ChunkId>) -> Vec<ChunkId> {
+    records.sort();
+    records
+}
+
+fn record(stage: StageId, partition: Partition, inputs: &[Vec<ChunkId>]) -> ChunkId {
+    let words = inputs.iter().flatten().map(|read| u64::from(read.map) << 32 | u64::from(read.seq));
+    ChunkId { map: words.fold(u64::from(stage), mix) as u32, seq: partition }
+}
+
+impl World {
+    pub(crate) fn run_stage(&mut self, run: StageRun, commit: Option<Commit>, inputs: Vec<Gathered<Data>>) {
+        let (home, stage, wiring) = (run.home, run.edition.stage, &self.terms.wiring);
+        let read = |(input, gathered): (&Input, &Gathered<Data>)| {
+            data::read(&gathered.pieces, if matches!(input, Input::Whole(_)) { UNSLICED } else { home.partition })
+        };
+        let read: Vec<Vec<ChunkId>> = wiring.inputs(stage).iter().zip(&inputs).map(read).collect();
+        let (made, is_last) = (record(stage, home.partition, &read), wiring.is_last(stage));
+        trace!(self, "  {} runs {run:?}", home.node);
+        self.check_stage(run, commit.as_ref(), made, &read);
+        if home.moves > 0 && commit.is_none() {
+            self.mark(Mark::ConstantStageRedone);
+        }
+
+        let is_final = is_last && commit.is_some_and(|commit| commit.complete);
+        let poisoned = is_final && self.scenario.poison == Some(Poison::Partition(home.partition));
+        let delay = self.time_to_reduce(home, self.scenario.stage_time);
+        self.compute(home.node, delay, move |world| {
+            drop(inputs);
+            let outcome = world.try_work(poisoned).map(|()| match is_last {
+                true => Made::Yield(data::encode(home.partition, &[made])),
+                false => Made::Output(world.heap.pile(None, vec![made])),
+            });
+            world.tell_worker(home.node, |worker, now| worker.on_stage_run(now, run, outcome));
+        });
+    }
+
+    fn check_stage(&mut self, run: StageRun, commit: Option<&Commit>, made: ChunkId, read: &[Vec<ChunkId>]) {
+        let cut = commit.map_or_else(|| Cut::start(0), |commit| commit.cut.clone());
+        let expected = clean_run(&self.terms.wiring, self.terms.reducers, &cut);
+        if made != expected[run.edition.stage as usize][run.home.partition as usize] {
+            self.violate(Check::WholeInputs, format!("{run:?} read {read:?}, and a clean run gives {expected:?}"));
+        }
+    }
+
+    pub(crate) fn pull(&mut self, id: NodeId, from: NodeId, pull: Pull) {
+        let portion = pull.portion;
+        let serve = move |world: &mut World, call| world.serve_pull(from, pull, call, OUTPUT_WAIT);
+        self.call(id, from, serve, move |world, reply: Option<Served>| {
+            let pulled = match reply {
+                None => Pulled::Lost,
+                Some(None) => Pulled::NotYet,
+                Some(Some((label, records))) => world.try_work(false).map_or_else(Pulled::Unstorable, |()| {
+                    let is_huge = portion.share.is_some() && portion.share == world.scenario.huge_partition;
+                    let bytes = u64::from(if is_huge { HUGE } else { 1 }) << 20;
+                    Pulled::Held { piece: Piece { label, data: world.heap.pile(portion.share, records) }, bytes }
+                }),
+            };
+            world.tell_worker(id, |worker, now| worker.on_pulled(now, from, portion, pulled));
+        });
+    }
+
+    fn serve_pull(&mut self, id: NodeId, pull: Pull, call: Rc<Call<Served>>, patience: Duration) {
+        let Some(Gathered { label, pieces }) = self.tell_worker(id, |worker, _| worker.output(&pull)).flatten() else {
+            let Some(left) = patience.checked_sub(OUTPUT_LOOK) else {
+                self.mark(Mark::OutputAwaited);
+                return self.reply(call, Some(None));
+            };
+            return self.on(id, OUTPUT_LOOK, move |world| world.serve_pull(id, pull, call, left));
+        };
+        if let Err(failure) = self.try_work(false) {
+            self.tell_worker(id, |worker, _| worker.on_unreadable(&pull, &failure));
+            return self.reply(call, None);
+        }
+        let records = data::read(&pieces, UNSLICED);
+        let delay = self.time_for(id, self.scenario.reduce_time / 4, self.node(id).ailments.slow_reducing);
+        self.on(id, delay, move |world| world.reply(call, Some(Some((label, records)))));
+    }
+}
