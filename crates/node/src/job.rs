@@ -30,6 +30,11 @@ impl Job {
         self.program.get_or_try_init(load).await.cloned()
     }
 
+    #[cfg(test)]
+    pub(crate) fn preload(&self, program: Arc<dyn Program>) {
+        assert!(self.program.set(program).is_ok());
+    }
+
     pub(crate) fn loaded_program(&self) -> Option<&Arc<dyn Program>> {
         self.program.get()
     }

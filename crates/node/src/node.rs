@@ -28,7 +28,7 @@ use crate::{Settings, api, router};
 
 /// A running node.
 pub struct Node {
-    context: Arc<Context>,
+    pub(crate) context: Arc<Context>,
     url: String,
     lease: Announcement,
 }

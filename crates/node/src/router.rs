@@ -33,6 +33,7 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
                 context.spawn(working.serve_kept(from, partition, wanted, call));
             }
         }
+        Request::Pull(pull) => context.spawn(working::serve_pull(context.clone(), job, from, pull, call)),
         Request::Yield { home, seq } => {
             context.spawn(coordinating::receive_yield(context.clone(), job, home, seq, call))
         }

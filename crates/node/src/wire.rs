@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_model::{Failure, JobId, Label, Partition, Plan};
-use firstlight_protocol::{Home, Orders, Report, ShiftId, Slice};
+use firstlight_protocol::{Home, Orders, Pull, Report, ShiftId, Slice};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,8 @@ pub(crate) enum Request {
     Yield { home: Home, seq: u64 },
     /// The reply is a label within `wanted`, then that partition's pages of it.
     Kept { partition: Partition, wanted: Label },
+    /// The reply is the label that was asked for, then its pages; or nothing, if they are not yet made.
+    Pull(Pull),
     /// The replies are the job's [`News`], from the latest estimate on.
     Follow,
 }

@@ -24,7 +24,7 @@ pub(crate) use self::turns::{Demand, Lane};
 use self::turns::{Turn, Turns};
 
 /// Planning recurses as deeply as the query nests.
-const STACK_BYTES: usize = 16 << 20;
+pub(crate) const STACK_BYTES: usize = 16 << 20;
 
 thread_local! {
     /// Whether this thread is in the middle of background work, which should give way to anything more urgent.

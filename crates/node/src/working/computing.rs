@@ -21,7 +21,11 @@ const QUICK_BYTES: u64 = 2 << 20;
 impl Backlog for Working {
     fn run_chunk(self: Arc<Self>) {
         let Some(program) = self.job.loaded_program().cloned() else { return };
-        let Some(assignment) = self.step(|worker, _| self.next_chunk(worker)).flatten() else { return };
+        let next = |worker: &mut Worker<Data>, _| {
+            let maps = !self.relay.goes_first() && worker.urgency().is_some_and(|next| self.may_map(worker, next));
+            maps.then(|| self.next_chunk(worker)).flatten()
+        };
+        let Some(assignment) = self.step(next).flatten() else { return self.relay.lend() };
         let program = Courteous { program, working: self.clone() };
         let output = catch_unwind(AssertUnwindSafe(|| map(&assignment, &program)));
         self.context.metrics.chunks_mapped.inc();
@@ -54,6 +58,9 @@ impl Working {
         let state = Arc::new(Pile::new(&self.context.space, Purpose::Reducing));
         pieces.into_iter().try_for_each(|piece| state.absorb(&piece.snapshot()))?;
         let lane = self.lane_for(snapshot_of(&state, &commit.cut.label())?.bytes());
+        if self.job.terms.runs_stages_at(&commit) {
+            return Ok((state, Bytes::new()));
+        }
         let (program, answers) = (self.program().await?, self.job.answers_at(&commit));
 
         let errand = async move {

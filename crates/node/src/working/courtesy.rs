@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use firstlight_compute::{Finished, Mapped, Page, Pages, Program, Reach, Result};
+use firstlight_compute::runs::Combine;
+use firstlight_compute::{Finished, Mapped, Page, Pages, Program, Reach, Result, Stage};
 use firstlight_model::api::Column;
-use firstlight_model::{Chunk, Failure};
+use firstlight_model::{Chunk, Failure, StageId};
 
 use super::Working;
 
@@ -22,6 +23,10 @@ impl Working {
 }
 
 impl Courteous {
+    pub(super) fn merger(self, stage: Option<StageId>) -> Merger {
+        Merger { program: self.program.clone(), stage, pause: Arc::new(move || self.pause()) }
+    }
+
     fn pause(&self) -> Result<()> {
         self.working.context.pool.give_way();
         match self.working.ended.is_cancelled() {
@@ -45,6 +50,10 @@ impl Program for Courteous {
         self.program.combine(pages)
     }
 
+    fn stages(&self) -> &[Arc<dyn Stage>] {
+        self.program.stages()
+    }
+
     fn reduce(&self, state: Pages<'_>, reach: &Reach) -> Result<Bytes> {
         self.program.reduce(Box::new(state.map(|page| self.pause().and(page))), reach)
     }
@@ -52,4 +61,30 @@ impl Program for Courteous {
     fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
         self.program.finish(partitions, reach)
     }
+}
+
+/// Lets other work go first, and fails if this work is no longer wanted.
+pub(super) type Pause = Arc<dyn Fn() -> Result<()> + Send + Sync>;
+
+/// Merges a job's state, or the output of one of its stages, with a pause before each step.
+#[derive(Clone)]
+pub(super) struct Merger {
+    pub(super) program: Arc<dyn Program>,
+    pub(super) stage: Option<StageId>,
+    pub(super) pause: Pause,
+}
+
+impl Combine for Merger {
+    fn merge(&self, pages: &[Page]) -> Result<Page> {
+        (self.pause)()?;
+        match self.stage {
+            Some(stage) => stage_of(&*self.program, stage)?.combine(pages),
+            None => self.program.combine(pages),
+        }
+    }
+}
+
+pub(super) fn stage_of(program: &dyn Program, stage: StageId) -> Result<&dyn Stage> {
+    let missing = || Failure::Permanent(format!("the plan wires a stage {stage}, but its program has no code for one"));
+    program.stages().get(stage as usize).map(Arc::as_ref).ok_or_else(missing)
 }

@@ -6,8 +6,13 @@
 mod computing;
 mod courtesy;
 mod pages;
+mod pulling;
 mod rebuilding;
+mod relay;
 mod sending;
+mod staging;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -18,9 +23,12 @@ use firstlight_compute::runs::Pile;
 use firstlight_model::{JobId, Plan};
 use firstlight_protocol::{Orders, Time, Urgency, Worker, WorkerAction};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::pulling::serve_pull;
+use self::relay::Relay;
 use self::sending::Outlets;
 pub(crate) use self::sending::receive_slice;
 use crate::job::Job;
@@ -62,6 +70,8 @@ pub(crate) struct Working {
     job: Arc<Job>,
     state: Mutex<State>,
     outlets: Outlets,
+    relay: Relay,
+    stage_ended: Notify,
     loading: AtomicBool,
     ended: CancellationToken,
 }
@@ -91,6 +101,8 @@ impl Working {
             context: context.clone(),
             state: Mutex::new(State { worker: Some(worker), demand: Demand::NOTHING_YET }),
             outlets: Outlets::new(context.pool.threads(), context.membership.members().iter().count()),
+            relay: Relay::new(context.pool.threads()),
+            stage_ended: Notify::new(),
             loading: AtomicBool::new(false),
             ended: CancellationToken::new(),
             job,
@@ -121,7 +133,8 @@ impl Working {
     fn demand(self: &Arc<Self>, worker: &mut Worker<Data>) -> Demand {
         let next = worker.urgency();
         let otherwise = if worker.orders().settled { Urgency::Settled } else { Urgency::Rough };
-        Demand { urgency: next.unwrap_or(otherwise), has_chunk: next.is_some_and(|next| self.may_map(worker, next)) }
+        let has_chunk = next.is_some_and(|next| self.may_map(worker, next)) || self.relay.is_waiting();
+        Demand { urgency: next.unwrap_or(otherwise), has_chunk }
     }
 
     fn may_map(self: &Arc<Self>, worker: &mut Worker<Data>, urgency: Urgency) -> bool {
@@ -148,6 +161,8 @@ impl Working {
             WorkerAction::Keep(parcel) => parcel.keep(),
             WorkerAction::Deliver { slice, parcel } => self.spawn(this.deliver(slice, parcel)),
             WorkerAction::Evaluate { home, commit, pieces } => self.spawn(this.evaluate(home, commit, pieces)),
+            WorkerAction::RunStage { run, commit, inputs } => self.spawn(this.run_stage(run, commit, inputs)),
+            WorkerAction::Pull { from, pull } => self.spawn(this.pull(from, pull)),
             WorkerAction::Yield { to, home, seq, bytes } => self.spawn(this.send_yield(to, home, seq, bytes)),
             WorkerAction::Checkpoint { home, seq, state } => self.spawn(this.checkpoint(home, seq, state)),
             WorkerAction::Fetch { home, source, wanted } => self.spawn(this.fetch(home, source, wanted)),
@@ -184,6 +199,7 @@ impl Working {
         let (context, id) = (self.context.clone(), self.job.id);
         let worker = self.state.lock().worker.take();
         self.ended.cancel();
+        self.relay.disband();
         context.pool.dismiss(id);
         context.workers.0.lock().insert(id, None);
         self.context.spawn(async move {

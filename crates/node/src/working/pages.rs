@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use firstlight_compute::HashRange;
 use firstlight_compute::runs::{self, Pile, Purpose, RunWriter, Snapshot};
-use firstlight_model::{Failure, Label};
+use firstlight_model::{Failure, Label, StageId};
 use firstlight_storage::shared::{FrameReader, FrameWriter};
 
 use super::{Data, Working};
@@ -20,6 +20,20 @@ pub(super) trait Sink: Send + 'static {
 /// Where encoded pages come from. It gives `None` only at the true end of the run.
 pub(super) trait Spring: Send + 'static {
     fn take(&mut self) -> impl Future<Output = Result<Option<Bytes>, Failure>> + Send;
+}
+
+/// What to read of some data, and what kind of data it is.
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    pub(super) range: HashRange,
+    /// The stage that gave it, unless it is state.
+    pub(super) stage: Option<StageId>,
+}
+
+impl Reading {
+    pub(super) fn of_state(range: HashRange) -> Reading {
+        Reading { range, stage: None }
+    }
 }
 
 /// Which end of a move failed.
@@ -42,13 +56,13 @@ impl Working {
     pub(super) async fn pour<S: Sink>(
         self: &Arc<Self>,
         snapshot: Snapshot,
-        range: HashRange,
+        Reading { range, stage }: Reading,
         mut sink: S,
     ) -> Result<S, Mishap> {
-        let program = self.program().await.map_err(Mishap::Here)?;
+        let merger = self.program().await.map_err(Mishap::Here)?.merger(stage);
         let lane = self.lane_for(snapshot.bytes());
         let errand = async move {
-            for page in snapshot.read(range, &program) {
+            for page in snapshot.read(range, merger) {
                 let (bytes, rows) = page.and_then(|page| Ok((runs::encode(&page)?, page.rows() as u64)))?;
                 if let Err(failure) = sink.put(bytes, rows).await {
                     return Ok(Err(Mishap::There(failure)));

@@ -10,7 +10,7 @@ use firstlight_model::{Failure, Label, NodeId, Partition};
 use firstlight_protocol::{Home, Piece, Source};
 
 use super::computing::snapshot_of;
-use super::pages::{Mishap, Saving, Spring};
+use super::pages::{Mishap, Reading, Saving, Spring};
 use super::{Data, Working};
 use crate::exchange::Call;
 use crate::records::{checkpoint_key, checkpoint_prefix};
@@ -48,7 +48,9 @@ impl Working {
 
         let label = encode(snapshot.label());
         let open = async move { call.send(label).await.map(|()| call) };
-        if let Err(Mishap::Here(failure)) = self.shuffle(snapshot, partition, asker, open).await {
+        if let Err(Mishap::Here(failure)) =
+            self.shuffle(snapshot, Reading::of_state(self.range_of(partition)), asker, open).await
+        {
             tracing::warn!(job = %self.job.id, %failure, "cannot serve kept runs");
         }
     }
@@ -59,7 +61,8 @@ impl Working {
         let mut writer = store.writer(&key)?;
         writer.write(encode(&state.label)).await?;
         drop(state);
-        let saving = self.pour(snapshot, HashRange::ALL, Saving { writer, working: self.clone() }).await;
+        let saving =
+            self.pour(snapshot, Reading::of_state(HashRange::ALL), Saving { writer, working: self.clone() }).await;
         saving.map_err(Mishap::into_failure)?.writer.finish().await?;
 
         for older in store.list(&checkpoint_prefix(self.job.id, partition)).await?.iter().filter(|other| **other < key)

@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::computing::snapshot_of;
-use super::pages::{Mishap, Sink};
+use super::pages::{Mishap, Reading, Sink};
 use super::{Data, Working};
 use crate::exchange::Call;
 use crate::node::Context;
@@ -76,7 +76,8 @@ impl Working {
         let attempt = async {
             let snapshot = snapshot_of(&parcel, &slice.label).map_err(Mishap::Here)?;
             let open = async || Ok(self.call(home.node, &Request::Slice(slice.clone())));
-            let call = self.shuffle(snapshot, home.partition, home.node, open()).await?;
+            let reading = Reading::of_state(self.range_of(home.partition));
+            let call = self.shuffle(snapshot, reading, home.node, open()).await?;
             acknowledgement(call).await.map_err(Mishap::There)
         };
         let delivery = match attempt.await {
@@ -87,11 +88,11 @@ impl Working {
         self.step(|worker, now| worker.on_delivered(now, id, home, delivery));
     }
 
-    /// Sends `node` one partition of `snapshot`, on the call that `open` gives once there is an outlet for it.
+    /// Sends `node` part of `snapshot`, on the call that `open` gives once there is an outlet for it.
     pub(super) async fn shuffle(
         self: &Arc<Self>,
         snapshot: Snapshot,
-        partition: Partition,
+        reading: Reading,
         node: NodeId,
         open: impl Future<Output = Result<Call, Failure>>,
     ) -> Result<Call, Mishap> {
@@ -103,9 +104,13 @@ impl Working {
             ),
         };
         let sink = Shuffling { call: open.await.map_err(Mishap::There)?, working: self.clone(), outlet };
-        let mut call = self.pour(snapshot, HashRange::of(partition, self.job.plan.reducers), sink).await?.call;
+        let mut call = self.pour(snapshot, reading, sink).await?.call;
         call.finish();
         Ok(call)
+    }
+
+    pub(super) fn range_of(&self, partition: Partition) -> HashRange {
+        HashRange::of(partition, self.job.plan.reducers)
     }
 
     pub(super) async fn send_yield(self: Arc<Self>, to: NodeId, home: Home, seq: u64, bytes: Bytes) {

@@ -16,7 +16,7 @@ use firstlight_model::{Failure, Input, Label, NodeId, StageId};
 
 use super::intake::{Intake, Pulled};
 use super::reducer::Reducer;
-use super::{Urgency, Worker, WorkerAction};
+use super::{Worker, WorkerAction};
 use crate::{Commit, Edition, Home, Lap, Orders, Portion, Progress, Pull, Role, StageRun, Terms, Time};
 
 /// What running a stage came to.
@@ -58,11 +58,6 @@ impl<D: Clone> Worker<D> {
     /// Whether a run is still of any use. It is not once its home has moved, or the cut has.
     pub fn wants(&self, run: StageRun) -> bool {
         self.staging.has_started(run)
-    }
-
-    /// How much the runs that are under way matter.
-    pub fn urgency_of_stages(&self) -> Urgency {
-        if self.orders.settled { Urgency::Settled } else { Urgency::Rough }
     }
 
     /// The reply to [`WorkerAction::RunStage`].
