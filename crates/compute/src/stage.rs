@@ -32,6 +32,8 @@ pub trait Stage: Send + Sync {
     ///
     /// The last stage's pages go straight to [`reduce`](crate::Program::reduce) on the same partition, in the order in
     /// which they are given. Their hashes mean nothing to the engine.
+    ///
+    /// At an incomplete cut, a permanent failure means only that this cut has no answer.
     fn run(&self, task: Task) -> Result<Pages<'_>>;
 
     /// Merges pages of this stage's output. It must be associative and commutative. By default it keeps every row.

@@ -79,4 +79,6 @@ pub enum Progress {
     Stalled(Duration),
     /// It was done in this time.
     Took(Duration),
+    /// It failed as it would anywhere, but at an early cut, where a divisor may still be zero. That cut has no answer.
+    Barren,
 }

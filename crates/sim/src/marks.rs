@@ -80,12 +80,14 @@ marks! {
     ConstantStageRedone,
     /// The last cut was stored while the stages of the one before were still running.
     EstimateGivenUp,
+    /// A stage failed for good at an early cut.
+    BarrenCut,
 }
 
 impl Mark {
     /// Whether it can happen only to a job that has stages.
     pub fn needs_stages(self) -> bool {
-        matches!(self, Mark::OutputAwaited | Mark::ConstantStageRedone | Mark::EstimateGivenUp)
+        matches!(self, Mark::OutputAwaited | Mark::ConstantStageRedone | Mark::EstimateGivenUp | Mark::BarrenCut)
     }
 }
 
@@ -105,7 +107,13 @@ impl World {
             (Mark::Takeover, after.epoch > before.epoch),
             (Mark::TakeoverAtLastCut, after.epoch > before.epoch && before.commit.complete),
             (Mark::Handover, after.epoch == before.epoch && after.coordinator != before.coordinator),
-            (Mark::EstimateGivenUp, is_new_cut && !self.scenario.blocking && self.last_shown < before.commit.seq),
+            (
+                Mark::EstimateGivenUp,
+                is_new_cut
+                    && !self.scenario.blocking
+                    && self.scenario.barren_percent == 0
+                    && self.last_shown < before.commit.seq,
+            ),
             (Mark::ReducerMoved, moved.clone().next().is_some()),
             (Mark::SlowReducerMoved, moved.any(is_slow)),
             (Mark::Refill, refilled().any(|duty| matches!(duty, Duty::Refill(_)))),

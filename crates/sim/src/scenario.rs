@@ -69,6 +69,8 @@ pub struct Scenario {
     pub cramped: bool,
     /// How many kept runs are evicted, and checkpoints lost.
     pub eviction_percent: u32,
+    /// At how many early cuts one partition of one stage fails, wherever it is tried.
+    pub barren_percent: u32,
     /// What fails wherever it is tried.
     pub poison: Option<Poison>,
     /// What goes wrong by chance.
@@ -136,6 +138,7 @@ impl Scenario {
             huge_partition: None,
             cramped: false,
             eviction_percent: 0,
+            barren_percent: 0,
             poison: None,
             hazards: Hazards::default(),
             faults: Vec::new(),
@@ -178,6 +181,7 @@ impl Scenario {
             huge_partition: None,
             cramped: dice.percent(5),
             eviction_percent: dice.pick(&[0, 0, 30, 100]),
+            barren_percent: 0,
             poison: (chunks > 0 && dice.percent(3)).then(|| dice.pick(&poisons)),
             hazards: Hazards::random(dice, length),
             faults: Vec::new(),
@@ -191,6 +195,7 @@ impl Scenario {
             let is_long = scenario.huge_partition.is_none() && dice.percent(25);
             scenario.stage_time = millis(if is_long { dice.pick(&[500, 4000]) } else { dice.pick(&[1, 10, 50]) });
             scenario.wiring = random_wiring(dice);
+            scenario.barren_percent = dice.pick(&[0, 0, 0, 30, 100]);
         }
         scenario
     }

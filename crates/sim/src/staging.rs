@@ -78,8 +78,10 @@ impl World {
             self.mark(Mark::ConstantStageRedone);
         }
 
-        let is_final = is_last && commit.is_some_and(|commit| commit.complete);
-        let poisoned = is_final && self.scenario.poison == Some(Poison::Partition(home.partition));
+        let poisoned = commit.is_some_and(|commit| match commit.complete {
+            true => is_last && self.scenario.poison == Some(Poison::Partition(home.partition)),
+            false => self.is_barren(run, commit.seq),
+        });
         let delay = self.time_to_reduce(home, self.scenario.stage_time);
         self.compute(home.node, delay, move |world| {
             drop(inputs);
@@ -89,6 +91,17 @@ impl World {
             });
             world.tell_worker(home.node, |worker, now| worker.on_stage_run(now, run, outcome));
         });
+    }
+
+    fn is_barren(&mut self, run: StageRun, seq: u64) -> bool {
+        let dice = &mut Dice::new(mix(self.scenario.seed, seq));
+        let culprit = (dice.within(0..=self.terms.wiring.stages().end - 1), dice.within(0..=self.terms.reducers - 1));
+        let is_barren =
+            dice.percent(self.scenario.barren_percent) && culprit == (run.edition.stage, run.home.partition);
+        if is_barren {
+            self.mark(Mark::BarrenCut);
+        }
+        is_barren
     }
 
     fn check_stage(&mut self, run: StageRun, commit: Option<&Commit>, made: ChunkId, read: &[Vec<ChunkId>]) {

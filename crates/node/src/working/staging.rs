@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use firstlight_compute::runs::{Pile, Purpose, RunWriter, Snapshot, Space};
 use firstlight_compute::{Feed, HashRange, Pages, Program, Result, Task};
-use firstlight_model::{Input, Label};
+use firstlight_model::{Failure, Input, Label};
 use firstlight_protocol::{Commit, Gathered, Made, StageRun};
 
 use super::computing::snapshot_of;
@@ -19,6 +19,9 @@ impl Working {
             self.in_relay(run, move |pause| this.make(program, run, commit, inputs, pause)).await
         };
         let outcome = outcome.await;
+        if let Err(Failure::Permanent(why)) = &outcome {
+            tracing::info!(job = %self.job.id, ?run, why, "a stage failed");
+        }
         self.step(|worker, now| worker.on_stage_run(now, run, outcome));
         self.stage_ended.notify_waiters();
     }

@@ -1,4 +1,4 @@
-//! Finding the node that holds up a job's stages.
+//! What a coordinator makes of a job's stages: above all, which node holds them up.
 //!
 //! Yields cannot show it: every home waits for the slowest at each stage, so they all yield late together. Instead each
 //! run is timed from when its inputs were there, and compared with the same stage's runs at the other homes. Stages are
@@ -8,14 +8,24 @@ use std::time::Duration;
 
 use firstlight_model::NodeId;
 
-use super::Coordinator;
+use super::{Answer, Coordinator, Verdict};
 use crate::terms::patience;
-use crate::{Lap, Progress, Report};
+use crate::{Lap, Progress, Report, Time};
 
 /// Inputs that differ by less than this take about as long.
 const NEGLIGIBLE_BYTES: u64 = 1 << 20;
 
 impl Coordinator {
+    /// Stops waiting for a cut at which some stage can give nothing. The job goes on, as after an estimate.
+    pub(super) fn pass_over_barren_cut(&mut self, now: Time) {
+        let Answer::Gathering { since, .. } = self.answer else { return };
+        let laps = || self.peers.reports().flat_map(|(_, report)| self.current_laps(report));
+        if self.terms.runs_stages_at(&self.ledger.commit) && laps().any(|lap| lap.progress == Progress::Barren) {
+            self.answer = Answer::Made;
+            self.on_answered(now, now - since, Verdict::Settled);
+        }
+    }
+
     /// The nodes at which every run that is under way is overdue. One that is rightly long may be keeping the others
     /// from a thread.
     pub(super) fn slow_at_stages(&self) -> impl Iterator<Item = NodeId> {
@@ -39,7 +49,7 @@ impl Coordinator {
         };
         let took = |other: &Lap| match other.progress {
             Progress::Took(time) => Some(time),
-            Progress::Stalled(_) => None,
+            Progress::Stalled(_) | Progress::Barren => None,
         };
         let laps = self.peers.reports().flat_map(|(_, report)| self.current_laps(report));
         let mut times: Vec<Duration> = laps.filter(is_like).filter_map(took).collect();

@@ -185,14 +185,8 @@ impl Coordinator {
         if self.ledger.commit.complete {
             return self.end_with(Ending::Finished);
         }
-        (self.unshown, self.can_stop) = (true, true);
-        self.stop_wanted |= verdict == Verdict::Sufficient;
-        self.refresh.on_answered(now, now - since, self.terms.every, self.recovering, verdict != Verdict::Rough);
-        // The first answer also waited for the constant stages, which are not run again.
-        if self.terms.runs_stages_at(&self.ledger.commit) && self.ledger.commit.seq > 1 && !self.recovering {
-            self.refresh.rest_after_stages(now, now - since);
-        }
-        (self.recovering, self.dawdlers) = (false, Dawdlers::default());
+        self.unshown = true;
+        self.on_answered(now, now - since, verdict);
     }
 
     /// The reply to [`CoordinatorAction::Store`].
@@ -254,8 +248,20 @@ impl Coordinator {
             return;
         }
         self.finish_if_gathered(actions);
+        self.pass_over_barren_cut(now);
         self.extend_cut(now, actions);
         self.repair(now);
+    }
+
+    fn on_answered(&mut self, now: Time, effort: Duration, verdict: Verdict) {
+        self.can_stop = true;
+        self.stop_wanted |= verdict == Verdict::Sufficient;
+        self.refresh.on_answered(now, effort, self.terms.every, self.recovering, verdict != Verdict::Rough);
+        // The first answer also waited for the constant stages, which are not run again.
+        if self.terms.runs_stages_at(&self.ledger.commit) && self.ledger.commit.seq > 1 && !self.recovering {
+            self.refresh.rest_after_stages(now, effort);
+        }
+        (self.recovering, self.dawdlers) = (false, Dawdlers::default());
     }
 
     fn finish_if_gathered(&mut self, actions: &mut Vec<CoordinatorAction>) {

@@ -50,7 +50,8 @@ pub(super) struct Staging<D> {
 struct Run<D> {
     since: Time,
     input_bytes: u64,
-    took: Option<Duration>,
+    /// Absent while it is under way.
+    ended: Option<Progress>,
     output: Option<D>,
 }
 
@@ -63,11 +64,16 @@ impl<D: Clone> Worker<D> {
     /// The reply to [`WorkerAction::RunStage`].
     pub fn on_stage_run(&mut self, now: Time, run: StageRun, outcome: Result<Made<D>, Failure>) {
         let Some(state) = self.staging.runs.get_mut(&run) else { return };
-        state.took = Some(now - state.since);
+        let is_early = self.orders.commit.as_ref().is_some_and(|commit| !commit.complete) && run.edition.seq.is_some();
+        state.ended = Some(Progress::Took(now - state.since));
         match (outcome, self.reducers.get_mut(&run.home)) {
             (Ok(Made::Output(data)), _) => state.output = Some(data),
             (Ok(Made::Yield(bytes)), Some(reducer)) => reducer.on_last_stage(run.edition.seq, bytes),
             (Ok(Made::Yield(_)), None) => {}
+            (Err(Failure::Permanent(_)), _) if is_early => {
+                state.ended = Some(Progress::Barren);
+                self.report_at_once();
+            }
             (Err(failure), _) => self.give_up(Role::Home(run.home), failure),
         }
         self.staging.last_finish = now;
@@ -125,7 +131,7 @@ impl<D: Clone> Staging<D> {
     pub(super) fn laps(&self, now: Time) -> Vec<Lap> {
         let lap = |(&run, state): (&StageRun, &Run<D>)| {
             let stalled = || Progress::Stalled(now - state.since.max(self.last_finish));
-            Lap { run, input_bytes: state.input_bytes, progress: state.took.map_or_else(stalled, Progress::Took) }
+            Lap { run, input_bytes: state.input_bytes, progress: state.ended.unwrap_or_else(stalled) }
         };
         self.runs.iter().map(lap).collect()
     }
@@ -195,7 +201,7 @@ impl<D: Clone> Staging<D> {
             };
             inputs.push(Gathered { label, pieces: pieces.to_vec() });
         }
-        self.runs.insert(run, Run { since: now, input_bytes, took: None, output: None });
+        self.runs.insert(run, Run { since: now, input_bytes, ended: None, output: None });
         Some(WorkerAction::RunStage { run, commit: commit.cloned(), inputs })
     }
 
@@ -205,7 +211,7 @@ impl<D: Clone> Staging<D> {
             self.edition(stage, commit).is_some_and(|edition| self.has_started(StageRun { home, edition }));
         let runs_again = !self.terms.wiring.is_constant(stage) && commit.is_none_or(|commit| !commit.complete);
         // Homes keep about the same pace, so asking before this one has made its own part would only be to wait.
-        let is_made = move |edition| self.runs.get(&StageRun { home, edition }).is_some_and(|run| run.took.is_some());
+        let is_made = move |edition| self.runs.get(&StageRun { home, edition }).is_some_and(|run| run.output.is_some());
         let portions =
             self.terms.wiring.inputs(stage).iter().filter_map(move |&input| self.portion(home, input, commit));
         portions.filter(move |Portion { edition, .. }| {

@@ -188,13 +188,15 @@ async fn an_endless_estimate_does_not_keep_the_exact_answer_waiting() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_stage_that_fails_for_good_fails_its_job() {
+async fn a_stage_that_fails_for_good_fails_its_job_only_at_the_last_cut() {
     let mut cluster = Cluster::start(2, ByteSize::mib(512)).await;
-    let hook = |_, stage, task: &Task| match (stage, task.partition) {
-        (REVENUE, 3) => Err(Failure::Permanent("a sum overflowed".to_owned())),
-        _ => Ok(()),
-    };
-    let job = cluster.submit(hook).await;
-    assert_eq!(cluster.last_ledger(job).await.ending, Some(Ending::Failed("a sum overflowed".to_owned())));
+    for (fails_when_exact, ending) in [(false, Ending::Finished), (true, Ending::Failed("overflow".to_owned()))] {
+        let hook = move |_, stage, task: &Task| match (stage, task.partition) {
+            (REVENUE, 3) if is_exact(task) == fails_when_exact => Err(Failure::Permanent("overflow".to_owned())),
+            _ => Ok(()),
+        };
+        let job = cluster.submit(hook).await;
+        assert_eq!(cluster.last_ledger(job).await.ending, Some(ending));
+    }
     cluster.until_all_is_freed().await;
 }

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::{AsArray, RecordBatch, UInt32Array, UInt64Array};
 use arrow::datatypes::UInt64Type;
@@ -42,11 +43,16 @@ pub(super) fn wiring() -> Wiring {
     wiring
 }
 
-pub(super) struct Sales(Vec<Arc<dyn Stage>>);
+pub(super) struct Sales {
+    stages: Vec<Arc<dyn Stage>>,
+    /// A failure at an early cut would only be passed over, so it is kept for the last.
+    was_ever_wrong: AtomicBool,
+}
 
 impl Sales {
     pub(super) fn new(hook: &Hook) -> Sales {
-        Sales(wiring().stages().map(|stage| Arc::new(Step { stage, hook: hook.clone() }) as _).collect())
+        let stages = wiring().stages().map(|stage| Arc::new(Step { stage, hook: hook.clone() }) as _).collect();
+        Sales { stages, was_ever_wrong: AtomicBool::new(false) }
     }
 }
 
@@ -64,7 +70,7 @@ impl Program for Sales {
     }
 
     fn stages(&self) -> &[Arc<dyn Stage>] {
-        &self.0
+        &self.stages
     }
 
     fn reduce(&self, pages: Pages<'_>, _: &Reach) -> Result<Bytes> {
@@ -77,7 +83,9 @@ impl Program for Sales {
         let label = reach.cut.label();
         let revenue = sum(label.chunks().flat_map(sold_in).map(|product| (product % GROUPS, price(product))));
         let total = revenue.values().sum();
-        assert_eq!(found, revenue.into_iter().map(|row| share(row, total)).collect::<Vec<_>>());
+        let expected: Vec<_> = revenue.into_iter().map(|row| share(row, total)).collect();
+        assert!(!self.was_ever_wrong.fetch_or(found != expected, Relaxed), "an estimate was wrong");
+        assert_eq!(found, expected);
         Ok(Finished {
             row_count: found.len() as u64,
             rows: serde_json::value::to_raw_value(&found).unwrap(),
