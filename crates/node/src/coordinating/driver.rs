@@ -32,8 +32,6 @@ struct Driver {
     version: Option<Version>,
     /// The answer that was made last. It is not yet shown, if the coordinator has not said to.
     answer: Option<Answer>,
-    /// False if the latest cut had no answer, so that `answer` has been shown before.
-    answer_is_new: bool,
     /// The files of the exact answer, if it has any.
     parts: Vec<Part>,
     /// The job's last event, once the ledger that ends it is stored.
@@ -72,7 +70,6 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
         coordinator,
         version,
         answer: None,
-        answer_is_new: false,
         parts: Vec::new(),
         last_line: None,
         replies,
@@ -119,7 +116,6 @@ impl Driver {
             }
             Reply::Finished(outcome) => {
                 let verdict = outcome.map(|Made { answer, parts, verdict }| {
-                    self.answer_is_new = answer.is_some();
                     self.answer = answer.or(self.answer.take());
                     self.parts = parts;
                     verdict
@@ -151,7 +147,7 @@ impl Driver {
                 self.replies.push(finishing.map(|outcome| Reply::Finished(Box::new(outcome))).boxed());
             }
             CoordinatorAction::Show => {
-                if let Some(answer) = self.answer.as_mut().filter(|_| self.answer_is_new) {
+                if let Some(answer) = &mut self.answer {
                     answer.stats = self.coordinator.ledger().stats();
                     context.metrics.estimates.inc();
                     self.claim.publish(News::Estimate {
@@ -211,7 +207,7 @@ async fn finish(context: Arc<Context>, job: Arc<Job>, commit: Commit, yields: Ve
     let mut finished = match context.pool.run(Lane::Quick, async move { program.finish(&yields, &reach) }).await {
         Err(Failure::Permanent(why)) if !commit.complete => {
             tracing::info!(job = %job.id, why, "this cut has no answer");
-            return Ok(Made::NOTHING);
+            return Ok(Made { verdict: Verdict::Barren, ..Made::NOTHING });
         }
         outcome => outcome?,
     };

@@ -22,7 +22,7 @@ impl Coordinator {
         let laps = || self.peers.reports().flat_map(|(_, report)| self.current_laps(report));
         if self.terms.runs_stages_at(&self.ledger.commit) && laps().any(|lap| lap.progress == Progress::Barren) {
             self.answer = Answer::Made;
-            self.on_answered(now, now - since, Verdict::Settled);
+            self.on_answered(now, now - since, Verdict::Barren);
         }
     }
 

@@ -80,6 +80,8 @@ pub enum Verdict {
     Settled,
     /// The estimate is all that was asked for.
     Sufficient,
+    /// This cut has no answer, though a later one may.
+    Barren,
 }
 
 /// How far the answer at the ledger's cut has got.
@@ -185,7 +187,6 @@ impl Coordinator {
         if self.ledger.commit.complete {
             return self.end_with(Ending::Finished);
         }
-        self.unshown = true;
         self.on_answered(now, now - since, verdict);
     }
 
@@ -254,7 +255,9 @@ impl Coordinator {
     }
 
     fn on_answered(&mut self, now: Time, effort: Duration, verdict: Verdict) {
-        self.can_stop = true;
+        if verdict != Verdict::Barren {
+            (self.unshown, self.can_stop) = (true, true);
+        }
         self.stop_wanted |= verdict == Verdict::Sufficient;
         self.refresh.on_answered(now, effort, self.terms.every, self.recovering, verdict != Verdict::Rough);
         // The first answer also waited for the constant stages, which are not run again.

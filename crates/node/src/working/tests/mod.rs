@@ -126,7 +126,11 @@ async fn stages_spill_and_a_constant_one_runs_once() {
     let mut cluster = Cluster::start(3, ByteSize::mib(48)).await;
     let runs = Arc::new(Mutex::new(Vec::new()));
     let seen = runs.clone();
-    let job = cluster.submit(move |_, stage, task| Ok(seen.lock().push((stage, task.partition)))).await;
+    let hook = move |_, stage, task: &Task| {
+        seen.lock().push((stage, task.partition));
+        Ok(())
+    };
+    let job = cluster.submit(hook).await;
 
     let ledger = cluster.last_ledger(job).await;
     assert_eq!(ledger.ending, Some(Ending::Finished));

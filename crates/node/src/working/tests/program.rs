@@ -86,14 +86,8 @@ impl Program for Sales {
         let expected: Vec<_> = revenue.into_iter().map(|row| share(row, total)).collect();
         assert!(!self.was_ever_wrong.fetch_or(found != expected, Relaxed), "an estimate was wrong");
         assert_eq!(found, expected);
-        Ok(Finished {
-            row_count: found.len() as u64,
-            rows: serde_json::value::to_raw_value(&found).unwrap(),
-            intervals: None,
-            no_interval: BTreeMap::new(),
-            unscaled_rows: None,
-            precision: Precision::Rough,
-        })
+        let plain = Finished::plain(found.len() as u64, serde_json::value::to_raw_value(&found).unwrap());
+        Ok(Finished { precision: Precision::Rough, ..plain })
     }
 }
 
