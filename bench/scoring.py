@@ -6,8 +6,8 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from bench.peer import Peer
-from harness.accuracy import Gate, Truth
-from harness.events import Recording, answers, estimates
+from harness.accuracy import Gate, Truth, first_with_intervals
+from harness.events import Recording, answers
 from harness.promises import check_job
 
 
@@ -36,8 +36,8 @@ class Judge:
             f"{problem}\n  in {query.sql}" for problem in check_job(events, query.sql, self.peer).problems
         ]
         usable, seen = truth.first_usable(events), answers(events)
-        if query.kind != "exact" and estimates(events):
-            self.gates[f"{gate_name}, first estimates"].add(truth, estimates(events)[0])
+        if query.kind != "exact":
+            self.gates[f"{gate_name}, first estimates"].add(truth, first_with_intervals(events))
             self.gates[f"{gate_name}, first usable"].add(truth, usable)
         return Outcome(
             first_s=recording.wait_s(seen[0] if seen else None),

@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from harness.compare import Result
-from harness.events import Event, Row, answers
+from harness.events import Event, Row, answers, estimates
 from harness.workload import Query
 
 SCORED_SHARE = 0.001
@@ -32,6 +32,11 @@ def tolerance(column: str, exact: float) -> float:
     if column.endswith("_rate"):
         return max(0.001, 0.05 * math.sqrt(exact * (1 - exact)))
     return 0.05 * abs(exact)
+
+
+def first_with_intervals(events: list[Event]) -> Event | None:
+    """The gate's first estimate. One with no intervals claims nothing, and must not excuse the first that does."""
+    return next((estimate for estimate in estimates(events) if any(estimate.get("intervals") or [])), None)
 
 
 class Truth:
