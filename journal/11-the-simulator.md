@@ -9,7 +9,7 @@ a seed. Three choices made it useful:
 - Data is the multiset of chunks that were truly merged, never the label. A checker that read labels would agree with
   the protocol by construction.
 - One seed in five, of those with three nodes or more, has a fault that never heals. A protocol that merely waits passes
-  every test in which all faults end. Bugs 1 and 3 needed this.
+  every test in which all faults end. Bugs 1 and 6 needed this.
 - Scripted stories hold it to *costs*. The seeds' deadline is generous, and missed every bug from 8 on.
 
 ## Bugs
@@ -48,7 +48,8 @@ raced at most once, and a partition that takes 10 s to evaluate is moved at most
 ## Results
 
 **Seeds 0 to 999,999 pass:** 3.85 billion steps and 2.59 million faults that struck a running job, in 30 minutes of CPU.
-The two millions before that failed 25 seeds and 2.
+The two millions before that failed 25 seeds and 2. Stages were added to the protocol afterwards; with them, 100,000
+seeds have been run, and pass.
 
 `scripts/break-rules`, with the seeds of 10,000 in which each check was the first to fail:
 
@@ -64,7 +65,7 @@ The two millions before that failed 25 seeds and 2.
 A floor that only ignores the stored cut was caught in just 1 seed of 10,000, so the patch breaks it more plainly.
 
 The longest wait for a refresh, in virtual seconds, over 20 runs of a 22 s job on eight nodes. In brackets, with 30% of
-kept runs and checkpoints lost. A coordinator's faults miss the aim of 5 s, except for a clean loss.
+kept runs and checkpoints lost. All are under 10 s, but many miss the aim of 5 s.
 
 | Lasting fault | Coordinator | Reducer | Mapper |
 | --- | --- | --- | --- |
