@@ -22,6 +22,22 @@ pub fn memory_for_nodes() -> Result<ByteSize> {
     Ok(ByteSize(bytes / 100 * MEMORY_PERCENT_FOR_NODES))
 }
 
+/// How much of this process is in memory.
+pub struct Residence(System);
+
+impl Residence {
+    pub fn of_this_process() -> Result<Residence> {
+        look_at(std::process::id()).map(Residence)
+    }
+
+    pub fn bytes(&mut self) -> u64 {
+        let me = Pid::from_u32(std::process::id());
+        let only_memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
+        self.0.refresh_processes_specifics(ProcessesToUpdate::Some(&[me]), false, only_memory);
+        self.0.process(me).map_or(0, sysinfo::Process::memory)
+    }
+}
+
 /// Whether a process has been stopped, as by SIGSTOP.
 pub fn is_frozen(pid: u32) -> bool {
     look_at(pid).is_ok_and(|system| {

@@ -3,6 +3,7 @@
 //! Results go to standard output, and all else to standard error. The exit code is 0 for success, 1 for an error, 2 for
 //! a command that is not understood, and 130 if Ctrl-C cut the work short.
 
+mod allocator;
 mod catalog;
 mod cluster;
 mod connect;
@@ -26,9 +27,6 @@ use tokio::runtime;
 use crate::connect::Remote;
 use crate::output::Format;
 use crate::query::Query;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// SQL over big tables, with estimates at once that tighten until they are exact.
 #[derive(Parser)]

@@ -9,10 +9,12 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use crate::signals::Signals;
-use crate::{cluster, machine};
+use crate::{allocator, cluster, machine};
 
 /// Serves until SIGTERM or Ctrl-C.
 pub async fn serve(settings: Settings) -> Result<()> {
+    allocator::shed_huge_pages(settings.memory)?;
+    allocator::keep_within(settings.memory)?;
     prepare_process("info")?;
     let node = Node::start(settings).await?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -31,6 +33,7 @@ pub async fn start_private(signals: &Signals) -> Result<(Node, Client)> {
     let mut settings = Settings::new("local".into(), folder.join("node"), folder.join("shared"), token.clone());
     settings.memory = machine::memory_for_nodes()?;
     settings.allow_output = vec!["/".into()];
+    allocator::keep_within(settings.memory)?;
     let node = Node::start(settings).await?;
     let client = Client::new([node.url()], &token)?;
     Ok((node, client))

@@ -62,11 +62,11 @@ const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
 const DEFAULT_MEMORY: ByteSize = ByteSize::gib(4);
 const DEFAULT_DISK: ByteSize = ByteSize::gib(64);
 
-/// What the process needs before it holds any state: its code, tables' indexes and network buffers.
-const BASE_BYTES: u64 = 32 << 20;
+/// What the process needs before it holds any state: 70 MiB of its own code, tables' indexes and network buffers.
+const BASE_BYTES: u64 = 88 << 20;
 
-/// What a thread needs to decode and group one block.
-const THREAD_BYTES: u64 = 24 << 20;
+/// What a thread needs to decode and group one block in which every row has a key of its own.
+const THREAD_BYTES: u64 = 32 << 20;
 
 impl Settings {
     /// The defaults, for a node with embedded metadata and store in `cluster_dir`.
@@ -92,9 +92,10 @@ impl Settings {
     pub(crate) fn limits(&self) -> Limits {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
         let memory_bytes = self.memory.as_u64();
-        let threads = self.threads.map_or(cores, u64::from).min(memory_bytes / 2 / THREAD_BYTES).max(1);
-        let left_bytes = memory_bytes.saturating_sub(BASE_BYTES + threads * THREAD_BYTES);
-        // The allocator does not give freed memory back at once, hence the last quarter.
+        let free_bytes = memory_bytes.saturating_sub(BASE_BYTES);
+        let threads = self.threads.map_or(cores, u64::from).min(free_bytes / 2 / THREAD_BYTES).max(1);
+        let left_bytes = free_bytes.saturating_sub(threads * THREAD_BYTES);
+        // The last quarter is for gaps between allocations, and for pages on their way through the network.
         let memory_bytes = (left_bytes / 4 * 3).max(memory_bytes / 8);
         Limits { memory_bytes, disk_bytes: self.disk.as_u64(), threads: threads as usize }
     }

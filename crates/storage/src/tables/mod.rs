@@ -63,7 +63,10 @@ impl Table {
 
     fn index_with(definition: &TableDefinition, sizes: BlockSizes) -> Result<Table, Failure> {
         // Even the node that builds an index uses the decoded copy, so that all nodes hold just the same.
-        Table::from_bytes(&build::index(definition, sizes)?.encode()?)
+        // Threads of its own, which end with it: idle ones would keep the memory that they had used.
+        let threads = rayon::ThreadPoolBuilder::new().build();
+        let threads = threads.map_err(|error| Failure::Transient(format!("cannot start threads to index: {error}")))?;
+        Table::from_bytes(&threads.install(|| build::index(definition, sizes))?.encode()?)
     }
 
     /// The index, for storing and for sending to other nodes.

@@ -1,0 +1,60 @@
+//! Makes the allocator serve a node's memory budget.
+//!
+//! The allocator is fast because it takes memory in huge pages, and keeps what is freed for a few seconds. A node that
+//! spills frees gigabytes in that time. So it may do both only while there is room to spare.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::Duration;
+use std::{env, thread};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use mimalloc::sys::mi_option_purge_delay;
+
+use crate::machine::Residence;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Each thread leaves several huge pages mostly empty, which a smaller budget cannot afford.
+const LEAST_BUDGET_FOR_HUGE_PAGES: ByteSize = ByteSize::gib(2);
+
+/// The allocator reads this before `main` begins, and never again.
+const HUGE_PAGES_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
+
+/// The fastest that a node has been seen to grow. The closer it is to its budget, the sooner it is looked at again.
+const GROWTH_BYTES_PER_MS: u64 = 8 << 20;
+const LOOK_PERIOD_MIN: Duration = Duration::from_millis(10);
+const LOOK_PERIOD_MAX: Duration = Duration::from_secs(1);
+
+/// Starts this process over without huge pages, if `budget` is too small for them. Call it before anything else.
+pub fn shed_huge_pages(budget: ByteSize) -> Result<()> {
+    if budget >= LEAST_BUDGET_FOR_HUGE_PAGES || env::var_os(HUGE_PAGES_VARIABLE).is_some() {
+        return Ok(());
+    }
+    let program = env::current_exe().context("could not find this program")?;
+    let error = Command::new(program).args(env::args_os().skip(1)).env(HUGE_PAGES_VARIABLE, "0").exec();
+    Err(error).context("could not restart without huge pages")
+}
+
+/// From now on, memory that is freed goes straight back to the system whenever the process is near `budget`.
+pub fn keep_within(budget: ByteSize) -> Result<()> {
+    let mut residence = Residence::of_this_process()?;
+    let (near_bytes, usual_delay_ms) = (budget.as_u64() / 4 * 3, mimalloc::option_get(mi_option_purge_delay));
+    let watch = move || {
+        let mut was_near = false;
+        loop {
+            let spare_bytes = near_bytes.saturating_sub(residence.bytes());
+            let is_near = spare_bytes == 0;
+            if is_near != std::mem::replace(&mut was_near, is_near) {
+                // What is already waiting would never be returned once there is no delay.
+                mimalloc::collect(is_near);
+                mimalloc::option_set(mi_option_purge_delay, if is_near { 0 } else { usual_delay_ms });
+            }
+            let period = Duration::from_millis(spare_bytes / GROWTH_BYTES_PER_MS);
+            thread::sleep(period.clamp(LOOK_PERIOD_MIN, LOOK_PERIOD_MAX));
+        }
+    };
+    thread::Builder::new().name("memory".into()).spawn(watch).map(drop).context("could not start a thread")
+}
