@@ -30,6 +30,7 @@ mod records;
 mod router;
 mod settings;
 mod submit;
+mod trial;
 mod wire;
 mod working;
 
