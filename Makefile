@@ -10,7 +10,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
-.PHONY: help build demo test lint format test-rust break-rules test-binary bench rush rust-tools python-tools test-tools
+.PHONY: help build demo test lint format test-rust break-rules test-binary bench rush bench-limits rust-tools python-tools test-tools
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
@@ -48,6 +48,9 @@ bench: build python-tools ## Time the reference queries beside DuckDB (ROWS=N, o
 
 rush: build python-tools ## Time 80 different queries sent at once (the same options)
 	PYTHONPATH=tests $(PYTHON) -m bench.rush $(DATA_OPTIONS) $(ARGS)
+
+bench-limits: build python-tools ## Measure memory, backpressure, recovery and combining (the same options; ARGS=memory)
+	PYTHONPATH=tests $(PYTHON) -m bench.limits $(DATA_OPTIONS) $(ARGS)
 
 rust-tools:
 	@scripts/install-packages cc=build-essential c++=build-essential

@@ -33,13 +33,18 @@ class Stage:
         return [node.pid for node in self.cluster.nodes]
 
 
-def common_options(description: str) -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(description=description)
+def add_data_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--binary", type=Path, default=RELEASE_BUILD, help="the build to measure (default: this checkout's)")
     add("--rows", type=int, help=f"how many scans to generate (default: {FULL_ROWS:,}, or as many as the disk allows)")
     add("--data", type=Path, help="a folder with scans/ and depots/ to reuse; if it has none, they are made and kept")
     add("--seed", type=int, default=random.randrange(2**31), help="of the data and the queries (default: a fresh one)")
+
+
+def common_options(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    add_data_options(parser)
+    add = parser.add_argument
     add("--nodes", type=int, default=4, help="how many nodes share this machine (default: 4)")
     add("--store", choices=STORES, default="embedded", help="where the metadata is kept (default: embedded)")
     add("--runs", type=int, default=3, help="how often each measurement is made (default: 3)")
@@ -52,8 +57,7 @@ def set_stage(options: argparse.Namespace) -> Iterator[Stage]:
     # Not the system's temporary folder, which is often in memory.
     SCRATCH.mkdir(exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="bench-", dir=SCRATCH) as scratch:
-        tables = _tables(firstlight, options.data or Path(scratch, "data"), options)
-        _fill_page_cache(tables)
+        tables = prepare_tables(firstlight, Path(scratch), options)
         with (
             Peer(tables) as peer,
             running_cluster(firstlight, Path(scratch), options.store, nodes=options.nodes) as cluster,
@@ -69,7 +73,9 @@ def set_stage(options: argparse.Namespace) -> Iterator[Stage]:
             yield Stage(cluster, peer, random.Random(options.seed))
 
 
-def _tables(firstlight: Firstlight, folder: Path, options: argparse.Namespace) -> Tables:
+def prepare_tables(firstlight: Firstlight, scratch: Path, options: argparse.Namespace) -> Tables:
+    """The reference tables, in the page cache."""
+    folder = options.data or scratch / "data"
     if not (folder / "depots").exists():
         folder.mkdir(parents=True, exist_ok=True)
         rows = options.rows or min(FULL_ROWS, shutil.disk_usage(folder).free // DISK_BYTES_PER_ROW)
@@ -77,7 +83,9 @@ def _tables(firstlight: Firstlight, folder: Path, options: argparse.Namespace) -
         firstlight.run("generate", rows=rows, out=folder, seed=options.seed)
         # Otherwise the kernel would be writing them out during the first measurements.
         os.sync()
-    return reference_tables(folder)
+    tables = reference_tables(folder)
+    _fill_page_cache(tables)
+    return tables
 
 
 def _fill_page_cache(tables: Tables) -> None:

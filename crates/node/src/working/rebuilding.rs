@@ -16,9 +16,14 @@ use crate::exchange::Call;
 use crate::records::{checkpoint_key, checkpoint_prefix};
 use crate::wire::{Request, decode, encode};
 
+/// Writing this much takes about a fiftieth of the time that mapping a chunk does.
+const CHECKPOINT_BYTES_FOR_A_CHUNK: u64 = 32 << 10;
+
 impl Working {
     pub(super) async fn checkpoint(self: Arc<Self>, home: Home, seq: u64, state: Piece<Data>) {
-        if let Err(failure) = self.save(home.partition, seq, state).await {
+        if self.is_worth_saving(&state)
+            && let Err(failure) = self.save(home.partition, seq, state).await
+        {
             tracing::warn!(job = %self.job.id, home.partition, %failure, "skipped a checkpoint");
         }
         self.step(|worker, now| worker.on_checkpointed(now, home));
@@ -53,6 +58,13 @@ impl Working {
         {
             tracing::warn!(job = %self.job.id, %failure, "cannot serve kept runs");
         }
+    }
+
+    /// A checkpoint spares only the mapping of what a lost node had kept. State that combining has not shrunk costs
+    /// more to write once than that would to redo.
+    fn is_worth_saving(&self, state: &Piece<Data>) -> bool {
+        let all_partitions_bytes = state.data.snapshot().bytes() * u64::from(self.job.plan.reducers);
+        all_partitions_bytes <= state.label.len() * CHECKPOINT_BYTES_FOR_A_CHUNK
     }
 
     async fn save(self: &Arc<Self>, partition: Partition, seq: u64, state: Piece<Data>) -> Result<(), Failure> {
