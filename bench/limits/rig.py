@@ -1,0 +1,100 @@
+"""What the parts share: the table, clusters that last for one measurement, and jobs that are timed and checked."""
+
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from itertools import pairwise
+from pathlib import Path
+
+from harness.binary import Firstlight
+from harness.cluster import Cluster, Node, running_cluster
+from harness.events import Event, final
+from harness.oracle import Oracle
+from harness.tables import Tables
+
+BLOCK_ROWS = 122_880
+# Every row is a group, of about this size.
+GROUP_BYTES = 32
+LARGE_STATE = """
+SELECT count(*) AS groups, max(n) AS most
+FROM (SELECT shipment_id, scan_time, count(*) AS n FROM scans GROUP BY shipment_id, scan_time) AS g"""
+
+
+@dataclass(frozen=True)
+class Run:
+    """A job that has reached its exact answer."""
+
+    seconds: float
+    estimates_s: list[float]
+    coverages: list[float]
+    stats: dict[str, int]
+
+    @property
+    def longest_wait_s(self) -> float:
+        return max(later - earlier for earlier, later in pairwise([0, *self.estimates_s, self.seconds]))
+
+
+class Rig:
+    def __init__(self, firstlight: Firstlight, tables: Tables, scratch: Path):
+        self.firstlight, self.tables, self.scratch = firstlight, tables, scratch
+        self._oracle, self._oracle_turn = Oracle(tables), threading.Lock()
+        (extent,) = self._oracle.run("SELECT count(*), min(scan_time), max(scan_time) FROM scans").rows
+        self.rows, self._first, self._last = extent.values()
+
+    @staticmethod
+    def chunks(rows: float) -> float:
+        """About how many chunks hold `rows`."""
+        return rows / BLOCK_ROWS
+
+    def over_first(self, rows: float, sql: str) -> str:
+        """`sql` over about the first `rows` of the log. The other blocks are skipped unread."""
+        if rows >= self.rows:
+            return sql
+        end = self._first + (self._last - self._first) * (rows / self.rows)
+        return sql.replace("FROM scans", f"FROM (SELECT * FROM scans WHERE scan_time < TIMESTAMP '{end:%F %T}') AS s")
+
+    @contextmanager
+    def cluster(self, **options) -> Iterator[Cluster]:
+        with (
+            tempfile.TemporaryDirectory(dir=self.scratch) as folder,
+            running_cluster(self.firstlight, Path(folder), **options) as cluster,
+        ):
+            cluster.add_tables(self.tables)
+            yield cluster
+
+    def expect(self, *queries: str) -> None:
+        """Has DuckDB answer now, so that it does not run beside a measurement."""
+        with self._oracle_turn:
+            for sql in queries:
+                self._oracle.run(sql)
+
+    def run(self, cluster: Cluster, sql: str, meanwhile: Callable[[], None] = lambda: None, **options) -> Run:
+        """The first node coordinates. The last is the client's, so `meanwhile` may harm any other."""
+        self.expect(sql)
+        began = time.monotonic()
+        job = cluster.api.submit(sql, **options)
+        with ThreadPoolExecutor() as threads:
+            seen = threads.submit(_timed_events, cluster.nodes[-1], job, began)
+            meanwhile()
+            seconds, last = seen.result()[-1]
+        wrong = self._oracle.run(sql).difference(final([last])["rows"])
+        assert not wrong, f"{sql}: {wrong}"
+        estimates = [(at, event["coverage"]) for at, event in seen.result() if event["type"] == "estimate"]
+        coverages = [coverage for _, coverage in estimates]
+        assert all(earlier < later for earlier, later in pairwise(coverages)), "a refresh added no coverage"
+        return Run(seconds, [at for at, _ in estimates], coverages, last["stats"])
+
+
+def side_by_side(measure: Callable, cases: Iterable[tuple]) -> list:
+    """For measurements that need few cores each."""
+    cases = list(cases)
+    with ThreadPoolExecutor(len(cases)) as threads:
+        return list(threads.map(lambda case: measure(*case), cases))
+
+
+def _timed_events(node: Node, job: str, began: float) -> list[tuple[float, Event]]:
+    return [(time.monotonic() - began, event) for event in node.api.watch(job)]

@@ -1,0 +1,194 @@
+"""Memory and disk budgets, backpressure, stragglers, recovery fan-in and lost combining, on real nodes.
+
+These hold counts and outcomes. How long things take is measured by `make bench-limits`.
+"""
+
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from harness import data, endless
+from harness.cluster import Cluster, running_cluster
+from harness.events import estimates, final
+from harness.oracle import Oracle
+from harness.processes import kill, peak_memory_bytes, wait_until
+from harness.promises import assert_promises_kept
+from harness.strain import frozen, slowed, total, wait_until_freed, wait_until_mapped
+from harness.tables import Tables
+from harness.workload import TOP_CUSTOMERS
+
+MIB = 1 << 20
+WIDE_ROWS, WIDE_BLOCK_ROWS = 2_400_000, 4000
+WIDE_CHUNKS = WIDE_ROWS // WIDE_BLOCK_ROWS
+
+
+def padded(width: int) -> str:
+    """A key of its own for every row, of `width` bytes: much state from little data."""
+    return f"rpad(CAST(id AS VARCHAR), {width}, '.')"
+
+
+def many_groups(width: int) -> str:
+    inner = f"SELECT {padded(width)} AS name, sum(grams) AS grams FROM wide GROUP BY 1"
+    return f"SELECT count(*) AS names, max(length(name)) AS longest, sum(grams) AS grams FROM ({inner}) AS g"
+
+
+def top_k(width: int) -> str:
+    return f"SELECT {padded(width)} AS name, sum(grams) AS grams FROM wide GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10"
+
+
+def distinct(width: int) -> str:
+    return f"SELECT count(DISTINCT {padded(width)}) AS names FROM wide"
+
+
+def write_wide(folder: Path) -> Tables:
+    rows = data.select(
+        f"SELECT i AS id, (i % 3)::INT AS lane, floor(1e6 * unit(i, 0))::INT AS grams FROM range({WIDE_ROWS}) AS r(i)"
+    )
+    return {"wide": data.write_parquet_folder(folder, rows, WIDE_BLOCK_ROWS)}
+
+
+@pytest.fixture(scope="module")
+def tables(made_once, endless_tables) -> Tables:
+    return made_once("wide", write_wide) | endless_tables
+
+
+@pytest.fixture(scope="module")
+def oracle(tables) -> Oracle:
+    return Oracle(tables, threads=2)
+
+
+@pytest.fixture
+def start(firstlight, tables, tmp_path) -> Iterator[Callable[..., Cluster]]:
+    """Starts a cluster that the test may harm."""
+    with ExitStack() as stack:
+
+        def start(**options) -> Cluster:
+            cluster = stack.enter_context(running_cluster(firstlight, tmp_path, **{"threads": 1} | options))
+            cluster.add_tables(tables)
+            return cluster
+
+        yield start
+
+
+@pytest.mark.parametrize(
+    "queries",
+    [[many_groups(600)], [top_k(600)], [distinct(600)], [many_groups(200), top_k(200), distinct(200)]],
+    ids=["many groups", "top k", "distinct", "several jobs"],
+)
+def test_a_node_keeps_to_its_memory_with_ten_times_the_state(start, oracle, queries):
+    budget_bytes = 128 * MIB
+    assert 10 * budget_bytes < WIDE_ROWS * 600
+    cluster = start(nodes=1, threads=8, memory=budget_bytes)
+    with ThreadPoolExecutor() as clients:
+        for sql, events in zip(queries, clients.map(cluster.api.run, queries), strict=True):
+            assert_promises_kept(events, sql, oracle)
+    assert peak_memory_bytes(cluster.nodes[0].pid) <= 1.25 * budget_bytes
+    assert total(cluster.nodes, "spilled_bytes") > 0
+    wait_until_freed(cluster)
+
+
+def test_the_smallest_budgets_still_run_a_job_that_fits(start, reference, reference_oracle):
+    cluster = start(nodes=3, memory="16MiB", disk="16MiB")
+    cluster.add_tables(reference)
+    events = cluster.api.run(TOP_CUSTOMERS.sql)
+    assert_promises_kept(events, TOP_CUSTOMERS.sql, reference_oracle)
+    assert total(cluster.nodes, "spilled_bytes") > 0
+    wait_until_freed(cluster)
+
+
+@pytest.mark.parametrize("disk", ["4MiB", "8MiB"])
+def test_a_job_that_barely_fits_ends_rightly_one_way_or_the_other(start, reference, reference_oracle, disk):
+    cluster = start(nodes=3, memory="16MiB", disk=disk)
+    cluster.add_tables(reference)
+    events = cluster.api.run(TOP_CUSTOMERS.sql)
+    if events[-1]["type"] == "error":
+        assert "does not fit" in events[-1]["message"]
+    else:
+        assert_promises_kept(events, TOP_CUSTOMERS.sql, reference_oracle)
+    assert total(cluster.nodes, "evicted_runs") > 0, "the disk was never short"
+    wait_until_freed(cluster)
+
+
+@pytest.mark.parametrize("disk", ["0", "1MiB"])
+def test_state_that_cannot_fit_fails_with_the_cause_and_harms_no_other_job(start, oracle, disk):
+    cluster = start(nodes=3, memory="16MiB", disk=disk)
+    error = cluster.api.run(many_groups(100))[-1]
+    assert error["type"] == "error"
+    assert "does not fit" in error["message"]
+    assert "--disk" in error["message"]
+    wait_until_freed(cluster)
+    assert final(cluster.api.run(endless.QUICK_SQL))["row_count"] == len(endless.LANES)
+
+
+def test_a_cancel_frees_state_and_spills(start):
+    cluster = start(nodes=2, memory="32MiB")
+    sql = endless.SQL.replace("GROUP BY lane ORDER BY lane", f"GROUP BY lane, {padded(2000)} ORDER BY n LIMIT 1")
+    job = cluster.api.submit(sql)
+    wait_until(lambda: all(total([node], "spilled_bytes") for node in cluster.nodes), "every node has spilled")
+    cluster.api.cancel(job)
+    assert list(cluster.api.watch(job))[-1]["type"] == "stopped"
+    wait_until_freed(cluster)
+
+
+@pytest.mark.parametrize("strain", [frozen, lambda nodes: slowed(nodes, 100)], ids=["frozen", "slowed"])
+def test_jobs_finish_while_a_node_that_maps_and_reduces_is_held_back(start, oracle, strain):
+    cluster, sql = start(nodes=5, memory="256MiB"), many_groups(1000)
+    other_sql, other_chunks = f"SELECT sum(grams) AS grams FROM wide WHERE id < {10 * WIDE_BLOCK_ROWS}", 10
+    victim = cluster.nodes[1]
+    job = cluster.api.submit(sql, reducers=5)
+    wait_until_mapped([victim], 1)
+    with strain([victim]):
+        other, events = cluster.api.run(other_sql), list(cluster.api.watch(job))
+    assert_promises_kept(other, other_sql, oracle)
+    assert_promises_kept(events, sql, oracle)
+    assert final(events)["stats"]["partitions_rebuilt"] >= 1, "the reducer was not moved"
+    elsewhere = total([node for node in cluster.nodes if node is not victim], "chunks_mapped") - other_chunks
+    assert elsewhere > 0.9 * WIDE_CHUNKS, "not even half of its chunks ran elsewhere"
+    wait_until_freed(cluster)
+
+
+def test_a_job_is_not_left_with_a_slow_node_that_coordinates_and_reduces_it(start, oracle):
+    cluster = start(nodes=4, memory="256MiB")
+    job = cluster.api.submit(endless.QUICK_SQL)
+    with slowed([cluster.nodes[0]], 100):
+        events = list(cluster.nodes[-1].api.watch(job))
+    assert_promises_kept(events, endless.QUICK_SQL, oracle)
+    assert total([cluster.nodes[0]], "chunks_mapped") < total([cluster.nodes[1]], "chunks_mapped")
+
+
+def test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping(start, oracle):
+    nodes, reducers, chunks = 8, 200, 8000
+    cluster = start(nodes=nodes, memory="256MiB")
+    # Work enough that the last fifth of it outlasts many looks at the metrics.
+    plain = "SELECT id % 50000 AS k, count(*) AS n FROM endless {} GROUP BY k ORDER BY n DESC, k LIMIT 10"
+    toil = "WHERE levenshtein(repeat(CAST(id AS VARCHAR), 16), repeat(lane, 16)) >= 0"
+    job = cluster.api.submit(plain.format(toil), maps=6000, reducers=reducers)
+    wait_until_mapped(cluster.nodes, 0.8 * chunks)
+    lost_chunks = total([cluster.nodes[1]], "chunks_mapped")
+    kill(cluster.nodes[1].pid)
+    events = list(cluster.api.watch(job))
+    assert_promises_kept(events, plain.format(""), oracle)
+
+    stats = final(events)["stats"]
+    assert stats["partitions_rebuilt"] == reducers / nodes
+    assert stats["recovery_fetches"] <= stats["partitions_rebuilt"] * nodes
+    assert stats["chunks_rerun"] <= lost_chunks + chunks / 50, "more was mapped again than the dead node had"
+
+
+def test_early_answers_shuffle_little_more_than_a_blocking_run(start, made_once):
+    def write(folder: Path) -> Tables:
+        rows = data.select("SELECT floor(100000 * unit(i, 0) ** 2)::INT AS customer FROM range(24000000) AS r(i)")
+        return {"visits": data.write_parquet_folder(folder, rows, block_rows=40_000)}
+
+    cluster = start(nodes=4, memory="512MiB")
+    cluster.add_tables(made_once("visits", write))
+    sql = "SELECT customer, count(*) AS n FROM visits GROUP BY customer ORDER BY n DESC, customer LIMIT 100"
+    blocking, early = cluster.api.run(sql, maps=60, blocking=True), cluster.api.run(sql, maps=60)
+    coverages = [estimate["coverage"] for estimate in estimates(early)]
+    assert coverages
+    assert coverages == sorted(set(coverages))
+    assert final(early)["rows"] == final(blocking)["rows"]
+    assert final(early)["stats"]["shuffle_bytes"] <= 1.25 * final(blocking)["stats"]["shuffle_bytes"]
