@@ -17,6 +17,8 @@ pub struct Output<'a> {
     pub name: &'a str,
     /// The calls that it uses, by their place in the aggregation, each once.
     pub calls: Vec<usize>,
+    /// Whether the estimate is rough while this column is. Of a top-k answer, only what it is ranked by decides that.
+    pub is_decisive: bool,
     /// From the aggregation's result (the keys, then every call's value) to this column. It must work row by row.
     #[expect(clippy::type_complexity, reason = "an alias would only hide the signature")]
     pub evaluate: Box<dyn Fn(&[ArrayRef]) -> Result<ArrayRef> + 'a>,
@@ -88,7 +90,7 @@ impl Sample<'_> {
         let mut columns = Vec::with_capacity(outputs.len());
         for output in outputs {
             let cells = shown.cells(output, luck)?;
-            grades.iter_mut().zip(&cells).for_each(|(grade, cell)| grade.add(output.name, cell, self.until_error));
+            grades.iter_mut().zip(&cells).for_each(|(grade, cell)| grade.add(output, cell, self.until_error));
             columns.push(ColumnIntervals {
                 low: cells.iter().map(|cell| Some(cell.ok()?.low)).collect(),
                 high: cells.iter().map(|cell| Some(cell.ok()?.high)).collect(),

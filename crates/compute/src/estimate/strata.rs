@@ -201,7 +201,10 @@ fn is_telling(clue: &Clue, needed: &[BlockId]) -> Result<bool> {
     };
     let within = (&differs(&blocks, 0.5)? | &differs(&blocks, 1.0)?).count_set_bits();
     let between = differs(&others, 1.0)?.count_set_bits();
-    Ok(between >= TRIAL_BLOCKS / 16 && 2 * within < between)
+    // A span of time tells only its two edge blocks from the rest, but unless it does they look like wild outliers.
+    let mostly_passes = start.as_boolean_opt().is_some_and(|passes| 2 * passes.true_count() > TRIAL_BLOCKS);
+    let marks_edges = clue.is_time() && 4 * within <= TRIAL_BLOCKS && (mostly_passes || clue.role != Role::Filter);
+    Ok(marks_edges || between >= TRIAL_BLOCKS / 16 && 2 * within < between)
 }
 
 /// Shares out a block that straddles strata, in proportion to its probes.

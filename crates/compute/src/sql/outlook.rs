@@ -125,12 +125,15 @@ impl Outlook {
         if self.estimated.is_empty() {
             return Ok(Default::default());
         }
+        let ranks = |column: &Estimated| column.calls.iter().any(|call| self.ranked_by.contains(call));
+        let shows_rank = self.limited && self.estimated.iter().any(ranks);
         let outputs = self.estimated.iter().map(|column| {
             let formula = Expression::compile(&column.formula, &column.base)?;
             let evaluate = move |group: &[ArrayRef]| {
                 Ok(formula.evaluate(&Rows::new(group.to_vec(), group[0].len())).map_err(Error::from)?)
             };
-            Ok(Output { name: &column.name, calls: column.calls.clone(), evaluate: Box::new(evaluate) })
+            let is_decisive = !shows_rank || ranks(column);
+            Ok(Output { name: &column.name, calls: column.calls.clone(), is_decisive, evaluate: Box::new(evaluate) })
         });
         let intervals = sample.intervals(aggregation, page, &outputs.collect::<Result<Vec<_>>>()?, selection)?;
         let reasons = intervals.columns.iter().map(|column| column.reason).collect();

@@ -182,7 +182,12 @@ impl Table {
 
 /// A column that is just one call.
 pub fn plain(name: &'static str, call: usize) -> Output<'static> {
-    Output { name, calls: vec![call], evaluate: Box::new(move |columns| Ok(columns[KEYS + call].clone())) }
+    Output {
+        is_decisive: true,
+        name,
+        calls: vec![call],
+        evaluate: Box::new(move |columns| Ok(columns[KEYS + call].clone())),
+    }
 }
 
 /// A column that is a function of some calls.
@@ -192,7 +197,7 @@ pub fn formula(name: &'static str, calls: &[usize], of: fn(&[f64]) -> f64) -> Ou
         let inputs: Vec<Vec<f64>> = used.iter().map(|call| numbers(&columns[KEYS + call])).collect();
         Ok(floats((0..columns[0].len()).map(|row| of(&inputs.iter().map(|input| input[row]).collect::<Vec<_>>()))))
     };
-    Output { name, calls: calls.to_vec(), evaluate: Box::new(evaluate) }
+    Output { is_decisive: true, name, calls: calls.to_vec(), evaluate: Box::new(evaluate) }
 }
 
 fn numbers(array: &ArrayRef) -> Vec<f64> {
