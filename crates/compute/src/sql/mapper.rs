@@ -6,14 +6,15 @@ use firstlight_model::{BlockId, Chunk, Plan};
 use firstlight_storage::tables::Table;
 
 use super::error::Result;
-use super::operators::{Grouping, Pipeline, Rows, Sink};
+use super::operators::{Grouping, Pipeline, Sink};
 use super::shape::Shape;
 use super::shortlist::Shortlist;
+use super::sieve::Sieve;
 use crate::Mapped;
 
 pub(super) struct Mapper {
     table: Arc<Table>,
-    columns: Vec<usize>,
+    sieve: Sieve,
     pipeline: Pipeline,
     /// When rows go to the reducers as they are, a `LIMIT` applies to each chunk too.
     limit: Option<Shortlist>,
@@ -29,10 +30,12 @@ impl Mapper {
                 (Grouping::of_rows(shape.mapped_schema())?, Some(Shortlist::new(shape)?).filter(Shortlist::is_limited))
             }
         };
+        let live = grouping.inputs(shape.mapped_schema().fields().len());
+        let pipeline = Pipeline::feeding(Sieve::operators_after(&shape.route), live)?;
         Ok(Mapper {
             table: shape.route.table.clone(),
-            columns: shape.route.columns.clone(),
-            pipeline: Pipeline::feeding(shape.route.row_wise(), grouping.inputs(shape.mapped_schema().fields().len()))?,
+            sieve: Sieve::new(&shape.route, &pipeline.inputs)?,
+            pipeline,
             limit,
             grouping,
             observed_ranks: plan.observed_ranks,
@@ -48,16 +51,17 @@ impl Mapper {
 
     /// Gives `sink` the rows of a block that are to be grouped. Says how many bad records were skipped.
     pub(super) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
-        let block = self.table.read(block, &self.columns)?;
-        let mut batches = block.batches.into_iter().map(Rows::from);
+        let mesh = self.sieve.mesh_for(block);
+        let mut batches = self.table.batches(block, &mesh.columns)?;
+        let mut run = |sink: Sink<'_>| batches.try_for_each(|batch| self.pipeline.run(mesh.sift(batch?)?, sink));
         match &self.limit {
-            None => batches.try_for_each(|rows| self.pipeline.run(rows, sink))?,
+            None => run(sink)?,
             Some(shortlist) => {
                 let mut best = shortlist.start(true);
-                batches.try_for_each(|rows| self.pipeline.run(rows, &mut |rows| best.offer(rows, Ok)))?;
+                run(&mut |rows| best.offer(rows, Ok))?;
                 best.into_rows()?.map_or(Ok(()), sink)?;
             }
         }
-        Ok(block.skipped_records)
+        Ok(batches.skipped_records())
     }
 }

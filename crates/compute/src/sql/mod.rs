@@ -26,6 +26,7 @@ mod reducer;
 mod route;
 mod shape;
 mod shortlist;
+mod sieve;
 mod sizing;
 #[cfg(test)]
 mod tests;

@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, BooleanArray};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, DFSchemaRef, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator as Op, binary_expr};
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use firstlight_model::BlockId;
 use firstlight_storage::tables::{ColumnStatistics, Table};
@@ -81,6 +81,23 @@ impl Route {
             needed.retain(|&block| possible[block as usize]);
         }
         needed
+    }
+
+    /// By block, whether statistics prove that every row meets `condition`, if that compares a column with a constant.
+    ///
+    /// No row can fail it then, and none is NULL. Floats are left out, because NaN is beyond their bounds.
+    pub(super) fn surely_meets(&self, condition: &Expr) -> Option<Vec<bool>> {
+        let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
+        let (Expr::Column(column), Expr::Literal(value, _)) = (&**left, &**right) else { return None };
+        if !matches!(op, Op::Lt | Op::LtEq | Op::Gt | Op::GtEq | Op::Eq)
+            || value.is_null()
+            || value.data_type().is_floating()
+        {
+            return None;
+        }
+        let may_fail = self.may_meet(&binary_expr((**left).clone(), op.negate()?, (**right).clone())).ok()?;
+        let null_counts = &self.statistics(column)?.null_counts;
+        Some(may_fail.into_iter().zip(null_counts).map(|(may_fail, nulls)| !may_fail && nulls == Some(0)).collect())
     }
 
     fn may_meet(&self, condition: &Expr) -> datafusion::common::Result<Vec<bool>> {

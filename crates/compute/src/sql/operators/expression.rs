@@ -49,7 +49,7 @@ impl Expression {
     }
 
     /// Marks the columns that it reads.
-    pub(super) fn mark_inputs(&self, live: &mut [bool]) {
+    pub(in crate::sql) fn mark_inputs(&self, live: &mut [bool]) {
         collect_columns(&self.0).iter().for_each(|column| live[column.index()] = true);
     }
 
@@ -62,7 +62,7 @@ impl Expression {
     }
 
     /// The value of a condition for each row.
-    pub(super) fn test(&self, rows: &Rows) -> Result<BooleanArray> {
+    pub(in crate::sql) fn test(&self, rows: &Rows) -> Result<BooleanArray> {
         let value = self.evaluate(rows)?;
         match value.data_type() {
             DataType::Null => Ok(BooleanArray::new_null(rows.count)),

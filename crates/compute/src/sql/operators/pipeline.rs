@@ -13,6 +13,8 @@ use crate::sql::error::Result;
 
 pub(in crate::sql) struct Pipeline {
     steps: Vec<Step>,
+    /// The columns of its input that it, or whatever it feeds, reads.
+    pub inputs: Vec<bool>,
 }
 
 enum Step {
@@ -58,7 +60,7 @@ impl Pipeline {
             }
         }
         steps.reverse();
-        Ok(Pipeline { steps })
+        Ok(Pipeline { steps, inputs: live })
     }
 
     /// Gives `sink` what becomes of `rows`, in any number of batches, none of them empty.

@@ -44,7 +44,7 @@ impl Rows {
     }
 
     /// Drops the columns that are not `live`.
-    pub(super) fn keep(mut self, live: &[bool]) -> Rows {
+    pub(in crate::sql) fn keep(mut self, live: &[bool]) -> Rows {
         for (column, _) in self.columns.iter_mut().zip(live).filter(|(_, live)| !**live) {
             *column = Arc::new(NullArray::new(self.count));
         }
@@ -52,7 +52,7 @@ impl Rows {
     }
 
     /// The rows for which `mask` is true.
-    pub(super) fn filter(&self, mask: &BooleanArray) -> Result<Rows> {
+    pub(in crate::sql) fn filter(&self, mask: &BooleanArray) -> Result<Rows> {
         let predicate = FilterBuilder::new(mask).optimize().build();
         self.rebuild(predicate.count(), |column| predicate.filter(column))
     }
