@@ -10,7 +10,7 @@ use firstlight_model::api::{TableDefinition, TableSummary};
 use firstlight_model::{Failure, PinnedTable, TableVersion};
 use firstlight_storage::meta::{MetaStore, Put};
 use firstlight_storage::shared::SharedStore;
-use firstlight_storage::tables::Table;
+use firstlight_storage::tables::{DecodedColumns, Table};
 use futures::future::try_join_all;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -31,11 +31,22 @@ pub(crate) struct Catalog {
     meta: MetaStore,
     store: SharedStore,
     indexes: Cache<TableVersion, Arc<Table>>,
+    decoded: Arc<DecodedColumns>,
 }
 
 impl Catalog {
-    pub(crate) fn new(meta: MetaStore, store: SharedStore) -> Catalog {
-        Catalog { meta, store, indexes: Cache::new(CACHED_INDEXES) }
+    pub(crate) fn new(meta: MetaStore, store: SharedStore, decoded_bytes: u64) -> Catalog {
+        Catalog {
+            meta,
+            store,
+            indexes: Cache::new(CACHED_INDEXES),
+            decoded: Arc::new(DecodedColumns::new(decoded_bytes)),
+        }
+    }
+
+    /// How much of tables' data is held decoded.
+    pub(crate) fn decoded_bytes(&self) -> u64 {
+        self.decoded.bytes()
     }
 
     /// Indexes a table's files as they are now, in place of any table of that name. Running jobs keep their version.
@@ -48,7 +59,7 @@ impl Catalog {
         let table = off_the_runtime(move || Table::index(&definition)).await?;
         let entry = Entry { version: table.version(), summary: table.summary(&name) };
         self.store.put(&index_key(entry.version), table.to_bytes()).await?;
-        self.indexes.insert(entry.version, Arc::new(table));
+        self.indexes.insert(entry.version, Arc::new(table.sharing(self.decoded.clone())));
 
         let key = format!("{PREFIX}{name}");
         loop {
@@ -90,7 +101,7 @@ impl Catalog {
                 "the index of table {name} is gone from the store; run `firstlight table add` again"
             ))
         })?;
-        off_the_runtime(move || Table::from_bytes(&bytes).map(Arc::new)).await
+        Ok(Arc::new(off_the_runtime(move || Table::from_bytes(&bytes)).await?.sharing(self.decoded.clone())))
     }
 }
 

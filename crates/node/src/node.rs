@@ -78,9 +78,9 @@ impl Node {
 
         let context = Arc::new(Context {
             id,
-            name: settings.name,
+            name: settings.name.clone(),
             membership,
-            catalog: Catalog::new(meta.clone(), store.clone()),
+            catalog: Catalog::new(meta.clone(), store.clone(), settings.decoded_bytes()),
             records: Records::open(meta, store).await?,
             exchange,
             pool: Pool::start(limits.threads).context("cannot start the compute threads")?,

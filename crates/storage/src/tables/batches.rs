@@ -9,9 +9,9 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use arrow::error::ArrowError;
 use firstlight_model::{BlockId, Failure};
 
+use super::decoded::{Column, DecodedColumns, Key, Lookup};
 use super::files::OpenFile;
-use super::index::Index;
-use super::{Format, parquet, partitions, text};
+use super::{Format, Table, parquet, partitions, text};
 
 /// The rows in every batch of a block but its last. A batch of text also ends early once it is 64 MiB long.
 pub const BATCH_ROWS: usize = 8192;
@@ -35,10 +35,21 @@ pub struct Batches {
     file: OpenFile,
     decoder: Box<dyn Decoder>,
     columns: Vec<(FieldRef, Source)>,
+    /// The cache, and the columns that it is to be given.
+    to_keep: Option<(Arc<DecodedColumns>, Vec<Keeping>)>,
+    batches_read: usize,
     has_ended: bool,
 }
 
+struct Keeping {
+    key: Key,
+    place: usize,
+    batches: Vec<ArrayRef>,
+}
+
 enum Source {
+    /// As an earlier read decoded it.
+    Held(Column),
     /// At this position.
     Decoded(usize),
     /// A whole batch of one value.
@@ -46,28 +57,39 @@ enum Source {
 }
 
 impl Batches {
-    pub(super) fn open(index: &Index, block: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
-        let layout = &index.layout;
-        let block = layout.blocks[block as usize];
+    pub(super) fn open(table: &Table, id: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
+        let (index, layout) = (&table.index, &table.index.layout);
+        let block = layout.blocks[id as usize];
         let entry = &layout.files[block.file as usize];
         let file = layout.folder.open(entry)?;
-        let fields: Vec<FieldRef> = columns.iter().map(|&column| index.schema.fields()[column].clone()).collect();
+        let key = |column: usize| (table.version, id, column);
+        let look_up = |column| table.decoded.as_ref().map_or(Lookup::New, |decoded| decoded.look_up(key(column)));
+        let wanted: Vec<_> =
+            columns.iter().map(|&column| (index.schema.fields()[column].clone(), look_up(column))).collect();
+
+        let to_decode = wanted.iter().filter(|(_, lookup)| !matches!(lookup, Lookup::Held(_)));
         let decoder = match layout.format {
-            Format::Parquet => parquet::open(&file, block, &fields)?,
+            Format::Parquet => parquet::open(&file, block, &Vec::from_iter(to_decode.map(|(field, _)| field.clone())))?,
             Format::Csv | Format::JsonLines => text::open(&file, index, block, columns)?,
         };
-        let mut columns = Vec::new();
-        for field in fields {
-            let source = match decoder.position(field.name()) {
-                Some(position) => Source::Decoded(position),
-                None => {
+        let (mut sources, mut keeping) = (Vec::new(), Vec::new());
+        for (place, (field, lookup)) in wanted.into_iter().enumerate() {
+            let source = match (lookup, decoder.position(field.name())) {
+                (Lookup::Held(column), _) => Source::Held(column),
+                (Lookup::Wanted, Some(position)) => {
+                    keeping.push(Keeping { key: key(columns[place]), place, batches: Vec::new() });
+                    Source::Decoded(position)
+                }
+                (Lookup::New, Some(position)) => Source::Decoded(position),
+                (_, None) => {
                     let value = partitions::constant(&entry.path, &field)?;
                     Source::Constant(repeat(value).map_err(|error| file.failure(error))?)
                 }
             };
-            columns.push((field, source));
+            sources.push((field, source));
         }
-        Ok(Batches { file, decoder, columns, has_ended: false })
+        let to_keep = table.decoded.clone().map(|decoded| (decoded, keeping));
+        Ok(Batches { file, decoder, columns: sources, to_keep, batches_read: 0, has_ended: false })
     }
 
     /// How many bad records have been left out so far.
@@ -77,11 +99,16 @@ impl Batches {
 
     fn next_batch(&mut self) -> Result<Option<RecordBatch>, Failure> {
         let Some((rows, decoded)) = self.decoder.next_rows()? else {
-            return self.file.check_unchanged().map(|()| None);
+            self.file.check_unchanged()?;
+            if let Some((cache, keeping)) = self.to_keep.take() {
+                keeping.into_iter().for_each(|column| cache.keep(column.key, column.batches));
+            }
+            return Ok(None);
         };
         let (mut fields, mut arrays) = (Vec::new(), Vec::new());
         for (field, source) in &self.columns {
             let array = match source {
+                Source::Held(column) => column[self.batches_read].clone(),
                 Source::Decoded(position) => self.conform(&decoded[*position], field)?,
                 Source::Constant(values) => values.slice(0, rows),
             };
@@ -91,6 +118,10 @@ impl Batches {
                 Arc::new(Field::new(field.name(), array.data_type().clone(), true))
             });
             arrays.push(array);
+        }
+        self.batches_read += 1;
+        for column in self.to_keep.iter_mut().flat_map(|(_, keeping)| keeping) {
+            column.batches.push(arrays[column.place].clone());
         }
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         let batch = RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), arrays, &options);

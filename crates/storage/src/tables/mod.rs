@@ -9,6 +9,7 @@
 
 mod batches;
 mod build;
+mod decoded;
 mod files;
 mod index;
 mod names;
@@ -21,6 +22,7 @@ mod text;
 mod types;
 
 use std::fmt;
+use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt64Array};
 use arrow::datatypes::SchemaRef;
@@ -31,6 +33,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::batches::{BATCH_ROWS, Batches};
 use self::build::BlockSizes;
+pub use self::decoded::DecodedColumns;
 use self::index::Index;
 pub use self::names::Format;
 pub use self::statistics::ColumnStatistics;
@@ -44,6 +47,7 @@ pub struct Table {
     encoded: Bytes,
     version: TableVersion,
     row_counts: UInt64Array,
+    decoded: Option<Arc<DecodedColumns>>,
 }
 
 /// All that a block holds.
@@ -81,7 +85,19 @@ impl Table {
             Format::Parquet => index.layout.blocks.iter().map(|block| block.weight).collect(),
             Format::Csv | Format::JsonLines => UInt64Array::new_null(index.layout.blocks.len()),
         };
-        Ok(Table { index, encoded: Bytes::copy_from_slice(bytes), version: TableVersion(xxh3_128(bytes)), row_counts })
+        Ok(Table {
+            index,
+            encoded: Bytes::copy_from_slice(bytes),
+            version: TableVersion(xxh3_128(bytes)),
+            row_counts,
+            decoded: None,
+        })
+    }
+
+    /// The same table, sharing what it decodes through `decoded`.
+    pub fn sharing(self, decoded: Arc<DecodedColumns>) -> Table {
+        // Text has to be parsed whole to find its bad records, whichever columns are wanted.
+        Table { decoded: (self.format() == Format::Parquet).then_some(decoded), ..self }
     }
 
     /// The digest of [`Table::to_bytes`]. Indexing unchanged files again gives the same version.
@@ -158,7 +174,7 @@ impl Table {
     /// has its type in [`Table::schema`]. Batches of a block share their dictionary's values where the file does.
     /// The key under a null is not a valid code. With no columns, the batches carry only their row counts.
     pub fn batches(&self, block: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
-        Batches::open(&self.index, block, columns)
+        Batches::open(self, block, columns)
     }
 
     /// Collects [`Table::batches`]. Prefer that where a block may be large: a compressed text file is one block.
