@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use firstlight_model::{Failure, NodeId};
+use firstlight_model::{Failure, JobId, NodeId};
 use firstlight_protocol::{Ending, Floor, Ledger};
+use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::coordinating::{Subscription, error_line, recovery_line, started_line};
 use crate::exchange::Call;
@@ -24,6 +25,9 @@ use crate::wire::{News, Request, decode, encode};
 const DOUBT: Duration = Duration::from_millis(1500);
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+/// A node that has been unable to reach a coordinator for longer than a lease lasts is itself the one that is cut off.
+const UNREACHED_MAX: Duration = Duration::from_secs(4);
 
 /// Where a stream begins.
 pub(crate) enum Start {
@@ -61,6 +65,21 @@ pub(crate) async fn current_ledger(context: &Context, job: &Job) -> Result<Ledge
     Err(Failure::Transient(format!("job {} is waiting for a coordinator; try again", job.id)))
 }
 
+/// Relays a coordinator's news to a node that cannot reach it.
+pub(crate) async fn pass_on(context: Arc<Context>, job: JobId, coordinator: NodeId, mut follower: Call) {
+    let mut source = context.exchange.call(coordinator, job, encode(&Request::Follow));
+    loop {
+        let news = tokio::select! {
+            news = source.recv() => news,
+            () = follower.closed() => return,
+        };
+        let Ok(Some(news)) = news else { return };
+        if follower.send(news).await.is_err() {
+            return;
+        }
+    }
+}
+
 struct Follower {
     context: Arc<Context>,
     job: Arc<Job>,
@@ -91,7 +110,8 @@ impl Follower {
                 *ledger
             }
         };
-        let mut lost_epoch = None;
+        // The epoch whose coordinator has been lost, and when it was last heard.
+        let mut lost: Option<(u32, Instant)> = None;
         loop {
             if ledger.ending.is_some() {
                 output::settle(&self.job.plan, &ledger).await?;
@@ -101,19 +121,41 @@ impl Follower {
                 Some(_) => return persistently(|| self.context.records.result(self.job.id, ledger.epoch)).await,
                 None => {}
             }
-            let call = self.context.exchange.call(ledger.coordinator, self.job.id, encode(&Request::Follow));
-            if let Some(last_line) = self.relay(Feed::From(call), ledger.epoch).await {
+            let (epoch, floor) = (ledger.epoch, self.floor);
+            let call = self.call(ledger.coordinator, lost.is_some_and(|(lost_epoch, _)| lost_epoch == epoch));
+            if let Some(last_line) = self.relay(Feed::From(call), epoch).await {
                 return Ok(last_line);
             }
-            let epoch = ledger.epoch;
             ledger = self.ledger().await?;
-            if ledger.ending.is_none() && ledger.epoch == epoch {
-                if lost_epoch.replace(epoch) != Some(epoch) {
+            if ledger.ending.is_some() || ledger.epoch != epoch {
+                continue;
+            }
+            match lost.filter(|&(lost_epoch, _)| lost_epoch == epoch && self.floor == floor) {
+                None => {
+                    lost = Some((epoch, Instant::now()));
                     self.send(recovery_line(true)).await;
                 }
-                sleep(RECONNECT_PAUSE).await;
+                Some((_, since))
+                    if since.elapsed() > UNREACHED_MAX
+                        && self.context.membership.is_alive(ledger.coordinator).await? =>
+                {
+                    return Err(Failure::Transient(format!("cannot reach node {}", ledger.coordinator)));
+                }
+                Some(_) => sleep(RECONNECT_PAUSE).await,
             }
         }
+    }
+
+    /// Asks for the coordinator's news. Once that has failed, it asks through any member, in case only a link is down.
+    fn call(&self, coordinator: NodeId, has_failed: bool) -> Call {
+        let members = self.context.membership.members().ids();
+        let others: Vec<NodeId> =
+            members.into_iter().filter(|&node| has_failed && node != coordinator && node != self.context.id).collect();
+        let (to, request) = match others.choose(&mut rand::rng()) {
+            Some(&other) => (other, Request::FollowFor(coordinator)),
+            None => (coordinator, Request::Follow),
+        };
+        self.context.exchange.call(to, self.job.id, encode(&request))
     }
 
     async fn introduce(&self, coordinator: NodeId) -> Result<(), Failure> {

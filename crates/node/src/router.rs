@@ -11,7 +11,7 @@ use crate::coordinating::{self, Input};
 use crate::exchange::Incoming;
 use crate::node::Context;
 use crate::wire::{Message, Request, decode};
-use crate::working;
+use crate::{follow, working};
 
 pub(crate) async fn route(context: Arc<Context>, mut incoming: mpsc::Receiver<Incoming>) {
     while let Some(arrival) = incoming.recv().await {
@@ -37,6 +37,7 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
         Request::Yield { home, seq } => {
             context.spawn(coordinating::receive_yield(context.clone(), job, home, seq, call))
         }
+        Request::FollowFor(coordinator) => context.spawn(follow::pass_on(context.clone(), job, coordinator, call)),
         Request::Follow => context.spawn(coordinating::serve_follower(context.clone(), job, call)),
     }
     Ok(())

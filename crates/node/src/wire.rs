@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use firstlight_model::{Failure, JobId, Label, Partition, Plan};
+use firstlight_model::{Failure, JobId, Label, NodeId, Partition, Plan};
 use firstlight_protocol::{Home, Orders, Pull, Report, ShiftId, Slice};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,8 @@ pub(crate) enum Request {
     Pull(Pull),
     /// The replies are the job's [`News`], from the latest estimate on.
     Follow,
+    /// The same, passed on from a coordinator that the caller cannot reach.
+    FollowFor(NodeId),
 }
 
 pub(crate) const ACKNOWLEDGEMENT: Bytes = Bytes::from_static(b"held");

@@ -1,7 +1,7 @@
 //! Rule 6: no client is given an answer older than one that it may have seen.
 
 /// The oldest cut that one stream of events may still show.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Floor {
     least_seq: u64,
 }
