@@ -211,20 +211,29 @@ impl World {
         let delay = self.dice.about(self.scenario.reduce_time);
         self.on(id, delay, move |world| {
             if life.upgrade().is_some() {
-                world.coordinating(id).answer = (answer.commit.complete || !world.scenario.blocking).then_some(answer);
+                if verdict != Ok(Verdict::Barren) {
+                    world.coordinating(id).answer = Some(answer);
+                }
                 world.tell_coordinator(id, |coordinator, now| coordinator.on_finished(now, verdict));
             }
         });
+    }
+
+    /// As when a partial count is a divisor, some cuts of some jobs have none.
+    fn has_no_answer(&self, commit: &Commit) -> bool {
+        !commit.complete && (self.scenario.blocking || self.scenario.poison.is_some() && commit.seq.is_multiple_of(2))
     }
 
     fn verdict_on(&mut self, answer: &Answer) -> Result<Verdict, Failure> {
         let percent = self.percent_of(&answer.commit);
         if self.scenario.poison == Some(Poison::Finishing) && answer.commit.complete {
             Err(Failure::Permanent(POISONED.to_owned()))
+        } else if self.has_no_answer(&answer.commit) {
+            Ok(Verdict::Barren)
         } else if self.scenario.sufficient_percent.is_some_and(|enough| percent >= enough) {
             self.judge.may_stop = true;
             Ok(Verdict::Sufficient)
-        } else if self.scenario.blocking || percent >= self.scenario.settled_percent {
+        } else if percent >= self.scenario.settled_percent {
             Ok(Verdict::Settled)
         } else {
             Ok(Verdict::Rough)

@@ -53,7 +53,7 @@ struct Made {
 }
 
 impl Made {
-    const NOTHING: Made = Made { answer: None, parts: Vec::new(), verdict: Verdict::Settled };
+    const NOTHING: Made = Made { answer: None, parts: Vec::new(), verdict: Verdict::Barren };
 }
 
 pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Ledger>>) {
@@ -207,7 +207,7 @@ async fn finish(context: Arc<Context>, job: Arc<Job>, commit: Commit, yields: Ve
     let mut finished = match context.pool.run(Lane::Quick, async move { program.finish(&yields, &reach) }).await {
         Err(Failure::Permanent(why)) if !commit.complete => {
             tracing::info!(job = %job.id, why, "this cut has no answer");
-            return Ok(Made { verdict: Verdict::Barren, ..Made::NOTHING });
+            return Ok(Made::NOTHING);
         }
         outcome => outcome?,
     };

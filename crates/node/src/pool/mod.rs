@@ -15,7 +15,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use async_task::Runnable;
-use firstlight_model::{Failure, JobId};
+use firstlight_model::{Failure, JobId, Plan};
 use futures::FutureExt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
@@ -95,9 +95,9 @@ impl Pool {
         outcome.await.unwrap_or_else(|panic| Err(crashed(&*panic)))
     }
 
-    pub(crate) fn enrol(&self, job: JobId, user: String, backlog: Arc<dyn Backlog>) {
+    pub(crate) fn enrol(&self, job: JobId, plan: &Plan, backlog: Arc<dyn Backlog>) {
         let mut state = self.0.state.lock();
-        state.turns.enrol(job, user);
+        state.turns.enrol(job, plan.user.clone(), plan.submitted);
         state.backlogs.insert(job, backlog);
     }
 

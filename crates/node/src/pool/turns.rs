@@ -1,8 +1,9 @@
 //! Whose turn it is. This is the whole of the node's scheduling policy, with no threads in it.
 //!
 //! 1. Quick errands, in order: they stand between finished work and an analyst.
-//! 2. The foreground: jobs with no good estimate yet, the one that has had the least time first. A new query therefore
-//!    starts within one chunk, however busy the node is, and a query that is hard to estimate delays only its like.
+//! 2. The foreground: jobs with no good estimate yet, by the round that they are in and then by age. A new query
+//!    therefore starts within one chunk, however busy the node is, and one that is hard to estimate delays only its
+//!    like. Every node sees the same order, so they finish a job's round together without a word between them.
 //! 3. The background: every other job, in equal shares. It always gets a small part of the time, so nothing starves.
 //!
 //! A job spends its turn on its own errands before it maps any more, since they turn what is mapped into an answer.
@@ -12,6 +13,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use chrono::{DateTime, Utc};
 use firstlight_model::JobId;
 use firstlight_protocol::Urgency;
 
@@ -24,8 +26,11 @@ const INSTALMENT: Duration = Duration::from_millis(5);
 /// A job that is still rough after this much of every thread's time will not be quick, and goes to the background.
 const FOREGROUND_ALLOWANCE: Duration = Duration::from_secs(1);
 
-/// Reruns stand in the foreground as if they had had this much of every thread's time: behind new queries only.
-const RERUN_HANDICAP: Duration = Duration::from_millis(50);
+/// A job whose chunks are costly counts as a round further on for each of these that it has had of every thread's time.
+const ROUND_ALLOWANCE: Duration = Duration::from_millis(50);
+
+/// Reruns stand in the foreground as if in this round: behind new queries only.
+const RERUN_ROUND: u32 = 8;
 
 /// Which queue an errand joins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +49,7 @@ pub(crate) struct Demand {
 }
 
 impl Demand {
-    pub(crate) const NOTHING_YET: Demand = Demand { urgency: Urgency::Rough, has_chunk: false };
+    pub(crate) const NOTHING_YET: Demand = Demand { urgency: Urgency::Rough { round: 0 }, has_chunk: false };
 }
 
 /// Something to run.
@@ -71,6 +76,7 @@ pub(super) struct Turns<E> {
 
 struct Standing<E> {
     user: String,
+    submitted: DateTime<Utc>,
     demand: Demand,
     errands: VecDeque<E>,
     foreground_time: Duration,
@@ -91,9 +97,10 @@ impl<E> Turns<E> {
         standing.map_or(&mut self.quick, |standing| &mut standing.errands).push_back(errand);
     }
 
-    pub(super) fn enrol(&mut self, job: JobId, user: String) {
+    pub(super) fn enrol(&mut self, job: JobId, user: String, submitted: DateTime<Utc>) {
         let (demand, errands, none) = (Demand::NOTHING_YET, VecDeque::new(), Duration::ZERO);
-        self.jobs.insert(job, Standing { user, demand, errands, foreground_time: none, background_time: none });
+        self.jobs
+            .insert(job, Standing { user, submitted, demand, errands, foreground_time: none, background_time: none });
     }
 
     /// The job's errands still run, if only to find that they are no longer wanted.
@@ -148,12 +155,16 @@ impl<E> Turns<E> {
         Some(Turn::Job { job, errand: standing.errands.pop_front(), background: true })
     }
 
-    fn foreground_place(&self, standing: &Standing<E>) -> Option<Duration> {
-        match standing.demand.urgency {
-            Urgency::Rerun => Some(RERUN_HANDICAP * self.threads),
-            Urgency::Rough => Some(standing.foreground_time).filter(|&time| time < FOREGROUND_ALLOWANCE * self.threads),
-            Urgency::Settled => None,
-        }
+    fn foreground_place(&self, standing: &Standing<E>) -> Option<(u32, DateTime<Utc>)> {
+        let time = standing.foreground_time / self.threads;
+        let round = match standing.demand.urgency {
+            Urgency::Rerun => RERUN_ROUND,
+            Urgency::Rough { round } if time < FOREGROUND_ALLOWANCE => {
+                round.max(time.div_duration_f32(ROUND_ALLOWANCE) as u32)
+            }
+            Urgency::Rough { .. } | Urgency::Settled => return None,
+        };
+        Some((round, standing.submitted))
     }
 
     fn waits_in_background(&self, standing: &Standing<E>) -> bool {
@@ -175,10 +186,12 @@ impl<E> Standing<E> {
 mod tests {
     use super::*;
 
+    const ROUGH: Urgency = Urgency::Rough { round: 0 };
+
     fn busy_with<E>(jobs: &[(&str, Urgency)]) -> Turns<E> {
         let mut turns = Turns::new(8);
         for (job, &(user, urgency)) in (0..).map(JobId).zip(jobs) {
-            turns.enrol(job, user.to_string());
+            turns.enrol(job, user.to_string(), DateTime::UNIX_EPOCH + Duration::from_secs(job.0));
             turns.set_demand(job, Demand { urgency, has_chunk: true });
         }
         turns
@@ -197,7 +210,12 @@ mod tests {
 
     #[test]
     fn rough_jobs_go_first_but_starve_nobody() {
-        assert_eq!(shares(&[("ann", Urgency::Settled), ("bob", Urgency::Rough)], 120), [20, 100]);
+        assert_eq!(shares(&[("ann", Urgency::Settled), ("bob", ROUGH)], 120), [20, 100]);
+    }
+
+    #[test]
+    fn rough_jobs_go_by_round_and_then_by_age() {
+        assert_eq!(shares(&[("ann", Urgency::Rough { round: 1 }), ("bob", ROUGH), ("cy", ROUGH)], 10), [0, 10, 0]);
     }
 
     #[test]
@@ -208,13 +226,13 @@ mod tests {
 
     #[test]
     fn a_job_that_stays_rough_loses_its_head_start() {
-        let counts = shares(&[("ann", Urgency::Settled), ("bob", Urgency::Rough)], 20_000);
+        let counts = shares(&[("ann", Urgency::Settled), ("bob", ROUGH)], 20_000);
         assert!(counts[0] > 9_000, "{counts:?}");
     }
 
     #[test]
     fn an_errand_has_its_jobs_place_and_goes_before_its_chunks() {
-        let mut turns = busy_with(&[("ann", Urgency::Settled), ("bob", Urgency::Rough)]);
+        let mut turns = busy_with(&[("ann", Urgency::Settled), ("bob", ROUGH)]);
         turns.push(Lane::Of(JobId(0)), "ann's merge");
         turns.push(Lane::Of(JobId(1)), "bob's merge");
         assert!(matches!(turns.next(), Some(Turn::Job { errand: Some("bob's merge"), .. })));

@@ -109,7 +109,7 @@ impl Working {
             job,
         });
         context.workers.0.lock().insert(working.job.id, Some(working.clone()));
-        context.pool.enrol(working.job.id, working.job.plan.user.clone(), working.clone());
+        context.pool.enrol(working.job.id, &working.job.plan, working.clone());
         working.step(|_, _| ());
         working.spawn(working.clone().keep_time());
     }
@@ -136,7 +136,7 @@ impl Working {
 
     fn demand(self: &Arc<Self>, worker: &mut Worker<Data>) -> Demand {
         let next = worker.urgency();
-        let otherwise = if worker.orders().settled { Urgency::Settled } else { Urgency::Rough };
+        let otherwise = if worker.orders().settled { Urgency::Settled } else { Demand::NOTHING_YET.urgency };
         let has_chunk = next.is_some_and(|next| self.may_map(worker, next)) || self.relay.is_waiting();
         Demand { urgency: next.unwrap_or(otherwise), has_chunk }
     }

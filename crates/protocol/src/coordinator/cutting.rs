@@ -74,8 +74,8 @@ impl Refresh {
 impl Coordinator {
     pub(super) fn extend_cut(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
         if let Some(Answered { settled }) = self.refresh.answered.take() {
-            self.changed |= settled && !self.ledger.settled;
-            self.ledger.settled |= settled;
+            // More data can also show that an estimate was not as good as it seemed.
+            self.changed |= std::mem::replace(&mut self.ledger.settled, settled) != settled;
             (self.ledger.setbacks, self.ledger.resigned) = (0, Vec::new());
         }
         let is_answered = matches!(self.answer, Answer::Made);

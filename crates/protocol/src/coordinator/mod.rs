@@ -140,7 +140,7 @@ impl Coordinator {
             answer: if unanswered { Answer::Gathering { since: now, yields: BTreeMap::new() } } else { Answer::Made },
             refresh: Refresh::new(now + terms.every),
             unshown: false,
-            can_stop: !unanswered,
+            can_stop: !unanswered || terms.blocking,
             stop_wanted: false,
             ending: None,
             last_setback: None,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use firstlight_model::{Chunk, Label};
 
 use super::parcel::Parcel;
-use super::rounds::Pace;
+use super::rounds::{Pace, round_of};
 use super::{Assignment, Output, Piece, Urgency, WorkerAction};
 use crate::message::placement;
 use crate::{Duty, Home, Offer, Orders, ParcelId, Shift, ShiftId, ShiftReport, Terms, Time};
@@ -90,7 +90,7 @@ impl<D: Clone> Mapper<D> {
         let (_, cursor) = self.foremost()?;
         Some(match (&cursor.refill, settled) {
             (Some(_), _) => Urgency::Rerun,
-            (None, false) => Urgency::Rough,
+            (None, false) => Urgency::Rough { round: round_of(self.terms.scan.len(), cursor.unstarted.front()?.rank) },
             (None, true) => Urgency::Settled,
         })
     }

@@ -160,7 +160,10 @@ pub enum Urgency {
     /// A reducer waits for it, and with it every answer.
     Rerun,
     /// The job has no good estimate yet.
-    Rough,
+    Rough {
+        /// How far the scan has got here. Every node numbers the rounds alike.
+        round: u32,
+    },
     /// The job has a good estimate.
     Settled,
 }

@@ -29,15 +29,20 @@ impl Pace {
 
     /// Whether a round ends after rank `last`, and no later than rank `next`, in a scan of `chunks`.
     pub(super) fn ends_round(self, chunks: u32, last: u32, next: u32) -> bool {
-        let first = u64::from((chunks / 8).clamp(1, FIRST_ROUND_CHUNKS));
-        // Squaring the ranks turns steps of √2 into steps of 2, which integers can find exactly.
-        let round = |rank: u32| (u64::from(rank).pow(2) / first.pow(2)).checked_ilog2();
+        let (last, next) = (round_of(chunks, last), round_of(chunks, next));
         match self {
-            Pace::Eager => round(last) != round(next),
-            Pace::Doubling => round(last).map(|round| round / 2) != round(next).map(|round| round / 2),
+            Pace::Eager => last != next,
+            Pace::Doubling => last != next && (last == 0 || last / 2 != next / 2),
             Pace::OnRequest => false,
         }
     }
+}
+
+/// The round that a rank is in, from zero. The first two are equal, and from then on the scan grows by √2 with each.
+pub(super) fn round_of(chunks: u32, rank: u32) -> u32 {
+    let first = u64::from((chunks / 8).clamp(1, FIRST_ROUND_CHUNKS));
+    // Squaring the ranks turns steps of √2 into steps of 2, which integers can find exactly.
+    (u64::from(rank).pow(2) / first.pow(2)).checked_ilog2().map_or(0, |steps| steps.max(1))
 }
 
 #[cfg(test)]
@@ -50,7 +55,7 @@ mod tests {
 
     #[test]
     fn rounds_grow_geometrically() {
-        assert_eq!(ends(Pace::Eager, 200), [16, 23, 32, 46, 64, 91, 128, 182]);
+        assert_eq!(ends(Pace::Eager, 200), [16, 32, 46, 64, 91, 128, 182]);
         assert_eq!(ends(Pace::Doubling, 200), [16, 32, 64, 128]);
         assert_eq!(ends(Pace::OnRequest, 200), [0; 0]);
     }
