@@ -65,6 +65,8 @@ pub struct Scenario {
     pub huge_block: Option<BlockId>,
     /// A partition that does.
     pub huge_partition: Option<Partition>,
+    /// A partition that gets a hundred times its share of what stages give, and takes that much longer over it.
+    pub hot_partition: Option<Partition>,
     /// Whether every node always lacks room, so that it maps only while it holds nothing uncommitted.
     pub cramped: bool,
     /// How many kept runs are evicted, and checkpoints lost.
@@ -136,6 +138,7 @@ impl Scenario {
             drift_per_mille: 1,
             huge_block: None,
             huge_partition: None,
+            hot_partition: None,
             cramped: false,
             eviction_percent: 0,
             barren_percent: 0,
@@ -179,6 +182,7 @@ impl Scenario {
             drift_per_mille: dice.pick(&[0, 1, 200]),
             huge_block: (dice.percent(10) && map_time < millis(300)).then(|| any_block(dice)),
             huge_partition: None,
+            hot_partition: None,
             cramped: dice.percent(5),
             eviction_percent: dice.pick(&[0, 0, 30, 100]),
             barren_percent: 0,
@@ -257,7 +261,9 @@ impl Scenario {
         let mapping = self.map_time * (self.chunks.div_ceil(self.threads) + size(self.huge_block.is_some()));
         let answering = self.reduce_time * 3 * size(self.huge_partition.is_some()) + 2 * self.store_latency;
         // Each stage is run, and pulled, and rested after for twice as long.
-        let stage = self.stage_time * size(self.huge_partition.is_some()) + self.reduce_time + 2 * self.latency;
+        let stage = self.stage_time * size(self.huge_partition.or(self.hot_partition).is_some())
+            + self.reduce_time
+            + 2 * self.latency;
         let answering = answering + 3 * stage * self.wiring.stages().end;
         // With no room, each chunk waits for the one before it to be committed.
         let waiting =

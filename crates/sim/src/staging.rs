@@ -72,6 +72,8 @@ impl World {
         };
         let read: Vec<Vec<ChunkId>> = wiring.inputs(stage).iter().zip(&inputs).map(read).collect();
         let (made, is_last) = (record(stage, home.partition, &read), wiring.is_last(stage));
+        let reads_shares = wiring.inputs(stage).iter().any(|input| matches!(input, Input::Share(_)));
+        let size = if reads_shares && self.scenario.hot_partition == Some(home.partition) { HUGE } else { 1 };
         trace!(self, "  {} runs {run:?}", home.node);
         self.check_stage(run, commit.as_ref(), made, &read);
         if home.moves > 0 && commit.is_none() {
@@ -82,7 +84,7 @@ impl World {
             true => is_last && self.scenario.poison == Some(Poison::Partition(home.partition)),
             false => self.is_barren(run, commit.seq),
         });
-        let delay = self.time_to_reduce(home, self.scenario.stage_time);
+        let delay = self.time_to_reduce(home, self.scenario.stage_time * size);
         self.compute(home.node, delay, move |world| {
             drop(inputs);
             let outcome = world.try_work(poisoned).map(|()| match is_last {
@@ -120,7 +122,8 @@ impl World {
                 None => Pulled::Lost,
                 Some(None) => Pulled::NotYet,
                 Some(Some((label, records))) => world.try_work(false).map_or_else(Pulled::Unstorable, |()| {
-                    let is_huge = portion.share.is_some() && portion.share == world.scenario.huge_partition;
+                    let is_huge = portion.share.is_some()
+                        && portion.share == world.scenario.huge_partition.or(world.scenario.hot_partition);
                     let bytes = u64::from(if is_huge { HUGE } else { 1 }) << 20;
                     Pulled::Held { piece: Piece { label, data: world.heap.pile(portion.share, records) }, bytes }
                 }),

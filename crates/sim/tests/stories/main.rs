@@ -2,6 +2,8 @@
 //!
 //! Times are virtual, so they are exact. To see the figures: `cargo test --release -p firstlight-sim -- --nocapture`.
 
+mod stages;
+
 use std::time::Duration;
 
 use firstlight_protocol::Ending;

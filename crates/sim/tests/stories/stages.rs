@@ -1,0 +1,99 @@
+//! Stories of a job that joins its state to a large table, groups that, and compares each group with the total.
+
+use std::time::Duration;
+
+use firstlight_model::{Input, Wiring};
+use firstlight_sim::{Harm, Mark, Outcome, Scenario, Victim};
+
+use super::{for_good, moves, seconds, tell};
+
+/// How many of its stages run at each cut.
+const STAGES_AT_A_CUT: u32 = 3;
+
+fn staged(calm: Scenario, stage_time: Duration) -> Scenario {
+    let mut wiring = Wiring::default();
+    let table = wiring.add([]);
+    let groups = wiring.add([Input::State, Input::Share(table)]);
+    let total = wiring.add([Input::Share(groups)]);
+    wiring.add([Input::Share(groups), Input::Whole(total)]);
+    Scenario { wiring, reducers: 8, stage_time, ..calm }
+}
+
+fn longest(outcomes: &[Outcome], time: impl Fn(&Outcome) -> Duration) -> Duration {
+    outcomes.iter().map(time).max().expect("a story is told at least once")
+}
+
+#[test]
+fn long_stages_put_nobody_under_suspicion() {
+    for outcome in tell(|calm| staged(calm, seconds(20))) {
+        assert_eq!((moves(&outcome), outcome.count(Mark::Recovering)), (0, 0));
+    }
+}
+
+/// It takes twenty seconds where the others take a fifth of one, and they all wait for it.
+#[test]
+fn a_partition_that_has_far_more_to_read_is_not_moved() {
+    let outcomes = tell(|calm| Scenario { hot_partition: Some(1), ..staged(calm, seconds(1) / 5) });
+    assert!(outcomes.iter().all(|outcome| moves(outcome) == 0));
+}
+
+/// Its stage pulls nothing, so from outside it looks the same as a node that has turned slow.
+#[test]
+fn a_partition_that_takes_twenty_seconds_over_its_part_of_a_table_is_moved_at_most_twice() {
+    let outcomes = tell(|calm| Scenario { huge_partition: Some(1), ..staged(calm, seconds(1) / 5) });
+    let moves_of_it = |outcome: &Outcome| outcome.ledger.as_ref().unwrap().homes[1].moves;
+    println!("a huge part of a table: {:?} moves in all", outcomes.iter().map(moves).max());
+    assert!(outcomes.iter().all(|outcome| moves_of_it(outcome) <= 2));
+}
+
+#[test]
+fn a_slow_home_is_moved_and_none_of_those_that_wait_for_it() {
+    let faults = vec![for_good(30, Victim::Homes(3..4), Harm::SlowReducing)];
+    let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
+    let gap = longest(&outcomes, Outcome::longest_refresh_gap);
+    println!("a slow home: refreshes at most {gap:.1?} apart");
+    assert!(outcomes.iter().all(|outcome| moves(outcome) == 1));
+}
+
+#[test]
+fn a_home_that_dies_at_the_last_cut_redoes_only_its_own_part() {
+    let faults = vec![for_good(100, Victim::Homes(3..4), Harm::Crash)];
+    let clean = tell(|calm| staged(calm, seconds(1) / 2));
+    let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
+    let [clean, harmed] = [&clean, &outcomes].map(|all| longest(all, |outcome| outcome.ended_at.unwrap()));
+    println!("a death at the last cut: {harmed:.1?} against {clean:.1?}");
+    for outcome in &outcomes {
+        assert_eq!((moves(outcome), outcome.count(Mark::ConstantStageRedone)), (1, 1));
+    }
+}
+
+/// The coordinator hears both, and no mapper is left to complain.
+#[test]
+fn two_homes_that_cannot_reach_each_other_are_worked_around() {
+    let faults = vec![for_good(100, Victim::Seats(3..4), Harm::CutFrom(5))];
+    let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
+    assert!(outcomes.iter().all(|outcome| (1..=2).contains(&moves(outcome))));
+}
+
+#[test]
+fn estimates_take_at_most_a_third_of_a_long_job() {
+    let stage_time = seconds(2);
+    let outcomes = tell(|calm| Scenario { map_time: seconds(2), ..staged(calm, stage_time) });
+    for outcome in &outcomes {
+        // The first is not rested after, and the last is the exact answer.
+        let estimating = stage_time * STAGES_AT_A_CUT * (outcome.refreshed_at.len() as u32 - 2);
+        let share = estimating.div_duration_f64(outcome.ended_at.unwrap());
+        println!("{} answers, {share:.2} of the time", outcome.refreshed_at.len());
+        assert!((0.2..0.34).contains(&share), "{share}");
+    }
+}
+
+#[test]
+fn an_estimate_does_not_keep_the_exact_answer_waiting() {
+    let stage_time = seconds(10);
+    let outcomes = tell(|calm| staged(calm, stage_time));
+    let wait = longest(&outcomes, |outcome| outcome.ended_at.unwrap() - *outcome.mapped_at.last().unwrap());
+    println!("from the last chunk to the exact answer: {wait:.1?}");
+    // A run takes up to a quarter longer than usual, on a node up to a tenth slower.
+    assert!(wait < stage_time * STAGES_AT_A_CUT * 11 / 8 + seconds(2), "{wait:?}");
+}
