@@ -67,7 +67,11 @@ impl<D: Clone> Worker<D> {
         state.ended = Some(Progress::Took(now - state.since));
         match (outcome, self.reducers.get_mut(&run.home)) {
             (Ok(Made::Output(data)), _) => state.output = Some(data),
-            (Ok(Made::Yield(bytes)), Some(reducer)) => reducer.on_last_stage(run.edition.seq, bytes),
+            (Ok(Made::Yield(bytes)), Some(reducer)) => {
+                reducer.on_last_stage(run.edition.seq, bytes);
+                // Or the answer's figures would lack what the stages have shuffled since the last heartbeat.
+                self.report_at_once();
+            }
             (Ok(Made::Yield(_)), None) => {}
             (Err(Failure::Permanent(_)), _) if is_early => {
                 state.ended = Some(Progress::Barren);

@@ -138,8 +138,7 @@ async fn stages_spill_and_a_constant_one_runs_once() {
     let constant_runs = runs.lock().iter().filter(|(stage, _)| *stage == PRICES).count();
     assert!(ledger.commit.seq > 1 && constant_runs <= PARTITIONS as usize + moves, "{constant_runs} runs");
     assert!(cluster.first().space.spilled_bytes() > 0);
-    let shuffled: u64 = cluster.nodes.iter().map(|node| node.context.metrics.shuffle_bytes.get()).sum();
-    assert!(shuffled > 4_000_000, "the million prices are not in {shuffled} bytes");
+    assert!(ledger.stats().shuffle_rows > 1_000_000, "the million prices are not in {:?}", ledger.stats());
     cluster.until_all_is_freed().await;
 }
 
