@@ -96,6 +96,7 @@ impl Node {
         });
         context.spawn(router::route(context.clone(), incoming));
         context.spawn(coordinating::adopt_orphans(context.clone()));
+        context.spawn(coordinating::sweep_leftovers(context.clone()));
         context.spawn(api::serve(context.clone(), clients, settings.token));
         tracing::info!(name = context.name, %id, url, threads = limits.threads, "the node is up");
         Ok(Node { context, url, lease })

@@ -126,8 +126,23 @@ impl Records {
 
     /// Deletes what only a running job needs. The hint goes last, so that someone else finishes this if it fails.
     pub(crate) async fn tidy(&self, job: JobId, hint: Version) -> Result<(), Failure> {
-        self.store.delete_prefix(&format!("checkpoints/{job}")).await?;
+        self.delete_checkpoints(job).await?;
         self.meta.delete_if(&hint_key(job), hint).await.map(drop)
+    }
+
+    /// Deletes checkpoints that were written after their job was tidied, by a reducer that had not heard of its end.
+    pub(crate) async fn sweep(&self) -> Result<(), Failure> {
+        let jobs = self.store.branches("checkpoints").await?;
+        for job in jobs.iter().filter_map(|name| name.parse().ok()).filter(|&job| !self.seems_running(job)) {
+            if self.ledger(job).await?.is_some_and(|ledger| ledger.value.ending.is_some()) {
+                self.delete_checkpoints(job).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn delete_checkpoints(&self, job: JobId) -> Result<(), Failure> {
+        self.store.delete_prefix(&format!("checkpoints/{job}")).await
     }
 
     pub(crate) async fn save_result(&self, job: JobId, epoch: u32, line: Bytes) -> Result<(), Failure> {

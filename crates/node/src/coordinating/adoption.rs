@@ -1,4 +1,4 @@
-//! Finding jobs that have no coordinator, and giving them one.
+//! Finding jobs that have no coordinator, and giving them one; and clearing up after those that have ended.
 //!
 //! Each hint is one node's to look after: the node that it names, or that node's heir once it has lost its lease.
 //! Two nodes may for a moment both believe that it is theirs. The fence on the ledger lets only one of them act.
@@ -18,6 +18,7 @@ use crate::output;
 use crate::records::{Hint, Stored};
 
 const PERIOD: Duration = Duration::from_millis(500);
+const SWEEP_PERIOD: Duration = Duration::from_secs(5);
 const JOBS_AT_ONCE: usize = 16;
 
 /// A hint is written beside its plan, not after it. One that has had no plan for this long will never get one.
@@ -43,6 +44,17 @@ pub(crate) async fn adopt_orphans(context: Arc<Context>) {
             Ok(()) = member_changes.changed() => {}
             Ok(()) = hint_changes.changed() => {}
             () = sleep(PERIOD) => {}
+        }
+    }
+}
+
+/// The first member sweeps for all. It does no harm if, for a while, two believe that they are first.
+pub(crate) async fn sweep_leftovers(context: Arc<Context>) {
+    loop {
+        sleep(SWEEP_PERIOD).await;
+        let is_first = context.membership.members().iter().next().is_some_and(|first| first.id == context.id);
+        if is_first && let Err(failure) = context.records.sweep().await {
+            tracing::warn!(%failure, "cannot delete ended jobs' checkpoints; will try again");
         }
     }
 }

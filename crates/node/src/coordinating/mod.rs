@@ -14,7 +14,7 @@ use firstlight_protocol::{Home, Ledger, Report};
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, mpsc};
 
-pub(crate) use self::adoption::adopt_orphans;
+pub(crate) use self::adoption::{adopt_orphans, sweep_leftovers};
 pub(crate) use self::events::{error_line, recovery_line, started_line};
 use crate::exchange::Call;
 use crate::job::Job;

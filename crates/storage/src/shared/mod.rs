@@ -87,6 +87,13 @@ impl SharedStore {
         Ok(keys)
     }
 
+    /// The segments that come next after `prefix` in longer keys. Some may have only unfinished objects below them.
+    pub async fn branches(&self, prefix: &str) -> Result<Vec<String>, Failure> {
+        let listed = self.objects.list_with_delimiter(Some(&path_of(prefix)?)).await;
+        let branches = listed.map_err(|error| failed("list", prefix, error))?.common_prefixes;
+        Ok(branches.iter().filter_map(|branch| branch.filename().map(str::to_owned)).collect())
+    }
+
     /// Deletes an object, if it exists. A power cut may bring it back.
     pub async fn delete(&self, key: &str) -> Result<(), Failure> {
         match self.objects.delete(&path_of(key)?).await {
