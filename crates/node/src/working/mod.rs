@@ -161,6 +161,9 @@ impl Working {
         match action {
             WorkerAction::Report { to, mut report } => {
                 report.bulky &= !Trial::EveryNodeSends.is_on();
+                for setback in &report.setbacks {
+                    tracing::warn!(job = %self.job.id, role = ?setback.role, failure = %setback.failure, "gave up a role");
+                }
                 self.context.exchange.send(to, encode(&Message::Report(self.job.id, Box::new(report))));
             }
             WorkerAction::Keep(parcel) if Trial::CheckpointsAlone.is_on() => drop(parcel.take()),
