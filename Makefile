@@ -6,11 +6,13 @@ FIRSTLIGHT := target/release/firstlight
 PYTHON := .venv/bin/python
 # Each worker of the test suite runs a cluster of its own, so it is given two cores.
 WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 2 : cores > 32 ? 16 : cores / 2)))
+CLUSTERS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 1 : cores > 8 ? 4 : cores / 2)))
 DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
-.PHONY: help build demo test lint format test-rust break-rules test-binary bench rush bench-limits rust-tools python-tools test-tools
+.PHONY: help build demo test lint format test-rust break-rules test-binary chaos bench rush bench-limits bench-faults
+.PHONY: rust-tools python-tools test-tools
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
@@ -43,6 +45,9 @@ break-rules: rust-tools ## Break each of the six rules in turn, and show which c
 test-binary: build python-tools test-tools ## Test the binary from outside, against DuckDB (ARGS="-k text" picks tests)
 	$(PYTHON) -m pytest --numprocesses $(WORKERS) $(ARGS)
 
+chaos: build python-tools test-tools ## Strike real clusters with 500 faults under load, and check every promise (ARGS=--help)
+	PYTHONPATH=tests $(PYTHON) -m chaos --faults 500 --clusters $(CLUSTERS) $(ARGS)
+
 bench: build python-tools ## Time the reference queries beside DuckDB (ROWS=N, or DATA_DIR=DIR to reuse data; ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.reference $(DATA_OPTIONS) $(ARGS)
 
@@ -52,6 +57,9 @@ rush: build python-tools ## Time 80 different queries sent at once (the same opt
 bench-limits: build python-tools ## Measure memory, backpressure, recovery and combining (the same options; ARGS=memory)
 	PYTHONPATH=tests $(PYTHON) -m bench.limits $(DATA_OPTIONS) $(ARGS)
 
+bench-faults: build python-tools test-tools ## Time the longest wait for a refresh around each kind of fault (ARGS=--help)
+	PYTHONPATH=tests $(PYTHON) -m bench.faults $(ARGS)
+
 rust-tools:
 	@scripts/install-packages cc=build-essential c++=build-essential
 	@scripts/install-rust
@@ -60,4 +68,4 @@ python-tools:
 	@scripts/install-python
 
 test-tools:
-	@scripts/install-packages etcd=etcd-server ip=iproute2 nft=nftables
+	@scripts/install-packages etcd=etcd-server ip=iproute2 nft=nftables faketime=faketime

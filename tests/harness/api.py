@@ -25,6 +25,8 @@ class RefusedError(Exception):
 class Api:
     url: str
     token: str | None
+    silence_s: float | None = None
+    """After so long with no byte, a request fails."""
 
     @contextmanager
     def open(self, method: str, path: str, body=None, headers: dict | None = None) -> Iterator[HTTPResponse]:
@@ -32,7 +34,7 @@ class Api:
         headers = {"Content-Type": "application/json"} | (headers or {})
         if self.token is not None:
             headers["Authorization"] = f"Bearer {self.token}"
-        with closing(HTTPConnection(urlsplit(self.url).netloc)) as connection:
+        with closing(HTTPConnection(urlsplit(self.url).netloc, timeout=self.silence_s)) as connection:
             connection.request(method, path, None if body is None else json.dumps(body).encode(), headers)
             with connection.getresponse() as reply:
                 if reply.status >= 300:
@@ -102,4 +104,4 @@ def lines_of(reply: HTTPResponse) -> Iterator[bytes]:
                 yield line
             pieces = []
         pieces.append(rest)
-    assert not any(pieces), "the events ended in the middle of a line"
+    assert not b"".join(pieces).strip(), "the events ended in the middle of a line"

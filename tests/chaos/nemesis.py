@@ -1,0 +1,71 @@
+"""Strikes one fault after another, heals each, and then demands progress.
+
+Progress is demanded after every fault, since a later fault could shake loose a job that an earlier one had hung.
+"""
+
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from itertools import cycle
+from pathlib import Path
+from random import Random
+
+from chaos.aim import Strike, running
+from chaos.faults import KINDS, Kind
+from chaos.record import Fault, Record, now
+from chaos.rigs import Rig
+from harness.processes import wait_until
+
+# After every kind has struck alone, this share of the faults that spare processes have a crash or a pause in the midst.
+DOUBLED_SHARE = 0.5
+DOUBLED = ("partition_", "flip_bits_on", "flip_bits_in_spills", "fill_shared", "kill_etcd", "jump_")
+
+
+class Nemesis:
+    def __init__(self, rig: Rig, record: Record, random: Random, attic: Path):
+        self.rig, self.record, self.random, self.attic = rig, record, random, attic
+        self.folders = cycle(["intact", "empty", "old"])
+        for node in rig.nodes:
+            shutil.copytree(node.dir, attic / node.name)
+
+    def rage(self, kinds: list[Kind], faults: int, may_double: bool) -> None:
+        """Goes through `kinds` in shuffled rounds: once at least, and until so many faults have struck."""
+        is_first_round = True
+        while is_first_round or len(self.record.faults) < faults:
+            for kind in self.random.sample(kinds, len(kinds)):
+                if not is_first_round and len(self.record.faults) >= faults:
+                    break
+                doubles = may_double and not is_first_round and kind.name.startswith(DOUBLED)
+                self.strike(kind, kind.lasts_s, doubled=doubles and self.random.random() < DOUBLED_SHARE)
+            is_first_round = False
+
+    def strike(self, kind: Kind, lasts_s: float, doubled: bool = False) -> Fault:
+        with self._struck(kind) as fault:
+            if doubled:
+                time.sleep(self.random.uniform(0, lasts_s))
+                second = KINDS[self.random.choice(["kill_any", "pause_any"])]
+                with self._struck(second):
+                    time.sleep(second.lasts_s)
+            time.sleep(max(0.0, fault.struck + lasts_s - now()))
+        self.rig.wait_until_whole()
+        self._demand_progress(fault)
+        return fault
+
+    @contextmanager
+    def _struck(self, kind: Kind) -> Iterator[Fault]:
+        fault = Fault(kind.name, now())
+        with kind.strike(Strike(self.rig, self.record, self.random, fault, self.folders, self.attic)):
+            yield fault
+        fault.healed = now()
+
+    def _demand_progress(self, fault: Fault) -> None:
+        """A blocking job shows no progress but its end, so it is given until the next fault has healed."""
+        earlier = [it.struck for it in self.record.faults if it.struck < fault.struck]
+        for request in running(self.record):
+            if request.options.get("blocking") and request.exchanges[0].sent > max(earlier, default=0):
+                continue
+            wait_until(
+                lambda it=request: it.has_ended or max(it.refreshes(), default=0) > fault.healed,
+                f"job {request.job} ({request.question}) goes on after {fault.kind}",
+            )

@@ -1,0 +1,106 @@
+"""All that the clients sent and got, and the faults, on one clock. The checks read nothing else but the tables.
+
+Invariant: a request's `sent` is no later than its sending, and an event's time no earlier than its arrival. So if an
+event's time is before a request's, that answer really had been seen when the request was made.
+"""
+
+import gzip
+import json
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal
+
+from harness.events import ENDINGS, Event
+
+now = time.monotonic
+
+
+@dataclass
+class Exchange:
+    """One HTTP request, or one run of the command, which may make many."""
+
+    client: str
+    verb: Literal["submit", "follow", "cancel", "command"]
+    node: str | None
+    sent: float
+    after: int | None = None
+    job: str | None = None
+    """The job that the reply named."""
+    events: list[tuple[float, Event]] = field(default_factory=list)
+    status: int | None = None
+    """HTTP's status, or the command's exit code. None if there was no reply."""
+    trouble: str | None = None
+    closed: float | None = None
+
+
+@dataclass
+class Request:
+    """One wish to run one query, and all that was said about it."""
+
+    key: str
+    """Its Idempotency-Key. It is in its SQL too, as a comment, so that its jobs can be told in the cluster's list."""
+    question: str
+    plain_sql: str
+    options: dict
+    cause: str | None = None
+    exchanges: list[Exchange] = field(default_factory=list)
+
+    def timeline(self) -> list[tuple[float, Event]]:
+        return sorted((timed for it in list(self.exchanges) for timed in list(it.events)), key=lambda timed: timed[0])
+
+    def latest(self, *types: str) -> Event | None:
+        return next((event for _, event in reversed(self.timeline()) if event["type"] in types), None)
+
+    @property
+    def job(self) -> str | None:
+        return next((it.job for it in list(self.exchanges) if it.job), None)
+
+    @property
+    def has_ended(self) -> bool:
+        commands = (it for it in list(self.exchanges) if it.verb == "command")
+        return any(it.closed for it in commands) or self.latest(*ENDINGS) is not None
+
+    def refreshes(self) -> list[float]:
+        """When an answer came with more coverage than any before it, or the job ended."""
+        times, most = [], 0.0
+        for at, event in self.timeline():
+            if event["type"] in ENDINGS:
+                return [*times, at]
+            if event["type"] == "estimate" and event["coverage"] > most:
+                times, most = [*times, at], event["coverage"]
+        return times
+
+
+@dataclass
+class Fault:
+    kind: str
+    struck: float
+    healed: float | None = None
+    victims: list[str] = field(default_factory=list)
+    effects: dict = field(default_factory=dict)
+    """What it was seen to do, such as how many packets it dropped."""
+
+
+@dataclass
+class Record:
+    requests: list[Request] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    jobs: list[dict] = field(default_factory=list)
+    """The cluster's own list, at the end."""
+    leftovers: list[str] = field(default_factory=list)
+    """What the nodes still held when every job had long ended."""
+    mishaps: list[str] = field(default_factory=list)
+    """Waits that never ended, and nodes that panicked or ended by themselves."""
+    noticed: dict[str, int] = field(default_factory=dict)
+    """For each sort of damage, how often the nodes' logs tell of it."""
+
+    def save(self, file: Path) -> None:
+        with gzip.open(file, "wt", compresslevel=1) as output:
+            output.write(json.dumps(self, default=vars))
+
+    @staticmethod
+    def load(file: Path) -> "Record":
+        saved = json.loads(gzip.decompress(file.read_bytes()))
+        requests = [Request(**it | {"exchanges": [Exchange(**e) for e in it["exchanges"]]}) for it in saved["requests"]]
+        return Record(**saved | {"requests": requests, "faults": [Fault(**it) for it in saved["faults"]]})

@@ -1,0 +1,132 @@
+"""One run: a cluster, its clients and the nemesis; then calm, and a look at what is left."""
+
+import os
+import re
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import replace
+from pathlib import Path
+from random import Random
+
+from chaos import faults, load, sandbox
+from chaos.clients import Client
+from chaos.faults import KINDS, Kind
+from chaos.nemesis import Nemesis
+from chaos.record import Record
+from chaos.rigs import EmbeddedRig, NetworkedRig, Rig
+from harness.binary import Firstlight
+from harness.processes import wait_until
+
+RIGS = {"etcd": NetworkedRig, "embedded": EmbeddedRig}
+# So small that every large-state job spills.
+SMALL_MEMORY = "48MiB"
+DRAG = 8
+RECEIPT_SHARE = 0.85
+DOOMED_SHARE = 0.1
+HELD = re.compile(r"firstlight_(jobs_working|jobs_coordinated|state_bytes)")
+DAMAGE = {
+    "damaged spills": r"\.spill: .* checksum",
+    "damaged checkpoints": r"checkpoints/.* is damaged",
+    "damaged frames": r"dropping a connection.* CRC",
+    "full disks": r"gave up a role.* is full",
+    "full stores": r"shared store.*No space left",
+}
+
+Activity = Callable[[Client], object]
+
+
+class Run:
+    """`options` are the nodes'."""
+
+    def __init__(self, folder: Path, store: str, seed: int, drag: int = DRAG, **options):
+        self.seed, self.drag, self.record = seed, drag, Record()
+        tables = load.write_tables(folder / "tables")
+        firstlight = Firstlight().with_variables(FIRSTLIGHT_LOG=os.environ.get("FIRSTLIGHT_LOG", "info"))
+        self.rig: Rig = RIGS[store](firstlight, folder, threads=1, **options)
+        for name, table in tables.items():
+            self.rig.firstlight.run("table", "add", name, table.path, cluster=self.rig.urls[0])
+        self.tables = load.damage(tables)
+        attic = sandbox.mount_disk(folder / "attic", 2048)
+        self.nemesis = Nemesis(self.rig, self.record, Random(f"{seed} nemesis"), attic)
+        self.offers = {"hosts"} if store == "etcd" else set()
+        self.offers |= ({"root"} if sandbox.is_root() else set()) | ({"spills"} if "memory" in options else set())
+        threading.excepthook = lambda it: self.record.mishaps.append(f"{it.thread.name}: {it.exc_value!r}")
+
+    def kinds(self) -> list[Kind]:
+        return [kind for kind in KINDS.values() if kind.needs <= self.offers]
+
+    def client(self, name: str) -> Client:
+        return Client(name, self.rig, self.record, Random(f"{self.seed} {name}"), self.drag)
+
+    @contextmanager
+    def under_load(self, activities: dict[str, Activity]) -> Iterator[None]:
+        """Each client repeats its activity. At the end it finishes the one in hand."""
+        enough = threading.Event()
+        threads = [
+            threading.Thread(target=self.client(name).keep, args=(activity, enough), name=name, daemon=True)
+            for name, activity in activities.items()
+        ]
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            enough.set()
+        wait_until(lambda: not any(thread.is_alive() for thread in threads), "every client's job has ended")
+
+    def ask_in_vain(self, disks: list[Path]) -> None:
+        """While these disks stay full, a job with large state cannot succeed. It must say what is full, and where."""
+        cause = f"(?s)(?=.*({'|'.join(map(re.escape, map(str, disks)))}|shared store))(?=.*(is full|No space left))"
+        doomed = replace(load.LARGE_STATE, name="full disks", options={"reducers": 1}, cause=cause)
+        for _ in faults.full(disks):
+            client = self.client(f"doomed{len(self.record.requests)}")
+            threading.Thread(target=client.run_over_http, args=(doomed, False), daemon=True).start()
+            wait_until(lambda it=client: self._has_finished(it), "a job fails for want of a disk")
+
+    def take_stock(self) -> None:
+        if not self.record.mishaps:
+            with suppress(AssertionError):
+                wait_until(lambda: not self._held(), "the nodes hold nothing")
+            self.record.leftovers = self._held()
+        self.record.jobs = self.rig.nodes[0].api.json("GET", "/v1/jobs")
+        logs = "".join(node.log.read_text() for node in self.rig.nodes)
+        self.record.mishaps += [line for line in logs.splitlines() if re.search("panicked|is a bug", line)]
+        self.record.noticed = {damage: len(re.findall(pattern, logs)) for damage, pattern in DAMAGE.items()}
+
+    def _has_finished(self, client: Client) -> bool:
+        return any(it.key.startswith(f"{client.name}-") and it.has_ended for it in self.record.requests)
+
+    def _held(self) -> list[str]:
+        held = [f"the store has checkpoints of {it.name}" for it in (self.rig.store / "checkpoints").glob("*")]
+        for node in self.rig.nodes:
+            held += [f"{node.name} has {name} {n}" for name, n in node.api.metrics().items() if n and HELD.match(name)]
+            held += [f"{node.name} has {spill.name}" for spill in node.dir.rglob("*.spill")]
+        return held
+
+
+def _choose(client: Client) -> tuple[load.Question, dict]:
+    random = client.random
+    question = random.choice(load.DOOMED if random.random() < DOOMED_SHARE else load.QUESTIONS)
+    return question, {"every": random.choice(["200ms", "1s"]), "receipt": random.random() < RECEIPT_SHARE}
+
+
+def _any_command(client: Client) -> None:
+    question, options = _choose(client)
+    client.run_command(question, **options)
+
+
+def _any_request(client: Client) -> None:
+    question, options = _choose(client)
+    client.run_over_http(question, **options)
+
+
+# The first two see to it that there is always a job with a lone reducer, and one with a reducer on every node.
+MIXED_LOAD: dict[str, Activity] = {
+    "small": lambda client: client.run_over_http(load.SMALL_STATE, every="200ms", receipt=True),
+    "large": lambda client: client.run_command(load.LARGE_STATE, every="200ms", receipt=True),
+    "command": _any_command,
+    "hopper": _any_request,
+    "onlooker1": Client.look_in,
+    "onlooker2": Client.look_in,
+}
