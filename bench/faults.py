@@ -25,7 +25,7 @@ LIMIT_S, AIM_S = 10, 5
 FAULT_S = 11
 CALM_S = 2
 # A job lasts for tens of seconds.
-DRAG = 56
+DRAG = 40
 ANALYSTS = {"small": load.SMALL_STATE, "large": load.LARGE_STATE}
 
 
