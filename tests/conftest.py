@@ -3,6 +3,7 @@
 import fcntl
 import os
 import pickle
+import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from functools import cache
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import data, endless
+from harness import data, endless, words
 from harness.binary import Firstlight
 from harness.cluster import STORES, Cluster, running_cluster
 from harness.oracle import Oracle
@@ -92,3 +93,26 @@ def load(cluster) -> Callable[[Tables], Oracle]:
         return Oracle(tables, threads=2)
 
     return load
+
+
+@pytest.fixture(scope="session")
+def text(made_once) -> Path:
+    return made_once("text", words.write_text)
+
+
+@pytest.fixture(scope="session")
+def allowed(tmp_path_factory) -> Path:
+    return tmp_path_factory.mktemp("allowed").resolve()
+
+
+@pytest.fixture
+def output(allowed) -> Path:
+    """A new folder that `programs_cluster` may write, with nothing beside it."""
+    return Path(tempfile.mkdtemp(dir=allowed)) / "out"
+
+
+@pytest.fixture(scope="session")
+def programs_cluster(firstlight, tmp_path_factory, allowed) -> Iterator[Cluster]:
+    folder = tmp_path_factory.mktemp("programs")
+    with running_cluster(firstlight, folder, nodes=3, threads=2, memory="1GiB", allow_output=allowed) as cluster:
+        yield cluster

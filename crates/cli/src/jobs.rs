@@ -1,4 +1,4 @@
-//! `firstlight jobs` and `cancel`.
+//! `firstlight jobs`, `log` and `cancel`.
 
 use anyhow::Result;
 use chrono::Local;
@@ -30,6 +30,11 @@ fn row(job: &JobSummary) -> Vec<Cell> {
         Cell::text(job.coordinator.as_deref().unwrap_or("-")),
         Cell::text(code.collect::<Vec<_>>().join(" ")).clipped(200),
     ]
+}
+
+/// Prints a job's log.
+pub async fn log(job: &str, remote: &Remote) -> Result<()> {
+    output::print(remote.client()?.log(job).await?.lines())
 }
 
 /// Stops a job, if it still runs. The node replies once it has ended.

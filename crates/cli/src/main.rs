@@ -11,6 +11,7 @@ mod demo;
 mod generate;
 mod jobs;
 mod machine;
+mod mapreduce;
 mod node;
 mod output;
 mod query;
@@ -47,6 +48,17 @@ enum Command {
         #[command(flatten)]
         query: Query,
     },
+    /// Run a Hadoop Streaming job, and watch its result so far. With no cluster, it runs by itself
+    #[command(after_help = "Example:
+  firstlight mapreduce --input books --output counts --file count.awk --file sum.awk \\
+      --mapper 'awk -f count.awk' --combiner 'awk -f sum.awk' --reducer 'awk -f sum.awk'")]
+    Mapreduce {
+        /// How to print the answers
+        #[arg(long, value_enum, default_value_t = Format::Table)]
+        format: Format,
+        #[command(flatten)]
+        job: mapreduce::MapReduce,
+    },
     /// Show how a query would run, without running it
     Explain(Query),
     /// Attach to a job, and show what `sql` would. Ctrl-C leaves it running
@@ -61,6 +73,14 @@ enum Command {
     },
     /// List a cluster's jobs
     Jobs(Remote),
+    /// Print what a job's commands have written to standard error
+    #[command(alias = "logs")]
+    Log {
+        /// Its id, from `firstlight jobs`
+        job: String,
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// Stop a job at its last estimate
     Cancel {
         /// Its id, from `firstlight jobs`
@@ -92,11 +112,13 @@ impl Command {
     async fn run(self) -> Result<ExitCode> {
         match self {
             Command::Sql { format, query } => return query.run(format).await,
+            Command::Mapreduce { format, job } => return job.run(format).await,
             Command::Explain(query) => return query.explain().await,
             Command::Watch { job, remote, format } => return query::watch(&job, &remote, format).await,
             Command::Generate(dataset) => return dataset.run(),
             Command::Demo { rows } => return demo::run(rows).await,
             Command::Jobs(remote) => jobs::list(&remote).await?,
+            Command::Log { job, remote } => jobs::log(&job, &remote).await?,
             Command::Cancel { job, remote } => jobs::cancel(&job, &remote).await?,
             Command::Table(command) => command.run().await?,
             Command::Cluster(command) => command.run().await?,
@@ -110,6 +132,7 @@ impl Command {
         let compute_threads = match self {
             Command::Node(settings) => settings.threads.unwrap_or_else(machine::cores),
             Command::Sql { query, .. } | Command::Explain(query) if query.is_local() => machine::cores(),
+            Command::Mapreduce { job, .. } if job.is_local() => machine::cores(),
             _ => return runtime::Builder::new_current_thread().enable_all().build(),
         };
         // A node computes on threads of its own. These only move messages.
@@ -120,8 +143,12 @@ impl Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    let prints_events =
-        matches!(command, Command::Sql { format: Format::Jsonl, .. } | Command::Watch { format: Format::Jsonl, .. });
+    let prints_events = matches!(
+        command,
+        Command::Sql { format: Format::Jsonl, .. }
+            | Command::Mapreduce { format: Format::Jsonl, .. }
+            | Command::Watch { format: Format::Jsonl, .. }
+    );
     let outcome = command.runtime().map_err(Into::into).and_then(|runtime| {
         let outcome = runtime.block_on(command.run());
         runtime.shutdown_background();

@@ -64,9 +64,10 @@ struct LocalTables {
     skip_bad_records: bool,
 }
 
+/// Overrides for the planner.
 #[derive(clap::Args)]
 #[command(next_help_heading = "For measuring and checking")]
-struct Tuning {
+pub struct Tuning {
     /// Override the planner's number of maps
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     maps: Option<u32>,
@@ -152,7 +153,8 @@ impl Query {
 }
 
 impl Tuning {
-    fn options(&self) -> Options {
+    /// These options, and the defaults of the others.
+    pub fn options(&self) -> Options {
         let Tuning { maps, reducers, seed, blocking, receipt } = *self;
         Options { maps, reducers, seed, blocking, receipt, ..Options::default() }
     }

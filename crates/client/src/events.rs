@@ -30,7 +30,7 @@ pub type Events = BoxStream<'static, Result<Line, Error>>;
 pub(crate) enum Target {
     /// It may not exist yet. Sending the same key again names the same job.
     New {
-        submission: Submission,
+        submission: Box<Submission>,
         key: String,
     },
     Known {

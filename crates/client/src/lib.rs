@@ -21,10 +21,13 @@ mod floor;
 mod lines;
 mod nodes;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use firstlight_model::Options;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use firstlight_model::api::{Explanation, JobSummary, NodeSummary, Submission, TableDefinition, TableSummary};
+use firstlight_model::{Options, UserProgram};
 use futures::future::ready;
 use reqwest::{Method, Response};
 use serde::de::DeserializeOwned;
@@ -33,6 +36,9 @@ pub use crate::events::Events;
 use crate::events::Target;
 pub use crate::lines::{Kind, Line};
 use crate::nodes::{Nodes, Patience, Request};
+
+/// Files to send with a program, by name.
+pub type Files = BTreeMap<String, Vec<u8>>;
 
 /// Why a request, or a job, did not succeed.
 #[derive(Debug, thiserror::Error)]
@@ -65,9 +71,18 @@ impl Client {
 
     /// Starts one job, however many tries that takes, and follows it. Nothing is sent until the stream is polled.
     pub fn submit(&self, sql: impl Into<String>, options: Options) -> Events {
-        let submission = Submission { sql: sql.into(), options };
+        self.start(Submission { sql: Some(sql.into()), options, ..Submission::default() })
+    }
+
+    /// As [`Client::submit`], for a user's own program and the files that its commands need.
+    pub fn submit_program(&self, program: UserProgram, files: &Files, options: Options) -> Events {
+        let files = files.iter().map(|(name, bytes)| (name.clone(), BASE64_STANDARD.encode(bytes))).collect();
+        self.start(Submission { sql: None, program: Some(program), files, options })
+    }
+
+    fn start(&self, submission: Submission) -> Events {
         let key = format!("{:032x}", rand::random::<u128>());
-        events::follow(self.clone(), Target::New { submission, key })
+        events::follow(self.clone(), Target::New { submission: Box::new(submission), key })
     }
 
     /// Follows a job from its latest answer on.
@@ -81,6 +96,12 @@ impl Client {
         self.nodes.send(&request, Patience::BRIEF, |_| ready(Ok(()))).await.map(drop)
     }
 
+    /// What a job's commands have written to standard error so far.
+    pub async fn log(&self, job: &str) -> Result<String, Error> {
+        let request = Request::new(Method::GET, &["jobs", job, "log"]);
+        Ok(self.nodes.send(&request, Patience::PLANNING, Response::text).await?.1)
+    }
+
     /// The jobs that run, and those that ended lately.
     pub async fn jobs(&self) -> Result<Vec<JobSummary>, Error> {
         self.fetch(Request::new(Method::GET, &["jobs"]), Patience::BRIEF).await
@@ -88,7 +109,8 @@ impl Client {
 
     /// How a query would run.
     pub async fn explain(&self, sql: impl Into<String>, options: Options) -> Result<Explanation, Error> {
-        let request = Request::new(Method::POST, &["explain"]).json(&Submission { sql: sql.into(), options })?;
+        let submission = Submission { sql: Some(sql.into()), options, ..Submission::default() };
+        let request = Request::new(Method::POST, &["explain"]).json(&submission)?;
         self.fetch(request, Patience::PLANNING).await
     }
 

@@ -1,10 +1,11 @@
-//! Map, combine and reduce: SQL on DataFusion, and estimates.
+//! Map, combine and reduce: SQL on DataFusion, users' programs, and estimates.
 
 pub mod aggregate;
 pub mod estimate;
 pub mod output;
 mod page;
 mod program;
+pub mod programs;
 pub mod runs;
 pub mod sql;
 mod stage;

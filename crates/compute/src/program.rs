@@ -30,6 +30,11 @@ pub trait Program: Send + Sync {
     /// Reads one chunk, and combines it.
     fn map(&self, chunk: &Chunk) -> Result<Mapped>;
 
+    /// Tells one attempt's output for a chunk from another's that differs. Only users' programs are asked.
+    fn digest(&self, page: &Page) -> Result<u64> {
+        crate::runs::encode(page).map(|bytes| xxhash_rust::xxh3::xxh3_64(&bytes))
+    }
+
     /// Merges pages that stand for different chunks into one, with a single row for each key.
     fn combine(&self, pages: &[Page]) -> Result<Page>;
 

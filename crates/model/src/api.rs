@@ -5,13 +5,20 @@ use std::collections::BTreeMap;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
-use crate::Options;
+use crate::{Options, UserProgram};
 
 /// The body of `POST /v1/jobs` and `POST /v1/explain`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Submission {
-    /// The query.
-    pub sql: String,
+    /// The query, unless the job is a program.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sql: Option<String>,
+    /// The program, unless the job is a query.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub program: Option<UserProgram>,
+    /// Files that the program's commands need, by name, in base64.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub files: BTreeMap<String, String>,
     /// Its options, each by its own name.
     #[serde(flatten)]
     pub options: Options,
@@ -190,7 +197,7 @@ pub struct JobSummary {
     pub coverage: f64,
     /// The name of the node that coordinates it, while it runs.
     pub coordinator: Option<String>,
-    /// Its query.
+    /// Its query, or a summary of its program.
     pub sql: String,
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
-use crate::{Scan, Wiring};
+use crate::{Scan, UserProgram, Wiring};
 
 /// Fixes what every chunk of a job yields. Membership decides only *where* a chunk runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +41,24 @@ pub struct Plan {
 pub enum Work {
     /// One SQL query.
     Sql(String),
+    /// A user's own program.
+    Program(Box<UserProgram>),
+}
+
+impl Work {
+    /// Whether the code is a user's, which may block, or may not be deterministic.
+    pub fn is_foreign(&self) -> bool {
+        matches!(self, Work::Program(_))
+    }
+}
+
+impl fmt::Display for Work {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Work::Sql(sql) => sql.fmt(f),
+            Work::Program(program) => program.fmt(f),
+        }
+    }
 }
 
 /// A table as it was at one moment.

@@ -58,8 +58,7 @@ impl Catalog {
         }
         let table = off_the_runtime(move || Table::index(&definition)).await?;
         let entry = Entry { version: table.version(), summary: table.summary(&name) };
-        self.store.put(&index_key(entry.version), table.to_bytes()).await?;
-        self.indexes.insert(entry.version, Arc::new(table.sharing(self.decoded.clone())));
+        self.keep(table).await?;
 
         let key = format!("{PREFIX}{name}");
         loop {
@@ -68,6 +67,11 @@ impl Catalog {
                 return Ok(entry.summary);
             }
         }
+    }
+
+    /// Indexes files as lines, for one job. The table has a version that the job can pin, and no name.
+    pub(crate) async fn lines(&self, path: String) -> Result<Arc<Table>, Failure> {
+        self.keep(off_the_runtime(move || Table::index_lines(&path)).await?).await
     }
 
     pub(crate) async fn list(&self) -> Result<Vec<TableSummary>, Failure> {
@@ -93,6 +97,13 @@ impl Catalog {
             tables.insert(pin.name, table);
         }
         Ok(tables)
+    }
+
+    async fn keep(&self, table: Table) -> Result<Arc<Table>, Failure> {
+        self.store.put(&index_key(table.version()), table.to_bytes()).await?;
+        let table = Arc::new(table.sharing(self.decoded.clone()));
+        self.indexes.insert(table.version(), table.clone());
+        Ok(table)
     }
 
     async fn fetch(&self, PinnedTable { name, version }: &PinnedTable) -> Result<Arc<Table>, Failure> {

@@ -4,11 +4,13 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use firstlight_compute::{Program, Reach, sql};
-use firstlight_model::{Failure, JobId, Plan};
+use firstlight_model::{Failure, JobId, Plan, Work};
 use firstlight_protocol::{Commit, Terms};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
+use tokio_util::sync::CancellationToken;
 
+use crate::hosting;
 use crate::node::Context;
 use crate::pool::Lane;
 
@@ -16,6 +18,8 @@ pub(crate) struct Job {
     pub(crate) id: JobId,
     pub(crate) plan: Arc<Plan>,
     pub(crate) terms: Arc<Terms>,
+    /// Cancelled once this node's worker knows that the job is over.
+    pub(crate) ended: CancellationToken,
     program: OnceCell<Arc<dyn Program>>,
 }
 
@@ -25,7 +29,10 @@ impl Job {
         let load = async || {
             let plan = self.plan.clone();
             let tables = context.catalog.pinned(plan.sampled.iter().chain(&plan.whole).cloned().collect()).await?;
-            context.pool.run(Lane::Quick, async move { sql::load(&plan, &tables) }).await
+            match &self.plan.work {
+                Work::Sql(_) => context.pool.run(Lane::Quick, async move { sql::load(&plan, &tables) }).await,
+                Work::Program(program) => hosting::load(context, self, program, tables).await,
+            }
         };
         self.program.get_or_try_init(load).await.cloned()
     }
@@ -66,7 +73,13 @@ impl Jobs {
             return job;
         }
         jobs.retain(|_, job| job.strong_count() > 0);
-        let job = Arc::new(Job { id, terms: Arc::new(Terms::from(&*plan)), plan, program: OnceCell::new() });
+        let job = Arc::new(Job {
+            id,
+            terms: Arc::new(Terms::from(&*plan)),
+            plan,
+            ended: CancellationToken::new(),
+            program: OnceCell::new(),
+        });
         jobs.insert(id, Arc::downgrade(&job));
         job
     }

@@ -8,6 +8,7 @@
 //! | `api`, `submit`, `follow` | serve clients, for any job on any node |
 //! | `coordinating` | drives the coordinators of the jobs that this node has taken |
 //! | `working` | drives this node's worker in every job: maps, sends, reduces, rebuilds |
+//! | `hosting` | plans and loads users' programs, and keeps their files and logs |
 //! | `output` | commits the files that a job writes |
 //! | `pool` | the compute threads, and whose turn it is |
 //! | `exchange`, `wire`, `router` | the connections between nodes, what they carry, and who gets it |
@@ -20,6 +21,7 @@ mod catalog;
 mod coordinating;
 pub mod exchange;
 mod follow;
+mod hosting;
 mod job;
 mod membership;
 mod metrics;
@@ -34,5 +36,6 @@ mod trial;
 mod wire;
 mod working;
 
+pub use firstlight_compute::programs::Registry;
 pub use node::Node;
 pub use settings::Settings;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context as _, ensure};
+use firstlight_compute::programs::Registry;
 use firstlight_compute::runs::Space;
 use firstlight_model::NodeId;
 use firstlight_protocol::Time;
@@ -18,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::catalog::Catalog;
 use crate::coordinating::{self, Coordinations};
 use crate::exchange::Exchange;
+use crate::hosting::Hosting;
 use crate::job::Jobs;
 use crate::membership::{self, Member, Membership};
 use crate::metrics::Metrics;
@@ -44,24 +46,31 @@ pub(crate) struct Context {
     pub(crate) pool: Pool,
     pub(crate) space: Space,
     pub(crate) places: Places,
+    pub(crate) hosting: Hosting,
     pub(crate) jobs: Jobs,
     pub(crate) workers: Workers,
     pub(crate) coordinations: Coordinations,
     pub(crate) metrics: Metrics,
     started: Instant,
     runtime: Handle,
-    stopping: CancellationToken,
+    pub(crate) stopping: CancellationToken,
 }
 
 impl Node {
     /// Starts a node on the current runtime. It returns once the node serves clients and is a member of its cluster.
     pub async fn start(settings: Settings) -> anyhow::Result<Node> {
+        Node::start_with(settings, Registry::default()).await
+    }
+
+    /// Starts a node that can also run these Rust programs. `examples/rust` has such a node.
+    pub async fn start_with(settings: Settings, programs: Registry) -> anyhow::Result<Node> {
         let (meta, store) = open_stores(&settings)?;
         let (clients, client_address) = listen(settings.listen, "--listen").await?;
         let (peers, exchange_address) = listen(settings.exchange_listen, "--exchange-listen").await?;
         let limits = settings.limits();
         let space = Space::new(&settings.dir.join("spills"), limits)?;
         let places = Places::open(&settings.allow_output)?;
+        let hosting = Hosting::open(programs, &settings.dir, limits.threads)?;
 
         let id = membership::claim_id(&meta, &settings.name).await?;
         let (exchange, incoming) = Exchange::start(peers, id, settings.token.as_bytes());
@@ -86,6 +95,7 @@ impl Node {
             pool: Pool::start(limits.threads).context("cannot start the compute threads")?,
             space,
             places,
+            hosting,
             jobs: Jobs::default(),
             workers: Workers::default(),
             coordinations: Coordinations::default(),
@@ -111,6 +121,7 @@ impl Node {
     pub async fn shutdown(self) {
         self.context.stopping.cancel();
         self.context.pool.stop();
+        self.context.hosting.pool.stop();
         self.lease.withdraw().await;
     }
 }

@@ -1,4 +1,4 @@
-//! Turning a query into a job, and stopping one.
+//! Turning a query or a program into a job, and stopping one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,16 +6,16 @@ use std::time::Duration;
 use chrono::Utc;
 use firstlight_compute::sql::{self, Request, Tables};
 use firstlight_model::api::Submission;
-use firstlight_model::{Failure, JobId, Options};
+use firstlight_model::{Failure, JobId, Options, Plan};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::coordinating::{Claim, Subscription};
 use crate::job::Job;
 use crate::node::Context;
-use crate::output;
 use crate::pool::Lane;
 use crate::wire::{Message, encode};
+use crate::{hosting, output};
 
 const MAPS_MAX: u32 = 20_000;
 const REDUCERS_MAX: u32 = 2_000;
@@ -47,7 +47,7 @@ pub(crate) async fn submit(
             Err(refusal) => return Err(refusal),
         }
     }
-    let plan = Arc::new(with_tables(context, user, submission, sql::plan).await?);
+    let plan = Arc::new(plan(context, user, submission).await?);
     output::prepare(&plan).await?;
 
     let claim = Claim::new(context, id);
@@ -74,7 +74,9 @@ pub(crate) async fn submit(
 }
 
 pub(crate) async fn explain(context: &Context, user: &str, submission: Submission) -> Result<String, Failure> {
-    with_tables(context, user, submission, sql::explain).await
+    let sql =
+        submission.sql.ok_or_else(|| Failure::Permanent("only a query can be explained; give `sql`".to_owned()))?;
+    with_tables(context, request(context, user, sql, submission.options)?, sql::explain).await
 }
 
 /// Returns once the job's end is stored. The job must exist.
@@ -93,20 +95,34 @@ pub(crate) async fn cancel(context: &Context, job: JobId) -> Result<(), Failure>
     Err(Failure::Transient(format!("job {job} is recovering, and has not stopped yet; cancel it again")))
 }
 
-/// Hands the planner a query, with the latest versions of the tables that it names.
-async fn with_tables<T: Send + 'static>(
-    context: &Context,
-    user: &str,
-    Submission { sql, mut options }: Submission,
-    planner: fn(&Request, &Tables) -> Result<T, Failure>,
-) -> Result<T, Failure> {
+async fn plan(context: &Context, user: &str, submission: Submission) -> Result<Plan, Failure> {
+    match submission {
+        Submission { sql: Some(sql), program: None, options, .. } => {
+            with_tables(context, request(context, user, sql, options)?, sql::plan).await
+        }
+        Submission { sql: None, program: Some(program), files, options } => {
+            hosting::plan(context, program, files, request(context, user, String::new(), options)?).await
+        }
+        _ => Err(Failure::Permanent("give either `sql` or `program`; docs/api.md has the shapes".to_owned())),
+    }
+}
+
+/// What a planner needs to know of a submit, and of the cluster.
+fn request(context: &Context, user: &str, sql: String, mut options: Options) -> Result<Request, Failure> {
     check(&options)?;
     // Clients that read numbers as doubles must be able to repeat the seed.
     options.seed.get_or_insert_with(|| u64::from(rand::random::<u32>()));
     let members = context.membership.members();
     let (nodes, threads) = (members.iter().count() as u32, members.iter().map(|member| member.threads).sum());
-    let request = Request { sql, user: user.to_owned(), submitted: Utc::now(), options, nodes, threads };
+    Ok(Request { sql, user: user.to_owned(), submitted: Utc::now(), options, nodes, threads })
+}
 
+/// Hands the planner a query, with the latest versions of the tables that it names.
+async fn with_tables<T: Send + 'static>(
+    context: &Context,
+    request: Request,
+    planner: fn(&Request, &Tables) -> Result<T, Failure>,
+) -> Result<T, Failure> {
     let (names, request) =
         context.pool.run(Lane::Quick, async move { Ok((sql::table_names(&request.sql)?, request)) }).await?;
     let tables = context.catalog.latest(names).await?;

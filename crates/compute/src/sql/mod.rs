@@ -36,7 +36,7 @@ use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::api::PlanReceipt;
-use firstlight_model::{BlockId, Options, Plan, Work};
+use firstlight_model::{BlockId, Failure, Options, Plan, Work};
 use firstlight_storage::tables::Table;
 
 use self::language::{Query, Syntax};
@@ -77,7 +77,7 @@ pub fn plan(request: &Request, tables: &Tables) -> Result<Plan> {
 
 /// The program of a plan. `tables` holds those that the plan pins (`sampled` and `whole`), at those versions.
 pub fn load(plan: &Plan, tables: &Tables) -> Result<Arc<dyn Program>> {
-    let Work::Sql(sql) = &plan.work;
+    let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
     Query::new(sql, tables, plan.submitted)
         .and_then(|query| program::load(query, plan))
         .map_err(|error| error.pointing_into(sql))

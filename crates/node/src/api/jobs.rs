@@ -10,8 +10,8 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
+use firstlight_model::JobId;
 use firstlight_model::api::{Explanation, JobSummary, Submitted};
-use firstlight_model::{JobId, Work};
 use firstlight_protocol::Ending;
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use super::refusal::{Refused, parse};
 use super::{Node, User};
 use crate::follow::{Start, current_ledger, follow};
+use crate::hosting;
 use crate::job::{Job, coverage};
 use crate::node::Context;
 use crate::submit::{self, Accepted};
@@ -57,6 +58,11 @@ pub(super) async fn events(
     attach(context, job, parameters.after).await
 }
 
+pub(super) async fn log(State(context): Node, Path(id): Path<String>) -> Result<Response, Refused> {
+    let entries = hosting::log(context.records.store().clone(), find(&context, &id).await?.id).await?;
+    Ok(([(header::CONTENT_TYPE, "text/plain; charset=utf-8")], Body::from_stream(entries)).into_response())
+}
+
 pub(super) async fn cancel(State(context): Node, Path(id): Path<String>) -> Result<Json<Submitted>, Refused> {
     submit::cancel(&context, find(&context, &id).await?.id).await?;
     Ok(Json(Submitted { job: id }))
@@ -82,7 +88,7 @@ pub(super) async fn list(State(context): Node) -> Result<Json<Vec<JobSummary>>, 
             Some(Ending::Stopped) => "stopped",
             Some(Ending::Failed(_)) => "failed",
         };
-        let (coverage, Work::Sql(sql)) = (coverage(&plan, &ledger.commit), plan.work);
+        let (coverage, sql) = (coverage(&plan, &ledger.commit), plan.work.to_string());
         let coordinator = ledger.ending.is_none().then(|| members.name_of(ledger.coordinator));
         JobSummary {
             job: job.to_string(),

@@ -5,7 +5,7 @@ mod refusal;
 
 use std::sync::Arc;
 
-use axum::extract::{Path, Request, State};
+use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -22,6 +22,9 @@ use crate::membership::Member;
 use crate::metrics;
 use crate::node::Context;
 
+/// A submit may carry a program's files.
+const SUBMIT_BYTES_MAX: usize = 64 << 20;
+
 type Node = State<Arc<Context>>;
 
 /// Who made a request.
@@ -30,9 +33,10 @@ struct User(&'static str);
 
 pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener, token: String) {
     let routes = Router::new()
-        .route("/v1/jobs", post(jobs::submit).get(jobs::list))
+        .route("/v1/jobs", post(jobs::submit).get(jobs::list).layer(DefaultBodyLimit::max(SUBMIT_BYTES_MAX)))
         .route("/v1/jobs/{job}", delete(jobs::cancel))
         .route("/v1/jobs/{job}/events", get(jobs::events))
+        .route("/v1/jobs/{job}/log", get(jobs::log))
         .route("/v1/explain", post(jobs::explain))
         .route("/v1/tables", get(list_tables))
         .route("/v1/tables/{name}", put(add_table))

@@ -58,6 +58,7 @@ impl Working {
         let state = Arc::new(Pile::new(&self.context.space, Purpose::Reducing));
         pieces.into_iter().try_for_each(|piece| state.absorb(&piece.snapshot()))?;
         let lane = self.lane_for(snapshot_of(&state, &commit.cut.label())?.bytes());
+        let lane = if self.job.plan.work.is_foreign() { Lane::Of(self.job.id) } else { lane };
         if self.job.terms.runs_stages_at(&commit) {
             return Ok((state, Bytes::new()));
         }
@@ -73,7 +74,7 @@ impl Working {
             };
             program.reduce(pages, &reach_of(&commit)).map(|bytes| (state.clone(), bytes))
         };
-        self.context.pool.run(lane, errand).await
+        self.pool().run(lane, errand).await
     }
 
     /// Where to queue the merging of this much state.

@@ -28,7 +28,7 @@ impl Courteous {
     }
 
     fn pause(&self) -> Result<()> {
-        self.working.context.pool.give_way();
+        self.working.pool().give_way();
         match self.working.ended.is_cancelled() {
             true => Err(Failure::Transient("the job has ended".to_owned())),
             false => Ok(()),

@@ -33,7 +33,7 @@ use self::sending::Outlets;
 pub(crate) use self::sending::receive_slice;
 use crate::job::Job;
 use crate::node::Context;
-use crate::pool::Demand;
+use crate::pool::{Demand, Pool};
 use crate::trial::Trial;
 use crate::wire::{Message, encode};
 
@@ -109,7 +109,7 @@ impl Working {
             job,
         });
         context.workers.0.lock().insert(working.job.id, Some(working.clone()));
-        context.pool.enrol(working.job.id, &working.job.plan, working.clone());
+        working.pool().enrol(working.job.id, &working.job.plan, working.clone());
         working.step(|_, _| ());
         working.spawn(working.clone().keep_time());
     }
@@ -126,7 +126,7 @@ impl Working {
             }
             let wanted = self.demand(worker);
             if std::mem::replace(demand, wanted) != wanted {
-                self.context.pool.set_demand(self.job.id, wanted);
+                self.pool().set_demand(self.job.id, wanted);
             }
             (outcome, worker.poll(now))
         };
@@ -134,11 +134,18 @@ impl Working {
         Some(outcome)
     }
 
+    /// Users' programs have threads of their own, so that one that hangs holds up no query.
+    fn pool(&self) -> &Pool {
+        if self.job.plan.work.is_foreign() { &self.context.hosting.pool } else { &self.context.pool }
+    }
+
     fn demand(self: &Arc<Self>, worker: &mut Worker<Data>) -> Demand {
         let next = worker.urgency();
         let otherwise = if worker.orders().settled { Urgency::Settled } else { Demand::NOTHING_YET.urgency };
         let has_chunk = next.is_some_and(|next| self.may_map(worker, next)) || self.relay.is_waiting();
-        Demand { urgency: next.unwrap_or(otherwise), has_chunk }
+        // A user's code may block for minutes. Only work in the background gives way meanwhile.
+        let urgency = if self.job.plan.work.is_foreign() { Urgency::Settled } else { next.unwrap_or(otherwise) };
+        Demand { urgency, has_chunk }
     }
 
     fn may_map(self: &Arc<Self>, worker: &mut Worker<Data>, urgency: Urgency) -> bool {
@@ -209,8 +216,9 @@ impl Working {
         let (context, id) = (self.context.clone(), self.job.id);
         let worker = self.state.lock().worker.take();
         self.ended.cancel();
+        self.job.ended.cancel();
         self.relay.disband();
-        context.pool.dismiss(id);
+        self.pool().dismiss(id);
         context.workers.0.lock().insert(id, None);
         self.context.spawn(async move {
             // Freeing gigabytes, and deleting spills, takes too long for a network thread.

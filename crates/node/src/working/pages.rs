@@ -73,7 +73,7 @@ impl Working {
             }
             Ok(Ok(sink))
         };
-        self.context.pool.run(lane, errand).await.map_err(Mishap::Here)?
+        self.pool().run(lane, errand).await.map_err(Mishap::Here)?
     }
 
     /// Stores all that `spring` gives, as the data of `label`. Each page is a short step, so this is always quick work.

@@ -71,6 +71,7 @@ impl Batches {
         let decoder = match layout.format {
             Format::Parquet => parquet::open(&file, block, &Vec::from_iter(to_decode.map(|(field, _)| field.clone())))?,
             Format::Csv | Format::JsonLines => text::open(&file, index, block, columns)?,
+            Format::Lines => text::lines::open(&file, block)?,
         };
         let (mut sources, mut keeping) = (Vec::new(), Vec::new());
         for (place, (field, lookup)) in wanted.into_iter().enumerate() {

@@ -58,18 +58,23 @@ pub struct FileSurvey {
     pub columns: HashMap<String, ColumnStatistics>,
 }
 
-pub fn index(definition: &TableDefinition, sizes: BlockSizes) -> Result<Index, Failure> {
+/// Without a `format`, the files' names tell it.
+pub fn index(definition: &TableDefinition, format: Option<Format>, sizes: BlockSizes) -> Result<Index, Failure> {
     let path = &definition.path;
     let declared = definition.schema.as_deref().map(parse_schema).transpose()?;
     let (folder, listed) = Folder::list(path)?;
-    let (format, files) = choose_files(path, &folder, listed)?;
-    let partitions = partitions::columns(&files);
+    let (format, files) = match format {
+        Some(format) => (format, listed),
+        None => choose_files(path, &folder, listed)?,
+    };
+    let partitions = if format == Format::Lines { Vec::new() } else { partitions::columns(&files) };
 
     let listing =
         Listing { folder: &folder, files: &files, declared: declared.as_ref(), partitions: &partitions, sizes };
     let Survey { mut fields, files: surveys, dialects } = match format {
         Format::Parquet => parquet::survey(&listing)?,
         Format::Csv | Format::JsonLines => text::survey(&listing, format)?,
+        Format::Lines => text::lines::survey(&listing)?,
     };
     for partition in partitions {
         if !fields.iter().any(|field| field.name() == partition.name()) {

@@ -66,9 +66,13 @@ impl Folder {
         Ok(FileEntry { path: below.to_owned(), size_bytes: metadata.len(), modified_ns: modified_ns(&metadata) })
     }
 
+    pub fn path_of(&self, entry: &FileEntry) -> PathBuf {
+        self.0.join(&entry.path)
+    }
+
     /// Opens a file, unless it has changed since it was listed.
     pub fn open(&self, entry: &FileEntry) -> Result<OpenFile, Failure> {
-        let path = self.0.join(&entry.path);
+        let path = self.path_of(entry);
         let file = File::open(&path).map_err(|error| unreadable(&path, &error))?;
         let identity = FileIdentity { path, size_bytes: entry.size_bytes, modified_ns: entry.modified_ns };
         let file = OpenFile(Arc::new(Opened { file, identity, read_failure: OnceLock::new() }));

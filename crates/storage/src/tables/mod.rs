@@ -22,6 +22,7 @@ mod text;
 mod types;
 
 use std::fmt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt64Array};
@@ -62,15 +63,21 @@ pub struct BlockRows {
 impl Table {
     /// Lists and surveys the table's files, on many threads.
     pub fn index(definition: &TableDefinition) -> Result<Table, Failure> {
-        Table::index_with(definition, BlockSizes::USUAL)
+        Table::index_with(definition, None, BlockSizes::USUAL)
     }
 
-    fn index_with(definition: &TableDefinition, sizes: BlockSizes) -> Result<Table, Failure> {
+    /// Indexes the files at or below `path` as plain text. The table has one `Binary` column, `line`.
+    pub fn index_lines(path: &str) -> Result<Table, Failure> {
+        let definition = TableDefinition { path: path.to_owned(), ..TableDefinition::default() };
+        Table::index_with(&definition, Some(Format::Lines), BlockSizes::USUAL)
+    }
+
+    fn index_with(definition: &TableDefinition, format: Option<Format>, sizes: BlockSizes) -> Result<Table, Failure> {
         // Even the node that builds an index uses the decoded copy, so that all nodes hold just the same.
         // Threads of its own, which end with it: idle ones would keep the memory that they had used.
         let threads = rayon::ThreadPoolBuilder::new().build();
         let threads = threads.map_err(|error| Failure::Transient(format!("cannot start threads to index: {error}")))?;
-        Table::from_bytes(&threads.install(|| build::index(definition, sizes))?.encode()?)
+        Table::from_bytes(&threads.install(|| build::index(definition, format, sizes))?.encode()?)
     }
 
     /// The index, for storing and for sending to other nodes.
@@ -83,7 +90,7 @@ impl Table {
         let index = Index::decode(bytes)?;
         let row_counts = match index.layout.format {
             Format::Parquet => index.layout.blocks.iter().map(|block| block.weight).collect(),
-            Format::Csv | Format::JsonLines => UInt64Array::new_null(index.layout.blocks.len()),
+            Format::Csv | Format::JsonLines | Format::Lines => UInt64Array::new_null(index.layout.blocks.len()),
         };
         Ok(Table {
             index,
@@ -154,8 +161,16 @@ impl Table {
         let file = self.index.layout.files[block.file as usize].path.clone();
         match self.format() {
             Format::Parquet => BlockReceipt::Rows { file, first_row: block.start, rows: block.weight },
-            Format::Csv | Format::JsonLines => BlockReceipt::Bytes { file, start: block.start, end: block.end() },
+            Format::Csv | Format::JsonLines | Format::Lines => {
+                BlockReceipt::Bytes { file, start: block.start, end: block.end() }
+            }
         }
+    }
+
+    /// The full path of the block's file.
+    pub fn path(&self, block: BlockId) -> PathBuf {
+        let layout = &self.index.layout;
+        layout.folder.path_of(&layout.files[layout.blocks[block as usize].file as usize])
     }
 
     /// What is known of a column in each block, without reading it.

@@ -14,6 +14,8 @@ pub enum Format {
     Csv,
     /// `.jsonl`, `.ndjson` or `.json`: one object a line.
     JsonLines,
+    /// Any text, whatever its name, read as lines. Only [`Table::index_lines`](super::Table::index_lines) gives it.
+    Lines,
 }
 
 impl fmt::Display for Format {
@@ -22,6 +24,7 @@ impl fmt::Display for Format {
             Format::Parquet => "parquet",
             Format::Csv => "csv",
             Format::JsonLines => "jsonl",
+            Format::Lines => "lines",
         })
     }
 }

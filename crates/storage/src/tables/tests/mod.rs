@@ -68,7 +68,7 @@ impl Site {
     }
 
     fn try_index(&self) -> Result<Table, Failure> {
-        Table::index_with(&self.definition, self.sizes)
+        Table::index_with(&self.definition, None, self.sizes)
     }
 
     fn index(&self) -> Table {

@@ -13,6 +13,7 @@ mod decode;
 mod guess;
 mod header;
 mod json;
+pub mod lines;
 mod records;
 mod split;
 mod survey;

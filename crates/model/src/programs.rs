@@ -1,0 +1,110 @@
+//! Users' own programs, as a submit describes them and a plan keeps them. `docs/programs.md` is the guide.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A job that is not SQL.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UserProgram {
+    /// What it maps.
+    pub input: Source,
+    /// What it runs.
+    pub code: Code,
+}
+
+/// What a user's program maps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Source {
+    /// The lines of a file, or of a folder that is read at any depth. The path is absolute, and the same on every node.
+    Lines(String),
+    /// A table of the catalog.
+    Table {
+        /// Its name.
+        name: String,
+        /// The columns to read. None means all.
+        #[serde(default)]
+        columns: Option<Vec<String>>,
+    },
+}
+
+/// The code of a user's program.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Code {
+    /// Commands, each run as a process.
+    Commands(Commands),
+    /// Rust that is built into every node.
+    Registered {
+        /// The name that the nodes know it by.
+        name: String,
+        /// Whatever it should be told.
+        #[serde(default)]
+        argument: String,
+    },
+}
+
+/// Hadoop Streaming jobs, each of which maps the output of the one before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Commands {
+    /// The jobs, in order.
+    pub steps: Vec<Step>,
+    /// Variables for the commands' environment.
+    #[serde(default)]
+    pub environment: BTreeMap<String, String>,
+    /// A command that neither reads nor writes for this long has hung.
+    #[serde(with = "humantime_serde", default = "Commands::usual_timeout")]
+    pub timeout: Duration,
+    /// Whether a process serves task after task, in frames, rather than one on a plain standard input.
+    #[serde(default)]
+    pub resident: bool,
+    /// A digest of the files that were sent with the job. The node that takes the submit sets it.
+    #[serde(default)]
+    pub files: Option<String>,
+}
+
+/// One round of map and reduce. Each is a command line for `/bin/sh`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Step {
+    /// Reads lines, and writes a key, a tab and a value on each of its own.
+    pub mapper: String,
+    /// Reads and writes such lines. It runs once on each chunk's, sorted.
+    #[serde(default)]
+    pub combiner: Option<String>,
+    /// Reads all of a partition's such lines, sorted, and writes the result.
+    pub reducer: String,
+}
+
+impl Source {
+    /// The path, or the table's name.
+    pub fn name(&self) -> &str {
+        let (Source::Lines(name) | Source::Table { name, .. }) = self;
+        name
+    }
+}
+
+impl Commands {
+    /// The timeout of a job that names none.
+    pub fn usual_timeout() -> Duration {
+        Duration::from_secs(120)
+    }
+}
+
+impl fmt::Display for UserProgram {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let input = self.input.name();
+        match &self.code {
+            Code::Registered { name, argument } => write!(f, "{name}({argument}) of {input}"),
+            Code::Commands(commands) => {
+                write!(f, "mapreduce {input}")?;
+                commands.steps.iter().try_for_each(|step| write!(f, " | {} | {}", step.mapper, step.reducer))
+            }
+        }
+    }
+}
