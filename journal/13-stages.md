@@ -43,6 +43,9 @@ profile, at a fifth, was sorting rows to merge them.
 let a cancel take effect after one, as after an estimate. Following a takeover the coordinator then had no answer to stop
 with, and a client's coverage fell to zero. A cut at which `finish` failed had the same fault.
 
+One seed in 100,000 ran out of time. Its nodes had no room to map until the next cut, and the job was resting to let them
+map. Workers now say when they lack room, and that ends the rest. Such a job still runs its stages at every cut.
+
 **Known limits.**
 
 - A partition that is slow over its part of a table pulls nothing that would excuse it, and looks like a slow node. It is

@@ -64,6 +64,8 @@ pub struct Report {
     pub setbacks: Vec<Setback>,
     /// How many chunks it has mapped in all.
     pub chunks_mapped: u64,
+    /// Whether its mapping waits for room, which a commit would free.
+    pub lacks_room: bool,
     /// Whether its chunks' output is so large that each extra send loses much combining.
     pub bulky: bool,
     /// What it has spent.

@@ -88,7 +88,7 @@ impl Coordinator {
         let waiting: BTreeSet<ShiftId> =
             offers.iter().filter(|(_, offers)| offers.is_empty()).map(|(&id, _)| id).collect();
         let finishes = offered >= self.uncommitted_chunks();
-        if !finishes && (!is_answered || now < self.refresh.resting_until) {
+        if !finishes && (!is_answered || self.is_resting(now)) {
             return;
         }
         let bulky = self.peers.reports().any(|(_, report)| report.bulky);
@@ -115,6 +115,12 @@ impl Coordinator {
             let first_only = finishes && self.ledger.commit.seq == 0 && !self.terms.blocking;
             self.commit_offers(now, if first_only { 1 } else { usize::MAX });
         }
+    }
+
+    /// The rest is for the sake of mapping, so it ends when mapping waits for the next cut.
+    fn is_resting(&self, now: Time) -> bool {
+        let lacks_room = |shift: &Shift| self.peers.report(shift.node).is_some_and(|report| report.lacks_room);
+        now < self.refresh.resting_until && !self.advancing().any(lacks_room)
     }
 
     /// That is safe, for a reducer reaches the newest cut from any that came before, and drops what it made for those.

@@ -176,6 +176,7 @@ pub struct Worker<D> {
     mapper: Mapper<D>,
     reducers: BTreeMap<Home, Reducer<D>>,
     staging: Staging<D>,
+    lacks_room: bool,
     setbacks: Vec<Setback>,
     costs: Costs,
     reports_sent: u64,
@@ -192,6 +193,7 @@ impl<D: Clone> Worker<D> {
             reducers: BTreeMap::new(),
             staging: Staging::new(terms.clone()),
             terms,
+            lacks_room: false,
             setbacks: Vec::new(),
             costs: Costs::default(),
             reports_sent: 0,
@@ -226,6 +228,7 @@ impl<D: Clone> Worker<D> {
 
     /// The node has no room to map. Whatever is open is sent, so that a paused map holds nothing.
     pub fn on_no_room(&mut self) {
+        self.lacks_room = true;
         self.mapper.make_room();
     }
 
@@ -236,6 +239,7 @@ impl<D: Clone> Worker<D> {
 
     /// Its next chunk. `open` makes the empty data of a new parcel, and is told whether that is for a rerun.
     pub fn next_chunk(&mut self, open: impl FnOnce(bool) -> D) -> Option<Assignment<D>> {
+        self.lacks_room = false;
         self.mapper.next_chunk(self.orders.settled, open)
     }
 
@@ -382,6 +386,7 @@ impl<D: Clone> Worker<D> {
             stuck_on: [self.mapper.stuck_on(now), self.staging.stuck_on(now, &self.orders.homes)].concat(),
             setbacks: self.setbacks.clone(),
             chunks_mapped: self.mapper.chunks_mapped(),
+            lacks_room: self.lacks_room,
             bulky: self.mapper.is_bulky(),
             costs: self.costs,
         }

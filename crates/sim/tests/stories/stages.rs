@@ -88,6 +88,16 @@ fn estimates_take_at_most_a_third_of_a_long_job() {
     }
 }
 
+/// Each thread maps one chunk, and then waits for it to be committed.
+#[test]
+fn a_job_that_has_no_room_to_map_does_not_rest() {
+    let stage_time = seconds(2);
+    for outcome in tell(|calm| Scenario { cramped: true, chunks: 160, ..staged(calm, stage_time) }) {
+        let gap = outcome.longest_refresh_gap();
+        assert!(gap < 2 * stage_time * STAGES_AT_A_CUT, "{gap:?}");
+    }
+}
+
 #[test]
 fn an_estimate_does_not_keep_the_exact_answer_waiting() {
     let stage_time = seconds(10);
