@@ -16,7 +16,7 @@ from itertools import count
 from pathlib import Path
 
 INSIDE = "CHAOS_SANDBOX"
-SUBNET = "10.77.0"
+SUBNET = "10.213.0"
 CLIENTS_ADDRESS = f"{SUBNET}.1"
 
 
