@@ -4,6 +4,9 @@
 //! over the table. *Where* it is read is its map: each run of `maps` neighbouring blocks is dealt one to a map,
 //! whatever the seed. So every map is itself a thin slice of the whole table, and a slow machine delays no particular
 //! day; and a block has the same map in every job, so caches stay warm. See `journal/02-order-and-chunks.md`.
+//!
+//! A scan of a few stretches of a table can follow the whole table's order, passing over what it does not need. Jobs
+//! with one seed then start with the same blocks, whatever span of time each asks for, and can share the decoding.
 
 use std::ops::Range;
 
@@ -11,6 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::spread::Spread;
 use crate::{BlockId, ChunkId, Cut, Label, MapId, mix};
+
+/// A scan follows its table's order only if that is cheap: it has at most this many stretches,
+const SHARING_STRETCHES_MAX: usize = 8;
+/// and it passes over at most this many blocks for each that it needs.
+const SHARING_SKIPS_MAX: u32 = 256;
 
 /// The unit of mapping. Its output depends on nothing but the plan and its block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +37,8 @@ pub struct Scan {
     seed: u64,
     maps: u32,
     needed: Vec<Needed>,
+    /// The size of the table, if the order is the table's. Otherwise it is an order of the needed blocks alone.
+    table_blocks: Option<u32>,
 }
 
 /// Neighbouring blocks that the job must read.
@@ -49,7 +59,13 @@ impl Scan {
                 _ => ranges.push(Needed { blocks: block..block + 1, position }),
             }
         }
-        Scan { seed, maps: maps.max(1), needed: ranges }
+        Scan { seed, maps: maps.max(1), needed: ranges, table_blocks: None }
+    }
+
+    /// The same scan in the order of its whole table, which has this many blocks, if that is cheap to follow.
+    pub fn in_order_of_table(self, table_blocks: u32) -> Scan {
+        let is_cheap = self.needed.len() <= SHARING_STRETCHES_MAX && table_blocks / SHARING_SKIPS_MAX < self.len();
+        Scan { table_blocks: is_cheap.then_some(table_blocks), ..self }
     }
 
     /// The seed of the order.
@@ -80,8 +96,9 @@ impl Scan {
     /// Every chunk, lazily, in the planned order.
     pub fn in_order(&self) -> impl Iterator<Item = Chunk> + '_ {
         let mut next_seq = vec![0; self.maps as usize];
-        (0..self.len()).map(move |rank| {
-            let block = self.block_at(self.spread().position(rank));
+        let spread = self.spread();
+        let blocks = (0..spread.len).filter_map(move |pick| self.block_at(spread.position(pick)));
+        (0..self.len()).zip(blocks).map(move |(rank, block)| {
             let map = self.map_of(block);
             let seq = next_seq[map as usize];
             next_seq[map as usize] += 1;
@@ -92,11 +109,11 @@ impl Scan {
     /// One map's chunks, in order.
     pub fn chunks_of(&self, map: MapId) -> Vec<Chunk> {
         let mut ranked = Vec::new();
-        for Needed { blocks, position } in &self.needed {
+        for Needed { blocks, .. } in &self.needed {
             for deal in blocks.start / self.maps..=(blocks.end - 1) / self.maps {
                 let block = deal * self.maps + (map + self.maps - self.first_served(deal)) % self.maps;
                 if blocks.contains(&block) {
-                    ranked.push((self.spread().rank(position + block - blocks.start), block));
+                    ranked.push((self.rank_of(block), block));
                 }
             }
         }
@@ -135,12 +152,31 @@ impl Scan {
     }
 
     fn spread(&self) -> Spread {
-        Spread { seed: self.seed, len: self.len() }
+        Spread { seed: self.seed, len: self.table_blocks.unwrap_or(self.len()) }
     }
 
-    fn block_at(&self, position: u32) -> BlockId {
+    /// The block at a position of the spread, if it is needed.
+    fn block_at(&self, position: u32) -> Option<BlockId> {
+        if self.table_blocks.is_some() {
+            return self.needed.iter().any(|needed| needed.blocks.contains(&position)).then_some(position);
+        }
         let range = &self.needed[self.needed.partition_point(|needed| needed.position <= position) - 1];
-        range.blocks.start + position - range.position
+        Some(range.blocks.start + position - range.position)
+    }
+
+    fn rank_of(&self, block: BlockId) -> u32 {
+        let spread = self.spread();
+        if self.table_blocks.is_none() {
+            return spread.rank(self.needed_before(block));
+        }
+        spread.wanted_among(spread.rank(block), &|blocks| {
+            self.needed_before(blocks.end) - self.needed_before(blocks.start)
+        })
+    }
+
+    fn needed_before(&self, block: BlockId) -> u32 {
+        let earlier = &self.needed[..self.needed.partition_point(|needed| needed.blocks.start < block)];
+        earlier.last().map_or(0, |last| last.position + block.min(last.blocks.end) - last.blocks.start)
     }
 
     fn map_of(&self, block: BlockId) -> MapId {
@@ -163,6 +199,7 @@ mod tests {
             let keeps = |block: &u32| !mix(seed, u64::from(block / (1 + seed as u32 % 40))).is_multiple_of(3);
             let needed: Vec<BlockId> = (0..seed as u32).filter(keeps).collect();
             let scan = Scan::new(seed, 1 + seed as u32 % 13, needed.iter().copied());
+            let scan = if seed % 3 == 0 { scan } else { scan.in_order_of_table(seed as u32) };
 
             let chunks: Vec<Chunk> = scan.in_order().collect();
             assert_eq!(scan.chunks_in(&scan.end().label()), chunks);
@@ -171,6 +208,15 @@ mod tests {
             blocks.sort_unstable();
             assert_eq!(blocks, needed);
         }
+    }
+
+    #[test]
+    fn scans_with_one_seed_read_what_they_both_need_in_one_order() {
+        let blocks =
+            |needed| Vec::from_iter(Scan::new(5, 7, needed).in_order_of_table(900).in_order().map(|it| it.block));
+        let (mut month, week) = (blocks(0..900), blocks(600..810));
+        month.retain(|block| week.contains(block));
+        assert_eq!(month, week);
     }
 
     #[test]

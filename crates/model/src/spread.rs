@@ -6,6 +6,8 @@
 //! stretch differ in length, which would favour the shorter one's members; so the whole range is first rotated, like a
 //! wheel, by a seeded amount. Every position is then exactly as likely as any other to be in a given prefix.
 
+use std::ops::Range;
+
 use crate::mix;
 
 /// The order for one seed. Either direction costs `O(log len)`, and nothing is ever materialised.
@@ -38,6 +40,27 @@ impl Spread {
     /// When `position` is picked.
     pub(crate) fn rank(self, position: u32) -> u32 {
         self.rank_within(Stretch { start: 0, len: self.len }, (position + self.len - self.rotation()) % self.len)
+    }
+
+    /// How many of the first `picks` are wanted, given a way to count the wanted positions in any range.
+    ///
+    /// Only stretches that are partly wanted are looked into, so a few long ranges cost `O(log len)` each.
+    pub(crate) fn wanted_among(self, picks: u32, wanted_in: &impl Fn(Range<u32>) -> u32) -> u32 {
+        let rotation = self.rotation();
+        let rotated = |Stretch { start, len }| {
+            let start = (start + rotation) % self.len;
+            wanted_in(start..self.len.min(start + len)) + wanted_in(0..(start + len).saturating_sub(self.len))
+        };
+        self.wanted_within(Stretch { start: 0, len: self.len }, picks, &rotated)
+    }
+
+    fn wanted_within(self, stretch: Stretch, picks: u32, wanted_in: &impl Fn(Stretch) -> u32) -> u32 {
+        let wanted = if picks == 0 { 0 } else { wanted_in(stretch) };
+        if wanted == 0 || wanted == stretch.len || picks == stretch.len {
+            return wanted.min(picks);
+        }
+        let [first, second] = self.halves(stretch);
+        self.wanted_within(first, picks.div_ceil(2), wanted_in) + self.wanted_within(second, picks / 2, wanted_in)
     }
 
     fn rotation(self) -> u32 {

@@ -51,6 +51,8 @@ pub(crate) struct Context {
     pub(crate) workers: Workers,
     pub(crate) coordinations: Coordinations,
     pub(crate) metrics: Metrics,
+    /// Each submit that is under way holds a clone, by which they are counted.
+    pub(crate) submitting: Arc<()>,
     started: Instant,
     runtime: Handle,
     pub(crate) stopping: CancellationToken,
@@ -100,6 +102,7 @@ impl Node {
             workers: Workers::default(),
             coordinations: Coordinations::default(),
             metrics: Metrics::default(),
+            submitting: Arc::default(),
             started: Instant::now(),
             runtime: Handle::current(),
             stopping: CancellationToken::new(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use chrono::Utc;
 use firstlight_compute::sql::{self, Request, Tables};
 use firstlight_model::api::Submission;
-use firstlight_model::{Failure, JobId, Options, Plan};
+use firstlight_model::{Failure, JobId, Options, Plan, mix};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,6 +21,9 @@ const MAPS_MAX: u32 = 20_000;
 const REDUCERS_MAX: u32 = 2_000;
 const EVERY_MIN: Duration = Duration::from_millis(10);
 const EVERY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// How long busy nodes keep to one seed. An unlucky sample then misleads no one for long.
+const SHARED_SEED_LIFE: Duration = Duration::from_secs(300);
 
 /// How long a cancel waits to see that it has taken effect. It outlasts a change of coordinator.
 const CANCEL_WAIT: Duration = Duration::from_secs(10);
@@ -38,6 +41,7 @@ pub(crate) async fn submit(
     key: Option<&[u8]>,
     mut submission: Submission,
 ) -> Result<Accepted, Failure> {
+    let _submitting = context.submitting.clone();
     let id = JobId(key.map_or_else(rand::random, |key| xxh3_64(&[user.as_bytes(), b"\0", key].concat())));
     if let Some(target) = &mut submission.options.output {
         match context.places.admit(target) {
@@ -110,11 +114,22 @@ async fn plan(context: &Context, user: &str, submission: Submission) -> Result<P
 /// What a planner needs to know of a submit, and of the cluster.
 fn request(context: &Context, user: &str, sql: String, mut options: Options) -> Result<Request, Failure> {
     check(&options)?;
-    // Clients that read numbers as doubles must be able to repeat the seed.
-    options.seed.get_or_insert_with(|| u64::from(rand::random::<u32>()));
+    options.seed.get_or_insert_with(|| choose_seed(context));
     let members = context.membership.members();
     let (nodes, threads) = (members.iter().count() as u32, members.iter().map(|member| member.threads).sum());
     Ok(Request { sql, user: user.to_owned(), submitted: Utc::now(), options, nodes, threads })
+}
+
+/// Jobs that run together get one seed, on whichever node they start, so that their first blocks are the same and are
+/// decoded once. A job that runs alone has nothing to share, and gets a sample of its own.
+fn choose_seed(context: &Context) -> u64 {
+    let others = Arc::strong_count(&context.submitting).saturating_sub(2)
+        + context.coordinations.count()
+        + context.workers.count();
+    let seed =
+        if others > 0 { mix(0, Utc::now().timestamp() as u64 / SHARED_SEED_LIFE.as_secs()) } else { rand::random() };
+    // Clients that read numbers as doubles must be able to repeat it.
+    seed >> 32
 }
 
 /// Hands the planner a query, with the latest versions of the tables that it names.

@@ -73,7 +73,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     }
     let maps = options.maps.unwrap_or((MAPS_FOR_A_NODE * request.nodes).min(shape.route.table.block_count()));
     plan.weight = shape.route.weight_of(needed.iter().copied());
-    plan.scan = Scan::new(seed, maps, needed);
+    plan.scan = Scan::new(seed, maps, needed).in_order_of_table(shape.route.table.block_count());
 
     let (forecast, estimable) = if whole_rows <= MOST_WHOLE_ROWS_FOR_A_PILOT {
         let settled = Shape::of(&whole::settle_subqueries(query.plan.clone())?);
