@@ -32,7 +32,6 @@ mod records;
 mod router;
 mod settings;
 mod submit;
-mod trial;
 mod wire;
 mod working;
 

@@ -34,7 +34,6 @@ pub(crate) use self::sending::receive_slice;
 use crate::job::Job;
 use crate::node::Context;
 use crate::pool::{Demand, Pool};
-use crate::trial::Trial;
 use crate::wire::{Message, encode};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -121,9 +120,6 @@ impl Working {
             let State { worker, demand } = &mut *guard;
             let (worker, now) = (worker.as_mut()?, self.context.now());
             let outcome = event(worker, now);
-            if Trial::EveryChunkAlone.is_on() {
-                worker.on_no_room();
-            }
             let wanted = self.demand(worker);
             if std::mem::replace(demand, wanted) != wanted {
                 self.pool().set_demand(self.job.id, wanted);
@@ -166,15 +162,12 @@ impl Working {
     fn perform(self: &Arc<Self>, action: WorkerAction<Data>) {
         let this = self.clone();
         match action {
-            WorkerAction::Report { to, mut report } => {
-                report.bulky &= !Trial::EveryNodeSends.is_on();
+            WorkerAction::Report { to, report } => {
                 for setback in &report.setbacks {
                     tracing::warn!(job = %self.job.id, role = ?setback.role, failure = %setback.failure, "gave up a role");
                 }
                 self.context.exchange.send(to, encode(&Message::Report(self.job.id, Box::new(report))));
             }
-            WorkerAction::Keep(parcel) if Trial::CheckpointsAlone.is_on() => drop(parcel.take()),
-            WorkerAction::Checkpoint { .. } if Trial::KeptRunsAlone.is_on() => {}
             WorkerAction::Keep(parcel) => parcel.keep(),
             WorkerAction::Deliver { slice, parcel } => self.spawn(this.deliver(slice, parcel)),
             WorkerAction::Evaluate { home, commit, pieces } => self.spawn(this.evaluate(home, commit, pieces)),
