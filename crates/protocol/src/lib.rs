@@ -43,4 +43,6 @@ pub use floor::Floor;
 pub use ledger::{Commit, Costs, Duty, Ending, Home, Ledger, ParcelId, Shift, ShiftId, Tally};
 pub use message::{Offer, Orders, RebuildReport, Report, Role, Setback, ShiftReport, Slice};
 pub use terms::{Terms, Time};
-pub use worker::{Assignment, Delivery, Gathered, Made, Output, Piece, Pulled, Source, Urgency, Worker, WorkerAction};
+pub use worker::{
+    Assignment, Delivery, Gathered, Holdup, Made, Output, Piece, Pulled, Source, Urgency, Worker, WorkerAction,
+};

@@ -54,7 +54,7 @@ impl Working {
         let label = encode(snapshot.label());
         let open = async move { call.send(label).await.map(|()| call) };
         if let Err(Mishap::Here(failure)) =
-            self.shuffle(snapshot, Reading::of_state(self.range_of(partition)), asker, open).await
+            self.shuffle(snapshot, Reading::of_state(self.range_of(partition)), asker, None, open).await
         {
             tracing::warn!(job = %self.job.id, %failure, "cannot serve kept runs");
         }

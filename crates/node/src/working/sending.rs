@@ -8,7 +8,7 @@ use bytes::Bytes;
 use firstlight_compute::HashRange;
 use firstlight_compute::runs::Snapshot;
 use firstlight_model::{Failure, JobId, NodeId, Partition};
-use firstlight_protocol::{Delivery, Home, Slice};
+use firstlight_protocol::{Delivery, Holdup, Home, ParcelId, Slice};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
@@ -53,6 +53,8 @@ struct Shuffling {
     call: Call,
     working: Arc<Working>,
     outlet: Option<OwnedSemaphorePermit>,
+    /// Whose slice the pages are, if they are one.
+    slice: Option<(ParcelId, Home)>,
 }
 
 impl Sink for Shuffling {
@@ -61,12 +63,7 @@ impl Sink for Shuffling {
         self.working.context.metrics.shuffle_bytes.inc_by(bytes);
         self.working.step(|worker, _| worker.on_shuffled(bytes, rows));
 
-        let mut sending = std::pin::pin!(self.call.send(page));
-        if let Ok(sent) = timeout(STALL, &mut sending).await {
-            return sent;
-        }
-        self.outlet = None;
-        sending.await
+        self.working.await_receiver(self.slice, &mut self.outlet, self.call.send(page)).await
     }
 }
 
@@ -77,8 +74,9 @@ impl Working {
             let snapshot = snapshot_of(&parcel, &slice.label).map_err(Mishap::Here)?;
             let open = async || Ok(self.call(home.node, &Request::Slice(slice.clone())));
             let reading = Reading::of_state(self.range_of(home.partition));
-            let call = self.shuffle(snapshot, reading, home.node, open()).await?;
-            acknowledgement(call).await.map_err(Mishap::There)
+            self.step(|worker, _| worker.on_holdup(id, home, Holdup::Sender));
+            let call = self.shuffle(snapshot, reading, home.node, Some((id, home)), open()).await?;
+            self.await_receiver(Some((id, home)), &mut None, acknowledgement(call)).await.map_err(Mishap::There)
         };
         let delivery = match attempt.await {
             Ok(()) => Delivery::Held,
@@ -88,12 +86,32 @@ impl Working {
         self.step(|worker, now| worker.on_delivered(now, id, home, delivery));
     }
 
+    /// Waits for the other node's `reply`. If that stalls, the outlet is given up, and the delay is the receiver's.
+    async fn await_receiver<T>(
+        self: &Arc<Self>,
+        slice: Option<(ParcelId, Home)>,
+        outlet: &mut Option<OwnedSemaphorePermit>,
+        reply: impl Future<Output = T>,
+    ) -> T {
+        let mut reply = std::pin::pin!(reply);
+        if let Ok(reply) = timeout(STALL, &mut reply).await {
+            return reply;
+        }
+        *outlet = None;
+        let blame = |holdup| slice.and_then(|(id, home)| self.step(|worker, _| worker.on_holdup(id, home, holdup)));
+        blame(Holdup::Reducer);
+        let reply = reply.await;
+        blame(Holdup::Sender);
+        reply
+    }
+
     /// Sends `node` part of `snapshot`, on the call that `open` gives once there is an outlet for it.
     pub(super) async fn shuffle(
         self: &Arc<Self>,
         snapshot: Snapshot,
         reading: Reading,
         node: NodeId,
+        slice: Option<(ParcelId, Home)>,
         open: impl Future<Output = Result<Call, Failure>>,
     ) -> Result<Call, Mishap> {
         let (_toward_node, outlet) = match self.lane_for(snapshot.bytes()) {
@@ -103,7 +121,7 @@ impl Working {
                 self.outlets.all.clone().acquire_owned().await.ok(),
             ),
         };
-        let sink = Shuffling { call: open.await.map_err(Mishap::There)?, working: self.clone(), outlet };
+        let sink = Shuffling { call: open.await.map_err(Mishap::There)?, working: self.clone(), outlet, slice };
         let mut call = self.pour(snapshot, reading, sink).await?.call;
         call.finish();
         Ok(call)

@@ -13,7 +13,7 @@ use firstlight_model::{Chunk, Label};
 
 use super::parcel::Parcel;
 use super::rounds::{Pace, round_of};
-use super::{Assignment, Output, Piece, Urgency, WorkerAction};
+use super::{Assignment, Holdup, Output, Piece, Urgency, WorkerAction};
 use crate::message::placement;
 use crate::{Duty, Home, Offer, Orders, ParcelId, Shift, ShiftId, ShiftReport, Terms, Time};
 
@@ -134,6 +134,12 @@ impl<D: Clone> Mapper<D> {
     pub(super) fn on_lost(&mut self, now: Time, parcel: ParcelId, home: Home) {
         if let Some(parcel) = self.parcel(parcel) {
             parcel.on_lost(now, home);
+        }
+    }
+
+    pub(super) fn on_holdup(&mut self, parcel: ParcelId, home: Home, holdup: Holdup) {
+        if let Some(parcel) = self.parcel(parcel) {
+            parcel.on_holdup(home, holdup);
         }
     }
 

@@ -154,6 +154,15 @@ pub enum Delivery {
     Unreadable(Failure),
 }
 
+/// What a slice that is on its way is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holdup {
+    /// This node, which has other slices to merge first. That is no reason to move the reducer.
+    Sender,
+    /// The reducer, or the way there. This is assumed until the node says otherwise.
+    Reducer,
+}
+
 /// How much a job's next chunk matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -255,6 +264,11 @@ impl<D: Clone> Worker<D> {
     pub fn on_shuffled(&mut self, bytes: u64, rows: u64) {
         self.costs.shuffle_bytes += bytes;
         self.costs.shuffle_rows += rows;
+    }
+
+    /// A slice that is being delivered now waits for something else.
+    pub fn on_holdup(&mut self, parcel: ParcelId, home: Home, holdup: Holdup) {
+        self.mapper.on_holdup(parcel, home, holdup);
     }
 
     /// The reply to [`WorkerAction::Deliver`].

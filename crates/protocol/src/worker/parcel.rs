@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use firstlight_model::{ChunkId, Label, Partition};
 
-use super::{Piece, WorkerAction};
+use super::{Holdup, Piece, WorkerAction};
 use crate::terms::{SILENCE, patience};
 use crate::{Home, ParcelId, Slice, Tally, Time};
 
@@ -36,6 +36,7 @@ struct Send {
     home: Home,
     since: Time,
     lost_before: bool,
+    holdup: Holdup,
     state: SendState,
 }
 
@@ -109,7 +110,8 @@ impl<D: Clone> Parcel<D> {
         }
         let Contents::Closed(label) = &self.contents else { return };
         for &home in homes {
-            let fresh = || Send { home, since: now, lost_before: false, state: SendState::Due(now) };
+            let fresh =
+                || Send { home, since: now, lost_before: false, holdup: Holdup::Reducer, state: SendState::Due(now) };
             let send = self.sends.entry(home.partition).or_insert_with(fresh);
             if send.home != home {
                 *send = fresh();
@@ -138,6 +140,12 @@ impl<D: Clone> Parcel<D> {
         }
     }
 
+    pub(super) fn on_holdup(&mut self, home: Home, holdup: Holdup) {
+        if let Some(send) = self.flying_to(home) {
+            send.holdup = holdup;
+        }
+    }
+
     /// The homes that keep losing it, or that are far slower to take it than most were.
     pub(super) fn stuck_on(&self, now: Time) -> Vec<Home> {
         let took = |send: &Send| match send.state {
@@ -149,7 +157,8 @@ impl<D: Clone> Parcel<D> {
         let usual = times.get(self.sends.len() / 2);
         let is_stuck = |send: &&Send| {
             let waited = now - send.since;
-            let lags = usual.is_some_and(|&usual| waited > patience(usual, send.home.moves));
+            let lags =
+                send.holdup == Holdup::Reducer && usual.is_some_and(|&usual| waited > patience(usual, send.home.moves));
             took(send).is_none() && (lags || send.lost_before && waited > 2 * SILENCE)
         };
         self.sends.values().filter(is_stuck).map(|send| send.home).collect()
