@@ -40,7 +40,7 @@ def top_k(width: int) -> str:
 
 
 def distinct(width: int) -> str:
-    return f"SELECT count(DISTINCT {padded(width)}) AS names FROM wide"
+    return f"SELECT lane, count(DISTINCT {padded(width)}) AS names FROM wide GROUP BY lane ORDER BY lane"
 
 
 def write_wide(folder: Path) -> Tables:

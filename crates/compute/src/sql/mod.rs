@@ -12,6 +12,7 @@
 //! ```
 
 mod clues;
+mod distinct;
 mod error;
 mod explain;
 mod finisher;

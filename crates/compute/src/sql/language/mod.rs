@@ -1,6 +1,6 @@
 //! From a query's text to DataFusion's optimised logical plan.
 //!
-//! Invariant: the plan depends only on the text, the tables' schemas and the time of submission. Whatever could give
+//! Invariant: the plan depends only on the text, the tables' indexes and the time of submission. Whatever could give
 //! another answer on another run is refused here.
 
 mod aggregates;
@@ -10,13 +10,12 @@ mod catalog;
 mod macros;
 mod syntax;
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use chrono::{DateTime, SubsecRound, Utc};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::context::SQLOptions;
-use datafusion::functions_aggregate::expr_fn::count;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, col};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Analyzer, Optimizer, OptimizerContext};
 
 use firstlight_model::api::Column;
@@ -26,8 +25,8 @@ pub(super) use self::aggregates::{function_of, window_counterpart};
 use self::catalog::Catalog;
 pub(super) use self::catalog::{CONFIG, Source};
 pub(super) use self::syntax::Syntax;
-use super::Tables;
 use super::error::Result;
+use super::{Tables, distinct};
 
 /// DataFusion's rules, but for those that only suit its own executor.
 static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
@@ -67,7 +66,7 @@ impl Query {
         let context = OptimizerContext::new_with_config_options(CONFIG.clone())
             .with_query_execution_start_time(now.trunc_subsecs(6));
         let plan = OPTIMIZER.optimize(plan, &context, |_, _| {})?;
-        let plan = plan.transform_up(spread_distinct_count)?.data;
+        let plan = plan.transform_up(distinct::spread)?.data;
 
         let fields = plan.schema().fields();
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());
@@ -75,23 +74,6 @@ impl Query {
         let columns = columns.map(|(name, field)| Column { name, sql_type: sql_type_name(field.data_type()) });
         Ok(Query { columns: columns.collect(), plan, mentioned: mentioned.into_keys().collect() })
     }
-}
-
-/// A lone `count(DISTINCT x)` would keep every value in one group, on one reducer. As a count of `GROUP BY x`, its
-/// values spread over all of them.
-fn spread_distinct_count(plan: LogicalPlan) -> datafusion::common::Result<Transformed<LogicalPlan>> {
-    if let LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, schema, .. }) = &plan
-        && let ([], [call]) = (&group_expr[..], &aggr_expr[..])
-        && let Expr::AggregateFunction(call) = call.clone().unalias()
-        && let ("count", true, None, [value]) =
-            (call.func.name(), call.params.distinct, &call.params.filter, &call.params.args[..])
-    {
-        let values = Aggregate::try_new(input.clone(), vec![value.clone().alias("value")], Vec::new())?;
-        let values = Arc::new(LogicalPlan::Aggregate(values));
-        let counted = Aggregate::try_new_with_schema(values, Vec::new(), vec![count(col("value"))], schema.clone())?;
-        return Ok(Transformed::yes(LogicalPlan::Aggregate(counted)));
-    }
-    Ok(Transformed::no(plan))
 }
 
 /// Renames repeats as DuckDB does in JSON: `a`, `a:1`, `a:2`.
