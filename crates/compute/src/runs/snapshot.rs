@@ -36,6 +36,11 @@ impl Snapshot {
         total_bytes(&self.runs)
     }
 
+    /// Whether all of it is held as an open or in-flight parcel.
+    pub fn is_parcel(&self) -> bool {
+        self.runs.iter().all(|run| run.purpose() == Purpose::Mapping)
+    }
+
     /// Whether part of it has been evicted, so that it is of no more use.
     pub fn is_gone(&self) -> bool {
         self.runs.iter().any(Run::is_gone)

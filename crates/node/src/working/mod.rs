@@ -70,6 +70,8 @@ pub(crate) struct Working {
     job: Arc<Job>,
     state: Mutex<State>,
     outlets: Outlets,
+    /// For what an answer is waiting for, such as a recovery. It must not queue behind parcels that are past the cut.
+    express_outlets: Outlets,
     relay: Relay,
     stage_ended: Notify,
     loading: AtomicBool,
@@ -97,10 +99,12 @@ pub(crate) fn on_orders(context: &Arc<Context>, id: JobId, orders: Orders, plan:
 impl Working {
     fn start(context: &Arc<Context>, job: Arc<Job>, orders: Orders) {
         let worker = Worker::new(context.id, job.terms.clone(), orders);
+        let outlets = || Outlets::new(context.pool.threads(), context.membership.members().iter().count());
         let working = Arc::new(Working {
             context: context.clone(),
             state: Mutex::new(State { worker: Some(worker), demand: Demand::NOTHING_YET }),
-            outlets: Outlets::new(context.pool.threads(), context.membership.members().iter().count()),
+            outlets: outlets(),
+            express_outlets: outlets(),
             relay: Relay::new(context.pool.threads()),
             stage_ended: Notify::new(),
             loading: AtomicBool::new(false),

@@ -114,12 +114,12 @@ impl Working {
         slice: Option<(ParcelId, Home)>,
         open: impl Future<Output = Result<Call, Failure>>,
     ) -> Result<Call, Mishap> {
+        let outlets = if snapshot.is_parcel() { &self.outlets } else { &self.express_outlets };
         let (_toward_node, outlet) = match self.lane_for(snapshot.bytes()) {
             Lane::Quick => (None, None),
-            Lane::Of(_) => (
-                self.outlets.toward(node).acquire_owned().await.ok(),
-                self.outlets.all.clone().acquire_owned().await.ok(),
-            ),
+            Lane::Of(_) => {
+                (outlets.toward(node).acquire_owned().await.ok(), outlets.all.clone().acquire_owned().await.ok())
+            }
         };
         let sink = Shuffling { call: open.await.map_err(Mishap::There)?, working: self.clone(), outlet, slice };
         let mut call = self.pour(snapshot, reading, sink).await?.call;
