@@ -8,40 +8,45 @@ from bench.scoring import print_table
 from harness.processes import cpu_s, peak_memory_bytes
 from harness.strain import total, wait_until_freed
 
-NODES = 2
 TOP_K = """
 SELECT shipment_id, scan_time, sum(charge) AS charged FROM scans
 GROUP BY shipment_id, scan_time ORDER BY charged DESC, shipment_id, scan_time LIMIT 100"""
 DISTINCT = "SELECT count(DISTINCT epoch_ms(scan_time)) AS moments FROM scans"
 DISTINCT_BY_GROUP = "SELECT depot, count(DISTINCT scan_time) AS moments FROM scans GROUP BY depot"
+LARGE_RESULT = "SELECT customer_id, count(*) AS n, sum(charge) AS revenue FROM scans GROUP BY customer_id"
 
 # Each query, with the bytes of state that a row adds.
 SHAPES = {
     "many groups": [(LARGE_STATE, GROUP_BYTES)],
     "top k": [(TOP_K, 56)],
     "distinct": [(DISTINCT, 12)],
-    "distinct by group": [(DISTINCT_BY_GROUP, 8)],
+    "distinct by group": [(DISTINCT_BY_GROUP, 24)],
     "four jobs": [(LARGE_STATE, GROUP_BYTES), (TOP_K, 56)] * 2,
+    "large result": [(LARGE_RESULT, 0.15)],
 }
-# Those of one line run side by side.
-CASES = [[(128, shape) for shape in SHAPES], [(512, "four jobs")], [(2048, "top k")]]
+# Nodes, MiB and shape. Those of one list run side by side. An exact answer is held whole, so it needs a larger budget.
+CASES = [
+    [(2, 1024 if shape == "large result" else 128, shape) for shape in SHAPES],
+    [(2, 512, "four jobs")],
+    [(1, 2048, "many groups")],
+]
 
 
-def _measure(rig: Rig, budget_mib: int, shape: str) -> tuple[float, list[str]]:
+def _measure(rig: Rig, nodes: int, budget_mib: int, shape: str) -> tuple[float, list[str]]:
     budget_bytes, jobs = budget_mib << 20, SHAPES[shape]
-    rows = [min(rig.rows, 10 * NODES * budget_bytes / len(jobs) / row_bytes) for _, row_bytes in jobs]
+    rows = [min(rig.rows, 10 * nodes * budget_bytes / len(jobs) / row_bytes) for _, row_bytes in jobs]
     state_bytes = sum(count * row_bytes for count, (_, row_bytes) in zip(rows, jobs, strict=True))
     queries = [rig.over_first(count, sql) for count, (sql, _) in zip(rows, jobs, strict=True)]
     rig.expect(*queries)
-    threads = max(1, len(os.sched_getaffinity(0)) // NODES)
-    with rig.cluster(nodes=NODES, threads=threads, memory=budget_bytes) as cluster, ThreadPoolExecutor() as clients:
+    threads = max(1, len(os.sched_getaffinity(0)) // nodes)
+    with rig.cluster(nodes=nodes, threads=threads, memory=budget_bytes) as cluster, ThreadPoolExecutor() as clients:
         runs = list(clients.map(lambda sql: rig.run(cluster, sql), queries))
         ratio = max(peak_memory_bytes(node.pid) for node in cluster.nodes) / budget_bytes
         wait_until_freed(cluster)
         return ratio, [
             shape,
             str(budget_mib),
-            f"{state_bytes / NODES / budget_bytes:.1f}",
+            f"{state_bytes / nodes / budget_bytes:.1f}",
             f"{total(cluster.nodes, 'spilled_bytes') / 1e6:,.0f}",
             f"{max(run.seconds for run in runs):.1f}",
             f"{sum(cpu_s(node.pid) for node in cluster.nodes):.0f}",

@@ -18,7 +18,7 @@ from harness.tables import Tables
 
 BLOCK_ROWS = 122_880
 # Every row is a group, of about this size.
-GROUP_BYTES = 32
+GROUP_BYTES = 28
 LARGE_STATE = """
 SELECT count(*) AS groups, max(n) AS most
 FROM (SELECT shipment_id, scan_time, count(*) AS n FROM scans GROUP BY shipment_id, scan_time) AS g"""

@@ -36,7 +36,7 @@ def slowed(nodes: list[Node], times: float) -> Iterator[None]:
 
     def stutter() -> None:
         woken = time.monotonic()
-        while not over.is_set():
+        while times > 1 and not over.is_set():
             time.sleep(PERIOD_S / times)
             with frozen(nodes):
                 over.wait((time.monotonic() - woken) * (times - 1))

@@ -1,0 +1,41 @@
+# 15. Rebuilding a lost partition
+
+A new reducer can start from a checkpoint, fetch the parcels that each node has kept, or both. Whatever it still lacks
+is mapped again. Commit e8b3ce4 has a switch between the three (`FIRSTLIGHT_TRIAL`), which was removed afterwards.
+
+One node of 16 was killed once 80% of the chunks were mapped, in a job with 6,000 maps and 200 reducers. Small state is
+500 groups over 180 million rows; large state is a group for each of 60 million rows. So most maps were empty. Each row
+is one clean run and one with the death, on a machine that was **shared and overloaded** (load 120 to 140 on 32 cores):
+trust the counts, the CPU time to about 20%, and the waits hardly at all.
+
+| State | Recovery from | Clean run: CPU s | checkpoint MB | With the death: chunks rerun | longest wait s |
+| --- | --- | --- | --- | --- | --- |
+| Small | both | 50 | 18 | **1.4%** | 4.8 |
+| Small | kept runs | 48 | 0 | 4.1% | 4.0 |
+| Small | checkpoints | 42 | 7 | 34.2% | 7.8 |
+| Large | both | 44 | 470 | 4.7% | 4.2 |
+| Large | kept runs | **28** | 0 | 6.3% | 4.9 |
+| Large | checkpoints | 28 | 0 | 7.2% | 3.1 |
+
+The last row says nothing of checkpoints: its jobs took under 4 s and wrote none, and little can have been committed by
+the death. In every run just the dead node's 12 partitions were rebuilt, with 180 fetches: one for each partition and
+living node.
+
+- **Checkpoints alone lose.** Everything that *any* node committed since the last one is mapped again.
+- **Kept runs alone** lose only what the dead node had kept. That is a sixteenth of the work so far, spread over the
+  others. But it grows with the job's age, and every answer waits for it.
+- **Both** make that wait short, and cost little while the state is small. On large state they added half to the CPU time of
+  a job with no failure, to save 1.6% of the mapping in one that has.
+
+So runs are always kept, and state is checkpointed only while it is small beside the work that it stands for: 32 KiB
+for each chunk. A group for every row never is. `top_customers` is once most of the reference table has been read.
+
+Wrong guess: that spacing checkpoints by ten times their duration would hold their cost to a tenth. The first is written
+before anything is known of that, by every partition on the node.
+
+## Moves that spread
+
+With one node of 20 frozen, 15 partitions moved where one should have. In a trace of another such run, a sender accused
+the node that had just taken the lost partition on. A sender merges a few slices at a time, and that node's second slice
+was still in the sender's own queue. Each false move brings reruns, and so longer queues. A sender now accuses a reducer
+only while it is waiting for that reducer. After that, exactly one partition moved, frozen or slowed, at a load of 200.
