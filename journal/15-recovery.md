@@ -39,3 +39,21 @@ With one node of 20 frozen, 15 partitions moved where one should have. In a trac
 the node that had just taken the lost partition on. A sender merges a few slices at a time, and that node's second slice
 was still in the sender's own queue. Each false move brings reruns, and so longer queues. A sender now accuses a reducer
 only while it is waiting for that reducer. After that, exactly one partition moved, frozen or slowed, at a load of 200.
+
+False moves have not gone altogether. At that load a clean run once moved 2 partitions, and a run with one death 56 of
+200. The cause was not traced; two seconds of silence from a starved node would be enough.
+
+## Losing one node of sixteen
+
+Four clusters ran side by side, each a job with a group for each of 100 million rows, at a load of about 200. The
+throttle was the overload itself. Each cell is the job's seconds, then the longest wait for a refresh.
+
+| At 80% | One queue for all that a node sends | Recovery has a queue of its own |
+| --- | --- | --- |
+| Nothing | 56, 9.9 | 59, 17.3 |
+| A node dies | 52, **30.9** | 68, 8.5 |
+| The coordinator dies | 53, **35.6** | 61, 10.5 |
+| A node is slowed tenfold | 56, **32.8** | 70, 12.9 |
+
+The jobs took at most 1.18 times the clean one. But at first answers stalled for half the job: kept runs
+and reruns waited behind the last and largest parcels, which no answer needed yet.

@@ -29,9 +29,12 @@ Smaller tables, taking turns:
 | --- | --- | --- |
 | 120 million | 17, 0.68 | 31, 0.70 |
 | 24 million | 2, 0.90 and 10, 0.97 | 3, 1.18 and 10, 1.08 |
+| 4.8 million | 2, **2.13** and 4, **2.18** | 2, **2.37** and 5, **2.40** |
+| 1 million | 1, **2.66** | 1, **2.66** |
 
 Wrong guess: that small tables would be the easy case. With one block a map, `--blocking` combines nothing, and early
 answers did send fewer *rows* (8 million against 9). But early chunks also carry their observations, so they sent more bytes.
+Below about 20 million rows those are much of the table, and **the limit is not met**: 16 MB become 35.
 
 Nothing bounds the number of sends. From 33 to 47 refreshes on four nodes the ratio rose by 0.17, so somewhere near 80
 refreshes it would pass 1.25. A refresh within 10 s comes first.
