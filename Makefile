@@ -12,7 +12,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
 .PHONY: help build demo test lint format test-rust break-rules test-binary chaos bench rush bench-limits bench-faults
-.PHONY: rust-tools python-tools test-tools
+.PHONY: tpch rust-tools python-tools test-tools
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
@@ -59,6 +59,9 @@ bench-limits: build python-tools ## Measure memory, backpressure, recovery and c
 
 bench-faults: build python-tools test-tools ## Time the longest wait for a refresh around each kind of fault (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.faults $(ARGS)
+
+tpch: build python-tools ## Check TPC-H at scale 10 against DuckDB, then again with a node killed in each query (ARGS=--help)
+	PYTHONPATH=tests $(PYTHON) -m bench.tpch $(ARGS)
 
 rust-tools:
 	@scripts/install-packages cc=build-essential c++=build-essential

@@ -74,6 +74,9 @@ pub struct Tuning {
     /// Override the planner's number of reducers
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     reducers: Option<u32>,
+    /// Spread any table with more rows than this over the cluster, instead of reading it whole on every node
+    #[arg(long, value_name = "N")]
+    small_rows: Option<u64>,
     /// Fix the order in which blocks are read
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -155,8 +158,8 @@ impl Query {
 impl Tuning {
     /// These options, and the defaults of the others.
     pub fn options(&self) -> Options {
-        let Tuning { maps, reducers, seed, blocking, receipt } = *self;
-        Options { maps, reducers, seed, blocking, receipt, ..Options::default() }
+        let Tuning { maps, reducers, small_rows, seed, blocking, receipt } = *self;
+        Options { maps, reducers, small_rows, seed, blocking, receipt, ..Options::default() }
     }
 }
 

@@ -22,6 +22,8 @@ use crate::{HashRange, Page, Pages, Reach, Result};
 /// When a node is lost its partitions are run again, and some readers will have had one attempt and some the other. So
 /// there is a third law: **given the same rows, `run` gives the same rows under the same hashes**, on any node, however
 /// its inputs are cut into pages, and in whatever order [`Stage::combine`] leaves rows that share a hash.
+/// A reader takes all of its share from one attempt, so hashes may differ if they stay in the same partition, and the
+/// reader makes nothing of the difference.
 pub trait Stage: Send + Sync {
     /// One partition's output, in any number of pages. It is best to do the work as the pages are asked for.
     ///

@@ -93,6 +93,8 @@ pub struct Options {
     pub maps: Option<u32>,
     /// Overrides the planner's number of reducers.
     pub reducers: Option<u32>,
+    /// Overrides the most rows that one node is left to read or hold whole. Anything larger is spread over stages.
+    pub small_rows: Option<u64>,
     /// Overrides the random seed of the scan's order.
     pub seed: Option<u64>,
     /// The classic batch run: combine once per map, send when the map ends, no early answers.
@@ -112,6 +114,7 @@ impl Default for Options {
             until_error: None,
             maps: None,
             reducers: None,
+            small_rows: None,
             seed: None,
             blocking: false,
             receipt: false,

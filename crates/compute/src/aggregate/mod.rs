@@ -176,6 +176,12 @@ impl Aggregation {
     }
 }
 
+/// The hash that each of `rows` rows would have in a page, with these keys. Keys that SQL groups together hash alike.
+pub fn hash_keys(keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
+    let stored = keys.iter().map(|key| Encoding::of(key.data_type())?.encode(key));
+    Ok(hash::of_keys(&stored.collect::<Result<Vec<_>>>()?, rows))
+}
+
 /// The hash and key columns of a page, with one row for each of the alignment's groups.
 fn arrange_keys(alignment: &Alignment, keys: &[ArrayRef]) -> Result<Vec<ArrayRef>> {
     let firsts = UInt32Array::from_iter_values(alignment.sources().map(|sources| sources[0]));

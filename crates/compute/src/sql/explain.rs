@@ -60,7 +60,7 @@ fn early_answers(shape: &Shape, outlook: &Outlook, plan: &Plan) -> Vec<String> {
 }
 
 /// An operator, and under it whatever it reads whole.
-fn step(operator: &Operator) -> Vec<String> {
+pub(super) fn step(operator: &Operator) -> Vec<String> {
     if matches!(operator.plan, LogicalPlan::SubqueryAlias(_)) {
         return Vec::new();
     }
@@ -71,6 +71,6 @@ fn step(operator: &Operator) -> Vec<String> {
         .collect()
 }
 
-fn indented(plan: &LogicalPlan, spaces: usize) -> Vec<String> {
+pub(super) fn indented(plan: &LogicalPlan, spaces: usize) -> Vec<String> {
     plan.display_indent().to_string().lines().map(|line| format!("{:spaces$}{line}", "")).collect()
 }

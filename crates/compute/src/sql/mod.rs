@@ -10,12 +10,15 @@
 //! reduce   its groups -> HAVING, projections, joins -> the best k, or a second aggregate
 //! finish   the partitions merged in a canonical order -> whatever is left -> JSON
 //! ```
+//!
+//! A query that would then leave something large to one node runs in [stages](staged) instead.
 
 mod clues;
 mod distinct;
 mod error;
 mod explain;
 mod finisher;
+mod glimpse;
 mod json;
 mod language;
 mod lineage;
@@ -29,6 +32,7 @@ mod shape;
 mod shortlist;
 mod sieve;
 mod sizing;
+mod staged;
 #[cfg(test)]
 mod tests;
 
@@ -72,22 +76,30 @@ pub fn table_names(sql: &str) -> Result<Vec<String>> {
 /// Plans a query. Leave a table that does not exist out of `tables`: the error then points at its name.
 pub fn plan(request: &Request, tables: &Tables) -> Result<Plan> {
     Query::new(&request.sql, tables, request.submitted)
-        .and_then(|query| sizing::plan(request, &query, tables))
+        .and_then(|query| plan_of(request, &query, tables))
         .map_err(|error| error.pointing_into(&request.sql))
+}
+
+fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<Plan> {
+    let plan = if staged::is_needed(&query.plan, &request.options)? { staged::plan } else { sizing::plan };
+    plan(request, query, tables)
 }
 
 /// The program of a plan. `tables` holds those that the plan pins (`sampled` and `whole`), at those versions.
 pub fn load(plan: &Plan, tables: &Tables) -> Result<Arc<dyn Program>> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
     Query::new(sql, tables, plan.submitted)
-        .and_then(|query| program::load(query, plan))
+        .and_then(|query| if plan.wiring.is_empty() { program::load(query, plan) } else { staged::load(query, plan) })
         .map_err(|error| error.pointing_into(sql))
 }
 
 /// How a query would run, for people to read.
 pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
     Query::new(&request.sql, tables, request.submitted)
-        .and_then(|query| explain::describe(&query, &sizing::plan(request, &query, tables)?))
+        .and_then(|query| {
+            let plan = plan_of(request, &query, tables)?;
+            if plan.wiring.is_empty() { explain::describe(&query, &plan) } else { staged::describe(&query, &plan) }
+        })
         .map_err(|error| error.pointing_into(&request.sql))
 }
 

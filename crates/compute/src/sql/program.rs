@@ -173,9 +173,9 @@ impl Program for Unsampled {
 }
 
 /// Where the exact answer goes, if not to the client.
-type Destination = Option<(Output, OutputFormat)>;
+pub(super) type Destination = Option<(Output, OutputFormat)>;
 
-fn exact(columns: &[Column], shown: &Shown, destination: &Destination) -> Result<Finished> {
+pub(super) fn exact(columns: &[Column], shown: &Shown, destination: &Destination) -> Result<Finished> {
     let Some((output, format)) = destination else {
         return Ok(Finished::plain(shown.row_count as u64, json::rows(columns, &shown.rows)?));
     };

@@ -61,7 +61,7 @@ pub(super) struct Listing {
 }
 
 impl Listing {
-    fn new(offered: usize, rows: Option<Rows>) -> Result<Listing> {
+    pub(super) fn new(offered: usize, rows: Option<Rows>) -> Result<Listing> {
         let Some(rows) = rows else { return Ok(Listing::default()) };
         let visible_columns = rows.columns.len();
         let batch = Rows::new([rows.columns, rows.carried].concat(), rows.count).batch()?;

@@ -93,10 +93,10 @@ fn can_be_sampled(route: &Route) -> bool {
 }
 
 /// Every scan of `plan` but the sampled one, including those in subqueries.
-pub(super) fn whole_routes(plan: &LogicalPlan, shape: Option<&Shape>) -> Result<Vec<Route>> {
+pub(super) fn whole_routes(plan: &LogicalPlan, sampled: Option<&Route>) -> Result<Vec<Route>> {
     let sides = |route: &Route| route.operators.iter().map(|operator| operator.side).collect::<Vec<_>>();
     let mut routes = Route::all_in(plan);
-    routes.retain(|route| shape.is_none_or(|shape| sides(route) != sides(&shape.route)));
+    routes.retain(|route| sampled.is_none_or(|sampled| sides(route) != sides(sampled)));
     plan.apply_with_subqueries(|node| {
         if let LogicalPlan::Subquery(inner) = node {
             routes.extend(Route::all_in(&inner.subquery));

@@ -3,6 +3,7 @@
 //! Invariant: rows are ranked by the query's `ORDER BY` and then by every column, so the best k of the partitions' best
 //! k are the best k of all, ties included, however the rows were partitioned.
 
+use datafusion::common::DFSchema;
 use datafusion::logical_expr::LogicalPlan;
 
 use super::error::Result;
@@ -24,7 +25,12 @@ pub(super) struct Shortlist {
 
 impl Shortlist {
     pub(super) fn new(shape: &Shape) -> Result<Shortlist> {
-        let first = shape.on_coordinator.first().map(|operator| &operator.plan);
+        Shortlist::before(&shape.on_coordinator, shape.reduced_schema())
+    }
+
+    /// For rows of `schema` that are to go through `operators`.
+    pub(super) fn before(operators: &[Operator], schema: &DFSchema) -> Result<Shortlist> {
+        let first = operators.first().map(|operator| &operator.plan);
         let keys = match first {
             Some(LogicalPlan::Sort(sort)) => &sort.expr[..],
             _ => &[],
@@ -34,12 +40,11 @@ impl Shortlist {
             LogicalPlan::Sort(_) => place == 0,
             _ => false,
         };
-        let slices =
-            shape.on_coordinator.iter().map(|operator| Slice::of(&operator.plan)).collect::<Result<Vec<_>>>()?;
+        let slices = operators.iter().map(|operator| Slice::of(&operator.plan)).collect::<Result<Vec<_>>>()?;
         Ok(Shortlist {
-            order: Order::canonical(keys, shape.reduced_schema())?,
+            order: Order::canonical(keys, schema)?,
             length: slices.first().map_or(usize::MAX, |first| first.end()),
-            slices: shape.on_coordinator.iter().enumerate().all(keeps_order).then_some(slices),
+            slices: operators.iter().enumerate().all(keeps_order).then_some(slices),
         })
     }
 

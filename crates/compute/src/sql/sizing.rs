@@ -3,9 +3,9 @@
 //! The last two depend on how large the state will grow, which is judged from a *pilot*: a few thousand rows of the
 //! first block. A wrong judgement costs time or intervals, and never a right answer.
 
-use firstlight_model::{PinnedTable, Plan, Scan, Wiring, Work};
+use firstlight_model::{BlockId, PinnedTable, Plan, Scan, Wiring, Work};
 
-use super::error::{Error, Result};
+use super::error::Result;
 use super::language::Query;
 use super::mapper::Mapper;
 use super::operators::whole::{self, MOST_ROWS};
@@ -13,11 +13,11 @@ use super::operators::{Rows, too_many_rows};
 use super::route::Route;
 use super::shape::{Shape, whole_routes};
 use super::shortlist::Shortlist;
-use super::{Request, Tables};
+use super::{Request, Tables, glimpse};
 use crate::{Page, estimate};
 
 const MAPS_FOR_A_NODE: u32 = 15;
-const MOST_REDUCERS: u32 = 200;
+pub(super) const MOST_REDUCERS: u32 = 200;
 const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
 
 const PILOT_ROWS: usize = 1 << 14;
@@ -40,40 +40,21 @@ impl Forecast {
 
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
     let shape = Shape::of(&query.plan);
-    let whole = whole_routes(&query.plan, shape.as_ref())?;
-    let whole_rows = whole.iter().map(rows_read_whole).sum::<Result<u64>>()?;
+    let sampled = shape.as_ref().map(|shape| &shape.route);
+    let whole = whole_routes(&query.plan, sampled)?;
+    let whole_rows = whole.iter().map(|route| route.rows_in(route.needed_blocks())).sum::<u64>();
 
-    let sampled = shape.as_ref().map(|shape| &shape.route.name);
-    let pin = |name: &String| PinnedTable { name: name.clone(), version: tables[name].version() };
-    // A table that the optimiser dropped is pinned too, since every node plans the text again.
-    let is_whole = |name: &&String| Some(*name) != sampled || whole.iter().any(|route| &route.name == *name);
-    let options = &request.options;
-    let seed = options.seed.unwrap_or_default();
-    let mut plan = Plan {
-        user: request.user.clone(),
-        submitted: request.submitted,
-        work: Work::Sql(request.sql.clone()),
-        options: options.clone(),
-        sampled: sampled.map(pin),
-        whole: query.mentioned.iter().filter(is_whole).map(pin).collect(),
-        scan: Scan::new(seed, 1, []),
-        weight: 0,
-        reducers: 1,
-        wiring: Wiring::default(),
-        observed_ranks: 0,
-    };
+    let (options, mut plan) = (&request.options, outline(request, query, tables, sampled, &whole));
     let Some(shape) = shape else { return Ok(plan) };
 
-    let needed = shape.needed_blocks()?;
+    let needed = glimpse::needed_blocks(&query.plan, &shape)?;
     if shape.passes_every_row()
         && !Shortlist::new(&shape)?.is_limited()
         && shape.route.rows_in(needed.clone()) > MOST_ROWS
     {
         return Err(too_many_rows());
     }
-    let maps = options.maps.unwrap_or((MAPS_FOR_A_NODE * request.nodes).min(shape.route.table.block_count()));
-    plan.weight = shape.route.weight_of(needed.iter().copied());
-    plan.scan = Scan::new(seed, maps, needed).in_order_of_table(shape.route.table.block_count());
+    set_scan(&mut plan, request, &shape.route, needed);
 
     let (forecast, estimable) = if whole_rows <= MOST_WHOLE_ROWS_FOR_A_PILOT {
         let settled = Shape::of(&whole::settle_subqueries(query.plan.clone())?);
@@ -90,17 +71,39 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     Ok(plan)
 }
 
-fn rows_read_whole(route: &Route) -> Result<u64> {
-    let rows = route.rows_in(route.needed_blocks());
-    if rows > MOST_ROWS {
-        return Err(Error::refusal(format!(
-            "{} would have to be read whole by every node, and has about {rows} rows where the most is {MOST_ROWS}. \
-             Only one table in a query can be large, and it cannot be in a subquery of a condition or a value, in a \
-             UNION, or on the NULL side of an outer join. Filter it, or aggregate it in a subquery in FROM",
-            route.name
-        )));
+/// A plan with its tables pinned, and as yet no chunks.
+pub(super) fn outline(
+    request: &Request,
+    query: &Query,
+    tables: &Tables,
+    sampled: Option<&Route>,
+    whole: &[Route],
+) -> Plan {
+    let sampled = sampled.map(|route| &route.name);
+    let pin = |name: &String| PinnedTable { name: name.clone(), version: tables[name].version() };
+    // A table that the optimiser dropped is pinned too, since every node plans the text again.
+    let is_whole = |name: &&String| Some(*name) != sampled || whole.iter().any(|route| &route.name == *name);
+    let options = &request.options;
+    let seed = options.seed.unwrap_or_default();
+    Plan {
+        user: request.user.clone(),
+        submitted: request.submitted,
+        work: Work::Sql(request.sql.clone()),
+        options: options.clone(),
+        sampled: sampled.map(pin),
+        whole: query.mentioned.iter().filter(is_whole).map(pin).collect(),
+        scan: Scan::new(seed, 1, []),
+        weight: 0,
+        reducers: 1,
+        wiring: Wiring::default(),
+        observed_ranks: 0,
     }
-    Ok(rows)
+}
+
+pub(super) fn set_scan(plan: &mut Plan, request: &Request, route: &Route, needed: Vec<BlockId>) {
+    let maps = request.options.maps.unwrap_or((MAPS_FOR_A_NODE * request.nodes).min(route.table.block_count()));
+    plan.weight = route.weight_of(needed.iter().copied());
+    plan.scan = Scan::new(plan.scan.seed(), maps, needed).in_order_of_table(route.table.block_count());
 }
 
 /// Sees how much the state grows from a quarter of the pilot's rows to all of them, and supposes that it goes on so.

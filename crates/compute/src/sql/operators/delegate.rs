@@ -5,9 +5,10 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::{RecordBatch, RecordBatchOptions, UInt64Array};
 use arrow::compute::{CastOptions, cast_with_options, concat_batches};
 use arrow::datatypes::{Field, Schema};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DataFusionError, Result as FusionResult};
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::{MemTable, provider_as_source};
@@ -15,7 +16,10 @@ use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, TableScanBuilder, Window, WindowFunctionDefinition, cast,
 };
-use datafusion::physical_plan::collect;
+use datafusion::physical_expr::PhysicalSortExpr;
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
 
@@ -29,7 +33,11 @@ const CARRIED: &str = "CARRIED";
 static SESSION: LazyLock<SessionState> =
     LazyLock::new(|| SessionStateBuilder::new().with_config(SessionConfig::from((**CONFIG).clone())).build());
 
-pub(super) fn run(plan: &LogicalPlan, inputs: Vec<Rows>) -> Result<Rows> {
+pub(super) fn run(plan: &LogicalPlan, mut inputs: Vec<Rows>) -> Result<Rows> {
+    let is_window = matches!(plan, LogicalPlan::Window(_));
+    for rows in inputs.iter_mut().filter(|_| is_window) {
+        rows.carried.push(Arc::new(UInt64Array::from_iter_values(0..rows.count as u64)));
+    }
     let leaves = plan.inputs().into_iter().zip(inputs).map(|(input, rows)| leaf(input.schema(), rows));
     let leaves = leaves.collect::<Result<Vec<_>>>()?;
     let node = match (plan, &leaves[..]) {
@@ -44,6 +52,7 @@ pub(super) fn run(plan: &LogicalPlan, inputs: Vec<Rows>) -> Result<Rows> {
     let output =
         tokio::runtime::Builder::new_current_thread().build().map_err(DataFusionError::from)?.block_on(async {
             let physical = DefaultPhysicalPlanner::default().create_physical_plan(&node, &*SESSION).await?;
+            let physical = if is_window { with_stable_sort(physical)? } else { physical };
             let batches = collect(physical.clone(), SESSION.task_ctx()).await?;
             Ok::<_, Error>(concat_batches(&physical.schema(), &batches)?)
         })?;
@@ -57,7 +66,21 @@ pub(super) fn run(plan: &LogicalPlan, inputs: Vec<Rows>) -> Result<Rows> {
             rows.columns.push(cast_with_options(column, planned, &CastOptions { safe: false, ..Default::default() })?);
         }
     }
+    rows.carried.truncate(rows.carried.len() - usize::from(is_window));
     Ok(rows)
+}
+
+/// Breaks ties by the last column, which numbers the rows. Otherwise the order of one partition's peers would depend
+/// on which other partitions were sorted with it.
+fn with_stable_sort(plan: Arc<dyn ExecutionPlan>) -> FusionResult<Arc<dyn ExecutionPlan>> {
+    let stable = plan.transform_up(|node| {
+        let Some(sort) = node.downcast_ref::<SortExec>() else { return Ok(Transformed::no(node)) };
+        let (mut keys, schema) = (sort.expr().clone(), sort.input().schema());
+        let last = schema.fields().len() - 1;
+        keys.push(PhysicalSortExpr::new_default(Arc::new(Column::new(schema.field(last).name(), last))));
+        Ok(Transformed::yes(Arc::new(SortExec::new(keys, sort.input().clone())) as Arc<dyn ExecutionPlan>))
+    });
+    Ok(stable?.data)
 }
 
 /// A plan that yields `rows` under the names of `schema`, with the carried columns last.

@@ -89,7 +89,7 @@ impl JoinIndex {
 }
 
 /// Marks the rows in which some key is NULL.
-pub(super) fn any_null(keys: &[ArrayRef]) -> Option<NullBuffer> {
+pub(in crate::sql) fn any_null(keys: &[ArrayRef]) -> Option<NullBuffer> {
     keys.iter().fold(None, |nulls, key| NullBuffer::union(nulls.as_ref(), key.logical_nulls().as_ref()))
 }
 

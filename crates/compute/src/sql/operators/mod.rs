@@ -6,6 +6,7 @@
 mod delegate;
 mod expression;
 mod grouping;
+mod held_join;
 mod join;
 mod join_index;
 mod order;
@@ -17,6 +18,8 @@ use datafusion::logical_expr::LogicalPlan;
 
 pub(super) use self::expression::Expression;
 pub(super) use self::grouping::{Grouping, too_many_rows};
+pub(super) use self::held_join::HeldJoin;
+pub(super) use self::join_index::any_null;
 pub(super) use self::order::{Order, Slice};
 pub(super) use self::pipeline::Pipeline;
 pub(super) use self::rows::Rows;

@@ -2,10 +2,14 @@
 //!
 //! Invariant: all of it happens in the memory of one node, so there are limits on what it reads and holds.
 
+use std::any::Any;
+use std::sync::Arc;
+
+use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DataFusionError, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, LogicalPlan, TableSource};
 
 use super::{Grouping, Operator, Order, Pipeline, Rows, Sink, Slice, delegate};
 use crate::sql::error::{Error, Result};
@@ -16,6 +20,15 @@ pub(in crate::sql) const MOST_ROWS: u64 = 50_000_000;
 
 /// The most that one operator's input may take in memory.
 pub(in crate::sql) const MOST_BYTES: usize = 1 << 30;
+
+/// Decoded rows, as the source of a scan.
+pub(in crate::sql) struct Held(pub Rows);
+
+impl TableSource for Held {
+    fn schema(&self) -> SchemaRef {
+        Arc::new(Schema::empty())
+    }
+}
 
 /// All the rows of `plan`, decoded.
 pub(in crate::sql) fn evaluate(plan: &LogicalPlan) -> Result<Rows> {
@@ -61,6 +74,9 @@ fn stream(plan: &LogicalPlan, sink: Sink<'_>) -> Result<()> {
         return route.needed_blocks().into_iter().try_for_each(read);
     }
     match source {
+        LogicalPlan::TableScan(scan) if let Some(Held(rows)) = (&*scan.source as &dyn Any).downcast_ref() => {
+            sink(rows.clone())
+        }
         LogicalPlan::Union(union) => union.inputs.iter().try_for_each(|input| stream(input, sink)),
         LogicalPlan::Aggregate(node) => {
             let (grouping, mut pages) = (Grouping::new(node, false)?, Vec::new());

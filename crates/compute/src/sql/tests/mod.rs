@@ -4,6 +4,7 @@ mod answers;
 mod early;
 mod planning;
 mod repeatable;
+mod stages;
 
 use std::fs::File;
 use std::sync::{Arc, LazyLock};
@@ -117,6 +118,10 @@ impl Warehouse {
             weight += mapped.weight;
         }
         let reach = Reach { cut: Cut::from(prefixes), weight, complete: chunks >= plan.scan.len() };
+        if !plan.wiring.is_empty() {
+            let state = (!pages.is_empty()).then(|| program.combine(&pages)).transpose()?;
+            return program.finish(&stages::run(&*program, plan, state, &reach)?, &reach);
+        }
         let state = program.combine(&pages)?;
         let shares = (0..plan.reducers).map(|partition| {
             let state = state.within(HashRange::of(partition, plan.reducers));

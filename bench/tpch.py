@@ -1,0 +1,80 @@
+"""Runs TPC-H on four nodes and checks each answer against DuckDB's: undisturbed, and then with a node killed."""
+
+import argparse
+import os
+import random
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from bench.stage import SCRATCH
+from harness import tpch
+from harness.binary import RELEASE_BUILD, Firstlight
+from harness.cluster import Cluster, running_cluster
+from harness.compare import Result
+from harness.events import parse_event, parse_events
+from harness.oracle import Oracle
+from harness.processes import kill
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--binary", type=Path, default=RELEASE_BUILD, help="the build to check (default: this checkout's)")
+    add("--scale", type=float, default=10, help="about 0.4 GB of files for each unit (default: 10)")
+    add("--data", type=Path, help="a folder of tables to reuse; those that it lacks are made and kept")
+    add("--queries", type=int, nargs="+", default=tpch.NUMBERS, help="which to run (default: all)")
+    add("--threads", type=int, help="for each node (default: a quarter of the machine's)")
+    add("--memory", default="2GiB", help="for each node (default: 2GiB)")
+    add("--seed", type=int, default=random.randrange(2**31), help="of the kills (default: a fresh one)")
+    options = parser.parse_args()
+
+    SCRATCH.mkdir(exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix="tpch-", dir=SCRATCH) as scratch:
+        tables = tpch.write_tables(options.data or Path(scratch, "data"), options.scale)
+        firstlight, sizes = Firstlight(options.binary.resolve()), {"threads": options.threads, "memory": options.memory}
+        with running_cluster(firstlight, Path(scratch), "etcd", nodes=4, **sizes) as cluster:
+            cluster.add_tables(tables)
+            print(f"Scale {options.scale:g}; seed {options.seed}; the machine's load was {os.getloadavg()[0]:.0f}")
+            print("query stages  DuckDB s  undisturbed s  killed at s  then s  verdict", flush=True)
+            oracle, chance = Oracle(tables), random.Random(options.seed)
+            passed = [_check(number, options.scale, cluster, oracle, chance) for number in options.queries]
+    sys.exit(0 if all(passed) else 1)
+
+
+def _check(number: int, scale: float, cluster: Cluster, oracle: Oracle, chance: random.Random) -> bool:
+    sql, started = tpch.query(number, scale), time.monotonic()
+    expected = oracle.run(sql)
+    oracle_s = time.monotonic() - started
+    stages = cluster.run("explain", sql).count("\nStage ")
+    calm_s, problem = _run(cluster, sql, expected)
+    kill_s = calm_s * chance.uniform(0.1, 0.6)
+    struck_s, problem_when_struck = _run(cluster, sql, expected, (kill_s, chance.choice(cluster.nodes).pid))
+    cluster.up()
+    problem = problem or problem_when_struck
+    times = f"{oracle_s:9.1f} {calm_s:14.1f} {kill_s:12.1f} {struck_s:7.1f}"
+    print(f"{number:5} {stages:6} {times}  {problem or 'equal'}", flush=True)
+    return problem is None
+
+
+def _run(cluster: Cluster, sql: str, expected: Result, blow: tuple[float, int] | None = None):
+    """How long the job took once it had started, and what was wrong with it. `blow` is when to kill which process."""
+    with cluster.firstlight.start("sql", sql, cluster=cluster.urls, format="jsonl") as client:
+        first, started = client.stdout.readline(), time.monotonic()
+        was_over = False
+        if blow and first:
+            time.sleep(blow[0])
+            job = parse_event(first)["job"]
+            was_over = any(it["job"] == job and it["state"] != "running" for it in cluster.api.json("GET", "/v1/jobs"))
+            kill(blow[1])
+        events, errors = parse_events(client.stdout.read()), client.stderr.read()
+    took_s = time.monotonic() - started
+    if not events or events[-1]["type"] != "final":
+        return took_s, f"failed: {errors.strip() or events[-1:]}"
+    wrong = expected.difference(events[-1]["rows"], ordered=True)
+    return took_s, wrong or ("equal, but it ended before the kill" if was_over else None)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,73 @@
+//! A look at a few of the sampled table's blocks, while a query is being planned.
+//!
+//! Invariant: which blocks are looked at does not depend on the seed, so what is decided here is repeatable.
+
+use datafusion::logical_expr::LogicalPlan;
+use firstlight_model::BlockId;
+
+use super::error::Result;
+use super::operators::{Operator, Pipeline, Sink, Slice, whole};
+use super::shape::{Shape, whole_routes};
+
+/// A glimpse must read whatever is read whole, so there is none when that would hold up the job.
+const MOST_WHOLE_ROWS: u64 = 1 << 20;
+
+/// How far to look for the rows of a `LIMIT`, before leaving the search to the whole cluster.
+const MOST_ROWS_SEARCHED: u64 = 1 << 22;
+
+pub(super) struct Glimpse {
+    /// With values for its subqueries.
+    pub shape: Shape,
+    pipeline: Pipeline,
+}
+
+impl Glimpse {
+    pub(super) fn of(plan: &LogicalPlan) -> Result<Option<Glimpse>> {
+        let whole = whole_routes(plan, Shape::of(plan).as_ref().map(|shape| &shape.route))?;
+        if whole.iter().map(|route| route.rows_in(route.needed_blocks())).sum::<u64>() > MOST_WHOLE_ROWS {
+            return Ok(None);
+        }
+        let Some(shape) = Shape::of(&whole::settle_subqueries(plan.clone())?) else { return Ok(None) };
+        let (route, pipeline) = (&shape.route, Pipeline::new(shape.route.row_wise())?);
+        let needed = route.needed_blocks();
+        let is_quick = !needed.is_empty() && needed.iter().all(|&block| route.rows_in([block]) <= MOST_ROWS_SEARCHED);
+        Ok(is_quick.then_some(Glimpse { shape, pipeline }))
+    }
+
+    /// Gives `sink` those rows of a block that get past the row-wise operators.
+    pub(super) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<()> {
+        let batches = self.shape.route.table.read(block, &self.shape.route.columns)?.batches;
+        batches.into_iter().try_for_each(|batch| self.pipeline.run(batch.into(), sink))
+    }
+}
+
+/// The blocks that a job must read. Any rows will do for `SELECT ... WHERE ... LIMIT 10`, so if the first few blocks
+/// turn out to have enough, it reads only those.
+pub(super) fn needed_blocks(plan: &LogicalPlan, shape: &Shape) -> Result<Vec<BlockId>> {
+    let mut needed = shape.needed_blocks()?;
+    let (None, Some(Operator { plan: limit @ LogicalPlan::Limit(_), .. })) =
+        (&shape.grouping, shape.on_coordinator.first())
+    else {
+        return Ok(needed);
+    };
+    let (mut missing, mut searched) = (Slice::of(limit)?.end(), 0);
+    if needed.len() < 2 || missing as u64 > MOST_ROWS_SEARCHED {
+        return Ok(needed);
+    }
+    let Some(glimpse) = Glimpse::of(plan)? else { return Ok(needed) };
+    for (place, &block) in needed.iter().enumerate() {
+        searched += shape.route.rows_in([block]);
+        if searched > MOST_ROWS_SEARCHED {
+            break;
+        }
+        glimpse.read(block, &mut |rows| {
+            missing = missing.saturating_sub(rows.count);
+            Ok(())
+        })?;
+        if missing == 0 {
+            needed.truncate(place + 1);
+            break;
+        }
+    }
+    Ok(needed)
+}

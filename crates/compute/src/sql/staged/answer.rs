@@ -1,0 +1,93 @@
+//! From the last stage's rows to the answer.
+//!
+//! Invariant: the rows are in the order of the query's `ORDER BY` and then of their columns, whether the coordinator
+//! merges them or the partitions write them.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema};
+use datafusion::logical_expr::LogicalPlan;
+use firstlight_model::OutputFormat;
+use firstlight_model::api::Column;
+use serde::{Deserialize, Serialize};
+
+use super::layout::{Arrival, Ending};
+use super::placement::rows_of;
+use super::stage::most_bytes_of_one;
+use crate::Pages;
+use crate::output::{Output, Part, PartWriter};
+use crate::sql::error::Result;
+use crate::sql::finisher::Shown;
+use crate::sql::operators::{Rows, too_many_rows, whole};
+use crate::sql::reducer::Listing;
+use crate::sql::shortlist::{ROWS_IN_AN_ESTIMATE, Shortlist};
+
+/// What one partition adds to an answer.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Yield {
+    pub listing: Listing,
+    /// Where its rows are, if they are not listed.
+    pub part: Option<Part>,
+}
+
+pub(super) struct Answerer {
+    pub ending: Ending,
+    shortlist: Shortlist,
+    most_bytes: usize,
+}
+
+impl Answerer {
+    pub(super) fn new(ending: Ending, partitions: u32) -> Result<Answerer> {
+        let shortlist = Shortlist::before(&ending.operators, &ending.schema)?;
+        Ok(Answerer { ending, shortlist, most_bytes: most_bytes_of_one(partitions) })
+    }
+
+    /// Those of a partition's rows that the answer may show.
+    pub(super) fn list(&self, mut pages: Pages<'_>, exact: bool) -> Result<Yield> {
+        if self.ending.arrival == Arrival::Whole {
+            let rows = whole::collect(&self.ending.schema, |sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
+            let shown = rows.slice(0, if exact { usize::MAX } else { ROWS_IN_AN_ESTIMATE });
+            return Ok(Yield { listing: Listing::new(rows.count, Some(shown).filter(|it| it.count > 0))?, part: None });
+        }
+        let mut best = self.shortlist.start(exact);
+        for page in pages {
+            best.offer(rows_of(&page?), Ok)?;
+            if best.held_bytes > self.most_bytes {
+                return Err(too_many_rows());
+            }
+        }
+        Ok(Yield { listing: Listing::new(best.offered, best.into_rows()?)?, part: None })
+    }
+
+    /// Writes a partition's rows, which are in order.
+    pub(super) fn write(&self, pages: Pages<'_>, columns: &[Column], to: &(Output, OutputFormat)) -> Result<Yield> {
+        let types = self.ending.operators.last().map_or(&self.ending.schema, |last| last.plan.schema()).fields();
+        let fields =
+            columns.iter().zip(types).map(|(column, it)| Field::new(&column.name, it.data_type().clone(), true));
+        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let (mut writer, mut count) = (PartWriter::new(&to.0, to.1, schema.clone())?, 0);
+        for page in pages {
+            let rows = self.after_sorting(rows_of(&page?))?;
+            count += rows.count;
+            writer.write(&RecordBatch::try_new(schema.clone(), rows.columns)?)?;
+        }
+        Ok(Yield { listing: Listing::new(count, None)?, part: Some(writer.finish()?) })
+    }
+
+    pub(super) fn merge(&self, yields: &[Yield], exact: bool) -> Result<Shown> {
+        let batches = yields.iter().filter_map(|it| it.listing.rows().transpose()).collect::<Result<Vec<_>>>()?;
+        let mut rows = Rows::concat(&batches)?.unwrap_or_else(|| Rows::empty(&self.ending.schema));
+        if self.ending.arrival != Arrival::Whole {
+            rows = self.after_sorting(self.shortlist.rank(&rows, exact)?)?;
+        }
+        let offered = yields.iter().map(|it| it.listing.offered).sum();
+        let row_count = self.shortlist.rows_in_answer(offered).unwrap_or(rows.count);
+        Ok(Shown { rows: if exact { rows } else { rows.slice(0, ROWS_IN_AN_ESTIMATE) }, row_count })
+    }
+
+    fn after_sorting(&self, rows: Rows) -> Result<Rows> {
+        let mut rest = self.ending.operators.iter().filter(|operator| !matches!(operator.plan, LogicalPlan::Sort(_)));
+        rest.try_fold(rows, |rows, operator| whole::apply(&operator.plan, vec![rows]))
+    }
+}

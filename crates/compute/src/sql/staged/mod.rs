@@ -1,0 +1,51 @@
+//! Queries that are too large for one stage: joins of large tables, windows, sorts, and aggregates of those.
+//!
+//! Invariant: no node holds more of a large input than a window of its hashes. One table is still sampled, and an early
+//! answer is the query's own result over the blocks read of that table and all of every other.
+//!
+//! ```text
+//! choice  ─► top, planner, joins, aggregates ─► layout              at submit, and again on every node
+//! sources ─► chain ─► outlet, placement                             in each stage, and in the map
+//! answer                                                            on each partition, then on the coordinator
+//! ```
+//!
+//! See `journal/19-sql-stages.md`.
+
+mod aggregates;
+mod answer;
+mod chain;
+mod choice;
+mod explain;
+mod inlet;
+mod joins;
+mod layout;
+mod outlet;
+mod placement;
+mod planner;
+mod program;
+mod sources;
+mod stage;
+mod top;
+
+use firstlight_model::Plan;
+
+pub(super) use self::choice::is_needed;
+pub(super) use self::explain::describe;
+pub(super) use self::program::load;
+use super::error::Result;
+use super::language::Query;
+use super::shape::whole_routes;
+use super::{Request, Tables, sizing};
+
+pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
+    let (layout, sampled) = top::lay_out(&query.plan, &request.options)?;
+    let whole = whole_routes(&query.plan, sampled.as_ref())?;
+    let mut plan = sizing::outline(request, query, tables, sampled.as_ref(), &whole);
+    if let Some(route) = &sampled {
+        sizing::set_scan(&mut plan, request, route, route.needed_blocks());
+    }
+    // A stage has one thread for each partition.
+    plan.reducers = request.options.reducers.unwrap_or(request.threads.min(sizing::MOST_REDUCERS)).max(1);
+    plan.wiring = layout.wiring()?;
+    Ok(plan)
+}

@@ -1,0 +1,101 @@
+//! Plans a whole query: which table is sampled, and how its last rows become the answer.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use datafusion::functions_aggregate::expr_fn::count;
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
+use firstlight_model::Options;
+
+use super::choice::Smallness;
+use super::layout::{Arrival, Ending, Layout, Outlet, Ranking, Source};
+use super::planner::{Flow, Planner, Stream, has_subquery};
+use crate::sql::error::Result;
+use crate::sql::operators::whole::MOST_ROWS;
+use crate::sql::operators::{Operator, Slice};
+use crate::sql::route::Route;
+
+/// The layout of `plan`, and the route of the table that it samples.
+pub(super) fn lay_out(plan: &LogicalPlan, options: &Options) -> Result<(Layout, Option<Route>)> {
+    let smallness = Smallness::of(options);
+    let rows = |route: &Route| route.rows_in(0..route.table.block_count());
+    // Of two scans of one table, the one whose rows add to the answer is better than one whose rows are looked for.
+    let is_looked_in = |route: &Route| {
+        route.operators.iter().any(|operator| matches!(operator.plan, LogicalPlan::Join(_)) && !operator.is_row_wise())
+    };
+    let large = Route::all_in(plan).into_iter().filter(|route| !smallness.holds_in_stages(route));
+    if let Some(route) = large.min_by_key(|route| (Reverse(rows(route)), is_looked_in(route))) {
+        let way: Vec<usize> = route.operators.iter().rev().map(|operator| operator.side).collect();
+        let (layout, defers_mapping) = Planner::new(smallness).query(plan, Some(&way), options)?;
+        // Early answers are not worth holding a huge table's rows that a stage could stream through.
+        if !defers_mapping || route.rows_in(route.needed_blocks()) <= MOST_ROWS {
+            return Ok((layout, Some(route)));
+        }
+    }
+    Ok((Planner::new(smallness).query(plan, None, options)?.0, None))
+}
+
+impl Planner {
+    fn query(mut self, plan: &LogicalPlan, sampled: Option<&[usize]>, options: &Options) -> Result<(Layout, bool)> {
+        let mut operators = last_operators(plan);
+        let body = operators.first().map_or(plan, Operator::input);
+        let mut flow = self.flow(body, sampled.map(|way| &way[operators.len()..]))?;
+        let slices = operators.iter().map(|operator| Slice::of(&operator.plan)).collect::<Result<Vec<_>>>()?;
+        let takes_all = slices.iter().all(|slice| slice.skip == 0 && slice.fetch == usize::MAX);
+
+        let (stream, arrival) = match flow {
+            Flow::Small(_) => {
+                for operator in operators.drain(..) {
+                    flow = self.apply(operator.plan, vec![flow])?;
+                }
+                (flow.into_stream(), Arrival::Whole)
+            }
+            Flow::Large(stream) if options.output.is_some() && takes_all && stream.rows > 1 => {
+                (self.sort(stream, operators.first())?, Arrival::Ranged)
+            }
+            Flow::Large(stream) => (stream, Arrival::Unordered),
+        };
+        let ending = Ending { schema: stream.schema.clone(), operators, arrival };
+        self.stage(stream, Outlet::Answer)?;
+        Ok((Layout { map: self.map, steps: self.steps, ending }, self.defers_mapping))
+    }
+
+    /// Divides the rows among the partitions at some of their own values. Equal rows are counted first, so there is no
+    /// flood of them that could not be divided.
+    fn sort(&mut self, stream: Stream, first: Option<&Operator>) -> Result<Stream> {
+        let (schema, rows) = (stream.schema.clone(), stream.rows);
+        let columns = schema.columns().into_iter().map(Expr::Column).collect();
+        let node = Aggregate::try_new(Arc::new(stream.stand_in()), columns, vec![count(lit(1)).alias("COPIES")])?;
+        let counted = self.exchange(stream, Outlet::Group(node.clone()))?;
+
+        let keys = match first.map(|first| &first.plan) {
+            Some(LogicalPlan::Sort(sort)) => sort.expr.clone(),
+            _ => Vec::new(),
+        };
+        let ranking = Ranking { keys, schema: node.schema.clone() };
+        let sample = Stream::new(Source::SomeGroups(counted, node.clone()), &node.schema, rows);
+        let outlet = Outlet::Range(ranking.clone(), self.gather(Flow::Large(sample))?);
+        let ranged = self.exchange(Stream::new(Source::Groups(counted, node.clone()), &node.schema, rows), outlet)?;
+        Ok(Stream::new(Source::Sorted { counted: (counted, node), ranged, ranking }, &schema, rows))
+    }
+}
+
+/// The query's last sort or limit, and what follows it, from the bottom.
+fn last_operators(mut plan: &LogicalPlan) -> Vec<Operator> {
+    let (mut operators, mut wanted) = (Vec::new(), 0);
+    while !has_subquery(plan) {
+        match plan {
+            LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => wanted = operators.len() + 1,
+            LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {}
+            _ => break,
+        }
+        operators.push(Operator { plan: plan.clone(), side: 0 });
+        if matches!(plan, LogicalPlan::Sort(_)) {
+            break;
+        }
+        plan = plan.inputs()[0];
+    }
+    operators.truncate(wanted);
+    operators.reverse();
+    operators
+}
