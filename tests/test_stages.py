@@ -5,11 +5,12 @@ from collections.abc import Iterator
 import pyarrow.parquet as pq
 import pytest
 
-from harness import tpch
+from harness import data, tpch
 from harness.cluster import Cluster, running_cluster
 from harness.events import estimates, final
 from harness.oracle import Oracle
 from harness.promises import assert_promises_kept
+from harness.strain import total
 from harness.workload import TRANSIT_BY_SERVICE
 
 SMALL_ROWS = 1000
@@ -69,6 +70,20 @@ def test_partitions_write_a_large_result_in_the_same_order_however_many_they_are
         target = home / "out" / f"{len(order)}-{reducers}"
         answer = final(staged.sql(sql, small_rows=SMALL_ROWS, reducers=reducers, output=target))
         parts = [pq.read_table(part).to_pylist() for part in sorted(target.glob("part-*"))]
-        assert len(parts) == reducers and max(map(len, parts)) < 1.5 * len(expected) / reducers
+        assert len(parts) == reducers
+        assert max(map(len, parts)) < 1.5 * len(expected) / reducers
         assert answer["row_count"] == len(expected)
         assert [row for part in parts for row in part] == expected
+
+
+def test_an_aggregate_of_aggregates_finishes_with_a_quarter_of_the_memory_for_its_state(firstlight, tmp_path):
+    reference = data.write_reference(firstlight, tmp_path / "data", 12_000_000, block_rows=16_384)
+    reference_oracle = Oracle(reference, threads=2)
+    budget_bytes = 16 << 20
+    # A hash, a shipment, a service's offset, a count and two times.
+    shipments = reference_oracle.run("SELECT count(DISTINCT shipment_id) AS n FROM scans").rows[0]["n"]
+    assert shipments * (4 + 8 + 4 + 8 + 16) >= 4 * budget_bytes
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory=budget_bytes) as cluster:
+        cluster.add_tables(reference)
+        assert_promises_kept(cluster.sql(TRANSIT_BY_SERVICE.sql), TRANSIT_BY_SERVICE.sql, reference_oracle)
+        assert total(cluster.nodes, "spilled_bytes") > 0

@@ -62,7 +62,7 @@ pub(super) struct Listing {
 
 impl Listing {
     pub(super) fn new(offered: usize, rows: Option<Rows>) -> Result<Listing> {
-        let Some(rows) = rows else { return Ok(Listing::default()) };
+        let Some(rows) = rows else { return Ok(Listing { offered, ..Listing::default() }) };
         let visible_columns = rows.columns.len();
         let batch = Rows::new([rows.columns, rows.carried].concat(), rows.count).batch()?;
         let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema())?;
