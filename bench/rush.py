@@ -72,7 +72,7 @@ def take_place(starting_line: StartingLine) -> None:
     _starting_line = starting_line
 
 
-def analyst(api: Api, sql: str, seed: int, stop_by: Truth | None) -> tuple[Recording, float]:
+def analyst(api: Api, sql: str, seed: int | None, stop_by: Truth | None) -> tuple[Recording, float]:
     """Each has a process, so that none waits for another's turn at the interpreter. Also returns the CPU it used."""
     submit_at, cpu_before_s = _starting_line.wait(), time.process_time()
     try:
@@ -83,18 +83,19 @@ def analyst(api: Api, sql: str, seed: int, stop_by: Truth | None) -> tuple[Recor
     return recording, time.process_time() - cpu_before_s
 
 
-def run_rush(stage: Stage, judge: Judge, analysts: int, stop_once_usable: bool) -> Rush:
+def run_rush(stage: Stage, judge: Judge, analysts: int, stop_once_usable: bool, own_seeds: bool) -> Rush:
     queries, nodes = questions(stage.random, analysts), stage.cluster.nodes
     duckdb_s = sum(stage.peer.time(query.sql)[0] for query in queries)
     truths = [Truth(query, stage.peer) for query in queries]
+    seeds = [stage.random.randrange(2**53) for _ in truths]
     tasks = [
         (
             nodes[index % len(nodes)].api,
             truth.query.sql,
-            stage.random.randrange(2**53),
+            seed if own_seeds else None,
             truth if stop_once_usable else None,
         )
-        for index, truth in enumerate(truths)
+        for index, (truth, seed) in enumerate(zip(truths, seeds, strict=True))
     ]
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["bench.scoring", "bench.stage"])
@@ -132,10 +133,14 @@ def main() -> None:
     parser = common_options(__doc__)
     parser.add_argument("--analysts", type=int, default=80, help="(default: 80)")
     parser.add_argument("--stop-once-usable", action="store_true", help="each cancels at the first usable estimate")
+    parser.add_argument("--own-seeds", action="store_true", help="each insists on a sample of their own")
     options = parser.parse_args()
     with set_stage(options) as stage:
         judge = Judge(stage.peer)
-        rushes = [run_rush(stage, judge, options.analysts, options.stop_once_usable) for _ in range(options.runs)]
+        rushes = [
+            run_rush(stage, judge, options.analysts, options.stop_once_usable, options.own_seeds)
+            for _ in range(options.runs)
+        ]
 
     print_slowest(rushes)
     print_table(HEADER, [[str(number), *rush.cells()] for number, rush in enumerate(rushes, 1)])
