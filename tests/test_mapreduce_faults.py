@@ -107,3 +107,16 @@ def test_any_node_finishes_a_commit_before_it_says_final(cluster, text, output, 
     shutil.rmtree(output)
     (tmp_path / "staging").rename(hidden)
     assert_counted_once(list(job.others[0].api.watch(answer["job"])), text, output)
+
+
+def test_a_mapper_that_is_not_deterministic_fails_its_job_rather_than_mix_attempts(cluster, text, output, tmp_path):
+    gate = Gate(tmp_path)
+    # So much output is not worth a checkpoint, so what the dead node had mapped must be mapped again.
+    mapper = "od -N 100000 /dev/urandom"
+    job = Job(cluster, input=text, mapper=mapper, reducer=f"{gate.wait}; wc", reducers=3, output=output, blocking=True)
+    wait_until(lambda: gate.arrivals() >= 3, "every chunk is committed")
+    for node in job.others:
+        kill(node.pid)
+    gate.open()
+    assert "not deterministic" in job.end()[-1]["message"]
+    assert not os.listdir(output.parent)

@@ -25,7 +25,7 @@ pub(crate) enum Request {
     Slice(Slice),
     /// The caller sends a partition's yield. The reply is an [`ACKNOWLEDGEMENT`].
     Yield { home: Home, seq: u64 },
-    /// The reply is a label within `wanted`, then that partition's pages of it.
+    /// The reply is a label within `wanted` and its digest, then that partition's pages of it.
     Kept { partition: Partition, wanted: Label },
     /// The reply is the label that was asked for, then its pages; or nothing, if they are not yet made.
     Pull(Pull),

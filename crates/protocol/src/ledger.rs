@@ -4,6 +4,7 @@
 //! one history, whoever wrote them. A new coordinator needs nothing else, and no worker's progress is lost with the old.
 
 use std::collections::BTreeMap;
+use std::num::Wrapping;
 use std::ops::AddAssign;
 
 use firstlight_model::api::Stats;
@@ -110,12 +111,18 @@ pub struct Tally {
     pub weight: u64,
     /// Records that could not be parsed.
     pub skipped_records: u64,
+    /// The sum of their output's digests: so one number says which attempts were committed, in any order.
+    pub digest: Digest,
 }
+
+/// Tells one attempt's output from another's. Sums wrap around. It is zero for code that is known to be deterministic.
+pub type Digest = Wrapping<u64>;
 
 impl AddAssign for Tally {
     fn add_assign(&mut self, other: Tally) {
         self.weight += other.weight;
         self.skipped_records += other.skipped_records;
+        self.digest += other.digest;
     }
 }
 

@@ -40,7 +40,7 @@ mod worker;
 pub use coordinator::{Coordinator, CoordinatorAction, Verdict, heir};
 pub use edition::{Edition, Lap, Portion, Progress, Pull, StageRun};
 pub use floor::Floor;
-pub use ledger::{Commit, Costs, Duty, Ending, Home, Ledger, ParcelId, Shift, ShiftId, Tally};
+pub use ledger::{Commit, Costs, Digest, Duty, Ending, Home, Ledger, ParcelId, Shift, ShiftId, Tally};
 pub use message::{Offer, Orders, RebuildReport, Report, Role, Setback, ShiftReport, Slice};
 pub use terms::{Terms, Time};
 pub use worker::{

@@ -3,7 +3,7 @@
 use firstlight_model::{Failure, Label, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Costs, Home, Lap, Ledger, ParcelId, Shift, ShiftId, Tally};
+use crate::{Commit, Costs, Digest, Home, Lap, Ledger, ParcelId, Shift, ShiftId, Tally};
 
 /// One node's view of a stored ledger.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -139,6 +139,8 @@ pub struct Slice {
     pub parcel: ParcelId,
     /// The parcel's chunks.
     pub label: Label,
+    /// The sum of their digests.
+    pub digest: Digest,
     /// The revision of the sender's orders. A node with older ones may not yet know that it is this home.
     pub revision: u64,
 }

@@ -150,8 +150,12 @@ impl World {
     /// How `answer` differs from one that counts each chunk of `cut` once.
     fn flaw_in(&self, answer: &Answer, cut: &Cut) -> Option<String> {
         let expected: Vec<ChunkId> = cut.label().chunks().collect();
-        let tally =
-            Tally { weight: expected.iter().copied().map(data::weight).sum(), skipped_records: expected.len() as u64 };
+        let digest = match self.scenario.fickle {
+            true => answer.commit.tally.digest,
+            false => expected.iter().map(|&chunk| data::digest(chunk, 0)).sum(),
+        };
+        let weight = expected.iter().copied().map(data::weight).sum();
+        let tally = Tally { weight, skipped_records: expected.len() as u64, digest };
         if answer.commit.tally != tally {
             return Some(format!("it claims {:?}, and its cut has {tally:?}", answer.commit.tally));
         }
@@ -187,6 +191,7 @@ impl World {
                 (Mark::Stopped, self.judge.may_stop)
             }
             Ending::Failed(why) if why == POISONED => (Mark::FailedForGood, self.scenario.poison.is_some()),
+            Ending::Failed(why) if why.contains("not deterministic") => (Mark::FailedForGood, self.scenario.fickle),
             Ending::Failed(_) => (Mark::GaveUp, self.outcome.count(Mark::TransientFailure) >= FAILURES_TO_GIVE_UP),
         };
         self.mark(mark);

@@ -4,10 +4,12 @@
 //! gone, whatever the protocol believes.
 
 use std::cell::{Cell, RefCell};
+use std::num::Wrapping;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use firstlight_model::{ChunkId, Partition};
+use firstlight_model::{ChunkId, Partition, mix};
+use firstlight_protocol::Digest;
 
 /// The protocol's handle on data.
 pub(crate) type Data = Rc<Pile>;
@@ -80,4 +82,9 @@ pub(crate) fn decode(bytes: &[u8]) -> (Partition, impl Iterator<Item = ChunkId>)
 /// How many rows a chunk has. They differ, so that a total shows which chunks went into it.
 pub(crate) fn weight(chunk: ChunkId) -> u64 {
     1 + u64::from(chunk.map) * 1009 + u64::from(chunk.seq).pow(2)
+}
+
+/// The digest of a chunk's output. Only a fickle job's has more than one `variant`.
+pub(crate) fn digest(chunk: ChunkId, variant: u64) -> Digest {
+    Wrapping(mix(mix(u64::from(chunk.map), u64::from(chunk.seq)), variant))
 }

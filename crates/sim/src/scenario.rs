@@ -73,6 +73,8 @@ pub struct Scenario {
     pub eviction_percent: u32,
     /// At how many early cuts one partition of one stage fails, wherever it is tried.
     pub barren_percent: u32,
+    /// Whether a chunk gives other output each time that it is mapped.
+    pub fickle: bool,
     /// What fails wherever it is tried.
     pub poison: Option<Poison>,
     /// What goes wrong by chance.
@@ -142,6 +144,7 @@ impl Scenario {
             cramped: false,
             eviction_percent: 0,
             barren_percent: 0,
+            fickle: false,
             poison: None,
             hazards: Hazards::default(),
             faults: Vec::new(),
@@ -186,6 +189,7 @@ impl Scenario {
             cramped: dice.percent(5),
             eviction_percent: dice.pick(&[0, 0, 30, 100]),
             barren_percent: 0,
+            fickle: false,
             poison: (chunks > 0 && dice.percent(3)).then(|| dice.pick(&poisons)),
             hazards: Hazards::random(dice, length),
             faults: Vec::new(),

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use firstlight_model::{ChunkId, Cut, Input, Label, NodeId, Partition, StageId, Wiring, mix};
-use firstlight_protocol::{Commit, Gathered, Made, Piece, Pull, Pulled, StageRun};
+use firstlight_protocol::{Commit, Gathered, Made, Pull, Pulled, StageRun};
 
 use crate::data::{self, Data};
 use crate::dice::{Dice, millis};
@@ -125,7 +125,7 @@ impl World {
                     let is_huge = portion.share.is_some()
                         && portion.share == world.scenario.huge_partition.or(world.scenario.hot_partition);
                     let bytes = u64::from(if is_huge { HUGE } else { 1 }) << 20;
-                    Pulled::Held { piece: Piece { label, data: world.heap.pile(portion.share, records) }, bytes }
+                    Pulled::Held { label, data: world.heap.pile(portion.share, records), bytes }
                 }),
             };
             world.tell_worker(id, |worker, now| worker.on_pulled(now, from, portion, pulled));

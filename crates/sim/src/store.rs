@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use firstlight_model::{ChunkId, Label, NodeId, Partition};
-use firstlight_protocol::{Ledger, Time};
+use firstlight_protocol::{Digest, Ledger, Time};
 
 use crate::checks::Answer;
 use crate::dice::millis;
@@ -40,6 +40,7 @@ pub(crate) struct Store {
 pub(crate) struct Checkpoint {
     pub(crate) seq: u64,
     pub(crate) label: Label,
+    pub(crate) digest: Digest,
     pub(crate) chunks: Vec<ChunkId>,
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use firstlight_model::{ChunkId, Failure, Label, NodeId};
 use firstlight_protocol::{
-    Assignment, Commit, Delivery, Home, Orders, Output, Piece, Slice, Source, Tally, Time, Urgency, Worker,
+    Assignment, Commit, Delivery, Digest, Home, Orders, Output, Piece, Slice, Source, Tally, Time, Urgency, Worker,
     WorkerAction,
 };
 
@@ -41,7 +41,7 @@ pub(crate) struct Working {
 }
 
 /// Saved state on its way to a reducer.
-type Found = (Label, Vec<ChunkId>);
+type Found = (Label, Digest, Vec<ChunkId>);
 
 impl World {
     pub(crate) fn on_orders(&mut self, id: NodeId, orders: Orders, has_plan: bool) {
@@ -128,7 +128,12 @@ impl World {
             let output = world.try_work(world.scenario.poison == Some(Poison::Block(chunk.block))).map(|()| {
                 into.add(chunk.id);
                 world.outcome.mapped_at.push(world.now);
-                let tally = Tally { weight: data::weight(chunk.id), skipped_records: 1 };
+                let variant = if world.scenario.fickle { world.outcome.mapped_at.len() as u64 } else { 0 };
+                let tally = Tally {
+                    weight: data::weight(chunk.id),
+                    skipped_records: 1,
+                    digest: data::digest(chunk.id, variant),
+                };
                 Output { tally, bytes: if world.scenario.bulky { 4 << 20 } else { 4 << 10 } }
             });
             world.tell_worker(id, |worker, _| worker.on_mapped(parcel, output));
@@ -244,7 +249,12 @@ impl World {
     }
 
     fn checkpoint(&mut self, home: Home, seq: u64, state: Piece<Data>) {
-        let checkpoint = Checkpoint { seq, label: state.label, chunks: data::read([&state.data], home.partition) };
+        let checkpoint = Checkpoint {
+            seq,
+            label: state.label,
+            digest: state.digest,
+            chunks: data::read([&state.data], home.partition),
+        };
         let write = move |world: &mut World| {
             let checkpoints = &mut world.store.checkpoints;
             if world.dice.percent(world.scenario.eviction_percent) {
@@ -261,18 +271,22 @@ impl World {
     fn fetch(&mut self, home: Home, source: Source, wanted: Label) {
         let (id, partition) = (home.node, home.partition);
         let end = move |world: &mut World, found: Option<Option<Found>>| {
-            let found = found.flatten().filter(|(label, _)| !label.is_empty());
-            trace!(world, "  {id} finds {:?} in {source:?}", found.as_ref().map(|(label, _)| label));
+            let found = found.flatten().filter(|(label, ..)| !label.is_empty());
+            trace!(world, "  {id} finds {:?} in {source:?}", found.as_ref().map(|(label, ..)| label));
             if found.is_some() {
                 world.mark(if source == Source::Checkpoint { Mark::CheckpointRestored } else { Mark::KeptRunFetched });
             }
-            let piece = found.map(|(label, chunks)| Piece { label, data: world.heap.pile(Some(partition), chunks) });
+            let piece = found.map(|(label, digest, chunks)| Piece {
+                label,
+                digest,
+                data: world.heap.pile(Some(partition), chunks),
+            });
             world.tell_worker(id, |worker, now| worker.on_fetched(now, home, source, piece));
         };
         let Source::Kept(keeper) = source else {
             let read = move |world: &mut World| {
                 let newest = world.store.checkpoints.get(&partition).filter(|newest| wanted.covers(&newest.label));
-                newest.cloned().map(|checkpoint| (checkpoint.label, checkpoint.chunks))
+                newest.cloned().map(|checkpoint| (checkpoint.label, checkpoint.digest, checkpoint.chunks))
             };
             return self.ask_store(id, read, end);
         };
@@ -282,7 +296,8 @@ impl World {
                 world.mark(Mark::KeptRunEvicted);
             }
             let label = kept.iter().flat_map(|piece| piece.label.spans()).copied().collect();
-            let found = (label, data::read(kept.iter().map(|piece| &piece.data), partition));
+            let digest = kept.iter().map(|piece| piece.digest).sum();
+            let found = (label, digest, data::read(kept.iter().map(|piece| &piece.data), partition));
             let delay = world.time_for(keeper, world.scenario.reduce_time, world.node(keeper).ailments.slow_mapping);
             world.on(keeper, delay, move |world| world.reply(call, Some(Some(found))));
         };

@@ -1,5 +1,6 @@
 //! Where a job's code runs: mapping a chunk into its parcel, and evaluating a partition at a cut.
 
+use std::num::Wrapping;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -93,9 +94,10 @@ impl Working {
 fn map(Assignment { chunk, into, .. }: &Assignment<Data>, program: &dyn Program) -> Result<Output, Failure> {
     let Mapped { page, weight, skipped_records } = program.map(chunk)?;
     let bytes = page.batch().get_array_memory_size() as u64;
+    let digest = Wrapping(program.digest(&page)?);
     into.add_page(&chunk.id.into(), page)?;
     into.compact(program)?;
-    Ok(Output { tally: Tally { weight, skipped_records }, bytes })
+    Ok(Output { tally: Tally { weight, skipped_records, digest }, bytes })
 }
 
 /// The contents of `data`, once it is checked that they are what the protocol takes them for (rule 2).

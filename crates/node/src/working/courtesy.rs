@@ -45,6 +45,11 @@ impl Program for Courteous {
         self.program.map(chunk)
     }
 
+    fn digest(&self, page: &Page) -> Result<u64> {
+        // SQL is deterministic, and has no time to spare for showing it.
+        if self.working.job.plan.work.is_foreign() { self.program.digest(page) } else { Ok(0) }
+    }
+
     fn combine(&self, pages: &[Page]) -> Result<Page> {
         self.pause()?;
         self.program.combine(pages)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use firstlight_compute::HashRange;
 use firstlight_model::{JobId, Label, NodeId};
-use firstlight_protocol::{Gathered, Piece, Pull, Pulled};
+use firstlight_protocol::{Gathered, Pull, Pulled};
 use tokio::time::{sleep, timeout};
 
 use super::pages::{Mishap, Reading};
@@ -39,7 +39,7 @@ impl Working {
         let Some(label) = call.recv().await.map_err(Mishap::There)? else { return Ok(Pulled::NotYet) };
         let label: Label = decode(&label).map_err(Mishap::There)?;
         let data = self.draw(&label, &mut call).await?;
-        Ok(Pulled::Held { bytes: data.snapshot().bytes(), piece: Piece { label, data } })
+        Ok(Pulled::Held { bytes: data.snapshot().bytes(), label, data })
     }
 
     async fn send_output(

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use firstlight_compute::HashRange;
 use firstlight_compute::runs::Snapshot;
 use firstlight_model::{Failure, Label, NodeId, Partition};
-use firstlight_protocol::{Home, Piece, Source};
+use firstlight_protocol::{Digest, Home, Piece, Source};
 
 use super::computing::snapshot_of;
 use super::pages::{Mishap, Reading, Saving, Spring};
@@ -48,11 +48,12 @@ impl Working {
         mut call: Call,
     ) {
         let kept = self.step(|worker, _| worker.kept(&wanted)).unwrap_or_default();
-        let mut present = kept.into_iter().map(|piece| piece.data.snapshot()).filter(|snapshot| !snapshot.is_gone());
-        let Ok(snapshot) = present.try_fold(Snapshot::default(), |all, one| all.join(&one)) else { return };
+        let kept = kept.into_iter().map(|piece| (piece.data.snapshot(), piece.digest));
+        let (present, digests): (Vec<_>, Vec<_>) = kept.filter(|(snapshot, _)| !snapshot.is_gone()).unzip();
+        let Ok(snapshot) = present.into_iter().try_fold(Snapshot::default(), |all, one| all.join(&one)) else { return };
 
-        let label = encode(snapshot.label());
-        let open = async move { call.send(label).await.map(|()| call) };
+        let heading = encode(&(snapshot.label(), digests.into_iter().sum::<Digest>()));
+        let open = async move { call.send(heading).await.map(|()| call) };
         if let Err(Mishap::Here(failure)) =
             self.shuffle(snapshot, Reading::of_state(self.range_of(partition)), asker, None, open).await
         {
@@ -71,7 +72,7 @@ impl Working {
         let (store, key) = (self.context.records.store(), checkpoint_key(self.job.id, partition, seq));
         let snapshot = snapshot_of(&state.data, &state.label)?;
         let mut writer = store.writer(&key)?;
-        writer.write(encode(&state.label)).await?;
+        writer.write(encode(&(&state.label, state.digest))).await?;
         drop(state);
         let saving =
             self.pour(snapshot, Reading::of_state(HashRange::ALL), Saving { writer, working: self.clone() }).await;
@@ -100,15 +101,16 @@ impl Working {
         self.draw_labelled(&mut self.call(node, &Request::Kept { partition, wanted: wanted.clone() }), wanted).await
     }
 
-    /// Reads a label and then its pages, unless it would be of no use.
+    /// Reads a label and a digest, and then its pages, unless it would be of no use.
     async fn draw_labelled(&self, spring: &mut impl Spring, wanted: &Label) -> Result<Option<Piece<Data>>, Failure> {
-        let Some(label) = spring.take().await?.map(|bytes| decode::<Label>(&bytes)).transpose()? else {
+        let Some((label, digest)) = spring.take().await?.map(|bytes| decode::<(Label, Digest)>(&bytes)).transpose()?
+        else {
             return Ok(None);
         };
         if label.is_empty() || !wanted.covers(&label) {
             return Ok(None);
         }
         let data = self.draw(&label, spring).await.map_err(Mishap::into_failure)?;
-        Ok(Some(Piece { label, data }))
+        Ok(Some(Piece { label, digest, data }))
     }
 }

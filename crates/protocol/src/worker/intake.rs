@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use firstlight_model::{Failure, Label, NodeId, Partition};
 
-use super::{Piece, WorkerAction};
+use super::WorkerAction;
 use crate::terms::{SILENCE, patience};
 use crate::{Home, Portion, Pull, Time};
 
@@ -22,8 +22,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub enum Pulled<D> {
     /// It is here.
     Held {
-        /// The data, with the label that its source gave it.
-        piece: Piece<D>,
+        /// The label that its source gave it.
+        label: Label,
+        /// The data.
+        data: D,
         /// Its size.
         bytes: u64,
     },
@@ -71,11 +73,11 @@ impl<D: Clone> Intake<D> {
             let at = if failing_since.is_some() { now + RETRY_PAUSE } else { now };
             *ask = Ask { at, flying: false, failing_since };
         }
-        if let Pulled::Held { piece, bytes } = pulled
-            && self.missing.covers(&piece.label)
+        if let Pulled::Held { label, data, bytes } = pulled
+            && self.missing.covers(&label)
         {
-            self.missing = self.missing.minus(&piece.label);
-            self.pieces.push(piece.data);
+            self.missing = self.missing.minus(&label);
+            self.pieces.push(data);
             self.bytes += bytes;
             let took = now.saturating_sub(asked_at);
             self.times.insert(self.times.partition_point(|&other| other < took), took);

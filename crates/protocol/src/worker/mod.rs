@@ -23,8 +23,13 @@ use self::staging::Staging;
 pub use self::staging::{Gathered, Made};
 use crate::terms::HEARTBEAT;
 use crate::{
-    Commit, Costs, Home, Orders, ParcelId, Pull, Report, Role, Setback, ShiftId, Slice, StageRun, Tally, Terms, Time,
+    Commit, Costs, Digest, Home, Orders, ParcelId, Pull, Report, Role, Setback, ShiftId, Slice, StageRun, Tally, Terms,
+    Time,
 };
+
+const NOT_DETERMINISTIC: &str = "the program is not deterministic: input that was mapped again, after a failure or a \
+    delay, gave other output than the first time. Make its mapper and combiner depend on nothing but their input: no \
+    clock, unseeded random numbers or state kept between blocks";
 
 /// What a worker asks its node to do. Each action that names a reply must get it, sooner or later.
 #[derive(Debug)]
@@ -108,6 +113,8 @@ pub enum WorkerAction<D> {
 pub struct Piece<D> {
     /// The chunks.
     pub label: Label,
+    /// The sum of the digests of the attempts that made it.
+    pub digest: Digest,
     /// The data.
     pub data: D,
 }
@@ -288,7 +295,7 @@ impl<D: Clone> Worker<D> {
     pub fn on_slice(&mut self, slice: Slice, data: Result<D, Failure>) -> bool {
         let Some(reducer) = self.reducers.get_mut(&slice.home) else { return false };
         match data {
-            Ok(data) => reducer.hold(slice.parcel, Piece { label: slice.label, data }),
+            Ok(data) => reducer.hold(slice.parcel, Piece { label: slice.label, digest: slice.digest, data }),
             Err(failure) => self.give_up(Role::Home(slice.home), failure),
         }
         self.reducers.contains_key(&slice.home)
@@ -343,6 +350,9 @@ impl<D: Clone> Worker<D> {
         let mut news = false;
         for reducer in self.reducers.values_mut() {
             news |= reducer.poll(now, &self.terms, &self.orders, &mut actions);
+        }
+        while let Some((&home, _)) = self.reducers.iter().find(|(_, reducer)| reducer.holds_another_attempt()) {
+            self.give_up(Role::Home(home), Failure::Permanent(NOT_DETERMINISTIC.to_owned()));
         }
         self.staging.poll(now, &self.orders, &self.reducers, &mut actions);
         if news || now >= self.report_due {

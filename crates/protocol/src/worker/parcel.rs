@@ -91,7 +91,7 @@ impl<D: Clone> Parcel<D> {
     }
 
     pub(super) fn piece(&self) -> Option<Piece<D>> {
-        self.sealed().map(|label| Piece { label: label.clone(), data: self.data.clone() })
+        self.sealed().map(|label| Piece { label: label.clone(), digest: self.tally.digest, data: self.data.clone() })
     }
 
     /// Whether it is sealed, and some reducer has yet to take it.
@@ -118,7 +118,7 @@ impl<D: Clone> Parcel<D> {
             }
             if matches!(send.state, SendState::Due(at) if at <= now) {
                 send.state = SendState::Flying;
-                let slice = Slice { home, parcel: self.id, label: label.clone(), revision };
+                let slice = Slice { home, parcel: self.id, label: label.clone(), digest: self.tally.digest, revision };
                 actions.push(WorkerAction::Deliver { slice, parcel: self.data.clone() });
             }
         }

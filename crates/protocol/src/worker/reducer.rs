@@ -7,6 +7,9 @@
 //! A chunk's output is the same wherever and whenever it was made, so it does not matter where a piece comes from.
 //! Rebuilding a lost partition is therefore the ordinary path, with more places to look: a checkpoint, then the
 //! parcels that nodes have kept, and last the coordinator, which has what remains mapped again.
+//!
+//! A user's code may break that premise. So every piece carries the digests of the attempts that made it, and the state
+//! is evaluated only if they add up to those that were stored with the cut.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,7 +19,7 @@ use firstlight_model::{Label, Span};
 
 use super::{Piece, Source, WorkerAction};
 use crate::terms::{HEARTBEAT, patience};
-use crate::{Commit, Home, Orders, ParcelId, RebuildReport, Terms, Time};
+use crate::{Commit, Digest, Home, Orders, ParcelId, RebuildReport, Terms, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -29,6 +32,7 @@ const CHECKPOINT_SPACING: u32 = 10;
 pub(super) struct Reducer<D> {
     home: Home,
     label: Label,
+    digest: Digest,
     /// The folded state, as pieces that the next evaluation will merge.
     folded: Vec<D>,
     /// Slices that are past the cut.
@@ -52,6 +56,8 @@ enum Phase {
     Searching(Search),
     /// Waiting for chunks to be mapped again.
     Lacking,
+    /// The state has every chunk of the cut, but some of them differ from those that were committed.
+    Mismatched,
     Evaluating,
     /// The state is at the cut, and the yield is to come from the job's stages.
     Merged,
@@ -83,6 +89,7 @@ impl<D: Clone> Reducer<D> {
         Reducer {
             home,
             label: Label::default(),
+            digest: Digest::default(),
             folded: Vec::new(),
             tentative: BTreeMap::new(),
             found: Vec::new(),
@@ -140,6 +147,10 @@ impl<D: Clone> Reducer<D> {
         }
     }
 
+    pub(super) fn holds_another_attempt(&self) -> bool {
+        matches!(self.phase, Phase::Mismatched)
+    }
+
     pub(super) fn report(&self) -> Option<RebuildReport> {
         match self.phase {
             Phase::Searching(_) => Some(RebuildReport { home: self.home, lacking: None }),
@@ -180,6 +191,10 @@ impl<D: Clone> Reducer<D> {
                 false
             }
             Phase::Merged => false,
+            _ if self.missing.is_empty() && self.digest != commit.tally.digest => {
+                self.phase = Phase::Mismatched;
+                true
+            }
             _ if self.missing.is_empty() => {
                 let was_rebuilding = self.report().is_some();
                 self.phase = Phase::Evaluating;
@@ -196,7 +211,7 @@ impl<D: Clone> Reducer<D> {
                 self.phase = Phase::Lacking;
                 true
             }
-            Phase::Lacking | Phase::Evaluating => false,
+            Phase::Lacking | Phase::Mismatched | Phase::Evaluating => false,
         }
     }
 
@@ -219,9 +234,10 @@ impl<D: Clone> Reducer<D> {
         D: 'a,
     {
         let mut taken = BTreeSet::<Span>::new();
-        for Piece { label, data } in pieces {
+        for Piece { label, digest, data } in pieces {
             if self.missing.covers(label) && !label.spans().iter().any(|span| overlaps(&taken, span)) {
                 taken.extend(label.spans());
+                self.digest += digest;
                 self.folded.push(data.clone());
             }
         }
@@ -251,7 +267,7 @@ impl<D: Clone> Reducer<D> {
             (Checkpoint::Unscheduled, _) => self.checkpoint = Checkpoint::Due(now + CHECKPOINT_PAUSE_MIN),
             (Checkpoint::Due(at), [data]) if at <= now && !commit.complete => {
                 self.checkpoint = Checkpoint::Writing { since: now };
-                let state = Piece { label: self.label.clone(), data: data.clone() };
+                let state = Piece { label: self.label.clone(), digest: self.digest, data: data.clone() };
                 actions.push(WorkerAction::Checkpoint { home: self.home, seq: self.seq, state });
             }
             _ => {}

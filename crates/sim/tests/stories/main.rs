@@ -2,6 +2,7 @@
 //!
 //! Times are virtual, so they are exact. To see the figures: `cargo test --release -p firstlight-sim -- --nocapture`.
 
+mod digests;
 mod stages;
 
 use std::time::Duration;

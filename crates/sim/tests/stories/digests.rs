@@ -1,0 +1,25 @@
+//! Jobs whose chunks give other output each time that they are mapped.
+
+use super::*;
+
+fn fickle(seed: u64, faults: Vec<Fault>) -> Scenario {
+    Scenario { fickle: true, eviction_percent: 100, faults, ..Scenario::calm(seed) }
+}
+
+#[test]
+fn a_fickle_job_finishes_if_only_uncommitted_chunks_are_mapped_again() {
+    for outcome in tell(|calm| fickle(calm.seed, vec![for_good(40, Victim::Seats(6..7), Harm::Crash)])) {
+        assert!(outcome.mapped_at.len() > Scenario::calm(0).chunks as usize);
+    }
+}
+
+#[test]
+fn a_fickle_job_fails_rather_than_rebuild_a_reducer_from_other_output() {
+    for seed in 0..TELLINGS {
+        let outcome = fickle(seed, vec![for_good(40, Victim::Homes(1..2), Harm::Crash)]).run();
+        assert_eq!(outcome.violation, None);
+        let ledger = outcome.ledger.unwrap();
+        assert!(matches!(&ledger.ending, Some(Ending::Failed(why)) if why.contains("not deterministic")), "{ledger:?}");
+        assert!(!ledger.commit.complete, "it fails at once, and not only at its end");
+    }
+}
