@@ -11,7 +11,6 @@ use std::sync::Arc;
 use firstlight_model::api::Counters;
 use firstlight_model::{Failure, Input, Wiring};
 
-use super::answer::excuse;
 use super::mapreduce::{Portion, Steps};
 use super::pairs::{self, count};
 use super::spool::Spooler;
@@ -69,23 +68,9 @@ struct Link {
 }
 
 impl Stage for Link {
-    fn run(&self, task: Task) -> Result<Pages<'_>> {
-        let (partition, partitions) = (task.partition, task.partitions);
-        let is_exact = task.reach.as_ref().is_some_and(|reach| reach.complete);
-        let pages = self.pages(task, is_exact).unwrap_or_else(|failure| Box::new(iter::once(Err(failure))));
-        let excused =
-            move |failure| pairs::page_of_counters([(partition, &excuse(failure, is_exact)?)].into_iter(), partitions);
-        Ok(Box::new(pages.map(move |page| page.or_else(excused))))
-    }
-
-    fn combine(&self, pages: &[Page]) -> Result<Page> {
-        pairs::merge(pages)
-    }
-}
-
-impl Link {
     /// A page for each portion of the reducer's output, and a last one with the counters and the seal.
-    fn pages(&self, task: Task, is_exact: bool) -> Result<Pages<'_>> {
+    fn run(&self, task: Task) -> Result<Pages<'_>> {
+        let is_exact = task.reach.as_ref().is_some_and(|reach| reach.complete);
         let Task { partition, partitions, inputs, space, pause, .. } = task;
         let (state, spooler) = (inputs[0].read(HashRange::ALL), || Ok(Spooler::new(&space)));
         let (reduced, counters) = self.steps.reduce(self.next - 1, state, is_exact, &*pause, spooler)?;
@@ -108,6 +93,10 @@ impl Link {
             Ok(Some(page))
         };
         Ok(Box::new(iter::from_fn(move || next_page().transpose())))
+    }
+
+    fn combine(&self, pages: &[Page]) -> Result<Page> {
+        pairs::merge(pages)
     }
 }
 

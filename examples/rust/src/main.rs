@@ -1,0 +1,114 @@
+//! A node that also runs `line-lengths`: a histogram of the lengths of a text's lines. `docs/programs.md` says how.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array, UInt64Array};
+use arrow::datatypes::UInt64Type;
+use bytes::Bytes;
+use clap::Parser;
+use firstlight_compute::programs::Setup;
+use firstlight_compute::{Finished, Mapped, Page, Pages, Program, Reach, Result};
+use firstlight_model::api::Column;
+use firstlight_model::{Chunk, Failure, mix};
+use firstlight_node::{Node, Registry, Settings};
+use serde_json::json;
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    settings: Settings,
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    let programs = Registry::default().with("line-lengths", LineLengths::new);
+    let node = Node::start_with(Arguments::parse().settings, programs).await?;
+    println!("{}", node.url());
+    tokio::signal::ctrl_c().await?;
+    node.shutdown().await;
+    Ok(())
+}
+
+struct LineLengths {
+    bucket_bytes: u64,
+    setup: Setup,
+}
+
+/// How many lines there are, by the least length of their bucket.
+type Histogram = BTreeMap<u64, u64>;
+
+impl LineLengths {
+    fn new(argument: &str, setup: Setup) -> Result<LineLengths> {
+        let bucket_bytes = argument.parse().ok().filter(|&bytes| bytes > 0);
+        Ok(LineLengths { bucket_bytes: bucket_bytes.ok_or_else(|| failure("give a bucket's width, in bytes"))?, setup })
+    }
+}
+
+impl Program for LineLengths {
+    fn columns(&self) -> Vec<Column> {
+        ["length", "lines"].map(|name| Column { name: name.into(), sql_type: "BIGINT".into() }).into()
+    }
+
+    fn map(&self, chunk: &Chunk) -> Result<Mapped> {
+        let (mut batches, mut histogram) = (self.setup.input.batches(chunk)?, Histogram::new());
+        for batch in &mut batches {
+            for line in batch?.column(0).as_binary::<i32>().iter().flatten() {
+                *histogram.entry(line.len() as u64 / self.bucket_bytes * self.bucket_bytes).or_default() += 1;
+            }
+        }
+        Ok(batches.mapped(page_of(histogram)?))
+    }
+
+    fn combine(&self, pages: &[Page]) -> Result<Page> {
+        page_of(sum(pages.iter().flat_map(buckets)))
+    }
+
+    fn reduce(&self, state: Pages<'_>, _reach: &Reach) -> Result<Bytes> {
+        let mut histogram = Histogram::new();
+        for page in state {
+            histogram.extend(buckets(&page?));
+        }
+        serde_json::to_vec(&histogram).map(Bytes::from).map_err(failure)
+    }
+
+    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
+        let mut histogram = Histogram::new();
+        for bytes in partitions {
+            histogram.extend(serde_json::from_slice::<Histogram>(bytes).map_err(failure)?);
+        }
+        let rows: Vec<_> = histogram.iter().map(|(length, lines)| json!({"length": length, "lines": lines})).collect();
+        let rows = serde_json::value::to_raw_value(&rows).map_err(failure)?;
+        let receipt = (self.setup.plan.options.receipt && !reach.complete).then(|| rows.clone());
+        Ok(Finished { unscaled_rows: receipt, ..Finished::plain(histogram.len() as u64, rows) })
+    }
+}
+
+fn sum(buckets: impl Iterator<Item = (u64, u64)>) -> Histogram {
+    let mut histogram = Histogram::new();
+    buckets.for_each(|(length, lines)| *histogram.entry(length).or_default() += lines);
+    histogram
+}
+
+/// A page starts with each key's hash, and is sorted by it. The rest is the program's own.
+fn page_of(histogram: Histogram) -> Result<Page> {
+    let mut rows: Vec<_> =
+        histogram.into_iter().map(|(length, lines)| (mix(length, 0) as u32, length, lines)).collect();
+    rows.sort_unstable();
+    let columns: [(&str, ArrayRef); 3] = [
+        ("hash", Arc::new(UInt32Array::from_iter_values(rows.iter().map(|row| row.0)))),
+        ("length", Arc::new(UInt64Array::from_iter_values(rows.iter().map(|row| row.1)))),
+        ("lines", Arc::new(UInt64Array::from_iter_values(rows.iter().map(|row| row.2)))),
+    ];
+    RecordBatch::try_from_iter(columns).map(Page::new).map_err(failure)
+}
+
+fn buckets(page: &Page) -> impl Iterator<Item = (u64, u64)> {
+    let column = |index| page.batch().column(index).as_primitive::<UInt64Type>().values().iter().copied();
+    column(1).zip(column(2))
+}
+
+fn failure(why: impl Display) -> Failure {
+    Failure::Permanent(format!("line-lengths: {why}"))
+}
