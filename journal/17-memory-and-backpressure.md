@@ -17,7 +17,9 @@ With a budget of 128 MiB the limit is 160.
 | A distinct count for each depot | 303 | 244 | 183 | 571 |
 
 The first three columns read 20 million rows, and the last 40 million, which is over four times the budget for a group a row.
-The tests hold ten times, with wider keys. Two jobs at once peaked at 447 of 512 MiB, and at 1,641 of 2,048, both spilling.
+The tests hold ten times, with wider keys. With every change made, four jobs with ten times 128 MiB between them peaked
+at 1.16 times the budget, and the count for each depot (24 million rows) at 0.88.
+Two jobs at once peaked at 447 of 512 MiB, and at 1,641 of 2,048, both spilling.
 
 - **The program's own code** is 70 MiB of it, after one query. The budget had allowed 32 for everything fixed. It now
   allows 88, and 32 for each thread, so a small node runs fewer threads.

@@ -11,7 +11,7 @@ from harness.strain import total, wait_until_freed
 TOP_K = """
 SELECT shipment_id, scan_time, sum(charge) AS charged FROM scans
 GROUP BY shipment_id, scan_time ORDER BY charged DESC, shipment_id, scan_time LIMIT 100"""
-DISTINCT = "SELECT count(DISTINCT epoch_ms(scan_time)) AS moments FROM scans"
+DISTINCT = "SELECT count(DISTINCT scan_time) AS moments FROM scans"
 DISTINCT_BY_GROUP = "SELECT depot, count(DISTINCT scan_time) AS moments FROM scans GROUP BY depot"
 LARGE_RESULT = "SELECT customer_id, count(*) AS n, sum(charge) AS revenue FROM scans GROUP BY customer_id"
 
