@@ -1,25 +1,29 @@
 """Strikes one fault after another, heals each, and then demands progress.
 
-Progress is demanded after every fault, since a later fault could shake loose a job that an earlier one had hung.
+Progress is demanded after every fault, since a later fault could shake loose a job that an earlier one had hung. If
+a lasting fault can be worked around, progress is demanded before it heals too.
 """
 
 import shutil
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from itertools import cycle
 from pathlib import Path
 from random import Random
 
 from chaos.aim import Strike, running
 from chaos.faults import KINDS, Kind
-from chaos.record import Fault, Record, now
+from chaos.record import Fault, Record, Request, now
 from chaos.rigs import Rig
 from harness.processes import wait_until
 
 # After every kind has struck alone, this share of the faults that spare processes have a crash or a pause in the midst.
 DOUBLED_SHARE = 0.5
 DOUBLED = ("partition_", "flip_bits_on", "flip_bits_in_spills", "fill_shared", "kill_etcd", "jump_")
+# An answer that comes sooner than this after a blow may have been on its way already.
+NOTICE_S = 2.0
 
 
 class Nemesis:
@@ -48,6 +52,8 @@ class Nemesis:
                 with self._struck(second):
                     time.sleep(second.lasts_s)
             time.sleep(max(0.0, fault.struck + lasts_s - now()))
+            if lasts_s > NOTICE_S and not doubled and not kind.stops_everything:
+                self._demand_a_way_around(fault)
         self.rig.wait_until_whole()
         self._demand_progress(fault)
         return fault
@@ -59,6 +65,15 @@ class Nemesis:
             yield fault
         fault.healed = now()
 
+    def _demand_a_way_around(self, fault: Fault) -> None:
+        """It is not enough that the job goes on: the client that asked for it must get to see that."""
+        for request in (it for it in self.record.requests[-60:] if it.job and not it.options.get("blocking")):
+            owner = request.exchanges[0].client
+            wait_until(
+                lambda it=request, by=owner: _hears(by, it, after=fault.struck + NOTICE_S),
+                f"{owner} hears of job {request.job} ({request.question}) during {fault.kind} of {fault.victims}",
+            )
+
     def _demand_progress(self, fault: Fault) -> None:
         """A blocking job shows no progress but its end, so it is given until the next fault has healed."""
         earlier = [it.struck for it in self.record.faults if it.struck < fault.struck]
@@ -69,3 +84,8 @@ class Nemesis:
                 lambda it=request: it.has_ended or max(it.refreshes(), default=0) > fault.healed,
                 f"job {request.job} ({request.question}) goes on after {fault.kind}",
             )
+
+
+def _hears(client: str, request: Request, after: float) -> bool:
+    own = replace(request, exchanges=[it for it in list(request.exchanges) if it.client == client])
+    return own.has_ended or max(own.refreshes(), default=0) > after

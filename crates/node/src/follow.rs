@@ -99,7 +99,7 @@ impl Follower {
         let mut ledger = match start {
             Start::Birth(news) => {
                 self.introduce(self.context.id).await?;
-                if let Some(last_line) = self.relay(Feed::Here(news), 1).await {
+                if let Some(last_line) = self.relay(Feed::Here(news), 1).await? {
                     return Ok(last_line);
                 }
                 self.ledger().await?
@@ -123,7 +123,7 @@ impl Follower {
             }
             let (epoch, floor) = (ledger.epoch, self.floor);
             let call = self.call(ledger.coordinator, lost.is_some_and(|(lost_epoch, _)| lost_epoch == epoch));
-            if let Some(last_line) = self.relay(Feed::From(call), epoch).await {
+            if let Some(last_line) = self.relay(Feed::From(call), epoch).await? {
                 return Ok(last_line);
             }
             ledger = self.ledger().await?;
@@ -165,19 +165,23 @@ impl Follower {
     }
 
     /// Passes on the news of one epoch, until the job's last event or the loss of that coordinator.
-    async fn relay(&mut self, mut feed: Feed, epoch: u32) -> Option<Bytes> {
+    ///
+    /// A node that has no news and cannot read the ledger may be cut off, with the job going on elsewhere. It fails, so
+    /// that its client looks there.
+    async fn relay(&mut self, mut feed: Feed, epoch: u32) -> Result<Option<Bytes>, Failure> {
         loop {
             let Ok(news) = timeout(DOUBT, feed.next()).await else {
-                let stored = self.context.records.ledger(self.job.id).await.ok().flatten();
+                let stored = self.context.records.ledger(self.job.id).await?;
                 if stored.is_some_and(|stored| stored.value.epoch != epoch || stored.value.ending.is_some()) {
-                    return None;
+                    return Ok(None);
                 }
                 continue;
             };
-            match news? {
-                News::Ending(line) => return Some(line),
-                News::Status(line) => self.send(line).await,
-                News::Estimate { seq, line } => {
+            match news {
+                None => return Ok(None),
+                Some(News::Ending(line)) => return Ok(Some(line)),
+                Some(News::Status(line)) => self.send(line).await,
+                Some(News::Estimate { seq, line }) => {
                     if self.floor.admit(seq) {
                         self.send(line).await;
                     }
