@@ -18,6 +18,8 @@ pub struct Orders {
     pub homes: Vec<Home>,
     /// This node's shifts.
     pub shifts: Vec<Shift>,
+    /// The latest cut's number.
+    pub seq: u64,
     /// The cut to reach, if this node is a home.
     pub commit: Option<Commit>,
     /// The nodes worth asking for kept runs, if this node is a home.
@@ -37,6 +39,7 @@ impl Orders {
             coordinator: ledger.coordinator,
             homes: ledger.homes.clone(),
             shifts: ledger.shifts.iter().filter(|shift| shift.node == node).cloned().collect(),
+            seq: ledger.commit.seq,
             commit: is_home.then(|| ledger.commit.clone()),
             keepers: if is_home { keepers.to_vec() } else { Vec::new() },
             settled: ledger.settled,

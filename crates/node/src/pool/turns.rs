@@ -5,6 +5,7 @@
 //!    therefore starts within one chunk, however busy the node is, and one that is hard to estimate delays only its
 //!    like. Every node sees the same order, so they finish a job's round together without a word between them.
 //! 3. The background: every other job, in equal shares. It always gets a small part of the time, so nothing starves.
+//!    While a job's refresh is overdue, as in a recovery, that part is half, and is that job's.
 //!
 //! A job spends its turn on its own errands before it maps any more, since they turn what is mapped into an answer.
 //! Background time is charged multiplied by the number of jobs that the user is running, so it is users who get equal
@@ -46,10 +47,13 @@ pub(crate) enum Lane {
 pub(crate) struct Demand {
     pub(crate) urgency: Urgency,
     pub(crate) has_chunk: bool,
+    /// Whether its clients have waited too long for a refresh.
+    pub(crate) is_overdue: bool,
 }
 
 impl Demand {
-    pub(crate) const NOTHING_YET: Demand = Demand { urgency: Urgency::Rough { round: 0 }, has_chunk: false };
+    pub(crate) const NOTHING_YET: Demand =
+        Demand { urgency: Urgency::Rough { round: 0 }, has_chunk: false, is_overdue: false };
 }
 
 /// Something to run.
@@ -135,7 +139,8 @@ impl<E> Turns<E> {
     /// Accounts for a job's turn.
     pub(super) fn charge(&mut self, job: JobId, background: bool, took: Duration) {
         if !background && self.background_has_work() {
-            self.owed_to_background += took / FOREGROUND_WEIGHT;
+            let any_is_overdue = self.jobs.values().any(|standing| standing.demand.is_overdue && standing.has_work());
+            self.owed_to_background += if any_is_overdue { took } else { took / FOREGROUND_WEIGHT };
         }
         let Some(user) = self.jobs.get(&job).map(|standing| &standing.user) else { return };
         let siblings = self.jobs.values().filter(|other| other.has_work() && other.user == *user).count();
@@ -148,7 +153,8 @@ impl<E> Turns<E> {
 
     fn next_in_background(&mut self) -> Option<Turn<E>> {
         let waiting = self.jobs.iter().filter(|(_, standing)| self.waits_in_background(standing));
-        let (_, job) = waiting.map(|(&job, standing)| (standing.background_time, job)).min()?;
+        let (_, _, job) =
+            waiting.map(|(&job, standing)| (!standing.demand.is_overdue, standing.background_time, job)).min()?;
         let standing = self.jobs.get_mut(&job)?;
         standing.background_time = standing.background_time.max(self.background_clock);
         self.background_clock = standing.background_time;
@@ -168,7 +174,7 @@ impl<E> Turns<E> {
     }
 
     fn waits_in_background(&self, standing: &Standing<E>) -> bool {
-        standing.has_work() && self.foreground_place(standing).is_none()
+        standing.has_work() && (standing.demand.is_overdue || self.foreground_place(standing).is_none())
     }
 
     fn background_has_work(&self) -> bool {
@@ -192,7 +198,7 @@ mod tests {
         let mut turns = Turns::new(8);
         for (job, &(user, urgency)) in (0..).map(JobId).zip(jobs) {
             turns.enrol(job, user.to_string(), DateTime::UNIX_EPOCH + Duration::from_secs(job.0));
-            turns.set_demand(job, Demand { urgency, has_chunk: true });
+            turns.set_demand(job, Demand { urgency, has_chunk: true, is_overdue: false });
         }
         turns
     }
@@ -211,6 +217,21 @@ mod tests {
     #[test]
     fn rough_jobs_go_first_but_starve_nobody() {
         assert_eq!(shares(&[("ann", Urgency::Settled), ("bob", ROUGH)], 120), [20, 100]);
+    }
+
+    #[test]
+    fn a_stream_of_new_queries_leaves_half_the_time_to_a_job_that_is_overdue() {
+        for urgency in [Urgency::Settled, Urgency::Rerun] {
+            let mut turns = busy_with::<()>(&[("ann", urgency), ("bob", ROUGH), ("cy", Urgency::Settled)]);
+            turns.set_demand(JobId(0), Demand { urgency, has_chunk: true, is_overdue: true });
+            let mut counts = [0; 3];
+            for _ in 0..100 {
+                let Some(Turn::Job { job, background, .. }) = turns.next() else { panic!("there is always a chunk") };
+                turns.charge(job, background, INSTALMENT);
+                counts[job.0 as usize] += 1;
+            }
+            assert_eq!(counts, [50, 50, 0]);
+        }
     }
 
     #[test]

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use firstlight_compute::runs::Pile;
 use firstlight_model::{JobId, Plan};
-use firstlight_protocol::{Orders, Time, Urgency, Worker, WorkerAction};
+use firstlight_protocol::{Orders, Terms, Time, Urgency, Worker, WorkerAction};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -37,6 +37,9 @@ use crate::pool::{Demand, Pool};
 use crate::wire::{Message, encode};
 
 const TICK: Duration = Duration::from_millis(100);
+
+/// A refresh that is this much later than was asked for is overdue.
+const LATENESS: Duration = Duration::from_secs(2);
 
 /// How often a worker checks that its job still runs, in case the last orders were lost.
 const DOUBT_PERIOD: Duration = Duration::from_secs(2);
@@ -83,6 +86,8 @@ struct State {
     worker: Option<Worker<Data>>,
     /// What the pool was last told.
     demand: Demand,
+    /// The latest cut's number, and when this node heard of it.
+    last_cut: (u64, Time),
 }
 
 /// Passes orders on, or starts a worker with them.
@@ -102,7 +107,11 @@ impl Working {
         let outlets = || Outlets::new(context.pool.threads(), context.membership.members().iter().count());
         let working = Arc::new(Working {
             context: context.clone(),
-            state: Mutex::new(State { worker: Some(worker), demand: Demand::NOTHING_YET }),
+            state: Mutex::new(State {
+                worker: Some(worker),
+                demand: Demand::NOTHING_YET,
+                last_cut: (0, context.now()),
+            }),
             outlets: outlets(),
             express_outlets: outlets(),
             relay: Relay::new(context.pool.threads()),
@@ -121,10 +130,13 @@ impl Working {
     pub(crate) fn step<T>(self: &Arc<Self>, event: impl FnOnce(&mut Worker<Data>, Time) -> T) -> Option<T> {
         let (outcome, actions) = {
             let mut guard = self.state.lock();
-            let State { worker, demand } = &mut *guard;
+            let State { worker, demand, last_cut } = &mut *guard;
             let (worker, now) = (worker.as_mut()?, self.context.now());
             let outcome = event(worker, now);
-            let wanted = self.demand(worker);
+            if last_cut.0 != worker.orders().seq {
+                *last_cut = (worker.orders().seq, now);
+            }
+            let wanted = self.demand(worker, now - last_cut.1);
             if std::mem::replace(demand, wanted) != wanted {
                 self.pool().set_demand(self.job.id, wanted);
             }
@@ -139,13 +151,14 @@ impl Working {
         if self.job.plan.work.is_foreign() { &self.context.hosting.pool } else { &self.context.pool }
     }
 
-    fn demand(self: &Arc<Self>, worker: &mut Worker<Data>) -> Demand {
+    fn demand(self: &Arc<Self>, worker: &mut Worker<Data>, since_cut: Duration) -> Demand {
         let next = worker.urgency();
         let otherwise = if worker.orders().settled { Urgency::Settled } else { Demand::NOTHING_YET.urgency };
         let has_chunk = next.is_some_and(|next| self.may_map(worker, next)) || self.relay.is_waiting();
         // A user's code may block for minutes. Only work in the background gives way meanwhile.
         let urgency = if self.job.plan.work.is_foreign() { Urgency::Settled } else { next.unwrap_or(otherwise) };
-        Demand { urgency, has_chunk }
+        let Terms { blocking, every, .. } = *self.job.terms;
+        Demand { urgency, has_chunk, is_overdue: !blocking && since_cut > every + LATENESS }
     }
 
     fn may_map(self: &Arc<Self>, worker: &mut Worker<Data>, urgency: Urgency) -> bool {
