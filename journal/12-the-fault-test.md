@@ -1,0 +1,91 @@
+# The fault test, and what it found
+
+The simulator checks the protocol. It cannot see the node around it: the scheduler, the streams to clients, the stores.
+So someone who wrote none of that listed what the design, the contract and `docs/` promise about batch jobs under
+faults, and built a test that knows the system only from outside. All figures are from a machine of 32 cores whose load
+was 80 to 230, from other work.
+
+## What is promised, and what holds it
+
+| Promise | From | Check in `tests/chaos` |
+| --- | --- | --- |
+| A final equals a clean run | promise 1 | `answers_are_right` |
+| It has the same bits, floats included | step 1 | `same_bits` |
+| An estimate is a whole prefix of each map, and states its coverage; no chunk leaves the cut | promises 2 and 5 | `answers_are_right`, for every estimate with a receipt |
+| Coverage and `seq` never fall for a client; a repeat is no refresh; `after` is obeyed | promise 3, contract | `never_backward` |
+| Whoever attaches gets nothing older than was seen; a cancel's 200 means stopped | rule 6, `api.md` | `readers_floor` |
+| One plan, one answer a `seq`, one ending, even across a crash in the final commit | rules 4 and 5 | `one_history` |
+| A retried submit starts one job, and that is never lost | `api.md` | `one_job_for_each_key` |
+| A job outlives every kind of fault; a node with an old or empty folder serves nothing stale | step 2 | `ends_as_it_should`, with all of the above |
+| Clients reconnect by themselves, and are told of a recovery | design | the command's runs; `kill_during_recovery` waits to be told |
+| A hopeless job fails with its cause, after bounded retries | step 2 | `ends_as_it_should` |
+| What can be recomputed is not waited for; all goes on after healing | step 2 | the nemesis demands a refresh during and after each fault |
+| State, spills and checkpoints are freed | step 2 | `nothing_is_left` |
+| A refresh at least every 10 s | design | measured by `make bench-faults` |
+| No partial `--output`; jobs of several stages; users' programs | steps 2 and 3 | **not in this test's load yet** |
+| Memory, backpressure, fan-in and combining | step 2 | not here: `tests/test_limits.py` |
+
+## Choices
+
+- **A run lives in its own network, mount and process namespaces.** Nothing has a name outside, and nothing needs
+  cleaning up. In a user namespace the kernel refuses to rewrite packets, so there that one fault is left out, and the
+  run says so.
+- **A small table and a costly filter that is always true.** The oracle is spared the filter, and recomputes an estimate
+  in 80 to 200 ms of CPU, so it can do them all.
+- **The final commit is hit by freezing first.** The nemesis freezes a coordinator as its result begins to appear, asks
+  another node whether the job is still uncommitted, and only then strikes.
+
+## Findings
+
+No answer was ever wrong. Each finding is about leftovers or waiting.
+
+| | Seen | Cause | Fix |
+| --- | --- | --- | --- |
+| 1 | An ended job's checkpoints stayed for good | A reducer that was cut off wrote one after the job was tidied | One member sweeps them up |
+| 2 | No log told of a damaged spill or a full disk that cost a role | Setbacks went only to the coordinator | The node logs them |
+| 3 | A client waited for as long as its node was cut off (13.3 s in the benchmark; 120 s, then given up, in the test) | The node could not read the ledger, ignored that, and went on sending keepalives | It ends the stream. The client left after 3.3 s |
+| 4 | Recovering jobs had no refresh for 120 s, in 3 clusters of 8 | While new queries kept coming, old jobs shared a sixteenth of the time, and reruns could get none | A job whose refresh is 2 s late gets half |
+
+The test missed 3 at first, because it demanded progress only after healing. The benchmark showed it. The test now demands
+that the asking client hears something while the fault lasts, and that fails on the old code.
+
+**Where the test itself was wrong.** It expected the kernel's words for a full disk, where the error rightly said "the
+disk under … is full"; it now demands both that and the place. It read a node's clock from HTTP's `Date`, which is cached
+and never goes back; it now asks for `now()`. It took `/` by zero for an error; the doomed query is now a bad cast. And
+its join could not be planned: with `JOIN … USING (depot)`, a bare `depot` in WHERE was refused as ambiguous, which is a
+defect in the SQL and is not fixed here. The join now uses ON.
+
+## Runs
+
+| Code | Run | Faults | Jobs | Answers | Recomputed | Outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| First | three kinds | 3 | 14 | 107 | 67 | finding 1, and two errors of the test |
+| With fix 1 | short, seeds 1 and 2 | 44 | 326 | 4,258 | 2,377 | one error of the test each |
+| With fix 1 | short, embedded | 15 | 62 | 838 | 427 | held |
+| With 1 and 2 | short | 27 | 114 | 1,377 | 809 | held |
+| With 1 and 2 | long, seeds 2 to 4 | 145 | 617 | 8,020 | 4,367 | held |
+| Later scheduler | 500 faults on seeds 1 to 8 | | | | | finding 4 in seeds 1, 7 and 8, within ten faults; the rest were stopped |
+
+One more long run was ended by mistake, and gave no verdict. **No run of 500 faults has finished yet.** The short form
+took 336 s on two of this machine's cores, of which over 100 s was DuckDB.
+
+## The wait for a refresh
+
+Only some kinds were measured, with chunks made about ten times as costly as real ones, on one thread a node. The first
+figure is for small state, the second for large.
+
+| Fault | Load 124, before fix 3 | Load 229, before fix 4; worse of two |
+| --- | --- | --- |
+| kill a mapper; a reducer; a coordinator | 1.5, 6.7; 1.6, 2.2; 4.1, 3.7 | |
+| kill all; kill etcd's quorum (from the healing) | 4.7, 6.1; 0.8, 0.7 | |
+| pause a coordinator | 4.5, 2.7 | |
+| a slow node | 8.5, 4.5 | 2.0, **10.8** |
+| cut off a minority | 1.5, **13.3** | 3.0, **11.5** |
+| one way | 7.1, **11.4** | 7.8, **14.6** |
+| from the other nodes | 6.4, 6.5 | 6.5, **13.0** |
+| one pair | | 3.3, **13.1** |
+| from etcd; from clients | 1.5, 4.5 | 2.8, 3.0 |
+
+So the limit of 10 s is not yet shown to hold. In the second column the time went to rebuilding. Three of those
+rebuilds mapped 144 to 248 of 300 chunks again, and why no checkpoint or kept run served them is not known. Apart from
+that, a client whose node reaches etcd but no other node stays there for 4 s before it is sent away.
