@@ -23,7 +23,10 @@ impl Backlog for Working {
     fn run_chunk(self: Arc<Self>) {
         let Some(program) = self.job.loaded_program().cloned() else { return };
         let next = |worker: &mut Worker<Data>, _| {
-            let maps = !self.relay.goes_first() && worker.urgency().is_some_and(|next| self.may_map(worker, next));
+            // A user's chunk may take a hundred times a stage's turn, so taking turns would starve the stage.
+            let stage_first =
+                if self.job.plan.work.is_foreign() { self.relay.is_waiting() } else { self.relay.goes_first() };
+            let maps = !stage_first && worker.urgency().is_some_and(|next| self.may_map(worker, next));
             maps.then(|| self.next_chunk(worker)).flatten()
         };
         let Some(assignment) = self.step(next).flatten() else { return self.relay.lend() };
