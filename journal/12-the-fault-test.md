@@ -65,9 +65,11 @@ defect in the SQL and is not fixed here. The join now uses ON.
 | With 1 and 2 | short | 27 | 114 | 1,377 | 809 | held |
 | With 1 and 2 | long, seeds 2 to 4 | 145 | 617 | 8,020 | 4,367 | held |
 | Later scheduler | 500 faults on seeds 1 to 8 | | | | | finding 4 in seeds 1, 7 and 8, within ten faults; the rest were stopped |
+| With all four | short, with the stricter demand | 27 | 201 | 1,868 | 1,132 | held; the longest wait was about 10 s |
 
-One more long run was ended by mistake, and gave no verdict. **No run of 500 faults has finished yet.** The short form
-took 336 s on two of this machine's cores, of which over 100 s was DuckDB.
+Two more long runs gave no verdict. One was ended by mistake. The other, seeds 1 to 8 again with fix 4, was stopped
+after nine minutes: each cluster was getting under half a core. **No run of 500 faults has finished yet, so fix 4 is not
+confirmed where it was found.** The short form took 271 s on eight of this machine's cores, and 336 s on two.
 
 ## The wait for a refresh
 
