@@ -112,7 +112,15 @@ pub(super) fn merge_observations(columns: &[&ArrayRef], alignment: &Alignment, m
         } else {
             entries.extend(sources.iter().flat_map(|&source| rows[source as usize].chunks_exact(1 + measures)));
             entries.sort_by_key(|entry| entry[0] as BlockId);
-            entries.drain(..).for_each(|entry| numbers.extend_from_slice(entry));
+            // A block is in several pages only if its rows were shuffled before they were grouped.
+            for pieces in entries.chunk_by(|a, b| a[0] == b[0]) {
+                let start = numbers.len();
+                numbers.extend_from_slice(pieces[0]);
+                for piece in &pieces[1..] {
+                    numbers[start + 1..].iter_mut().zip(&piece[1..]).for_each(|(sum, part)| *sum += part);
+                }
+            }
+            entries.clear();
         }
         ends.push(numbers.len());
     }

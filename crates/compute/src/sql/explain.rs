@@ -42,7 +42,7 @@ pub(super) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     Ok(lines.join("\n"))
 }
 
-fn early_answers(shape: &Shape, outlook: &Outlook, plan: &Plan) -> Vec<String> {
+pub(super) fn early_answers(shape: &Shape, outlook: &Outlook, plan: &Plan) -> Vec<String> {
     if plan.options.blocking {
         return vec!["  None: this is a blocking run".to_owned()];
     }

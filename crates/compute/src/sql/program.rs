@@ -14,7 +14,7 @@ use super::finisher::{Finisher, Shown};
 use super::json;
 use super::language::Query;
 use super::mapper::Mapper;
-use super::operators::whole;
+use super::operators::{Grouping, whole};
 use super::outlook::Outlook;
 use super::reducer::{Listing, Reducer, Share};
 use super::shape::Shape;
@@ -26,50 +26,26 @@ const NOTHING_YET: &str = "no row has qualified yet";
 
 pub(super) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
     let columns = query.columns;
-    let destination = Output::of(plan).map(|output| (output, plan.options.output_format));
     if plan.sampled.is_none() {
-        return Ok(Arc::new(Unsampled { columns, destination, plan: query.plan }));
+        return Ok(Arc::new(Unsampled { columns, destination: destination(plan), plan: query.plan }));
     }
     let shape = Shape::of(&whole::settle_subqueries(query.plan)?).ok_or_else(|| {
         Failure::Permanent(
             "This node plans the query differently from the one that took it; run one version everywhere".into(),
         )
     })?;
-    let estimator = match shape.is_estimated() && !plan.options.blocking {
-        true => {
-            let table = shape.route.table.clone();
-            Some(Estimator::new(plan, move |block| table.weight(block), clues(&shape)))
-        }
-        false => None,
-    };
-    Ok(Arc::new(Sampled {
-        mapper: Mapper::new(&shape, plan)?,
-        reducer: Reducer::new(&shape, plan.reducers)?,
-        finisher: Finisher::new(&shape)?,
-        outlook: Outlook::new(&shape, &columns)?,
-        estimator,
-        receipt: plan.options.receipt,
-        columns,
-        destination,
-    }))
+    Ok(Arc::new(Sampled { mapper: Mapper::new(&shape, plan)?, answers: Answers::new(&shape, plan, columns)? }))
 }
 
 /// A query that scans one table in chunks.
 struct Sampled {
-    columns: Vec<Column>,
-    destination: Destination,
     mapper: Mapper,
-    reducer: Reducer,
-    finisher: Finisher,
-    outlook: Outlook,
-    /// Without one, early answers are the result so far.
-    estimator: Option<Estimator>,
-    receipt: bool,
+    answers: Answers,
 }
 
 impl Program for Sampled {
     fn columns(&self) -> Vec<Column> {
-        self.columns.clone()
+        self.answers.columns.clone()
     }
 
     fn map(&self, chunk: &Chunk) -> crate::Result<Mapped> {
@@ -81,7 +57,48 @@ impl Program for Sampled {
     }
 
     fn reduce(&self, state: Pages<'_>, reach: &Reach) -> crate::Result<Bytes> {
-        match self.share(state, reach).map_err(Failure::from) {
+        self.answers.reduce(&self.mapper.grouping, state, reach)
+    }
+
+    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> crate::Result<Finished> {
+        self.answers.finish(&self.mapper.grouping, partitions, reach)
+    }
+}
+
+/// Makes answers from the state of a shape's first aggregate.
+pub(super) struct Answers {
+    columns: Vec<Column>,
+    destination: Destination,
+    reducer: Reducer,
+    finisher: Finisher,
+    outlook: Outlook,
+    /// Without one, early answers are the result so far.
+    estimator: Option<Estimator>,
+    receipt: bool,
+}
+
+impl Answers {
+    pub(super) fn new(shape: &Shape, plan: &Plan, columns: Vec<Column>) -> Result<Answers> {
+        let estimator = match shape.is_estimated() && !plan.options.blocking {
+            true => {
+                let table = shape.route.table.clone();
+                Some(Estimator::new(plan, move |block| table.weight(block), clues(shape)))
+            }
+            false => None,
+        };
+        Ok(Answers {
+            reducer: Reducer::new(shape, plan.reducers)?,
+            finisher: Finisher::new(shape)?,
+            outlook: Outlook::new(shape, &columns)?,
+            estimator,
+            receipt: plan.options.receipt,
+            columns,
+            destination: destination(plan),
+        })
+    }
+
+    pub(super) fn reduce(&self, grouping: &Grouping, state: Pages<'_>, reach: &Reach) -> crate::Result<Bytes> {
+        match self.share(grouping, state, reach).map_err(Failure::from) {
             // The partition is sound, so its reducer carries on. It is `finish` that declines to answer.
             Err(Failure::Permanent(why)) if !reach.complete => {
                 Share { failure: Some(why), ..Share::default() }.to_bytes()
@@ -90,18 +107,19 @@ impl Program for Sampled {
         }
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> crate::Result<Finished> {
+    pub(super) fn finish(&self, grouping: &Grouping, partitions: &[Bytes], reach: &Reach) -> crate::Result<Finished> {
         let shares = partitions.iter().map(|bytes| Share::from_bytes(bytes)).collect::<crate::Result<Vec<_>>>()?;
         if reach.complete {
-            return Ok(exact(&self.columns, &self.merge(&shares, |share| &share.plain, true)?, &self.destination)?);
+            return Ok(exact(
+                &self.columns,
+                &self.merge(grouping, &shares, |share| &share.plain, true)?,
+                &self.destination,
+            )?);
         }
-        Ok(self.early_answer(&shares)?)
+        Ok(self.early_answer(grouping, &shares)?)
     }
-}
 
-impl Sampled {
-    fn share(&self, state: Pages<'_>, reach: &Reach) -> Result<Share> {
-        let grouping = &self.mapper.grouping;
+    fn share(&self, grouping: &Grouping, state: Pages<'_>, reach: &Reach) -> Result<Share> {
         match self.estimator.as_ref().filter(|_| !reach.complete) {
             Some(estimator) => {
                 self.reducer.scaled(grouping, state, (&self.outlook, &estimator.at(reach)?), self.receipt)
@@ -110,19 +128,29 @@ impl Sampled {
         }
     }
 
-    fn merge(&self, shares: &[Share], listing: fn(&Share) -> &Listing, exact: bool) -> Result<Shown> {
+    fn merge(
+        &self,
+        grouping: &Grouping,
+        shares: &[Share],
+        listing: fn(&Share) -> &Listing,
+        exact: bool,
+    ) -> Result<Shown> {
         if shares.iter().all(|share| share.groups == 0) {
-            return self.finisher.of_no_groups(&self.mapper.grouping, &self.reducer, exact);
+            return self.finisher.of_no_groups(grouping, &self.reducer, exact);
         }
         self.finisher.merge(&self.reducer, shares.iter().map(listing), exact)
     }
 
-    fn early_answer(&self, shares: &[Share]) -> Result<Finished> {
+    fn early_answer(&self, grouping: &Grouping, shares: &[Share]) -> Result<Finished> {
         if let Some(why) = shares.iter().find_map(|share| share.failure.as_ref()) {
             return Err(Failure::Permanent(why.clone()).into());
         }
-        let plain = || self.merge(shares, |share| &share.plain, false);
-        let shown = if self.estimator.is_some() { self.merge(shares, |share| &share.scaled, false)? } else { plain()? };
+        let plain = || self.merge(grouping, shares, |share| &share.plain, false);
+        let shown = if self.estimator.is_some() {
+            self.merge(grouping, shares, |share| &share.scaled, false)?
+        } else {
+            plain()?
+        };
 
         let mut no_interval = self.outlook.hopeless.clone();
         for (place, name) in self.outlook.estimated().enumerate() {
@@ -174,6 +202,10 @@ impl Program for Unsampled {
 
 /// Where the exact answer goes, if not to the client.
 pub(super) type Destination = Option<(Output, OutputFormat)>;
+
+pub(super) fn destination(plan: &Plan) -> Destination {
+    Output::of(plan).map(|output| (output, plan.options.output_format))
+}
 
 pub(super) fn exact(columns: &[Column], shown: &Shown, destination: &Destination) -> Result<Finished> {
     let Some((output, format)) = destination else {

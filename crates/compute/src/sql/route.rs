@@ -21,6 +21,7 @@ use super::operators::{Expression, Operator};
 /// A guess, for comparing text files with tables that know their rows.
 const BYTES_IN_A_TEXT_ROW: u64 = 100;
 
+#[derive(Clone)]
 pub(super) struct Route {
     pub name: String,
     pub table: Arc<Table>,

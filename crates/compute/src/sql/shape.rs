@@ -31,8 +31,10 @@ impl Shape {
     /// Samples the largest table that can be, if any can.
     pub(super) fn of(plan: &LogicalPlan) -> Option<Shape> {
         let routes = Route::all_in(plan).into_iter().filter(can_be_sampled);
-        let route = routes.min_by_key(|route| Reverse(route.rows_in(0..route.table.block_count())))?;
+        routes.min_by_key(|route| Reverse(route.rows_in(0..route.table.block_count()))).map(Shape::along)
+    }
 
+    pub(super) fn along(route: Route) -> Shape {
         let mut above = route.operators[route.row_wise().len()..].iter().cloned().peekable();
         let aggregate = |next: Option<Operator>| match next?.plan {
             LogicalPlan::Aggregate(node) => Some(node),
@@ -42,7 +44,7 @@ impl Shape {
         let on_reducers = std::iter::from_fn(|| above.next_if(Operator::is_row_wise)).collect();
         let regrouping = aggregate(above.next_if(Operator::is_aggregate));
         let on_coordinator = above.collect();
-        Some(Shape { route, grouping, on_reducers, regrouping, on_coordinator })
+        Shape { route, grouping, on_reducers, regrouping, on_coordinator }
     }
 
     /// The columns that reach the first aggregate.

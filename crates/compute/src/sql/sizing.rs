@@ -71,6 +71,11 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     Ok(plan)
 }
 
+/// How many chunks to observe when there can be no pilot.
+pub(super) fn observed_ranks_without_a_pilot() -> u32 {
+    estimate::observed_ranks(Forecast::MIDDLING.groups_in_a_block)
+}
+
 /// A plan with its tables pinned, and as yet no chunks.
 pub(super) fn outline(
     request: &Request,

@@ -105,7 +105,7 @@ impl HeldJoin {
             Kind::Inner => Ok(()),
             Kind::Semi => sink(held.filter(&matched)?),
             Kind::Anti => sink(held.filter(&not(&matched)?)?),
-            Kind::Mark => sink(Rows::new([&held.columns[..], &[Arc::new(matched)]].concat(), held.count)),
+            Kind::Mark => sink(Rows { columns: [&held.columns[..], &[Arc::new(matched)]].concat(), ..held.clone() }),
             Kind::Outer => {
                 let lonely = held.filter(&not(&matched)?)?;
                 let nulls = self.passing_schema.fields().iter().map(|it| new_null_array(it.data_type(), lonely.count));
@@ -147,6 +147,7 @@ impl HeldJoin {
     fn side_by_side(&self, mut held: Rows, passing: Rows) -> Rows {
         let place = if self.side == 0 { held.columns.len() } else { 0 };
         held.columns.splice(place..place, passing.columns);
+        held.carried.extend(passing.carried);
         held
     }
 }

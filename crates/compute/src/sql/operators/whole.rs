@@ -116,9 +116,7 @@ pub(in crate::sql) fn settle_subqueries(plan: LogicalPlan) -> Result<LogicalPlan
         match rows.count {
             0 => Ok(ScalarValue::try_from(rows.columns[0].data_type())?),
             1 => Ok(ScalarValue::try_from_array(&rows.columns[0], 0)?),
-            count => {
-                Err(Error::refusal(format!("A subquery that is used as a value gave {count} rows instead of one")))
-            }
+            _ => Err(Error::refusal("A subquery that is used as a value gave more than one row")),
         }
     };
     let settle = |expr| match expr {

@@ -3,48 +3,95 @@
 //! Invariant: the rows are in the order of the query's `ORDER BY` and then of their columns, whether the coordinator
 //! merges them or the partitions write them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema};
+use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
-use firstlight_model::OutputFormat;
 use firstlight_model::api::Column;
+use firstlight_model::{OutputFormat, Plan};
 use serde::{Deserialize, Serialize};
 
+use super::estimated::{decode, encode};
 use super::layout::{Arrival, Ending};
 use super::placement::rows_of;
 use super::stage::most_bytes_of_one;
-use crate::Pages;
 use crate::output::{Output, Part, PartWriter};
 use crate::sql::error::Result;
 use crate::sql::finisher::Shown;
+use crate::sql::json;
 use crate::sql::operators::{Rows, too_many_rows, whole};
+use crate::sql::program::{Destination, destination, exact};
 use crate::sql::reducer::Listing;
 use crate::sql::shortlist::{ROWS_IN_AN_ESTIMATE, Shortlist};
+use crate::{Finished, Pages, Reach};
 
 /// What one partition adds to an answer.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Yield {
-    pub listing: Listing,
+struct Yield {
+    listing: Listing,
     /// Where its rows are, if they are not listed.
-    pub part: Option<Part>,
+    part: Option<Part>,
 }
 
 pub(super) struct Answerer {
-    pub ending: Ending,
+    ending: Ending,
     shortlist: Shortlist,
     most_bytes: usize,
+    columns: Vec<Column>,
+    destination: Destination,
+    no_interval: BTreeMap<String, String>,
+    receipt: bool,
 }
 
 impl Answerer {
-    pub(super) fn new(ending: Ending, partitions: u32) -> Result<Answerer> {
-        let shortlist = Shortlist::before(&ending.operators, &ending.schema)?;
-        Ok(Answerer { ending, shortlist, most_bytes: most_bytes_of_one(partitions) })
+    pub(super) fn new(
+        ending: Ending,
+        plan: &Plan,
+        columns: Vec<Column>,
+        no_interval: BTreeMap<String, String>,
+    ) -> Result<Answerer> {
+        Ok(Answerer {
+            shortlist: Shortlist::before(&ending.operators, &ending.schema)?,
+            ending,
+            most_bytes: most_bytes_of_one(plan.reducers),
+            columns,
+            destination: destination(plan),
+            no_interval,
+            receipt: plan.options.receipt,
+        })
+    }
+
+    pub(super) fn reduce(&self, pages: Pages<'_>, reach: &Reach) -> Result<Bytes> {
+        encode(&match &self.destination {
+            Some(to) if reach.complete && self.ending.arrival == Arrival::Ranged => self.write(pages, to)?,
+            _ => self.list(pages, reach.complete)?,
+        })
+    }
+
+    pub(super) fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
+        let yields = partitions.iter().map(|bytes| decode(bytes)).collect::<Result<Vec<Yield>>>()?;
+        if yields.iter().any(|it| it.part.is_some()) {
+            let row_count = yields.iter().map(|it| it.listing.offered as u64).sum();
+            return Ok(Finished::written(row_count, yields.into_iter().filter_map(|it| it.part).collect()));
+        }
+        let shown = self.merge(&yields, reach.complete)?;
+        if reach.complete {
+            return exact(&self.columns, &shown, &self.destination);
+        }
+        let rows = json::rows(&self.columns, &shown.rows)?;
+        Ok(Finished {
+            intervals: Some(json::intervals(&[], shown.rows.count)?),
+            no_interval: self.no_interval.clone(),
+            unscaled_rows: self.receipt.then(|| rows.clone()),
+            ..Finished::plain(shown.row_count as u64, rows)
+        })
     }
 
     /// Those of a partition's rows that the answer may show.
-    pub(super) fn list(&self, mut pages: Pages<'_>, exact: bool) -> Result<Yield> {
+    fn list(&self, mut pages: Pages<'_>, exact: bool) -> Result<Yield> {
         if self.ending.arrival == Arrival::Whole {
             let rows = whole::collect(&self.ending.schema, |sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
             let shown = rows.slice(0, if exact { usize::MAX } else { ROWS_IN_AN_ESTIMATE });
@@ -61,10 +108,10 @@ impl Answerer {
     }
 
     /// Writes a partition's rows, which are in order.
-    pub(super) fn write(&self, pages: Pages<'_>, columns: &[Column], to: &(Output, OutputFormat)) -> Result<Yield> {
+    fn write(&self, pages: Pages<'_>, to: &(Output, OutputFormat)) -> Result<Yield> {
         let types = self.ending.operators.last().map_or(&self.ending.schema, |last| last.plan.schema()).fields();
         let fields =
-            columns.iter().zip(types).map(|(column, it)| Field::new(&column.name, it.data_type().clone(), true));
+            self.columns.iter().zip(types).map(|(column, it)| Field::new(&column.name, it.data_type().clone(), true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let (mut writer, mut count) = (PartWriter::new(&to.0, to.1, schema.clone())?, 0);
         for page in pages {
@@ -75,7 +122,7 @@ impl Answerer {
         Ok(Yield { listing: Listing::new(count, None)?, part: Some(writer.finish()?) })
     }
 
-    pub(super) fn merge(&self, yields: &[Yield], exact: bool) -> Result<Shown> {
+    fn merge(&self, yields: &[Yield], exact: bool) -> Result<Shown> {
         let batches = yields.iter().filter_map(|it| it.listing.rows().transpose()).collect::<Result<Vec<_>>>()?;
         let mut rows = Rows::concat(&batches)?.unwrap_or_else(|| Rows::empty(&self.ending.schema));
         if self.ending.arrival != Arrival::Whole {

@@ -43,7 +43,7 @@ impl Smallness {
         rows <= self.rows_in_stages() && rows * row_bytes(route) <= SMALL_BYTES
     }
 
-    /// One stage gives intervals and several do not, so a query puts up with much more to stay in one.
+    /// One stage shuffles far less, and refreshes far sooner, so a query puts up with much more to stay in one.
     fn holds_in_one_stage(self, route: &Route) -> bool {
         let rows = route.rows_in(route.needed_blocks());
         let mut barriers = route.operators.iter().filter(|it| it.plan.inputs().len() > 1 || !it.is_row_wise());
@@ -65,13 +65,7 @@ pub(in crate::sql) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result
         return Ok(true);
     }
     let Some(shape) = shape else { return Ok(false) };
-    let can_be_spread = |operator: &Operator| match &operator.plan {
-        LogicalPlan::Window(window) => !shared_partition_keys(window).is_empty(),
-        LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::Union(_) | LogicalPlan::Unnest(_) => true,
-        _ => false,
-    };
-    let burdens_coordinator = (options.output.is_some() || shape.on_coordinator.iter().any(can_be_spread))
-        && !Shortlist::new(&shape)?.is_limited();
+    let burdens_coordinator = may_burden_coordinator(&shape, options)?;
     let regroups = shape.regrouping.as_ref().is_some_and(|node| !node.group_expr.is_empty());
     let small = smallness.rows_in_stages();
     if !(burdens_coordinator || regroups) || shape.route.rows_in(shape.needed_blocks()?) <= small {
@@ -82,6 +76,17 @@ pub(in crate::sql) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result
     }
     let Some(glimpse) = Glimpse::of(plan)? else { return Ok(false) };
     Ok(groups_reaching_coordinator(&glimpse)? > small)
+}
+
+/// Whether the coordinator would do, with any number of rows, something that stages could spread.
+pub(super) fn may_burden_coordinator(shape: &Shape, options: &Options) -> Result<bool> {
+    let can_be_spread = |operator: &Operator| match &operator.plan {
+        LogicalPlan::Window(window) => !shared_partition_keys(window).is_empty(),
+        LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::Union(_) | LogicalPlan::Unnest(_) => true,
+        _ => false,
+    };
+    let does_more_than_merge = options.output.is_some() || shape.on_coordinator.iter().any(can_be_spread);
+    Ok(does_more_than_merge && !Shortlist::new(shape)?.is_limited())
 }
 
 fn groups_reaching_coordinator(glimpse: &Glimpse) -> Result<u64> {

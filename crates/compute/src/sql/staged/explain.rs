@@ -3,11 +3,13 @@
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::{Input, Plan};
 
-use super::layout::{Arrival, Branch, Outlet, Source};
+use super::layout::{Arrival, Branch, Conclusion, Outlet, Source};
 use super::top::lay_out;
 use crate::sql::error::Result;
-use crate::sql::explain::{indented, step};
+use crate::sql::explain::{early_answers, indented, step};
 use crate::sql::language::Query;
+use crate::sql::outlook::Outlook;
+use crate::sql::shape::Shape;
 
 pub(in crate::sql) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     let (layout, sampled) = lay_out(&query.plan, &plan.options)?;
@@ -27,16 +29,26 @@ pub(in crate::sql) fn describe(query: &Query, plan: &Plan) -> Result<String> {
         lines.extend(step.relays_state.then(|| "  Pass on the maps' output".to_owned()));
         lines.extend(step.branches.iter().flat_map(of_branch).chain([of_outlet(&step.outlet)]));
     }
-    lines.push(match layout.ending.arrival {
-        Arrival::Ranged => "\nEach partition writes its rows".to_owned(),
-        Arrival::Unordered | Arrival::Whole => "\nCoordinator\n  Merge the last stage's output".to_owned(),
-    });
-    lines.extend(layout.ending.operators.iter().flat_map(step));
-    let has_early_answers = sampled.is_some() && !plan.options.blocking;
-    lines.push(format!(
-        "\nEarly answers\n  {}",
-        if has_early_answers { "The result so far, not scaled up" } else { "None" }
-    ));
+    match layout.conclusion {
+        Conclusion::Rows(ending) => {
+            lines.push(match ending.arrival {
+                Arrival::Ranged => "\nEach partition writes its rows".to_owned(),
+                Arrival::Unordered | Arrival::Whole => "\nCoordinator\n  Merge the last stage's output".to_owned(),
+            });
+            lines.extend(ending.operators.iter().flat_map(step));
+            let has_early_answers = sampled.is_some() && !plan.options.blocking;
+            let early = if has_early_answers { "The result so far, not scaled up" } else { "None" };
+            lines.push(format!("\nEarly answers\n  {early}"));
+        }
+        Conclusion::Groups(summit) => {
+            let stage = layout.steps.len();
+            lines.push(format!("\nStage {stage} and the coordinator\n  Merge the groups of {}", name(&summit.state)));
+            lines.extend(summit.above.iter().flat_map(step));
+            lines.push("\nEarly answers".to_owned());
+            let shape = Shape::along(summit.route);
+            lines.extend(early_answers(&shape, &Outlook::new(&shape, &query.columns)?, plan));
+        }
+    }
     Ok(lines.join("\n"))
 }
 
@@ -57,7 +69,7 @@ fn of_branch(branch: &Branch) -> Vec<String> {
 
 fn of_outlet(outlet: &Outlet) -> String {
     match outlet {
-        Outlet::Group(node) => format!("  {}", LogicalPlan::Aggregate(node.clone()).display()),
+        Outlet::Group(node) | Outlet::Observe(node) => format!("  {}", LogicalPlan::Aggregate(node.clone()).display()),
         Outlet::Shuffle(keys, _) => {
             let keys: Vec<String> = keys.expressions().into_iter().map(|key| key.unalias().to_string()).collect();
             format!("  Shuffle by [{}]", keys.join(", "))

@@ -7,8 +7,8 @@ use std::any::Any;
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::DFSchemaRef;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::{DFSchema, DFSchemaRef};
 use datafusion::logical_expr::{LogicalPlan, TableScanBuilder, TableSource};
 use firstlight_model::{Input, StageId};
 
@@ -16,8 +16,8 @@ use super::placement::rows_of;
 use super::stage::Run;
 use crate::HashRange;
 use crate::sql::error::Result;
-use crate::sql::operators::Order;
 use crate::sql::operators::whole::{self, Held};
+use crate::sql::operators::{Order, Rows};
 
 struct Inlet(StageId);
 
@@ -50,10 +50,19 @@ pub(super) fn stages_in(plan: &LogicalPlan) -> Result<Vec<StageId>> {
 
 /// `plan`, with rows in its inlets and values for its subqueries. A mapper has no `run`, and no inlets.
 pub(super) fn fill(plan: &LogicalPlan, run: Option<&Run>) -> Result<LogicalPlan> {
-    let filled = plan.clone().transform_up_with_subqueries(|node| match (stage_of(&node).zip(run), node) {
-        (Some((stage, run)), LogicalPlan::TableScan(mut scan)) => {
-            let mut pages = run.feed(Input::Whole(stage))?.read(HashRange::ALL);
-            let rows = whole::collect(&scan.projected_schema, |sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
+    let Some(run) = run else { return whole::settle_subqueries(plan.clone()) };
+    fill_from(plan, |stage| {
+        let mut pages = run.feed(Input::Whole(stage))?.read(HashRange::ALL);
+        let rows = whole::collect(&DFSchema::empty(), |sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
+        Ok((rows.count > 0).then(|| Rows::new(rows.columns, rows.count)))
+    })
+}
+
+/// The same, given a way to get each stage's rows, if it has any.
+pub(super) fn fill_from(plan: &LogicalPlan, rows: impl Fn(StageId) -> Result<Option<Rows>>) -> Result<LogicalPlan> {
+    let filled = plan.clone().transform_up_with_subqueries(|node| match (stage_of(&node), node) {
+        (Some(stage), LogicalPlan::TableScan(mut scan)) => {
+            let rows = rows(stage)?.unwrap_or_else(|| Rows::empty(&scan.projected_schema));
             scan.source = Arc::new(Held(Order::canonical(&[], &scan.projected_schema)?.first(&rows, usize::MAX)?));
             Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
         }

@@ -16,7 +16,34 @@ pub(super) struct Layout {
     /// What mappers make of the sampled table, if there is one.
     pub map: Option<(Branch, Outlet)>,
     pub steps: Vec<Step>,
-    pub ending: Ending,
+    pub conclusion: Conclusion,
+}
+
+pub(super) enum Conclusion {
+    /// The last of the steps gives rows. Early answers are the result so far.
+    Rows(Ending),
+    /// After the steps, one more stage hands on the state of an aggregate, which is scaled up and given intervals.
+    Groups(Summit),
+}
+
+/// The one aggregate on the sampled table's route, and all that follows it.
+pub(super) struct Summit {
+    pub route: Route,
+    pub node: Aggregate,
+    pub state: Input,
+    /// What takes the place of the route's operators above the aggregate.
+    pub above: Vec<Operator>,
+}
+
+impl Summit {
+    /// The state, and then the stages that subqueries read.
+    pub(super) fn inputs(&self) -> Result<Vec<Input>> {
+        let mut inputs = vec![self.state];
+        for operator in &self.above {
+            inputs.extend(inlet::stages_in(&operator.plan)?.into_iter().map(Input::Whole));
+        }
+        Ok(inputs)
+    }
 }
 
 /// One stage.
@@ -63,6 +90,8 @@ pub(super) enum Source {
 #[derive(Clone)]
 pub(super) enum Outlet {
     Group(Aggregate),
+    /// The same, noting what each observed block adds. Rows that come by way of a stage carry their block.
+    Observe(Aggregate),
     /// By the columns of a projection.
     Shuffle(LogicalPlan, NullKeys),
     /// They stay where they are. A mapper's are scattered.
@@ -121,6 +150,9 @@ impl Layout {
         for step in &self.steps {
             wiring.add(step.inputs()?);
         }
+        if let Conclusion::Groups(summit) = &self.conclusion {
+            wiring.add(summit.inputs()?);
+        }
         Ok(wiring)
     }
 }
@@ -159,7 +191,7 @@ impl Outlet {
     pub(super) fn plan(&self) -> Option<&LogicalPlan> {
         match self {
             Outlet::Shuffle(plan, _) | Outlet::Range(_, plan) => Some(plan),
-            Outlet::Group(_) | Outlet::Keep | Outlet::Gather(..) | Outlet::Answer => None,
+            Outlet::Group(_) | Outlet::Observe(_) | Outlet::Keep | Outlet::Gather(..) | Outlet::Answer => None,
         }
     }
 

@@ -1,12 +1,12 @@
 //! Queries that are too large for one stage: joins of large tables, windows, sorts, and aggregates of those.
 //!
 //! Invariant: no node holds more of a large input than a window of its hashes. One table is still sampled, and an early
-//! answer is the query's own result over the blocks read of that table and all of every other.
+//! answer follows from the query's own result over the blocks read of that table and all of every other.
 //!
 //! ```text
 //! choice  ─► top, planner, joins, aggregates ─► layout              at submit, and again on every node
 //! sources ─► chain ─► outlet, placement                             in each stage, and in the map
-//! answer                                                            on each partition, then on the coordinator
+//! answer, estimated                                                 on each partition, then on the coordinator
 //! ```
 //!
 //! See `journal/19-sql-stages.md`.
@@ -15,6 +15,7 @@ mod aggregates;
 mod answer;
 mod chain;
 mod choice;
+mod estimated;
 mod explain;
 mod inlet;
 mod joins;
@@ -31,9 +32,11 @@ use firstlight_model::Plan;
 
 pub(super) use self::choice::is_needed;
 pub(super) use self::explain::describe;
+use self::layout::Conclusion;
 pub(super) use self::program::load;
 use super::error::Result;
 use super::language::Query;
+use super::operators::Grouping;
 use super::shape::whole_routes;
 use super::{Request, Tables, sizing};
 
@@ -47,5 +50,11 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     // A stage has one thread for each partition.
     plan.reducers = request.options.reducers.unwrap_or(request.threads.min(sizing::MOST_REDUCERS)).max(1);
     plan.wiring = layout.wiring()?;
+    if let Conclusion::Groups(summit) = &layout.conclusion
+        && !request.options.blocking
+        && !Grouping::new(&summit.node, true)?.aggregation.measures().is_empty()
+    {
+        plan.observed_ranks = sizing::observed_ranks_without_a_pilot();
+    }
     Ok(plan)
 }

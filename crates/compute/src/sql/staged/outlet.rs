@@ -1,8 +1,11 @@
 //! From rows to pages, for mappers and stages alike.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray};
+use arrow::datatypes::UInt32Type;
+use firstlight_model::BlockId;
 
 use super::inlet;
 use super::layout::{NullKeys, Outlet};
@@ -10,12 +13,14 @@ use super::placement::{Placement, page_of, scatter};
 use super::stage::Run;
 use crate::Page;
 use crate::aggregate::hash_keys;
-use crate::sql::error::Result;
+use crate::sql::error::{Error, Result};
 use crate::sql::operators::{Expression, Grouping, Order, Rows, any_null, whole};
 
 /// An [`Outlet`], ready for rows.
 pub(super) enum Paging {
     Group(Box<Grouping>),
+    /// At an early cut, for rows that carry their block if it is observed.
+    GroupByBlock(Box<Grouping>),
     Shuffle(Vec<Expression>, NullKeys),
     Keep,
     /// The rows at which one hash gives way to the next.
@@ -24,9 +29,14 @@ pub(super) enum Paging {
 }
 
 impl Paging {
-    pub(super) fn new(outlet: &Outlet, run: Option<&Run>) -> Result<Paging> {
+    /// `observes` says whether the plan has any observed blocks.
+    pub(super) fn new(outlet: &Outlet, observes: bool, run: Option<&Run>) -> Result<Paging> {
         Ok(match outlet {
             Outlet::Group(node) => Paging::Group(Box::new(Grouping::new(node, false)?)),
+            Outlet::Observe(node) if observes && run.is_some_and(Run::is_early) => {
+                Paging::GroupByBlock(Box::new(Grouping::new(node, true)?))
+            }
+            Outlet::Observe(node) => Paging::Group(Box::new(Grouping::new(node, observes)?)),
             Outlet::Shuffle(keys, nulls) => {
                 let keys = inlet::fill(keys, run)?;
                 let compile = |key| Expression::compile(&key, keys.inputs()[0].schema());
@@ -43,20 +53,35 @@ impl Paging {
     /// One page for all of `batches`, if there are any.
     pub(super) fn page(&self, batches: &[Rows], placement: &Placement) -> Result<Option<Page>> {
         if let Paging::Group(grouping) = self {
-            let mut grouper = grouping.aggregation.grouper();
-            batches.iter().try_for_each(|rows| grouping.update(&mut grouper, rows))?;
-            return Ok(Some(grouper.finish(None)?));
+            return group(grouping, batches, None).map(Some);
         }
         let decoded = batches.iter().map(Rows::decoded).collect::<Result<Vec<_>, _>>()?;
         let Some(rows) = Rows::concat(&decoded)? else { return Ok(None) };
         let page = match self {
             Paging::Shuffle(keys, nulls) => shuffle(&rows, keys, *nulls, placement),
+            Paging::GroupByBlock(grouping) => group_by_block(grouping, &rows),
             Paging::Keep => scatter(&rows, |row| Some(placement.anywhere(row))),
             Paging::Range(order, boundaries) => range(rows, order, boundaries),
             Paging::InOrder | Paging::Group(_) => page_of(vec![0; rows.count], rows),
         };
         page.map(Some)
     }
+}
+
+pub(super) fn group(grouping: &Grouping, batches: &[Rows], observed: Option<BlockId>) -> Result<Page> {
+    let mut grouper = grouping.aggregation.grouper();
+    batches.iter().try_for_each(|rows| grouping.update(&mut grouper, rows))?;
+    Ok(grouper.finish(observed)?)
+}
+
+fn group_by_block(grouping: &Grouping, rows: &Rows) -> Result<Page> {
+    let blocks = rows.carried.first().ok_or_else(|| Error::refusal("the rows' blocks are not known"))?;
+    let mut rows_by_block: BTreeMap<Option<BlockId>, Vec<u32>> = BTreeMap::new();
+    for (block, row) in blocks.as_primitive::<UInt32Type>().iter().zip(0..) {
+        rows_by_block.entry(block).or_default().push(row);
+    }
+    let pages = rows_by_block.into_iter().map(|(block, own)| group(grouping, &[rows.take(&own.into())?], block));
+    Ok(grouping.aggregation.combine(&pages.collect::<Result<Vec<_>>>()?)?)
 }
 
 fn shuffle(rows: &Rows, keys: &[Expression], nulls: NullKeys, placement: &Placement) -> Result<Page> {

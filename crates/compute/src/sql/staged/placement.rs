@@ -6,12 +6,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, UInt32Array};
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use firstlight_model::{Partition, mix};
 
 use crate::sql::error::Result;
 use crate::sql::operators::Rows;
 use crate::{HashRange, Page};
+
+/// The name of a column that the query cannot see.
+const CARRIED: &str = "carried";
 
 const HASHES_IN_A_BUCKET: u64 = 1 << 12;
 
@@ -62,11 +65,15 @@ pub(super) fn scatter(rows: &Rows, hash: impl Fn(usize) -> Option<u32>) -> Resul
 }
 
 /// A page of decoded `rows`, whose `hashes` already rise.
-pub(super) fn page_of(hashes: Vec<u32>, mut rows: Rows) -> Result<Page> {
-    rows.columns.insert(0, Arc::new(UInt32Array::from(hashes)) as ArrayRef);
-    Ok(Page::new(rows.batch()?))
+pub(super) fn page_of(hashes: Vec<u32>, rows: Rows) -> Result<Page> {
+    let mut columns = vec![("hash", Arc::new(UInt32Array::from(hashes)) as ArrayRef, false)];
+    columns.extend(rows.columns.into_iter().map(|column| ("", column, true)));
+    columns.extend(rows.carried.into_iter().map(|column| (CARRIED, column, true)));
+    Ok(Page::new(RecordBatch::try_from_iter_with_nullable(columns)?))
 }
 
 pub(super) fn rows_of(page: &Page) -> Rows {
-    Rows::new(page.batch().columns()[1..].to_vec(), page.rows())
+    let visible = page.batch().schema_ref().fields().iter().filter(|field| field.name() != CARRIED).count();
+    let (columns, carried) = page.batch().columns().split_at(visible);
+    Rows { columns: columns[1..].to_vec(), carried: carried.to_vec(), count: page.rows() }
 }

@@ -41,7 +41,7 @@ impl Stream {
 
     /// The input to give a node that these rows pass through.
     pub(super) fn stand_in(&self) -> LogicalPlan {
-        LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: self.schema.clone() })
+        stand_in(&self.schema)
     }
 
     /// Passes the rows through `node`, as its input number `side`. It has one `other` input at most.
@@ -131,11 +131,15 @@ impl Planner {
         Ok(Flow::Small(with_inputs(node, inputs)?))
     }
 
-    fn with_small_subqueries(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
+    pub(super) fn with_small_subqueries(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
         let mut shrink = |expr| match expr {
             Expr::ScalarSubquery(inner) if inner.outer_ref_columns.is_empty() => {
-                let flow = self.flow(&inner.subquery, None)?;
-                let subquery = Arc::new(self.gather(flow)?);
+                let mut flow = self.flow(&inner.subquery, None)?;
+                if matches!(&flow, Flow::Small(plan) if !inlet::stages_in(plan)?.is_empty()) {
+                    flow = Flow::Large(flow.into_stream());
+                }
+                // A second row is enough to show that it is not a value.
+                let subquery = Arc::new(self.gather_first(flow, &[], 2)?);
                 Ok(Transformed::yes(Expr::ScalarSubquery(Subquery { subquery, ..inner })))
             }
             other => Ok::<_, DataFusionError>(Transformed::no(other)),
@@ -237,6 +241,10 @@ fn mappable_operators(branch: &Branch) -> Result<usize> {
 pub(super) fn has_subquery(node: &LogicalPlan) -> bool {
     let is_subquery = |expr: &Expr| Ok(matches!(expr, Expr::ScalarSubquery(_)));
     node.expressions().iter().any(|expr| expr.exists(is_subquery).unwrap_or(true))
+}
+
+pub(super) fn stand_in(schema: &DFSchemaRef) -> LogicalPlan {
+    LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: schema.clone() })
 }
 
 /// The same node, with the same schema, over other inputs.

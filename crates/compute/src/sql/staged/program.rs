@@ -3,31 +3,28 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use arrow::array::{ArrayRef, UInt32Array};
 use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::api::Column;
-use firstlight_model::{Chunk, Failure, Plan, mix};
+use firstlight_model::{BlockId, Chunk, Failure, Plan, mix};
 
-use super::answer::{Answerer, Yield};
+use super::answer::Answerer;
 use super::chain::{self, Chain, Link};
-use super::choice::Smallness;
-use super::layout::{Arrival, Branch, Outlet};
-use super::outlet::Paging;
+use super::estimated::Estimated;
+use super::layout::{Branch, Conclusion, Outlet};
+use super::outlet::{Paging, group};
 use super::placement::{Placement, page_of};
 use super::stage::SqlStage;
 use super::top::lay_out;
-use crate::output::Output;
 use crate::sql::error::{Error, Result};
-use crate::sql::json;
 use crate::sql::language::Query;
 use crate::sql::lineage::Lineage;
 use crate::sql::operators::{Operator, Rows};
-use crate::sql::program::{Destination, exact};
 use crate::sql::route::Route;
 use crate::{Finished, HashRange, Mapped, Page, Pages, Program, Reach, Stage};
 
-const SO_FAR: &str =
-    "The query runs in several stages, through which nothing is scaled up, so this is the value so far.";
+const SO_FAR: &str = "Nothing is scaled up through the stages that lead to this, so it is the value so far.";
 
 pub(in crate::sql) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
     let (layout, sampled) = lay_out(&query.plan, &plan.options)?;
@@ -36,18 +33,22 @@ pub(in crate::sql) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>
             "This node plans the query differently from the one that took it; run one version everywhere",
         ));
     }
-    let stages = layout.steps.into_iter().zip(0..).map(|(step, stage)| {
-        Ok(Arc::new(SqlStage::new(step, plan.wiring.inputs(stage), Smallness::of(&plan.options))?) as Arc<dyn Stage>)
-    });
-    Ok(Arc::new(Staged {
-        stages: stages.collect::<Result<_>>()?,
-        mapper: layout.map.map(|(branch, outlet)| Mapper::new(&branch, &outlet, plan.reducers)).transpose()?,
-        answerer: Answerer::new(layout.ending, plan.reducers)?,
-        no_interval: sampled.map(|route| unscaled(&route, &query.columns)).unwrap_or_default(),
-        columns: query.columns,
-        destination: Output::of(plan).map(|output| (output, plan.options.output_format)),
-        receipt: plan.options.receipt,
-    }))
+    let stages =
+        layout.steps.into_iter().zip(0..).map(|(step, stage)| Ok(Arc::new(SqlStage::new(step, stage, plan)?) as _));
+    let mut stages: Vec<Arc<dyn Stage>> = stages.collect::<Result<_>>()?;
+    let concluder = match layout.conclusion {
+        Conclusion::Rows(ending) => {
+            let no_interval = sampled.map(|route| unscaled(&route, &query.columns)).unwrap_or_default();
+            Concluder::Rows(Box::new(Answerer::new(ending, plan, query.columns.clone(), no_interval)?))
+        }
+        Conclusion::Groups(summit) => {
+            let estimated = Estimated::new(summit, plan, query.columns.clone())?;
+            stages.push(estimated.clone());
+            Concluder::Groups(estimated)
+        }
+    };
+    let mapper = layout.map.map(|(branch, outlet)| Mapper::new(&branch, &outlet, plan)).transpose()?;
+    Ok(Arc::new(Staged { columns: query.columns, mapper, stages, concluder }))
 }
 
 /// The columns that an analyst might expect to be estimates: those that follow from an aggregate of the sampled table.
@@ -77,14 +78,18 @@ struct Mapper {
     /// What stands for a block of which no row is left.
     no_rows: Page,
     partitions: u32,
+    observed_ranks: u32,
 }
 
 impl Mapper {
-    fn new(branch: &Branch, outlet: &Outlet, partitions: u32) -> Result<Mapper> {
+    fn new(branch: &Branch, outlet: &Outlet, plan: &Plan) -> Result<Mapper> {
         let route = branch.route().ok_or_else(|| Error::refusal("a map has no table; please report this bug"))?;
-        let schema = branch.operators.last().map_or(&route.schema, |last| last.plan.schema());
-        let (links, paging) = (Chain::new(&branch.operators)?.prepare(None)?, Paging::new(outlet, None)?);
-        Ok(Mapper { no_rows: page_of(Vec::new(), Rows::empty(schema))?, route, links, paging, partitions })
+        let (partitions, observed_ranks) = (plan.reducers, plan.observed_ranks);
+        let mut no_rows = Rows::empty(branch.operators.last().map_or(&route.schema, |last| last.plan.schema()));
+        no_rows.carried.extend((observed_ranks > 0).then(|| blocks(None, 0)));
+        let (links, paging) =
+            (Chain::new(&branch.operators)?.prepare(None)?, Paging::new(outlet, observed_ranks > 0, None)?);
+        Ok(Mapper { no_rows: page_of(Vec::new(), no_rows)?, route, links, paging, partitions, observed_ranks })
     }
 
     fn map(&self, chunk: &Chunk) -> Result<Mapped> {
@@ -95,44 +100,42 @@ impl Mapper {
                 Ok(())
             })?;
         }
-        let placement =
-            Placement { partitions: self.partitions, home: HashRange::ALL, seed: mix(0, chunk.block.into()) };
-        let page = self.paging.page(&batches, &placement)?.unwrap_or_else(|| self.no_rows.clone());
+        let observed = (chunk.rank < self.observed_ranks).then_some(chunk.block);
+        let page = match &self.paging {
+            Paging::Group(grouping) => group(grouping, &batches, observed)?,
+            paging => {
+                for rows in batches.iter_mut().filter(|_| self.observed_ranks > 0) {
+                    rows.carried.push(blocks(observed, rows.count));
+                }
+                let placement =
+                    Placement { partitions: self.partitions, home: HashRange::ALL, seed: mix(0, chunk.block.into()) };
+                paging.page(&batches, &placement)?.unwrap_or_else(|| self.no_rows.clone())
+            }
+        };
         Ok(Mapped { page, weight: self.route.table.weight(chunk.block), skipped_records: block.skipped_records })
     }
 }
 
+/// What `count` rows carry to say which block they are from, if it is observed.
+fn blocks(observed: Option<BlockId>, count: usize) -> ArrayRef {
+    Arc::new(observed.map_or_else(|| UInt32Array::new_null(count), |block| UInt32Array::from_value(block, count)))
+}
+
 struct Staged {
     columns: Vec<Column>,
-    destination: Destination,
     mapper: Option<Mapper>,
     stages: Vec<Arc<dyn Stage>>,
-    answerer: Answerer,
-    no_interval: BTreeMap<String, String>,
-    receipt: bool,
+    concluder: Concluder,
+}
+
+enum Concluder {
+    Rows(Box<Answerer>),
+    Groups(Arc<Estimated>),
 }
 
 impl Staged {
     fn mapper(&self) -> Result<&Mapper, Failure> {
         self.mapper.as_ref().ok_or_else(|| Failure::Permanent("this job samples no table, so it has no chunks".into()))
-    }
-
-    fn answer(&self, yields: Vec<Yield>, reach: &Reach) -> Result<Finished> {
-        if yields.iter().any(|it| it.part.is_some()) {
-            let row_count = yields.iter().map(|it| it.listing.offered as u64).sum();
-            return Ok(Finished::written(row_count, yields.into_iter().filter_map(|it| it.part).collect()));
-        }
-        let shown = self.answerer.merge(&yields, reach.complete)?;
-        if reach.complete {
-            return exact(&self.columns, &shown, &self.destination);
-        }
-        let rows = json::rows(&self.columns, &shown.rows)?;
-        Ok(Finished {
-            intervals: Some(json::intervals(&[], shown.rows.count)?),
-            no_interval: self.no_interval.clone(),
-            unscaled_rows: self.receipt.then(|| rows.clone()),
-            ..Finished::plain(shown.row_count as u64, rows)
-        })
     }
 }
 
@@ -158,19 +161,16 @@ impl Program for Staged {
     }
 
     fn reduce(&self, pages: Pages<'_>, reach: &Reach) -> crate::Result<Bytes> {
-        let made = match &self.destination {
-            Some(to) if reach.complete && self.answerer.ending.arrival == Arrival::Ranged => {
-                self.answerer.write(pages, &self.columns, to)?
-            }
-            _ => self.answerer.list(pages, reach.complete)?,
-        };
-        let bytes = postcard::to_stdvec(&made);
-        bytes.map(Bytes::from).map_err(|error| Failure::Permanent(format!("could not encode an answer: {error}")))
+        Ok(match &self.concluder {
+            Concluder::Rows(answerer) => answerer.reduce(pages, reach),
+            Concluder::Groups(estimated) => estimated.reduce(pages, reach),
+        }?)
     }
 
     fn finish(&self, partitions: &[Bytes], reach: &Reach) -> crate::Result<Finished> {
-        let yields = partitions.iter().map(|bytes| postcard::from_bytes(bytes)).collect::<Result<_, _>>();
-        let yields = yields.map_err(|error| Failure::Transient(format!("a reducer's answer is damaged: {error}")))?;
-        Ok(self.answer(yields, reach)?)
+        Ok(match &self.concluder {
+            Concluder::Rows(answerer) => answerer.finish(partitions, reach),
+            Concluder::Groups(estimated) => estimated.finish(partitions, reach),
+        }?)
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use firstlight_model::{Failure, Input, mix};
+use firstlight_model::{Failure, Input, Plan, StageId, mix};
 
 use super::chain::{self, Chain, Link};
 use super::choice::Smallness;
@@ -28,6 +28,7 @@ pub(super) struct SqlStage {
     step: Step,
     inputs: Vec<Input>,
     smallness: Smallness,
+    observes: bool,
     /// One for each branch.
     chains: Vec<Chain>,
     grouping: Option<Grouping>,
@@ -62,13 +63,16 @@ impl Run {
 }
 
 impl SqlStage {
-    pub(super) fn new(step: Step, inputs: &[Input], smallness: Smallness) -> Result<SqlStage> {
+    pub(super) fn new(step: Step, stage: StageId, plan: &Plan) -> Result<SqlStage> {
+        let observes = plan.observed_ranks > 0;
         let chains = step.branches.iter().map(|branch| Chain::new(&branch.operators)).collect::<Result<_>>()?;
         let grouping = match &step.outlet {
             Outlet::Group(node) => Some(Grouping::new(node, false)?),
+            Outlet::Observe(node) => Some(Grouping::new(node, observes)?),
             _ => None,
         };
-        Ok(SqlStage { step, inputs: inputs.to_vec(), smallness, chains, grouping })
+        let (inputs, smallness) = (plan.wiring.inputs(stage).to_vec(), Smallness::of(&plan.options));
+        Ok(SqlStage { step, inputs, smallness, observes, chains, grouping })
     }
 
     fn pages(&self, run: Run) -> Result<Pages<'_>> {
@@ -80,7 +84,7 @@ impl SqlStage {
             Outlet::Gather(ranking, most) => Some((ranking.order()?, *most)),
             _ => None,
         };
-        let paging = Paging::new(&self.step.outlet, Some(&run))?;
+        let paging = Paging::new(&self.step.outlet, self.observes, Some(&run))?;
         let pager = Pager { paging, best, batches: Vec::new(), rows: 0, bytes: 0, made: 0, ready: VecDeque::new() };
         let mut progress = Progress { stage: self, run, opened: 0, current: None, pager, is_over: false };
         let made = std::iter::from_fn(move || progress.next_page().map_err(Failure::from).transpose());

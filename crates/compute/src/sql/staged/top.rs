@@ -7,13 +7,14 @@ use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_model::Options;
 
-use super::choice::Smallness;
-use super::layout::{Arrival, Ending, Layout, Outlet, Ranking, Source};
-use super::planner::{Flow, Planner, Stream, has_subquery};
-use crate::sql::error::Result;
+use super::choice::{Smallness, may_burden_coordinator};
+use super::layout::{Arrival, Conclusion, Ending, Layout, Outlet, Ranking, Source, Summit};
+use super::planner::{Flow, Planner, Stream, has_subquery, stand_in, with_inputs};
+use crate::sql::error::{Error, Result};
 use crate::sql::operators::whole::MOST_ROWS;
 use crate::sql::operators::{Operator, Slice};
 use crate::sql::route::Route;
+use crate::sql::shape::{Shape, whole_routes};
 
 /// The layout of `plan`, and the route of the table that it samples.
 pub(super) fn lay_out(plan: &LogicalPlan, options: &Options) -> Result<(Layout, Option<Route>)> {
@@ -26,7 +27,11 @@ pub(super) fn lay_out(plan: &LogicalPlan, options: &Options) -> Result<(Layout, 
     let large = Route::all_in(plan).into_iter().filter(|route| !smallness.holds_in_stages(route));
     if let Some(route) = large.min_by_key(|route| (Reverse(rows(route)), is_looked_in(route))) {
         let way: Vec<usize> = route.operators.iter().rev().map(|operator| operator.side).collect();
-        let (layout, defers_mapping) = Planner::new(smallness).query(plan, Some(&way), options)?;
+        let (shape, planner) = (Shape::along(route.clone()), Planner::new(smallness));
+        let (layout, defers_mapping) = match can_be_estimated(&shape, options)? {
+            true => planner.estimated_query(shape.route, &way)?,
+            false => planner.query(plan, Some(&way), options)?,
+        };
         // Early answers are not worth holding a huge table's rows that a stage could stream through.
         if !defers_mapping || route.rows_in(route.needed_blocks()) <= MOST_ROWS {
             return Ok((layout, Some(route)));
@@ -35,7 +40,42 @@ pub(super) fn lay_out(plan: &LogicalPlan, options: &Options) -> Result<(Layout, 
     Ok((Planner::new(smallness).query(plan, None, options)?.0, None))
 }
 
+/// Whether the stages can end with the route's aggregate, and leave the rest to the code that one stage uses.
+fn can_be_estimated(shape: &Shape, options: &Options) -> Result<bool> {
+    if !shape.is_estimated() || may_burden_coordinator(shape, options)? {
+        return Ok(false);
+    }
+    for operator in shape.on_reducers.iter().chain(&shape.on_coordinator) {
+        for (_, other) in operator.plan.inputs().into_iter().enumerate().filter(|(side, _)| *side != operator.side) {
+            if !whole_routes(other, None)?.iter().all(|route| Smallness::of(options).holds_in_stages(route)) {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
+}
+
 impl Planner {
+    fn estimated_query(mut self, route: Route, sampled: &[usize]) -> Result<(Layout, bool)> {
+        let (aggregate, above) =
+            (&route.operators[route.row_wise().len()], &route.operators[route.row_wise().len() + 1..]);
+        let groups = self.flow(&aggregate.plan, Some(&sampled[above.len()..]))?.into_stream();
+        let (Some(Source::Groups(state, node)), Some((_, mapped))) =
+            (groups.branches.into_iter().next().map(|it| it.source), &mut self.map)
+        else {
+            return Err(Error::refusal("the sampled table does not reach its aggregate; please report this bug"));
+        };
+        *state.stage().map_or(mapped, |stage| &mut self.steps[stage as usize].outlet) = Outlet::Observe(node.clone());
+
+        let above = above.iter().map(|operator| {
+            let mut inputs: Vec<LogicalPlan> = operator.plan.inputs().into_iter().cloned().collect();
+            inputs[operator.side] = stand_in(operator.input().schema());
+            Ok(Operator { plan: with_inputs(self.with_small_subqueries(operator.plan.clone())?, inputs)?, ..*operator })
+        });
+        let conclusion = Conclusion::Groups(Summit { above: above.collect::<Result<_>>()?, route, node, state });
+        Ok((Layout { map: self.map, steps: self.steps, conclusion }, self.defers_mapping))
+    }
+
     fn query(mut self, plan: &LogicalPlan, sampled: Option<&[usize]>, options: &Options) -> Result<(Layout, bool)> {
         let mut operators = last_operators(plan);
         let body = operators.first().map_or(plan, Operator::input);
@@ -55,9 +95,9 @@ impl Planner {
             }
             Flow::Large(stream) => (stream, Arrival::Unordered),
         };
-        let ending = Ending { schema: stream.schema.clone(), operators, arrival };
+        let conclusion = Conclusion::Rows(Ending { schema: stream.schema.clone(), operators, arrival });
         self.stage(stream, Outlet::Answer)?;
-        Ok((Layout { map: self.map, steps: self.steps, ending }, self.defers_mapping))
+        Ok((Layout { map: self.map, steps: self.steps, conclusion }, self.defers_mapping))
     }
 
     /// Divides the rows among the partitions at some of their own values. Equal rows are counted first, so there is no

@@ -141,14 +141,37 @@ fn stages_give_the_same_rows_as_one_node_does() {
 }
 
 #[test]
-fn an_early_answer_is_the_result_over_the_blocks_read_and_says_so() {
-    let (warehouse, sql) = (Warehouse::new(), "SELECT count(*) AS n FROM scans a JOIN scans b USING (id)");
+fn an_early_answer_that_cannot_be_scaled_is_the_result_over_the_blocks_read_and_says_so() {
+    let (warehouse, sql) = (Warehouse::new(), "SELECT count(a.id) AS n FROM scans a FULL JOIN scans b USING (id)");
     let plan = warehouse.plan(sql, Options { receipt: true, ..in_stages(3) }).unwrap();
     let early = warehouse.answer(&plan, BLOCKS / 4).unwrap();
     assert_eq!(parse(&early.rows), json!([{"n": ROWS / 4}]));
     assert_eq!(parse(&early.unscaled_rows.unwrap()), parse(&early.rows));
     assert!(early.no_interval["n"].contains("so far"));
     assert_eq!(plan.whole, Vec::from_iter(plan.sampled));
+}
+
+#[test]
+fn an_aggregate_of_a_shuffled_join_has_the_estimates_and_intervals_of_one_stage() {
+    let warehouse = Warehouse::new();
+    for sql in [
+        "SELECT b.depot, count(*) AS n, sum(a.id % 7) AS s FROM scans a JOIN scans b ON a.id = b.id + 1 GROUP BY 1",
+        "SELECT count(b.id) AS n FROM scans a LEFT JOIN scans b ON a.kg = b.kg AND b.id < 300",
+        "SELECT count(*) AS n FROM scans a WHERE id < 5 OR EXISTS (SELECT 1 FROM scans b WHERE b.id * 3 = a.id + 1)",
+        "SELECT depot, count(*) AS n FROM scans WHERE kg > (SELECT avg(kg) FROM scans) GROUP BY 1",
+        "SELECT depot, count(*) / (SELECT count(kg) FROM scans) AS n FROM scans GROUP BY 1 ORDER BY n",
+    ] {
+        let [one, many] = [Options { small_rows: None, ..in_stages(3) }, in_stages(3)].map(|options| {
+            let plan = warehouse.plan(sql, Options { receipt: true, ..options }).unwrap();
+            let early = warehouse.answer(&plan, BLOCKS / 2).unwrap();
+            (
+                plan.wiring.is_empty(),
+                [early.rows, early.intervals.unwrap(), early.unscaled_rows.unwrap()].map(|it| parse(&it)),
+            )
+        });
+        assert!(one.0 && !many.0 && many.1[1][0]["n"].is_array(), "{sql}: {many:?}");
+        assert_eq!(many.1, one.1, "{sql}");
+    }
 }
 
 #[test]
