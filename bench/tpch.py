@@ -6,6 +6,7 @@ import random
 import sys
 import tempfile
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
 from bench.stage import SCRATCH
@@ -37,7 +38,7 @@ def main() -> None:
         with running_cluster(firstlight, Path(scratch), "etcd", nodes=4, **sizes) as cluster:
             cluster.add_tables(tables)
             print(f"Scale {options.scale:g}; seed {options.seed}; the machine's load was {os.getloadavg()[0]:.0f}")
-            print("query stages  DuckDB s  undisturbed s  killed at s  then s  verdict", flush=True)
+            print("query stages  DuckDB s  undisturbed s  with a kill s  verdict", flush=True)
             oracle, chance = Oracle(tables), random.Random(options.seed)
             passed = [_check(number, options.scale, cluster, oracle, chance) for number in options.queries]
     sys.exit(0 if all(passed) else 1)
@@ -48,32 +49,46 @@ def _check(number: int, scale: float, cluster: Cluster, oracle: Oracle, chance: 
     expected = oracle.run(sql)
     oracle_s = time.monotonic() - started
     stages = cluster.run("explain", sql).count("\nStage ")
-    calm_s, problem = _run(cluster, sql, expected)
-    kill_s = calm_s * chance.uniform(0.1, 0.6)
-    struck_s, problem_when_struck = _run(cluster, sql, expected, (kill_s, chance.choice(cluster.nodes).pid))
-    cluster.up()
-    problem = problem or problem_when_struck
-    times = f"{oracle_s:9.1f} {calm_s:14.1f} {kill_s:12.1f} {struck_s:7.1f}"
+    calm = _run(cluster, sql, expected)
+    # The blow falls at a random moment, or at the very start if the job has ended by then.
+    for delay_s in (calm.running_s * chance.uniform(0.1, 0.6), 0):
+        struck = _run(cluster, sql, expected, (delay_s, chance.choice(cluster.nodes).pid))
+        cluster.up()
+        if struck.problem or not struck.escaped:
+            break
+    problem = calm.problem or struck.problem or (struck.escaped and "equal, but it ended before any kill")
+    times = f"{oracle_s:9.1f} {calm.took_s:14.1f} {struck.took_s:14.1f}"
     print(f"{number:5} {stages:6} {times}  {problem or 'equal'}", flush=True)
-    return problem is None
+    return not problem
 
 
-def _run(cluster: Cluster, sql: str, expected: Result, blow: tuple[float, int] | None = None):
-    """How long the job took once it had started, and what was wrong with it. `blow` is when to kill which process."""
+@dataclass(frozen=True)
+class Run:
+    took_s: float
+    running_s: float
+    """The part of that after its `started` event."""
+    escaped: bool
+    """Whether it was over before the kill."""
+    problem: str | None
+
+
+def _run(cluster: Cluster, sql: str, expected: Result, blow: tuple[float, int] | None = None) -> Run:
+    """`blow` is how long after the job has started to kill which process."""
+    submitted, escaped = time.monotonic(), False
     with cluster.firstlight.start("sql", sql, cluster=cluster.urls, format="jsonl") as client:
         first, started = client.stdout.readline(), time.monotonic()
-        was_over = False
         if blow and first:
             time.sleep(blow[0])
-            job = parse_event(first)["job"]
-            was_over = any(it["job"] == job and it["state"] != "running" for it in cluster.api.json("GET", "/v1/jobs"))
+            job = parse_event(first).get("job")
+            escaped = any(it["job"] == job and it["state"] != "running" for it in cluster.api.json("GET", "/v1/jobs"))
             kill(blow[1])
         events, errors = parse_events(client.stdout.read()), client.stderr.read()
-    took_s = time.monotonic() - started
-    if not events or events[-1]["type"] != "final":
-        return took_s, f"failed: {errors.strip() or events[-1:]}"
-    wrong = expected.difference(events[-1]["rows"], ordered=True)
-    return took_s, wrong or ("equal, but it ended before the kill" if was_over else None)
+    ended = time.monotonic()
+    if events and events[-1]["type"] == "final":
+        problem = expected.difference(events[-1]["rows"], ordered=True)
+    else:
+        problem = f"failed: {errors.strip() or events[-1:]}"
+    return Run(ended - submitted, ended - started, escaped, problem)
 
 
 if __name__ == "__main__":

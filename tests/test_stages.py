@@ -59,7 +59,7 @@ def test_every_answer_is_the_result_over_the_blocks_in_its_receipt(staged, table
     events = staged.sql(sql, small_rows=SMALL_ROWS, receipt=True, every="100ms")
     assert_promises_kept(events, sql, Oracle(tables, threads=2))
     for estimate in estimates(events):
-        assert "n" in estimate["no_interval"] or any(estimate["intervals"])
+        assert "n" in estimate.get("no_interval", {}) or any(estimate["intervals"])
 
 
 @pytest.mark.parametrize("order", ["ORDER BY l_shipmode DESC, l_quantity", ""])

@@ -64,10 +64,9 @@ pub(super) fn step(operator: &Operator) -> Vec<String> {
     if matches!(operator.plan, LogicalPlan::SubqueryAlias(_)) {
         return Vec::new();
     }
-    let others = operator.plan.inputs().into_iter().enumerate().filter(|(side, _)| *side != operator.side);
     [format!("  {}", operator.plan.display())]
         .into_iter()
-        .chain(others.flat_map(|(_, input)| indented(input, 6)))
+        .chain(operator.other_inputs().into_iter().flat_map(|input| indented(input, 6)))
         .collect()
 }
 

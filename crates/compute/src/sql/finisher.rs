@@ -34,8 +34,7 @@ impl Finisher {
             all => all,
         };
         let operators = operators.iter().map(|operator| {
-            let others = operator.plan.inputs().into_iter().enumerate().filter(|(side, _)| *side != operator.side);
-            Ok((operator.clone(), others.map(|(_, input)| whole::evaluate(input)).collect::<Result<_>>()?))
+            Ok((operator.clone(), operator.other_inputs().into_iter().map(whole::evaluate).collect::<Result<_>>()?))
         });
         Ok(Finisher { reduced: shape.reduced_schema().clone(), operators: operators.collect::<Result<_>>()? })
     }

@@ -7,6 +7,7 @@ use firstlight_model::BlockId;
 
 use super::error::Result;
 use super::operators::{Operator, Pipeline, Sink, Slice, whole};
+use super::route::Route;
 use super::shape::{Shape, whole_routes};
 
 /// A glimpse must read whatever is read whole, so there is none when that would hold up the job.
@@ -23,8 +24,8 @@ pub(super) struct Glimpse {
 
 impl Glimpse {
     pub(super) fn of(plan: &LogicalPlan) -> Result<Option<Glimpse>> {
-        let whole = whole_routes(plan, Shape::of(plan).as_ref().map(|shape| &shape.route))?;
-        if whole.iter().map(|route| route.rows_in(route.needed_blocks())).sum::<u64>() > MOST_WHOLE_ROWS {
+        let Some(shape) = Shape::of(plan) else { return Ok(None) };
+        if rows_read_whole(plan, &shape)? > MOST_WHOLE_ROWS {
             return Ok(None);
         }
         let Some(shape) = Shape::of(&whole::settle_subqueries(plan.clone())?) else { return Ok(None) };
@@ -39,6 +40,14 @@ impl Glimpse {
         let batches = self.shape.route.table.read(block, &self.shape.route.columns)?.batches;
         batches.into_iter().try_for_each(|batch| self.pipeline.run(batch.into(), sink))
     }
+}
+
+/// The rows that are read whole for subqueries' values, and on the way to the last aggregate that reducers run.
+fn rows_read_whole(plan: &LogicalPlan, shape: &Shape) -> Result<u64> {
+    let rows = |routes: Vec<Route>| routes.iter().map(|route| route.rows_in(route.needed_blocks())).sum::<u64>();
+    let later = shape.on_reducers.iter().filter(|_| shape.regrouping.is_none()).chain(&shape.on_coordinator);
+    let for_later = later.flat_map(Operator::other_inputs).flat_map(Route::all_in);
+    Ok(rows(whole_routes(plan, Some(&shape.route))?).saturating_sub(rows(for_later.collect())))
 }
 
 /// The blocks that a job must read. Any rows will do for `SELECT ... WHERE ... LIMIT 10`, so if the first few blocks

@@ -69,6 +69,11 @@ impl Shape {
         self.grouping.is_none() && !self.route.row_wise().iter().any(drops_rows)
     }
 
+    /// Whether only the first so many rows matter to the coordinator.
+    pub(super) fn is_limited(&self) -> Result<bool> {
+        self.on_coordinator.first().map_or(Ok(false), |first| Ok(Slice::of(&first.plan)?.end() < usize::MAX))
+    }
+
     /// The blocks that the job must read.
     pub(super) fn needed_blocks(&self) -> Result<Vec<BlockId>> {
         let mut needed = self.route.needed_blocks();

@@ -12,7 +12,6 @@ use super::operators::whole::{self, MOST_ROWS};
 use super::operators::{Rows, too_many_rows};
 use super::route::Route;
 use super::shape::{Shape, whole_routes};
-use super::shortlist::Shortlist;
 use super::{Request, Tables, glimpse};
 use crate::{Page, estimate};
 
@@ -48,10 +47,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     let Some(shape) = shape else { return Ok(plan) };
 
     let needed = glimpse::needed_blocks(&query.plan, &shape)?;
-    if shape.passes_every_row()
-        && !Shortlist::new(&shape)?.is_limited()
-        && shape.route.rows_in(needed.clone()) > MOST_ROWS
-    {
+    if shape.passes_every_row() && !shape.is_limited()? && shape.route.rows_in(needed.clone()) > MOST_ROWS {
         return Err(too_many_rows());
     }
     set_scan(&mut plan, request, &shape.route, needed);

@@ -41,6 +41,12 @@ impl Operator {
         self.plan.inputs()[self.side]
     }
 
+    pub(super) fn other_inputs(&self) -> Vec<&LogicalPlan> {
+        let mut inputs = self.plan.inputs();
+        inputs.remove(self.side);
+        inputs
+    }
+
     pub(super) fn is_aggregate(&self) -> bool {
         matches!(self.plan, LogicalPlan::Aggregate(_))
     }

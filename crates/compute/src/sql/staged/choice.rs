@@ -14,7 +14,6 @@ use crate::sql::operators::whole::MOST_ROWS;
 use crate::sql::operators::{Grouping, Operator, Pipeline, Sink};
 use crate::sql::route::Route;
 use crate::sql::shape::{Shape, whole_routes};
-use crate::sql::shortlist::Shortlist;
 
 const SMALL_ROWS: u64 = 4_000_000;
 
@@ -86,7 +85,7 @@ pub(super) fn may_burden_coordinator(shape: &Shape, options: &Options) -> Result
         _ => false,
     };
     let does_more_than_merge = options.output.is_some() || shape.on_coordinator.iter().any(can_be_spread);
-    Ok(does_more_than_merge && !Shortlist::new(shape)?.is_limited())
+    Ok(does_more_than_merge && !shape.is_limited()?)
 }
 
 fn groups_reaching_coordinator(glimpse: &Glimpse) -> Result<u64> {

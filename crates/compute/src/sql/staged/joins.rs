@@ -14,7 +14,7 @@ use datafusion::logical_expr::{
 
 use super::layout::{NullKeys, Source};
 use super::planner::{Flow, Planner, Stream, with_inputs};
-use crate::sql::error::{Error, Result};
+use crate::sql::error::Result;
 use crate::sql::operators::Operator;
 
 impl Planner {
@@ -79,10 +79,10 @@ impl Planner {
                 join.filter = conjunction(maybe_equal.chain(join.filter.take()));
                 self.join(join, [left, right])
             }
-            _ => Err(Error::refusal(
-                "On a large table, this use of IN or NOT IN with several columns or a correlation is not supported; \
-                 write it with EXISTS or NOT EXISTS",
-            )),
+            _ => {
+                let sides = vec![self.gather(left)?, self.gather(right)?];
+                Ok(Flow::Small(with_inputs(LogicalPlan::Join(Join { null_aware: true, ..join }), sides)?))
+            }
         }
     }
 

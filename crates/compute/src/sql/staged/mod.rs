@@ -24,6 +24,7 @@ mod outlet;
 mod placement;
 mod planner;
 mod program;
+mod pushdown;
 mod sources;
 mod stage;
 mod top;

@@ -11,8 +11,8 @@ use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Projection, Sor
 use firstlight_model::{Input, StageId};
 
 use super::choice::Smallness;
-use super::inlet;
 use super::layout::{Branch, NullKeys, Outlet, Ranking, Source, Step};
+use super::{inlet, pushdown};
 use crate::sql::error::Result;
 use crate::sql::operators::{Operator, Slice};
 use crate::sql::route::Route;
@@ -85,6 +85,11 @@ impl Planner {
             }
             let source = Source::Scan { scan: plan.clone(), sampled: sampled.is_some() };
             return Ok(Flow::Large(Stream::new(source, plan.schema(), route.rows_in(0..route.table.block_count()))));
+        }
+        if let Some([0, further @ ..]) = sampled
+            && let Some(moved) = pushdown::off_the_route(plan, further)
+        {
+            return self.flow(&moved, Some(further));
         }
         let inputs = plan.inputs().into_iter().enumerate();
         let inputs = inputs.map(|(side, input)| self.flow(input, sampled.and_then(|way| way.strip_prefix(&[side]))));

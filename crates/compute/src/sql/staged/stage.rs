@@ -168,7 +168,7 @@ impl Pager {
             Some((_, most)) if self.rows / 2 > most => self.keep_best(),
             Some(_) if self.bytes > most_bytes_of_one(run.task.partitions) => Err(Error::refusal(format!(
                 "A part of this query must be held whole, and takes over {} GiB. Give its window a PARTITION BY, its \
-                 join an equality, or its subquery's ORDER BY a LIMIT; or filter or aggregate first",
+                 join an equality, or its subquery's ORDER BY a LIMIT; write a correlated IN as EXISTS; or filter first",
                 MOST_BYTES >> 30
             ))),
             None if self.rows >= ROWS_IN_A_PAGE || self.bytes >= BYTES_IN_A_PAGE => self.flush(run),

@@ -45,11 +45,9 @@ fn can_be_estimated(shape: &Shape, options: &Options) -> Result<bool> {
     if !shape.is_estimated() || may_burden_coordinator(shape, options)? {
         return Ok(false);
     }
-    for operator in shape.on_reducers.iter().chain(&shape.on_coordinator) {
-        for (_, other) in operator.plan.inputs().into_iter().enumerate().filter(|(side, _)| *side != operator.side) {
-            if !whole_routes(other, None)?.iter().all(|route| Smallness::of(options).holds_in_stages(route)) {
-                return Ok(false);
-            }
+    for other in shape.on_reducers.iter().chain(&shape.on_coordinator).flat_map(Operator::other_inputs) {
+        if !whole_routes(other, None)?.iter().all(|route| Smallness::of(options).holds_in_stages(route)) {
+            return Ok(false);
         }
     }
     Ok(true)

@@ -85,7 +85,7 @@ fn what_cannot_be_repeated_or_is_not_a_query_is_refused() {
         ("SELECT * FROM 'secrets.csv'", "not files"),
         ("SELECT * FROM read_csv('secrets.csv')", "not files"),
         ("SELECT 1; SELECT 2", "one statement"),
-        ("SELECT (SELECT depot FROM depots)", "5 rows"),
+        ("SELECT (SELECT depot FROM depots)", "more than one row"),
     ] {
         assert!(warehouse.error(sql).contains(why), "{sql}: {}", warehouse.error(sql));
     }
