@@ -14,7 +14,7 @@ use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use firstlight_model::BlockId;
 use firstlight_storage::tables::{ColumnStatistics, Table};
 
-use super::language::Source;
+use super::language::{Source, unguarded};
 use super::lineage::{Lineage, Origin};
 use super::operators::{Expression, Operator};
 
@@ -103,7 +103,7 @@ impl Route {
 
     fn may_meet(&self, condition: &Expr) -> datafusion::common::Result<Vec<bool>> {
         let builder = PruningPredicateBuilder::new().with_file_schema(self.schema.inner().clone());
-        builder.try_build(Expression::physical(condition, &self.schema)?)?.prune(self)
+        builder.try_build(Expression::physical(&unguarded(condition.clone())?, &self.schema)?)?.prune(self)
     }
 
     pub(super) fn weight_of(&self, blocks: impl IntoIterator<Item = BlockId>) -> u64 {

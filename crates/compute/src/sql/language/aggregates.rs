@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue, internal_err, plan_err};
 use datafusion::functions_aggregate::{approx_distinct, average, median, percentile_cont, sum};
 use datafusion::logical_expr::expr::AggregateFunction;
@@ -89,14 +88,14 @@ pub(in crate::sql) fn window_counterpart(name: &str, argument: DataType) -> Opti
     })
 }
 
-/// DataFusion leaves casts out of names, and so would take `sum(x)` and `sum(x::DOUBLE)` for one column.
+/// DataFusion leaves casts and brackets out of names, and so would take `sum(x)` and `sum(x::DOUBLE)` for one column.
 #[derive(Debug)]
 pub(super) struct NameCasts;
 
 impl ExprPlanner for NameCasts {
     fn plan_aggregate(&self, mut call: RawAggregateExpr) -> Result<PlannerResult<RawAggregateExpr>> {
         for argument in call.args.iter_mut().filter(|argument| argument.any_column_refs()) {
-            if argument.exists(|part| Ok(matches!(part, Expr::Cast(_) | Expr::TryCast(_))))? {
+            if argument.schema_name().to_string() != argument.to_string() {
                 *argument = argument.clone().alias(argument.to_string());
             }
         }

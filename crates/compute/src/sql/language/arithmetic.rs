@@ -8,24 +8,27 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrowNativeTypeOp, AsArray};
 use arrow::datatypes::{
-    DataType, DurationMicrosecondType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
-    TimeUnit,
+    DataType, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    IntervalUnit, TimeUnit,
 };
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::expr::InSubquery;
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
-use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, TryCast,
+    Between, BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, TryCast, Union,
     Volatility, cast, create_udf,
 };
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
+use super::functions::conform;
+use super::rewrite_expressions;
 use crate::sql::operators::{Expression, Rows};
+
+pub(super) const HUGEINT: DataType = DataType::Decimal128(38, 0);
 
 /// Plans `/`, which always gives a float, and `//`, which keeps integers whole.
 #[derive(Debug)]
@@ -41,6 +44,10 @@ impl ExprPlanner for Division {
             BinaryOperator::DuckIntegerDivide if both(DataType::is_integer) => {
                 PlannerResult::Planned(expr.left / expr.right)
             }
+            BinaryOperator::DuckIntegerDivide if both(|found| found.is_integer() || *found == HUGEINT) => {
+                let whole = expr.left.clone() - expr.left % expr.right.clone();
+                PlannerResult::Planned(cast(whole / expr.right, HUGEINT))
+            }
             BinaryOperator::Divide | BinaryOperator::DuckIntegerDivide if floats => {
                 PlannerResult::Planned(cast(expr.left, DataType::Float64) / cast(expr.right, DataType::Float64))
             }
@@ -55,17 +62,50 @@ impl ExprPlanner for Division {
 /// Adds the casts that DuckDB would, before DataFusion adds its own.
 pub(super) fn mix_as_duckdb_does(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mixed = plan.transform_up_with_subqueries(|node| {
-        let schema = merge_schema(&node.inputs());
-        let names = NamePreserver::new(&node);
-        let node = node.map_expressions(|expr| {
-            let name = names.save(&expr);
-            Ok(expr
-                .transform_up(|expr| mix(expr, &schema).map(Transformed::yes))?
-                .update_data(|expr| name.restore(expr)))
-        })?;
-        node.data.recompute_schema().map(Transformed::yes)
+        let node = rewrite_expressions(node, |expr, schema| conform(mix(expr, schema)?, schema))?;
+        let node = match node {
+            LogicalPlan::Union(union) => mix_union(union)?,
+            LogicalPlan::Join(mut join) => {
+                for (left, right) in &mut join.on {
+                    let types = [left.get_type(join.left.schema())?, right.get_type(join.right.schema())?];
+                    [left, right].into_iter().zip(&types).for_each(|(key, own)| meet_floats(key, own, &types));
+                }
+                LogicalPlan::Join(join).recompute_schema()?
+            }
+            other => other.recompute_schema()?,
+        };
+        Ok(Transformed::yes(node))
     });
     Ok(mixed?.data)
+}
+
+/// Makes a decimal the widest kind of float among its peers, if there is one.
+fn meet_floats(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
+    let float = [DataType::Float64, DataType::Float32].into_iter().find(|float| peers.contains(float));
+    if let Some(float) = float.filter(|_| own.is_decimal()) {
+        *expr = cast(std::mem::take(expr), float);
+    }
+}
+
+/// Settles a union's types now, because until then it claims to have those of its first branch.
+fn mix_union(mut union: Union) -> Result<LogicalPlan> {
+    let schemas: Vec<_> = union.inputs.iter().map(|input| input.schema().clone()).collect();
+    for input in &mut union.inputs {
+        let columns = input.schema().iter().enumerate().map(|(place, (table, field))| {
+            let mut column = Expr::Column((table, field).into());
+            let peers = Vec::from_iter(schemas.iter().map(|schema| schema.field(place).data_type().clone()));
+            meet_floats(&mut column, field.data_type(), &peers);
+            if matches!(column, Expr::Cast(_)) { column.alias_qualified(table.cloned(), field.name()) } else { column }
+        });
+        *input = Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), input.clone())?));
+    }
+    let types = union.inputs[0].schema().fields().iter().map(|field| field.data_type().clone());
+    let fields =
+        union.schema.iter().zip(types).map(|((table, field), data_type)| {
+            (table.cloned(), Arc::new(Field::clone(field).with_data_type(data_type)))
+        });
+    union.schema = Arc::new(DFSchema::new_with_metadata(fields.collect(), union.schema.metadata().clone())?);
+    TypeCoercionRewriter::coerce_union(union)
 }
 
 fn mix(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -77,9 +117,15 @@ fn mix(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     };
     let unify = |peers: Vec<&mut Expr>| {
         if peers.iter().any(|peer| is(peer, DataType::is_floating)) {
-            peers.into_iter().filter(|peer| is(peer, DataType::is_decimal)).for_each(to_float);
+            let types = Vec::from_iter(peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)));
+            peers.into_iter().zip(&types).for_each(|(peer, own)| meet_floats(peer, own, &types));
         } else if peers.iter().any(|peer| is(peer, is_duration)) && peers.iter().any(|peer| is(peer, is_interval)) {
             peers.into_iter().for_each(to_duration);
+        } else if let Some(time) = peers.iter().filter_map(|peer| peer.get_type(schema).ok()).find(is_timestamp) {
+            // DataFusion would make them meet in nanoseconds, which end in the year 2262.
+            for date in peers.into_iter().filter(|peer| is(peer, |found| found == &DataType::Date32)) {
+                *date = cast(std::mem::take(date), time.clone());
+            }
         }
     };
     match &mut expr {
@@ -138,6 +184,10 @@ fn mix(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
 
 fn is_interval(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Interval(_))
+}
+
+fn is_timestamp(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(..))
 }
 
 fn is_duration(data_type: &DataType) -> bool {

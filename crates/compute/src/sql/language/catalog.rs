@@ -192,7 +192,7 @@ impl TypePlanner for DuckDbTypes {
             ast::DataType::Decimal(ast::ExactNumberInfo::None) | ast::DataType::Numeric(ast::ExactNumberInfo::None) => {
                 DataType::Decimal128(18, 3)
             }
-            ast::DataType::HugeInt => DataType::Decimal128(38, 0),
+            ast::DataType::HugeInt => arithmetic::HUGEINT,
             _ => return Ok(None),
         };
         Ok(Some(Arc::new(Field::new("", data_type, true))))

@@ -24,15 +24,22 @@ fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
         ("dayname", [_]) => "to_char($1, '%A')",
         ("monthname", [_]) => "to_char($1, '%B')",
         ("date", [_]) => "CAST($1 AS DATE)",
-        ("strftime", [_, _]) => "to_char($1, $2)",
-        // DuckDB's buckets start on a Monday.
+        ("strftime", [_, _]) => "to_char($1, replace($2, '%f', '%6f'))",
+        // DuckDB's buckets start on the first of a month, or else on a Monday.
+        ("time_bucket", [width, _]) if is_in_months(width) => "date_bin($1, $2, TIMESTAMP '2000-01-01')",
         ("time_bucket", [_, _]) => "date_bin($1, $2, TIMESTAMP '2000-01-03')",
         ("date_diff" | "datediff", [Expr::Value(unit), _, _]) => return date_diff(&unit.value.clone().into_string()?),
+        ("sign", [_]) => "CASE WHEN isnan($1) OR $1 = 0 THEN 0 WHEN $1 > 0 THEN 1 WHEN $1 < 0 THEN -1 END",
         ("regexp_matches", [_, _]) => "regexp_like($1, $2)",
         ("isfinite", [_]) => "NOT isnan($1) AND abs($1) <> CAST('inf' AS DOUBLE)",
         _ => return None,
     };
     Some(text.to_owned())
+}
+
+fn is_in_months(interval: &Expr) -> bool {
+    let text = interval.to_string().to_lowercase();
+    ["mon", "year", "decade", "centur"].iter().any(|unit| text.contains(unit))
 }
 
 /// How many boundaries of `unit` lie between two times.

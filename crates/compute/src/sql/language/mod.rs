@@ -7,8 +7,12 @@ mod aggregates;
 mod aliases;
 mod arithmetic;
 mod catalog;
+mod floats;
+mod functions;
 mod macros;
+mod rewrite;
 mod syntax;
+mod using;
 
 use std::sync::LazyLock;
 
@@ -24,6 +28,8 @@ use firstlight_storage::tables::sql_type_name;
 pub(super) use self::aggregates::{function_of, window_counterpart};
 use self::catalog::Catalog;
 pub(super) use self::catalog::{CONFIG, Source};
+pub(super) use self::floats::{comparable, unguarded};
+pub(super) use self::rewrite::rewrite_expressions;
 pub(super) use self::syntax::Syntax;
 use super::error::Result;
 use super::{Tables, distinct};
@@ -65,7 +71,7 @@ impl Query {
         // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
         let context = OptimizerContext::new_with_config_options(CONFIG.clone())
             .with_query_execution_start_time(now.trunc_subsecs(6));
-        let plan = OPTIMIZER.optimize(plan, &context, |_, _| {})?;
+        let plan = floats::guard_all(OPTIMIZER.optimize(floats::guard_constants(plan)?, &context, |_, _| {})?)?;
         let plan = plan.transform_up(distinct::spread)?.data;
 
         let fields = plan.schema().fields();

@@ -9,15 +9,15 @@ use datafusion::logical_expr::Volatility;
 use datafusion::sql::parser;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
-    self, Distinct, Expr, Function, Ident, JoinOperator, Select, SelectItem, SetExpr, Spanned, TableFactor, Value,
-    VisitMut, VisitorMut, WildcardAdditionalOptions,
+    self, Distinct, Expr, Function, Ident, JoinOperator, Select, SelectItem, SetExpr, SetOperator, SetQuantifier,
+    Spanned, TableFactor, Value, VisitMut, VisitorMut, WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Span;
 
 use super::catalog::FUNCTIONS;
-use super::{aggregates, distinct_names, macros};
+use super::{aggregates, distinct_names, macros, using};
 use crate::sql::error::{Error, Result};
 
 /// One query, parsed.
@@ -74,6 +74,11 @@ impl VisitorMut for Review {
         ControlFlow::Continue(())
     }
 
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        let reviewed = check_set_operations(&query.body).and_then(|()| using::spell_out(query));
+        reviewed.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         if let Some(into) = &select.into {
             return ControlFlow::Break(Error::refusal_at(into.span(), ONLY_QUERIES));
@@ -118,7 +123,7 @@ impl VisitorMut for Review {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         let rewritten = match expr {
-            Expr::Function(function) => check_repeatable(function).and_then(|()| macros::expand(function)),
+            Expr::Function(function) => check_call(function).and_then(|()| macros::expand(function)),
             Expr::Value(literal) => match &literal.value {
                 Value::Number(digits, _) if digits.contains(['e', 'E']) => {
                     macros::parse(&format!("CAST('{digits}' AS DOUBLE)")).map(Some)
@@ -141,17 +146,29 @@ impl VisitorMut for Review {
     }
 }
 
-fn check_repeatable(function: &Function) -> Result<()> {
+fn check_call(function: &Function) -> Result<()> {
     let name = function.name.to_string();
     let why = if FUNCTIONS.scalar.get(&name).is_some_and(|known| known.signature().volatility == Volatility::Volatile) {
         Some(format!(
             "{name}() gives another value each time, so a piece of work that is retried would change the answer"
         ))
+    } else if function.null_treatment.is_some() && function.over.is_none() {
+        Some("IGNORE NULLS goes just before OVER, as in last_value(x) IGNORE NULLS OVER (...)".to_owned())
     } else {
         let aggregate = FUNCTIONS.aggregate.get(&name).filter(|_| function.over.is_none());
         aggregate.and_then(|known| aggregates::why_refused(known.name()))
     };
     why.map_or(Ok(()), |why| Err(Error::refusal_at(function.name.span(), why)))
+}
+
+/// DataFusion would keep or drop all the copies of a row alike, instead of counting them.
+fn check_set_operations(body: &SetExpr) -> Result<()> {
+    let SetExpr::SetOperation { op, set_quantifier, left, right } = body else { return Ok(()) };
+    if *op != SetOperator::Union && *set_quantifier == SetQuantifier::All {
+        let why = format!("{op} ALL is not supported; leave out ALL, or number the copies of a row with row_number()");
+        return Err(Error::refusal_at(right.span(), why));
+    }
+    check_set_operations(left).and(check_set_operations(right))
 }
 
 /// Gives each computed column the name that DuckDB would, and makes repeated names distinct, as DataFusion requires.

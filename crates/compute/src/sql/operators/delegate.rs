@@ -24,8 +24,10 @@ use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
 
 use super::Rows;
+use super::checked::checked;
+use super::sliding::without_subtraction;
 use crate::sql::error::{Error, Result};
-use crate::sql::language::{CONFIG, window_counterpart};
+use crate::sql::language::{CONFIG, rewrite_expressions, window_counterpart};
 
 /// Starts the names of carried columns. A query's own names are in lower case, so they cannot clash.
 const CARRIED: &str = "CARRIED";
@@ -49,6 +51,7 @@ pub(super) fn run(plan: &LogicalPlan, mut inputs: Vec<Rows>) -> Result<Rows> {
         (LogicalPlan::Unnest(_), _) => plan.with_new_exprs(Vec::new(), leaves)?,
         _ => plan.with_new_exprs(plan.expressions(), leaves)?,
     };
+    let node = rewrite_expressions(node, checked)?;
     let output =
         tokio::runtime::Builder::new_current_thread().build().map_err(DataFusionError::from)?.block_on(async {
             let physical = DefaultPhysicalPlanner::default().create_physical_plan(&node, &*SESSION).await?;
@@ -103,7 +106,7 @@ fn leaf(schema: &DFSchema, rows: Rows) -> Result<LogicalPlan> {
     Ok(LogicalPlan::TableScan(scan))
 }
 
-/// Swaps an aggregate that only the engine can compute for DataFusion's own.
+/// Swaps an aggregate that only the engine can compute for DataFusion's own, and makes it safe for a moving frame.
 fn with_counterpart(function: &Expr, input: &DFSchema) -> FusionResult<Expr> {
     let Expr::WindowFunction(mut call) = function.clone().unalias_nested().data else { return Ok(function.clone()) };
     if let (WindowFunctionDefinition::AggregateUDF(ours), Some(argument)) = (&call.fun, call.params.args.first_mut())
@@ -111,6 +114,11 @@ fn with_counterpart(function: &Expr, input: &DFSchema) -> FusionResult<Expr> {
     {
         *argument = cast(argument.clone(), wanted);
         call.fun = WindowFunctionDefinition::AggregateUDF(theirs);
+    }
+    if let (WindowFunctionDefinition::AggregateUDF(aggregate), Some(argument), false) =
+        (&mut call.fun, call.params.args.first(), call.params.distinct)
+    {
+        *aggregate = without_subtraction(aggregate.clone(), &argument.get_type(input)?);
     }
     Ok(Expr::WindowFunction(call).alias(function.schema_name().to_string()))
 }

@@ -3,6 +3,7 @@
 //! Invariant: an operator's output, order included, is a function of its input. Nothing here depends on memory, on
 //! threads or on a random seed, which is why the engine does not hand whole plans to DataFusion's executor.
 
+mod checked;
 mod delegate;
 mod expression;
 mod grouping;
@@ -12,6 +13,7 @@ mod join_index;
 mod order;
 mod pipeline;
 mod rows;
+mod sliding;
 pub(super) mod whole;
 
 use datafusion::logical_expr::LogicalPlan;

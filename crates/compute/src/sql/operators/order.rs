@@ -2,16 +2,14 @@
 //!
 //! Invariant: sorting is stable, so ties never leave the order to chance.
 
-use std::sync::Arc;
-
-use arrow::array::{ArrayRef, AsArray, UInt32Array};
+use arrow::array::UInt32Array;
 use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions};
-use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr};
 
 use super::{Expression, Rows};
 use crate::sql::error::{Error, Result};
+use crate::sql::language::comparable;
 
 pub(in crate::sql) struct Order(Vec<(Expression, SortOptions)>);
 
@@ -31,11 +29,14 @@ impl Order {
 
     /// The first `most` of `rows`, in order.
     pub(in crate::sql) fn first(&self, rows: &Rows, most: usize) -> Result<Rows> {
-        let keys = self
-            .0
-            .iter()
-            .map(|(key, options)| Ok(SortColumn { values: comparable(key.evaluate(rows)?), options: Some(*options) }));
-        let comparator = LexicographicalComparator::try_new(&keys.collect::<Result<Vec<_>>>()?)?;
+        let (mut keys, mut bits) = (Vec::new(), Vec::new());
+        for (key, options) in &self.0 {
+            let values = key.evaluate(rows)?;
+            // The two zeros are equal, but are shown differently, so as a last resort their signs decide.
+            bits.extend(values.data_type().is_floating().then(|| SortColumn { values: values.clone(), options: None }));
+            keys.push(SortColumn { values: comparable(values), options: Some(*options) });
+        }
+        let comparator = LexicographicalComparator::try_new(&[keys, bits].concat())?;
         let compare = |a: &u32, b: &u32| comparator.compare(*a as usize, *b as usize).then(a.cmp(b));
 
         let mut indices: Vec<u32> = (0..rows.count as u32).collect();
@@ -46,15 +47,6 @@ impl Order {
         indices.sort_unstable_by(compare);
         Ok(rows.take(&UInt32Array::from(indices))?)
     }
-}
-
-/// Arrow orders floats by their bits, and the NaN that a processor makes of `0 / 0` may have its sign bit set.
-fn comparable(values: ArrayRef) -> ArrayRef {
-    if values.data_type() != &DataType::Float64 {
-        return values;
-    }
-    let positive_nan = |value: f64| if value.is_nan() { f64::NAN } else { value };
-    Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(positive_nan))
 }
 
 /// The rows that a `LIMIT`, or a sort that was given one, lets through.

@@ -123,6 +123,10 @@ pub(in crate::sql) fn settle_subqueries(plan: LogicalPlan) -> Result<LogicalPlan
         Expr::ScalarSubquery(inner) if inner.outer_ref_columns.is_empty() => value_of(&inner.subquery)
             .map(|value| Transformed::yes(Expr::Literal(value, None)))
             .map_err(DataFusionError::from),
+        Expr::ScalarSubquery(_) => {
+            let why = "A subquery that is used as a value can be correlated only by `=` on its own columns; use a join";
+            Err(Error::refusal(why).into())
+        }
         other => Ok(Transformed::no(other)),
     };
     let settled = plan.transform_up_with_subqueries(|node| {
