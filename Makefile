@@ -11,7 +11,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
-.PHONY: help build demo test lint format test-rust break-rules test-binary chaos bench rush bench-limits bench-faults
+.PHONY: help build demo test lint format test-rust break-rules test-binary chaos fuzz bench rush bench-limits bench-faults
 .PHONY: tpch rust-tools python-tools test-tools
 
 help: ## List these targets
@@ -47,6 +47,9 @@ test-binary: build python-tools test-tools ## Test the binary from outside, agai
 
 chaos: build python-tools test-tools ## Strike real clusters with 500 faults under load, and check every promise (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m chaos --faults 500 --clusters $(CLUSTERS) $(ARGS)
+
+fuzz: build python-tools ## Hold more random queries against DuckDB (ARGS="--first 500 --seeds 100", or --help)
+	PYTHONPATH=tests $(PYTHON) -m fuzz $(ARGS)
 
 bench: build python-tools ## Time the reference queries beside DuckDB (ROWS=N, or DATA_DIR=DIR to reuse data; ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.reference $(DATA_OPTIONS) $(ARGS)

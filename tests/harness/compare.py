@@ -19,6 +19,8 @@ class Result:
 
     types: dict[str, str]
     rows: list[Row]
+    slack: float = 0
+    """Floats that are this close are equal, however small they are."""
 
     def identify(self, row: Row, names: Iterable[str]) -> tuple:
         """Some of a row's values, equal for an event's row and the oracle's just when they mean the same."""
@@ -41,7 +43,7 @@ class Result:
             if row.keys() != self.types.keys():
                 return f"a row has the columns {list(row)}, where {list(self.types)} were expected"
             candidates = unmatched[identity(position, row)]
-            close = (index for index, it in enumerate(candidates) if all(_close(row[f], it[f]) for f in floats))
+            close = (n for n, it in enumerate(candidates) if all(_close(row[f], it[f], self.slack) for f in floats))
             if (match := next(close, None)) is None:
                 return f"the row {row} was not expected; compare {(candidates or self.rows[position:])[0]}"
             del candidates[match]
@@ -67,11 +69,11 @@ def _meaning(value, sql_type: str) -> Hashable:
     return (type(value), value) if isinstance(value, bool) else value
 
 
-def _close(got, expected: float | None) -> bool:
+def _close(got, expected: float | None, slack: float) -> bool:
     if got is None or expected is None:
         return got is expected
     if math.isnan(expected):
         return math.isnan(float(got))
     # The oracle averages decimals as floats. Firstlight gives a decimal, rounded to its last place.
     places = len(got.partition(".")[2]) if isinstance(got, str) else 0
-    return math.isclose(float(got), expected, rel_tol=FLOAT_TOLERANCE, abs_tol=10**-places if places >= 4 else 0)
+    return math.isclose(float(got), expected, rel_tol=FLOAT_TOLERANCE, abs_tol=10**-places if places >= 4 else slack)
