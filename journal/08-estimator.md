@@ -48,9 +48,8 @@ Real queries on the 600 million rows, through `Program`, scored by the workload'
 `late_by_depot` at 100 blocks took a median of 2.6 ms, on a machine that was shared and overloaded.
 
 `estimate/tests/gate.rs` holds 47 awkward cases to the gate. Over its 200 seeds, the worst first intervals
-held 95.7% of the time and the worst first usable ones 95.2%; the most that were wild was 0.8%. **One case fails**, and
-the test leaves it out: an answer stopped by `--until-error` on a Pareto 1.2 tail with no bounds in the index had 2 wild
-intervals in 42. Pareto 1.5 with no bounds is near the edge: it passes over the 200 seeds, but not over their first 40.
+held 95.7% of the time and the worst first usable ones 95.2%; the most that were wild was 0.8%. Two cases failed at first, both
+stopped by `--until-error` on a Pareto tail with no bounds in the index. `20-random-queries.md` has the fix.
 
 ## What failed, and wrong guesses
 

@@ -65,6 +65,11 @@ impl<'a> Gauge<'a> {
         matches!(self.formula, Formula::Count { .. } | Formula::Sum { .. })
     }
 
+    /// Whether nothing but the sample says how large its argument can be.
+    pub(super) fn is_blind(&self) -> bool {
+        self.peaks.is_none() && !self.is_indicator
+    }
+
     /// The rows of a group that have gone into it so far.
     pub(super) fn rows(&self, row: usize) -> f64 {
         self.groups.totals[self.count][row]

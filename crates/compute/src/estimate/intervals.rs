@@ -59,6 +59,8 @@ pub(super) struct Cell {
     pub(super) value: f64,
     pub(super) low: f64,
     pub(super) high: f64,
+    /// Whether a job may stop on the strength of it.
+    pub(super) may_stop: bool,
 }
 
 /// The estimated result of an aggregation, for the rows that are shown.
@@ -164,7 +166,8 @@ impl Shown<'_> {
         };
         // "Between none and a hundred" is of use only as a share of something.
         let allow_rare = gauges.len() > 1 || !gauges[0].is_total();
-        let margins = margin::margins(groups, &gauges, &margin::axes(groups, &gauges, allow_rare), luck);
+        let axes = margin::axes(groups, &gauges, allow_rare);
+        let margins = margin::margins(groups, &gauges, &axes, luck);
         let values = floats(&column)?;
         let mut cells = self.stretch(output, &gauges, &margins, &values, 1.0);
 
@@ -174,7 +177,9 @@ impl Shown<'_> {
             let further = self.stretch(output, &gauges, &margins, &values, 2.0);
             cells.iter_mut().zip(further).filter(|(cell, _)| is_flat(cell)).for_each(|(cell, wider)| *cell = wider);
         }
+        let may_stop = !margin::has_unbounded_tail(&gauges, &axes);
         for cell in cells.iter_mut().flatten() {
+            cell.may_stop = may_stop;
             if column.data_type().is_integer() {
                 (cell.low, cell.high) = (cell.low.floor(), cell.high.ceil());
             }
@@ -243,7 +248,7 @@ impl Effects {
     }
 
     fn around(self, value: f64) -> Result<Cell, Reason> {
-        let cell = Cell { value, low: value - self.below.sqrt(), high: value + self.above.sqrt() };
+        let cell = Cell { value, low: value - self.below.sqrt(), high: value + self.above.sqrt(), may_stop: true };
         let is_steady = self.turning <= (self.below + self.above) / 16.0;
         if is_steady && (cell.high - cell.low).is_finite() { Ok(cell) } else { Err(Reason::Erratic) }
     }

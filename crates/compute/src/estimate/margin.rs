@@ -27,6 +27,8 @@ const TYPICAL_SKEW_WIDENING: f64 = 12.0;
 const BLIND_SKEW_WIDENING: (f64, f64) = (8.0, 36.0);
 /// There, no widening is enough if many groups typically have more skew than this.
 const MAX_BLIND_SKEW: f64 = 0.45;
+/// There, a job does not stop early while its blocks typically show more skew than this.
+const MAX_BLIND_SKEW_TO_STOP: f64 = 0.2;
 
 /// How far each call's estimate may be from the truth, in one respect, on either side.
 #[derive(Clone, Debug)]
@@ -99,7 +101,8 @@ pub(super) fn margins(
     axes: &[Result<Vec<Axis>, Reason>],
     extra: f64,
 ) -> Vec<Result<Vec<Margin>, Reason>> {
-    let typical: Vec<f64> = gauges.iter().enumerate().map(|(place, gauge)| typical_skew(gauge, place, axes)).collect();
+    let typical_skew = |(place, gauge): (usize, _)| typical(gauge, axes, |axes| axes[place].spread.skew);
+    let typical: Vec<f64> = gauges.iter().enumerate().map(typical_skew).collect();
     let has_many_groups = axes.iter().flatten().count() >= 16;
     // A job that stops at its first narrow interval picks out the samples that underrate their variance.
     let caution: f64 = if groups.sample.until_error.is_some() { 2.0 } else { 1.0 };
@@ -112,7 +115,7 @@ pub(super) fn margins(
         let axes = axes.as_ref().map_err(|reason| *reason)?;
         let mut margins = Vec::with_capacity(2 * gauges.len() + 1);
         for (place, (gauge, axis)) in gauges.iter().zip(axes).enumerate() {
-            let is_blind = gauge.peaks.is_none() && !gauge.is_indicator;
+            let is_blind = gauge.is_blind();
             let spread = Spread { freedom: (axis.spread.freedom / caution).max(MIN_FREEDOM), ..axis.spread };
             let (down, up) = limits(spread, typical[place], if is_blind { caution.powi(2) } else { 0.0 }, extra);
             let (peaks_down, peaks_up) = gauge.unseen_peaks(row);
@@ -132,6 +135,14 @@ pub(super) fn margins(
         Ok(if gauges.len() == 1 { vec![Margin::joined(&margins)] } else { margins })
     };
     axes.iter().enumerate().map(of_row).collect()
+}
+
+/// Whether a few blocks decide some call, and the index cannot say what the unread ones hold. Its intervals may pass
+/// the gate on the whole, but the narrow ones, at which a job would stop, are those that have missed a huge value.
+pub(super) fn has_unbounded_tail(gauges: &[Gauge<'_>], axes: &[Result<Vec<Axis>, Reason>]) -> bool {
+    gauges.iter().enumerate().any(|(place, gauge)| {
+        gauge.is_blind() && typical(gauge, axes, |axes| axes[place].spread.skew_so_far).abs() > MAX_BLIND_SKEW_TO_STOP
+    })
 }
 
 impl Margin {
@@ -158,12 +169,12 @@ fn limits(spread: Spread, typical_skew: f64, blindness: f64, extra: f64) -> (f64
     if skew < 0.0 { (long * error, short * error) } else { (short * error, long * error) }
 }
 
-/// The mean skew of an axis. Larger groups count for more, up to a point, so that one outlier cannot widen them all.
-fn typical_skew(gauge: &Gauge<'_>, place: usize, rows: &[Result<Vec<Axis>, Reason>]) -> f64 {
+/// The mean of a skew over the groups. Larger groups count for more, up to a point, so that one outlier cannot widen them all.
+fn typical(gauge: &Gauge<'_>, rows: &[Result<Vec<Axis>, Reason>], skew_of: impl Fn(&[Axis]) -> f64) -> f64 {
     let known = || rows.iter().enumerate().filter_map(|(row, axes)| Some((gauge.rows(row), axes.as_ref().ok()?)));
     let most = known().map(|(rows, _)| rows).sum::<f64>() / 50.0;
     let weight: f64 = known().map(|(rows, _)| rows.min(most)).sum();
-    let skew: f64 = known().map(|(rows, axes)| rows.min(most) * axes[place].spread.skew).sum();
+    let skew: f64 = known().map(|(rows, axes)| rows.min(most) * skew_of(axes)).sum();
     if weight > 0.0 { skew / weight } else { 0.0 }
 }
 

@@ -102,7 +102,7 @@ impl Grade {
         }
         let is_within =
             |error: f64| cell.is_ok_and(|cell| (cell.high - cell.low) / 2.0 <= error * size(output.name, cell.value));
-        self.is_sufficient &= until_error.is_some_and(is_within);
+        self.is_sufficient &= until_error.is_some_and(is_within) && cell.is_ok_and(|cell| cell.may_stop);
         if output.is_decisive && self.cells < u8::MAX {
             self.cells += 1;
             self.narrow_cells += u8::from(is_within(USABLE_ERROR));

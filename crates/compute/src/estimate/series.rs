@@ -42,6 +42,8 @@ pub(super) struct Spread {
     pub(super) freedom: f64,
     /// The skewness of the error. Near one, a single block is behind it all.
     pub(super) skew: f64,
+    /// The same, of the blocks that were read. It fades as more are read, unless the tail has no variance.
+    pub(super) skew_so_far: f64,
 }
 
 impl Slots {
@@ -153,8 +155,8 @@ impl Series {
         // something that the series does not show, and the interval must be as wide as the disagreement.
         let unexplained = (self.surplus * self.surplus - 9.0 * of_observed * (1.0 - observed)).max(0.0);
         let variance = frame.uncertain() * (of_observed / observed + unexplained / (4.0 * observed * observed));
-        let skew = if squares > 0.0 { cubes / squares / squares.sqrt() * frame.unread().sqrt() } else { 0.0 };
-        Spread { variance, freedom, skew }
+        let skew_so_far = if squares > 0.0 { cubes / squares / squares.sqrt() } else { 0.0 };
+        Spread { variance, freedom, skew: skew_so_far * frame.unread().sqrt(), skew_so_far }
     }
 
     fn last(&self) -> f64 {

@@ -10,8 +10,9 @@ use super::query::{self, COUNT, Job, LATE_RATE, MEAN, Query, STDDEV, SUM, Table,
 use crate::Precision;
 use crate::estimate::{Intervals, Output, precision};
 
-/// With fewer, a case of three groups has so few intervals that two wild ones are over 1%.
 const SEEDS: u64 = 200;
+/// The gate is meant for a few dozen runs, so the first seeds must pass it by themselves too.
+const FEW_SEEDS: u64 = 40;
 const JOB: Job = Job { until_error: Some("10%"), ..query::JOB };
 const EVEN: [u64; 600] = [1500; 600];
 /// How many chunks are in each of a job's answers.
@@ -31,6 +32,10 @@ impl Misses {
             }
         }
         Misses(misses)
+    }
+
+    fn held_and_wild(&self) -> (f64, f64) {
+        (self.share(|miss| miss <= 1.0), self.share(|miss| miss > 3.0))
     }
 
     fn share(&self, test: fn(f64) -> bool) -> f64 {
@@ -59,7 +64,7 @@ fn is_usable(outputs: &[Output<'_>], exact: &Table, (shown, intervals): &(Table,
 /// Holds each job's first intervals, first usable answer and stopped answer to the gate, and then all its answers
 /// together. Returns the median chunks until an answer is usable.
 fn check(name: &str, queries: &[Query], job: Job, outputs: &[Output<'_>], top: Option<usize>) -> u32 {
-    let mut misses: [Misses; 4] = Default::default();
+    let (mut misses, mut misses_of_few): ([Misses; 4], [Misses; 4]) = Default::default();
     let (mut waits, mut settled_too_soon) = (Vec::new(), 0);
     for (query, nth) in queries.iter().zip(0..) {
         let exact = query.exact(outputs);
@@ -75,18 +80,28 @@ fn check(name: &str, queries: &[Query], job: Job, outputs: &[Output<'_>], top: O
             let mut stopping = CUTS.iter().map(|&chunks| query.estimate(stopping, chunks, outputs, top));
             let stopped = stopping.find(|answer| precision(answer) == Precision::Sufficient);
             let of = |answer| Misses::of(&exact, answer).0;
-            misses[0].0.extend(answers.iter().map(of).find(|misses| !misses.is_empty()).unwrap_or_default());
-            misses[1].0.extend(answers.get(usable).into_iter().flat_map(of));
-            misses[2].0.extend(stopped.iter().flat_map(of));
-            misses[3].0.extend(answers.iter().flat_map(of));
+            let found: [Vec<f64>; 4] = [
+                answers.iter().map(of).find(|misses| !misses.is_empty()).unwrap_or_default(),
+                answers.get(usable).into_iter().flat_map(of).collect(),
+                stopped.iter().flat_map(of).collect(),
+                answers.iter().flat_map(of).collect(),
+            ];
+            for (kind, found) in found.iter().enumerate() {
+                misses[kind].0.extend(found);
+                misses_of_few[kind].0.extend(found.iter().filter(|_| seed < FEW_SEEDS));
+            }
         }
     }
     waits.sort_unstable();
-    let shares = misses.each_ref().map(|it| (it.share(|miss| miss <= 1.0), it.share(|miss| miss > 3.0)));
+    let shares = misses.each_ref().map(Misses::held_and_wild);
     let shown = shares.map(|(held, wild)| format!("{:5.1} {:3.1}", 100.0 * held, 100.0 * wild)).join(" | ");
     println!("{name:28} usable at {:3} | {shown} | settled too soon {settled_too_soon}", waits[waits.len() / 2]);
     assert!(!misses[3].0.is_empty(), "{name} never had an interval");
-    assert!(!shares.iter().any(|&(held, wild)| held < 0.9 || wild > 0.01), "{name} fails the gate");
+    for (seeds, misses) in [(SEEDS, &misses), (FEW_SEEDS, &misses_of_few)] {
+        let shares = misses.each_ref().map(Misses::held_and_wild);
+        let fails = shares.iter().any(|&(held, wild)| held < 0.9 || wild > 0.01);
+        assert!(!fails, "{name} fails the gate on {seeds} seeds: {shares:?}");
+    }
     assert!(settled_too_soon <= SEEDS / 10, "{name} was settled before it was usable");
     waits[waits.len() / 2]
 }
@@ -171,37 +186,53 @@ fn rare_groups_and_rare_events_pass() {
     assert!(check("rare events", &query(rare_events), JOB, &[plain("late_rate", LATE_RATE)], None) <= 96);
 }
 
-/// `blind` is how a job is run on a table whose index has no bounds.
-fn check_tail(name: &str, draw: fn(&mut Dice) -> f64, blind: Job) {
+/// A blind job is one on a table whose index has no bounds.
+fn check_tail(name: &str, draw: fn(&mut Dice) -> f64) {
     for keys in [3, 40] {
         let row = |dice: &mut Dice, _| Some(Row { amount: draw(dice), ..dice.row(keys) });
         let queries: Vec<Query> = (0..8).map(|seed| Query::new(log(&[200; 500], seed, row), false)).collect();
         let outputs = [plain("sum", SUM), plain("mean", MEAN)];
         check(&format!("{name} x{keys}"), &queries, JOB, &outputs, None);
         check(&format!("{name} x{keys} sd"), &queries, JOB, &[plain("sd", STDDEV)], None);
-        check(&format!("{name} x{keys} blind"), &queries, Job { has_clues: false, ..blind }, &outputs, None);
+        check(&format!("{name} x{keys} blind"), &queries, Job { has_clues: false, ..JOB }, &outputs, None);
     }
 }
 
 #[test]
 fn a_tail_with_barely_a_mean_passes() {
-    // A known limit, stated in `docs/estimates.md`: with no bounds, a stop on this tail is too often wild.
-    check_tail("Pareto 1.2", |dice| dice.pareto(1.2), Job { until_error: None, ..JOB });
+    check_tail("Pareto 1.2", |dice| dice.pareto(1.2));
 }
 
 #[test]
 fn a_tail_with_no_variance_passes() {
-    check_tail("Pareto 1.5", |dice| dice.pareto(1.5), JOB);
+    check_tail("Pareto 1.5", |dice| dice.pareto(1.5));
 }
 
 #[test]
 fn a_heavy_lower_tail_passes() {
-    check_tail("Pareto 2.5", |dice| -dice.pareto(2.5), JOB);
+    check_tail("Pareto 2.5", |dice| -dice.pareto(2.5));
 }
 
 #[test]
 fn a_lognormal_tail_passes() {
-    check_tail("lognormal 3", |dice| (3.0 * dice.normal()).exp(), JOB);
+    check_tail("lognormal 3", |dice| (3.0 * dice.normal()).exp());
+}
+
+#[test]
+fn a_light_tail_stops_early_even_if_the_index_has_no_bounds() {
+    type Draw = fn(&mut Dice) -> f64;
+    // The limits are what each needs if its skew is not looked at.
+    let (exponential, lognormal): (Draw, Draw) = (|dice| dice.row(1).amount, |dice| dice.normal().exp());
+    for (draw, keys, most) in [(exponential, 3, 32), (exponential, 40, 64), (lognormal, 3, 32), (lognormal, 40, 128)] {
+        let [query] = query(|dice, _| Some(Row { amount: draw(dice), ..dice.row(keys) }));
+        let has_stopped = |&seed: &u64| {
+            let (_, intervals) =
+                query.estimate(Job { seed, has_clues: false, ..JOB }, most, &[plain("sum", SUM)], None);
+            precision(&intervals.grades, false) == Precision::Sufficient
+        };
+        let stopped = (0..FEW_SEEDS).filter(has_stopped).count() as u64;
+        assert!(2 * stopped >= FEW_SEEDS, "only {stopped} jobs on {keys} keys stop at {most} blocks");
+    }
 }
 
 #[test]
