@@ -6,8 +6,8 @@ answers were known. Hand-written tests only ask what their author thought of.
 ## How they are made
 
 `tests/fuzz` expands a grammar of a few hundred forms over tables of NULLs, NaNs of both signs, extreme numbers and time
-zones, in Parquet, CSV and JSON lines, and sends each query to a real cluster with random `maps`, `reducers`, `blocking`
-and `receipt`. DuckDB runs with its optimiser off. Queries are small, so the shortest failures needed no shrinking.
+zones, in Parquet, CSV and JSON lines, and sends each query to a real cluster with random `maps`, `reducers`, `blocking`,
+`small_rows` and `receipt`. DuckDB runs with its optimiser off. Queries are small, so the shortest failures needed no shrinking.
 An error from Firstlight alone counts as a refusal, and a fixed seed fails if over 8% of its queries go unconfirmed.
 
 | Run | Queries | Wrong | Refused |

@@ -1,8 +1,8 @@
 """Runs `sql/*.slt`, which are in the sqllogictest format, through a real cluster.
 
 `statement ok` is run by DuckDB, and each table that it makes is added to the cluster, in blocks of two rows.
-A `query` must give the rows below its `----`, in order, and so must DuckDB unless it is marked `skipif duckdb`.
-A `query error` must fail with a message that matches.
+A `query` must give the rows below its `----`, in order unless it is marked `rowsort`. So must DuckDB, unless it is
+marked `skipif duckdb`. A `query error` must fail with a message that matches.
 """
 
 import json
@@ -46,18 +46,19 @@ def spell(row: dict) -> str:
 
 
 @pytest.mark.parametrize("file", FILES, ids=lambda file: file.stem)
-def test_each_record_holds(file, cluster_on, tmp_path):
+@pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in stages"])
+def test_each_record_holds(file, small_rows, cluster_on, tmp_path):
     cluster, tables, problems = cluster_on("embedded"), {}, []
     for is_shared, command, sql, expected in records(file):
         if command == "statement ok":
             tables |= make_tables(cluster, sql, tmp_path)
             continue
-        ending = events_of(cluster, sql)[-1]
+        ending = events_of(cluster, sql, small_rows=small_rows)[-1]
         got = [ending["message"]] if ending["type"] == "error" else [spell(row) for row in ending["rows"]]
         if command.startswith("query error "):
             if ending["type"] != "error" or not re.search(command.removeprefix("query error "), got[0]):
                 problems.append(f"{sql}\ngave {got}, and not the {command}")
-        elif got != expected:
+        elif (sorted(got) if command.endswith("rowsort") else got) != expected:
             problems.append(f"{sql}\ngave {got}, and not {expected}")
         elif is_shared and (difference := ValueOracle(tables).run(sql).difference(ending["rows"])):
             problems.append(f"{sql}\nis unlike DuckDB: {difference}")

@@ -119,7 +119,7 @@ AGGREGATES = {
     "fraction": "0; 0.1; 0.25; 0.5; 0.9; 1",
     "descending": "; DESC",
     "exact": "<exact call> <filter>",
-    "aggregate": "6* <call> <filter>; <exact> + <exact>; <exact> / <exact>; coalesce(<exact>, 0)",
+    "aggregate": "6* <call> <filter>; <exact> + <exact>; <exact> / nullif(<exact>, 0); coalesce(<exact>, 0)",
     "having": "2* ; HAVING <exact> <compare> <number constant>",
     "number constant": "<int constant>; <decimal constant>",
     "partition": "; 2* PARTITION BY <key>; PARTITION BY <key>, <key>",

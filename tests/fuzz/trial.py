@@ -60,6 +60,8 @@ def run_seed(cluster: Cluster, folder: Path, seed: int, queries: int) -> Iterato
     for number in range(queries):
         dice = Random(f"query {seed} {number}")
         options = {"seed": number, "maps": dice.choice([1, 3, 16]), "reducers": dice.choice([1, 2, 7])}
+        # So that tables this small are joined, sorted and ranked in stages too.
+        options["small_rows"] = dice.choice([None, None, 1, 20, 200])
         if dice.random() < 0.2:
             sql, options = expand(dice, "grouped"), options | {"receipt": True, "every": "10ms"}
         else:
