@@ -4,7 +4,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::functions::expr_fn::{character_length, replace, round};
-use datafusion::logical_expr::{Expr, ExprSchemable, TryCast, lit, try_cast, when};
+use datafusion::logical_expr::{Expr, ExprSchemable, TryCast, cast, lit, try_cast, when};
 
 /// `expr`, with DuckDB's meaning. Its parts have been seen to already.
 pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -32,6 +32,13 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             let from_end = character_length(text) + start.clone() + lit(1);
             call.args[1] = when(start.clone().lt(lit(0)), from_end).otherwise(start)?;
             Expr::ScalarFunction(call)
+        }
+        // `AT TIME ZONE` gives an instant. Its hour and its day are then those of UTC, like any other's.
+        Expr::ScalarFunction(ref call)
+            if call.name() == "timezone"
+                && let DataType::Timestamp(unit, Some(_)) = type_of(&expr) =>
+        {
+            cast(expr, DataType::Timestamp(unit, Some("UTC".into())))
         }
         other => other,
     })
