@@ -135,6 +135,16 @@ pub struct Home {
     pub node: NodeId,
     /// How many homes the partition had before this one.
     pub moves: u32,
+    /// How many of those it left because they held the job up, though they were heard from.
+    pub slow_moves: u32,
+}
+
+impl Home {
+    /// How many reasons there are to be patient with it. A new home has a rebuild to do, and a partition that was slow
+    /// at its last one too is more likely large than unlucky.
+    pub(crate) fn excuses(&self) -> u32 {
+        self.moves + self.slow_moves
+    }
 }
 
 /// Names a shift. Ids are never reused within a job.

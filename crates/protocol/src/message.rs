@@ -63,6 +63,8 @@ pub struct Report {
     pub laps: Vec<Lap>,
     /// Homes that do not take its slices or give their stages' output, or do so far more slowly than the others.
     pub stuck_on: Vec<Home>,
+    /// Homes that lost the last slice that it sent them. Alone, that may be only a hiccup.
+    pub unreached: Vec<Home>,
     /// Roles that it has had to give up.
     pub setbacks: Vec<Setback>,
     /// How many chunks it has mapped in all.

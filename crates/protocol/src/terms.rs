@@ -21,9 +21,9 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(3);
 /// How long to wait for one of several like things, when half of them took only `usual`.
 ///
 /// Slowness is judged only against peers, so an overloaded cluster does not add to its load by moving things. And
-/// each move makes the next less likely, for a partition that is slow everywhere is simply large.
-pub(crate) fn patience(usual: Duration, moves: u32) -> Duration {
-    LEAST_PATIENCE.max(usual * 5) * 4u32.pow(moves.min(6))
+/// each excuse, such as having been as slow elsewhere, makes the wait four times as long.
+pub(crate) fn patience(usual: Duration, excuses: u32) -> Duration {
+    LEAST_PATIENCE.max(usual * 5) * 4u32.pow(excuses.min(6))
 }
 
 /// The part of a plan that the protocol acts on.

@@ -38,7 +38,7 @@ impl Coordinator {
 
     fn is_overdue(&self, lap: &Lap) -> bool {
         let is_past =
-            |usual| matches!(lap.progress, Progress::Stalled(time) if time > patience(usual, lap.run.home.moves));
+            |usual| matches!(lap.progress, Progress::Stalled(time) if time > patience(usual, lap.run.home.excuses()));
         is_past(Duration::ZERO) && self.usual_time(lap).is_some_and(is_past)
     }
 

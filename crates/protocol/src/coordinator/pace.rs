@@ -13,7 +13,7 @@ const RECENT_CHUNKS: f64 = 32.0;
 #[derive(Default)]
 pub(super) struct Pace {
     reported: Time,
-    /// When it last mapped or sent anything, or had nothing to do.
+    /// When it last mapped or sent anything, or was given more to do.
     progressed: Time,
     busy: Duration,
     chunks: f64,

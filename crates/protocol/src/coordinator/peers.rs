@@ -3,7 +3,7 @@
 //! All of this is suspicion, which decides only speed: a node wrongly given up on has its work done twice, and the
 //! labels see to it that the work counts once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use firstlight_model::NodeId;
@@ -14,6 +14,12 @@ use crate::{Report, Shift, ShiftReport, Time};
 
 /// How long a node that failed or lagged is given no work in this job. It doubles with each offence.
 const SHUNNING: Duration = Duration::from_secs(30);
+
+/// A heartbeat, and the tick by which it may be late.
+const OVERDUE: Duration = Duration::from_millis(500);
+
+/// The silence that is enough if a third node bears it out. By then, all that failed at the same moment are overdue.
+const WITNESSED_SILENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Peers {
     me: NodeId,
@@ -104,6 +110,11 @@ impl Peers {
         self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.pace.time_for(chunks))
     }
 
+    /// Whether `node` has lately taken many times the `usual` time for a chunk.
+    pub(super) fn is_sluggish(&self, node: NodeId, usual: Duration) -> bool {
+        self.peers.get(&node).and_then(|peer| peer.pace.per_chunk()).is_some_and(|pace| pace > usual * 5)
+    }
+
     /// The time for a chunk that half of the nodes achieve, once any has mapped one.
     pub(super) fn usual_pace(&self) -> Option<Duration> {
         let mut paces: Vec<Duration> = self.peers.values().filter_map(|peer| peer.pace.per_chunk()).collect();
@@ -137,7 +148,19 @@ impl Peers {
 
     /// Whether `node` has missed a heartbeat, and so may be about to fall silent.
     pub(super) fn is_overdue(&self, now: Time, node: NodeId) -> bool {
-        self.peers.get(&node).and_then(|peer| peer.heard).is_none_or(|heard| now - heard > 2 * HEARTBEAT)
+        self.peers.get(&node).and_then(|peer| peer.heard).is_none_or(|heard| now - heard > OVERDUE)
+    }
+
+    /// A quiet node that a third one cannot reach either is given up on sooner. The witness must itself be heard, or
+    /// this node could be the one that is cut off.
+    pub(super) fn give_up_on_the_unreached(&mut self, now: Time) {
+        let witnesses = self.reports().filter(|&(node, _)| node != self.me && !self.is_overdue(now, node));
+        let unreached = witnesses.flat_map(|(_, report)| &report.unreached).map(|home| home.node);
+        for node in unreached.collect::<BTreeSet<_>>() {
+            self.peers
+                .entry(node)
+                .and_modify(|peer| peer.heard = peer.heard.filter(|&at| now - at <= WITNESSED_SILENCE));
+        }
     }
 
     /// The nodes to give work to, in order. There is always at least one.

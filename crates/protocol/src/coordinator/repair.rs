@@ -47,7 +47,9 @@ impl Coordinator {
             }
             match role {
                 Role::Shift(id) => self.withdraw(|shift| shift.id == id),
-                Role::Home(home) => self.rehome(now, &self.peers.trusted(now), |other| *other == home),
+                Role::Home(home) => {
+                    self.rehome(now, &self.peers.trusted(now), &BTreeSet::new(), |other| *other == home)
+                }
             }
         }
     }
@@ -58,7 +60,9 @@ impl Coordinator {
         {
             return self.hand_over_if_isolated(now);
         }
-        for node in self.obstacles(now) {
+        self.peers.give_up_on_the_unreached(now);
+        let obstacles = self.obstacles(now);
+        for &node in &obstacles {
             self.peers.shun(now, node);
         }
         let trusted = self.peers.trusted(now);
@@ -66,7 +70,7 @@ impl Coordinator {
         if self.ledger.homes.is_empty() {
             self.place_homes(&trusted);
         }
-        self.rehome(now, &trusted, |home| distrusted(home.node));
+        self.rehome(now, &trusted, &obstacles, |home| distrusted(home.node));
         self.withdraw(|shift| distrusted(shift.node));
         self.deal_orphans(&trusted);
         self.refill(now, &trusted);
@@ -119,7 +123,7 @@ impl Coordinator {
         };
         self.ledger.homes.iter().filter(move |home| {
             gathering.is_some_and(|(waited, usual, yields)| {
-                !yields.contains_key(&home.partition) && waited > patience(usual, home.moves)
+                !yields.contains_key(&home.partition) && waited > patience(usual, home.excuses())
             })
         })
     }
@@ -128,14 +132,16 @@ impl Coordinator {
     fn place_homes(&mut self, trusted: &[NodeId]) {
         let first = trusted.iter().position(|&node| node == self.me).unwrap_or(0);
         let nodes = trusted.iter().cycle().skip(first);
-        self.ledger.homes =
-            (0..self.terms.reducers).zip(nodes).map(|(partition, &node)| Home { partition, node, moves: 0 }).collect();
+        self.ledger.homes = (0..self.terms.reducers)
+            .zip(nodes)
+            .map(|(partition, &node)| Home { partition, node, moves: 0, slow_moves: 0 })
+            .collect();
         self.changed = true;
     }
 
     /// Moves each home that `must_move` to the trusted node that has the fewest. Nodes often fail together, so one that
     /// has missed a heartbeat is the last choice.
-    fn rehome(&mut self, now: Time, trusted: &[NodeId], must_move: impl Fn(&Home) -> bool) {
+    fn rehome(&mut self, now: Time, trusted: &[NodeId], slow: &BTreeSet<NodeId>, must_move: impl Fn(&Home) -> bool) {
         if !self.ledger.homes.iter().any(&must_move) {
             return;
         }
@@ -149,7 +155,8 @@ impl Coordinator {
                 .min_by_key(|(node, homes)| (self.peers.is_overdue(now, **node), **homes, **node != self.me));
             let (&node, homes) = lightest.expect("some node is always trusted");
             *homes += 1;
-            *home = Home { node, moves: home.moves + 1, ..*home };
+            let slow_moves = home.slow_moves + u32::from(slow.contains(&home.node));
+            *home = Home { node, moves: home.moves + 1, slow_moves, ..*home };
         }
         (self.recovering, self.last_rebuilding, self.changed) = (true, now, true);
     }

@@ -19,11 +19,16 @@ impl Coordinator {
         };
         let unfinished: Vec<&Shift> = self.advancing().filter(|shift| !all_offered(shift)).collect();
         let busy: BTreeSet<NodeId> = unfinished.iter().map(|shift| shift.node).collect();
-        let idle: Vec<NodeId> = trusted.iter().copied().filter(|node| !busy.contains(node)).collect();
+        let mut idle: Vec<NodeId> = trusted.iter().copied().filter(|node| !busy.contains(node)).collect();
         if idle.is_empty() {
             return;
         }
         let Some(usual) = self.usual_pace(now) else { return };
+        // A slow node is idle because it has lost a race. As a helper it would only have to be raced again.
+        idle.retain(|&node| !self.peers.is_sluggish(node, usual));
+        if idle.is_empty() {
+            return;
+        }
         let Some(straggler) = unfinished.into_iter().find(|shift| self.is_worth_racing(shift, idle.len(), usual))
         else {
             return;

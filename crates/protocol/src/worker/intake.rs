@@ -114,7 +114,7 @@ impl<D: Clone> Intake<D> {
         let usual = self.times.get((self.times.len() + self.asks.len()) / 2);
         self.awaited(homes).filter(move |home| {
             self.asks.get(&home.node).is_some_and(|ask| {
-                let lags = ask.flying && usual.is_some_and(|&usual| now - ask.at > patience(usual, home.moves + 1));
+                let lags = ask.flying && usual.is_some_and(|&usual| now - ask.at > patience(usual, home.excuses() + 1));
                 lags || ask.failing_since.is_some_and(|since| now - since > 2 * SILENCE)
             })
         })

@@ -6,7 +6,7 @@
 //! Mapping never waits for the network. While too many parcels are in flight, the open one simply stays open, and
 //! what would have been several parcels is combined into one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use firstlight_model::{Chunk, Label};
@@ -188,12 +188,15 @@ impl<D: Clone> Mapper<D> {
     }
 
     pub(super) fn stuck_on(&self, now: Time) -> Vec<Home> {
-        let parcels = self.cursors.values().flat_map(|cursor| &cursor.parcels);
-        let mut homes: Vec<Home> =
-            parcels.filter(|parcel| parcel.is_in_flight()).flat_map(|parcel| parcel.stuck_on(now)).collect();
-        homes.sort_unstable();
-        homes.dedup();
-        homes
+        distinct(self.in_flight().flat_map(|parcel| parcel.stuck_on(now)))
+    }
+
+    pub(super) fn unreached(&self) -> Vec<Home> {
+        distinct(self.in_flight().flat_map(Parcel::unreached))
+    }
+
+    fn in_flight(&self) -> impl Iterator<Item = &Parcel<D>> {
+        self.cursors.values().flat_map(|cursor| &cursor.parcels).filter(|parcel| parcel.is_in_flight())
     }
 
     pub(super) fn chunks_mapped(&self) -> u64 {
@@ -218,6 +221,10 @@ impl<D: Clone> Mapper<D> {
     fn parcel(&mut self, id: ParcelId) -> Option<&mut Parcel<D>> {
         self.cursors.get_mut(&id.shift)?.parcels.iter_mut().find(|parcel| parcel.id == id)
     }
+}
+
+fn distinct(homes: impl Iterator<Item = Home>) -> Vec<Home> {
+    homes.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 impl<D: Clone> Cursor<D> {

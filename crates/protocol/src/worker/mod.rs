@@ -408,6 +408,7 @@ impl<D: Clone> Worker<D> {
             rebuilds: self.reducers.values().filter_map(Reducer::report).collect(),
             laps: self.staging.laps(now),
             stuck_on: [self.mapper.stuck_on(now), self.staging.stuck_on(now, &self.orders.homes)].concat(),
+            unreached: self.mapper.unreached(),
             setbacks: self.setbacks.clone(),
             chunks_mapped: self.mapper.chunks_mapped(),
             lacks_room: self.lacks_room,

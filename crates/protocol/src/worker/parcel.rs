@@ -157,11 +157,17 @@ impl<D: Clone> Parcel<D> {
         let usual = times.get(self.sends.len() / 2);
         let is_stuck = |send: &&Send| {
             let waited = now - send.since;
-            let lags =
-                send.holdup == Holdup::Reducer && usual.is_some_and(|&usual| waited > patience(usual, send.home.moves));
+            let lags = send.holdup == Holdup::Reducer
+                && usual.is_some_and(|&usual| waited > patience(usual, send.home.excuses()));
             took(send).is_none() && (lags || send.lost_before && waited > 2 * SILENCE)
         };
         self.sends.values().filter(is_stuck).map(|send| send.home).collect()
+    }
+
+    /// The homes that lost it, and do not have it yet.
+    pub(super) fn unreached(&self) -> impl Iterator<Item = Home> {
+        let is_unreached = |send: &&Send| send.lost_before && !matches!(send.state, SendState::Held { .. });
+        self.sends.values().filter(is_unreached).map(|send| send.home)
     }
 
     fn flying_to(&mut self, home: Home) -> Option<&mut Send> {
