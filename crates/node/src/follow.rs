@@ -2,6 +2,8 @@
 //!
 //! Every estimate passes the stream's [`Floor`] (rule 6). The last event is either passed on from the coordinator that
 //! has just stored it, or read from where the ledger says that it is.
+//!
+//! `sim/src/clients.rs` models these steps and times, to hold them to the longest wait for a refresh. Change both.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,8 +28,8 @@ const DOUBT: Duration = Duration::from_millis(1500);
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
-/// A node that has been unable to reach a coordinator for longer than a lease lasts is itself the one that is cut off.
-const UNREACHED_MAX: Duration = Duration::from_secs(4);
+/// A node that has been unable to reach any coordinator for longer than a lease lasts is itself the one that is cut off.
+const UNREACHED_MAX: Duration = Duration::from_millis(3500);
 
 /// Where a stream begins.
 pub(crate) enum Start {
@@ -41,7 +43,7 @@ pub(crate) enum Start {
 pub(crate) fn follow(context: Arc<Context>, job: Arc<Job>, start: Start) -> mpsc::Receiver<Bytes> {
     let (lines, receiver) = mpsc::channel(1);
     context.clone().spawn(async move {
-        let follower = Follower { context, job, lines: lines.clone(), floor: Floor::new(0, 0) };
+        let follower = Follower { context, job, lines: lines.clone(), floor: Floor::new(0, 0), lost: None };
         tokio::select! {
             () = lines.closed() => {}
             outcome = follower.run(start) => match outcome {
@@ -85,6 +87,16 @@ struct Follower {
     job: Arc<Job>,
     lines: mpsc::Sender<Bytes>,
     floor: Floor,
+    lost: Option<Lost>,
+}
+
+/// A stream that has had no news since it lost a coordinator.
+#[derive(Clone, Copy)]
+struct Lost {
+    /// A change of coordinator does not start this again: a node that is cut off reaches the new one no better.
+    since: Instant,
+    /// Whose feed was the last to fail.
+    epoch: u32,
 }
 
 /// News from one coordinator.
@@ -102,7 +114,7 @@ impl Follower {
                 if let Some(last_line) = self.relay(Feed::Here(news), 1).await? {
                     return Ok(last_line);
                 }
-                self.ledger().await?
+                self.on_feed_lost(1).await?
             }
             Start::After(after, ledger) => {
                 self.floor = Floor::new(after, ledger.commit.seq);
@@ -110,8 +122,6 @@ impl Follower {
                 *ledger
             }
         };
-        // The epoch whose coordinator has been lost, and when it was last heard.
-        let mut lost: Option<(u32, Instant)> = None;
         loop {
             if ledger.ending.is_some() {
                 output::settle(&self.job.plan, &ledger).await?;
@@ -121,29 +131,32 @@ impl Follower {
                 Some(_) => return persistently(|| self.context.records.result(self.job.id, ledger.epoch)).await,
                 None => {}
             }
-            let (epoch, floor) = (ledger.epoch, self.floor);
-            let call = self.call(ledger.coordinator, lost.is_some_and(|(lost_epoch, _)| lost_epoch == epoch));
-            if let Some(last_line) = self.relay(Feed::From(call), epoch).await? {
+            let call = self.call(ledger.coordinator, self.lost.is_some_and(|lost| lost.epoch == ledger.epoch));
+            if let Some(last_line) = self.relay(Feed::From(call), ledger.epoch).await? {
                 return Ok(last_line);
             }
-            ledger = self.ledger().await?;
-            if ledger.ending.is_some() || ledger.epoch != epoch {
-                continue;
-            }
-            match lost.filter(|&(lost_epoch, _)| lost_epoch == epoch && self.floor == floor) {
-                None => {
-                    lost = Some((epoch, Instant::now()));
-                    self.send(recovery_line(true)).await;
-                }
-                Some((_, since))
-                    if since.elapsed() > UNREACHED_MAX
-                        && self.context.membership.is_alive(ledger.coordinator).await? =>
-                {
-                    return Err(Failure::Transient(format!("cannot reach node {}", ledger.coordinator)));
-                }
-                Some(_) => sleep(RECONNECT_PAUSE).await,
-            }
+            ledger = self.on_feed_lost(ledger.epoch).await?;
         }
+    }
+
+    /// Reads the ledger, to see whom to ask next. It fails if asking from this node is no use.
+    async fn on_feed_lost(&mut self, epoch: u32) -> Result<Ledger, Failure> {
+        let before = self.lost;
+        let since = before.map_or_else(Instant::now, |lost| lost.since);
+        self.lost = Some(Lost { since, epoch });
+        let ledger = current_ledger(&self.context, &self.job).await?;
+        if ledger.ending.is_some() || ledger.epoch != epoch {
+            return Ok(ledger);
+        }
+        if since.elapsed() > UNREACHED_MAX && self.context.membership.is_alive(ledger.coordinator).await? {
+            return Err(Failure::Transient(format!("cannot reach node {}", ledger.coordinator)));
+        }
+        if before.is_some_and(|lost| lost.epoch == epoch) {
+            sleep(RECONNECT_PAUSE).await;
+        } else {
+            self.send(recovery_line(true)).await;
+        }
+        Ok(ledger)
     }
 
     /// Asks for the coordinator's news. Once that has failed, it asks through any member, in case only a link is down.
@@ -177,6 +190,7 @@ impl Follower {
                 }
                 continue;
             };
+            self.lost.take_if(|_| news.is_some());
             match news {
                 None => return Ok(None),
                 Some(News::Ending(line)) => return Ok(Some(line)),
@@ -188,10 +202,6 @@ impl Follower {
                 }
             }
         }
-    }
-
-    async fn ledger(&self) -> Result<Ledger, Failure> {
-        current_ledger(&self.context, &self.job).await
     }
 
     async fn send(&self, line: Bytes) {

@@ -2,6 +2,10 @@
 //!
 //! A client here has no defences of its own: it believes all that it is sent, and may forget what it last saw when it
 //! attaches again. So promise 3 rests on the nodes' [`Floor`]s alone.
+//!
+//! A stream finds, loses and gives up on coordinators by the steps and the times of `node/follow.rs`, since the waits
+//! for a refresh depend on them. It differs only for the worse: a crash is found by its silence, and a deposed
+//! coordinator on the stream's own node is heard too.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,18 +16,34 @@ use firstlight_protocol::{Ending, Floor, Ledger, Time};
 use crate::Mark;
 use crate::checks::Answer;
 use crate::dice::millis;
-use crate::world::World;
+use crate::network::CALL_SILENCE;
+use crate::world::{World, trace};
 
-/// How often a stream looks at the ledger, and a client at its stream.
+/// How often a client looks at its stream.
 const LOOK: Duration = millis(500);
 
-/// A client goes to another node once its own has not reached the store and the coordinator for this long.
-const CLIENT_PATIENCE: Duration = millis(1500);
+/// A client leaves a node that has sent nothing, not even a space, for this long.
+const CLIENT_PATIENCE: Duration = millis(2500);
+
+/// How often a stream looks at its feed.
+const RECONNECT_PAUSE: Duration = millis(100);
+
+/// After this long without news, a stream reads the ledger again.
+const DOUBT: Duration = millis(1500);
+
+/// A stream ends once it has reached no coordinator for this long, though the job has one.
+const UNREACHED_MAX: Duration = millis(3500);
+
+/// A node gives the store this much longer than a request takes to fail here.
+const STORE_GRACE: Duration = millis(1000);
 
 pub(crate) struct Client {
     stream: Stream,
     /// The stream's floor, once its node has read the ledger.
     floor: Option<Floor>,
+    feed: Option<Feed>,
+    /// Since when the stream has reached no coordinator.
+    lost_at: Option<Time>,
     served_at: Time,
     /// The cut of the last answer that it was given, and that answer's weight.
     pub(crate) seen: (u64, u64),
@@ -38,15 +58,37 @@ pub(crate) struct Stream {
     node: NodeId,
 }
 
+/// A stream's call for one coordinator's news.
+#[derive(Clone, Copy)]
+struct Feed {
+    epoch: u32,
+    owner: NodeId,
+    /// The node that passes the news on, which is the stream's own if the call is direct.
+    via: NodeId,
+    /// When the way there was last whole.
+    whole_at: Time,
+    /// When there was last news, or the ledger was read for lack of it.
+    doubted_at: Time,
+    /// When the coordinator was last asked. Asking may be lost here, so it is repeated.
+    asked_at: Time,
+}
+
+impl Client {
+    fn new(stream: Stream, now: Time, seen: (u64, u64)) -> Client {
+        Client { stream, floor: None, feed: None, lost_at: None, served_at: now, seen, has_ending: false }
+    }
+}
+
 impl World {
     pub(crate) fn start_clients(&mut self) {
         for client in 0..self.scenario.clients as usize {
             let stream = Stream { client, number: 0, node: self.nodes[0].id };
+            self.clients.push(Client::new(stream, self.now, (0, 0)));
             // The first is the one that submitted the job, and so follows it from its birth.
-            let floor = (client == 0).then(|| Floor::new(0, 0));
-            self.clients.push(Client { stream, floor, served_at: self.now, seen: (0, 0), has_ending: false });
-            if floor.is_some() {
-                self.follow(stream, stream.node);
+            if client == 0 {
+                self.clients[client].floor = Some(Floor::new(0, 0));
+                self.open_feed(stream, 1, stream.node, stream.node);
+                self.tend(stream);
             } else {
                 self.attach_elsewhere(client);
             }
@@ -55,18 +97,25 @@ impl World {
     }
 
     /// Sends an estimate from the coordinator's node to a stream's.
-    pub(crate) fn pass_on(&mut self, from: NodeId, stream: Stream, answer: Rc<Answer>) {
-        self.send(from, stream.node, move |world| {
-            let client = &mut world.clients[stream.client];
-            let Some(floor) = client.floor.as_mut().filter(|_| client.stream == stream && !client.has_ending) else {
-                return;
-            };
+    pub(crate) fn pass_on(&mut self, from: NodeId, via: NodeId, stream: Stream, answer: Rc<Answer>) {
+        self.send(from, via, move |world| {
+            if via != stream.node {
+                return world.pass_on(via, stream.node, stream, answer);
+            }
+            let now = world.now;
+            let Some(Client { floor: Some(floor), feed, seen, .. }) = world.client_of(stream) else { return };
             if floor.admit(answer.commit.seq) {
+                feed.iter_mut().for_each(|feed| feed.doubted_at = now);
                 world.give_answer(stream.client, Some(&answer));
-            } else if answer.commit.seq < client.seen.0 {
+            } else if answer.commit.seq < seen.0 {
                 world.mark(Mark::StaleAnswerRefused);
             }
         });
+    }
+
+    /// The stream's client, while that still listens to it.
+    fn client_of(&mut self, stream: Stream) -> Option<&mut Client> {
+        Some(&mut self.clients[stream.client]).filter(|client| client.stream == stream && !client.has_ending)
     }
 
     fn look(&mut self, client: usize) {
@@ -78,62 +127,139 @@ impl World {
             self.mark(Mark::ClientReattached);
             self.attach_elsewhere(client);
         }
-        let Client { stream, seen, .. } = self.clients[client];
-        let after = if self.dice.percent(50) { seen.0 } else { 0 };
-        self.on(stream.node, Duration::ZERO, move |world| {
-            let read = |world: &mut World| world.store.ledger().cloned();
-            world.ask_store(stream.node, read, move |world, ledger| match ledger.flatten() {
-                Some(ledger) if world.clients[client].stream == stream => world.serve(stream, after, &ledger),
-                _ => {}
-            });
-        });
+        if self.scenario.cancel_at.is_some_and(|at| at <= self.now) {
+            let node = self.clients[client].stream.node;
+            self.on(node, Duration::ZERO, move |world| world.cancel(node));
+        }
         self.after(LOOK, move |world| world.look(client));
     }
 
+    fn cancel(&mut self, node: NodeId) {
+        let read = |world: &mut World| world.store.ledger().map(|ledger| ledger.coordinator);
+        self.ask_store(node, read, move |world, owner| {
+            let Some(owner) = owner.flatten() else { return };
+            world.judge.may_stop = true;
+            world.send(node, owner, move |world| _ = world.tell_coordinator(owner, |it, _| it.cancel()));
+        });
+    }
+
     fn attach_elsewhere(&mut self, client: usize) {
+        let Client { stream: last, seen, .. } = self.clients[client];
         let living: Vec<NodeId> = self.nodes.iter().filter(|node| node.process.is_some()).map(|node| node.id).collect();
-        let client = &mut self.clients[client];
-        if !living.is_empty() {
-            client.stream = Stream { number: client.stream.number + 1, node: self.dice.pick(&living), ..client.stream };
-            (client.floor, client.served_at) = (None, self.now);
-        }
+        let Some(node) = self.pick_other(&living, &[last.node]).or(living.first().copied()) else { return };
+        let stream = Stream { client, number: last.number + 1, node };
+        trace!(self, "client {client} attaches to {node}");
+        self.clients[client] = Client::new(stream, self.now, seen);
+        let after = if self.dice.percent(50) { seen.0 } else { 0 };
+        self.on(node, Duration::ZERO, move |world| {
+            world.tend(stream);
+            world.read_ledger(stream, move |world, ledger, _| {
+                world.clients[client].floor = Some(Floor::new(after, ledger.commit.seq));
+                world.open_feed(stream, ledger.epoch, ledger.coordinator, node);
+            });
+        });
     }
 
-    fn serve(&mut self, stream: Stream, after: u64, ledger: &Ledger) {
-        let client = &mut self.clients[stream.client];
-        client.floor.get_or_insert(Floor::new(after, ledger.commit.seq));
-        client.has_ending |= ledger.ending.is_some();
-        match ledger.ending {
-            Some(Ending::Failed(_)) => {}
-            Some(_) => self.give_answer(stream.client, self.store.results[&ledger.epoch].clone().as_deref()),
-            None if self.scenario.cancel_at.is_some_and(|at| at <= self.now) => {
-                self.judge.may_stop = true;
-                let owner = ledger.coordinator;
-                self.send(stream.node, owner, move |world| _ = world.tell_coordinator(owner, |it, _| it.cancel()));
-            }
-            None => {
-                let owner = ledger.coordinator;
-                self.follow(stream, owner);
-                self.follow(stream, stream.node);
-                self.send(stream.node, owner, move |world| world.confirm(stream, owner));
-            }
-        }
+    fn pick_other(&mut self, nodes: &[NodeId], except: &[NodeId]) -> Option<NodeId> {
+        let others: Vec<NodeId> = nodes.iter().copied().filter(|node| !except.contains(node)).collect();
+        (!others.is_empty()).then(|| self.dice.pick(&others))
     }
 
-    /// A stream hears from any coordinator on its own node, and from all that it has ever followed, deposed or not.
-    fn follow(&mut self, stream: Stream, owner: NodeId) {
-        self.send(stream.node, owner, move |world| {
-            let Some(coordinating) = &mut world.process(owner).coordinating else { return };
-            coordinating.followers.insert(stream);
-            if let Some(answer) = coordinating.shown.clone() {
-                world.pass_on(owner, stream, answer);
+    /// Ends the stream if the store is away or the job is over. Or else `then` gets the ledger, and whether its
+    /// coordinator holds a lease.
+    fn read_ledger(&mut self, stream: Stream, then: impl FnOnce(&mut World, &Ledger, bool) + 'static) {
+        let read = |world: &mut World| {
+            let ledger = world.store.ledger()?;
+            Some((ledger.clone(), world.store.holds_lease(world.now, ledger.coordinator)))
+        };
+        self.ask_store(stream.node, read, move |world, found| {
+            let Some(client) = world.client_of(stream) else { return };
+            let Some((ledger, holds_lease)) = found.flatten() else {
+                return world.on(stream.node, STORE_GRACE, move |world| world.end_stream(stream));
+            };
+            client.has_ending = ledger.ending.is_some();
+            match ledger.ending {
+                None => then(world, &ledger, holds_lease),
+                Some(Ending::Failed(_)) => {}
+                Some(_) => world.give_answer(stream.client, world.store.results[&ledger.epoch].clone().as_deref()),
             }
         });
     }
 
-    fn confirm(&mut self, stream: Stream, owner: NodeId) {
-        if self.process(owner).coordinating.is_some() {
-            self.send(owner, stream.node, move |world| world.clients[stream.client].served_at = world.now);
+    fn end_stream(&mut self, stream: Stream) {
+        if self.client_of(stream).is_some() {
+            self.mark(Mark::ClientReattached);
+            self.attach_elsewhere(stream.client);
+        }
+    }
+
+    fn open_feed(&mut self, stream: Stream, epoch: u32, owner: NodeId, via: NodeId) {
+        let now = self.now;
+        let feed = Feed { epoch, owner, via, whole_at: now, doubted_at: now, asked_at: now };
+        self.clients[stream.client].feed = Some(feed);
+        self.follow(stream, feed);
+    }
+
+    /// What the stream's node does for it, for as long as both last.
+    fn tend(&mut self, stream: Stream) {
+        let now = self.now;
+        let Some(client) = self.client_of(stream) else { return };
+        client.served_at = now;
+        let feed = client.feed.take();
+        self.on(stream.node, RECONNECT_PAUSE, move |world| world.tend(stream));
+        let Some(mut feed) = feed else { return };
+
+        let is_whole = self.is_linked(stream.node, feed.via) && self.is_linked(feed.via, feed.owner);
+        let is_refused = is_whole && self.process(feed.owner).coordinating.is_none();
+        if is_refused || now - feed.whole_at >= CALL_SILENCE {
+            return self.on_feed_lost(stream, feed.epoch);
+        }
+        if is_whole {
+            (feed.whole_at, self.clients[stream.client].lost_at) = (now, None);
+        }
+        if now - feed.asked_at >= LOOK {
+            feed.asked_at = now;
+            self.follow(stream, feed);
+        }
+        if now - feed.doubted_at >= DOUBT {
+            feed.doubted_at = now;
+            self.read_ledger(stream, move |world, ledger, _| {
+                let is_deposed = |open: &mut Feed| open.epoch == feed.epoch && open.epoch != ledger.epoch;
+                if world.clients[stream.client].feed.take_if(is_deposed).is_some() {
+                    world.on_feed_lost(stream, feed.epoch);
+                }
+            });
+        }
+        self.clients[stream.client].feed = Some(feed);
+    }
+
+    fn on_feed_lost(&mut self, stream: Stream, epoch: u32) {
+        let lost_at = *self.clients[stream.client].lost_at.get_or_insert(self.now);
+        self.read_ledger(stream, move |world, ledger, holds_lease| {
+            let (owner, has_failed) = (ledger.coordinator, ledger.epoch == epoch);
+            if has_failed && holds_lease && world.now - lost_at > UNREACHED_MAX {
+                return world.end_stream(stream);
+            }
+            let members = world.process(stream.node).members.clone();
+            let via = if has_failed { world.pick_other(&members, &[owner, stream.node]) } else { None };
+            world.open_feed(stream, ledger.epoch, owner, via.unwrap_or(stream.node));
+        });
+    }
+
+    fn follow(&mut self, stream: Stream, Feed { epoch, owner, via, .. }: Feed) {
+        self.send(stream.node, via, move |world| {
+            world.send(via, owner, move |world| world.subscribe(stream, owner, via));
+        });
+        if self.process(stream.node).coordinating.as_ref().is_some_and(|own| own.epoch() < epoch) {
+            self.subscribe(stream, stream.node, stream.node);
+        }
+    }
+
+    fn subscribe(&mut self, stream: Stream, owner: NodeId, via: NodeId) {
+        let Some(coordinating) = &mut self.process(owner).coordinating else { return };
+        coordinating.followers.insert(stream, via);
+        if let Some(answer) = coordinating.shown.clone() {
+            self.pass_on(owner, via, stream, answer);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Drives the job's [`Coordinator`] as a node does, and finds the job a new one when it has none.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -28,9 +28,16 @@ pub(crate) struct Coordinating {
     /// The answer that was made last.
     answer: Option<Rc<Answer>>,
     pub(crate) shown: Option<Rc<Answer>>,
-    pub(crate) followers: BTreeSet<Stream>,
+    /// Each with the node that passes the news on to it.
+    pub(crate) followers: BTreeMap<Stream, NodeId>,
     /// Work that is under way for this coordinator holds a weak handle on this, and ends when it does.
     life: Rc<()>,
+}
+
+impl Coordinating {
+    pub(crate) fn epoch(&self) -> u32 {
+        self.coordinator.ledger().epoch
+    }
 }
 
 impl World {
@@ -114,7 +121,7 @@ impl World {
             poll_at: Time::MAX,
             answer: None,
             shown: None,
-            followers: BTreeSet::new(),
+            followers: BTreeMap::new(),
             life: Rc::default(),
         });
         self.poll_after(id, Duration::ZERO);
@@ -248,6 +255,6 @@ impl World {
         trace!(self, "{id} shows cut {}", answer.commit.seq);
         self.check_early_answer(&answer);
         self.last_shown = self.last_shown.max(answer.commit.seq);
-        followers.into_iter().for_each(|stream| self.pass_on(id, stream, answer.clone()));
+        followers.into_iter().for_each(|(stream, via)| self.pass_on(id, via, stream, answer.clone()));
     }
 }

@@ -14,7 +14,7 @@ use crate::dice::millis;
 use crate::world::World;
 
 /// A call fails once the other end has been silent for this long.
-const CALL_SILENCE: Duration = millis(2000);
+pub(crate) const CALL_SILENCE: Duration = millis(2000);
 
 /// The longest that a hazard holds a message up.
 const DELAY_MAX: Duration = millis(3000);
@@ -84,6 +84,12 @@ impl World {
         }
         self.on(to, delay, receive);
         true
+    }
+
+    /// Whether a connection between the two carries its heartbeats.
+    pub(crate) fn is_linked(&self, one: NodeId, other: NodeId) -> bool {
+        let speaks = |from, to| self.is_alive(from) && !self.is_frozen(from) && self.is_heard(from, to);
+        speaks(one, other) && speaks(other, one)
     }
 
     fn is_heard(&self, from: NodeId, to: NodeId) -> bool {
