@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use chrono::{TimeDelta, Utc};
 use firstlight_model::{Failure, JobId};
-use firstlight_protocol::heir;
+use firstlight_protocol::{Ledger, heir};
+use firstlight_storage::meta::Version;
 use futures::StreamExt;
 use tokio::time::sleep;
 
 use super::Claim;
 use crate::node::Context;
 use crate::output;
-use crate::records::{Hint, Stored};
+use crate::records::{Hint, Records, Stored};
 
 const PERIOD: Duration = Duration::from_millis(500);
 const SWEEP_PERIOD: Duration = Duration::from_secs(5);
@@ -62,18 +63,19 @@ pub(crate) async fn sweep_leftovers(context: Arc<Context>) {
 async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> Result<(), Failure> {
     let Context { records, membership, id, .. } = &**context;
     let Some(claim) = Claim::new(context, job) else {
-        // This node coordinates it already.
+        // This node coordinates it already, or is clearing up after it.
         return if hint.value.coordinator == *id { Ok(()) } else { records.hint(job, Some(hint.version), *id).await };
     };
-    let ledger = records.ledger(job).await?;
-    if let Some(ledger) = ledger.as_ref().filter(|ledger| ledger.value.ending.is_some()) {
-        // The coordinator may have died between its commit and its rename, with no client there to finish that.
-        if let Some(plan) = records.plan(job).await?
-            && let Err(failure @ Failure::Transient(_)) = output::settle(&plan, &ledger.value).await
-        {
-            return Err(failure);
-        }
-        return records.tidy(job, hint.version).await;
+    let mut ledger = records.ledger(job).await?;
+    if let Some(ended) = ledger.take_if(|ledger| ledger.value.ending.is_some()) {
+        // A bad disk can hold this up for long, and orphans must not wait for it. The claim keeps it to one try at a time.
+        context.spawn(async move {
+            if let Err(failure) = clear_up(&claim.context.records, job, &ended.value, hint.version).await {
+                tracing::warn!(%job, %failure, "cannot clear up after a job; will try again");
+            }
+            drop(claim);
+        });
+        return Ok(());
     }
     let coordinator = ledger.as_ref().map_or(hint.value.coordinator, |ledger| ledger.value.coordinator);
     if coordinator != *id && membership.is_alive(coordinator).await? {
@@ -91,4 +93,14 @@ async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> R
     context.metrics.jobs_adopted.inc();
     claim.coordinate(context.jobs.share(job, Arc::new(plan)), ledger);
     records.hint(job, Some(hint.version), *id).await
+}
+
+async fn clear_up(records: &Records, job: JobId, ended: &Ledger, hint: Version) -> Result<(), Failure> {
+    // The coordinator may have died between its commit and its rename, with no client there to finish that.
+    if let Some(plan) = records.plan(job).await?
+        && let Err(failure @ Failure::Transient(_)) = output::settle(&plan, ended).await
+    {
+        return Err(failure);
+    }
+    records.tidy(job, hint).await
 }
