@@ -203,8 +203,13 @@ async fn finish(context: Arc<Context>, job: Arc<Job>, commit: Commit, yields: Ve
     if !job.answers_at(&commit) {
         return Ok(Made::NOTHING);
     }
-    let (program, reach) = (persistently(|| job.program(&context)).await?, reach_of(&commit));
-    let mut finished = match context.pool.run(Lane::Quick, async move { program.finish(&yields, &reach) }).await {
+    let program = persistently(|| job.program(&context)).await?;
+    // It may write the job's output, and a disk's hiccup must not cost the whole job.
+    let attempt = || {
+        let (program, yields, reach) = (program.clone(), yields.clone(), reach_of(&commit));
+        context.pool.run(Lane::Quick, async move { program.finish(&yields, &reach) })
+    };
+    let mut finished = match persistently(attempt).await {
         Err(Failure::Permanent(why)) if !commit.complete => {
             tracing::info!(job = %job.id, why, "this cut has no answer");
             return Ok(Made::NOTHING);

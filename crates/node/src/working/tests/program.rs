@@ -16,7 +16,7 @@ use firstlight_compute::{
     Feed, Finished, HashRange, Mapped, Page, Pages, Precision, Program, Reach, Result, Stage, Task,
 };
 use firstlight_model::api::Column;
-use firstlight_model::{Chunk, ChunkId, Input, StageId, Wiring, mix};
+use firstlight_model::{Chunk, ChunkId, Failure, Input, StageId, Wiring, mix};
 
 use crate::wire::{decode, encode};
 
@@ -47,12 +47,14 @@ pub(super) struct Sales {
     stages: Vec<Arc<dyn Stage>>,
     /// A failure at an early cut would only be passed over, so it is kept for the last.
     was_ever_wrong: AtomicBool,
+    /// The exact answer is made only at the second try, as if a disk had hiccupped.
+    has_hiccupped: AtomicBool,
 }
 
 impl Sales {
     pub(super) fn new(hook: &Hook) -> Sales {
         let stages = wiring().stages().map(|stage| Arc::new(Step { stage, hook: hook.clone() }) as _).collect();
-        Sales { stages, was_ever_wrong: AtomicBool::new(false) }
+        Sales { stages, was_ever_wrong: AtomicBool::new(false), has_hiccupped: AtomicBool::new(false) }
     }
 }
 
@@ -78,6 +80,9 @@ impl Program for Sales {
     }
 
     fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
+        if reach.complete && !self.has_hiccupped.swap(true, Relaxed) {
+            return Err(Failure::Transient("the disk is busy".to_owned()));
+        }
         let mut found: Vec<(u64, u64)> = partitions.iter().flat_map(|bytes| decode::<Vec<_>>(bytes).unwrap()).collect();
         found.sort_unstable();
         let label = reach.cut.label();
