@@ -8,7 +8,7 @@ mod stages;
 use std::time::Duration;
 
 use firstlight_protocol::Ending;
-use firstlight_sim::{FOREVER, Fault, Harm, Mark, Moment, Outcome, Scenario, Victim};
+use firstlight_sim::{FOREVER, Fault, Harm, Hazards, Mark, Moment, Outcome, Scenario, Victim};
 use rayon::prelude::*;
 
 /// Each story is told this many times, with different timings.
@@ -31,7 +31,11 @@ fn finish(scenario: &Scenario) -> Outcome {
 }
 
 fn tell(story: impl Fn(Scenario) -> Scenario + Sync) -> Vec<Outcome> {
-    (0..TELLINGS).into_par_iter().map(|seed| finish(&story(Scenario::calm(seed)))).collect()
+    tell_often(TELLINGS, story)
+}
+
+fn tell_often(tellings: u64, story: impl Fn(Scenario) -> Scenario + Sync) -> Vec<Outcome> {
+    (0..tellings).into_par_iter().map(|seed| finish(&story(Scenario::calm(seed)))).collect()
 }
 
 fn moves(outcome: &Outcome) -> u64 {
@@ -58,21 +62,27 @@ fn a_clean_run_suspects_nobody_and_repeats_nothing() {
     }
 }
 
-/// From outside, it looks the same as a node that has turned slow.
+/// Its node falls five seconds behind, or is stuck on it when all else is done: either way, just what a straggler does.
+/// So it may be raced, and nothing else may come of it.
 #[test]
 fn a_block_that_takes_ten_seconds_is_raced_at_most_once_and_moves_nothing() {
     for outcome in tell(|calm| Scenario { huge_block: Some(7), ..calm }) {
         assert!(outcome.count(Mark::Race) <= 1);
-        assert_eq!(outcome.count(Mark::Recovering), 0);
+        for mark in [Mark::Recovering, Mark::Takeover, Mark::ReducerMoved, Mark::Refill] {
+            assert_eq!(outcome.count(mark), 0, "{mark:?}");
+        }
+        assert!(outcome.mapped_at.len() <= 3200 + 200 * outcome.count(Mark::Race) as usize);
         assert_eq!(outcome.ledger.unwrap().chunks_rerun, 0);
     }
 }
 
-/// So does this, until it has been as slow elsewhere.
+/// Until it has been as slow elsewhere, it looks just like a reducer that is a hundred times slower, which must move.
 #[test]
-fn a_partition_that_takes_ten_seconds_is_moved_at_most_twice() {
+fn a_partition_that_takes_ten_seconds_is_moved_at_most_once() {
     for outcome in tell(|calm| Scenario { huge_partition: Some(1), reduce_time: seconds(1) / 10, ..calm }) {
-        assert!(moves(&outcome) <= 2);
+        assert!(moves(&outcome) <= 1);
+        assert!(outcome.mapped_at.len() <= 3200 + 200 * moves(&outcome) as usize);
+        assert_eq!((outcome.count(Mark::Takeover), outcome.count(Mark::Race)), (0, 0));
     }
 }
 
@@ -133,16 +143,17 @@ fn mapping_keeps_its_pace_while_one_reducer_in_twenty_is_stuck() {
 
 /// Nothing was saved, so all of the job so far is mapped again, which alone takes seven seconds.
 #[test]
-fn a_node_that_turns_slow_holds_up_a_refill_hardly_longer_than_one_that_dies() {
+fn a_node_that_turns_slow_or_dies_does_not_hold_up_a_refill_for_ten_seconds() {
     let [slow, dead] = [Harm::Slow, Harm::Crash].map(|harm| {
         let second =
             Fault { moment: Moment::Recovery, delay: Duration::ZERO, ..for_good(0, Victim::Seats(7..8), harm) };
         let faults = vec![for_good(20, Victim::Homes(1..2), Harm::Crash), second];
-        let outcomes = tell(|calm| Scenario { eviction_percent: 100, faults: faults.clone(), ..calm });
+        // In one telling of a hundred, the slow node used to be made a helper in a later race.
+        let outcomes = tell_often(100, |calm| Scenario { eviction_percent: 100, faults: faults.clone(), ..calm });
         outcomes.iter().map(Outcome::longest_refresh_gap).max().unwrap()
     });
     println!("a refill with a slow node: a gap of {slow:.1?}; with a dead one: {dead:.1?}");
-    assert!(slow < dead + seconds(1));
+    assert!(slow < seconds(10) && dead < seconds(10));
 }
 
 #[test]
@@ -175,4 +186,17 @@ fn a_coordinator_that_wakes_after_its_lease_has_gone_changes_nothing() {
     for outcome in tell(|calm| Scenario { clients: 3, faults: faults.clone(), ..calm }) {
         assert_eq!((outcome.count(Mark::Takeover), moves(&outcome)), (1, 1));
     }
+}
+
+/// Its node serves clients again before the fence has told it anything, and they have seen later answers elsewhere.
+/// Half of them forget that when they attach, so only the stored cut can protect them. `scripts/break-rules` tells
+/// this story with a floor that ignores it.
+#[test]
+fn a_deposed_coordinator_shows_nothing_old_to_a_client_that_has_just_come() {
+    let faults = vec![Fault { lasts: seconds(12), ..for_good(20, Victim::Coordinator, Harm::Freeze) }];
+    let hazards = Hazards { until: FOREVER, reattach_percent: 30, ..Hazards::default() };
+    let (clients, store_latency) = (200, seconds(1) / 2);
+    let outcomes =
+        tell(|calm| Scenario { clients, store_latency, hazards: hazards.clone(), faults: faults.clone(), ..calm });
+    assert!(outcomes.iter().any(|outcome| outcome.count(Mark::StaleAnswerRefused) > 0), "nothing old was offered");
 }

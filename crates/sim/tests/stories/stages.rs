@@ -39,11 +39,9 @@ fn a_partition_that_has_far_more_to_read_is_not_moved() {
 
 /// Its stage pulls nothing, so from outside it looks the same as a node that has turned slow.
 #[test]
-fn a_partition_that_takes_twenty_seconds_over_its_part_of_a_table_is_moved_at_most_twice() {
+fn a_partition_that_takes_twenty_seconds_over_its_part_of_a_table_is_moved_at_most_once() {
     let outcomes = tell(|calm| Scenario { huge_partition: Some(1), ..staged(calm, seconds(1) / 5) });
-    let moves_of_it = |outcome: &Outcome| outcome.ledger.as_ref().unwrap().homes[1].moves;
-    println!("a huge part of a table: {:?} moves in all", outcomes.iter().map(moves).max());
-    assert!(outcomes.iter().all(|outcome| moves_of_it(outcome) <= 2));
+    assert!(outcomes.iter().all(|outcome| moves(outcome) <= 1));
 }
 
 #[test]
