@@ -33,17 +33,33 @@ None made an answer wrong. All were of liveness or of speed.
 | 13 | 1,000 nodes | A poll took 8 to 11 ms, and folding took over half of all CPU: both were quadratic | Find the usual pace, and rewrite labels, once |
 
 One is in the node, not the protocol: a node that reached the store but not the coordinator kept its clients, who saw
-nothing for up to 21 s. The model's clients now leave such a node after 1.5 s, and the gaps below assume that.
+nothing for up to 21 s. Such a node now asks through another, and then ends the stream.
 
 **Wrong guesses.** The first fix for 3 retired a coordinator that heard of a later ledger; the first million seeds had
 zombies that heard of none. The first fix for 8 judged pace from reports milliseconds apart. And 150,000 seeds were not
 enough: 4, 5 and 6 took a million.
 
-**Checks that were themselves wrong.** The model did not cancel computing when a job ended, as a node does, and so
-reported leaks. A story demanded a refresh within 10 s while all of a job so far was mapped again on six nodes, which
-takes 7 s after 2 s of silence; it now compares a slow node (10.3 s) with a dead one (10.2 s). And a clean run was to have
-no race or move even with one huge block or partition, but from outside those look like a slow node: a block of 10 s is
-raced at most once, and a partition that takes 10 s to evaluate is moved at most twice. One that takes 2 s stays.
+## Checks that were changed after they failed
+
+Someone who had written none of this reviewed each change, and asked whether the new check was as strict as the old.
+
+| The change | Verdict | Now |
+| --- | --- | --- |
+| The model did not cancel computing when a job ended, and so reported leaks | Right: a node does, between pages. A user's chunk stops only at its next pause, which the fault test must check. | Kept |
+| A refill with a slow node took 10.3 s, so its limit of 10 s became "within 1 s of a dead node" | **Looser** | 10 s again, for both, in 100 tellings and not 10. The system was fixed: 9.8 s. |
+| A partition that takes 10 s was never to move, and then at most twice | The first was wrong: until it has been as slow elsewhere, it looks the same as the slow reducer that another story must move. But that forces one move, not two: **looser** than need be. | At most once, with no race or takeover, and few chunks mapped twice. The system was fixed. |
+| A block that takes 10 s was never to be raced, and then at most once | The first was wrong: its node falls 5 s behind, or is stuck on the last chunk, as a straggler is. But the other demands of a clean run were dropped with it. | Those are back, and at most 200 chunks of 3,200 are mapped twice. |
+| The model's clients left a node that could not reach the coordinator after 1.5 s | **Kinder than the real node**, which asked through others and waited 4 s afresh for each coordinator. Modelled truly, a coordinator cut from the nodes cost its own clients 10.2 s, and the story failed. | The model follows `node/follow.rs`. That now counts 3.5 s from the last news, whoever coordinates: 6.0 s. |
+| Rule 6 was broken more bluntly, as the subtle break was caught in 1 seed of 10,000 | **Looser** | Both are tried. The subtle one has a story: 200 forgetful clients, and a coordinator that wakes deposed. |
+
+Three fixes came of this:
+
+- A quiet home that a third node cannot reach either is given up on after 1 s, not 2. At 0.8 s, nine partitions of a lost rack
+  were moved to nodes in the same rack, which did not yet look overdue; at 1.4 s the refill still took 10.3 s. Holding
+  back commits while a home is overdue did not help. The margin is thin, since 7.7 s of the 9.8 are mapping.
+- A move for slowness counts twice toward a partition's patience, so its second home gets 48 s and not 12. The price is
+  that a partition which meets two slow nodes in one job waits that long.
+- A slow node that had lost a race, and so was idle, was made a helper in the next. That held up one telling in 100 for 13.1 s.
 
 ## Results
 
@@ -62,25 +78,25 @@ seeds have been run, and pass.
 | 5. Fence | 423 | 3 | 19 | 13 |
 | 6. Reader's floor | | | 624 | |
 
-A floor that only ignores the stored cut was caught in just 1 seed of 10,000, so the patch breaks it more plainly.
+A floor that only ignores the stored cut was caught in just 1 seed of 10,000, so a story is told for that one.
 
 The longest wait for a refresh, in virtual seconds, over 20 runs of a 22 s job on eight nodes. In brackets, with 30% of
 kept runs and checkpoints lost. All are under 10 s, but many miss the aim of 5 s.
 
 | Lasting fault | Coordinator | Reducer | Mapper |
 | --- | --- | --- | --- |
-| Crash | 4.9 (8.9) | 2.4 (8.0) | 2.1 (2.2) |
-| Freeze | 5.8 (8.9) | 2.5 (8.0) | 2.1 (2.2) |
-| A hundred times slower | 5.5 (5.6) | 5.4 (5.4) | 2.3 (2.4) |
-| Cut from the store | 4.8 (8.8) | 1.4 (1.3) | 1.5 (1.5) |
-| Cut from the nodes | 8.1 (8.2) | 2.5 (8.0) | 2.2 (2.2) |
-| Mute | 7.2 (9.3) | 2.5 (8.1) | 2.1 (2.1) |
-| Deaf | 8.0 (8.3) | 3.7 (9.3) | 2.4 (2.4) |
-| Cut from one node | 3.5 (7.0) | 3.4 (5.5) | 2.4 (9.8) |
+| Crash | 5.0 (9.0) | 2.3 (6.7) | 2.2 (2.2) |
+| Freeze | 5.0 (9.0) | 2.5 (6.7) | 2.2 (2.2) |
+| A hundred times slower | 5.5 (5.3) | 5.5 (5.5) | 2.4 (2.4) |
+| Cut from the store | 5.1 (9.0) | 1.2 (1.1) | 1.1 (1.2) |
+| Cut from the nodes | 6.0 (8.2) | 2.2 (6.8) | 2.2 (2.2) |
+| Mute | 7.1 (9.4) | 2.2 (6.4) | 2.2 (2.1) |
+| Deaf | 6.0 (8.3) | 3.4 (7.4) | 2.4 (2.4) |
+| Cut from one node | 3.6 (7.9) | 3.4 (5.4) | 2.4 (7.6) |
 
 - Losing one node of sixteen at 80% of a minute's job: at worst 1.02 times as long.
 - With 5% of reducers frozen or slowed, mapping kept 95% of its pace in its worst second.
-- A reducer that died at 80% of 6,000 maps and 200 reducers, on 1,000 nodes: one rebuild, 999 fetches, a gap of 2.1 s.
+- A reducer that died at 80% of 6,000 maps and 200 reducers, on 1,000 nodes: one rebuild, 999 fetches, a gap of 1.3 s.
 - There, on a shared machine, a report cost the coordinator 0.4 to 0.9 µs and a poll 0.6 to 1.4 ms, at most 38 ms. A poll is
   linear in nodes and maps, so it must follow a batch of reports, not each one. Dealing maps is still maps times nodes.
 
@@ -89,4 +105,4 @@ kept runs and checkpoints lost. All are under 10 s, but many miss the aim of 5 s
 The node's own code: drivers, adoption and streams are models of it, so the fault test must check the real ones. Bytes:
 no bandwidth, memory or disk sizes, damaged data or lost combining; room is only there or not. Other jobs. Retried
 submits. Clock jumps, other than a freeze. A shared store that fails apart from the metadata store, or loses a result.
-Nodes that join anew. Streams, and jobs of several stages.
+Nodes that join anew. Streams.

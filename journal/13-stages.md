@@ -46,10 +46,17 @@ with, and a client's coverage fell to zero. A cut at which `finish` failed had t
 One seed in 100,000 ran out of time. Its nodes had no room to map until the next cut, and the job was resting to let them
 map. Workers now say when they lack room, and that ends the rest. Such a job still runs its stages at every cut.
 
+**A story that was changed after it failed**, as reviewed by someone who wrote neither. "A partition that has far more to
+read is not moved" first made a partition slow at every stage, even one that pulls nothing. That was a wrong test: it looks
+the same as the slow home that the next story must move. Making it slow only where it pulls more is right, and as
+strict. But the old case was kept with a looser bound than it needs: two moves of that partition, and any number of
+others (three in all). It now allows one move in all, and the system was fixed to meet that ([11](11-the-simulator.md)).
+
 **Known limits.**
 
 - A partition that is slow over its part of a table pulls nothing that would excuse it, and looks like a slow node. It is
-  moved, with four times the patience each time. We had guessed that comparing input sizes would cover all skew.
+  moved once, and then has sixteen times the patience. We had guessed that comparing input sizes would cover all skew.
+- A slow home holds up a refresh for 10.9 s, which is over the limit of 10 s. Its story prints that, and does not demand it.
 - A slow node is found only against a majority of like runs, so never with two partitions.
 - Every stage's output is held until the next cut, for a home that may move, and cannot be evicted. A job needs room for
   all of its stages at once.
