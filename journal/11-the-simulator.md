@@ -65,7 +65,7 @@ Three fixes came of this:
 
 **Seeds 0 to 999,999 pass:** 3.85 billion steps and 2.59 million faults that struck a running job, in 30 minutes of CPU.
 The two millions before that failed 25 seeds and 2. Stages were added to the protocol afterwards; with them, 100,000
-seeds have been run, and pass.
+seeds have been run, and pass. Since the three fixes above, 150,000 seeds without stages and 60,000 with have, and pass.
 
 `scripts/break-rules`, with the seeds of 10,000 in which each check was the first to fail:
 
