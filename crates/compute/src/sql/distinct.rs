@@ -45,7 +45,7 @@ pub(super) fn spread(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     Ok(Transformed::no(plan))
 }
 
-fn may_have_long_lists(route: &Route, keys: &[Expr], value: &Expr) -> bool {
+pub(super) fn may_have_long_lists(route: &Route, keys: &[Expr], value: &Expr) -> bool {
     if route.row_wise().len() < route.operators.len() {
         return false;
     }

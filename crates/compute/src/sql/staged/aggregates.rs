@@ -8,12 +8,20 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, ident};
 
 use super::layout::{Outlet, Source};
+use super::lists::counted_values;
 use super::planner::{Planner, Stream};
 use crate::sql::error::Result;
 
 impl Planner {
     pub(super) fn aggregate(&mut self, node: &Aggregate, input: Stream) -> Result<Stream> {
         let (node, input) = without_subqueries(node.clone(), input)?;
+        if self.has_long_lists && counted_values(&node).iter().any(Option::is_some) {
+            return self.aggregate_in_parts(node, input);
+        }
+        self.group(node, input)
+    }
+
+    pub(super) fn group(&mut self, node: Aggregate, input: Stream) -> Result<Stream> {
         let (rows, schema) = (if node.group_expr.is_empty() { 1 } else { input.rows }, node.schema.clone());
         Ok(Stream::new(Source::Groups(self.exchange(input, Outlet::Group(node.clone()))?, node), &schema, rows))
     }

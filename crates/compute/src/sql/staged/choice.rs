@@ -3,11 +3,13 @@
 //! Invariant: the choice follows from the query, its tables and `small_rows`. It owes nothing to the seed or the cluster,
 //! so neither can change the order of an answer's rows.
 
-use datafusion::logical_expr::{Aggregate, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_model::Options;
 
+use super::lists::{VALUE, counted_values};
 use super::planner::shared_partition_keys;
 use crate::Page;
+use crate::sql::distinct::may_have_long_lists;
 use crate::sql::error::Result;
 use crate::sql::glimpse::Glimpse;
 use crate::sql::operators::whole::MOST_ROWS;
@@ -16,6 +18,8 @@ use crate::sql::route::Route;
 use crate::sql::shape::{Shape, whole_routes};
 
 const SMALL_ROWS: u64 = 4_000_000;
+
+const LONGEST_LIST: u64 = 16_000_000;
 
 /// A table that would take more than this on every node is not small, however few its rows.
 const SMALL_BYTES: u64 = 256 << 20;
@@ -60,7 +64,7 @@ fn row_bytes(route: &Route) -> u64 {
 pub(in crate::sql) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     let (smallness, shape) = (Smallness::of(options), Shape::of(plan));
     let whole = whole_routes(plan, shape.as_ref().map(|shape| &shape.route))?;
-    if !whole.iter().all(|route| smallness.holds_in_one_stage(route)) {
+    if !whole.iter().all(|route| smallness.holds_in_one_stage(route)) || has_long_lists(plan, options)? {
         return Ok(true);
     }
     let Some(shape) = shape else { return Ok(false) };
@@ -86,6 +90,31 @@ pub(super) fn may_burden_coordinator(shape: &Shape, options: &Options) -> Result
     };
     let does_more_than_merge = options.output.is_some() || shape.on_coordinator.iter().any(can_be_spread);
     Ok(does_more_than_merge && !shape.is_limited()?)
+}
+
+/// Whether a typical group of the first aggregate would have more distinct values to count than one node should hold.
+pub(super) fn has_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
+    let Some(node) = Shape::of(plan).and_then(|shape| shape.grouping) else { return Ok(false) };
+    let is_suspect = |value: &Expr| {
+        let by_index = |route: &Route| may_have_long_lists(route, &node.group_expr, value);
+        options.small_rows.is_some() || Route::all_in(&node.input).iter().any(by_index)
+    };
+    if !counted_values(&node).iter().flatten().any(is_suspect) {
+        return Ok(false);
+    }
+    let Some(glimpse) = Glimpse::of(plan)? else { return Ok(false) };
+    let Some(node) = &glimpse.shape.grouping else { return Ok(false) };
+    let groups_by = |extra: Expr| {
+        let keys = node.group_expr.iter().cloned().chain([extra.alias(VALUE)]).collect();
+        count_groups(&glimpse, &Aggregate::try_new(node.input.clone(), keys, Vec::new())?, |page| Ok(page.clone()))
+    };
+    let most = options.small_rows.unwrap_or(LONGEST_LIST).saturating_mul(groups_by(lit(0))?);
+    for value in counted_values(node).into_iter().flatten() {
+        if groups_by(value)? > most {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn groups_reaching_coordinator(glimpse: &Glimpse) -> Result<u64> {

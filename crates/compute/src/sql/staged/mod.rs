@@ -20,6 +20,7 @@ mod explain;
 mod inlet;
 mod joins;
 mod layout;
+mod lists;
 mod outlet;
 mod placement;
 mod planner;

@@ -66,6 +66,7 @@ impl Flow {
 
 pub(super) struct Planner {
     pub smallness: Smallness,
+    pub has_long_lists: bool,
     pub map: Option<(Branch, Outlet)>,
     pub steps: Vec<Step>,
     /// Whether mappers have to send their rows as they are, only because something that they need is not there yet.
@@ -73,8 +74,8 @@ pub(super) struct Planner {
 }
 
 impl Planner {
-    pub(super) fn new(smallness: Smallness) -> Planner {
-        Planner { smallness, map: None, steps: Vec::new(), defers_mapping: false }
+    pub(super) fn new(smallness: Smallness, has_long_lists: bool) -> Planner {
+        Planner { smallness, has_long_lists, map: None, steps: Vec::new(), defers_mapping: false }
     }
 
     /// `sampled` says which input to take at each node, to get from this one down to the sampled scan.

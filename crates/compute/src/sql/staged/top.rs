@@ -7,7 +7,7 @@ use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_model::Options;
 
-use super::choice::{Smallness, may_burden_coordinator};
+use super::choice::{Smallness, has_long_lists, may_burden_coordinator};
 use super::layout::{Arrival, Conclusion, Ending, Layout, Outlet, Ranking, Source, Summit};
 use super::planner::{Flow, Planner, Stream, has_subquery, stand_in, with_inputs};
 use crate::sql::error::{Error, Result};
@@ -18,7 +18,7 @@ use crate::sql::shape::{Shape, whole_routes};
 
 /// The layout of `plan`, and the route of the table that it samples.
 pub(super) fn lay_out(plan: &LogicalPlan, options: &Options) -> Result<(Layout, Option<Route>)> {
-    let smallness = Smallness::of(options);
+    let (smallness, has_long_lists) = (Smallness::of(options), has_long_lists(plan, options)?);
     let rows = |route: &Route| route.rows_in(0..route.table.block_count());
     // Of two scans of one table, the one whose rows add to the answer is better than one whose rows are looked for.
     let is_looked_in = |route: &Route| {
@@ -27,8 +27,8 @@ pub(super) fn lay_out(plan: &LogicalPlan, options: &Options) -> Result<(Layout, 
     let large = Route::all_in(plan).into_iter().filter(|route| !smallness.holds_in_stages(route));
     if let Some(route) = large.min_by_key(|route| (Reverse(rows(route)), is_looked_in(route))) {
         let way: Vec<usize> = route.operators.iter().rev().map(|operator| operator.side).collect();
-        let (shape, planner) = (Shape::along(route.clone()), Planner::new(smallness));
-        let (layout, defers_mapping) = match can_be_estimated(&shape, options)? {
+        let (shape, planner) = (Shape::along(route.clone()), Planner::new(smallness, has_long_lists));
+        let (layout, defers_mapping) = match !has_long_lists && can_be_estimated(&shape, options)? {
             true => planner.estimated_query(shape.route, &way)?,
             false => planner.query(plan, Some(&way), options)?,
         };
@@ -37,7 +37,7 @@ pub(super) fn lay_out(plan: &LogicalPlan, options: &Options) -> Result<(Layout, 
             return Ok((layout, Some(route)));
         }
     }
-    Ok((Planner::new(smallness).query(plan, None, options)?.0, None))
+    Ok((Planner::new(smallness, has_long_lists).query(plan, None, options)?.0, None))
 }
 
 /// Whether the stages can end with the route's aggregate, and leave the rest to the code that one stage uses.

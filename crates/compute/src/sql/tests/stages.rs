@@ -50,6 +50,8 @@ const QUERIES: &[&str] = &[
      sum(kg) OVER (PARTITION BY charge) AS s FROM scans)",
     "SELECT n, k, count(*) FROM (SELECT id // 2 AS k, count(*) AS n FROM scans GROUP BY 1) GROUP BY 1, 2 LIMIT 30",
     "SELECT a.depot, count(DISTINCT b.id // 2) FROM scans a JOIN scans b USING (id) GROUP BY 1",
+    "SELECT depot, count(DISTINCT id // 2), avg(kg), count(DISTINCT kg) FILTER (WHERE id > 900) FROM scans GROUP BY 1",
+    "SELECT count(DISTINCT id // 2), count(DISTINCT depot) FROM scans",
     "SELECT a.depot, b.depot, count(*) FROM scans a JOIN scans b USING (id) GROUP BY ROLLUP (a.depot, b.depot)",
     "SELECT a.depot, count(*) FROM scans a JOIN scans b ON a.id = -1 - b.id GROUP BY ROLLUP (a.depot)",
     "SELECT sum(a.id) FROM scans a JOIN (SELECT kg FROM scans ORDER BY kg DESC, id LIMIT 7) b USING (kg)",
