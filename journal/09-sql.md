@@ -52,6 +52,5 @@ fail the job. But a partial count can be a zero divisor in a sound query, so suc
 
 ## Left for later
 
-Whatever is not sampled is read by every node on one thread. `count(DISTINCT x)` spreads over the reducers when it is
-the only aggregate and has no `GROUP BY`; otherwise each group's values stay on one reducer. Spreading those too would
-have to be the pilot's decision, and so be stored in the plan.
+Whatever is not sampled is read by every node on one thread. [19](19-sql-stages.md) is about queries for which that is
+too much.

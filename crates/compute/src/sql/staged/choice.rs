@@ -19,7 +19,8 @@ use crate::sql::shape::{Shape, whole_routes};
 
 const SMALL_ROWS: u64 = 4_000_000;
 
-const LONGEST_LIST: u64 = 16_000_000;
+/// Values that recur only in nearby blocks are overcounted several times, so this is generous.
+const LONGEST_LIST: u64 = 50_000_000;
 
 /// A table that would take more than this on every node is not small, however few its rows.
 const SMALL_BYTES: u64 = 256 << 20;
