@@ -98,6 +98,10 @@ impl HeldJoin {
                 }
             }
             self.judge([held, &rows], pairs, &mut matched, sink)?;
+            // Otherwise each piece of a key that is hot on both sides would read all of the other side.
+            if !self.yields_pairs && !matched.contains(&false) {
+                break;
+            }
         }
 
         let matched = BooleanArray::from(matched);
