@@ -45,8 +45,13 @@ misses is now tried again at the job's start.
 The slowest are in one stage, and read up to 256 MiB whole on one thread. On a single node, Q2 took 8.4 s so, and 0.9 s
 with `--small-rows 4000000`; Q9 took 17 s and 11 s. The limit for one stage is probably too high.
 
+Skew, on 24 million rows and four nodes of 128 MiB: a semi join on a key with three values, and a left join in which half
+the keys were NULL and a quarter were one value. Both equalled DuckDB's, and no node's resident memory passed 143 MiB.
+
 ## What went wrong
 
+- That semi join took 50 s, since each piece of a hot key read all of the other side. A pass now ends once every held row
+  has a match, and it takes 14 s.
 - DataFusion's sort under a window is not stable. With `row_number()` among ties, a row's number could then depend on
   which other partitions shared its window of hashes. We add the row's place as a last key. This came from reading its
   code, and not from a failure.
