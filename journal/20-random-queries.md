@@ -7,15 +7,20 @@ answers were known. Hand-written tests only ask what their author thought of.
 
 `tests/fuzz` expands a grammar of a few hundred forms over tables of NULLs, NaNs of both signs, extreme numbers and time
 zones, in Parquet, CSV and JSON lines, and sends each query to a real cluster with random `maps`, `reducers`, `blocking`,
-`small_rows` and `receipt`. DuckDB runs with its optimiser off. Queries are small, so the shortest failures needed no shrinking.
+`small_rows` and `receipt`. DuckDB runs with its optimiser off. The shortest failures were short enough to need no shrinking.
 An error from Firstlight alone counts as a refusal, and a fixed seed fails if over 8% of its queries go unconfirmed.
 
 | Run | Queries | Wrong | Refused |
 | --- | --- | --- | --- |
 | Before the fixes (444 more were lost to a bad option) | 1,956 | 48 | 115 |
 | After them, with what is now refused or documented taken out of the grammar | 4,800 | 1 | 40 |
+| In stages too | 3,000 | 2 | 38 |
+| New seeds after the last fix; 8,000 of them over nested sources | 20,000 | 0 | 208 |
 
-The one was `split_part` with an empty separator, which is now documented.
+The one was `split_part` with an empty separator, now documented. Of the two, one divided by a zero whose sign is open,
+and one took an hour in the zone of `AT TIME ZONE` instead of UTC, now fixed. Nearly all refusals are a `sum` beyond
+`BIGINT` or a subquery correlated by an inequality. A few are a planner's error, `No field named __correlated_sq_1...`,
+for an `IN` whose subquery is correlated on the column that it selects. That is not fixed.
 
 ## What was wrong
 

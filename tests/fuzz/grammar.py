@@ -142,8 +142,13 @@ AGGREGATES = {
 QUERIES = {
     "table": "4* t; 2* u; v",
     "other": "t; 4* u; v",
-    "source": """8* <table>; (SELECT * FROM <table> a WHERE <bool:a>);
-        (SELECT * FROM <table> ORDER BY id DESC LIMIT 50)""",
+    "source": """7* <table>; (SELECT * FROM <source> a WHERE <bool:a>);
+        (SELECT * FROM <source> ORDER BY id DESC LIMIT 50);
+        (SELECT * FROM <table> WHERE id < 40 UNION ALL SELECT * FROM <table> WHERE id >= 40);
+        (SELECT * FROM <table> a QUALIFY row_number() OVER (<in order>) <= 9);
+        (SELECT * FROM <source> a WHERE <subquery test>);
+        (SELECT a.* REPLACE (b.k AS k, b.s AS s) FROM <source> a LEFT JOIN <other> b ON a.m = b.id);
+        (SELECT * REPLACE (n AS m) FROM <table> a JOIN (SELECT k AS j, count(*) AS n FROM t GROUP BY 1) ON k = j)""",
     "join": "3* JOIN; 2* LEFT JOIN; RIGHT JOIN; FULL JOIN",
     "match": """3* a.k = b.k; a.id = b.id; a.m = b.id; a.s = b.s; a.f = b.f; a.g = b.d; a.d = b.k; a.dt = b.ts;
         a.big = b.big;
