@@ -47,9 +47,53 @@ Real queries on the 600 million rows, through `Program`, scored by the workload'
 `storm_week` was settled before it was usable for good in 3 of 40 runs, and the others never. A whole `reduce` of
 `late_by_depot` at 100 blocks took a median of 2.6 ms, on a machine that was shared and overloaded.
 
-`estimate/tests/gate.rs` holds 47 awkward cases to the gate. Over its 200 seeds, the worst first intervals
+`estimate/tests/gate.rs` first held 47 awkward cases to the gate. Over its 200 seeds, the worst first intervals
 held 95.7% of the time and the worst first usable ones 95.2%; the most that were wild was 0.8%. Two cases failed at first, both
 stopped by `--until-error` on a Pareto tail with no bounds in the index. `20-random-queries.md` has the fix.
+
+## Incidents
+
+Two tests through the real binary failed the gate, because their first 16 to 29 blocks held no unusual one. Float bounds
+that may leave out a NaN had been dropped from the index; it now keeps them for estimates. That was not enough: a peak
+stands for one value, and in an incident every row of a block is odd. `estimate/incidents.rs` finds such blocks.
+
+| Case, 40 seeds | Answer | Before | After |
+| --- | --- | --- | --- |
+| 5% of blocks fourfold | first intervals | **84.9 / 8** | 98.9 / 0.0 |
+| | stopped | **1.28% wild** | 98.4 / 0.0 |
+| 15% of blocks shifted | worst of the three | **1.77% wild** | 96.2 / 0.0 |
+
+The first of them then failed at its first *usable* answer (88.6 held), which comes after half the table. Neighbours
+are alike within a run of odd blocks, but by then the error is that of the blocks left, which lie far apart. In numpy,
+with runs of five and 90% read, 74% of intervals held, and 98% once blocks `1 / unread²` apart were compared too.
+The test then held 92.3%, and 97.9% with what runs add counted twice: all groups share that error, so 40 runs are 40 trials.
+
+## Varied queries
+
+175 queries from `bench/questions.py` on the 600 million rows, with four seeds each, through `Program`, at the engine's
+rounds. In two seeds of the four, a quarter of the maps ran 1.4 times slower. Blocks are given as mean, worst. Between
+the two columns, scans also came to follow their table's order, so the samples differ.
+
+| Grouped by | Runs | Usable, before | Usable, after | Settled, before | Settled, after |
+| --- | --- | --- | --- | --- | --- |
+| day | 36 | 96, 512 | 47, 128 | 169, 1,024 | 54, 128 |
+| day, service | 36 | 145, 725 | 34, 91 | 151, 725 | 42, 91 |
+| region, day | 36 | 50, 256 | 28, 64 | 65, 512 | 38, 64 |
+| hour of the day | 36 | 118, 256 | 91, 256 | 141, 256 | 100, 256 |
+| top scanners | 36 | 248, 512 | 177, 363 | 383, 1,024 | 279, 725 |
+| depot | 180 | 107, 725 | 110, 725 | 127, 725 | 127, 725 |
+| all, with the groupings not listed | 700 | 77, 725 | 63, 725 | 102, 1,024 | 82, 725 |
+
+Runs that were settled while unusable fell from 6 to none, and those that relapsed from 4 to none. First usable
+intervals went from 97.7 / 0.0 to 98.0 / 0.0.
+
+- Days waited for a sliver at the end of the time filter. Each stratum's first blocks are now read first, and a stratum
+  that has been read whole is exact. A block that straddles midnight is distrusted only as far as its pace is unsteady.
+- The top scanners are a hundred equal groups, whose room for luck was on both sides. It is now below alone.
+- Depots are near what their rows allow. In the worst, a depot that counts has about three qualifying rows in a block
+  and needs 1,500 of them.
+- One query is still wild in one cell of 16 at 16 blocks, in three seeds: the storm covers about a twentieth of its
+  span, falls between the blocks, and leaves no mark in a numeric column's bounds.
 
 ## What failed, and wrong guesses
 
@@ -62,6 +106,10 @@ stopped by `--until-error` on a Pareto tail with no bounds in the index. `20-ran
 - An interval that reached exactly as far as one huge unread value held 87.5%: the usual error comes on top of it.
 - I expected the drifting log of the tests to be usable by 96 blocks, and it takes 128. The order is a wheel, so the jump
   from the log's end to its start counts as a difference between neighbours.
+- I thought the ends of a column's bounds could be judged alike. Blocks of zeros then went unnoticed (78% held), for the
+  test that a heavy tail must pass is too lax for a maximum that falls. Nor is a block's span twice its mean when values
+  have a thin tail: a shift of exponential values held 87% until a risen minimum was counted at its full size.
+- A ratio over two blocks seemed exact, since one call explains the other perfectly. Each call now costs a block.
 - I planned a million observations a job, and at least 64 observed blocks. A quarter of that, and 32, give the figures
   above, with less to shuffle and merge.
 - Not tried: weighting a ragged cut's blocks by stretch of the log. It could win back the blocks that the blend loses on

@@ -64,6 +64,7 @@ SORTED_BY_TIME = Shape(
 SHAPES = {
     "sorted by time": SORTED_BY_TIME,
     "sorted by the key": Shape(k="floor(12 * pow(x, 1.3))", v="unit(i, 1) * (18 + k + 4 * unit(i // 3000, 2))"),
+    "incidents": Shape(v="20 * unit(i, 1) * CASE WHEN unit(i // 5000, 2) < 0.05 THEN 4 ELSE 1 END", until_error="10%"),
     "keys in bursts": Shape(
         k="floor(12 * unit(i // 150, 0))", v="unit(i, 1) * (15 + 10 * unit(i // 150, 2))", until_error="10%"
     ),
@@ -131,6 +132,14 @@ def test_on_very_uneven_files(cluster, load, tmp_path):
         first += len(part)
     truth = Truth(Shape().query(), load({"t": Table(tmp_path)}))
     assert_honest(cluster, truth.query, truth, until_error="5%")
+
+
+def test_when_blocks_with_large_values_are_slow(cluster, load, tmp_path):
+    """A cut that took whichever chunks were done first would hold too few of them."""
+    shape = Shape(v="20 * unit(i, 1) + CASE WHEN unit(i // 1000, 2) < 0.15 THEN 20 ELSE 0 END")
+    truth = Truth(shape.query(), load(shape.write(tmp_path)))
+    slow = shape.query("WHERE md5(repeat('x', CASE WHEN v >= 20 THEN 500 ELSE 0 END)) <> ''")
+    assert_honest(cluster, slow, truth, shape.until_error)
 
 
 @contextmanager

@@ -39,6 +39,8 @@ pub struct Scan {
     needed: Vec<Needed>,
     /// The size of the table, if the order is the table's. Otherwise it is an order of the needed blocks alone.
     table_blocks: Option<u32>,
+    /// The blocks that are read before all others, in this order, each with the rank that it would otherwise have.
+    hastened: Vec<(BlockId, u32)>,
 }
 
 /// Neighbouring blocks that the job must read.
@@ -59,13 +61,19 @@ impl Scan {
                 _ => ranges.push(Needed { blocks: block..block + 1, position }),
             }
         }
-        Scan { seed, maps: maps.max(1), needed: ranges, table_blocks: None }
+        Scan { seed, maps: maps.max(1), needed: ranges, table_blocks: None, hastened: Vec::new() }
     }
 
     /// The same scan in the order of its whole table, which has this many blocks, if that is cheap to follow.
     pub fn in_order_of_table(self, table_blocks: u32) -> Scan {
         let is_cheap = self.needed.len() <= SHARING_STRETCHES_MAX && table_blocks / SHARING_SKIPS_MAX < self.len();
         Scan { table_blocks: is_cheap.then_some(table_blocks), ..self }
+    }
+
+    /// The same scan with these distinct chunks moved to the front, in the order given. It must be the last change to a
+    /// scan's order. Its first chunks are then no fair sample of the whole, and whoever estimates must know why.
+    pub fn hastening(self, chunks: &[Chunk]) -> Scan {
+        Scan { hastened: chunks.iter().map(|chunk| (chunk.block, chunk.rank)).collect(), ..self }
     }
 
     /// The seed of the order.
@@ -98,6 +106,9 @@ impl Scan {
         let mut next_seq = vec![0; self.maps as usize];
         let spread = self.spread();
         let blocks = (0..spread.len).filter_map(move |pick| self.block_at(spread.position(pick)));
+        let hastened = self.hastened_ranks();
+        let others = blocks.zip(0..).filter(move |(_, usual)| hastened.binary_search_by_key(usual, |it| it.0).is_err());
+        let blocks = self.hastened.iter().copied().chain(others).map(|(block, _)| block);
         (0..self.len()).zip(blocks).map(move |(rank, block)| {
             let map = self.map_of(block);
             let seq = next_seq[map as usize];
@@ -108,12 +119,17 @@ impl Scan {
 
     /// One map's chunks, in order.
     pub fn chunks_of(&self, map: MapId) -> Vec<Chunk> {
+        let hastened = self.hastened_ranks();
+        let actual_rank = |usual: u32| match hastened.binary_search_by_key(&usual, |it| it.0) {
+            Ok(place) => hastened[place].1,
+            Err(earlier) => usual + (hastened.len() - earlier) as u32,
+        };
         let mut ranked = Vec::new();
         for Needed { blocks, .. } in &self.needed {
             for deal in blocks.start / self.maps..=(blocks.end - 1) / self.maps {
                 let block = deal * self.maps + (map + self.maps - self.first_served(deal)) % self.maps;
                 if blocks.contains(&block) {
-                    ranked.push((self.rank_of(block), block));
+                    ranked.push((actual_rank(self.rank_of(block)), block));
                 }
             }
         }
@@ -149,6 +165,13 @@ impl Scan {
             }
         }
         lengths.into_iter().map(|length| length + whole_deals).collect::<Vec<_>>().into()
+    }
+
+    /// The usual and the actual rank of each hastened block, sorted.
+    fn hastened_ranks(&self) -> Vec<(u32, u32)> {
+        let mut ranks: Vec<(u32, u32)> = self.hastened.iter().map(|&(_, usual)| usual).zip(0..).collect();
+        ranks.sort_unstable();
+        ranks
     }
 
     fn spread(&self) -> Spread {
@@ -200,8 +223,12 @@ mod tests {
             let needed: Vec<BlockId> = (0..seed as u32).filter(keeps).collect();
             let scan = Scan::new(seed, 1 + seed as u32 % 13, needed.iter().copied());
             let scan = if seed % 3 == 0 { scan } else { scan.in_order_of_table(seed as u32) };
+            let mut hastened = Vec::from_iter(scan.in_order().filter(|it| mix(seed, it.rank.into()) % 8 < seed % 2));
+            hastened.reverse();
+            let scan = scan.hastening(&hastened);
 
             let chunks: Vec<Chunk> = scan.in_order().collect();
+            assert!(chunks.iter().zip(&hastened).all(|(chunk, hastened)| chunk.block == hastened.block));
             assert_eq!(scan.chunks_in(&scan.end().label()), chunks);
             assert_eq!(scan.end().label(), chunks.iter().map(|chunk| chunk.id).collect());
             let mut blocks: Vec<BlockId> = chunks.iter().map(|chunk| chunk.block).collect();

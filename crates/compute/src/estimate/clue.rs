@@ -8,8 +8,18 @@ use arrow::compute::{binary, cast, take};
 use arrow::datatypes::{DataType, Int64Type};
 use firstlight_model::BlockId;
 
+use super::incidents::Input;
 use super::numbers::failure;
 use crate::Result;
+
+/// All that the index can tell about one query.
+#[derive(Default)]
+pub struct Clues {
+    /// About its keys, filters and arguments.
+    pub expressions: Vec<Clue>,
+    /// About the columns behind its calls.
+    pub inputs: Vec<Input>,
+}
 
 /// An expression of one column of the sampled table, and that column's bounds in every block.
 pub struct Clue {
@@ -39,19 +49,41 @@ impl Clue {
     /// The expression at each of `fractions` of the way from a block's lower bound to its upper one, block by block.
     /// In a type with nothing known to lie between two values, the nearer bound is taken.
     pub(super) fn probe(&self, blocks: &[BlockId], fractions: &[f64]) -> Result<ArrayRef> {
-        let places: UInt32Array = blocks.iter().flat_map(|&block| fractions.iter().map(move |_| block)).collect();
-        let min = take(&self.min, &places, None).map_err(failure)?;
-        let max = take(&self.max, &places, None).map_err(failure)?;
-        let fractions = fractions.iter().cycle().take(places.len());
+        self.probe_between(blocks, blocks, fractions)
+    }
+
+    /// The same over each run of `length` of the blocks, from its least lower bound to its greatest upper one. Unless
+    /// `length` is one, this must be a clue of time.
+    pub(super) fn probe_runs(&self, blocks: &[BlockId], length: usize, fractions: &[f64]) -> Result<ArrayRef> {
+        if length == 1 {
+            return self.probe(blocks, fractions);
+        }
+        let (min, max) = (integers(&self.min)?, integers(&self.max)?);
+        let runs = || blocks.chunks(length).map(|run| run.iter().copied());
+        let earliest = runs().filter_map(|run| run.min_by_key(|&block| min.value(block as usize)));
+        let latest = runs().filter_map(|run| run.max_by_key(|&block| max.value(block as usize)));
+        self.probe_between(&Vec::from_iter(earliest), &Vec::from_iter(latest), fractions)
+    }
+
+    /// For a clue of time, how long each block of the table lasts.
+    pub(super) fn durations(&self) -> Result<impl Fn(BlockId) -> f64> {
+        let (min, max) = (integers(&self.min)?, integers(&self.max)?);
+        Ok(move |block| max.value(block as usize).saturating_sub(min.value(block as usize)) as f64)
+    }
+
+    fn probe_between(&self, from: &[BlockId], to: &[BlockId], fractions: &[f64]) -> Result<ArrayRef> {
+        let repeated = |bounds: &ArrayRef, blocks: &[BlockId]| {
+            let places = blocks.iter().flat_map(|&block| std::iter::repeat_n(block, fractions.len()));
+            take(bounds, &UInt32Array::from_iter_values(places), None).map_err(failure)
+        };
+        let (min, max) = (repeated(&self.min, from)?, repeated(&self.max, to)?);
+        let fractions = fractions.iter().cycle().take(min.len());
 
         let data_type = self.min.data_type();
         if !(self.is_time() || data_type.is_signed_integer()) {
             let is_nearer_max: BooleanArray = fractions.map(|&fraction| Some(fraction > 0.5)).collect();
             return (self.evaluate)(&zip(&is_nearer_max, &max, &min).map_err(failure)?);
         }
-        let integers = |bounds: &ArrayRef| -> Result<Int64Array> {
-            Ok(cast(bounds, &DataType::Int64).map_err(failure)?.as_primitive::<Int64Type>().clone())
-        };
         let (min, max) = (integers(&min)?, integers(&max)?);
         let spans: Int64Array = binary(&min, &max, |min, max| max.saturating_sub(min)).map_err(failure)?;
         let offsets = spans.values().iter().zip(fractions).map(|(&span, at)| (span as f64 * at).round() as i64);
@@ -64,4 +96,8 @@ impl Clue {
     pub(super) fn is_time(&self) -> bool {
         matches!(self.min.data_type(), DataType::Timestamp(..) | DataType::Date32 | DataType::Date64)
     }
+}
+
+fn integers(bounds: &ArrayRef) -> Result<Int64Array> {
+    Ok(cast(bounds, &DataType::Int64).map_err(failure)?.as_primitive::<Int64Type>().clone())
 }

@@ -9,6 +9,8 @@ use super::strata::{Extent, Share};
 pub(super) struct Frame {
     pub(super) whole: Extent,
     pub(super) read: Extent,
+    /// It is a stretch of time, and every block of it has been read.
+    pub(super) is_complete: bool,
     /// The observed blocks in the cut, in the table's order.
     pub(super) blocks: Vec<BlockId>,
     /// The weight of each that lies in this frame.
@@ -66,8 +68,10 @@ impl Frame {
         self.observed_squares * self.observed_squares / self.observed_fourths
     }
 
-    /// The relative standard error of the frame's weight, owing to unread blocks that straddle its edge.
+    /// The relative standard error of the frame's scale, owing to blocks that straddle its edge. Those that have been
+    /// read count too, for there may be too few of them to show it.
     pub(super) fn doubt(&self) -> f64 {
-        (self.whole.doubt - self.read.doubt).max(0.0).sqrt() / self.whole.weight
+        let of_unread = (self.whole.doubt - self.read.doubt).max(0.0).sqrt() / self.whole.weight;
+        of_unread.hypot(self.read.doubt.sqrt() * (1.0 / self.read.weight - 1.0 / self.whole.weight))
     }
 }

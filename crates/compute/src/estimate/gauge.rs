@@ -1,7 +1,8 @@
 //! Gauges: one call's estimate for each group, and how each block's measures would move it.
 
 use super::frame::Frame;
-use super::peaks::Peaks;
+use super::incidents::Unseen;
+use super::peaks::{Peaks, ROOM};
 use super::sample::Sample;
 use crate::aggregate::{Formula, Observations};
 
@@ -24,6 +25,7 @@ pub(super) struct Gauge<'a> {
     /// NaN for NULL.
     values: Vec<f64>,
     pub(super) peaks: Option<&'a Peaks>,
+    incidents: Unseen,
     /// The places of the call's count, and of the total of its argument (for a count, the same).
     pub(super) count: usize,
     pub(super) sum: usize,
@@ -53,7 +55,8 @@ impl<'a> Gauge<'a> {
         let is_indicator = count == sum || ((in_rate || total(sum) > 0.0) && entries().all(is_tally));
         let is_positive = is_indicator || entries().all(|entry| entry[sum] >= 0.0);
         let (peaks, mean) = (groups.sample.peaks(call), total(sum) / total(count));
-        Gauge { groups, formula, values, peaks, count, sum, is_positive, is_indicator, mean }
+        let incidents = groups.sample.incidents(call);
+        Gauge { groups, formula, values, peaks, incidents, count, sum, is_positive, is_indicator, mean }
     }
 
     pub(super) fn value(&self, row: usize) -> f64 {
@@ -115,9 +118,34 @@ impl<'a> Gauge<'a> {
         UNSEEN_ROWS * frame.unread() * one_row
     }
 
+    /// How far the odd blocks that the index shows, and of which none has been read, could move the estimate.
+    pub(super) fn unseen_incidents(&self, row: usize) -> f64 {
+        let (Unseen { rows, possible, lift }, frame) = (self.incidents, self.groups.frames[row]);
+        if rows == 0.0 || frame.is_complete {
+            return 0.0;
+        }
+        // Evenly spread values have a span of twice their mean, and its square is twelve times their variance. The true
+        // span may be far more, owing to a thin tail. It counts where rows surely moved, or have no mean to go by.
+        let span = self.peaks.map_or(0.0, Peaks::span);
+        let by_span = span * if self.is_positive { lift.spans } else { possible.spans };
+        let shift = by_span.max(2.0 * self.mean_of(row).abs() * possible.spans);
+        let grown = |variance: f64| variance + (12.0 * variance * possible.squares).max(span * span * lift.squares);
+        let effect = match self.formula {
+            Formula::Mean { .. } if self.is_indicator => rows,
+            Formula::Mean { .. } => shift,
+            Formula::Variance { sqrt: true, .. } => grown(self.value(row).powi(2)).sqrt() - self.value(row),
+            Formula::Variance { .. } => grown(self.value(row)) - self.value(row),
+            _ if self.is_indicator => rows * self.groups.totals[0][row] * frame.scale(),
+            Formula::Count { .. } | Formula::Sum { .. } => shift * self.rows(row) * frame.scale(),
+        };
+        ROOM * effect
+    }
+
     /// How far down, and up, the peaks that the index shows in other blocks could move the estimate.
     pub(super) fn unseen_peaks(&self, row: usize) -> (f64, f64) {
-        let Some(Peaks { upper, lower }) = self.peaks else { return (0.0, 0.0) };
+        let Some(Peaks { upper, lower }) = self.peaks.filter(|_| !self.groups.frames[row].is_complete) else {
+            return (0.0, 0.0);
+        };
         let (scale, mean) = (self.groups.frames[row].scale(), self.mean_of(row));
         let rows = self.rows(row) * scale;
         // A group of small values is the less likely to own a peak.

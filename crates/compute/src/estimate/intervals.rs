@@ -3,6 +3,7 @@
 use arrow::array::{Array, ArrayRef, Float64Array, UInt64Array};
 
 use super::gauge::{Gauge, Groups};
+use super::luck::{Luck, Selection};
 use super::margin::{self, MIN_BLOCKS, Margin};
 use super::numbers::{from_floats, to_floats};
 use super::precision::{Grade, is_rate};
@@ -22,15 +23,6 @@ pub struct Output<'a> {
     /// From the aggregation's result (the keys, then every call's value) to this column. It must work row by row.
     #[expect(clippy::type_complexity, reason = "an alias would only hide the signature")]
     pub evaluate: Box<dyn Fn(&[ArrayRef]) -> Result<ArrayRef> + 'a>,
-}
-
-/// How the rows were picked. The default is that their values played no part.
-#[derive(Clone, Debug, Default)]
-pub struct Selection {
-    /// How many groups there were before `HAVING` and `LIMIT`.
-    pub candidates: usize,
-    /// The calls used by `HAVING`, and by the first key of `ORDER BY` if rows were cut off.
-    pub calls: Vec<usize>,
 }
 
 /// The intervals of some rows.
@@ -137,26 +129,17 @@ impl Shown<'_> {
         Ok(Ok((groups, gauges)))
     }
 
-    /// By how many standard errors the rows may owe their place to luck.
-    ///
-    /// The top ten of a million equal groups are all overestimates. It shows in how closely they crowd the cut-off:
-    /// where their density falls by a factor of e every `gap`, Tweedie's formula puts the bias at `error² / gap`.
-    fn luck(&self, selection: &Selection) -> Result<f64> {
-        let most = (2.0 * (selection.candidates as f64 / self.rows as f64).max(1.0).ln()).sqrt();
-        let mut luck: f64 = 0.0;
-        for &call in selection.calls.iter().filter(|_| most > 0.0) {
-            let Ok((groups, gauges)) = self.gauges(&[call], false)? else { continue };
-            let axes = margin::axes(groups, &gauges, true).into_iter().enumerate();
-            let known = axes.filter_map(|(row, axes)| Some((gauges[0].value(row), axes.ok()?[0].spread.variance)));
-            let (mut values, mut variances): (Vec<f64>, Vec<f64>) = known.unzip();
-            let Some((middle, variance)) = median(&mut values).zip(median(&mut variances)) else { continue };
-            let gap = (middle - values[0]).min(values[values.len() - 1] - middle) / std::f64::consts::LN_2;
-            luck = luck.max((variance.sqrt() / gap).min(most));
+    fn luck(&self, selection: &Selection) -> Result<Luck> {
+        let mut luck = Luck::default();
+        for &call in selection.calls.iter().filter(|_| selection.candidates > self.rows) {
+            if let Ok((groups, gauges)) = self.gauges(&[call], false)? {
+                luck.add(selection, groups, call, &gauges);
+            }
         }
         Ok(luck)
     }
 
-    fn cells(&self, output: &Output<'_>, luck: f64) -> Result<Vec<Result<Cell, Reason>>> {
+    fn cells(&self, output: &Output<'_>, luck: Luck) -> Result<Vec<Result<Cell, Reason>>> {
         let column = (output.evaluate)(&self.columns)?;
         let is_number = column.data_type().is_numeric() && !output.calls.is_empty();
         let (groups, gauges) = match self.gauges(&output.calls, is_rate(output.name))? {
@@ -167,7 +150,7 @@ impl Shown<'_> {
         // "Between none and a hundred" is of use only as a share of something.
         let allow_rare = gauges.len() > 1 || !gauges[0].is_total();
         let axes = margin::axes(groups, &gauges, allow_rare);
-        let margins = margin::margins(groups, &gauges, &axes, luck);
+        let margins = luck.margins(groups, &output.calls, &gauges, &axes);
         let values = floats(&column)?;
         let mut cells = self.stretch(output, &gauges, &margins, &values, 1.0);
 
@@ -257,10 +240,4 @@ impl Effects {
 /// With NaN for NULL.
 fn floats(array: &ArrayRef) -> Result<Vec<f64>> {
     Ok(to_floats(array)?.iter().map(|value| value.unwrap_or(f64::NAN)).collect())
-}
-
-/// Sorts the values, too.
-fn median(values: &mut [f64]) -> Option<f64> {
-    values.sort_unstable_by(f64::total_cmp);
-    Some((values.get(values.len() / 2)? + values[(values.len() - 1) / 2]) / 2.0)
 }

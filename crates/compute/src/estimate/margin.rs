@@ -4,6 +4,7 @@
 //! therefore cleared of what moves with the calls before it. An expression can then be evaluated at the ends of each
 //! margin in turn, and the effects added as squares, with no derivative of the expression ever taken.
 
+use super::frame::Frame;
 use super::gauge::{Gauge, Groups};
 use super::reason::Reason;
 use super::series::{Series, Slots, Spread};
@@ -53,6 +54,9 @@ pub(super) fn axes(groups: &Groups<'_>, gauges: &[Gauge<'_>], allow_rare: bool) 
         if gauges.iter().any(|gauge| !gauge.value(row).is_finite()) {
             return Err(Reason::NoValue);
         }
+        if frame.is_complete {
+            return Ok(gauges.iter().map(|_| Axis { spread: Spread::NONE, slopes: vec![0.0; gauges.len()] }).collect());
+        }
         let sightings = MIN_SIGHTINGS.min(frame.blocks.len()).max(2);
         let is_seen = |measure: usize| {
             observations.clone().filter(|entry| entry.measures[measure] != 0.0).nth(sightings - 1).is_some()
@@ -83,7 +87,8 @@ pub(super) fn axes(groups: &Groups<'_>, gauges: &[Gauge<'_>], allow_rare: bool) 
             };
             let mut slopes = vec![0.0; gauges.len()];
             slopes[place] = 1.0;
-            axes.push(Axis { spread: own.spread(&slots, frame, blocks), slopes });
+            // Each call that was taken out used up a block: of two, nothing would be left, and it would seem exact.
+            axes.push(Axis { spread: own.spread(&slots, frame, blocks - place as f64), slopes });
         }
         Ok(axes)
     };
@@ -126,7 +131,7 @@ pub(super) fn margins(
             }
             margins.push(Margin::along(axis.slopes.iter().copied(), down, up));
             let alone = (0..gauges.len()).map(|other| f64::from(other == place));
-            let rows = gauge.unseen_rows(row);
+            let rows = gauge.unseen_rows(row).hypot(gauge.unseen_incidents(row));
             margins.push(Margin::along(alone, rows.hypot(peaks_down), rows.hypot(peaks_up)));
         }
         let thickness = odd_blocks.hypot(2.0 * groups.frames[row].doubt());
@@ -180,8 +185,9 @@ fn typical(gauge: &Gauge<'_>, rows: &[Result<Vec<Axis>, Reason>], skew_of: impl 
 
 /// A stratum of three blocks says little about its own variance, but thirty such strata say a lot together.
 fn lend_freedom(groups: &Groups<'_>, gauge: &Gauge<'_>, place: usize, rows: &mut [Result<Vec<Axis>, Reason>]) {
+    let is_small = |frame: &Frame| frame.blocks.len() < MIN_BLOCKS && !frame.is_complete;
     let mut borrowers: Vec<(f64, &mut Spread)> = Vec::new();
-    for (row, axes) in rows.iter_mut().enumerate().filter(|(row, _)| groups.frames[*row].blocks.len() < MIN_BLOCKS) {
+    for (row, axes) in rows.iter_mut().enumerate().filter(|(row, _)| is_small(groups.frames[*row])) {
         let (Ok(axes), unit) = (axes, gauge.unit_variance(row)) else { continue };
         let spread = &mut axes[place].spread;
         if spread.freedom >= 0.5 && (spread.variance / unit).is_finite() {

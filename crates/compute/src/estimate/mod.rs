@@ -12,7 +12,10 @@
 mod clue;
 mod frame;
 mod gauge;
+mod haste;
+mod incidents;
 mod intervals;
+mod luck;
 mod margin;
 mod numbers;
 mod peaks;
@@ -21,6 +24,7 @@ mod reason;
 mod sample;
 mod series;
 mod strata;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -29,8 +33,12 @@ use std::sync::OnceLock;
 
 use firstlight_model::{BlockId, Plan, Scan};
 
-pub use self::clue::{Clue, Role};
-pub use self::intervals::{ColumnIntervals, Intervals, Output, Selection};
+pub use self::clue::{Clue, Clues, Role};
+pub use self::haste::hasten;
+use self::incidents::Incidents;
+pub use self::incidents::Input;
+pub use self::intervals::{ColumnIntervals, Intervals, Output};
+pub use self::luck::Selection;
 use self::peaks::Peaks;
 pub use self::precision::precision;
 pub use self::reason::Reason;
@@ -53,7 +61,7 @@ pub struct Estimator {
     observed_ranks: u32,
     until_error: Option<f64>,
     weight: Box<dyn Fn(BlockId) -> u64 + Send + Sync>,
-    clues: Vec<Clue>,
+    clues: Clues,
     /// Worked out on first use, because most nodes only map.
     foresight: OnceLock<Foresight>,
 }
@@ -64,12 +72,14 @@ struct Foresight {
     strata: Option<Strata>,
     /// By call.
     peaks: BTreeMap<usize, Peaks>,
+    /// By input.
+    incidents: BTreeMap<usize, Incidents>,
 }
 
 impl Estimator {
     /// `weight` gives the rows (bytes, for text) of a block of the sampled table. Estimates are valid without `clues`,
     /// but with them are tighter for groups tied to time, and safer on heavy tails.
-    pub fn new(plan: &Plan, weight: impl Fn(BlockId) -> u64 + Send + Sync + 'static, clues: Vec<Clue>) -> Estimator {
+    pub fn new(plan: &Plan, weight: impl Fn(BlockId) -> u64 + Send + Sync + 'static, clues: Clues) -> Estimator {
         Estimator {
             scan: plan.scan.clone(),
             observed_ranks: plan.observed_ranks,
@@ -83,19 +93,23 @@ impl Estimator {
     /// The sample that an incomplete cut amounts to.
     pub fn at(&self, reach: &Reach) -> Result<Sample<'_>> {
         let foresight = self.foresight.get_or_init(|| self.foresee());
-        Ok(Sample::new(self, foresight, reach))
+        Sample::new(self, foresight, reach)
     }
 
     /// A clue that cannot be evaluated is dropped: bounds, and values between them, need not occur in any row, so an
     /// expression may fail on them and still be right for the query.
     fn foresee(&self) -> Foresight {
-        let peaks = self.clues.iter().filter_map(|clue| match clue.role {
-            Role::Argument(call) => Some((call, Peaks::new(clue, &self.scan).ok()?)),
+        let needed: Vec<BlockId> = self.scan.needed().flatten().collect();
+        let peaks = self.clues.expressions.iter().filter_map(|clue| match clue.role {
+            Role::Argument(call) => Some((call, Peaks::new(clue, &needed).ok()?)),
             Role::Key(_) | Role::Filter => None,
         });
+        let inputs = self.clues.inputs.iter().enumerate();
+        let incidents =
+            inputs.filter_map(|(place, input)| Some((place, Incidents::new(input, &needed, &self.weight).ok()??)));
         let mut whole = Extent::default();
-        self.scan.needed().flatten().for_each(|block| whole.add(&Share::whole((self.weight)(block))));
-        let strata = Strata::new(&self.clues, &self.scan, &self.weight).ok().flatten();
-        Foresight { whole, strata, peaks: peaks.collect() }
+        needed.iter().for_each(|&block| whole.add(&Share::whole((self.weight)(block))));
+        let strata = Strata::new(&self.clues.expressions, &needed, &self.weight).ok().flatten();
+        Foresight { whole, strata, peaks: peaks.collect(), incidents: incidents.collect() }
     }
 }

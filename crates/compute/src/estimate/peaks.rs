@@ -4,7 +4,7 @@
 //! the index has seen every block, so it knows the values that the sample is unlikely to hold.
 
 use arrow::array::Array;
-use firstlight_model::{BlockId, Scan};
+use firstlight_model::BlockId;
 
 use super::clue::Clue;
 use super::numbers::to_floats;
@@ -13,7 +13,7 @@ use crate::Result;
 /// Peaks past this many are ordinary values.
 const MAX_PEAKS: usize = 1 << 16;
 /// An unread peak comes on top of the usual error, so an interval must reach somewhat past it.
-const ROOM: f64 = 1.25;
+pub(super) const ROOM: f64 = 1.25;
 
 /// Both tails of an argument.
 pub(super) struct Peaks {
@@ -30,9 +30,8 @@ pub(super) struct Tail {
 }
 
 impl Peaks {
-    pub(super) fn new(clue: &Clue, scan: &Scan) -> Result<Peaks> {
-        let needed: Vec<BlockId> = scan.needed().flatten().collect();
-        let ends = to_floats(&clue.probe(&needed, &[0.0, 1.0])?)?;
+    pub(super) fn new(clue: &Clue, needed: &[BlockId]) -> Result<Peaks> {
+        let ends = to_floats(&clue.probe(needed, &[0.0, 1.0])?)?;
         let (mut upper, mut lower) = (Vec::new(), Vec::new());
         for first in (0..ends.len()).step_by(2) {
             let known = (first..first + 2).filter(|&end| ends.is_valid(end)).map(|end| ends.value(end));
@@ -41,6 +40,11 @@ impl Peaks {
             lower.extend(known.map(|value| -value).reduce(f64::max));
         }
         Ok(Peaks { upper: Tail::new(upper), lower: Tail::new(lower) })
+    }
+
+    /// From the least to the greatest value of a usual block.
+    pub(super) fn span(&self) -> f64 {
+        [&self.upper, &self.lower].iter().filter_map(|tail| tail.peaks.get(tail.peaks.len() / 2)).sum()
     }
 
     /// Whether the index had no bounds to give.

@@ -11,7 +11,7 @@ use super::reason::Reason;
 use crate::Precision;
 
 /// A group matters if it has this share of the rows.
-const MATTERS: f64 = 0.001;
+pub(super) const MATTERS: f64 = 0.001;
 /// An estimate is usable once all but a tenth of its cells are within 5%, both in their intervals and in truth.
 const USABLE_ERROR: f64 = 0.05;
 const BAD_SHARE: f64 = 0.1;
@@ -81,7 +81,7 @@ impl Grade {
         let is_established = groups.is_some_and(|groups| {
             groups.sample.scan.read.blocks >= MIN_BLOCKS
                 && groups.sample.largest_unread_stratum < MATTERS
-                && groups.observations.of(row).len() > 1
+                && (groups.observations.of(row).len() > 1 || groups.frames[row].is_complete)
         });
         let rows = groups.map_or(0.0, |groups| groups.totals[0][row] * groups.frames[row].scale()) as f32;
         Grade {

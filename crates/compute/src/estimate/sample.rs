@@ -1,9 +1,12 @@
 //! A cut, seen as a sample of the table's blocks.
 
+use std::collections::BTreeMap;
+
 use arrow::array::{Array, ArrayRef, Float64Array};
 use firstlight_model::{BlockId, Cut};
 
 use super::frame::Frame;
+use super::incidents::Unseen;
 use super::numbers::{from_floats, to_floats};
 use super::peaks::Peaks;
 use super::strata::{Extent, Share};
@@ -11,12 +14,19 @@ use super::{Estimator, Foresight};
 use crate::aggregate::{Aggregation, Formula};
 use crate::{Page, Reach, Result};
 
+/// Strata take a pass over the cut for each answer. Past this many blocks, one scale serves every group as well.
+const MAX_STRATIFIED_BLOCKS: u32 = 1 << 18;
+/// Any incident that is large enough to matter has been met among this many blocks.
+const INCIDENT_RANKS: u32 = 1 << 13;
+
 /// Turns state at one cut into estimates.
 pub struct Sample<'a> {
     foresight: &'a Foresight,
     pub(super) until_error: Option<f64>,
     pub(super) scan: Frame,
     strata: Vec<Frame>,
+    /// By call.
+    incidents: BTreeMap<usize, Unseen>,
     /// The observed blocks that may hold rows of the answer.
     pub(super) telling_blocks: usize,
     /// One if the cut is a prefix of the planned order, and so is evenly spread. Toward zero, it is so ragged that it
@@ -27,13 +37,15 @@ pub struct Sample<'a> {
 }
 
 impl<'a> Sample<'a> {
-    pub(super) fn new(estimator: &Estimator, foresight: &'a Foresight, reach: &Reach) -> Sample<'a> {
+    pub(super) fn new(estimator: &Estimator, foresight: &'a Foresight, reach: &Reach) -> Result<Sample<'a>> {
         let chunks_read: u32 = reach.cut.prefixes().iter().sum();
         let read = Extent { blocks: chunks_read, weight: reach.weight as f64, ..Extent::default() };
         let mut scan = Frame::new(foresight.whole, read);
-        let extents = foresight.strata.iter().flat_map(|strata| strata.extents());
+        let foreseen = foresight.strata.as_ref().filter(|_| chunks_read <= MAX_STRATIFIED_BLOCKS);
+        let extents = foreseen.into_iter().flat_map(|strata| strata.extents());
         let mut strata: Vec<Frame> = extents.map(|&whole| Frame::new(whole, Extent::default())).collect();
-        let shares_of = |block| foresight.strata.iter().flat_map(move |strata| strata.shares_of(block));
+        let shares_of =
+            |block| foreseen.into_iter().flat_map(move |strata| strata.shares_of(block, (estimator.weight)(block)));
 
         // Only strata need to know which blocks were read past the observed ones.
         let ranks = if strata.is_empty() { estimator.observed_ranks } else { u32::MAX };
@@ -44,7 +56,7 @@ impl<'a> Sample<'a> {
             walked += 1;
             in_sequence += u32::from(chunk.rank == next_rank);
             next_rank = chunk.rank + 1;
-            shares_of(chunk.block).for_each(|share| strata[share.stratum].read.add(share));
+            shares_of(chunk.block).for_each(|share| strata[share.stratum].read.add(&share));
             observed.extend((chunk.rank < estimator.observed_ranks).then_some(chunk.block));
         }
         observed.sort_unstable();
@@ -53,7 +65,10 @@ impl<'a> Sample<'a> {
         let telling_blocks = observed.iter().filter(is_telling).count();
         for block in observed {
             scan.observe(block, &Share::whole((estimator.weight)(block)));
-            shares_of(block).for_each(|share| strata[share.stratum].observe(block, share));
+            shares_of(block).for_each(|share| strata[share.stratum].observe(block, &share));
+        }
+        if foreseen.is_some_and(|strata| strata.is_by_time) {
+            strata.iter_mut().for_each(|frame| frame.is_complete = frame.read.blocks == frame.whole.blocks);
         }
 
         let mut evenness = f64::from(in_sequence) / f64::from(walked.max(1));
@@ -63,15 +78,16 @@ impl<'a> Sample<'a> {
         let total: f64 = strata.iter().map(|frame| frame.whole.weight).sum();
         let unread = strata.iter().filter(|frame| frame.read.blocks == 0);
         let largest_unread_stratum = unread.map(|frame| frame.whole.weight / total).fold(0.0, f64::max);
-        Sample {
+        Ok(Sample {
             foresight,
+            incidents: unseen_incidents(estimator, foresight, &reach.cut)?,
             until_error: estimator.until_error,
             scan,
             strata,
             telling_blocks,
             evenness,
             largest_unread_stratum,
-        }
+        })
     }
 
     /// Like [`Aggregation::evaluate`], with sums and counts scaled up. Every other call has its value so far.
@@ -90,7 +106,9 @@ impl<'a> Sample<'a> {
 
     /// The narrowest frame of each group.
     pub(super) fn frames(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<&Frame>> {
-        let Some(strata) = &self.foresight.strata else { return Ok(vec![&self.scan; rows]) };
+        let Some(strata) = self.foresight.strata.as_ref().filter(|_| !self.strata.is_empty()) else {
+            return Ok(vec![&self.scan; rows]);
+        };
         let frame = |stratum: Option<usize>| {
             stratum.map(|stratum| &self.strata[stratum]).filter(|frame| frame.read.weight > 0.0).unwrap_or(&self.scan)
         };
@@ -100,6 +118,28 @@ impl<'a> Sample<'a> {
     pub(super) fn peaks(&self, call: usize) -> Option<&'a Peaks> {
         self.foresight.peaks.get(&call).filter(|peaks| !peaks.is_empty())
     }
+
+    pub(super) fn incidents(&self, call: usize) -> Unseen {
+        self.incidents.get(&call).copied().unwrap_or_default()
+    }
+}
+
+/// By call, the incidents in its inputs of which the cut holds no block.
+fn unseen_incidents(estimator: &Estimator, foresight: &Foresight, cut: &Cut) -> Result<BTreeMap<usize, Unseen>> {
+    let mut by_call = BTreeMap::<usize, Unseen>::new();
+    if foresight.incidents.is_empty() {
+        return Ok(by_call);
+    }
+    let in_cut = estimator.scan.in_order().take(INCIDENT_RANKS as usize).filter(|chunk| cut.contains(chunk.id));
+    let read: Vec<BlockId> = in_cut.take(cut.prefixes().iter().sum::<u32>() as usize).map(|it| it.block).collect();
+    for (&place, incidents) in &foresight.incidents {
+        let input = &estimator.clues.inputs[place];
+        let unseen = incidents.unseen(input, &read, &estimator.weight)?;
+        for &call in &input.calls {
+            by_call.entry(call).and_modify(|other| *other = other.max(unseen)).or_insert(unseen);
+        }
+    }
+    Ok(by_call)
 }
 
 /// For a chunk of the cut, the mean share of maps that have got as far. It is one if the maps are all level.

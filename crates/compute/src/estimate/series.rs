@@ -46,6 +46,11 @@ pub(super) struct Spread {
     pub(super) skew_so_far: f64,
 }
 
+impl Spread {
+    /// Of a value that is exact.
+    pub(super) const NONE: Spread = Spread { variance: 0.0, freedom: f64::MAX, skew: 0.0, skew_so_far: 0.0 };
+}
+
 impl Slots {
     /// Gives a slot to each of the frame's blocks, and to any other in which the group turned up.
     ///
@@ -84,15 +89,16 @@ impl Slots {
 
     /// The covariance of the sums of two series.
     ///
+    /// Blocks count as neighbours if they are `lag` slots apart.
+    ///
     /// An even cut has one block from each stretch of the table, so slow drifts cause no error, and only the
     /// differences between neighbours count. The order is a wheel, so the last block is the first one's neighbour.
-    fn covariance(&self, a: &Series, b: &Series) -> f64 {
+    fn covariance(&self, a: &Series, b: &Series, lag: usize) -> f64 {
         let (mut plain, mut between_neighbours) = (0.0, 0.0);
-        let mut before = (a.last(), b.last());
-        for (&a, &b) in a.residuals.iter().zip(&b.residuals) {
+        let pairs = || a.residuals.iter().zip(&b.residuals);
+        for ((a, b), later) in pairs().zip(pairs().skip(lag).chain(pairs())) {
             plain += a * b;
-            between_neighbours += (a - before.0) * (b - before.1);
-            before = (a, b);
+            between_neighbours += (a - later.0) * (b - later.1);
         }
         let slots = self.weights.len() as f64;
         self.evenness * between_neighbours / 2.0 * (slots - 1.0) / slots + (1.0 - self.evenness) * plain
@@ -122,8 +128,8 @@ impl Series {
 
     /// Takes out the part that moves with `other`, and returns how much of `other` that was.
     pub(super) fn remove(&mut self, slots: &Slots, other: &Series) -> f64 {
-        let variance = slots.covariance(other, other);
-        let slope = if variance > 0.0 { slots.covariance(self, other) / variance } else { 0.0 };
+        let variance = slots.covariance(other, other, 1);
+        let slope = if variance > 0.0 { slots.covariance(self, other, 1) / variance } else { 0.0 };
         self.residuals.iter_mut().zip(&other.residuals).for_each(|(residual, other)| *residual -= slope * other);
         self.surplus -= slope * other.surplus;
         slope
@@ -150,13 +156,24 @@ impl Series {
         }
 
         let observed = frame.observed();
-        let of_observed = slots.covariance(self, self) * blocks / (blocks - 1.0);
+        let of_observed = self.variance(slots, frame) * blocks / (blocks - 1.0);
         // If the unobserved blocks disagree with the observed ones by over three standard errors, then they hold
         // something that the series does not show, and the interval must be as wide as the disagreement.
         let unexplained = (self.surplus * self.surplus - 9.0 * of_observed * (1.0 - observed)).max(0.0);
         let variance = frame.uncertain() * (of_observed / observed + unexplained / (4.0 * observed * observed));
         let skew_so_far = if squares > 0.0 { cubes / squares / squares.sqrt() } else { 0.0 };
         Spread { variance, freedom, skew: skew_so_far * frame.unread().sqrt(), skew_so_far }
+    }
+
+    /// The variance of the sum. Once much has been read, the error is that of the blocks left, which lie much further
+    /// apart than those read.
+    fn variance(&self, slots: &Slots, frame: &Frame) -> f64 {
+        let lag = ((frame.observed() / frame.unread().powi(2)) as usize).min(self.residuals.len() / 8);
+        let near = slots.covariance(self, self, 1);
+        let far = if lag > 1 { slots.covariance(self, self, lag) } else { near };
+        // What runs of like blocks add counts twice: it tends to be common to all groups, whose intervals miss together.
+        let of_runs = (far - near * (1.0 + 2.0 / (self.residuals.len() as f64).sqrt())).max(0.0);
+        near.max(far) + of_runs
     }
 
     fn last(&self) -> f64 {

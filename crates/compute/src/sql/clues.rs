@@ -15,11 +15,11 @@ use super::operators::{Expression, Rows};
 use super::route::Route;
 use super::shape::Shape;
 use crate::aggregate::Function;
-use crate::estimate::{Clue, Role};
+use crate::estimate::{Clue, Clues, Input, Role};
 
 /// The clues to a query's first aggregate.
-pub(super) fn clues(shape: &Shape) -> Vec<Clue> {
-    let (route, Some(node)) = (&shape.route, &shape.grouping) else { return Vec::new() };
+pub(super) fn clues(shape: &Shape) -> Clues {
+    let (route, Some(node)) = (&shape.route, &shape.grouping) else { return Clues::default() };
     let mut lineage = Lineage::new(&route.schema);
     route.row_wise().iter().for_each(|operator| lineage.pass(operator));
     let formula = |expr: &Expr| match lineage.origin(expr) {
@@ -50,7 +50,22 @@ pub(super) fn clues(shape: &Shape) -> Vec<Clue> {
         };
         found.extend(guarded.map(|value| (Role::Argument(place), value)));
     }
-    found.into_iter().filter_map(|(role, expr)| clue(route, role, &expr)).collect()
+    let expressions = found.into_iter().filter_map(|(role, expr)| clue(route, role, &expr)).collect();
+    Clues { expressions, inputs: inputs(route, &lineage, &node.aggr_expr) }
+}
+
+/// The numeric columns that each of the `calls` depends on, itself or through the query's conditions.
+fn inputs(route: &Route, lineage: &Lineage, calls: &[Expr]) -> Vec<Input> {
+    let filtered: Vec<usize> = route.conditions().iter().flat_map(|it| columns_of(it, &route.schema)).collect();
+    let sources: Vec<Vec<usize>> = calls.iter().map(|call| lineage.sources(&lineage.origin(call))).collect();
+    let input = |(place, &column): (usize, &usize)| {
+        let ColumnStatistics { rough, null_counts, .. } = route.table.statistics(column);
+        let depends = |call: &usize| filtered.contains(&place) || sources[*call].contains(&place);
+        let calls: Vec<usize> = (0..calls.len()).filter(depends).collect();
+        let is_wanted = rough[0].data_type().is_numeric() && !calls.is_empty();
+        is_wanted.then(|| Input { calls, bounds: rough.clone(), null_counts: null_counts.clone() })
+    };
+    route.columns.iter().enumerate().filter_map(input).collect()
 }
 
 /// An expression that is about as extreme, with its columns all at their lower or all at their upper bounds, as `value`
@@ -81,7 +96,7 @@ fn clue(route: &Route, role: Role, expr: &Expr) -> Option<Clue> {
             several => Some(Arc::new(StructArray::from(Vec::from_iter(several.iter().cloned().map(named))))),
         }
     };
-    let (min, max) = (bounds(|statistics| &statistics.min)?, bounds(|statistics| &statistics.max)?);
+    let (min, max) = (bounds(|statistics| &statistics.rough[0])?, bounds(|statistics| &statistics.rough[1])?);
     let (expression, width) = (Expression::compile(expr, &route.schema).ok()?, route.columns.len());
     let evaluate = move |values: &ArrayRef| {
         let given = values.as_struct_opt().map_or(std::slice::from_ref(values), StructArray::columns);

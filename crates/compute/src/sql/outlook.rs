@@ -34,6 +34,8 @@ pub(super) struct Outlook {
     /// Those that decide which come first.
     ranked_by: Vec<usize>,
     limited: bool,
+    /// For each sort, whether it is by one call as it is, greatest first.
+    sorts_descend: Vec<bool>,
 }
 
 /// A column that is a function of one group.
@@ -70,7 +72,9 @@ impl Outlook {
                     outlook.filtered_by.extend(operator.plan.expressions().iter().flat_map(calls_behind));
                 }
                 LogicalPlan::Sort(sort) => {
-                    outlook.ranked_by.extend(sort.expr.iter().take(1).flat_map(|key| calls_behind(&key.expr)))
+                    outlook.ranked_by.extend(sort.expr.iter().take(1).flat_map(|key| calls_behind(&key.expr)));
+                    let is_plain = |key: &Expr| matches!(lineage.origin(key), Origin::Formula(Expr::Column(_)));
+                    outlook.sorts_descend.push(sort.expr.first().is_some_and(|key| !key.asc && is_plain(&key.expr)));
                 }
                 _ => {}
             }
@@ -111,7 +115,8 @@ impl Outlook {
         let mut calls: Vec<usize> = self.filtered_by.iter().chain(ranked_by).copied().collect();
         calls.sort_unstable();
         calls.dedup();
-        Selection { candidates: groups, calls }
+        let keeps_greatest = self.filtered_by.is_empty() && self.sorts_descend == [true];
+        Selection { candidates: groups, calls, keeps_greatest }
     }
 
     /// What the rows of `page` are to carry: each estimated column's low and high bounds, and then their grades.

@@ -5,6 +5,7 @@
 
 use firstlight_model::{BlockId, PinnedTable, Plan, Scan, Wiring, Work};
 
+use super::clues::clues;
 use super::error::Result;
 use super::language::Query;
 use super::mapper::Mapper;
@@ -63,6 +64,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     plan.reducers = options.reducers.unwrap_or(wanted.min(request.threads).min(MOST_REDUCERS)).max(1);
     if estimable && shape.is_estimated() && !options.blocking {
         plan.observed_ranks = estimate::observed_ranks(forecast.groups_in_a_block);
+        plan.scan = estimate::hasten(plan.scan, |block| shape.route.table.weight(block), &clues(&shape).expressions);
     }
     Ok(plan)
 }

@@ -1,8 +1,8 @@
 //! What an index holds, and its bytes.
 //!
 //! The bytes are a header and one checksummed zstd frame. In the frame is the [`Layout`], as postcard, then an Arrow
-//! stream of one batch, with a row for each block and three columns (min, max, null count) for each of the table's.
-//! The table's schema is that of the min columns.
+//! stream of one batch, with a row for each block and four columns for each of the table's: rough min and max, null
+//! count, and whether those bounds may hide a value. The table's schema is that of the min columns.
 
 use std::error::Error;
 use std::io::Write;
@@ -21,7 +21,7 @@ use super::text::Dialects;
 use super::{ColumnStatistics, Format};
 
 const MAGIC: &[u8] = b"FLTABLE";
-const ENCODING_VERSION: u8 = 1;
+const ENCODING_VERSION: u8 = 2;
 
 pub struct Index {
     pub layout: Layout,
@@ -78,7 +78,10 @@ impl Index {
         let (mut fields, mut arrays) = (Vec::new(), Vec::<ArrayRef>::new());
         for (field, statistics) in self.schema.fields().iter().zip(&self.statistics) {
             fields.extend([field.clone(), field.clone(), Arc::new(Field::new("nulls", DataType::UInt64, true))]);
-            arrays.extend([statistics.min.clone(), statistics.max.clone(), Arc::new(statistics.null_counts.clone())]);
+            fields.push(Arc::new(Field::new("may_hide_values", DataType::Boolean, false)));
+            arrays.extend(statistics.rough.clone());
+            arrays.push(Arc::new(statistics.null_counts.clone()));
+            arrays.push(Arc::new(statistics.may_hide_values()?));
         }
         let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), arrays)?;
 
@@ -94,12 +97,11 @@ impl Index {
         let bytes = zstd::decode_all(frame)?;
         let (layout, stream) = postcard::take_from_bytes(&bytes)?;
         let batch = StreamReader::try_new(stream, None)?.next().ok_or("it has no statistics")??;
-        let schema = Schema::new(batch.schema().fields().iter().step_by(3).cloned().collect::<Vec<_>>());
-        let statistics = batch.columns().as_chunks().0.iter().map(|[min, max, null_counts]| ColumnStatistics {
-            min: min.clone(),
-            max: max.clone(),
-            null_counts: null_counts.as_primitive().clone(),
+        let schema = Schema::new(batch.schema().fields().iter().step_by(4).cloned().collect::<Vec<_>>());
+        let statistics = batch.columns().as_chunks().0.iter().map(|[min, max, nulls, may_hide_values]| {
+            let null_counts = nulls.as_primitive().clone();
+            ColumnStatistics::new([min.clone(), max.clone()], may_hide_values.as_boolean(), null_counts)
         });
-        Ok(Index { layout, schema: Arc::new(schema), statistics: statistics.collect() })
+        Ok(Index { layout, schema: Arc::new(schema), statistics: statistics.collect::<Result<_, _>>()? })
     }
 }

@@ -1,7 +1,7 @@
 //! What is known of each block without reading it. A block is skipped on the strength of this, so it is true or null.
 
-use arrow::array::{Array, ArrayRef, UInt32Array, UInt64Array, new_null_array};
-use arrow::compute::{cast, concat, take};
+use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array, UInt64Array, new_null_array};
+use arrow::compute::{and, cast, concat, is_not_null, is_null, nullif, take};
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 
@@ -16,12 +16,35 @@ pub struct ColumnStatistics {
     pub max: ArrayRef,
     /// Exactly how many values are null.
     pub null_counts: UInt64Array,
+    /// `min` and `max`, and also the bounds of floats that may leave out a NaN. Good for estimating, not for skipping.
+    pub rough: [ArrayRef; 2],
 }
 
 impl ColumnStatistics {
     pub(super) fn unknown(data_type: &DataType, blocks: usize) -> Self {
-        let nulls = new_null_array(data_type, blocks);
-        ColumnStatistics { min: nulls.clone(), max: nulls, null_counts: UInt64Array::new_null(blocks) }
+        ColumnStatistics::alike(new_null_array(data_type, blocks), UInt64Array::new_null(blocks))
+    }
+
+    /// From rough bounds, which are true ones too except in the blocks that `may_hide_values`.
+    pub(super) fn new(
+        rough: [ArrayRef; 2],
+        may_hide_values: &BooleanArray,
+        null_counts: UInt64Array,
+    ) -> Result<Self, ArrowError> {
+        let sure = |bounds: &ArrayRef| match may_hide_values.true_count() {
+            0 => Ok(bounds.clone()),
+            _ => nullif(bounds, may_hide_values),
+        };
+        Ok(ColumnStatistics { min: sure(&rough[0])?, max: sure(&rough[1])?, null_counts, rough })
+    }
+
+    /// The blocks that have rough bounds but no true ones.
+    pub(super) fn may_hide_values(&self) -> Result<BooleanArray, ArrowError> {
+        and(&is_null(&self.min)?, &is_not_null(&self.rough[0])?)
+    }
+
+    fn alike(bounds: ArrayRef, null_counts: UInt64Array) -> Self {
+        ColumnStatistics { min: bounds.clone(), max: bounds.clone(), null_counts, rough: [bounds.clone(), bounds] }
     }
 
     /// For a column that has one `value` all through blocks of so many rows.
@@ -29,7 +52,7 @@ impl ColumnStatistics {
         let is_null = value.logical_null_count() > 0;
         let null_counts: UInt64Array = rows.map(|rows| if is_null { rows } else { Some(0) }).collect();
         let values = take(value, &UInt32Array::from_value(0, null_counts.len()), None)?;
-        Ok(ColumnStatistics { min: values.clone(), max: values, null_counts })
+        Ok(ColumnStatistics::alike(values, null_counts))
     }
 
     /// For the same column after a cast. Only a widening is sure to keep the order of values.
@@ -38,16 +61,23 @@ impl ColumnStatistics {
         if widen(self.min.data_type(), to).as_ref() != Some(to) {
             return Ok(ColumnStatistics { null_counts, ..Self::unknown(to, self.min.len()) });
         }
-        Ok(ColumnStatistics { min: cast(&self.min, to)?, max: cast(&self.max, to)?, null_counts })
+        ColumnStatistics::new(
+            [cast(&self.rough[0], to)?, cast(&self.rough[1], to)?],
+            &self.may_hide_values()?,
+            null_counts,
+        )
     }
 
     pub(super) fn concat(data_type: &DataType, parts: &[Self]) -> Result<Self, ArrowError> {
         if parts.is_empty() {
             return Ok(Self::unknown(data_type, 0));
         }
+        let joined =
+            |of: fn(&Self) -> &ArrayRef| concat(&parts.iter().map(|part| of(part).as_ref()).collect::<Vec<_>>());
         Ok(ColumnStatistics {
-            min: concat(&parts.iter().map(|part| part.min.as_ref()).collect::<Vec<_>>())?,
-            max: concat(&parts.iter().map(|part| part.max.as_ref()).collect::<Vec<_>>())?,
+            min: joined(|part| &part.min)?,
+            max: joined(|part| &part.max)?,
+            rough: [joined(|part| &part.rough[0])?, joined(|part| &part.rough[1])?],
             null_counts: parts.iter().flat_map(|part| &part.null_counts).collect(),
         })
     }

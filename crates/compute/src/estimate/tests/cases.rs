@@ -1,10 +1,13 @@
 //! Single answers: what is scaled, what is refused, and when a job may stop.
 
-use arrow::array::Array;
+use std::sync::Arc;
+
+use arrow::array::{Array, TimestampSecondArray};
 
 use super::log::{Dice, Row, log};
-use super::query::{COUNT, JOB, Job, LATE_RATE, MAX, MEAN, Query, SUM, formula, plain};
+use super::query::{COUNT, JOB, Job, LATE_RATE, MAX, MEAN, Query, SUM, day_clue, formula, plain};
 use crate::Precision;
+use crate::estimate::strata::Strata;
 use crate::estimate::{Reason, precision};
 
 fn steady() -> Query {
@@ -61,6 +64,32 @@ fn an_outlier_among_the_unobserved_blocks_widens_the_interval() {
     for (_, intervals) in with_whale {
         assert!(intervals.columns[0].low.value(0) < 150_000.0, "the estimate is 230,000, and the truth 130,000");
     }
+}
+
+#[test]
+fn a_sliver_of_a_day_is_read_at_once_and_is_then_exact() {
+    let mut blocks = log(&[500; 1200], 1, |dice, _| Some(dice.row(1)));
+    blocks.truncate(20 * 40 + 1);
+    let (query, outputs) = (Query::new(blocks, true), [plain("mean", MEAN)]);
+    let exact = query.exact(&outputs);
+    for seed in 0..20 {
+        let (shown, intervals) = query.estimate(Job { seed, ..JOB }, 32, &outputs, None);
+        assert_eq!(shown.groups.len(), 21);
+        let (row, mean) = (shown.places()[&(0, 20)], exact.values[0][exact.places()[&(0, 20)]]);
+        assert_eq!([&intervals.columns[0].low, &intervals.columns[0].high].map(|end| end.value(row)), [mean; 2]);
+    }
+}
+
+#[test]
+fn two_million_blocks_are_shared_out_among_their_days() {
+    // Blocks of one row, each lasting two seconds, of which every 43,200th straddles midnight.
+    let times =
+        |offset: i64| Arc::new(TimestampSecondArray::from_iter_values((0..2_000_000).map(|it| 2 * it + offset)));
+    let needed = Vec::from_iter(0..2_000_000);
+    let strata = Strata::new(&[day_clue(times(1), times(2))], &needed, &|_| 1).unwrap().unwrap();
+    assert_eq!(strata.extents().len(), 47);
+    assert_eq!(strata.extents().iter().filter(|day| (day.weight - 43_200.0).abs() < 1e-6).count(), 45);
+    assert_eq!([43_198, 43_199, 43_200].map(|block| strata.shares_of(block, 1).count()), [1, 2, 1]);
 }
 
 #[test]

@@ -61,6 +61,18 @@ fn is_usable(outputs: &[Output<'_>], exact: &Table, (shown, intervals): &(Table,
     passes(|_| 1.0) && passes(|rows| rows)
 }
 
+/// Whether 90% of the rows shown belong among as many largest groups, within 5%, and have a count known that well.
+fn is_usable_top(exact: &Table, (shown, intervals): &(Table, Intervals)) -> bool {
+    let (places, mut ranked, counts) = (exact.places(), exact.rows.clone(), &intervals.columns[0]);
+    ranked.sort_by(|a, b| b.total_cmp(a));
+    let is_good = |&row: &usize| {
+        let count = exact.rows[places[&shown.groups[row]]];
+        let error = (shown.rows[row] - count).abs().max((counts.high.value(row) - counts.low.value(row)) / 2.0);
+        counts.low.is_valid(row) && error <= 0.05 * count && count >= 0.95 * ranked[shown.groups.len() - 1]
+    };
+    10 * (0..shown.groups.len()).filter(is_good).count() >= 9 * shown.groups.len()
+}
+
 /// Holds each job's first intervals, first usable answer and stopped answer to the gate, and then all its answers
 /// together. Returns the median chunks until an answer is usable.
 fn check(name: &str, queries: &[Query], job: Job, outputs: &[Output<'_>], top: Option<usize>) -> u32 {
@@ -71,7 +83,8 @@ fn check(name: &str, queries: &[Query], job: Job, outputs: &[Output<'_>], top: O
         for seed in (nth..SEEDS).step_by(queries.len()) {
             let answers =
                 CUTS.map(|chunks| query.estimate(Job { seed, until_error: None, ..job }, chunks, outputs, top));
-            let usable = answers.iter().rposition(|answer| !is_usable(outputs, &exact, answer)).map_or(0, |at| at + 1);
+            let is_usable = |it| if top.is_some() { is_usable_top(&exact, it) } else { is_usable(outputs, &exact, it) };
+            let usable = answers.iter().rposition(|answer| !is_usable(answer)).map_or(0, |at| at + 1);
             waits.push(CUTS.get(usable).copied().unwrap_or(query.blocks()));
             let precision = |(_, intervals): &(Table, Intervals)| precision(&intervals.grades, top.is_some());
             settled_too_soon += u64::from(answers[..usable].iter().any(|answer| precision(answer) > Precision::Rough));
@@ -267,6 +280,51 @@ fn days_with_a_cycle_of_their_own_pass() {
 fn the_top_of_many_equal_groups_is_not_trusted_to_be_as_high_as_it_looks() {
     let query = [Query::new(log(&[400; 500], 1, |dice, _| Some(dice.row(400))), false)];
     check("top 10 of equals", &query, JOB, &[plain("n", COUNT), plain("sum", SUM)], Some(10));
+}
+
+#[test]
+fn the_top_of_close_groups_is_trusted_to_be_no_higher_than_it_looks() {
+    let outputs = [plain("n", COUNT)];
+    check("top 10 of 100", &query(|dice, _| Some(dice.row(100))), JOB, &outputs, Some(10));
+    let graded = |dice: &mut Dice, _| Some(dice.row(100)).filter(|row| dice.unit() < 1.0 - 0.003 * row.key as f64);
+    check("top 10 of a slope", &query(graded), JOB, &outputs, Some(10));
+    // The groups' errors are mostly one and the same, so they crowd without luck.
+    let together =
+        |dice: &mut Dice, at: f64| (dice.unit() < 0.1 + Dice((at * 600.0) as u64).unit()).then(|| dice.row(30));
+    check("top 10, moving together", &query(together), JOB, &outputs, Some(10));
+}
+
+#[test]
+fn incidents_that_the_sample_has_missed_are_allowed_for() {
+    let outputs = [plain("sum", SUM), plain("mean", MEAN), plain("spread", STDDEV)];
+    let check_incidents = |name, share: f64, change: fn(f64) -> f64| {
+        let row = |dice: &mut Dice, at: f64| {
+            let (row, is_odd) = (dice.row(4), Dice((at * 600.0) as u64).unit() < share);
+            Some(Row { amount: if is_odd { change(row.amount) } else { row.amount }, ..row })
+        };
+        check(name, &query(row), JOB, &outputs, None);
+    };
+    check_incidents("5% of blocks fourfold", 0.05, |amount| 4.0 * amount);
+    check_incidents("2% of blocks tenfold", 0.02, |amount| 10.0 * amount);
+    check_incidents("15% of blocks shifted", 0.15, |amount| amount + 20.0);
+    check_incidents("5% of blocks zero", 0.05, |_| 0.0);
+}
+
+#[test]
+fn runs_of_like_blocks_pass_when_most_of_the_table_has_been_read() {
+    let row = |dice: &mut Dice, at: f64| {
+        let (row, is_odd) = (dice.row(2), Dice((at * 100.0) as u64).unit() < 0.15);
+        Some(Row { amount: row.amount * if is_odd { 4.0 } else { 1.0 }, ..row })
+    };
+    let ([query], outputs) = (query(row), [plain("mean", MEAN)]);
+    let exact = query.exact(&outputs);
+    for chunks in [380, 450, 540] {
+        let of = |seed| {
+            Misses::of(&exact, &query.estimate(Job { seed, observed_ranks: 600, ..JOB }, chunks, &outputs, None))
+        };
+        let held = Misses((0..SEEDS).flat_map(|seed| of(seed).0).collect()).share(|miss| miss <= 1.0);
+        assert!(held >= 0.9, "{held} of the intervals held at {chunks} blocks");
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use firstlight_model::{Cut, Options, Plan, Scan, Wiring, Work};
 
 use super::log::{Block, DAY_SECONDS};
 use crate::aggregate::{Aggregation, Argument, Call, Function};
-use crate::estimate::{Clue, Estimator, Intervals, Output, Role, Selection};
+use crate::estimate::{Clue, Clues, Estimator, Input, Intervals, Output, Role, Selection, hasten};
 use crate::{Page, Reach};
 
 const MAPS: u32 = 16;
@@ -106,7 +106,7 @@ impl Query {
             let mut rows: Vec<usize> = (0..counts.len()).collect();
             rows.sort_by(|&a, &b| counts[b].total_cmp(&counts[a]));
             let kept: Vec<Page> = rows[..top].iter().map(|&row| Page::new(state.batch().slice(row, 1))).collect();
-            selection = Selection { candidates: counts.len(), calls: vec![COUNT] };
+            selection = Selection { candidates: counts.len(), calls: vec![COUNT], keeps_greatest: true };
             state = self.aggregation.combine(&kept).unwrap();
         }
         let table = Table::new(sample.evaluate(&self.aggregation, &state).unwrap(), outputs);
@@ -115,6 +115,8 @@ impl Query {
 
     pub fn run(&self, job: Job, chunks: u32) -> (Estimator, Reach, Page) {
         let weights: Vec<u64> = self.blocks.iter().map(|block| block.weight).collect();
+        let clues = if job.has_clues { self.clues() } else { Clues::default() };
+        let scan = Scan::new(job.seed, MAPS, 0..self.blocks());
         let plan = Plan {
             user: String::new(),
             submitted: Default::default(),
@@ -122,7 +124,7 @@ impl Query {
             options: Options { until_error: job.until_error.map(|share| share.parse().unwrap()), ..Options::default() },
             sampled: None,
             whole: Vec::new(),
-            scan: Scan::new(job.seed, MAPS, 0..self.blocks()),
+            scan: hasten(scan, |block| weights[block as usize], &clues.expressions),
             weight: weights.iter().sum(),
             reducers: 1,
             wiring: Wiring::default(),
@@ -136,13 +138,12 @@ impl Query {
             weight += weights[chunk.block as usize];
             pages.push(self.pages[chunk.block as usize][usize::from(chunk.rank < job.observed_ranks)].clone());
         }
-        let clues = if job.has_clues { self.clues() } else { Vec::new() };
         let estimator = Estimator::new(&plan, move |block| weights[block as usize], clues);
         let reach = Reach { cut: Cut::from(prefixes), weight, complete: false };
         (estimator, reach, self.aggregation.combine(&pages).unwrap())
     }
 
-    fn clues(&self) -> Vec<Clue> {
+    fn clues(&self) -> Clues {
         let [min, max] = &self.amounts;
         let mut clues = Vec::from([SUM, MEAN, STDDEV].map(|call| Clue {
             role: Role::Argument(call),
@@ -152,15 +153,10 @@ impl Query {
         }));
         let times =
             |end: fn(&Block) -> i64| Arc::new(TimestampSecondArray::from_iter_values(self.blocks.iter().map(end)));
-        clues.extend(self.by_day.then(|| Clue {
-            role: Role::Key(1),
-            min: times(|block| block.seconds.0),
-            max: times(|block| block.seconds.1),
-            evaluate: Box::new(|times| {
-                Ok(div(&cast(times, &DataType::Int64).unwrap(), &Int64Array::new_scalar(DAY_SECONDS)).unwrap())
-            }),
-        }));
-        clues
+        clues.extend(self.by_day.then(|| day_clue(times(|block| block.seconds.0), times(|block| block.seconds.1))));
+        let null_counts = self.blocks.iter().map(|_| 0).collect();
+        let amounts = Input { calls: vec![SUM, MEAN, STDDEV], bounds: self.amounts.clone(), null_counts };
+        Clues { expressions: clues, inputs: vec![amounts] }
     }
 }
 
@@ -178,6 +174,12 @@ impl Table {
     pub fn places(&self) -> HashMap<(i64, i64), usize> {
         self.groups.iter().copied().zip(0..).collect()
     }
+}
+
+/// The clue to the key that is a row's day, from each block's first and last second.
+pub fn day_clue(min: ArrayRef, max: ArrayRef) -> Clue {
+    let day = |times: &ArrayRef| div(&cast(times, &DataType::Int64).unwrap(), &Int64Array::new_scalar(DAY_SECONDS));
+    Clue { role: Role::Key(1), min, max, evaluate: Box::new(move |times| Ok(day(times).unwrap())) }
 }
 
 /// A column that is just one call.

@@ -25,14 +25,16 @@ pub fn statistics(
     let groups = || blocks.iter().map(|(group, _)| *group);
     let null_counts = blocks.iter().map(|&(group, rows)| null_count(group, leaf, rows)).collect();
     let untrusted: BooleanArray =
-        groups().map(|group| Some(!has_true_bounds(group.column(leaf), field, file.column_order(leaf)))).collect();
+        groups().map(|group| Some(!has_bounds(group.column(leaf), field, file.column_order(leaf)))).collect();
     if untrusted.false_count() == 0 {
         return Ok(ColumnStatistics { null_counts, ..ColumnStatistics::unknown(field.data_type(), blocks.len()) });
     }
     let converter = StatisticsConverter::from_column_index(leaf, field, file.schema_descr())?;
     let trusted = |bounds: ArrayRef| nullif(&bounds, &untrusted);
-    let (min, max) = (trusted(converter.row_group_mins(groups())?)?, trusted(converter.row_group_maxes(groups())?)?);
-    Ok(ColumnStatistics { min, max, null_counts })
+    let rough = [trusted(converter.row_group_mins(groups())?)?, trusted(converter.row_group_maxes(groups())?)?];
+    let may_hide_values: BooleanArray =
+        groups().map(|group| Some(group.column(leaf).statistics().is_some_and(may_hide_floats))).collect();
+    Ok(ColumnStatistics::new(rough, &may_hide_values, null_counts)?)
 }
 
 /// Of a part of a row group, it is known only if the group has no nulls, or nothing else.
@@ -48,7 +50,7 @@ fn null_count(group: &RowGroupMetaData, leaf: usize, rows: u64) -> Option<u64> {
 }
 
 /// A string that its writer cut short is still a bound: the format has the writer round a maximum up.
-fn has_true_bounds(column: &ColumnChunkMetaData, field: &Field, order: ColumnOrder) -> bool {
+fn has_bounds(column: &ColumnChunkMetaData, field: &Field, order: ColumnOrder) -> bool {
     let Some(statistics) = column.statistics() else { return false };
     let (Some(min), Some(max)) = (statistics.min_bytes_opt(), statistics.max_bytes_opt()) else { return false };
     if order == ColumnOrder::UNKNOWN || min.len().max(max.len()) > LONGEST_BOUND_BYTES {
@@ -60,7 +62,7 @@ fn has_true_bounds(column: &ColumnChunkMetaData, field: &Field, order: ColumnOrd
         Type::BOOLEAN => true,
         Type::INT32 | Type::INT64 => !is_signed_only || !field.data_type().is_unsigned_integer(),
         Type::INT96 => false,
-        Type::FLOAT | Type::DOUBLE => has_true_float_bounds(statistics),
+        Type::FLOAT | Type::DOUBLE => float_bounds(statistics).is_some_and(|[min, max]| min <= max),
         Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY if is_signed_only || field.data_type().is_floating() => false,
         Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY => match order.sort_order() {
             SortOrder::UNDEFINED => false,
@@ -70,13 +72,16 @@ fn has_true_bounds(column: &ColumnChunkMetaData, field: &Field, order: ColumnOrd
 }
 
 /// Writers leave NaN out of the bounds, but to a query it lies beyond them. And a zero may hide one of the other sign.
-fn has_true_float_bounds(statistics: &Statistics) -> bool {
-    let bounds = match statistics {
-        Statistics::Float(floats) => [floats.min_opt(), floats.max_opt()].map(|bound| bound.copied().map(f64::from)),
-        Statistics::Double(doubles) => [doubles.min_opt().copied(), doubles.max_opt().copied()],
-        _ => return false,
-    };
-    let [Some(min), Some(max)] = bounds else { return false };
+fn may_hide_floats(statistics: &Statistics) -> bool {
+    let Some([min, max]) = float_bounds(statistics) else { return false };
     let may_hide_a_zero = (min == 0.0 && min.is_sign_positive()) || (max == 0.0 && max.is_sign_negative());
-    statistics.nan_count_opt() == Some(0) && min <= max && !may_hide_a_zero
+    statistics.nan_count_opt() != Some(0) || may_hide_a_zero
+}
+
+fn float_bounds(statistics: &Statistics) -> Option<[f64; 2]> {
+    match statistics {
+        Statistics::Float(floats) => Some([*floats.min_opt()?, *floats.max_opt()?].map(f64::from)),
+        Statistics::Double(doubles) => Some([*doubles.min_opt()?, *doubles.max_opt()?]),
+        _ => None,
+    }
 }
