@@ -44,9 +44,9 @@ impl Catalog {
         }
     }
 
-    /// How much of tables' data is held decoded.
-    pub(crate) fn decoded_bytes(&self) -> u64 {
-        self.decoded.bytes()
+    /// The tables' data that is held decoded.
+    pub(crate) fn decoded(&self) -> &DecodedColumns {
+        &self.decoded
     }
 
     /// Indexes a table's files as they are now, in place of any table of that name. Running jobs keep their version.

@@ -42,7 +42,7 @@ pub(crate) fn render(context: &Context) -> String {
         ("nodes", "Members of the cluster, as this node sees it", context.membership.members().iter().count()),
         ("jobs_coordinated", "Jobs that this node now coordinates", context.coordinations.count()),
         ("jobs_working", "Jobs that this node now has a worker in", context.workers.count()),
-        ("decoded_bytes", "Tables' columns that are held decoded", context.catalog.decoded_bytes() as usize),
+        ("decoded_bytes", "Tables' columns that are held decoded", context.catalog.decoded().bytes() as usize),
     ] {
         registry.register(name, help, ConstGauge::new(level as i64));
     }

@@ -91,7 +91,7 @@ impl Settings {
     /// How the memory is divided. A small budget runs fewer threads, so that half of it is left for state.
     pub(crate) fn limits(&self) -> Limits {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
-        let memory_bytes = self.memory.as_u64() - self.decoded_bytes();
+        let memory_bytes = self.memory.as_u64();
         let free_bytes = memory_bytes.saturating_sub(BASE_BYTES);
         let threads = self.threads.map_or(cores, u64::from).min(free_bytes / 2 / THREAD_BYTES).max(1);
         let left_bytes = free_bytes.saturating_sub(threads * THREAD_BYTES);
@@ -100,7 +100,7 @@ impl Settings {
         Limits { memory_bytes, disk_bytes: self.disk.as_u64(), threads: threads as usize }
     }
 
-    /// How much of the memory holds decoded columns. A small node needs all of it for state.
+    /// How much of the memory may hold decoded columns, while state does not need it. A small node has none to spare.
     pub(crate) fn decoded_bytes(&self) -> u64 {
         self.memory.as_u64().saturating_sub(ByteSize::gib(1).as_u64()) / 3
     }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use firstlight_compute::runs::Pile;
+use firstlight_compute::runs::{Pile, Purpose};
 use firstlight_model::{JobId, Plan};
 use firstlight_protocol::{Orders, Terms, Time, Urgency, Worker, WorkerAction};
 use parking_lot::Mutex;
@@ -206,6 +206,8 @@ impl Working {
         let mut doubted = Instant::now();
         loop {
             sleep(TICK).await;
+            let state_bytes = Purpose::ALL.iter().map(|&purpose| self.context.space.usage(purpose).memory_bytes).sum();
+            self.context.catalog.decoded().give_way_to(state_bytes);
             self.step(|_, _| ());
             if doubted.elapsed() > DOUBT_PERIOD && !self.context.records.seems_running(self.job.id) {
                 doubted = Instant::now();

@@ -7,6 +7,7 @@
 //! earn back.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::ArrayRef;
 use firstlight_model::{BlockId, TableVersion};
@@ -17,6 +18,9 @@ use quick_cache::sync::Cache;
 const ENTRY_BYTES: u64 = 256;
 const USUAL_COLUMN_BYTES: u64 = 1 << 19;
 
+/// The cache is resized in this many steps, so that most calls to do so cost nothing.
+const STEPS: u64 = 16;
+
 /// One column of one block of one table.
 pub(super) type Key = (TableVersion, BlockId, usize);
 
@@ -24,7 +28,11 @@ pub(super) type Key = (TableVersion, BlockId, usize);
 pub(super) type Column = Arc<[ArrayRef]>;
 
 /// A bounded cache of decoded Parquet columns. It holds tables' data, and never anything computed from them.
-pub struct DecodedColumns(Cache<Key, Option<Column>, Size>);
+pub struct DecodedColumns {
+    columns: Cache<Key, Option<Column>, Size>,
+    most_bytes: u64,
+    given_up_bytes: AtomicU64,
+}
 
 /// What the cache knows of a column.
 pub(super) enum Lookup {
@@ -36,28 +44,39 @@ pub(super) enum Lookup {
 
 impl DecodedColumns {
     /// An empty cache of this size.
-    pub fn new(capacity_bytes: u64) -> DecodedColumns {
-        DecodedColumns(Cache::with_weighter((capacity_bytes / USUAL_COLUMN_BYTES) as usize + 1, capacity_bytes, Size))
+    pub fn new(most_bytes: u64) -> DecodedColumns {
+        let columns = Cache::with_weighter((most_bytes / USUAL_COLUMN_BYTES) as usize + 1, most_bytes, Size);
+        DecodedColumns { columns, most_bytes, given_up_bytes: AtomicU64::new(0) }
+    }
+
+    /// Shrinks, or grows again, for jobs' state of this size. State would have to be spilled, where these are only
+    /// decoded again, so a little of it is let be and then the cache gives way, twice as fast as the state grows.
+    pub fn give_way_to(&self, state_bytes: u64) {
+        let wanted_bytes = (2 * state_bytes).saturating_sub(self.most_bytes / 2);
+        let bytes = wanted_bytes.next_multiple_of(self.most_bytes / STEPS + 1).min(self.most_bytes);
+        if self.given_up_bytes.swap(bytes, Relaxed) != bytes {
+            self.columns.set_capacity(self.most_bytes - bytes);
+        }
     }
 
     /// How much it holds.
     pub fn bytes(&self) -> u64 {
-        self.0.weight()
+        self.columns.weight()
     }
 
     pub(super) fn look_up(&self, key: Key) -> Lookup {
-        match self.0.get(&key) {
+        match self.columns.get(&key) {
             Some(Some(column)) => Lookup::Held(column),
             Some(None) => Lookup::Wanted,
             None => {
-                self.0.insert(key, None);
+                self.columns.insert(key, None);
                 Lookup::New
             }
         }
     }
 
     pub(super) fn keep(&self, key: Key, batches: Vec<ArrayRef>) {
-        self.0.insert(key, Some(batches.into()));
+        self.columns.insert(key, Some(batches.into()));
     }
 }
 
@@ -68,5 +87,26 @@ impl Weighter<Key, Option<Column>> for Size {
     fn weight(&self, _: &Key, column: &Option<Column>) -> u64 {
         let batches = column.iter().flat_map(|column| column.iter());
         ENTRY_BYTES + batches.map(|batch| batch.get_array_memory_size() as u64).sum::<u64>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+
+    use super::*;
+
+    #[test]
+    fn a_column_is_wanted_the_second_time_and_gives_way_to_state() {
+        let (cache, key) = (DecodedColumns::new(1 << 30), (TableVersion(1), 7, 0));
+        assert!(matches!(cache.look_up(key), Lookup::New));
+        assert!(matches!(cache.look_up(key), Lookup::Wanted));
+        cache.keep(key, vec![Arc::new(Int64Array::from_value(1, 8192))]);
+        assert!(matches!(cache.look_up((TableVersion(2), 7, 0)), Lookup::New));
+
+        cache.give_way_to(1 << 28);
+        assert!(matches!(cache.look_up(key), Lookup::Held(_)));
+        cache.give_way_to(1 << 30);
+        assert_eq!(cache.bytes(), 0);
     }
 }
