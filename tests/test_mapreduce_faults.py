@@ -111,7 +111,7 @@ def test_any_node_finishes_a_commit_before_it_says_final(cluster, text, output, 
 
 def test_a_mapper_that_is_not_deterministic_fails_its_job_rather_than_mix_attempts(cluster, text, output, tmp_path):
     gate = Gate(tmp_path)
-    # So much output is not worth a checkpoint, so what the dead node had mapped must be mapped again.
+    # A blocking job has no checkpoints, so what the dead node had mapped must be mapped again.
     mapper = "od -N 100000 /dev/urandom"
     job = Job(cluster, input=text, mapper=mapper, reducer=f"{gate.wait}; wc", reducers=3, output=output, blocking=True)
     wait_until(lambda: gate.arrivals() >= 3, "every chunk is committed")

@@ -78,6 +78,7 @@ pub(crate) struct Working {
     relay: Relay,
     stage_ended: Notify,
     loading: AtomicBool,
+    began: Time,
     ended: CancellationToken,
 }
 
@@ -117,6 +118,7 @@ impl Working {
             relay: Relay::new(context.pool.threads()),
             stage_ended: Notify::new(),
             loading: AtomicBool::new(false),
+            began: context.now(),
             ended: CancellationToken::new(),
             job,
         });

@@ -16,8 +16,8 @@ use crate::exchange::Call;
 use crate::records::{checkpoint_key, checkpoint_prefix};
 use crate::wire::{Request, decode, encode};
 
-/// Writing this much takes about a fiftieth of the time that mapping a chunk does.
-const CHECKPOINT_BYTES_FOR_A_CHUNK: u64 = 32 << 10;
+/// Writing this much takes about a fiftieth of a second.
+const CHECKPOINT_BYTES_FOR_A_THREAD_SECOND: f64 = (10 << 20) as f64;
 
 impl Working {
     pub(super) async fn checkpoint(self: Arc<Self>, home: Home, seq: u64, state: Piece<Data>) {
@@ -61,11 +61,15 @@ impl Working {
         }
     }
 
-    /// A checkpoint spares only the mapping of what a lost node had kept. State that combining has not shrunk costs
-    /// more to write once than that would to redo.
+    /// A checkpoint spares only the mapping of what a lost node had kept, so it must be small beside the time that the
+    /// job has taken. State that grows as fast as blocks can be read costs more to write once than that would to redo.
+    /// And nobody waits for a blocking job's next refresh.
     fn is_worth_saving(&self, state: &Piece<Data>) -> bool {
+        let threads: u32 = self.context.membership.members().iter().map(|member| member.threads).sum();
+        let thread_seconds = (self.context.now() - self.began).as_secs_f64() * f64::from(threads);
         let all_partitions_bytes = state.data.snapshot().bytes() * u64::from(self.job.plan.reducers);
-        all_partitions_bytes <= state.label.len() * CHECKPOINT_BYTES_FOR_A_CHUNK
+        !self.job.plan.options.blocking
+            && all_partitions_bytes as f64 <= thread_seconds * CHECKPOINT_BYTES_FOR_A_THREAD_SECOND
     }
 
     async fn save(self: &Arc<Self>, partition: Partition, seq: u64, state: Piece<Data>) -> Result<(), Failure> {
