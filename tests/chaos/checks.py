@@ -149,7 +149,7 @@ def nothing_hangs_or_crashes(record: Record) -> Iterator[str]:
 
 def faults_struck(record: Record) -> Iterator[str]:
     """A test of the test. A job may end in the instant before a blow, but nearly every blow must land."""
-    landed = [fault for fault in record.faults if jobs_struck_by(fault, record) and _had_effect(fault)]
+    landed = faults_landed(record)
     for kind in {fault.kind for fault in record.faults} - {fault.kind for fault in landed}:
         yield f"no {kind} struck a running job"
     if len(landed) < max(1, STRUCK_SHARE * len(record.faults)):
@@ -158,6 +158,10 @@ def faults_struck(record: Record) -> Iterator[str]:
     for sign in ("chunks_rerun", "partitions_rebuilt", "jobs that changed coordinator"):
         if not counts[sign]:
             yield f"the faults left no mark: no {sign}"
+
+
+def faults_landed(record: Record) -> list[Fault]:
+    return [fault for fault in record.faults if jobs_struck_by(fault, record) and _had_effect(fault)]
 
 
 def jobs_struck_by(fault: Fault, record: Record) -> list[Request]:

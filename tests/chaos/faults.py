@@ -80,7 +80,7 @@ def kill_several(it: Strike):
 
 @kind(BRIEF_S, stops_everything=True)
 def kill_all(it: Strike):
-    yield from _dead(it, it.rig.nodes)
+    yield from _dead(it, it.with_others(it.coordinator(), len(it.rig.nodes) - 1))
 
 
 @kind(BRIEF_S)

@@ -14,6 +14,7 @@ from pathlib import Path
 from random import Random
 
 from chaos.aim import Strike, running
+from chaos.checks import faults_landed
 from chaos.faults import KINDS, Kind
 from chaos.record import Fault, Record, Request, now
 from chaos.rigs import Rig
@@ -24,6 +25,7 @@ DOUBLED_SHARE = 0.5
 DOUBLED = ("partition_", "flip_bits_on", "flip_bits_in_spills", "fill_shared", "kill_etcd", "jump_")
 # An answer that comes sooner than this after a blow may have been on its way already.
 NOTICE_S = 2.0
+SECOND_CHANCES = 3
 
 
 class Nemesis:
@@ -43,6 +45,11 @@ class Nemesis:
                 doubles = may_double and not is_first_round and kind.name.startswith(DOUBLED)
                 self.strike(kind, kind.lasts_s, doubled=doubles and self.random.random() < DOUBLED_SHARE)
             is_first_round = False
+        # A blow can miss, as when it cuts a link that nothing was using. Every kind must land, so it is struck again.
+        for _ in range(SECOND_CHANCES):
+            landed = {fault.kind for fault in faults_landed(self.record)}
+            for kind in (kind for kind in kinds if kind.name not in landed):
+                self.strike(kind, kind.lasts_s)
 
     def strike(self, kind: Kind, lasts_s: float, doubled: bool = False) -> Fault:
         with self._struck(kind) as fault:
