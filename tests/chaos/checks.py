@@ -149,19 +149,21 @@ def nothing_hangs_or_crashes(record: Record) -> Iterator[str]:
 
 def faults_struck(record: Record) -> Iterator[str]:
     """A test of the test. A job may end in the instant before a blow, but nearly every blow must land."""
-    landed = faults_landed(record)
+    landed = [fault for fault in record.faults if jobs_struck_by(fault, record) and _had_effect(fault)]
     for kind in {fault.kind for fault in record.faults} - {fault.kind for fault in landed}:
         yield f"no {kind} struck a running job"
-    if len(landed) < max(1, STRUCK_SHARE * len(record.faults)):
-        yield f"only {len(landed)} of {len(record.faults)} faults struck a running job"
+    firsts, firsts_landed = (sum(not fault.is_repeat for fault in faults) for faults in (record.faults, landed))
+    if firsts_landed < max(1, STRUCK_SHARE * firsts):
+        yield f"only {firsts_landed} of {firsts} faults struck a running job"
     counts = _count(record)
     for sign in ("chunks_rerun", "partitions_rebuilt", "jobs that changed coordinator"):
         if not counts[sign]:
             yield f"the faults left no mark: no {sign}"
 
 
-def faults_landed(record: Record) -> list[Fault]:
-    return [fault for fault in record.faults if jobs_struck_by(fault, record) and _had_effect(fault)]
+def was_aimed_badly(fault: Fault, record: Record) -> bool:
+    """It found no job, or cut a link that nothing was using. Any other lack of effect may be the system's fault."""
+    return not jobs_struck_by(fault, record) or fault.effects.get("packets") == 0
 
 
 def jobs_struck_by(fault: Fault, record: Record) -> list[Request]:

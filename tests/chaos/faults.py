@@ -14,7 +14,7 @@ from threading import Event as Flag
 from threading import Thread
 
 from chaos import sandbox
-from chaos.aim import Strike
+from chaos.aim import Strike, running
 from chaos.rigs import EXCHANGE_PORT, NO_REPLY, Node
 from chaos.sandbox import CLIENTS_ADDRESS, drop, sever
 from harness.events import answers
@@ -80,7 +80,8 @@ def kill_several(it: Strike):
 
 @kind(BRIEF_S, stops_everything=True)
 def kill_all(it: Strike):
-    yield from _dead(it, it.with_others(it.coordinator(), len(it.rig.nodes) - 1))
+    wait_until(lambda: running(it.record), "a job is running")
+    yield from _dead(it, it.rig.nodes)
 
 
 @kind(BRIEF_S)

@@ -14,7 +14,7 @@ from pathlib import Path
 from random import Random
 
 from chaos.aim import Strike, running
-from chaos.checks import faults_landed
+from chaos.checks import was_aimed_badly
 from chaos.faults import KINDS, Kind
 from chaos.record import Fault, Record, Request, now
 from chaos.rigs import Rig
@@ -47,9 +47,9 @@ class Nemesis:
             is_first_round = False
         # A blow can miss, as when it cuts a link that nothing was using. Every kind must land, so it is struck again.
         for _ in range(SECOND_CHANCES):
-            landed = {fault.kind for fault in faults_landed(self.record)}
+            landed = {fault.kind for fault in self.record.faults if not was_aimed_badly(fault, self.record)}
             for kind in (kind for kind in kinds if kind.name not in landed):
-                self.strike(kind, kind.lasts_s)
+                self.strike(kind, kind.lasts_s).is_repeat = True
 
     def strike(self, kind: Kind, lasts_s: float, doubled: bool = False) -> Fault:
         with self._struck(kind) as fault:

@@ -80,6 +80,8 @@ class Fault:
     victims: list[str] = field(default_factory=list)
     effects: dict = field(default_factory=dict)
     """What it was seen to do, such as how many packets it dropped."""
+    is_repeat: bool = False
+    """Whether it was struck only because an earlier blow of its kind missed."""
 
 
 @dataclass
