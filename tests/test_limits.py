@@ -99,6 +99,16 @@ def test_the_smallest_budgets_still_run_a_job_that_fits(start, reference, refere
     wait_until_freed(cluster)
 
 
+def test_a_job_that_fits_once_its_kept_runs_are_evicted_finishes(start, reference, reference_oracle):
+    cluster = start(nodes=3, memory="16MiB", disk="12MiB")
+    cluster.add_tables(reference)
+    events = cluster.api.run(TOP_CUSTOMERS.sql)
+    assert events[-1]["type"] == "final", events[-1]
+    assert_promises_kept(events, TOP_CUSTOMERS.sql, reference_oracle)
+    assert total(cluster.nodes, "evicted_runs") > 0, "the disk was never short"
+    wait_until_freed(cluster)
+
+
 @pytest.mark.parametrize("disk", ["4MiB", "8MiB"])
 def test_a_job_that_barely_fits_ends_rightly_one_way_or_the_other(start, reference, reference_oracle, disk):
     cluster = start(nodes=3, memory="16MiB", disk=disk)

@@ -77,7 +77,9 @@ class Run:
 
     def ask_in_vain(self, disks: list[Path]) -> None:
         """While these disks stay full, a job with large state cannot succeed. It must say what is full, and where."""
-        cause = f"(?s)(?=.*({'|'.join(map(re.escape, map(str, disks)))}|shared store))(?=.*(is full|No space left))"
+        places = [re.escape(str(disk)) for disk in disks] + (["shared store"] if self.rig.store in disks else [])
+        # The place comes first, because every error about room begins by saying that memory is full.
+        cause = f"(?s)({'|'.join(places)}).*(is full|No space left)"
         doomed = replace(load.LARGE_STATE, name="full disks", options={"reducers": 1}, cause=cause)
         for _ in faults.full(disks):
             client = self.client(f"doomed{len(self.record.requests)}")
