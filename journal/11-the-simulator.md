@@ -61,6 +61,9 @@ Three fixes came of this:
   that a partition which meets two slow nodes in one job waits that long.
 - A slow node that had lost a race, and so was idle, was made a helper in the next. That held up one telling in 100 for 13.1 s.
 
+A second reviewer read the replacements for the huge block and the huge partition, and found both sound: each allows the one
+race or move that a straggler's story forces, and bounds what it costs. Neither bounds the wait for a refresh.
+
 ## Results
 
 **Seeds 0 to 999,999 pass:** 3.85 billion steps and 2.59 million faults that struck a running job, in 30 minutes of CPU.

@@ -55,6 +55,12 @@ and never goes back; it now asks for `now()`. It took `/` by zero for an error; 
 its join could not be planned: with `JOIN … USING (depot)`, a bare `depot` in WHERE was refused as ambiguous, which is a
 defect in the SQL and is not fixed here. The join now uses ON.
 
+Someone who wrote none of this reviewed the four. The clock's probe is sound: it demands both jumps, and no reply fails it.
+So is the bad cast, whose error must name the value. So is the join, which is the same work; the defect has since been
+fixed, and `tests/sql/joins.slt` holds it. The pattern for a full disk was **looser**: "its memory is full", which opens
+every error about room, satisfied it, and "shared store" passed as the place of a node's disk. It now demands the right
+place, and then that it is full. That passed for both kinds of disk, in a run with one fault.
+
 ## Runs
 
 | Code | Run | Faults | Jobs | Answers | Recomputed | Outcome |

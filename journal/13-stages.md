@@ -52,6 +52,10 @@ the same as the slow home that the next story must move. Making it slow only whe
 strict. But the old case was kept with a looser bound than it needs: two moves of that partition, and any number of
 others (three in all). It now allows one move in all, and the system was fixed to meet that ([11](11-the-simulator.md)).
 
+A second reviewer found the story with far more to read sound: it allows no move. The kept case is sound on moves, but
+**looser** than its twin of one stage, which also forbids races and takeovers and bounds what is mapped twice. The slow
+home's story is **looser** than the limit of 10 s, as below.
+
 **Known limits.**
 
 - A partition that is slow over its part of a table pulls nothing that would excuse it, and looks like a slow node. It is

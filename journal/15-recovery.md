@@ -57,3 +57,13 @@ throttle was the overload itself. Each cell is the job's seconds, then the longe
 
 The jobs took at most 1.18 times the clean one. But at first answers stalled for half the job: kept runs
 and reruns waited behind the last and largest parcels, which no answer needed yet.
+
+## The test, reviewed
+
+Someone who had not written `tests/test_limits.py` reviewed what was changed in it after it failed.
+
+- **Killing once 80% is mapped** is sound. In three runs the kill came at 82%, and a job that had ended would fail the test.
+- **The bound on reruns is looser than it reads.** It allows all that the dead node had mapped and 2% more, about 14% of
+  the job, so it would pass with no checkpoints. And it trusts `chunks_rerun`, which leaves out races. With eight nodes on four
+  shared cores, three runs reported 492, 257 and 659 of 8,000 chunks, while the nodes' own counters showed 492, 1,007 and
+  **1,880** mapped twice, against a bound of about 1,130. A run with no death reported 0 and mapped 382 twice. This is not fixed.

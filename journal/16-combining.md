@@ -40,3 +40,6 @@ Nothing bounds the number of sends. From 33 to 47 refreshes on four nodes the ra
 refreshes it would pass 1.25. A refresh within 10 s comes first.
 
 `make bench-limits ARGS=combining` repeats this with rival jobs in place of the overload.
+
+A reviewer notes that the test in `make test` is **looser** than the limit: it has a table of its own, of a size that passes,
+and needs only one refresh. Only the benchmark runs `top_customers` with 40.

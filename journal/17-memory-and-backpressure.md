@@ -53,3 +53,18 @@ One node of 20 was frozen, or run for one part in a hundred, from 10% of a job w
 The others mapped 87 and 88 chunks a second, against 55 in a clean run: the machine's load moved more than the fault did.
 In an earlier set they were 155 and 257, against 189. A small job sent meanwhile took 1.1 s and 5.7 s, against 2.3 s.
 `make bench-limits` needs a quiet machine to say more.
+
+## The tests, reviewed
+
+Someone who had not written them reviewed what was changed after it failed.
+
+- **A job that barely fits may finish or fail with the cause.** That is sound for "nothing deadlocks", but was **looser** for
+  eviction: at 4 and 8 MiB the job failed, and at 16 nothing was evicted, so no right answer after an eviction was demanded. A
+  case at 12 MiB now demands one. It held in five runs of five.
+- **"Ran elsewhere"** is sound for a frozen node, since the job must end without it. It is **looser** for a slowed one: it adds
+  up the other nodes' chunks, which reruns inflate. In one run that node mapped just 4 of its 120. The reviewer tried also demanding
+  under 60 by the node's own count, and the frozen case then failed one run in seven. That failure's message was not kept, but both
+  jobs had finished, and in seven more runs a thawed node went on to map up to 62 chunks of a job that had ended. So the count
+  says nothing once the node is let go, and the test stays as it was.
+- **`slowed()` is sound:** a late stop lengthens the pause, so a node is at least as slow as asked. But at a hundredfold, a stop
+  that is 20 ms late makes a pause of 2 s, and then the test is of a frozen node. The simulator holds the merely slow one.
