@@ -30,6 +30,13 @@ living node.
 So runs are always kept, and state is checkpointed only while it is small beside the work that it stands for: 32 KiB
 for each chunk. A group for every row never is. `top_customers` is once most of the reference table has been read.
 
+**That rule was wrong,** and lasted an hour. It took every chunk to cost 3 ms. On quiet machines, `make bench-faults` runs
+jobs with costly chunks, whose state never qualified: when several of five nodes died, one waited 43.5 s for a refresh
+while their work was done again. State is now checkpointed while it is small beside the job's *time*, at 10 MiB for each
+second of each thread. A blocking job, for which nobody awaits a refresh, writes none. With that rule, on a quiet 8-core
+machine, the job of 6,000 maps and 200 reducers rebuilt 12 partitions, and reran 0.8% (small state), 5.7% (customers) and
+3.7% (large) of its chunks, with a longest wait of 1.7, 1.9 and 3.1 s.
+
 Wrong guess: that spacing checkpoints by ten times their duration would hold their cost to a tenth. The first is written
 before anything is known of that, by every partition on the node.
 
