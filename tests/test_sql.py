@@ -196,6 +196,8 @@ def test_a_query_cannot_write_a_file(cluster, oracle, tmp_path):
         ("SELECT wood\nFROM orders\nGROUP BY wood ) LIMIT 1", ") LIMIT"),
         ("SELECT 'Ölbaum', summ(kg) FROM orders", "summ"),
         ("SELECT wood, shop, count(*) FROM orders GROUP BY wood", "shop"),
+        ("SELECT count(*), sum(wood) FROM orders", "sum(wood"),
+        ("SELECT count(*) FROM orders WHERE id > 1 AND kg > 'heavy'", "kg > 'heavy'"),
     ],
 )
 def test_an_error_points_at_the_place(cluster, oracle, sql, culprit):

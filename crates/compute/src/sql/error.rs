@@ -30,6 +30,19 @@ impl Error {
         Error::Query(DataFusionError::Plan(why).with_diagnostic(diagnostic))
     }
 
+    /// The same error, with the place that `find` gives if it has none of its own.
+    pub(super) fn or_at(self, find: impl FnOnce() -> Option<tokenizer::Span>) -> Error {
+        let placeless = match &self {
+            Error::Engine(Failure::Permanent(why)) => Some(why.clone()),
+            Error::Engine(Failure::Transient(_)) => None,
+            Error::Query(error) => {
+                let first = error.iter().next().unwrap_or(error);
+                first.diagnostic().is_none_or(|diagnostic| diagnostic.span.is_none()).then(|| cause(first))
+            }
+        };
+        placeless.and_then(|why| Some(Error::refusal_at(find()?, why))).unwrap_or(self)
+    }
+
     /// Words the error, and quotes the line of `sql` that caused it if that is known.
     pub(super) fn pointing_into(self, sql: &str) -> Failure {
         let error = match self {

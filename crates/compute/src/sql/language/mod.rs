@@ -6,6 +6,7 @@
 mod aggregates;
 mod aliases;
 mod arithmetic;
+mod blame;
 mod catalog;
 mod floats;
 mod functions;
@@ -54,7 +55,18 @@ pub(super) struct Query {
 
 impl Query {
     pub(super) fn new(sql: &str, tables: &Tables, now: DateTime<Utc>) -> Result<Query> {
-        let Syntax { statement, mentioned, mut spellings } = Syntax::parse(sql)?;
+        let syntax = Syntax::parse(sql)?;
+        Query::of(syntax.clone(), tables, now).map_err(|error| {
+            let is_sound = |statement| Query::of(Syntax { statement, ..syntax.clone() }, tables, now).is_ok();
+            error.or_at(|| blame::culprit(&syntax.statement, is_sound))
+        })
+    }
+
+    fn of(
+        Syntax { statement, mentioned, mut spellings }: Syntax,
+        tables: &Tables,
+        now: DateTime<Utc>,
+    ) -> Result<Query> {
         let catalog = Catalog::new(&mentioned, tables)?;
         for (name, spelled) in catalog.spellings() {
             spellings.entry(name).or_insert(spelled);

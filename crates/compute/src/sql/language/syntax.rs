@@ -21,6 +21,7 @@ use super::{aggregates, distinct_names, macros, using};
 use crate::sql::error::{Error, Result};
 
 /// One query, parsed.
+#[derive(Clone)]
 pub(in crate::sql) struct Syntax {
     pub statement: ast::Statement,
     /// The tables that it reads, and where each is first named.
