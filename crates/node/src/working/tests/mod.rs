@@ -1,5 +1,6 @@
 //! Jobs of several stages, on real nodes in one process. Every answer is checked by the program that makes it.
 
+mod chunks;
 mod program;
 
 use std::sync::Arc;
