@@ -6,7 +6,7 @@ use std::time::Duration;
 use chrono::Utc;
 use firstlight_compute::sql::{self, Request, Tables};
 use firstlight_model::api::Submission;
-use firstlight_model::{Failure, JobId, Options, Plan, mix};
+use firstlight_model::{Failure, JobId, Options, Plan, Work, mix};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -51,7 +51,18 @@ pub(crate) async fn submit(
             Err(refusal) => return Err(refusal),
         }
     }
-    let plan = Arc::new(plan(context, user, submission).await?);
+    let sql = submission.sql.clone().map(Work::Sql);
+    let plan = match plan(context, user, submission).await {
+        Ok(plan) => Arc::new(plan),
+        // An earlier try of this very submit may have been planned, before a file was lost or with another pilot.
+        Err(refusal) if key.is_some() => {
+            let stored = context.records.plan(id).await?.filter(|stored| sql.as_ref() == Some(&stored.work));
+            let stored = stored.ok_or(refusal)?;
+            context.records.hint(id, None, context.id).await?;
+            return Ok(Accepted { job: context.jobs.share(id, Arc::new(stored)), news: None });
+        }
+        Err(refusal) => return Err(refusal),
+    };
     output::prepare(&plan).await?;
 
     let claim = Claim::new(context, id);
