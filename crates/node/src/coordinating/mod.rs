@@ -39,6 +39,8 @@ pub(crate) enum Input {
 pub(crate) struct Coordinations(Mutex<HashMap<JobId, Handle>>);
 
 struct Handle {
+    /// False while the job is only being submitted, looked at or cleared up after.
+    is_coordinating: bool,
     inputs: mpsc::Sender<Input>,
     news: broadcast::Sender<News>,
     latest_estimate: Option<News>,
@@ -72,7 +74,7 @@ impl Coordinations {
     }
 
     pub(crate) fn count(&self) -> usize {
-        self.0.lock().len()
+        self.0.lock().values().filter(|handle| handle.is_coordinating).count()
     }
 }
 
@@ -82,12 +84,19 @@ impl Claim {
         let Entry::Vacant(vacancy) = handles.entry(job) else { return None };
         let (sender, inputs) = mpsc::channel(INPUTS_MAX);
         let news = broadcast::Sender::new(NEWS_MAX);
-        vacancy.insert(Handle { inputs: sender, news, latest_estimate: None, latest_status: None });
+        vacancy.insert(Handle {
+            is_coordinating: false,
+            inputs: sender,
+            news,
+            latest_estimate: None,
+            latest_status: None,
+        });
         Some(Claim { context: context.clone(), job, inputs })
     }
 
     /// Coordinates the job in a new epoch, until it ends or another node takes it.
     pub(crate) fn coordinate(self, job: Arc<Job>, stored: Option<Stored<Ledger>>) {
+        self.context.coordinations.0.lock().entry(self.job).and_modify(|handle| handle.is_coordinating = true);
         self.context.clone().spawn(driver::drive(self, job, stored));
     }
 
