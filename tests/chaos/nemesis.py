@@ -48,7 +48,7 @@ class Nemesis:
         # A blow can miss, as when it cuts a link that nothing was using. Every kind must land, so it is struck again.
         for _ in range(SECOND_CHANCES):
             landed = {fault.kind for fault in self.record.faults if not was_aimed_badly(fault, self.record)}
-            for kind in (kind for kind in kinds if kind.name not in landed):
+            for kind in map(KINDS.get, sorted({fault.kind for fault in self.record.faults} - landed)):
                 self.strike(kind, kind.lasts_s).is_repeat = True
 
     def strike(self, kind: Kind, lasts_s: float, doubled: bool = False) -> Fault:
