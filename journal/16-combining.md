@@ -43,3 +43,7 @@ refreshes it would pass 1.25. A refresh within 10 s comes first.
 
 A reviewer notes that the test in `make test` is **looser** than the limit: it has a table of its own, of a size that passes,
 and needs only one refresh. Only the benchmark runs `top_customers` with 40.
+
+On a quiet 8-core machine, at `6e5cd19`, with rival jobs (refreshes, ratio): at 600 million rows, 106 and 1.01 on four
+nodes and 41 and 0.62 on sixteen; at 120 million, 41 and 0.82, and 45 and 0.75; at 24 million, 21 and 1.11, and 26 and
+0.97. So the guess above, that 80 refreshes would pass the limit, was too gloomy.

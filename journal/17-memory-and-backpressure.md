@@ -68,3 +68,10 @@ Someone who had not written them reviewed what was changed after it failed.
   says nothing once the node is let go, and the test stays as it was.
 - **`slowed()` is sound:** a late stop lengthens the pause, so a node is at least as slow as asked. But at a hundredfold, a stop
   that is 20 ms late makes a pause of 2 s, and then the test is of a frozen node. The simulator holds the merely slow one.
+
+## On quiet machines
+
+`make bench-limits`, once, on 8 cores. With ten times the budget in state, peak resident memory was 0.95 to 1.15 times a
+budget of 128 MiB, and 1.01 times one of 512 MiB; with 7.8 times, it was 0.76 of 2 GiB. With one reducer of twenty frozen
+or slowed a hundredfold, the others mapped at 1.04 and 1.07 times their pace, and one partition moved. The part that
+loses one node of sixteen had not finished after 15 minutes on that small machine, and was stopped.

@@ -46,7 +46,7 @@ blocks of that order are everyone's sample. Even so the gain is only some 10 to 
 page faults (9 to 18% of the profile), and we suspect that reading it is bound by memory, at 8 bytes a value.
 
 It pays far more for exact answers, which are no longer each a scan of their own: on 32 cores the last of the 80 came
-after 16 s, where the baseline took 35 to 40 s.
+after 16 to 20 s, where the baseline took 35 to 40 s.
 
 What it costs:
 
@@ -56,6 +56,36 @@ What it costs:
   `transit_by_service` went from 18 s to 34 s. Now the cache shrinks as state grows.
 - Jobs that share a seed share their luck. The seed changes every five minutes, a job that runs alone gets its own, and
   `--seed` overrides both.
+
+## The baseline against `6e5cd19`
+
+On a quiet 32-core machine, with 600 million new rows, alternately, each run on a new cluster. Every answer was right,
+and the gate passed in each (95.8 to 96.4% of first usable intervals held).
+
+| 80 at once, seconds | Baseline | Now |
+| --- | --- | --- |
+| Usable, p99 | 5.97, 10.86, 9.19 | **1.71, 2.61, 1.74** |
+| Usable, median | 1.45, 1.38, 1.25 | 0.54, 0.63, 0.46 |
+| First estimate, p99 | 0.76, 7.13, 0.72 | 1.04, 1.18, 1.13 |
+| The last exact answer | 37.8, 36.7, 37.6 | 19.4, 19.6, 19.2 |
+| DuckDB, one after another | 33.0, 32.5, 32.9 | 30.0, 31.6, 31.9 |
+| Peak memory, GB | 4.6, 13.8, 7.2 | 41.5, 45.1, 40.6 |
+
+The slowest usable estimate takes 0.05 to 0.08 of DuckDB's time for all 80, and the last exact answer 0.60 to 0.64 (the
+aim is 0.5). The slowest is now a top-k query every time. The first estimate's p99 is usually *worse* than it was.
+
+| Alone, median (worst) | First s | Usable s | Exact s | `--blocking` s | DuckDB s | Shuffle MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `late_by_depot`, filling the cache | 0.034 | 0.088 (0.093) | 1.02 (1.14) | 0.20, from the cache | 0.59 | 1.6 |
+| `late_by_region_day`, from the cache | 0.035 | 0.048 (0.049) | 0.29 (0.31) | 0.30 | 0.72 | 0.5 |
+| `storm_week` | 0.081 | 0.147 (0.164) | 0.42 (0.43) | 0.49 | 0.36 | 8.7 |
+| `top_customers` | 0.115 | 0.193 (0.215) | 2.41 (2.54) | 2.94 | 2.31 | 140 |
+| `customers_by_depot` | 0.079 | no intervals | 1.76 (1.81) | 1.58 | 4.38 | 129 |
+| `transit_by_service` | 0.155 | no intervals | 17.8 (18.3) | 13.8 | 15.2 | 8,398 |
+
+In the same runs the baseline's `late_by_depot` was usable in 0.072 s and exact in 0.70 s, and its `top_customers` was
+usable in 1.16 s. An earlier comparison, of `c842cba`, gave a p99 of 1.54 s in one run; its other two ran out of time,
+while `transit_by_service` was slow.
 
 ## Tried, and not kept
 
