@@ -56,7 +56,11 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     let (forecast, estimable) = if whole_rows <= MOST_WHOLE_ROWS_FOR_A_PILOT {
         let settled = Shape::of(&whole::settle_subqueries(query.plan.clone())?);
         let mapper = Mapper::new(settled.as_ref().unwrap_or(&shape), &plan)?;
-        (pilot(&mapper, &shape, &plan)?, !mapper.grouping.aggregation.measures().is_empty())
+        // A bad block is the job's to report. Were it the planner's, a submit would be refused or not by its seed.
+        (
+            pilot(&mapper, &shape, &plan).unwrap_or(Forecast::MIDDLING),
+            !mapper.grouping.aggregation.measures().is_empty(),
+        )
     } else {
         (Forecast::MIDDLING, true)
     };
