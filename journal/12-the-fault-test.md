@@ -97,3 +97,41 @@ figure is for small state, the second for large.
 So the limit of 10 s is not yet shown to hold. In the second column the time went to rebuilding. Three of those
 rebuilds mapped 144 to 248 of 300 chunks again, and why no checkpoint or kept run served them is not known. Apart from
 that, a client whose node reaches etcd but no other node stays there for 4 s before it is sent away.
+
+## Later, on quiet machines
+
+Twenty clusters side by side, seeds 1 to 20, on two cores each. No answer was wrong in any round.
+
+| Code | Faults | Outcome |
+| --- | --- | --- |
+| `6e5cd19` | 540 | 17 held. In three a blow missed, and the test failed itself. |
+| `b444d09`, with doubled faults | 746 | 16 held. Findings 5 (seeds 7 and 8) and 7 (seed 17), and one missed blow. |
+| `02c7b42` | 768 | 18 held. Finding 6 (seed 13), and one missed blow: a doubled pause, even when struck again. |
+| After the last fix; seeds 1 to 32, each kind once, none doubled | 866 | All 32 held: 5,980 jobs, 61,830 answers, and 36,808 estimates recomputed. |
+
+5. A retried submit was refused although its first try had started a job, because it was planned again and its pilot met
+   a lost file. A refusal now first looks for the job.
+6. That left two tries sent at once. The cause was that a pilot's failure refused the submit at all. It no longer does.
+7. **Not fixed.** With one node running a twentieth of the time, a job with large state and *one* reducer showed nothing
+   for 120 s. We believe that reducer was on the slow node: slowness is judged against other reducers, and there were
+   none. That the same seed passed later shows only that the timing differed.
+8. The short form once found a job still "coordinated" after all had ended. The metric counted jobs being cleared up after.
+
+A run that gives up waiting takes stock while its clients are still busy, so it also reports jobs that are listed as
+running and then end. Those are not findings.
+
+The nemesis now strikes a kind again if every blow of it found no job or no packet. A second reader found the first
+version of that looser, since it also forgave a pause that cost no lease and let repeats count toward the share that
+landed. Both were mended as that reader asked; the mended version has not been read by another.
+
+`make bench-faults`, before and after the change to checkpoints in [15](15-recovery.md), the worst over all kinds:
+
+| | Small state | Large state |
+| --- | --- | --- |
+| Before, two runs | 5.0, 5.0 | **15.5**, **43.5** |
+| After, three runs | 5.4, 5.8, 9.8 | 7.9, 7.0, **11.9** |
+| After, only several or all nodes killed, four times each | **11.1** | **14.5** |
+
+So the limit of 10 s is still missed when several of five nodes go at once, and the aim of 5 s often is. A checkpoint
+is of the whole state, and so is rare when that is large. Writing each slice to the shared store as it arrives, already
+encoded, would leave nothing to map again.
