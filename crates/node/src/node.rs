@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, bail, ensure};
 use firstlight_compute::programs::Registry;
 use firstlight_compute::runs::Space;
 use firstlight_model::NodeId;
@@ -12,7 +12,7 @@ use firstlight_protocol::Time;
 use firstlight_storage::meta::{Announcement, MetaStore};
 use firstlight_storage::output::Places;
 use firstlight_storage::shared::SharedStore;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, lookup_host};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -67,8 +67,9 @@ impl Node {
     /// Starts a node that can also run these Rust programs. `examples/rust` has such a node.
     pub async fn start_with(settings: Settings, programs: Registry) -> anyhow::Result<Node> {
         let (meta, store) = open_stores(&settings)?;
-        let (clients, client_address) = listen(settings.listen, "--listen").await?;
-        let (peers, exchange_address) = listen(settings.exchange_listen, "--exchange-listen").await?;
+        let (clients, client_address) = listen(&settings, settings.listen, "--listen").await?;
+        let (peers, exchange_address) = listen(&settings, settings.exchange_listen, "--exchange-listen").await?;
+        let exchange_address = resolve(&exchange_address, settings.exchange_listen).await?;
         let limits = settings.limits();
         let space = Space::new(&settings.dir.join("spills"), limits)?;
         let places = Places::open(&settings.allow_output)?;
@@ -161,13 +162,33 @@ fn open_stores(settings: &Settings) -> anyhow::Result<(MetaStore, SharedStore)> 
     Ok((meta, store))
 }
 
-async fn listen(address: SocketAddr, option: &str) -> anyhow::Result<(TcpListener, SocketAddr)> {
-    ensure!(
-        !address.ip().is_unspecified(),
-        "{option} is also how others reach this node, so name one address, not {address}"
-    );
+/// A listener, and the `host:port` at which others reach it.
+async fn listen(settings: &Settings, address: SocketAddr, option: &str) -> anyhow::Result<(TcpListener, String)> {
     let listener = TcpListener::bind(address).await;
     let listener = listener.with_context(|| format!("cannot listen on {address}; choose another with {option}"))?;
     let bound = listener.local_addr()?;
-    Ok((listener, bound))
+    let reached_at = match &settings.advertise {
+        Some(host) => match host.parse() {
+            Ok(ip) => SocketAddr::new(ip, bound.port()).to_string(),
+            Err(_) => format!("{host}:{}", bound.port()),
+        },
+        None if address.ip().is_unspecified() => {
+            bail!("{option} {address} does not say how others reach this node; give its name with --advertise")
+        }
+        None => bound.to_string(),
+    };
+    Ok((listener, reached_at))
+}
+
+/// A node looks up its own name, once, so that a thousand peers need not each time that they dial it.
+async fn resolve(advertised: &str, listening_on: SocketAddr) -> anyhow::Result<SocketAddr> {
+    let found = lookup_host(advertised).await;
+    let mut found = found.with_context(|| format!("cannot look up {advertised}; check --advertise"))?;
+    // Many systems list a machine's own name under a loopback address, which would lead each peer to itself.
+    let is_reachable = |address: &SocketAddr| {
+        address.ip().is_loopback() == listening_on.ip().is_loopback() && (address.is_ipv4() || listening_on.is_ipv6())
+    };
+    found.find(is_reachable).with_context(|| {
+        format!("{advertised} does not lead other nodes to {listening_on}; give --advertise this machine's address")
+    })
 }

@@ -33,6 +33,10 @@ pub struct Settings {
     #[arg(long, default_value = ANY_LOOPBACK_PORT)]
     pub exchange_listen: SocketAddr,
 
+    /// The name or address by which clients and other nodes reach this machine. [default: the addresses listened on]
+    #[arg(long, value_name = "HOST")]
+    pub advertise: Option<String>,
+
     /// Keep the metadata in this etcd cluster, given as URLs with commas between.
     #[arg(long, value_delimiter = ',')]
     pub etcd: Vec<String>,
@@ -79,6 +83,7 @@ impl Settings {
             token,
             listen: any_loopback_port,
             exchange_listen: any_loopback_port,
+            advertise: None,
             etcd: Vec::new(),
             store: None,
             allow_output: Vec::new(),
