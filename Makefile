@@ -12,7 +12,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
 .PHONY: help build demo test lint format test-rust break-rules test-binary chaos fuzz bench rush bench-limits bench-faults
-.PHONY: tpch rust-tools python-tools test-tools
+.PHONY: analysts tpch rust-tools python-tools test-tools
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
@@ -56,6 +56,9 @@ bench: build python-tools ## Time the reference queries beside DuckDB (ROWS=N, o
 
 rush: build python-tools ## Time 80 different queries sent at once (the same options)
 	PYTHONPATH=tests $(PYTHON) -m bench.rush $(DATA_OPTIONS) $(ARGS)
+
+analysts: build python-tools ## Time 80 analysts who think, ask, stop and rush, beside heavy jobs (the same options)
+	PYTHONPATH=tests $(PYTHON) -m bench.analysts $(DATA_OPTIONS) $(ARGS)
 
 bench-limits: build python-tools ## Measure memory, backpressure, recovery and combining (the same options; ARGS=memory)
 	PYTHONPATH=tests $(PYTHON) -m bench.limits $(DATA_OPTIONS) $(ARGS)

@@ -49,6 +49,17 @@ def questions(random: Random, count: int) -> list[Query]:
     return list(found.values())
 
 
+def heavy_question(random: Random) -> Query:
+    """One that reads most of the log, has large state, and is of no use until it is exact."""
+    period = _period(random, random.choice([14, 21, 30]))
+    if random.random() < 0.5:
+        key = random.choice(["depot", "service"])
+        sql = f"SELECT {key}, count(DISTINCT customer_id) AS customers FROM scans s WHERE {period} GROUP BY {key}"
+        return Query("customers", "exact", (key,), sql)
+    shipments = f"SELECT shipment_id, count(*) AS scans FROM scans s WHERE {period} GROUP BY shipment_id"
+    return Query("shipments", "exact", ("scans",), f"SELECT scans, count(*) AS n FROM ({shipments}) t GROUP BY scans")
+
+
 def _deck(random: Random, cards: Sequence) -> Iterator:
     while True:
         yield from random.sample(cards, len(cards))

@@ -9,6 +9,7 @@ from bench.peer import Peer
 from harness.accuracy import Gate, Truth, first_with_intervals
 from harness.events import Recording, answers
 from harness.promises import check_job
+from harness.workload import Query
 
 
 @dataclass(frozen=True)
@@ -29,12 +30,14 @@ class Judge:
         self.problems: list[str] = []
         self.gates: dict[str, Gate] = defaultdict(Gate)
 
+    def check(self, recording: Recording, query: Query) -> None:
+        self.checked += 1
+        problems = check_job(recording.events, query.sql, self.peer).problems
+        self.problems += [f"{problem}\n  in {query.sql}" for problem in problems]
+
     def score(self, recording: Recording, truth: Truth, gate_name: str) -> Outcome:
         events, query = recording.events, truth.query
-        self.checked += 1
-        self.problems += [
-            f"{problem}\n  in {query.sql}" for problem in check_job(events, query.sql, self.peer).problems
-        ]
+        self.check(recording, query)
         usable, seen = truth.first_usable(events), answers(events)
         if query.kind != "exact":
             self.gates[f"{gate_name}, first estimates"].add(truth, first_with_intervals(events))
@@ -44,7 +47,7 @@ class Judge:
             usable_s=recording.wait_s(usable),
             exact_s=recording.wait_s(next((answer for answer in seen if answer["type"] == "final"), None)),
             usable_coverage=usable["coverage"] if usable else math.nan,
-            shuffle_bytes=seen[-1]["stats"]["shuffle_bytes"] if seen else 0,
+            shuffle_bytes=seen[-1].get("stats", {}).get("shuffle_bytes", 0) if seen else 0,
         )
 
     def conclude(self, key_figures: list[str]) -> None:
@@ -61,6 +64,12 @@ class Judge:
 def percentile(values: list[float], share: float) -> float:
     """By nearest rank, so that it is a wait that someone had."""
     return sorted(values)[max(0, math.ceil(share * len(values)) - 1)]
+
+
+def print_slowest(jobs: list[tuple[Outcome, Query]], count: int = 5) -> None:
+    print("\nThe longest waits")
+    for outcome, query in sorted(jobs, key=lambda job: -job[0].usable_s)[:count]:
+        print(f"  {outcome.usable_s:.3f} s, usable at {outcome.usable_coverage:.1%}: {query.sql}")
 
 
 def print_table(header: list[str], rows: list[list[str]], labels: int = 1) -> None:

@@ -10,7 +10,7 @@ import pytest
 
 @pytest.mark.parametrize(
     "command",
-    ["reference --seeds 1", "rush --analysts 6", "rush --analysts 6 --stop-once-usable"],
+    ["reference --seeds 1", "rush --analysts 6", "analysts --analysts 6 --seconds 4 --think 2 --heavy 1"],
 )
 def test_a_benchmark_runs(pytestconfig, command):
     done = subprocess.run(

@@ -2,7 +2,7 @@
 
 import json
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPResponse
@@ -64,28 +64,13 @@ class Api:
         """All the events of a new job."""
         return self.record(sql, **options).events
 
-    def record(
-        self,
-        sql: str,
-        *,
-        submit_at: float | None = None,
-        satisfied: Callable[[Event], bool] | None = None,
-        **options,
-    ) -> Recording:
-        """Runs a job, and notes when each event arrived. It is cancelled at the first estimate that `satisfied` takes.
-
-        With `submit_at`, a `time.monotonic()`, waits are counted from then, even if the request leaves later.
-        """
-        submitted = submit_at or time.monotonic()
-        time.sleep(max(0.0, submitted - time.monotonic()))
-        recording = Recording([], [])
+    def record(self, sql: str, **options) -> Recording:
+        """Runs a job, and notes when each event arrived."""
+        submitted, recording = time.monotonic(), Recording([], [])
         with self.open("POST", "/v1/jobs?follow=true", {"sql": sql, **options}) as reply:
             for line in lines_of(reply):
                 recording.waits_s.append(time.monotonic() - submitted)
                 recording.lines.append(line)
-                if satisfied and (event := parse_event(line))["type"] == "estimate" and satisfied(event):
-                    self.cancel(event["job"])
-                    satisfied = None
         return recording
 
     def metrics(self) -> dict[str, float]:

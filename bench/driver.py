@@ -1,0 +1,154 @@
+"""Plays a script of asks against a cluster, on time, whatever the cluster does.
+
+The script is fixed beforehand and every wait counts from its ask's scheduled moment. So a slow answer delays no later
+ask, and cannot hide the queue behind it.
+"""
+
+import multiprocessing
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import dataclass, field
+from http.client import HTTPException
+from typing import Literal
+
+from harness.accuracy import Truth
+from harness.api import Api, RefusedError, lines_of
+from harness.events import ENDINGS, Recording, parse_event
+
+# Time for every analyst to hear when the script starts, and go back to sleep.
+COUNTDOWN_S = 0.5
+# As the real client does, one that hears nothing for this long tries the next node.
+SILENCE_S = 5
+GIVE_UP_S = 600
+
+Habit = Literal["waits", "stops", "vanishes"]
+"""Whether the analyst waits for the exact answer, or once an estimate is usable cancels, or just hangs up."""
+
+
+@dataclass(frozen=True)
+class Ask:
+    at_s: float
+    truth: Truth
+    habit: Habit = "waits"
+    options: dict = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Analyst:
+    apis: list[Api]
+    """The nodes to try, in turn."""
+    asks: list[Ask]
+
+
+@dataclass(frozen=True)
+class Played:
+    ask: Ask
+    recording: Recording
+    cancelled_s: float | None
+    """When the cancel was sent, on the recording's clock."""
+
+
+class StartingLine:
+    """Holds every analyst until all are ready, and gives them one moment to count from."""
+
+    def __init__(self, context, analysts: int):
+        self._gathering = context.Barrier(analysts)
+        self._start = context.Value("d")
+
+    def wait(self) -> float:
+        if self._gathering.wait() == 0:
+            self._start.value = time.monotonic() + COUNTDOWN_S
+        self._gathering.wait()
+        return self._start.value
+
+
+# Only in the analysts' processes.
+_starting_line: StartingLine
+
+
+def play(analysts: list[Analyst]) -> tuple[list[Played], float]:
+    """Each analyst has a process, so that none waits for another's turn at the interpreter. Also gives their CPU."""
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload(["bench.driver"])
+    with context.Pool(len(analysts), _take_place, (StartingLine(context, len(analysts)),)) as pool:
+        parts = pool.map(_play_part, analysts, chunksize=1)
+    played = [
+        Played(ask, *heard)
+        for analyst, (part, _) in zip(analysts, parts, strict=True)
+        for ask, heard in zip(analyst.asks, part, strict=True)
+    ]
+    return played, sum(cpu_s for _, cpu_s in parts)
+
+
+def _take_place(starting_line: StartingLine) -> None:
+    global _starting_line
+    _starting_line = starting_line
+
+
+def _play_part(analyst: Analyst) -> tuple[list[tuple[Recording, float | None]], float]:
+    start, cpu_before_s = _starting_line.wait(), time.process_time()
+    with ThreadPoolExecutor(max(1, len(analyst.asks))) as threads:
+        heard = list(threads.map(lambda ask: Conversation(analyst.apis, ask, start).hold(), analyst.asks))
+    return heard, time.process_time() - cpu_before_s
+
+
+class Conversation:
+    """One ask, from its submit to its end, through as many nodes as that takes."""
+
+    def __init__(self, apis: list[Api], ask: Ask, start: float):
+        self.apis = [Api(api.url, api.token, SILENCE_S) for api in apis]
+        self.ask, self.submitted = ask, start + ask.at_s
+        self.key = f"{self.submitted}-{multiprocessing.current_process().pid}-{id(self)}"
+        self.recording = Recording([], [])
+        self.is_satisfied = ask.habit == "waits"
+        self.cancelled_s: float | None = None
+
+    def hold(self) -> tuple[Recording, float | None]:
+        time.sleep(max(0.0, self.submitted - time.monotonic()))
+        while not self._has_ended() and self._waited_s() < GIVE_UP_S:
+            try:
+                self._listen(self.apis[0])
+            except RefusedError as refusal:
+                if refusal.status != 503:
+                    print(f"Refused with {refusal.status}: {refusal.body}\n  in {self.ask.truth.query.sql}")
+                    break
+            except (OSError, HTTPException):
+                pass
+            if not self._has_ended():
+                self.apis.append(self.apis.pop(0))
+                time.sleep(0.05)
+        return self.recording, self.cancelled_s
+
+    def _listen(self, api: Api) -> None:
+        with self._open(api) as reply, closing(lines_of(reply)) as lines:
+            for line in lines:
+                if self.recording.lines and line.startswith(b'{"type":"started"'):
+                    continue
+                self.recording.waits_s.append(self._waited_s())
+                self.recording.lines.append(line)
+                if self.is_satisfied or (event := parse_event(line))["type"] != "estimate":
+                    continue
+                self.is_satisfied = self.ask.truth.usable(event)
+                if self.is_satisfied and self.ask.habit == "stops":
+                    self.cancelled_s = self._waited_s()
+                    api.cancel(event["job"])
+                elif self.is_satisfied:
+                    # The job outlives its client, who comes back later to see that it was right.
+                    break
+        if self.ask.habit == "vanishes" and self.is_satisfied and not self._has_ended():
+            time.sleep(SILENCE_S)
+
+    def _open(self, api: Api):
+        if not self.recording.lines:
+            request = {"sql": self.ask.truth.query.sql, **self.ask.options}
+            return api.open("POST", "/v1/jobs?follow=true", request, {"Idempotency-Key": self.key})
+        events = [parse_event(line) for line in self.recording.lines]
+        seen = max((event.get("seq", 0) for event in events), default=0)
+        return api.open("GET", f"/v1/jobs/{events[0]['job']}/events?after={seen}")
+
+    def _has_ended(self) -> bool:
+        return bool(self.recording.lines) and parse_event(self.recording.lines[-1])["type"] in ENDINGS
+
+    def _waited_s(self) -> float:
+        return time.monotonic() - self.submitted
