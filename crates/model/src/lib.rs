@@ -14,6 +14,7 @@ mod plan;
 mod programs;
 mod scan;
 mod spread;
+pub mod stream;
 mod wiring;
 
 pub use cut::Cut;

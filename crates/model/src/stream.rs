@@ -1,0 +1,305 @@
+//! Streams: a log partition is a map, and a stored [`Decision`] is its chunk.
+//!
+//! Each partition has one sequencer, which stores its decisions before anyone uses them. They are numbered from zero,
+//! each starts where the last ended, and none ever changes. The stream's table and every query replay the same ones.
+//!
+//! **No `on_time` record is behind the watermark at which its chunk starts.** So a window is complete once every
+//! partition has a decision whose watermark has reached its end.
+
+use std::fmt;
+use std::ops::Add;
+use std::time::Duration;
+
+use chrono::{DateTime, Utc};
+use serde::{Deserialize, Serialize};
+
+use crate::api::Column;
+use crate::{NodeId, mix};
+
+/// A moment, in microseconds since 1970 in UTC.
+pub type Micros = i64;
+
+/// Before every moment: the watermark of a partition that has not begun.
+pub const DAWN: Micros = Micros::MIN;
+
+/// The column that a stream has beside those of its schema. It holds a [`Timing`]'s name.
+pub const TIMING_COLUMN: &str = "_timing";
+
+/// Names one life of a stream. One that is dropped and created again has another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId(pub u64);
+
+impl fmt::Display for StreamId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl StreamId {
+    /// By partition, the node that should sequence it, unless there are no `nodes`. A map that runs there finds its
+    /// chunks already decoded. No node gets more than its share, and few partitions move when one comes or goes.
+    pub fn place(self, partitions: u32, nodes: &[NodeId]) -> Vec<NodeId> {
+        let share = (partitions as usize).div_ceil(nodes.len().max(1));
+        let mut loads = vec![0; nodes.len()];
+        let choose = |partition: u32| {
+            let draw = |&at: &usize| mix(mix(self.0, partition.into()), nodes[at].seat.into());
+            let at = (0..nodes.len()).filter(|&at| loads[at] < share).max_by_key(draw)?;
+            loads[at] += 1;
+            Some(nodes[at])
+        };
+        (0..partitions).filter_map(choose).collect()
+    }
+}
+
+/// The body of `PUT /v1/streams/NAME`. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamDefinition {
+    /// `col TYPE, ...`
+    pub schema: String,
+    /// The column that holds each record's event time.
+    pub time: String,
+    /// How far behind the greatest event time a record may be, and still be on time.
+    #[serde(with = "humantime_serde")]
+    pub lateness: Duration,
+    /// How many partitions the log has. An existing topic has its own number.
+    #[serde(default)]
+    pub partitions: Option<u32>,
+    /// An existing Kafka topic to read, with one JSON object in each message.
+    #[serde(default)]
+    pub topic: Option<String>,
+    /// How far ahead of its arrival a record may be dated, and not be `future`.
+    #[serde(with = "humantime_serde", default = "StreamDefinition::usual_ahead")]
+    pub ahead: Duration,
+    /// How long a sender of old records may pause before the watermark moves on to the present.
+    #[serde(with = "humantime_serde", default = "StreamDefinition::usual_idle")]
+    pub idle: Duration,
+    /// How far back a new query can start. The table keeps its records for ever.
+    #[serde(with = "humantime_serde", default = "StreamDefinition::usual_history")]
+    pub history: Duration,
+}
+
+impl StreamDefinition {
+    /// The default of [`StreamDefinition::ahead`].
+    pub fn usual_ahead() -> Duration {
+        Duration::from_secs(60)
+    }
+
+    /// The default of [`StreamDefinition::idle`].
+    pub fn usual_idle() -> Duration {
+        Duration::from_secs(5)
+    }
+
+    /// The default of [`StreamDefinition::history`].
+    pub fn usual_history() -> Duration {
+        Duration::from_secs(7 * 24 * 3600)
+    }
+}
+
+/// A span of time, in the unit of [`Micros`].
+pub fn micros(span: Duration) -> Micros {
+    span.as_micros().try_into().unwrap_or(Micros::MAX)
+}
+
+/// What became of a record that could be parsed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Timing {
+    /// It counts in windows.
+    OnTime,
+    /// It was behind its partition's watermark.
+    Late,
+    /// It was dated too far ahead of its arrival.
+    Future,
+}
+
+impl Timing {
+    /// What [`TIMING_COLUMN`] holds, in the order of the variants.
+    pub const NAMES: [&str; 3] = ["on_time", "late", "future"];
+}
+
+/// Records, by what became of them. Those of a repeated batch are not among them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields' names say it all")]
+pub struct Tally {
+    pub on_time: u64,
+    pub late: u64,
+    pub future: u64,
+    pub rejected: u64,
+}
+
+impl Tally {
+    /// Those that are rows of the stream's table.
+    pub fn rows(&self) -> u64 {
+        self.on_time + self.late + self.future
+    }
+}
+
+impl Add for Tally {
+    type Output = Tally;
+
+    fn add(self, other: Tally) -> Tally {
+        Tally {
+            on_time: self.on_time + other.on_time,
+            late: self.late + other.late,
+            future: self.future + other.future,
+            rejected: self.rejected + other.rejected,
+        }
+    }
+}
+
+/// Where a partition stands between two chunks. No field ever falls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// How many chunks come before, and so the number of the next.
+    pub seq: u64,
+    /// The log's offset at which the next starts.
+    pub offset: u64,
+    /// No later record that is on time has an event time below this.
+    pub watermark: Micros,
+    /// The greatest event time of the records so far that were on time.
+    pub greatest: Micros,
+    /// The records so far.
+    pub tally: Tally,
+}
+
+impl Position {
+    /// Before the first chunk of a log that starts at `offset`.
+    pub fn start(offset: u64) -> Position {
+        Position { seq: 0, offset, watermark: DAWN, greatest: DAWN, tally: Tally::default() }
+    }
+
+    /// Counts the records of one message, which have these event `times`, and shows `mark` the timing of each.
+    ///
+    /// They are all held against the watermark before the message. That never passes `arrival` less the lateness, and
+    /// a message is acknowledged only after all before it have arrived. So a record that is acknowledged within the
+    /// lateness of its own time is never late.
+    pub fn judge(&mut self, rules: Rules, arrival: Micros, times: &[Micros], mut mark: impl FnMut(Timing)) {
+        let mut greatest = DAWN;
+        for &time in times {
+            let (timing, count) = if time < self.watermark {
+                (Timing::Late, &mut self.tally.late)
+            } else if time > arrival.saturating_add(rules.ahead) {
+                (Timing::Future, &mut self.tally.future)
+            } else {
+                greatest = greatest.max(time);
+                (Timing::OnTime, &mut self.tally.on_time)
+            };
+            *count += 1;
+            mark(timing);
+        }
+        self.greatest = self.greatest.max(greatest);
+        self.watermark = self.watermark.max(self.greatest.min(arrival).saturating_sub(rules.lateness));
+    }
+}
+
+/// The spans of a [`StreamDefinition`] that decide timings and watermarks.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "the definition explains them")]
+pub struct Rules {
+    pub lateness: Micros,
+    pub ahead: Micros,
+    pub idle: Micros,
+}
+
+impl From<&StreamDefinition> for Rules {
+    fn from(definition: &StreamDefinition) -> Rules {
+        let StreamDefinition { lateness, ahead, idle, .. } = *definition;
+        Rules { lateness: micros(lateness), ahead: micros(ahead), idle: micros(idle) }
+    }
+}
+
+/// Chunk `from.seq` of a partition. One with no records is an idle advance: it only raises the watermark.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decision {
+    /// Where the chunk starts.
+    pub from: Position,
+    /// Where the next starts.
+    pub to: Position,
+    /// The least and the greatest event time of its records that are on time, if it has any.
+    pub times: Option<(Micros, Micros)>,
+    /// The cluster's time when it was decided. No message in it is taken to have arrived later.
+    pub clock: Micros,
+    /// The offsets of the messages that are left out, because their keys had been seen.
+    pub duplicates: Vec<u64>,
+    /// The digests of the idempotency keys that were first seen in it.
+    pub keys: Vec<u128>,
+}
+
+/// The stored record of one partition. A decision takes effect when this is written, on condition that no other
+/// sequencer has written it meanwhile.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// Who wrote it.
+    pub sequencer: NodeId,
+    /// Where the last decision ended.
+    pub position: Position,
+    /// The decisions of the last page, which may be full. Earlier pages are in the shared store.
+    pub page: Vec<Decision>,
+    /// The first decision whose keys are still remembered.
+    pub keys_from: u64,
+    /// When a record that was on time was last decided.
+    pub heard: Micros,
+    /// Why no more can ever be decided.
+    pub halted: Option<String>,
+}
+
+/// Page `n` holds this many decisions, from `n * PAGE_DECISIONS` on.
+pub const PAGE_DECISIONS: u64 = 32;
+
+impl Head {
+    /// Of a partition that has no decisions, and whose log starts at `offset`.
+    pub fn start(sequencer: NodeId, offset: u64) -> Head {
+        Head { sequencer, position: Position::start(offset), page: Vec::new(), keys_from: 0, heard: DAWN, halted: None }
+    }
+}
+
+/// The reply to `POST /v1/streams/NAME/records`. A repeat gets the same one, and adds nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ingested {
+    /// How many lines are records of the stream.
+    pub accepted: u64,
+    /// The others, which are kept in `NAME_rejected`.
+    pub rejected: Vec<Rejection>,
+}
+
+/// A line that could not be parsed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejection {
+    /// Its number in the batch, from one.
+    pub line: u64,
+    /// What is wrong with it.
+    pub why: String,
+}
+
+/// The reply to `GET /v1/streams/NAME`, and one of the list that `GET /v1/streams` returns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StreamStatus {
+    /// Its name.
+    pub name: String,
+    /// What it was created with.
+    pub definition: StreamDefinition,
+    /// The columns of its table.
+    pub columns: Vec<Column>,
+    /// How its log could lose records, and what has gone wrong.
+    pub warnings: Vec<String>,
+    /// The records that have been decided.
+    pub records: Tally,
+    /// The least of its partitions' watermarks, once all have one.
+    pub watermark: Option<DateTime<Utc>>,
+    /// Each partition.
+    pub partitions: Vec<PartitionStatus>,
+}
+
+/// How far one partition has got.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionStatus {
+    /// The name of the node that sequences it.
+    pub sequencer: Option<String>,
+    /// The records that have been decided.
+    pub records: Tally,
+    /// How many of those are not yet in the tables.
+    pub untabled_records: u64,
+    /// How many messages in the log are not yet decided, if the log could be asked.
+    pub lag_messages: Option<u64>,
+    /// Its watermark, once it has one.
+    pub watermark: Option<DateTime<Utc>>,
+}
