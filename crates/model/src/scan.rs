@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::spread::Spread;
 use crate::{BlockId, ChunkId, Cut, Label, MapId, mix};
 
+/// With fewer, the nodes' shares would be uneven, and that of a dead node would fall on too few others.
+const MAPS_FOR_A_NODE_MIN: u32 = 8;
+
 /// A scan follows its table's order only if that is cheap: it has at most this many stretches,
 const SHARING_STRETCHES_MAX: usize = 8;
 /// and it passes over at most this many blocks for each that it needs.
@@ -62,6 +65,12 @@ impl Scan {
             }
         }
         Scan { seed, maps: maps.max(1), needed: ranges, table_blocks: None, hastened: Vec::new() }
+    }
+
+    /// How many maps suit a cluster and a table. Another number would give every block another map, and so leave every
+    /// cache cold. So it changes only when the cluster has doubled or halved.
+    pub fn maps_for(nodes: u32, table_blocks: u32) -> u32 {
+        (MAPS_FOR_A_NODE_MIN * nodes.max(8)).next_power_of_two().min(table_blocks)
     }
 
     /// The same scan in the order of its whole table, which has this many blocks, if that is cheap to follow.

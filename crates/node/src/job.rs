@@ -30,7 +30,7 @@ impl Job {
             let plan = self.plan.clone();
             let tables = context.catalog.pinned(plan.sampled.iter().chain(&plan.whole).cloned().collect()).await?;
             match &self.plan.work {
-                Work::Sql(_) => context.pool.run(Lane::Quick, async move { sql::load(&plan, &tables) }).await,
+                Work::Sql(_) => context.pool.run(Lane::Of(self.id), async move { sql::load(&plan, &tables) }).await,
                 Work::Program(program) => hosting::load(context, self, program, tables).await,
             }
         };

@@ -32,6 +32,8 @@ pub struct Ledger {
     pub next_shift: ShiftId,
     /// Whether an estimate has been good enough that the job need no longer go first.
     pub settled: bool,
+    /// While the job opens, only chunks of a lower rank are mapped.
+    pub horizon: Option<u32>,
     /// Transient failures since the last answer.
     pub setbacks: u32,
     /// Coordinators that gave the job up since the last answer.
@@ -58,6 +60,7 @@ impl Ledger {
             shifts: Vec::new(),
             next_shift: 0,
             settled: terms.blocking,
+            horizon: None,
             setbacks: 0,
             resigned: Vec::new(),
             chunks_rerun: 0,

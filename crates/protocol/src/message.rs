@@ -26,6 +26,8 @@ pub struct Orders {
     pub keepers: Vec<NodeId>,
     /// Whether the job has a good estimate.
     pub settled: bool,
+    /// The ledger's horizon.
+    pub horizon: Option<u32>,
     /// Whether the job is over, so that all its state can go.
     pub ended: bool,
 }
@@ -43,6 +45,7 @@ impl Orders {
             commit: is_home.then(|| ledger.commit.clone()),
             keepers: if is_home { keepers.to_vec() } else { Vec::new() },
             settled: ledger.settled,
+            horizon: ledger.horizon,
             ended: ledger.ending.is_some(),
         }
     }

@@ -1,9 +1,11 @@
-//! The largest job that the engine is meant for: 6,000 maps and 200 reducers, on 1,000 nodes.
+//! The largest job that the engine is meant for: 6,000 maps and 200 reducers, on 1,000 nodes. And the opening,
+//! which only a large cluster has.
 
 use std::time::Duration;
 
 use firstlight_protocol::Ending;
 use firstlight_sim::{FOREVER, Fault, Harm, Mark, Moment, Outcome, Scenario, Victim};
+use rayon::prelude::*;
 
 const NODES: u32 = 1000;
 const CHUNKS: u32 = 30_000;
@@ -64,4 +66,26 @@ fn a_job_outlives_its_coordinator_and_then_a_rack() {
 fn slow_reducers_and_slow_mappers_are_worked_around() {
     let faults = [(10, Victim::Homes(50..60), Harm::SlowReducing), (10, Victim::Seats(900..920), Harm::Slow)];
     assert!(finish("slow nodes", &faults).count(Mark::RaceWonByHelpers) > 0);
+}
+
+#[test]
+fn a_first_estimate_costs_the_same_on_any_large_cluster() {
+    for nodes in [100, 1000] {
+        let scenario = Scenario { nodes, maps: 8 * nodes, chunks: 100 * nodes, reducers: 1, ..Scenario::calm(1) };
+        let outcome = Scenario { sufficient_percent: Some(0), map_time: Duration::from_millis(10), ..scenario }.run();
+        assert_eq!((outcome.violation, outcome.mapped_at.len()), (None, 128));
+        let ledger = outcome.ledger.expect("the job began");
+        assert_eq!(ledger.commit.cut.prefixes().iter().sum::<u32>(), 128, "the first cut is a whole round");
+        assert!(ledger.costs.len() <= 128 + 1, "{} nodes took part", ledger.costs.len());
+    }
+}
+
+#[test]
+fn random_faults_strike_jobs_that_open_on_some_of_their_nodes() {
+    let violation = |seed: u64| {
+        let (small, nodes) = (Scenario::random(seed), if seed.is_multiple_of(8) { 140 } else { 40 });
+        let scenario = Scenario { nodes, maps: small.maps * nodes / 4, chunks: small.chunks + 5 * nodes, ..small };
+        scenario.run().violation.map(|violation| format!("seed {seed}: {violation}"))
+    };
+    assert_eq!((0..600).into_par_iter().filter_map(violation).collect::<Vec<_>>(), [""; 0]);
 }

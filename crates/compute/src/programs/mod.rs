@@ -36,7 +36,6 @@ use crate::runs::Space;
 use crate::sql::Request;
 use crate::{Program, Result};
 
-const MAPS_FOR_A_NODE: u32 = 15;
 const STEPS_MAX: usize = 16;
 
 /// Nothing is known of a user's state, so it is supposed to grow with the input.
@@ -106,7 +105,7 @@ impl Registry {
             return Err(Failure::Permanent("only SQL has intervals; leave out until_error".to_owned()));
         }
         let blocks = 0..table.block_count();
-        let maps = options.maps.unwrap_or((MAPS_FOR_A_NODE * nodes).min(blocks.end));
+        let maps = options.maps.unwrap_or(Scan::maps_for(*nodes, blocks.end));
         let wanted = table.summary("").bytes.div_ceil(INPUT_BYTES_FOR_A_REDUCER).min(u64::from(REDUCERS_MAX)) as u32;
         Ok(Plan {
             user: request.user.clone(),

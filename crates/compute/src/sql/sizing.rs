@@ -16,7 +16,6 @@ use super::shape::{Shape, whole_routes};
 use super::{Request, Tables, glimpse};
 use crate::{Page, estimate};
 
-const MAPS_FOR_A_NODE: u32 = 15;
 pub(super) const MOST_REDUCERS: u32 = 200;
 const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
 
@@ -108,7 +107,7 @@ pub(super) fn outline(
 }
 
 pub(super) fn set_scan(plan: &mut Plan, request: &Request, route: &Route, needed: Vec<BlockId>) {
-    let maps = request.options.maps.unwrap_or((MAPS_FOR_A_NODE * request.nodes).min(route.table.block_count()));
+    let maps = request.options.maps.unwrap_or(Scan::maps_for(request.nodes, route.table.block_count()));
     plan.weight = route.weight_of(needed.iter().copied());
     plan.scan = Scan::new(plan.scan.seed(), maps, needed).in_order_of_table(route.table.block_count());
 }

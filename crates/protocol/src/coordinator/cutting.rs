@@ -1,8 +1,8 @@
 //! When the cut is extended, and with which parcels.
 //!
 //! The cut moves only once the last one has been answered, because folding cannot be undone. While the estimate is
-//! rough, it moves whenever the nodes finish a round; a node that is late is waited for briefly, then left behind.
-//! Once the estimate is good, it moves once a period, and if the state is large only a few nodes send each time.
+//! rough, it moves whenever the nodes finish a round; the last few are waited for briefly, then left behind.
+//! Once the estimate is good, it moves once a period, and if the state or the cluster is large the nodes take turns.
 //!
 //! Stages can take many seconds at each cut, whatever is in it. So a job that has them rests after every estimate, and
 //! gives one up rather than keep the exact answer waiting.
@@ -18,6 +18,13 @@ use crate::{Duty, Offer, ParcelId, Shift, ShiftId, Time};
 
 /// When state is large, one shift in this many sends for each refresh.
 const TURNS: usize = 8;
+
+/// The most shifts that are asked to send for one refresh, so that its cost does not grow with the cluster.
+const SENDERS_MAX: usize = 48;
+
+/// No more than one shift in this many is left out of a round, or else this few. On a large cluster a shift's part of
+/// a round is a single block, so the first to offer would be the blocks that are quick to read.
+const LAGGARDS: (usize, usize) = (16, 3);
 
 /// An answer that is costly to make is made less often: this many times its cost passes before the next.
 const REST_PER_EFFORT: u32 = 8;
@@ -73,17 +80,22 @@ impl Refresh {
 
 impl Coordinator {
     pub(super) fn extend_cut(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
-        if let Some(Answered { settled }) = self.refresh.answered.take() {
+        let answered = self.refresh.answered.take();
+        if let Some(Answered { settled }) = answered {
             // More data can also show that an estimate was not as good as it seemed.
             self.changed |= std::mem::replace(&mut self.ledger.settled, settled) != settled;
             (self.ledger.setbacks, self.ledger.resigned) = (0, Vec::new());
         }
+        self.move_horizon(now, answered.is_some());
         let is_answered = matches!(self.answer, Answer::Made);
         if !(is_answered || self.may_give_up_estimate(now)) || self.ledger.commit.complete {
             return;
         }
-        let offers: BTreeMap<ShiftId, &[Offer]> =
-            self.advancing().map(|shift| (shift.id, self.offers_of(shift))).collect();
+        let offers: BTreeMap<ShiftId, &[Offer]> = self
+            .advancing()
+            .filter(|shift| self.is_due(shift))
+            .map(|shift| (shift.id, self.offers_of(shift)))
+            .collect();
         let offered: u64 = offers.values().flat_map(|offers| offers.iter()).map(|offer| offer.label.len()).sum();
         let waiting: BTreeSet<ShiftId> =
             offers.iter().filter(|(_, offers)| offers.is_empty()).map(|(&id, _)| id).collect();
@@ -92,6 +104,7 @@ impl Coordinator {
             return;
         }
         let bulky = self.peers.reports().any(|(_, report)| report.bulky);
+        let few_lag = waiting.len() <= (offers.len() / LAGGARDS.0).max(LAGGARDS.1);
         let due = now >= self.refresh.due;
 
         if due && !finishes && !self.terms.blocking && (offered == 0 || !bulky) {
@@ -108,7 +121,7 @@ impl Coordinator {
             Some((_, asked)) => asked.is_disjoint(&waiting) || self.is_impatient(now),
             None if due => true,
             None if self.ledger.settled => waiting.is_empty() && !bulky && !self.terms.blocking,
-            None => waiting.is_empty() || self.is_impatient(now),
+            None => waiting.is_empty() || few_lag && self.is_impatient(now),
         };
         if ready {
             // However quick the job, its first answer is an estimate.
@@ -152,7 +165,7 @@ impl Coordinator {
         if held && (!raced || whole()) { fresh } else { &[] }
     }
 
-    /// Asks shifts for what they have: all of them, or when state is large, the few that hold the most.
+    /// Asks shifts for what they have: all of them, or when state or the cluster is large, those that hold the most.
     fn collect(&mut self, now: Time, waiting: &BTreeSet<ShiftId>, bulky: bool, actions: &mut Vec<CoordinatorAction>) {
         let ask_again_after = self.terms.every.clamp(Duration::from_millis(500), Duration::from_secs(2));
         if self.refresh.asked.as_ref().is_some_and(|(at, _)| now - *at < ask_again_after) {
@@ -160,11 +173,9 @@ impl Coordinator {
         }
         let mut asked = self.refresh.asked.take().map(|(_, asked)| asked).unwrap_or_default();
         let mut shifts: Vec<&Shift> = self.unraced().filter(|shift| waiting.contains(&shift.id)).collect();
-        if bulky {
-            let unsent = |shift: &Shift| self.peers.shift_report(shift).map_or(0, |report| report.unsent);
-            shifts.sort_by_cached_key(|shift| (asked.contains(&shift.id), Reverse(unsent(shift))));
-            shifts.truncate(shifts.len().div_ceil(TURNS));
-        }
+        let unsent = |shift: &Shift| self.peers.shift_report(shift).map_or(0, |report| report.unsent);
+        shifts.sort_by_cached_key(|shift| (asked.contains(&shift.id), Reverse(unsent(shift))));
+        shifts.truncate(SENDERS_MAX.min(if bulky { shifts.len().div_ceil(TURNS) } else { shifts.len() }));
         asked.extend(shifts.iter().map(|shift| shift.id));
         actions.extend(shifts.iter().map(|shift| CoordinatorAction::Collect { to: shift.node, shift: shift.id }));
         (self.refresh.asked, self.refresh.doubt_at) = (Some((now, asked)), Some(now + HEARTBEAT));

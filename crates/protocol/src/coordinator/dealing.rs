@@ -28,6 +28,13 @@ pub(super) fn deal_by_affinity(label: &Label, nodes: &[NodeId]) -> Vec<(NodeId, 
     labelled(nodes, hands)
 }
 
+/// Deals all of a job's `maps`, even those that it has no chunks in. Otherwise its filter would change where they go.
+pub(super) fn deal_first(label: &Label, maps: u32, nodes: &[NodeId]) -> Vec<(NodeId, Label)> {
+    let all: Label = (0..maps).map(|map| Span { map, start: 0, end: u32::MAX }).collect();
+    let hands = deal_by_affinity(&all, nodes).into_iter().map(|(node, hand)| (node, hand.intersection(label)));
+    hands.filter(|(_, hand)| !hand.is_empty()).collect()
+}
+
 /// Cuts `label` into equal parts wherever they fall. Only for reruns, whose parcels need not continue a prefix.
 pub(super) fn deal_evenly(label: &Label, nodes: &[NodeId]) -> Vec<(NodeId, Label)> {
     let mut hands = vec![Vec::new(); nodes.len()];

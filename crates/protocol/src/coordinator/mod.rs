@@ -6,6 +6,7 @@
 mod cutting;
 mod dealing;
 mod laps;
+mod opening;
 mod pace;
 mod peers;
 mod refill;
@@ -21,6 +22,7 @@ use firstlight_model::{Cut, Failure, NodeId, Partition};
 
 use self::cutting::Refresh;
 pub use self::dealing::heir;
+use self::opening::{Opening, first_horizon};
 use self::peers::Peers;
 use self::refill::Dawdlers;
 use crate::{Commit, Ending, Home, Ledger, Orders, Report, ShiftId, Terms, Time};
@@ -106,6 +108,7 @@ pub struct Coordinator {
     peers: Peers,
     answer: Answer,
     refresh: Refresh,
+    opening: Option<Opening>,
     /// Whether an estimate is waiting to be shown.
     unshown: bool,
     /// Whether this coordinator has an answer to stop with, no older than any that a client has seen.
@@ -126,7 +129,8 @@ impl Coordinator {
     pub fn new(now: Time, me: NodeId, terms: Arc<Terms>, stored: Option<Ledger>, members: &[NodeId]) -> Coordinator {
         let former = stored.iter().flat_map(|ledger| ledger.resigned.last().into_iter().chain([&ledger.coordinator]));
         let predecessors: Vec<NodeId> = former.copied().filter(|&node| node != me).collect();
-        let ledger = stored.unwrap_or_else(|| Ledger::blank(&terms, me)).taken_over_by(me);
+        let blank = || Ledger { horizon: first_horizon(&terms, members.len()), ..Ledger::blank(&terms, me) };
+        let ledger = stored.unwrap_or_else(blank).taken_over_by(me);
         let unanswered = ledger.commit.seq > 0;
         let holders = ledger.homes.iter().map(|home| home.node).chain(ledger.shifts.iter().map(|shift| shift.node));
         Coordinator {
@@ -139,6 +143,7 @@ impl Coordinator {
             peers: Peers::new(now, me, members, holders, &predecessors),
             answer: if unanswered { Answer::Gathering { since: now, yields: BTreeMap::new() } } else { Answer::Made },
             refresh: Refresh::new(now + terms.every),
+            opening: ledger.horizon.map(|horizon| Opening::new(now, &terms, horizon)),
             unshown: false,
             can_stop: !unanswered || terms.blocking,
             stop_wanted: false,
@@ -277,11 +282,12 @@ impl Coordinator {
     }
 
     fn send_orders(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
+        self.enlist();
         let behind = self.peers.take_due_for_orders(now, self.ledger.revision);
         if behind.is_empty() {
             return;
         }
-        let keepers = self.peers.reachable(now);
+        let keepers = self.peers.keepers(now);
         actions.extend(behind.into_iter().map(|to| CoordinatorAction::Order {
             to,
             orders: Orders::new(&self.ledger, to, &keepers),

@@ -30,6 +30,8 @@ pub(super) struct Peers {
 #[derive(Default)]
 struct Peer {
     is_member: bool,
+    /// Whether it is to be sent orders. Until then nothing is expected of it, and its lease speaks for it.
+    is_enlisted: bool,
     /// When it was last heard, or first expected to be. `None` if it is not expected to be.
     heard: Option<Time>,
     report: Option<Report>,
@@ -71,6 +73,7 @@ impl Peers {
     /// A node that speaks but does not hear is as useless as a silent one, so it is heard only as far as it obeys.
     pub(super) fn on_report(&mut self, now: Time, from: NodeId, report: Report) {
         let peer = self.peers.entry(from).or_default();
+        peer.is_enlisted = true;
         peer.unconfirmed.take_if(|revision| *revision <= report.revision);
         if peer.unconfirmed.is_none() {
             peer.heard = Some(now);
@@ -82,13 +85,15 @@ impl Peers {
         peer.report = Some(report);
     }
 
+    pub(super) fn enlist(&mut self, is_wanted: impl Fn(NodeId) -> bool) {
+        self.peers.iter_mut().for_each(|(&node, peer)| peer.is_enlisted |= is_wanted(node));
+    }
+
     /// If this node was itself paused, the others' silence meanwhile is no fault of theirs.
     pub(super) fn on_tick(&mut self, now: Time) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
-        if gap > HEARTBEAT {
-            for heard in self.peers.values_mut().filter_map(|peer| peer.heard.as_mut()) {
-                *heard = now.min(*heard + gap);
-            }
+        for peer in self.peers.values_mut().filter(|peer| gap > HEARTBEAT || peer.is_member && !peer.is_enlisted) {
+            peer.heard = peer.heard.map(|heard| now.min(heard + gap));
         }
     }
 
@@ -125,7 +130,7 @@ impl Peers {
     /// The nodes that should be sent `revision` now: for the first time, or because they have not confirmed it.
     pub(super) fn take_due_for_orders(&mut self, now: Time, revision: u64) -> Vec<NodeId> {
         let mut due = Vec::new();
-        for (&node, peer) in &mut self.peers {
+        for (&node, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_enlisted) {
             let confirmed = peer.report.as_ref().is_some_and(|report| report.revision >= revision);
             let unsent = peer.ordered.0 < revision || now - peer.ordered.1 > HEARTBEAT * 3 / 2;
             if !confirmed && unsent && (node == self.me || peer.is_member || !peer.is_silent(now)) {
@@ -142,6 +147,11 @@ impl Peers {
         self.heard(now).map(|(&node, _)| node).collect()
     }
 
+    /// Those of them that may have kept something.
+    pub(super) fn keepers(&self, now: Time) -> Vec<NodeId> {
+        self.heard(now).filter(|(_, peer)| peer.is_enlisted).map(|(&node, _)| node).collect()
+    }
+
     fn heard(&self, now: Time) -> impl Iterator<Item = (&NodeId, &Peer)> {
         self.peers.iter().filter(move |(node, peer)| **node == self.me || !peer.is_silent(now))
     }
@@ -149,6 +159,12 @@ impl Peers {
     /// Whether `node` has missed a heartbeat, and so may be about to fall silent.
     pub(super) fn is_overdue(&self, now: Time, node: NodeId) -> bool {
         self.peers.get(&node).and_then(|peer| peer.heard).is_none_or(|heard| now - heard > OVERDUE)
+    }
+
+    /// Whether `node` is heard from, and `sender` alone has lost a slice on the way there.
+    pub(super) fn is_unreached_only_by(&self, now: Time, node: NodeId, sender: NodeId) -> bool {
+        let losers = self.reports().filter(|(_, report)| report.unreached.iter().any(|home| home.node == node));
+        !self.is_overdue(now, node) && losers.map(|(loser, _)| loser).eq([sender])
     }
 
     /// A quiet node that a third one cannot reach either is given up on sooner. The witness must itself be heard, or
@@ -181,9 +197,9 @@ impl Peers {
         }
     }
 
-    /// The nodes that hold leases and yet have been silent for `long`, if they are most of the cluster.
+    /// The nodes that hold leases and yet have been silent for `long`, if they are most of those in the job.
     pub(super) fn silent_majority(&self, now: Time, long: Duration) -> Option<Vec<NodeId>> {
-        let members = self.peers.iter().filter(|(_, peer)| peer.is_member);
+        let members = self.peers.iter().filter(|(_, peer)| peer.is_member && peer.is_enlisted);
         let is_silent =
             |(node, peer): &(&NodeId, &Peer)| **node != self.me && peer.heard.is_none_or(|heard| now - heard > long);
         let silent: Vec<NodeId> = members.clone().filter(is_silent).map(|(&node, _)| node).collect();

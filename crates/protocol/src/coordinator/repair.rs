@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use firstlight_model::{Failure, Label, NodeId};
 
-use super::dealing::{affinity, deal_by_affinity};
+use super::dealing::{affinity, deal_by_affinity, deal_first};
 use super::{Answer, Coordinator};
 use crate::terms::{HEARTBEAT, SILENCE, patience};
 use crate::{Duty, Ending, Home, Role, Setback, Shift, Time};
@@ -96,8 +96,12 @@ impl Coordinator {
             let Some(report) = self.peers.report(sender).filter(|it| !it.stuck_on.is_empty()) else { continue };
             let current = report.stuck_on.iter().filter(|&&home| self.ledger.has_home(home));
             let accused: BTreeSet<NodeId> = current.map(|home| home.node).collect();
-            // A sender that cannot reach most homes is itself the one that is cut off.
-            if 2 * accused.len() > home_nodes.len().max(2) {
+            // A sender that cannot reach most homes is itself the one that is cut off. And where just one link is
+            // down, it is far cheaper to give up the end that only maps.
+            let is_link_down = |&node: &NodeId| self.peers.is_unreached_only_by(now, node, sender);
+            if 2 * accused.len() > home_nodes.len().max(2)
+                || !home_nodes.contains(&sender) && accused.iter().any(is_link_down)
+            {
                 obstacles.insert(sender);
             } else {
                 obstacles.extend(accused);
@@ -177,12 +181,16 @@ impl Coordinator {
         }
         let given: Label = self.unraced().flat_map(|shift| shift.todo.spans()).copied().collect();
         let orphans = self.end.label().minus(&self.ledger.commit.cut.label()).minus(&given);
-        self.deal(&orphans, trusted, 0);
+        let hands = match self.ledger.next_shift {
+            0 => deal_first(&orphans, self.terms.scan.maps(), trusted),
+            _ => deal_by_affinity(&orphans, trusted),
+        };
+        self.give_out(hands, 0);
     }
 
-    pub(super) fn deal(&mut self, chunks: &Label, nodes: &[NodeId], attempt: u32) {
+    pub(super) fn give_out(&mut self, hands: Vec<(NodeId, Label)>, attempt: u32) {
         let duty = Duty::Advance { attempt, raced: false };
-        for (node, hand) in deal_by_affinity(chunks, nodes) {
+        for (node, hand) in hands {
             if self.terms.blocking {
                 hand.spans().iter().for_each(|&map| self.ledger.add_shift(node, vec![map].into(), duty.clone()));
             } else {

@@ -9,11 +9,15 @@ use std::time::Duration;
 use firstlight_model::NodeId;
 
 use super::Coordinator;
+use super::dealing::deal_by_affinity;
 use crate::terms::{HEARTBEAT, patience};
 use crate::{Duty, Shift, Time};
 
 impl Coordinator {
     pub(super) fn race_stragglers(&mut self, now: Time, trusted: &[NodeId]) {
+        if self.opening.is_some() {
+            return;
+        }
         let all_offered = |shift: &Shift| {
             self.offers_of(shift).iter().map(|offer| offer.label.len()).sum::<u64>() == shift.todo.len()
         };
@@ -39,7 +43,7 @@ impl Coordinator {
         if let Some(Shift { duty: Duty::Advance { attempt, raced }, .. }) = shift {
             *raced = true;
             let attempt = *attempt + 1;
-            self.deal(&todo, &idle, attempt);
+            self.give_out(deal_by_affinity(&todo, &idle), attempt);
         }
     }
 

@@ -86,18 +86,24 @@ impl<D: Clone> Mapper<D> {
         }
     }
 
-    pub(super) fn urgency(&self, settled: bool) -> Option<Urgency> {
-        let (_, cursor) = self.foremost()?;
-        Some(match (&cursor.refill, settled) {
+    pub(super) fn urgency(&self, orders: &Orders) -> Option<Urgency> {
+        let (_, cursor) = self.foremost(orders.horizon)?;
+        // All that lies below a horizon is one round.
+        let rank = orders.horizon.unwrap_or(cursor.unstarted.front()?.rank);
+        Some(match (&cursor.refill, orders.settled) {
             (Some(_), _) => Urgency::Rerun,
-            (None, false) => Urgency::Rough { round: round_of(self.terms.scan.len(), cursor.unstarted.front()?.rank) },
+            (None, false) => Urgency::Rough { round: round_of(self.terms.scan.len(), rank) },
             (None, true) => Urgency::Settled,
         })
     }
 
-    pub(super) fn next_chunk(&mut self, settled: bool, open: impl FnOnce(bool) -> D) -> Option<Assignment<D>> {
-        let pace = if self.terms.blocking { Pace::OnRequest } else { Pace::of(settled, self.is_bulky()) };
-        let (shift, _) = self.foremost()?;
+    pub(super) fn next_chunk(&mut self, orders: &Orders, open: impl FnOnce(bool) -> D) -> Option<Assignment<D>> {
+        let pace = match orders.horizon {
+            _ if self.terms.blocking => Pace::OnRequest,
+            Some(horizon) => Pace::At(horizon),
+            None => Pace::of(orders.settled, self.is_bulky()),
+        };
+        let (shift, _) = self.foremost(orders.horizon)?;
         let cursor = self.cursors.get_mut(&shift)?;
         let chunk = cursor.unstarted.pop_front()?;
         let rerun = cursor.refill.is_some();
@@ -209,10 +215,11 @@ impl<D: Clone> Mapper<D> {
 
     /// The shift to take a chunk from: a rerun, or else the one that is furthest behind in the planned order.
     /// A blocking job takes its maps one after another instead, as a batch engine would.
-    fn foremost(&self) -> Option<(ShiftId, &Cursor<D>)> {
+    fn foremost(&self, horizon: Option<u32>) -> Option<(ShiftId, &Cursor<D>)> {
         let place = |(&id, cursor): (&ShiftId, &Cursor<D>)| {
             let rank = cursor.unstarted.front()?.rank;
-            Some((cursor.refill.is_none(), if self.terms.blocking { 0 } else { rank }, id))
+            let is_due = cursor.refill.is_some() || horizon.is_none_or(|horizon| rank < horizon);
+            is_due.then_some((cursor.refill.is_none(), if self.terms.blocking { 0 } else { rank }, id))
         };
         let (.., id) = self.cursors.iter().filter_map(place).min()?;
         Some((id, &self.cursors[&id]))

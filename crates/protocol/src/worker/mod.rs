@@ -250,13 +250,13 @@ impl<D: Clone> Worker<D> {
 
     /// How much its next chunk matters, if it has one.
     pub fn urgency(&self) -> Option<Urgency> {
-        self.mapper.urgency(self.orders.settled)
+        self.mapper.urgency(&self.orders)
     }
 
     /// Its next chunk. `open` makes the empty data of a new parcel, and is told whether that is for a rerun.
     pub fn next_chunk(&mut self, open: impl FnOnce(bool) -> D) -> Option<Assignment<D>> {
         self.lacks_room = false;
-        self.mapper.next_chunk(self.orders.settled, open)
+        self.mapper.next_chunk(&self.orders, open)
     }
 
     /// A chunk's output has been added to its parcel, or could not be.

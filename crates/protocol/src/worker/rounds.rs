@@ -10,6 +10,8 @@ const FIRST_ROUND_CHUNKS: u32 = 16;
 /// How eagerly a shift sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Pace {
+    /// At the job's horizon.
+    At(u32),
     /// Each time the scan has grown by √2.
     Eager,
     /// Each time it has doubled. All the sends together then lose little combining.
@@ -29,10 +31,11 @@ impl Pace {
 
     /// Whether a round ends after rank `last`, and no later than rank `next`, in a scan of `chunks`.
     pub(super) fn ends_round(self, chunks: u32, last: u32, next: u32) -> bool {
-        let (last, next) = (round_of(chunks, last), round_of(chunks, next));
+        let (ended, begun) = (round_of(chunks, last), round_of(chunks, next));
         match self {
-            Pace::Eager => last != next,
-            Pace::Doubling => last != next && (last == 0 || last / 2 != next / 2),
+            Pace::At(horizon) => next >= horizon,
+            Pace::Eager => ended != begun,
+            Pace::Doubling => ended != begun && (ended == 0 || ended / 2 != begun / 2),
             Pace::OnRequest => false,
         }
     }

@@ -1,0 +1,78 @@
+//! How a job begins on a large cluster: with only the nodes that hold its first blocks.
+//!
+//! An estimate needs a hundred or so blocks, however large the table. So at first only the chunks below a *horizon* in
+//! the planned order are mapped, and a node that has none of those does not hear of the job. The horizon moves out until
+//! the estimate is good, or nearly every node has a part. `journal/35-the-opening.md` has the measurements.
+//!
+//! All shifts are dealt from the start. The horizon decides only when their nodes are told.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use firstlight_model::{Label, NodeId};
+
+use super::Coordinator;
+use crate::{Duty, Shift, Terms, Time};
+
+/// Most estimates are usable after this many blocks, and on a large cluster they take no longer than one.
+const FIRST_HORIZON: u32 = 128;
+
+const GROWTH: u32 = 4;
+
+/// With this many chunks for each node, hardly any node would be spared.
+const CHUNKS_FOR_A_NODE_MAX: u32 = 4;
+
+/// Chunks that take longer than this are not worth keeping most of the cluster idle for.
+const HORIZON_LIFE: Duration = Duration::from_secs(2);
+
+/// The ledger's horizon, as the coordinator works with it.
+pub(super) struct Opening {
+    /// The chunks below it.
+    within: Label,
+    /// When it moves out, unless an answer moves it first.
+    ends_at: Time,
+}
+
+impl Opening {
+    pub(super) fn new(now: Time, terms: &Terms, horizon: u32) -> Opening {
+        let within = terms.scan.in_order().take(horizon as usize).map(|chunk| chunk.id).collect();
+        Opening { within, ends_at: now + HORIZON_LIFE }
+    }
+}
+
+pub(super) fn first_horizon(terms: &Terms, nodes: usize) -> Option<u32> {
+    Some(FIRST_HORIZON).filter(|&horizon| !terms.blocking && spares_nodes(horizon, terms, nodes))
+}
+
+fn spares_nodes(horizon: u32, terms: &Terms, nodes: usize) -> bool {
+    horizon < terms.scan.len().min(CHUNKS_FOR_A_NODE_MAX * nodes as u32)
+}
+
+impl Coordinator {
+    /// Whether `shift` has anything to do yet.
+    pub(super) fn is_due(&self, shift: &Shift) -> bool {
+        matches!(shift.duty, Duty::Refill(_))
+            || self.opening.as_ref().is_none_or(|opening| !shift.todo.intersection(&opening.within).is_empty())
+    }
+
+    /// Brings in the nodes that have something to do. Once the job has opened, that is all: any may be needed.
+    pub(super) fn enlist(&mut self) {
+        if self.opening.is_none() {
+            return self.peers.enlist(|_| true);
+        }
+        let mappers = self.ledger.shifts.iter().filter(|shift| self.is_due(shift)).map(|shift| shift.node);
+        let wanted: BTreeSet<NodeId> = mappers.chain(self.ledger.homes.iter().map(|home| home.node)).collect();
+        self.peers.enlist(|node| node == self.me || wanted.contains(&node));
+    }
+
+    /// Moves the horizon out after each answer, and lifts it after a good one.
+    pub(super) fn move_horizon(&mut self, now: Time, was_answered: bool) {
+        if self.opening.as_ref().is_none_or(|opening| now < opening.ends_at && !was_answered) {
+            return;
+        }
+        let further = self.ledger.horizon.map(|horizon| horizon * GROWTH).filter(|_| !self.ledger.settled);
+        self.ledger.horizon = further.filter(|&horizon| spares_nodes(horizon, &self.terms, self.ledger.shifts.len()));
+        self.opening = self.ledger.horizon.map(|horizon| Opening::new(now, &self.terms, horizon));
+        self.changed = true;
+    }
+}
