@@ -16,6 +16,7 @@ mod node;
 mod output;
 mod query;
 mod signals;
+mod token;
 
 use std::io;
 use std::process::ExitCode;
@@ -91,6 +92,9 @@ enum Command {
     /// Add and list a cluster's tables
     #[command(subcommand)]
     Table(catalog::Command),
+    /// Make, list and revoke the tokens of a cluster's users
+    #[command(subcommand)]
+    Token(token::Command),
     /// Start, end and look at a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -121,6 +125,7 @@ impl Command {
             Command::Log { job, remote } => jobs::log(&job, &remote).await?,
             Command::Cancel { job, remote } => jobs::cancel(&job, &remote).await?,
             Command::Table(command) => command.run().await?,
+            Command::Token(command) => command.run().await?,
             Command::Cluster(command) => command.run().await?,
             Command::Node(settings) => node::serve(settings).await?,
         }

@@ -26,6 +26,7 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use firstlight_model::access::{Grant, NewToken, TokenSummary};
 use firstlight_model::api::{Explanation, JobSummary, NodeSummary, Submission, TableDefinition, TableSummary};
 use firstlight_model::{Options, UserProgram};
 use futures::future::ready;
@@ -124,6 +125,21 @@ impl Client {
     /// The catalog.
     pub async fn tables(&self) -> Result<Vec<TableSummary>, Error> {
         self.fetch(Request::new(Method::GET, &["tables"]), Patience::BRIEF).await
+    }
+
+    /// Makes a token. A try that is cut short may leave another behind, whose secret no one knows.
+    pub async fn create_token(&self, grant: &Grant) -> Result<NewToken, Error> {
+        self.fetch(Request::new(Method::POST, &["tokens"]).json(grant)?, Patience::PLANNING).await
+    }
+
+    /// Every token, revoked or not.
+    pub async fn tokens(&self) -> Result<Vec<TokenSummary>, Error> {
+        self.fetch(Request::new(Method::GET, &["tokens"]), Patience::BRIEF).await
+    }
+
+    /// Revokes the token with this id.
+    pub async fn revoke_token(&self, id: &str) -> Result<TokenSummary, Error> {
+        self.fetch(Request::new(Method::DELETE, &["tokens", id]), Patience::BRIEF).await
     }
 
     /// The nodes that hold their leases. From now on the client can fail over to them.

@@ -4,6 +4,7 @@
 //! From then on, all data carries a [`Label`] that says exactly which chunks it stands for, and a [`Cut`] says which
 //! chunks an answer must stand for. The [`api`] module is what clients send and see.
 
+pub mod access;
 pub mod api;
 mod cut;
 mod failure;

@@ -6,6 +6,7 @@
 //! | Module | Role |
 //! | --- | --- |
 //! | `api`, `submit`, `follow` | serve clients, for any job on any node |
+//! | `access` | who is calling, and what they may do |
 //! | `coordinating` | drives the coordinators of the jobs that this node has taken |
 //! | `working` | drives this node's worker in every job: maps, sends, reduces, rebuilds |
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
@@ -16,6 +17,7 @@
 //!
 //! Network I/O runs on the caller's tokio runtime. Whatever computes, or waits for a local disk, runs on the pool.
 
+mod access;
 mod api;
 mod catalog;
 mod coordinating;
@@ -35,6 +37,7 @@ mod submit;
 mod wire;
 mod working;
 
+pub use access::{digest_of, new_token};
 pub use firstlight_compute::programs::Registry;
 pub use node::Node;
 pub use settings::Settings;

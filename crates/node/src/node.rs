@@ -16,6 +16,7 @@ use tokio::net::{TcpListener, lookup_host};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use crate::access::{self, Access};
 use crate::catalog::Catalog;
 use crate::coordinating::{self, Coordinations};
 use crate::exchange::Exchange;
@@ -39,6 +40,7 @@ pub struct Node {
 pub(crate) struct Context {
     pub(crate) id: NodeId,
     pub(crate) name: String,
+    pub(crate) access: Access,
     pub(crate) membership: Membership,
     pub(crate) catalog: Catalog,
     pub(crate) records: Records,
@@ -75,8 +77,9 @@ impl Node {
         let places = Places::open(&settings.allow_output)?;
         let hosting = Hosting::open(programs, &settings.dir, limits.threads)?;
 
+        let access = Access::open(meta.clone(), settings.first_token_digest()).await?;
         let id = membership::claim_id(&meta, &settings.name).await?;
-        let (exchange, incoming) = Exchange::start(peers, id, settings.token.as_bytes());
+        let (exchange, incoming) = Exchange::start(peers, id, &access::nodes_secret(&meta).await?);
         let url = format!("http://{client_address}");
         let me = Member {
             id,
@@ -91,6 +94,7 @@ impl Node {
         let context = Arc::new(Context {
             id,
             name: settings.name.clone(),
+            access,
             membership,
             catalog: Catalog::new(meta.clone(), store.clone(), settings.decoded_bytes()),
             records: Records::open(meta, store).await?,
@@ -111,7 +115,7 @@ impl Node {
         context.spawn(router::route(context.clone(), incoming));
         context.spawn(coordinating::adopt_orphans(context.clone()));
         context.spawn(coordinating::sweep_leftovers(context.clone()));
-        context.spawn(api::serve(context.clone(), clients, settings.token));
+        context.spawn(api::serve(context.clone(), clients));
         tracing::info!(name = context.name, %id, url, threads = limits.threads, "the node is up");
         Ok(Node { context, url, lease })
     }

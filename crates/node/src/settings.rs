@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use firstlight_compute::runs::Limits;
 
+use crate::access::digest_of;
+
 /// How to run one node.
 #[derive(Clone, clap::Args)]
 pub struct Settings {
@@ -21,9 +23,10 @@ pub struct Settings {
     #[arg(long, required_unless_present_all = ["etcd", "store"])]
     pub cluster_dir: Option<PathBuf>,
 
-    /// The administrator's token. Nodes also prove to each other that they know it.
-    #[arg(long, env = "FIRSTLIGHT_TOKEN", hide_env_values = true)]
-    pub token: String,
+    /// The BLAKE3 digest of the first administrator's token, in hex. Once any node has been given it, none needs it.
+    /// [default: that of FIRSTLIGHT_TOKEN, if it is set]
+    #[arg(long, value_name = "DIGEST")]
+    pub token_digest: Option<blake3::Hash>,
 
     /// Where to serve clients. Port 0 picks a free one.
     #[arg(long, default_value = ANY_LOOPBACK_PORT)]
@@ -80,7 +83,7 @@ impl Settings {
             name,
             dir,
             cluster_dir: Some(cluster_dir),
-            token,
+            token_digest: Some(digest_of(token.as_bytes())),
             listen: any_loopback_port,
             exchange_listen: any_loopback_port,
             advertise: None,
@@ -91,6 +94,11 @@ impl Settings {
             memory: DEFAULT_MEMORY,
             disk: DEFAULT_DISK,
         }
+    }
+
+    pub(crate) fn first_token_digest(&self) -> Option<blake3::Hash> {
+        let token = std::env::var("FIRSTLIGHT_TOKEN").unwrap_or_default();
+        self.token_digest.or_else(|| (!token.trim().is_empty()).then(|| digest_of(token.trim().as_bytes())))
     }
 
     /// How the memory is divided. A small budget runs fewer threads, so that half of it is left for state.

@@ -88,7 +88,8 @@ impl Folder {
             let mut command = Command::new(std::env::current_exe()?);
             command.args(["node", "--name", &member.id, "--listen", &member.address()?.to_string()]);
             command.arg("--dir").arg(&member.dir).arg("--cluster-dir").arg(self.root.join("shared")).args(options);
-            command.env("FIRSTLIGHT_TOKEN", token).process_group(0);
+            command.arg(format!("--token-digest={}", firstlight_node::digest_of(token.as_bytes())));
+            command.env_remove("FIRSTLIGHT_TOKEN").process_group(0);
             let child = command.stdin(pid_file.as_file().try_clone()?).stdout(log.try_clone()?).stderr(log).spawn()?;
             writeln!(pid_file, "{}", child.id())?;
             pid_file.persist(self.pid_path(&member.id))?;

@@ -12,6 +12,8 @@ use bytesize::ByteSize;
 use firstlight_model::api::NodeSummary;
 use futures::future::join_all;
 
+pub use firstlight_node::new_token;
+
 pub use self::folder::Folder;
 pub use self::manifest::{Manifest, Shared};
 pub use self::up::up;
@@ -72,11 +74,6 @@ impl Command {
             },
         }
     }
-}
-
-/// A secret that cannot be guessed.
-pub fn new_token() -> String {
-    format!("{:032x}", rand::random::<u128>())
 }
 
 fn report(report: &up::Report, folder: &Folder) -> Result<()> {

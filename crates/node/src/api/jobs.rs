@@ -11,13 +11,15 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use firstlight_model::JobId;
-use firstlight_model::api::{Explanation, JobSummary, Submitted};
+use firstlight_model::access::Role;
+use firstlight_model::api::{Explanation, JobSummary, Submission, Submitted};
 use firstlight_protocol::Ending;
 use serde::Deserialize;
 use tokio::time::timeout;
 
+use super::Node;
 use super::refusal::{Refused, parse};
-use super::{Node, User};
+use crate::access::Caller;
 use crate::follow::{Start, current_ledger, follow};
 use crate::hosting;
 use crate::job::{Job, coverage};
@@ -36,13 +38,17 @@ pub(super) struct Parameters {
 
 pub(super) async fn submit(
     State(context): Node,
-    Extension(User(user)): Extension<User>,
+    Extension(caller): Extension<Caller>,
     Query(parameters): Query<Parameters>,
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<Response, Refused> {
     let key = headers.get("idempotency-key").map(|key| key.as_bytes());
-    match submit::submit(&context, user, key, parse(&body)?).await? {
+    let submission: Submission = parse(&body)?;
+    if submission.program.is_some() {
+        caller.require(Role::Programmer, "running a program")?;
+    }
+    match submit::submit(&context, &caller.user, key, submission).await? {
         Accepted { job, .. } if !parameters.follow => Ok(Json(Submitted { job: job.id.to_string() }).into_response()),
         Accepted { job, news: Some(news) } => Ok(stream(context, job, Start::Birth(news))),
         Accepted { job, news: None } => attach(context, job, 0).await,
@@ -51,10 +57,15 @@ pub(super) async fn submit(
 
 pub(super) async fn events(
     State(context): Node,
+    Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
     Query(parameters): Query<Parameters>,
 ) -> Result<Response, Refused> {
     let job = find(&context, &id).await?;
+    if job.plan.work.is_foreign() {
+        // It may have read files that are in no table.
+        caller.require(Role::Programmer, "following a program")?;
+    }
     attach(context, job, parameters.after).await
 }
 
@@ -63,17 +74,23 @@ pub(super) async fn log(State(context): Node, Path(id): Path<String>) -> Result<
     Ok(([(header::CONTENT_TYPE, "text/plain; charset=utf-8")], Body::from_stream(entries)).into_response())
 }
 
-pub(super) async fn cancel(State(context): Node, Path(id): Path<String>) -> Result<Json<Submitted>, Refused> {
-    submit::cancel(&context, find(&context, &id).await?.id).await?;
+pub(super) async fn cancel(
+    State(context): Node,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Result<Json<Submitted>, Refused> {
+    let job = find(&context, &id).await?;
+    caller.require_owner(&job.plan.user)?;
+    submit::cancel(&context, job.id).await?;
     Ok(Json(Submitted { job: id }))
 }
 
 pub(super) async fn explain(
     State(context): Node,
-    Extension(User(user)): Extension<User>,
+    Extension(caller): Extension<Caller>,
     body: Bytes,
 ) -> Result<Json<Explanation>, Refused> {
-    Ok(Json(Explanation { text: submit::explain(&context, user, parse(&body)?).await? }))
+    Ok(Json(Explanation { text: submit::explain(&context, &caller.user, parse(&body)?).await? }))
 }
 
 /// Every job, the oldest first.

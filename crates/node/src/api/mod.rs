@@ -1,20 +1,21 @@
-//! The HTTP API, as `docs/api.md` lists it.
+//! The HTTP API, as `docs/api.md` lists it. `guard` says which role may use each route.
 
+mod guard;
 mod jobs;
 mod refusal;
+mod tokens;
 
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::{StatusCode, header};
-use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
+use axum::middleware;
+use axum::response::IntoResponse;
 use axum::routing::{delete, get, post, put};
 use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use bytes::Bytes;
 use firstlight_model::api::{NodeSummary, TableSummary};
-use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 
 use self::refusal::{Refused, parse};
@@ -27,11 +28,7 @@ const SUBMIT_BYTES_MAX: usize = 64 << 20;
 
 type Node = State<Arc<Context>>;
 
-/// Who made a request.
-#[derive(Clone)]
-struct User(&'static str);
-
-pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener, token: String) {
+pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener) {
     let routes = Router::new()
         .route("/v1/jobs", post(jobs::submit).get(jobs::list).layer(DefaultBodyLimit::max(SUBMIT_BYTES_MAX)))
         .route("/v1/jobs/{job}", delete(jobs::cancel))
@@ -41,27 +38,17 @@ pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener, token: S
         .route("/v1/tables", get(list_tables))
         .route("/v1/tables/{name}", put(add_table))
         .route("/v1/nodes", get(list_nodes))
+        .route("/v1/tokens", post(tokens::create).get(tokens::list))
+        .route("/v1/tokens/{id}", delete(tokens::revoke))
         .route("/metrics", get(report_metrics))
         .fallback(async || Refused::new(StatusCode::NOT_FOUND, "there is no such path; docs/api.md lists them"))
-        .layer(middleware::from_fn_with_state(Arc::<str>::from(token), authenticate))
+        .layer(middleware::from_fn_with_state(context.clone(), guard::admit))
         .with_state(context);
     // An estimate is a small write, which must not wait for the acknowledgement of the last.
     let listener = listener.tap_io(|socket| drop(socket.set_nodelay(true)));
     if let Err(error) = axum::serve(listener, routes).await {
         tracing::error!(%error, "stopped serving clients");
     }
-}
-
-async fn authenticate(State(token): State<Arc<str>>, mut request: Request, next: Next) -> Response {
-    let offered =
-        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    if !offered.is_some_and(|offered| offered.ct_eq(token.as_bytes()).into()) {
-        let advice = "the token is missing or wrong; set FIRSTLIGHT_TOKEN to the one in the cluster's cluster.json";
-        return ([(header::WWW_AUTHENTICATE, "Bearer")], Refused::new(StatusCode::UNAUTHORIZED, advice))
-            .into_response();
-    }
-    request.extensions_mut().insert(User("admin"));
-    next.run(request).await
 }
 
 async fn add_table(State(context): Node, Path(name): Path<String>, body: Bytes) -> Result<Json<TableSummary>, Refused> {

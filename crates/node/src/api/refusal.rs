@@ -7,6 +7,8 @@ use firstlight_model::Failure;
 use firstlight_model::api::Refusal;
 use serde::de::DeserializeOwned;
 
+use crate::access::Forbidden;
+
 pub(super) struct Refused {
     status: StatusCode,
     message: String,
@@ -24,6 +26,12 @@ impl From<Failure> for Refused {
             Failure::Permanent(message) => Refused::new(StatusCode::BAD_REQUEST, message),
             Failure::Transient(message) => Refused::new(StatusCode::SERVICE_UNAVAILABLE, message),
         }
+    }
+}
+
+impl From<Forbidden> for Refused {
+    fn from(forbidden: Forbidden) -> Refused {
+        Refused::new(StatusCode::FORBIDDEN, forbidden.to_string())
     }
 }
 

@@ -1,0 +1,64 @@
+//! `firstlight token`: who may use a cluster.
+
+use anyhow::Result;
+use chrono::{DateTime, Local, Utc};
+use firstlight_model::access::{Grant, Role, TokenSummary};
+
+use crate::connect::Remote;
+use crate::output::{self, Cell, Table};
+
+/// What to do with tokens. Each needs an administrator's.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a token and print it. The cluster keeps only its digest, so it cannot be shown again
+    #[command(after_help = "Examples:
+  firstlight token create ana
+  firstlight token create scanners --role ingest > scanners.token")]
+    Create {
+        /// Whose it is. Nodes share their time fairly among users
+        user: String,
+        /// analyst: query. programmer: also run programs. ingest: only append to streams. administrator: anything
+        #[arg(long, default_value_t = Role::Analyst)]
+        role: Role,
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// List the tokens
+    List {
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// Make every node refuse a token, and end the streams that it has open. Its jobs run on
+    Revoke {
+        /// Its id, from `firstlight token list`
+        id: String,
+        #[command(flatten)]
+        remote: Remote,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Command::Create { user, role, remote } => {
+                let new = remote.client()?.create_token(&Grant { user: user.clone(), role }).await?;
+                output::note(format!("Made token {} for {user}, with the {role} role. It is shown only once.", new.id));
+                output::print([new.token])
+            }
+            Command::List { remote } => {
+                let rows = remote.client()?.tokens().await?.iter().map(row).collect();
+                output::print(Table::new(["id", "user", "role", "created", "revoked"], rows).lines())
+            }
+            Command::Revoke { id, remote } => {
+                let token = remote.client()?.revoke_token(&id).await?;
+                output::print([format!("Revoked {}'s token {id}.", token.user)])
+            }
+        }
+    }
+}
+
+fn row(token: &TokenSummary) -> Vec<Cell> {
+    let time = |time: DateTime<Utc>| time.with_timezone(&Local).format("%F %T").to_string();
+    let revoked = token.revoked.map_or_else(|| "-".to_owned(), time);
+    [&token.id, &token.user, &token.role.to_string(), &time(token.created), &revoked].map(Cell::text).into()
+}

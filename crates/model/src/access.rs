@@ -1,0 +1,84 @@
+//! Who may do what, as clients see it. `docs/security.md` is the guide.
+
+use std::fmt;
+use std::str::FromStr;
+
+use chrono::{DateTime, Utc};
+use serde::{Deserialize, Serialize};
+
+/// What a token's holder may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Queries any table, follows any query, and cancels their own jobs.
+    Analyst,
+    /// Appends records to streams, and reads no data.
+    Ingest,
+    /// An analyst who may also run programs on the nodes.
+    Programmer,
+    /// Does anything.
+    Administrator,
+}
+
+impl Role {
+    const ALL: [Role; 4] = [Role::Analyst, Role::Ingest, Role::Programmer, Role::Administrator];
+
+    /// Whether this role may do all that `other` may.
+    pub fn includes(self, other: Role) -> bool {
+        self == other || matches!((self, other), (Role::Administrator, _) | (Role::Programmer, Role::Analyst))
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Role::Analyst => "analyst",
+            Role::Ingest => "ingest",
+            Role::Programmer => "programmer",
+            Role::Administrator => "administrator",
+        })
+    }
+}
+
+impl FromStr for Role {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, &'static str> {
+        let found = Role::ALL.into_iter().find(|role| role.to_string() == text);
+        found.ok_or("choose analyst, ingest, programmer or administrator")
+    }
+}
+
+/// The body of `POST /v1/tokens`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    /// Whose token it is. A user may have many, and owns the jobs that any of them starts.
+    pub user: String,
+    /// What it allows.
+    pub role: Role,
+}
+
+/// The reply to `POST /v1/tokens`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NewToken {
+    /// The name by which it is listed and revoked.
+    pub id: String,
+    /// The secret. The cluster keeps only a digest, and so cannot show it again.
+    pub token: String,
+}
+
+/// One of the list that `GET /v1/tokens` returns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TokenSummary {
+    /// The start of its digest, which is no secret.
+    pub id: String,
+    /// Whose it is.
+    pub user: String,
+    /// What it allows.
+    pub role: Role,
+    /// When it was made.
+    pub created: DateTime<Utc>,
+    /// When it was revoked, if it was.
+    pub revoked: Option<DateTime<Utc>>,
+}

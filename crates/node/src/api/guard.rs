@@ -1,0 +1,58 @@
+//! What every request passes before its handler: is the token good, and does its role allow this?
+//!
+//! Invariant: a route that [`needed_role`] does not name is for administrators only. So one that is forgotten is closed.
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use firstlight_model::access::Role;
+use futures::StreamExt;
+
+use super::Node;
+use super::refusal::Refused;
+
+/// The least role that may use a route, or `None` if any token may. Handlers check what depends on the body or the job.
+fn needed_role(method: &Method, route: &str) -> Option<Role> {
+    match (method.as_str(), route) {
+        ("GET", "/v1/nodes" | "/metrics") => None,
+        ("POST", "/v1/streams/{name}/records") => Some(Role::Ingest),
+        ("GET", "/v1/jobs" | "/v1/jobs/{job}/events" | "/v1/tables" | "/v1/streams")
+        | ("POST", "/v1/jobs" | "/v1/explain")
+        | ("DELETE", "/v1/jobs/{job}") => Some(Role::Analyst),
+        ("GET", "/v1/jobs/{job}/log") => Some(Role::Programmer),
+        _ => Some(Role::Administrator),
+    }
+}
+
+pub(super) async fn admit(State(context): Node, mut request: Request, next: Next) -> Result<Response, Refused> {
+    let caller = match bearer_token(&request) {
+        Some(token) => context.access.authenticate(token).await?,
+        None => None,
+    };
+    let Some(caller) = caller else { return Ok(unauthorized()) };
+    if let Some(route) = request.extensions().get::<MatchedPath>()
+        && let Some(role) = needed_role(request.method(), route.as_str())
+    {
+        caller.require(role, &format!("{} {}", request.method(), route.as_str()))?;
+    }
+    request.extensions_mut().insert(caller.clone());
+    Ok(next.run(request).await.map(|body| match body.size_hint().exact() {
+        Some(_) => body,
+        // The client sees a stream that broke off, asks again, and is told why.
+        None => Body::from_stream(body.into_data_stream().take_until(caller.revoked())),
+    }))
+}
+
+fn bearer_token(request: &Request) -> Option<&[u8]> {
+    let (scheme, token) = request.headers().get(header::AUTHORIZATION)?.as_bytes().split_at_checked("Bearer ".len())?;
+    scheme.eq_ignore_ascii_case(b"Bearer ").then_some(token)
+}
+
+fn unauthorized() -> Response {
+    let advice = "the token is missing, wrong or revoked; set FIRSTLIGHT_TOKEN to one from `firstlight token create`, \
+                  or to the one in the cluster's cluster.json";
+    let challenge = [(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))];
+    (challenge, Refused::new(StatusCode::UNAUTHORIZED, advice)).into_response()
+}
