@@ -64,4 +64,5 @@ home's story is **looser** than the limit of 10 s, as below.
 - A slow node is found only against a majority of like runs, so never with two partitions.
 - Every stage's output is held until the next cut, for a home that may move, and cannot be evicted. A job needs room for
   all of its stages at once.
-- A stage that is not deterministic is not detected. After a loss, readers could mix two attempts.
+- The protocol does not compare a stage's attempts. SQL's agree, and a chain of users' programs checks its own
+  ([22](22-what-did-not-fit.md)).

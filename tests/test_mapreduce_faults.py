@@ -120,3 +120,27 @@ def test_a_mapper_that_is_not_deterministic_fails_its_job_rather_than_mix_attemp
     gate.open()
     assert "not deterministic" in job.end()[-1]["message"]
     assert not os.listdir(output.parent)
+
+
+@pytest.mark.parametrize("fickle", [None, "reducer", "mapper", "combiner"])
+def test_a_chain_whose_link_is_not_deterministic_fails_rather_than_mix_attempts(cluster, text, tmp_path, fickle):
+    gate = Gate(tmp_path)
+    link = dict.fromkeys(["reducer", "mapper", "combiner"], "cat")
+    if fickle:
+        link[fickle] = "cat; od -N 100 /dev/urandom"
+    steps = [
+        {"mapper": "cut -c 1-4", "reducer": link["reducer"]},
+        {"mapper": link["mapper"], "combiner": link["combiner"], "reducer": f"{gate.wait}; wc -l"},
+    ]
+    program = {"input": {"lines": str(text)}, "code": {"commands": {"steps": steps}}}
+    api = cluster.nodes[0].api
+    job = api.json("POST", "/v1/jobs", {"program": program, "reducers": 3, "blocking": True})["job"]
+    wait_until(lambda: gate.arrivals() >= 3, "every partition has read the link's first attempt")
+    kill_with_its_programs(cluster.nodes[1])
+    gate.open()
+    events = list(api.watch(job))
+    if fickle:
+        assert "not deterministic: the reducer of step 1" in events[-1]["message"]
+    else:
+        assert sum(int(row["key"]) for row in final(events)["rows"]) == words.line_count(words.texts(text))
+        assert final(events)["stats"]["partitions_rebuilt"] > 0

@@ -45,6 +45,9 @@ pub enum Code {
         /// Whatever it should be told.
         #[serde(default)]
         argument: String,
+        /// A call that gives no sign of life for this long has hung.
+        #[serde(with = "humantime_serde", default = "Commands::usual_timeout")]
+        timeout: Duration,
     },
 }
 
@@ -100,7 +103,7 @@ impl fmt::Display for UserProgram {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let input = self.input.name();
         match &self.code {
-            Code::Registered { name, argument } => write!(f, "{name}({argument}) of {input}"),
+            Code::Registered { name, argument, .. } => write!(f, "{name}({argument}) of {input}"),
             Code::Commands(commands) => {
                 write!(f, "mapreduce {input}")?;
                 commands.steps.iter().try_for_each(|step| write!(f, " | {} | {}", step.mapper, step.reducer))

@@ -109,7 +109,7 @@ pub(crate) async fn load(
     let input = Reader::new(tables.into_values().next().ok_or_else(no_input)?, &program.input)?;
     let (registry, program) = (context.hosting.registry.clone(), program.clone());
     let setup = Setup { plan: job.plan.clone(), input, host };
-    context.pool.run(Lane::Quick, async move { registry.load(&program, &files, setup) }).await
+    context.hosting.pool.run(Lane::Quick, async move { registry.load(&program, &files, setup) }).await
 }
 
 /// A job's log so far, the oldest entry first.

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::hosting;
 use crate::node::Context;
-use crate::pool::Lane;
+use crate::pool::{Lane, Pool};
 
 pub(crate) struct Job {
     pub(crate) id: JobId,
@@ -35,6 +35,11 @@ impl Job {
             }
         };
         self.program.get_or_try_init(load).await.cloned()
+    }
+
+    /// Users' programs have threads of their own, so that one that hangs holds up no query.
+    pub(crate) fn pool<'a>(&self, context: &'a Context) -> &'a Pool {
+        if self.plan.work.is_foreign() { &context.hosting.pool } else { &context.pool }
     }
 
     #[cfg(test)]

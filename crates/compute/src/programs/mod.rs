@@ -22,6 +22,7 @@ mod sorting;
 mod spool;
 #[cfg(test)]
 mod tests;
+mod watchdog;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -126,7 +127,9 @@ impl Registry {
     pub fn load(&self, program: &UserProgram, files: &Files, setup: Setup) -> Result<Arc<dyn Program>> {
         match &program.code {
             Code::Commands(commands) => Ok(Arc::new(mapreduce::MapReduce::new(commands, files, setup))),
-            Code::Registered { name, argument } => self.find(name)?(argument, setup),
+            Code::Registered { name, argument, timeout } => {
+                Ok(Arc::new(watchdog::Watched::new(name, *timeout, self.find(name)?.clone(), argument.clone(), setup)?))
+            }
         }
     }
 

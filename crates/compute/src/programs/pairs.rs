@@ -80,9 +80,11 @@ pub(super) fn merge(pages: &[Page]) -> Result<Page> {
 }
 
 /// Tells pages apart by their pairs. Counters are left out, since programs count such things as time.
+///
+/// Digests add up as pages merge, so a sum of them does not depend on which page each pair was in.
 pub(super) fn digest(page: &Page) -> u64 {
     let pairs = rows(page).filter(|(_, bytes, _)| bytes.first() != Some(&NEWLINE));
-    pairs.fold(0, |sum, (_, bytes, repeats)| sum.wrapping_add(mix(xxh3_64(bytes), repeats as u64)))
+    pairs.fold(0, |sum, (_, bytes, repeats)| sum.wrapping_add((xxh3_64(bytes) | 1).wrapping_mul(repeats as u64)))
 }
 
 /// A page of counters, each for the partition given.

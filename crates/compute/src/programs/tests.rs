@@ -64,6 +64,7 @@ fn a_digest_sees_pairs_and_their_repeats_but_not_order_or_counters() {
     assert_eq!(digest(&["a\t1", "b\t1"]), digest(&["b\t1", "a\t1"]));
     assert_ne!(digest(&["a\t1", "b\t1"]), digest(&["a\t1", "b\t1", "b\t1"]));
     assert_ne!(digest(&["a\t1"]), digest(&["a\t2"]));
+    assert_eq!(digest(&["a\t1", "a\t1"]), digest(&["a\t1"]).wrapping_mul(2));
 
     let counters = Counters::from([("time".into(), BTreeMap::from([("ms".into(), 17)]))]);
     let counted = pairs::page_of_counters([(0, &counters)].into_iter(), 2).unwrap();

@@ -148,9 +148,8 @@ impl Working {
         Some(outcome)
     }
 
-    /// Users' programs have threads of their own, so that one that hangs holds up no query.
     fn pool(&self) -> &Pool {
-        if self.job.plan.work.is_foreign() { &self.context.hosting.pool } else { &self.context.pool }
+        self.job.pool(&self.context)
     }
 
     fn demand(self: &Arc<Self>, worker: &mut Worker<Data>, since_cut: Duration) -> Demand {

@@ -1,6 +1,7 @@
 //! Jobs of several stages, on real nodes in one process. Every answer is checked by the program that makes it.
 
 mod chunks;
+mod hangs;
 mod program;
 
 use std::sync::Arc;

@@ -1,0 +1,84 @@
+//! A Rust program that hangs, on a real node with one thread.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use bytes::Bytes;
+use firstlight_compute::programs::Setup;
+use firstlight_compute::{Finished, Mapped, Page, Pages, Program, Reach};
+use firstlight_model::api::{Column, Submission};
+use firstlight_model::{Chunk, Code, Source, UserProgram};
+
+use super::*;
+use crate::Registry;
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Its argument names the method that hangs, and it does so as often as `hangs` says.
+struct Sleeper {
+    method: String,
+    hangs: Arc<AtomicU32>,
+    setup: Setup,
+}
+
+impl Sleeper {
+    fn enter(&self, method: &str) {
+        if method == self.method && self.hangs.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
+            std::thread::sleep(Duration::MAX);
+        }
+    }
+}
+
+impl Program for Sleeper {
+    fn columns(&self) -> Vec<Column> {
+        Vec::new()
+    }
+
+    fn map(&self, chunk: &Chunk) -> Result<Mapped> {
+        self.enter("map");
+        for _ in (0..200).filter(|_| self.method == "slow") {
+            std::thread::sleep(TIMEOUT / 100);
+            self.setup.host.pause()?;
+        }
+        let hashes: ArrayRef = Arc::new(UInt32Array::from(vec![0]));
+        Ok(self.setup.input.batches(chunk)?.mapped(Page::new(RecordBatch::try_from_iter([("hash", hashes)]).unwrap())))
+    }
+
+    fn combine(&self, pages: &[Page]) -> Result<Page> {
+        Page::interleave(pages)
+    }
+
+    fn reduce(&self, state: Pages<'_>, _: &Reach) -> Result<Bytes> {
+        assert_eq!(state.count(), 1);
+        self.enter("reduce");
+        Ok(Bytes::new())
+    }
+
+    fn finish(&self, _: &[Bytes], _: &Reach) -> Result<Finished> {
+        self.enter("finish");
+        Ok(Finished::plain(0, serde_json::value::to_raw_value(&[(); 0]).unwrap()))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_call_that_hangs_is_tried_three_times_and_costs_the_node_no_thread() {
+    let (folder, hangs) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU32::new(0)));
+    let (input, left) = (folder.path().join("text"), hangs.clone());
+    std::fs::write(&input, "a line\n").unwrap();
+    let make = move |method: &str, setup| Ok(Sleeper { method: method.to_owned(), hangs: left.clone(), setup });
+    let settings = Settings::new("a".into(), folder.path().join("a"), folder.path().into(), "token".into());
+    let node = Node::start_with(Settings { threads: Some(1), ..settings }, Registry::default().with("sleeper", make));
+    let cluster = Cluster { nodes: vec![node.await.unwrap()], jobs: Vec::new(), _folder: folder };
+
+    for (method, times) in [("map", 9), ("reduce", 9), ("finish", 9), ("map", 2), ("slow", 0)] {
+        hangs.store(times, Relaxed);
+        let code = Code::Registered { name: "sleeper".into(), argument: method.into(), timeout: TIMEOUT };
+        let program = Some(UserProgram { input: Source::Lines(input.to_str().unwrap().into()), code });
+        let accepted = submit::submit(cluster.first(), "ann", None, Submission { program, ..Submission::default() });
+        match cluster.last_ledger(accepted.await.unwrap().job.id).await.ending.unwrap() {
+            Ending::Failed(why) if times == 9 => assert!(why.contains(&format!("{method} of sleeper hung")), "{why}"),
+            ending => assert_eq!((ending, times < 3), (Ending::Finished, true), "{method}"),
+        }
+        assert_eq!(hangs.load(Relaxed), times.saturating_sub(3), "{method}");
+    }
+}
