@@ -47,8 +47,12 @@ def cpu_s(pid: int) -> float:
 
 def peak_memory_bytes(pid: int) -> int:
     """The most that was resident since the process started, or since `reset_peak_memory`."""
-    status = Path(f"/proc/{pid}/status").read_text()
-    return int(status.split("VmHWM:")[1].split()[0]) * 1024
+    return memory_bytes(pid, "VmHWM")
+
+
+def memory_bytes(pid: int, kind: str) -> int:
+    """A line of /proc/PID/status."""
+    return int(Path(f"/proc/{pid}/status").read_text().split(f"{kind}:")[1].split()[0]) * 1024
 
 
 def reset_peak_memory(pid: int) -> None:

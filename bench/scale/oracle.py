@@ -1,0 +1,91 @@
+"""DuckDB as the oracle for a table that no one machine could read.
+
+Each machine runs this module on the files that it generated, and keeps partial aggregates. `Merger` adds those up.
+A machine needs nothing but this file, DuckDB and the list that `fleet questions` prints.
+"""
+
+import argparse
+import json
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+import duckdb
+
+CALL = re.compile(r"\b(count|sum|avg|stddev_samp)\(([^()]*)\)( FILTER \([^()]*\))?")
+CLAUSES = re.compile(r"SELECT (.*?) (FROM .*?)(?: GROUP BY (.*?))?( ORDER BY .*)?")
+# The busiest customers and scanners have the lowest numbers. Should a top row lie beyond this, its check would fail.
+TOP_KEY_MAX = 6000
+
+
+@dataclass(frozen=True)
+class Halves:
+    """A query of one aggregation, as what each machine runs, and what is then run on the table `partials`."""
+
+    partial: str
+    merge: str
+
+    @staticmethod
+    def of(sql: str) -> "Halves":
+        """The keys must come first, in the order of the GROUP BY."""
+        selected, source, grouping, order = CLAUSES.fullmatch(" ".join(sql.split())).groups()
+        columns, sums = _split(selected), []
+        keys = columns[: len(_split(grouping))] if grouping else []
+        names = [key.split()[-1] for key in keys]
+
+        def total(call: str) -> str:
+            sums.append(f"{call} AS p{len(sums)}")
+            return f"sum(p{len(sums) - 1})"
+
+        def merged(call: re.Match) -> str:
+            function, argument, only = call[1], call[2], call[3] or ""
+            if function == "count":
+                return f"CAST({total(call[0])} AS BIGINT)"
+            if function == "sum":
+                return total(call[0])
+            n, first = total(f"count({argument}){only}"), total(f"sum({argument}){only}")
+            if function == "avg":
+                return f"(CAST({first} AS DOUBLE) / {n})"
+            second = total(f"sum({argument} * {argument}){only}")
+            return f"sqrt(({second} - {first} * {first} / {n}) / ({n} - 1))"
+
+        finals = [CALL.sub(merged, column) for column in columns[len(keys) :]]
+        if order:
+            source += f" {'AND' if ' WHERE ' in source else 'WHERE'} {grouping} <= {TOP_KEY_MAX}"
+        partial = f"SELECT {', '.join(keys + sums)} {source} GROUP BY ALL"
+        grouped = f" GROUP BY {', '.join(names)}" if names else ""
+        return Halves(partial, f"SELECT {', '.join(names + finals)} FROM partials{grouped}{order or ''}")
+
+
+def _split(text: str) -> list[str]:
+    return re.split(r", (?![^(]*\))", text)
+
+
+class Merger:
+    """`folder` has a folder for each machine, in which this module wrote the partial aggregates of `queries`."""
+
+    def __init__(self, folder: Path, queries: list[str]):
+        self._folder, self._partials = folder, [Halves.of(sql).partial for sql in queries]
+
+    def run(self, sql: str) -> duckdb.DuckDBPyRelation:
+        halves = Halves.of(sql)
+        files = self._folder / "*" / f"{self._partials.index(halves.partial)}.parquet"
+        return duckdb.sql(f"WITH partials AS (FROM '{files}') {halves.merge}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("questions", type=Path, help="what `fleet questions` printed")
+    parser.add_argument("--data", type=Path, required=True, help="a folder with this machine's scans/, and depots/")
+    parser.add_argument("--out", type=Path, required=True, help="the folder to write")
+    options = parser.parse_args()
+    options.out.mkdir(parents=True, exist_ok=True)
+    duckdb.execute("SET enable_progress_bar = false")
+    for name in ("scans", "depots"):
+        duckdb.execute(f"CREATE VIEW {name} AS FROM '{options.data / name}/*.parquet'")
+    for number, sql in enumerate(json.loads(options.questions.read_text())):
+        duckdb.execute(f"COPY ({Halves.of(sql).partial}) TO '{options.out}/{number}.parquet' (COMPRESSION zstd)")
+
+
+if __name__ == "__main__":
+    main()
