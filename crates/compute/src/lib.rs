@@ -9,6 +9,7 @@ pub mod programs;
 pub mod runs;
 pub mod sql;
 mod stage;
+pub mod windows;
 
 pub use page::{HashRange, Page};
 pub use program::{Finished, Mapped, Pages, Precision, Program, Reach, Result};

@@ -1,15 +1,16 @@
 //! What the engine asks of a job's code.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_model::api::{Column, Counters};
-use firstlight_model::{Chunk, Cut, Failure};
+use firstlight_model::{Chunk, Cut, Failure, WindowId};
 use serde_json::value::RawValue;
 
 use crate::output::Part;
-use crate::{Page, Stage};
+use crate::{Page, Stage, windows};
 
 /// The result of any computation.
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
@@ -73,6 +74,8 @@ pub struct Reach {
     pub weight: u64,
     /// Whether that is every chunk, so that the answer is exact.
     pub complete: bool,
+    /// For a continuous job, the windows that are closed by the cut. For the program within, the one to answer for.
+    pub windows: Range<WindowId>,
 }
 
 /// An answer, ready to be sent. Each piece of JSON is an array with an object for each row.
@@ -94,6 +97,8 @@ pub struct Finished {
     pub written: Option<Vec<Part>>,
     /// What the program has counted.
     pub counters: Counters,
+    /// A continuous job's answers, which it has in place of rows.
+    pub windows: windows::Answers,
 }
 
 impl Finished {
@@ -108,13 +113,18 @@ impl Finished {
             precision: Precision::Settled,
             written: None,
             counters: Counters::new(),
+            windows: windows::Answers::default(),
         }
+    }
+
+    /// An answer with no rows.
+    pub fn empty() -> Finished {
+        Finished::plain(0, serde_json::value::to_raw_value(&[(); 0]).expect("an empty list is JSON"))
     }
 
     /// An exact answer whose rows are in these parts.
     pub fn written(row_count: u64, parts: Vec<Part>) -> Finished {
-        let no_rows = serde_json::value::to_raw_value(&[(); 0]).expect("an empty list is JSON");
-        Finished { written: Some(parts), ..Finished::plain(row_count, no_rows) }
+        Finished { row_count, written: Some(parts), ..Finished::empty() }
     }
 }
 

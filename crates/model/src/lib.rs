@@ -16,6 +16,7 @@ mod programs;
 mod scan;
 mod spread;
 pub mod stream;
+mod windows;
 mod wiring;
 
 pub use cut::Cut;
@@ -26,4 +27,5 @@ pub use mix::mix;
 pub use plan::{Options, OutputFormat, PinnedTable, Plan, Share, TableVersion, Work};
 pub use programs::{Code, Commands, Source, Step, UserProgram};
 pub use scan::{Chunk, Scan};
+pub use windows::{Continuous, Milestone, Pane, WindowId, Windowing};
 pub use wiring::{Input, StageId, Wiring};

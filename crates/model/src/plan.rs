@@ -7,7 +7,7 @@ use std::time::Duration;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
-use crate::{Scan, UserProgram, Wiring};
+use crate::{Continuous, Scan, UserProgram, Wiring};
 
 /// Fixes what every chunk of a job yields. Membership decides only *where* a chunk runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub struct Plan {
     pub wiring: Wiring,
     /// Chunks of a lower rank also record what they added to each group. Intervals are computed from those records.
     pub observed_ranks: u32,
+    /// The stream and the windows, if the job never ends. Its scan then has the stream's maps, and no chunks.
+    pub continuous: Option<Continuous>,
 }
 
 /// What a job computes.

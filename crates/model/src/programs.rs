@@ -30,6 +30,20 @@ pub enum Source {
         #[serde(default)]
         columns: Option<Vec<String>>,
     },
+    /// Each window of a stream in turn, for ever. A command reads its records as JSON lines.
+    Windows {
+        /// The stream's name.
+        stream: String,
+        /// The columns to read. None means all.
+        #[serde(default)]
+        columns: Option<Vec<String>>,
+        /// How long each window is.
+        #[serde(with = "humantime_serde")]
+        size: Duration,
+        /// How often one starts, if they overlap.
+        #[serde(default, with = "humantime_serde")]
+        slide: Option<Duration>,
+    },
 }
 
 /// The code of a user's program.
@@ -85,9 +99,9 @@ pub struct Step {
 }
 
 impl Source {
-    /// The path, or the table's name.
+    /// The path, or the name of the table or the stream.
     pub fn name(&self) -> &str {
-        let (Source::Lines(name) | Source::Table { name, .. }) = self;
+        let (Source::Lines(name) | Source::Table { name, .. } | Source::Windows { stream: name, .. }) = self;
         name
     }
 }

@@ -71,7 +71,7 @@ pub(crate) async fn plan(
     }
     let table = match &program.input {
         Source::Lines(path) => context.catalog.lines(path.clone()).await?,
-        Source::Table { name, .. } => {
+        Source::Table { name, .. } | Source::Windows { stream: name, .. } => {
             let unknown = || Failure::Permanent(format!("there is no table {name}; `firstlight table add` adds one"));
             context.catalog.latest(vec![name.clone()]).await?.into_values().next().ok_or_else(unknown)?
         }

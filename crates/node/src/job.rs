@@ -58,7 +58,8 @@ impl Job {
 }
 
 pub(crate) fn reach_of(commit: &Commit) -> Reach {
-    Reach { cut: commit.cut.clone(), weight: commit.tally.weight, complete: commit.complete }
+    let windows = commit.closing.as_ref().map_or(0..0, |closing| closing.closed.clone());
+    Reach { cut: commit.cut.clone(), weight: commit.tally.weight, complete: commit.complete, windows }
 }
 
 /// The share of the planned input that a cut holds.

@@ -150,7 +150,7 @@ async fn with_tables<T: Send + 'static>(
     planner: fn(&Request, &Tables) -> Result<T, Failure>,
 ) -> Result<T, Failure> {
     let (names, request) =
-        context.pool.run(Lane::Quick, async move { Ok((sql::table_names(&request.sql)?, request)) }).await?;
+        context.pool.run(Lane::Quick, async move { Ok((sql::sources(&request.sql)?.0, request)) }).await?;
     let tables = context.catalog.latest(names).await?;
     context.pool.run(Lane::Quick, async move { planner(&request, &tables) }).await
 }

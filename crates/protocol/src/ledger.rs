@@ -11,7 +11,7 @@ use firstlight_model::api::Stats;
 use firstlight_model::{Cut, Label, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
-use crate::Terms;
+use crate::{Closing, Course, Terms};
 
 /// The stored state of a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub struct Ledger {
     pub coordinator: NodeId,
     /// What is committed.
     pub commit: Commit,
+    /// How far it has got, if it is continuous.
+    pub course: Option<Course>,
     /// Where each partition is reduced. Empty until first placed.
     pub homes: Vec<Home>,
     /// Who maps what.
@@ -49,17 +51,20 @@ pub struct Ledger {
 impl Ledger {
     /// The ledger of a job that has not begun.
     pub(crate) fn blank(terms: &Terms, coordinator: NodeId) -> Ledger {
-        let complete = terms.scan.is_empty();
-        let cut = Cut::start(terms.scan.maps());
+        let start = terms.continuous.as_ref().map(|continuous| &continuous.start);
+        let complete = terms.scan.is_empty() && start.is_none();
+        let cut = start.map_or_else(|| Cut::start(terms.scan.maps()), |start| start.end.clone());
+        let (tally, closing) = (Tally::default(), start.map(Closing::starting_at));
         Ledger {
             revision: 0,
             epoch: 0,
             coordinator,
-            commit: Commit { seq: u64::from(complete), cut, tally: Tally::default(), parcels: Vec::new(), complete },
+            commit: Commit { seq: u64::from(complete), cut, tally, parcels: Vec::new(), complete, closing },
+            course: start.map(Course::starting_at),
             homes: Vec::new(),
             shifts: Vec::new(),
             next_shift: 0,
-            settled: terms.blocking,
+            settled: terms.blocking || start.is_some(),
             horizon: None,
             setbacks: 0,
             resigned: Vec::new(),
@@ -105,6 +110,8 @@ pub struct Commit {
     pub parcels: Vec<ParcelId>,
     /// Whether this is the last cut.
     pub complete: bool,
+    /// What it means for windows, if the job is continuous.
+    pub closing: Option<Closing>,
 }
 
 /// Totals over a set of chunks. They are added as chunks are committed, so each chunk counts once here too.
@@ -151,7 +158,7 @@ impl Home {
 }
 
 /// Names a shift. Ids are never reused within a job.
-pub type ShiftId = u32;
+pub type ShiftId = u64;
 
 /// Chunks given to one node, to be sent as one chain of parcels.
 ///

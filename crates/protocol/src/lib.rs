@@ -27,9 +27,12 @@
 //! | 5. Fence | [`CoordinatorAction::Store`] replaces exactly the ledger before it; [`Ledger::taken_over_by`] |
 //! | 6. Reader's floor | [`Floor`] |
 //!
+//! A continuous job keeps the same rules, and its [`Course`] adds one: a window is forgotten only once it is published.
+//!
 //! Nothing else in this crate can make an answer wrong. The rest decides how soon it comes.
 
 mod coordinator;
+mod course;
 mod edition;
 mod floor;
 mod ledger;
@@ -38,6 +41,7 @@ mod terms;
 mod worker;
 
 pub use coordinator::{Coordinator, CoordinatorAction, Verdict, heir};
+pub use course::{Base, Closing, Course, Harvest, Published};
 pub use edition::{Edition, Lap, Portion, Progress, Pull, StageRun};
 pub use floor::Floor;
 pub use ledger::{Commit, Costs, Digest, Duty, Ending, Home, Ledger, ParcelId, Shift, ShiftId, Tally};

@@ -1,6 +1,6 @@
 //! What coordinators and workers tell each other. Each message states everything, so the newest one is enough.
 
-use firstlight_model::{Failure, Label, NodeId};
+use firstlight_model::{Cut, Failure, Label, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Commit, Costs, Digest, Home, Lap, Ledger, ParcelId, Shift, ShiftId, Tally};
@@ -28,6 +28,10 @@ pub struct Orders {
     pub settled: bool,
     /// The ledger's horizon.
     pub horizon: Option<u32>,
+    /// The chunks that a continuous job no longer needs.
+    pub base: Option<Cut>,
+    /// Whether it is continuous and has caught up with its stream, so that its chunks are few and cannot wait.
+    pub is_live: bool,
     /// Whether the job is over, so that all its state can go.
     pub ended: bool,
 }
@@ -46,6 +50,8 @@ impl Orders {
             keepers: if is_home { keepers.to_vec() } else { Vec::new() },
             settled: ledger.settled,
             horizon: ledger.horizon,
+            base: ledger.commit.closing.as_ref().map(|closing| closing.base.cut.clone()),
+            is_live: ledger.course.as_ref().is_some_and(|course| !course.milestone.is_behind),
             ended: ledger.ending.is_some(),
         }
     }

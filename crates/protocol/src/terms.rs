@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use firstlight_model::{Plan, Scan, Wiring};
+use firstlight_model::{Chunk, Continuous, Label, Plan, Scan, Wiring};
 
 use crate::Commit;
 
@@ -39,9 +39,19 @@ pub struct Terms {
     pub every: Duration,
     /// Whether each map is sent whole, when it ends.
     pub blocking: bool,
+    /// Its stream, if it is continuous.
+    pub continuous: Option<Continuous>,
 }
 
 impl Terms {
+    /// The chunks that `label` names, in the order in which to map them. A stream's have no block.
+    pub(crate) fn chunks_in(&self, label: &Label) -> Vec<Chunk> {
+        if self.continuous.is_none() {
+            return self.scan.chunks_in(label);
+        }
+        label.chunks().map(|id| Chunk { id, rank: id.seq, block: 0 }).collect()
+    }
+
     /// Whether the yields at this cut come from stages. A blocking job runs them only at its last.
     pub fn runs_stages_at(&self, commit: &Commit) -> bool {
         !self.wiring.is_empty() && commit.seq > 0 && (commit.complete || !self.blocking)
@@ -56,6 +66,7 @@ impl From<&Plan> for Terms {
             wiring: plan.wiring.clone(),
             every: plan.options.every,
             blocking: plan.options.blocking,
+            continuous: plan.continuous.clone(),
         }
     }
 }

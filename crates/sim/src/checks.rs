@@ -9,7 +9,7 @@ use std::{fmt, slice};
 
 use bytes::Bytes;
 use firstlight_model::{ChunkId, Cut};
-use firstlight_protocol::{Commit, Ending, Ledger, Tally, Terms, Time};
+use firstlight_protocol::{Commit, Ending, Ledger, Published, Tally, Terms, Time};
 
 use crate::dice::millis;
 use crate::staging::clean_run;
@@ -34,6 +34,10 @@ pub enum Check {
     WholePrefix,
     /// Promise 3: the coverage that a client sees never goes backward.
     RisingCoverage,
+    /// Promise 4: a window is stored before anyone sees it, and is the same for every reader, for ever.
+    FinalWindows,
+    /// Promise 5: windows are published in order, none is left out, and each holds each of its records once.
+    RightWindows,
     /// A stage reads each of its sources exactly once, and all at one cut.
     WholeInputs,
     /// Once the faults are over, the job ends in good time.
@@ -64,9 +68,12 @@ impl fmt::Display for Violation {
 }
 
 /// What a coordinator made of its partitions' yields.
+#[derive(Clone)]
 pub(crate) struct Answer {
     pub(crate) commit: Commit,
     pub(crate) yields: Vec<Bytes>,
+    /// The windows that are shown with it.
+    pub(crate) published: Published,
 }
 
 pub(crate) struct Judge {
@@ -113,6 +120,7 @@ impl World {
                 self.violate(Check::ExactResult, format!("a job that had ended as {ending:?} was written again"));
             }
         }
+        self.check_publication(ledger);
         let percent = self.percent_of(&ledger.commit);
         self.reach(|moment| matches!(moment, Moment::Coverage(due) if due <= percent));
         if let Some(ending) = &ledger.ending {
@@ -149,7 +157,8 @@ impl World {
 
     /// How `answer` differs from one that counts each chunk of `cut` once.
     fn flaw_in(&self, answer: &Answer, cut: &Cut) -> Option<String> {
-        let expected: Vec<ChunkId> = cut.label().chunks().collect();
+        let skipped = self.terms.continuous.as_ref().map(|it| it.start.end.label()).unwrap_or_default();
+        let expected: Vec<ChunkId> = cut.label().minus(&skipped).chunks().collect();
         let digest = match self.scenario.fickle {
             true => answer.commit.tally.digest,
             false => expected.iter().map(|&chunk| data::digest(chunk, 0)).sum(),
@@ -159,6 +168,7 @@ impl World {
         if answer.commit.tally != tally {
             return Some(format!("it claims {:?}, and its cut has {tally:?}", answer.commit.tally));
         }
+        let expected = self.forget(&answer.commit, self.output_of(expected.into_iter()));
         let last_stage = clean_run(&self.terms.wiring, self.terms.reducers, cut).pop();
         (0..self.scenario.reducers).find_map(|partition| {
             let expected = last_stage.as_ref().map_or(&expected[..], |made| slice::from_ref(&made[partition as usize]));
@@ -166,7 +176,7 @@ impl World {
             let Some((_, chunks)) = found.filter(|(number, _)| *number == partition) else {
                 return Some(format!("partition {partition} is missing"));
             };
-            let chunks: Vec<ChunkId> = chunks.collect();
+            let chunks = self.forget(&answer.commit, chunks.collect());
             let count = |among: &[ChunkId], chunk| among.iter().filter(|&other| other == chunk).count();
             let first_difference =
                 chunks.iter().zip(expected).take_while(|(found, expected)| found == expected).count();
@@ -192,6 +202,7 @@ impl World {
             }
             Ending::Failed(why) if why == POISONED => (Mark::FailedForGood, self.scenario.poison.is_some()),
             Ending::Failed(why) if why.contains("not deterministic") => (Mark::FailedForGood, self.scenario.fickle),
+            Ending::Failed(_) if self.log.is_some() => (Mark::GaveUp, false),
             Ending::Failed(_) => (Mark::GaveUp, self.outcome.count(Mark::TransientFailure) >= FAILURES_TO_GIVE_UP),
         };
         self.mark(mark);

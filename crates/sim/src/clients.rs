@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use firstlight_model::NodeId;
-use firstlight_protocol::{Ending, Floor, Ledger, Time};
+use firstlight_protocol::{Ending, Floor, Ledger, Published, Time};
 
 use crate::Mark;
 use crate::checks::Answer;
@@ -34,6 +34,9 @@ const DOUBT: Duration = millis(1500);
 /// A stream ends once it has reached no coordinator for this long, though the job has one.
 const UNREACHED_MAX: Duration = millis(3500);
 
+/// A cancel that has had no effect for this long is refused, and the client asks the next node.
+const CANCEL_WAIT: Duration = millis(10_000);
+
 /// A node gives the store this much longer than a request takes to fail here.
 const STORE_GRACE: Duration = millis(1000);
 
@@ -47,6 +50,8 @@ pub(crate) struct Client {
     served_at: Time,
     /// The cut of the last answer that it was given, and that answer's weight.
     pub(crate) seen: (u64, u64),
+    /// How many windows this stream has given it. Each stream gives them all again.
+    windows: u64,
     pub(crate) has_ending: bool,
 }
 
@@ -75,7 +80,7 @@ struct Feed {
 
 impl Client {
     fn new(stream: Stream, now: Time, seen: (u64, u64)) -> Client {
-        Client { stream, floor: None, feed: None, lost_at: None, served_at: now, seen, has_ending: false }
+        Client { stream, floor: None, feed: None, lost_at: None, served_at: now, seen, windows: 0, has_ending: false }
     }
 }
 
@@ -103,6 +108,7 @@ impl World {
                 return world.pass_on(via, stream.node, stream, answer);
             }
             let now = world.now;
+            world.catch_up(stream, &answer.published);
             let Some(Client { floor: Some(floor), feed, seen, .. }) = world.client_of(stream) else { return };
             if floor.admit(answer.commit.seq) {
                 feed.iter_mut().for_each(|feed| feed.doubted_at = now);
@@ -111,6 +117,11 @@ impl World {
                 world.mark(Mark::StaleAnswerRefused);
             }
         });
+    }
+
+    fn catch_up(&mut self, stream: Stream, published: &Published) {
+        let Some(&mut Client { windows, .. }) = self.client_of(stream) else { return };
+        self.clients[stream.client].windows = self.give_windows(published, windows);
     }
 
     /// The stream's client, while that still listens to it.
@@ -127,8 +138,9 @@ impl World {
             self.mark(Mark::ClientReattached);
             self.attach_elsewhere(client);
         }
-        if self.scenario.cancel_at.is_some_and(|at| at <= self.now) {
-            let node = self.clients[client].stream.node;
+        if let Some(waited) = self.scenario.cancel_at.and_then(|at| self.now.checked_sub(at)) {
+            let seat = self.clients[client].stream.node.seat + waited.div_duration_f32(CANCEL_WAIT) as u32;
+            let node = self.nodes[(seat % self.scenario.nodes) as usize].id;
             self.on(node, Duration::ZERO, move |world| world.cancel(node));
         }
         self.after(LOOK, move |world| world.look(client));
@@ -173,6 +185,9 @@ impl World {
             Some((ledger.clone(), world.store.holds_lease(world.now, ledger.coordinator)))
         };
         self.ask_store(stream.node, read, move |world, found| {
+            if let Some(course) = found.iter().flatten().find_map(|(ledger, _)| ledger.course.as_ref()) {
+                world.catch_up(stream, &course.published);
+            }
             let Some(client) = world.client_of(stream) else { return };
             let Some((ledger, holds_lease)) = found.flatten() else {
                 return world.on(stream.node, STORE_GRACE, move |world| world.end_stream(stream));
@@ -181,6 +196,7 @@ impl World {
             match ledger.ending {
                 None => then(world, &ledger, holds_lease),
                 Some(Ending::Failed(_)) => {}
+                Some(_) if ledger.course.is_some() => {}
                 Some(_) => world.give_answer(stream.client, world.store.results[&ledger.epoch].clone().as_deref()),
             }
         });

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use firstlight_model::{Failure, JobId, NodeId};
-use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ledger, Report, Time, Verdict, heir};
+use firstlight_model::{Failure, JobId, Milestone, NodeId};
+use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ledger, Published, Report, Time, Verdict, heir};
 
 use crate::checks::{Answer, POISONED};
 use crate::clients::Stream;
@@ -171,6 +171,10 @@ impl World {
                 self.send(id, to, move |world| _ = world.tell_worker(to, |worker, _| worker.on_collect(shift)));
             }
             CoordinatorAction::Finish { commit, yields } => self.finish(id, commit, yields),
+            CoordinatorAction::Harvest { commit, yields, first_seq } => {
+                self.harvest(id, Rc::new(Answer { commit, yields, published: Published::default() }), first_seq);
+            }
+            CoordinatorAction::Scout { from, .. } => self.scout(id, from),
             CoordinatorAction::Show => self.show(id),
             CoordinatorAction::Recovering(false) => {}
             CoordinatorAction::Recovering(true) => {
@@ -213,7 +217,7 @@ impl World {
 
     fn finish(&mut self, id: NodeId, commit: Commit, yields: Vec<Bytes>) {
         let life = Rc::downgrade(&self.coordinating(id).life);
-        let answer = Rc::new(Answer { commit, yields });
+        let answer = Rc::new(Answer { commit, yields, published: Published::default() });
         let verdict = self.verdict_on(&answer);
         let delay = self.dice.about(self.scenario.reduce_time);
         self.on(id, delay, move |world| {
@@ -223,6 +227,35 @@ impl World {
                 }
                 world.tell_coordinator(id, |coordinator, now| coordinator.on_finished(now, verdict));
             }
+        });
+    }
+
+    /// Saves until the store says that it has. A save that was given up on may still land, at any time.
+    fn harvest(&mut self, id: NodeId, answer: Rc<Answer>, first_seq: u64) {
+        let (life, epoch) = (Rc::downgrade(&self.coordinating(id).life), self.coordinating(id).epoch());
+        let saved = answer.clone();
+        let save = move |world: &mut World| world.save_windows(&saved, first_seq, epoch);
+        self.ask_store(id, save, move |world, harvest| match harvest {
+            _ if life.upgrade().is_none() => {}
+            None => world.harvest(id, answer, first_seq),
+            Some(harvest) => {
+                world.coordinating(id).answer = Some(answer);
+                world.tell_coordinator(id, |coordinator, _| coordinator.on_harvested(Ok(harvest)));
+            }
+        });
+    }
+
+    fn scout(&mut self, id: NodeId, from: Milestone) {
+        let (life, last) = (Rc::downgrade(&self.coordinating(id).life), from.clone());
+        let look = move |world: &mut World| world.look_past(&last);
+        self.ask_store(id, look, move |world, found| {
+            world.on(id, RETRY_PAUSE / 2, move |world| match found.flatten() {
+                _ if life.upgrade().is_none() => {}
+                None => world.scout(id, from),
+                Some(milestone) => {
+                    _ = world.tell_coordinator(id, |coordinator, _| coordinator.on_scouted(Ok(milestone)))
+                }
+            });
         });
     }
 
@@ -249,7 +282,10 @@ impl World {
 
     fn show(&mut self, id: NodeId) {
         let coordinating = self.coordinating(id);
-        let Some(answer) = coordinating.answer.clone() else { return };
+        let Some(mut answer) = coordinating.answer.clone() else { return };
+        if let Some(course) = &coordinating.coordinator.ledger().course {
+            Rc::make_mut(&mut answer).published = course.published.clone();
+        }
         coordinating.shown = Some(answer.clone());
         let followers = coordinating.followers.clone();
         trace!(self, "{id} shows cut {}", answer.commit.seq);

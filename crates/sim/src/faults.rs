@@ -38,6 +38,8 @@ pub enum Moment {
     Recovery,
     /// The write that would end it sets out for the store.
     FinalCommit,
+    /// The window with this number is saved, and not yet published.
+    Publication(u32),
 }
 
 /// Some nodes. Roles are as the stored ledger has them when the fault strikes.

@@ -16,6 +16,7 @@
 //! | `data` | piles of state, as the chunks that are truly in them, whatever their labels say |
 //! | `working`, `coordinating`, `clients` | the node's drivers, and the people who watch |
 //! | `staging` | jobs of several stages, which seeds from [`FIRST_STAGED_SEED`] on draw |
+//! | `windows` | continuous jobs and their streams, which seeds from [`FIRST_CONTINUOUS_SEED`] on draw |
 //! | `scenario`, `faults` | what goes wrong, and when |
 //! | `checks`, `marks` | the judge: one checker a promise, and proof that the rare branches ran |
 
@@ -32,6 +33,7 @@ mod outcome;
 mod scenario;
 mod staging;
 mod store;
+mod windows;
 mod working;
 mod world;
 
@@ -39,4 +41,5 @@ pub use checks::{Check, Violation};
 pub use faults::{FOREVER, Fault, Harm, Moment, Victim};
 pub use marks::Mark;
 pub use outcome::{Effort, Outcome, Survey};
-pub use scenario::{FIRST_STAGED_SEED, Hazards, Poison, Scenario};
+pub use scenario::{FIRST_CONTINUOUS_SEED, FIRST_STAGED_SEED, Hazards, Poison, Scenario};
+pub use windows::Stream;

@@ -82,9 +82,18 @@ marks! {
     EstimateGivenUp,
     /// A stage failed for good at an early cut.
     BarrenCut,
+    /// Two coordinators saved one window.
+    WindowSavedTwice,
+    /// The log was trimmed under a chunk that was being mapped.
+    TrimmedChunkMissed,
 }
 
 impl Mark {
+    /// Whether it can happen only to a continuous job.
+    pub fn needs_stream(self) -> bool {
+        matches!(self, Mark::WindowSavedTwice | Mark::TrimmedChunkMissed)
+    }
+
     /// Whether it can happen only to a job that has stages.
     pub fn needs_stages(self) -> bool {
         matches!(self, Mark::OutputAwaited | Mark::ConstantStageRedone | Mark::EstimateGivenUp | Mark::BarrenCut)

@@ -25,6 +25,10 @@ pub struct Outcome {
     pub refreshed_at: Vec<Time>,
     /// When each chunk was mapped, reruns included.
     pub mapped_at: Vec<Time>,
+    /// When each window was published.
+    pub published_at: Vec<Time>,
+    /// The most piles of data that there were at once.
+    pub most_piles: usize,
     /// How often each thing happened.
     pub marks: BTreeMap<Mark, u64>,
     /// How many events ran.

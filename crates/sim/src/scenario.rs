@@ -11,10 +11,13 @@ use firstlight_protocol::Time;
 use crate::dice::{Dice, millis};
 use crate::staging::random_wiring;
 use crate::working::HUGE;
-use crate::{FOREVER, Fault, Harm, Moment, Victim};
+use crate::{FOREVER, Fault, Harm, Moment, Stream, Victim};
 
 /// The seeds from this one on draw jobs that have stages.
 pub const FIRST_STAGED_SEED: u64 = 1_000_000_000;
+
+/// And those from this one on draw continuous jobs instead.
+pub const FIRST_CONTINUOUS_SEED: u64 = 2_000_000_000;
 
 /// A cluster, a job, and what befalls them.
 #[derive(Clone, Debug)]
@@ -35,6 +38,8 @@ pub struct Scenario {
     pub reducers: u32,
     /// Its stages.
     pub wiring: Wiring,
+    /// What it reads, if it is continuous. Each map then has one more chunk, which closes every window.
+    pub stream: Option<Stream>,
     /// Its refresh period.
     pub every: Duration,
     /// Whether it has no early answers.
@@ -125,6 +130,7 @@ impl Scenario {
             chunks: 3200,
             reducers: 4,
             wiring: Wiring::default(),
+            stream: None,
             every: millis(1000),
             blocking: false,
             bulky: false,
@@ -170,6 +176,7 @@ impl Scenario {
             chunks,
             reducers,
             wiring: Wiring::default(),
+            stream: None,
             every: millis(dice.pick(&[100, 500, 1000, 1000, 3000])),
             blocking,
             bulky: dice.percent(30),
@@ -199,7 +206,22 @@ impl Scenario {
         if nodes >= 3 && dice.percent(20) {
             scenario.faults.push(scenario.random_lasting_fault(dice, length));
         }
-        if seed >= FIRST_STAGED_SEED {
+        if seed >= FIRST_CONTINUOUS_SEED {
+            let stream = Some(Stream::random(dice, length));
+            let (huge_block, huge_partition, poison, sufficient_percent) = Default::default();
+            scenario = Scenario {
+                stream,
+                blocking: false,
+                huge_block,
+                huge_partition,
+                poison,
+                sufficient_percent,
+                ..scenario
+            };
+            for _ in 0..dice.pick(&[0, 1, 2]) {
+                scenario.faults.push(Fault::at_a_publication(dice, &scenario));
+            }
+        } else if seed >= FIRST_STAGED_SEED {
             let is_long = scenario.huge_partition.is_none() && dice.percent(25);
             scenario.stage_time = millis(if is_long { dice.pick(&[500, 4000]) } else { dice.pick(&[1, 10, 50]) });
             scenario.wiring = random_wiring(dice);
@@ -272,6 +294,10 @@ impl Scenario {
         // With no room, each chunk waits for the one before it to be committed.
         let waiting =
             if self.cramped { (self.map_time + answering + 4 * self.every) * self.chunks } else { Time::ZERO };
+        // A stream is waited for, and at worst each of its chunks has a milestone to itself.
+        let round = self.map_time + answering + 6 * (self.store_latency + self.latency) + millis(200);
+        let waiting =
+            waiting + self.stream.map_or(Time::ZERO, |stream| stream.lasts + round * (self.chunks + self.maps));
         millis(30_000) + (2 * mapping + 4 * answering + waiting) * (100 + self.unevenness_percent) / 100
     }
 }

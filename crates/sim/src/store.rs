@@ -11,6 +11,7 @@ use firstlight_protocol::{Digest, Ledger, Time};
 
 use crate::checks::Answer;
 use crate::dice::millis;
+use crate::windows::Saved;
 use crate::world::World;
 
 const LEASE: Duration = millis(3000);
@@ -33,6 +34,8 @@ pub(crate) struct Store {
     members: (Rc<[NodeId]>, Time),
     /// By epoch, the answer that its coordinator meant to end the job with.
     pub(crate) results: BTreeMap<u32, Option<Rc<Answer>>>,
+    /// By number and epoch.
+    pub(crate) windows: BTreeMap<(u64, u32), Saved>,
     pub(crate) checkpoints: BTreeMap<Partition, Checkpoint>,
 }
 

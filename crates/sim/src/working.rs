@@ -125,8 +125,13 @@ impl World {
         self.compute(id, delay, move |world| {
             let Some(working) = &mut world.process(id).working else { return };
             working.busy_threads -= 1;
-            let output = world.try_work(world.scenario.poison == Some(Poison::Block(chunk.block))).map(|()| {
-                into.add(chunk.id);
+            let is_trimmed = world.is_trimmed(chunk.id);
+            if is_trimmed {
+                world.mark(Mark::TrimmedChunkMissed);
+            }
+            let is_poisoned = is_trimmed || world.scenario.poison == Some(Poison::Block(chunk.block));
+            let output = world.try_work(is_poisoned).map(|()| {
+                world.output_of([chunk.id].into_iter()).into_iter().for_each(|record| into.add(record));
                 world.outcome.mapped_at.push(world.now);
                 let variant = if world.scenario.fickle { world.outcome.mapped_at.len() as u64 } else { 0 };
                 let tally = Tally {
@@ -168,7 +173,7 @@ impl World {
                 }
             }
             WorkerAction::Deliver { slice, parcel } => self.deliver(id, slice, &parcel),
-            WorkerAction::Evaluate { home, commit, pieces } => self.evaluate(home, &commit, pieces),
+            WorkerAction::Evaluate { home, commit, pieces } => self.evaluate(home, commit, pieces),
             WorkerAction::RunStage { run, commit, inputs } => self.run_stage(run, commit, inputs),
             WorkerAction::Pull { from, pull } => self.pull(id, from, pull),
             WorkerAction::Yield { to, home, seq, bytes } => {
@@ -222,14 +227,14 @@ impl World {
         });
     }
 
-    fn evaluate(&mut self, home: Home, commit: &Commit, pieces: Vec<Data>) {
+    fn evaluate(&mut self, home: Home, commit: Commit, pieces: Vec<Data>) {
         self.note_dropped_slices(home, &pieces);
-        let reduces = !self.terms.runs_stages_at(commit);
+        let reduces = !self.terms.runs_stages_at(&commit);
         let poisoned = reduces && self.scenario.poison == Some(Poison::Partition(home.partition)) && commit.complete;
         let delay = if reduces { self.time_to_reduce(home, self.scenario.reduce_time) } else { Duration::ZERO };
         self.compute(home.node, delay, move |world| {
             let outcome = world.try_work(poisoned).map(|()| {
-                let chunks = data::read(&pieces, home.partition);
+                let chunks = world.forget(&commit, data::read(&pieces, home.partition));
                 let bytes = data::encode(home.partition, &chunks);
                 (world.heap.pile(Some(home.partition), chunks), bytes)
             });

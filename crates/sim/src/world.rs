@@ -18,6 +18,7 @@ use crate::data::Heap;
 use crate::dice::Dice;
 use crate::node::Node;
 use crate::store::Store;
+use crate::windows::Log;
 use crate::{Check, Fault, Mark, Outcome, Scenario};
 
 /// Prints a line of the trace, if the run has one.
@@ -41,6 +42,8 @@ pub(crate) struct World {
     /// By seat.
     pub(crate) nodes: Vec<Node>,
     pub(crate) store: Store,
+    /// The stream, if the job is continuous.
+    pub(crate) log: Option<Log>,
     pub(crate) clients: Vec<Client>,
     /// The faults that wait for the job to reach their moment.
     pub(crate) lurking: Vec<Fault>,
@@ -76,13 +79,16 @@ impl World {
     fn new(scenario: Scenario, tracing: bool) -> World {
         let Scenario { seed, maps, chunks, reducers, every, blocking, .. } = scenario;
         let (scan, wiring) = (Scan::new(seed, maps, 0..chunks), scenario.wiring.clone());
-        let terms = Arc::new(Terms { scan, reducers, wiring, every, blocking });
+        let log = scenario.stream.map(|stream| Log::new(stream, seed, &scan.end()));
+        let terms =
+            Arc::new(Terms { scan, reducers, wiring, every, blocking, continuous: log.as_ref().map(Log::plan) });
         let mut dice = Dice::new(!seed);
         World {
             now: Time::ZERO,
             heap: Heap::default(),
             nodes: (0..scenario.nodes).map(|seat| Node::new(seat, &scenario, &mut dice)).collect(),
             store: Store::default(),
+            log,
             clients: Vec::new(),
             lurking: Vec::new(),
             last_shown: 0,
@@ -120,6 +126,7 @@ impl World {
         let Event { at, node, task, .. } = self.events.pop().expect("leases are renewed for ever");
         self.now = at;
         self.outcome.steps += 1;
+        self.outcome.most_piles = self.outcome.most_piles.max(self.heap.piles_alive());
         match node {
             Some(id) if !self.is_alive(id) => {}
             Some(id) if self.is_frozen(id) => self.node_mut(id).backlog.push(task),

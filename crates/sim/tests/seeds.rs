@@ -1,12 +1,12 @@
 //! Ten thousand random scenarios. To see why one fails: `cargo run --release -p firstlight-sim -- SEED`.
 
-use firstlight_sim::{FIRST_STAGED_SEED, Mark, Scenario, Survey};
+use firstlight_sim::{FIRST_CONTINUOUS_SEED, FIRST_STAGED_SEED, Mark, Scenario, Survey};
 
 #[test]
 fn every_seed_keeps_the_promises_and_every_rare_branch_runs() {
     let survey = Survey::of(0..10_000);
     assert!(survey.violations.is_empty(), "{survey}");
-    for mark in Mark::ALL.iter().filter(|mark| !mark.needs_stages()) {
+    for mark in Mark::ALL.iter().filter(|mark| !mark.needs_stages() && !mark.needs_stream()) {
         assert!(survey.marks.get(mark).is_some_and(|&seeds| seeds >= 20), "{mark:?} is hardly tested\n{survey}");
     }
 }
@@ -23,14 +23,24 @@ fn seeds_that_once_found_a_bug_pass() {
 fn so_does_every_seed_with_stages() {
     let survey = Survey::of(FIRST_STAGED_SEED..FIRST_STAGED_SEED + 5_000);
     assert!(survey.violations.is_empty(), "{survey}");
-    for mark in Mark::ALL {
+    for mark in Mark::ALL.iter().filter(|mark| !mark.needs_stream()) {
+        assert!(survey.marks.get(mark).is_some_and(|&seeds| seeds >= 10), "{mark:?} is hardly tested\n{survey}");
+    }
+}
+
+#[test]
+fn so_does_every_continuous_seed() {
+    let survey = Survey::of(FIRST_CONTINUOUS_SEED..FIRST_CONTINUOUS_SEED + 3_000);
+    assert!(survey.violations.is_empty(), "{survey}");
+    let of_recovery = [Mark::Deposed, Mark::CheckpointRestored, Mark::KeptRunFetched, Mark::Refill, Mark::Race];
+    for mark in Mark::ALL.iter().filter(|mark| mark.needs_stream()).chain(&of_recovery) {
         assert!(survey.marks.get(mark).is_some_and(|&seeds| seeds >= 10), "{mark:?} is hardly tested\n{survey}");
     }
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in (0..100).chain(FIRST_STAGED_SEED..FIRST_STAGED_SEED + 100) {
+    for seed in [0, FIRST_STAGED_SEED, FIRST_CONTINUOUS_SEED].into_iter().flat_map(|first| first..first + 100) {
         let [first, second] = [(); 2].map(|()| {
             let outcome = Scenario::random(seed).run();
             (outcome.steps, outcome.ledger, outcome.mapped_at, outcome.refreshed_at, outcome.marks)

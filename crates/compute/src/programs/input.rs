@@ -6,6 +6,8 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
+use arrow::json::WriterBuilder;
+use arrow::json::writer::LineDelimited;
 use bytes::Bytes;
 use firstlight_model::api::BlockReceipt;
 use firstlight_model::{Chunk, Failure, Source};
@@ -29,7 +31,9 @@ pub struct Batches<'a> {
 impl Reader {
     /// A reader of those of `table`'s columns that `source` names.
     pub fn new(table: Arc<Table>, source: &Source) -> Result<Reader> {
-        let Source::Table { name, columns: Some(columns) } = source else {
+        let (Source::Table { name, columns: Some(columns) }
+        | Source::Windows { stream: name, columns: Some(columns), .. }) = source
+        else {
             return Ok(Reader { columns: (0..table.schema().fields().len()).collect(), table });
         };
         let find = |column: &String| {
@@ -43,6 +47,21 @@ impl Reader {
     pub fn batches(&self, chunk: &Chunk) -> Result<Batches<'_>> {
         let decoded = self.table.batches(chunk.block, &self.columns)?;
         Ok(Batches { reader: self, decoded, weight: self.table.weight(chunk.block) })
+    }
+
+    pub(super) fn columns(&self) -> &[usize] {
+        &self.columns
+    }
+
+    /// Records of a stream as a process reads them: as a table's if it is `resident`, and else as JSON lines.
+    pub(super) fn encode_records(&self, batch: &RecordBatch, resident: bool) -> Result<Bytes> {
+        let batch = self.in_table_types(batch).map_err(unreadable)?;
+        if resident {
+            return self.encode(&batch);
+        }
+        let mut lines = WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(Vec::new());
+        lines.write(&batch).and_then(|()| lines.finish()).map_err(unreadable)?;
+        Ok(lines.into_inner().into())
     }
 
     pub(super) fn is_lines(&self) -> bool {
@@ -70,6 +89,17 @@ impl Reader {
             self.table.receipt(chunk.block);
         (self.table.path(chunk.block).display().to_string(), start, self.table.weight(chunk.block))
     }
+
+    /// Whether a block's text comes as a dictionary is up to its file, which a user's code should not have to know.
+    fn in_table_types(&self, batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
+        if batch.num_columns() == 0 {
+            return Ok(batch.clone());
+        }
+        let schema = Arc::new(self.table.schema().project(&self.columns)?);
+        let columns =
+            batch.columns().iter().zip(schema.fields()).map(|(column, field)| cast(column, field.data_type()));
+        RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)
+    }
 }
 
 impl Batches<'_> {
@@ -77,24 +107,13 @@ impl Batches<'_> {
     pub fn mapped(&self, page: Page) -> Mapped {
         Mapped { page, weight: self.weight, skipped_records: self.decoded.skipped_records() }
     }
-
-    /// Whether a block's text comes as a dictionary is up to its file, which a user's code should not have to know.
-    fn in_table_types(&self, batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
-        if batch.num_columns() == 0 {
-            return Ok(batch.clone());
-        }
-        let schema = Arc::new(self.reader.table.schema().project(&self.reader.columns)?);
-        let columns =
-            batch.columns().iter().zip(schema.fields()).map(|(column, field)| cast(column, field.data_type()));
-        RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)
-    }
 }
 
 impl Iterator for Batches<'_> {
     type Item = Result<RecordBatch>;
 
     fn next(&mut self) -> Option<Result<RecordBatch>> {
-        Some(self.decoded.next()?.and_then(|batch| self.in_table_types(&batch).map_err(unreadable)))
+        Some(self.decoded.next()?.and_then(|batch| self.reader.in_table_types(&batch).map_err(unreadable)))
     }
 }
 

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use firstlight_model::api::{Column, Counters};
-use firstlight_model::{Chunk, Commands, Step};
+use firstlight_model::{Chunk, Commands, Pane, Step};
 
 use super::answer::{self, Listing};
 use super::pairs::{self, Collector};
@@ -15,6 +16,7 @@ use super::sorting::{self, LOAD_BYTES, Sorted};
 use super::{Batches, Files, Reader, Setup, chain};
 use crate::output::Output;
 use crate::runs::Space;
+use crate::windows::PaneProgram;
 use crate::{Finished, Mapped, Page, Pages, Program, Reach, Result, Stage};
 
 pub(super) struct MapReduce {
@@ -22,6 +24,7 @@ pub(super) struct MapReduce {
     steps: Arc<Steps>,
     stages: Vec<Arc<dyn Stage>>,
     output: Option<Output>,
+    resident: bool,
 }
 
 /// What the program and its stages have in common: how to map and how to reduce, at any step.
@@ -48,7 +51,13 @@ impl MapReduce {
             space: setup.host.space().clone(),
             partitions: setup.plan.reducers,
         });
-        MapReduce { stages: chain::stages(&steps), steps, output: Output::of(&setup.plan), setup }
+        MapReduce {
+            stages: chain::stages(&steps),
+            steps,
+            output: Output::of(&setup.plan),
+            resident: commands.resident,
+            setup,
+        }
     }
 }
 
@@ -97,6 +106,20 @@ impl Program for MapReduce {
 
     fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
         answer::finish(partitions, reach, self.setup.plan.options.receipt)
+    }
+}
+
+impl PaneProgram for MapReduce {
+    fn input_columns(&self) -> Vec<usize> {
+        self.setup.input.columns().to_vec()
+    }
+
+    fn map_pane(&self, _pane: Pane, batches: &[RecordBatch]) -> Result<Page> {
+        let Setup { input, host, .. } = &self.setup;
+        let subject = "some of the stream's records".to_owned();
+        let portion = Portion { subject, variables: BTreeMap::new(), is_needed: true, pause: &|| host.pause() };
+        let open = || Ok(batches.iter().map(|batch| input.encode_records(batch, self.resident)));
+        self.steps.map(0, portion, open).map(|(_, page)| page)
     }
 }
 

@@ -29,15 +29,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use firstlight_model::{Code, Failure, PinnedTable, Plan, Scan, UserProgram, Wiring, Work};
+use firstlight_model::{Code, Failure, PinnedTable, Plan, Scan, Source, UserProgram, Wiring, Work};
 use firstlight_storage::tables::Table;
 
 pub use self::input::{Batches, Reader};
 use crate::runs::Space;
 use crate::sql::Request;
+use crate::windows::PaneProgram;
 use crate::{Program, Result};
 
 const STEPS_MAX: usize = 16;
+const ONE_STEP: &str =
+    "over windows, a job is one mapper and one reducer, as commands or in Python; leave out the rest";
 
 /// Nothing is known of a user's state, so it is supposed to grow with the input.
 const INPUT_BYTES_FOR_A_REDUCER: u64 = 32 << 20;
@@ -91,7 +94,10 @@ impl Registry {
     /// Plans a user's program over `table`, which is its input as it is now.
     pub fn plan(&self, program: UserProgram, table: &Arc<Table>, request: &Request) -> Result<Plan> {
         let input = Reader::new(table.clone(), &program.input)?;
+        let is_continuous = matches!(program.input, Source::Windows { .. });
         let wiring = match &program.code {
+            Code::Commands(commands) if is_continuous && commands.steps.len() == 1 => Wiring::default(),
+            _ if is_continuous => return Err(Failure::Permanent(ONE_STEP.to_owned())),
             Code::Registered { name, .. } => self.find(name).map(|_| Wiring::default())?,
             Code::Commands(commands) if !(1..=STEPS_MAX).contains(&commands.steps.len()) => {
                 return Err(Failure::Permanent(format!("a job must have from 1 to {STEPS_MAX} steps")));
@@ -119,6 +125,7 @@ impl Registry {
             reducers: options.reducers.unwrap_or(wanted.min(*threads)).max(1),
             wiring,
             observed_ranks: 0,
+            continuous: None,
             work: Work::Program(Box::new(program)),
         })
     }
@@ -131,6 +138,12 @@ impl Registry {
                 Ok(Arc::new(watchdog::Watched::new(name, *timeout, self.find(name)?.clone(), argument.clone(), setup)?))
             }
         }
+    }
+
+    /// The code of `program`, if that is run over windows.
+    pub fn load_per_window(program: &UserProgram, files: &Files, setup: Setup) -> Result<Arc<dyn PaneProgram>> {
+        let Code::Commands(commands) = &program.code else { return Err(Failure::Permanent(ONE_STEP.to_owned())) };
+        Ok(Arc::new(mapreduce::MapReduce::new(commands, files, setup)))
     }
 
     fn find(&self, name: &str) -> Result<&Factory> {

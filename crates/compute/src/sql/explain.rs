@@ -3,6 +3,7 @@
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::Plan;
 
+use super::continuous;
 use super::error::Result;
 use super::language::Query;
 use super::operators::Operator;
@@ -12,6 +13,13 @@ use super::shape::Shape;
 pub(super) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     let whole: Vec<&str> = plan.whole.iter().map(|table| table.name.as_str()).collect();
     let mut lines = Vec::new();
+    if let Some(call) = &query.window_call {
+        let shape = continuous::shape_of(&query.plan)?;
+        lines.push(format!("Continuous: this runs over each window of {}, with a map for each partition", call.stream));
+        lines.extend(whole.iter().map(|table| format!("Read whole by every node, as it is now: {table}")));
+        lines.extend(shape.route.operators.iter().flat_map(step));
+        return Ok(lines.join("\n"));
+    }
     let Some(shape) = Shape::of(&query.plan) else {
         lines.push("No table is sampled, so there are no early answers. The coordinator runs all of this:".to_owned());
         lines.extend(indented(&query.plan, 2));

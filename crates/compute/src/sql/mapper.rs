@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use firstlight_model::{BlockId, Chunk, Plan};
 use firstlight_storage::tables::Table;
 
@@ -9,8 +10,8 @@ use super::error::Result;
 use super::operators::{Grouping, Pipeline, Sink};
 use super::shape::Shape;
 use super::shortlist::Shortlist;
-use super::sieve::Sieve;
-use crate::Mapped;
+use super::sieve::{Mesh, Sieve};
+use crate::{Mapped, Page};
 
 pub(super) struct Mapper {
     table: Arc<Table>,
@@ -49,10 +50,27 @@ impl Mapper {
         Ok(Mapped { page, weight: self.table.weight(chunk.block), skipped_records })
     }
 
+    /// The table's columns that [`Mapper::map_batches`] is to be given.
+    pub(super) fn columns(&self) -> &[usize] {
+        &self.sieve.whole.columns
+    }
+
+    /// The state of rows that are in no block.
+    pub(super) fn map_batches(&self, batches: impl Iterator<Item = Result<RecordBatch>>) -> Result<Page> {
+        let mut grouper = self.grouping.aggregation.grouper();
+        self.pass(&self.sieve.whole, batches, &mut |rows| self.grouping.update(&mut grouper, &rows))?;
+        Ok(grouper.finish(None)?)
+    }
+
     /// Gives `sink` the rows of a block that are to be grouped. Says how many bad records were skipped.
     pub(super) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
         let mesh = self.sieve.mesh_for(block);
         let mut batches = self.table.batches(block, &mesh.columns)?;
+        self.pass(mesh, batches.by_ref().map(|batch| Ok(batch?)), sink)?;
+        Ok(batches.skipped_records())
+    }
+
+    fn pass(&self, mesh: &Mesh, mut batches: impl Iterator<Item = Result<RecordBatch>>, sink: Sink<'_>) -> Result<()> {
         let mut run = |sink: Sink<'_>| batches.try_for_each(|batch| self.pipeline.run(mesh.sift(batch?)?, sink));
         match &self.limit {
             None => run(sink)?,
@@ -62,6 +80,6 @@ impl Mapper {
                 best.into_rows()?.map_or(Ok(()), sink)?;
             }
         }
-        Ok(batches.skipped_records())
+        Ok(())
     }
 }

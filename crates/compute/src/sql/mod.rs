@@ -14,6 +14,7 @@
 //! A query that would then leave something large to one node runs in [stages](staged) instead.
 
 mod clues;
+mod continuous;
 mod distinct;
 mod error;
 mod explain;
@@ -41,10 +42,13 @@ use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::api::PlanReceipt;
-use firstlight_model::{BlockId, Failure, Options, Plan, Work};
+use firstlight_model::{BlockId, Failure, Options, Plan, Windowing, Work};
 use firstlight_storage::tables::Table;
 
+pub use self::continuous::table_of_a_window;
 use self::language::{Query, Syntax};
+pub use self::language::{WINDOWED, WindowCall};
+use crate::windows::PaneProgram;
 use crate::{Program, Result};
 
 /// Tables by their names in the catalog.
@@ -67,10 +71,11 @@ pub struct Request {
     pub threads: u32,
 }
 
-/// The tables that a query mentions, each once and in lower case, so that the caller can fetch them.
-pub fn table_names(sql: &str) -> Result<Vec<String>> {
+/// The tables that a query mentions, each once and in lower case, so that the caller can fetch them; and its windows, if
+/// it is continuous. The caller then adds [`table_of_a_window`] as [`WINDOWED`], and puts the stream in the plan.
+pub fn sources(sql: &str) -> Result<(Vec<String>, Option<WindowCall>)> {
     let syntax = Syntax::parse(sql).map_err(|error| error.pointing_into(sql))?;
-    Ok(syntax.mentioned.into_keys().collect())
+    Ok((syntax.mentioned.into_keys().collect(), syntax.window_call))
 }
 
 /// Plans a query. Leave a table that does not exist out of `tables`: the error then points at its name.
@@ -81,6 +86,9 @@ pub fn plan(request: &Request, tables: &Tables) -> Result<Plan> {
 }
 
 fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<Plan> {
+    if let Some(call) = &query.window_call {
+        return continuous::plan(request, query, tables, call.windowing);
+    }
     let plan = if staged::is_needed(&query.plan, &request.options)? { staged::plan } else { sizing::plan };
     plan(request, query, tables)
 }
@@ -91,6 +99,13 @@ pub fn load(plan: &Plan, tables: &Tables) -> Result<Arc<dyn Program>> {
     Query::new(sql, tables, plan.submitted)
         .and_then(|query| if plan.wiring.is_empty() { program::load(query, plan) } else { staged::load(query, plan) })
         .map_err(|error| error.pointing_into(sql))
+}
+
+/// The same for a continuous query, whose windows `tables` also holds.
+pub fn load_per_window(sql: &str, plan: &Plan, tables: &Tables, windowing: Windowing) -> Result<Arc<dyn PaneProgram>> {
+    let program =
+        Query::new(sql, tables, plan.submitted).and_then(|it| continuous::PerWindow::new(&it, plan, windowing));
+    Ok(Arc::new(program.map_err(|error| error.pointing_into(sql))?))
 }
 
 /// How a query would run, for people to read.

@@ -86,11 +86,16 @@ impl Answers {
             }
             false => None,
         };
+        Ok(Answers { estimator, ..Answers::unscaled(shape, plan, columns)? })
+    }
+
+    /// Answers that are the result so far, whatever the shape.
+    pub(super) fn unscaled(shape: &Shape, plan: &Plan, columns: Vec<Column>) -> Result<Answers> {
         Ok(Answers {
             reducer: Reducer::new(shape, plan.reducers)?,
             finisher: Finisher::new(shape)?,
             outlook: Outlook::new(shape, &columns)?,
-            estimator,
+            estimator: None,
             receipt: plan.options.receipt,
             columns,
             destination: destination(plan),
@@ -115,6 +120,13 @@ impl Answers {
                 &self.merge(grouping, &shares, |share| &share.plain, true)?,
                 &self.destination,
             )?);
+        }
+        if let Some(why) = shares.iter().find_map(|share| share.failure.as_ref()) {
+            return Err(Failure::Permanent(why.clone()));
+        }
+        if !reach.windows.is_empty() {
+            // The records so far are no sample of a window, so nothing is said of the rest.
+            return Ok(exact(&self.columns, &self.merge(grouping, &shares, |share| &share.plain, false)?, &None)?);
         }
         Ok(self.early_answer(grouping, &shares)?)
     }
@@ -142,9 +154,6 @@ impl Answers {
     }
 
     fn early_answer(&self, grouping: &Grouping, shares: &[Share]) -> Result<Finished> {
-        if let Some(why) = shares.iter().find_map(|share| share.failure.as_ref()) {
-            return Err(Failure::Permanent(why.clone()).into());
-        }
         let plain = || self.merge(grouping, shares, |share| &share.plain, false);
         let shown = if self.estimator.is_some() {
             self.merge(grouping, shares, |share| &share.scaled, false)?

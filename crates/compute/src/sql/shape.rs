@@ -95,7 +95,7 @@ impl Shape {
 
 /// A table cannot be sampled if its rows must meet each other in a join, as on the NULL side of an outer one. Nor if
 /// they are pooled with other rows before they are aggregated.
-fn can_be_sampled(route: &Route) -> bool {
+pub(super) fn can_be_sampled(route: &Route) -> bool {
     route.operators.get(route.row_wise().len()).is_none_or(|barrier| barrier.plan.inputs().len() == 1)
 }
 

@@ -17,7 +17,7 @@ use super::operators::{Expression, Operator, Rows};
 use super::route::Route;
 
 pub(super) struct Sieve {
-    whole: Mesh,
+    pub whole: Mesh,
     /// What is left of it in the blocks that are marked.
     rest: Option<(Mesh, Vec<bool>)>,
 }

@@ -103,6 +103,7 @@ pub(super) fn outline(
         reducers: 1,
         wiring: Wiring::default(),
         observed_ranks: 0,
+        continuous: None,
     }
 }
 

@@ -146,6 +146,9 @@ impl Driver {
                 let finishing = finish(context.clone(), job.clone(), commit, yields);
                 self.replies.push(finishing.map(|outcome| Reply::Finished(Box::new(outcome))).boxed());
             }
+            CoordinatorAction::Harvest { .. } | CoordinatorAction::Scout { .. } => {
+                unreachable!("no plan is continuous")
+            }
             CoordinatorAction::Show => {
                 if let Some(answer) = &mut self.answer {
                     answer.stats = self.coordinator.ledger().stats();

@@ -103,6 +103,13 @@ impl Coordinator {
         if !finishes && (!is_answered || self.is_resting(now)) {
             return;
         }
+        if self.ledger.course.is_some() {
+            // Short of its milestone, a cut closes no window, so it is made only to free room.
+            if finishes || self.mapping_lacks_room() {
+                self.commit_offers(now, usize::MAX);
+            }
+            return;
+        }
         let bulky = self.peers.reports().any(|(_, report)| report.bulky);
         let few_lag = waiting.len() <= (offers.len() / LAGGARDS.0).max(LAGGARDS.1);
         let due = now >= self.refresh.due;
@@ -132,8 +139,11 @@ impl Coordinator {
 
     /// The rest is for the sake of mapping, so it ends when mapping waits for the next cut.
     fn is_resting(&self, now: Time) -> bool {
-        let lacks_room = |shift: &Shift| self.peers.report(shift.node).is_some_and(|report| report.lacks_room);
-        now < self.refresh.resting_until && !self.advancing().any(lacks_room)
+        now < self.refresh.resting_until && !self.mapping_lacks_room()
+    }
+
+    fn mapping_lacks_room(&self) -> bool {
+        self.advancing().any(|shift| self.peers.report(shift.node).is_some_and(|report| report.lacks_room))
     }
 
     /// That is safe, for a reducer reaches the newest cut from any that came before, and drops what it made for those.
@@ -151,7 +161,8 @@ impl Coordinator {
     }
 
     pub(super) fn uncommitted_chunks(&self) -> u64 {
-        u64::from(self.terms.scan.len() - self.ledger.commit.cut.prefixes().iter().sum::<u32>())
+        let lengths = self.end.prefixes().iter().zip(self.ledger.commit.cut.prefixes());
+        lengths.map(|(end, committed)| u64::from(end - committed)).sum()
     }
 
     /// The parcels of `shift` that could be committed now.
@@ -207,7 +218,8 @@ impl Coordinator {
         if parcels.is_empty() {
             return;
         }
-        (commit.seq, commit.parcels, commit.complete) = (commit.seq + 1, parcels, commit.cut == self.end);
+        let complete = commit.cut == self.end && commit.closing.is_none();
+        (commit.seq, commit.parcels, commit.complete) = (commit.seq + 1, parcels, complete);
 
         // What is left overlapping the cut lost a race.
         let continues_cut =
@@ -217,5 +229,6 @@ impl Coordinator {
             .retain(|shift| matches!(shift.duty, Duty::Refill(_)) || !shift.todo.is_empty() && continues_cut(shift));
         self.answer = Answer::Gathering { since: now, yields: BTreeMap::new() };
         (self.refresh, self.changed) = (Refresh::new(self.refresh.due), true);
+        self.close_windows();
     }
 }

@@ -1,6 +1,7 @@
 //! Which node gets what. Rendezvous hashing, so that a map returns to where its blocks are cached, and a dead node's
 //! share spreads over all the others.
 
+use firstlight_model::stream::StreamId;
 use firstlight_model::{JobId, Label, NodeId, Span, mix};
 
 use crate::{Duty, Ledger, Shift};
@@ -33,6 +34,13 @@ pub(super) fn deal_first(label: &Label, maps: u32, nodes: &[NodeId]) -> Vec<(Nod
     let all: Label = (0..maps).map(|map| Span { map, start: 0, end: u32::MAX }).collect();
     let hands = deal_by_affinity(&all, nodes).into_iter().map(|(node, hand)| (node, hand.intersection(label)));
     hands.filter(|(_, hand)| !hand.is_empty()).collect()
+}
+
+/// Gives each of a stream's `maps` to the node that sequences it, and so has its chunks decoded for every query.
+pub(super) fn deal_to_sequencers(label: &Label, maps: u32, nodes: &[NodeId], stream: StreamId) -> Vec<(NodeId, Label)> {
+    let places = stream.place(maps, nodes);
+    let hand = |&node| label.spans().iter().filter(|span| places[span.map as usize] == node).copied().collect();
+    labelled(nodes, nodes.iter().map(hand).collect())
 }
 
 /// Cuts `label` into equal parts wherever they fall. Only for reruns, whose parcels need not continue a prefix.

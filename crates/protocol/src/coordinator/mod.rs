@@ -12,20 +12,22 @@ mod peers;
 mod refill;
 mod repair;
 mod stragglers;
+mod windows;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use firstlight_model::{Cut, Failure, NodeId, Partition};
+use firstlight_model::{Cut, Failure, Milestone, NodeId, Partition};
 
 use self::cutting::Refresh;
 pub use self::dealing::heir;
 use self::opening::{Opening, first_horizon};
 use self::peers::Peers;
 use self::refill::Dawdlers;
-use crate::{Commit, Ending, Home, Ledger, Orders, Report, ShiftId, Terms, Time};
+use self::windows::Scouting;
+use crate::{Commit, Ending, Harvest, Home, Ledger, Orders, Report, ShiftId, Terms, Time};
 
 /// The longest that a coordinator asks to sleep.
 const TICK: Duration = Duration::from_millis(100);
@@ -65,7 +67,24 @@ pub enum CoordinatorAction {
         /// The yields, by partition.
         yields: Vec<Bytes>,
     },
-    /// Show clients the estimate that was just finished.
+    /// The same for a continuous job: make the windows that the cut closes, and save them under their numbers and the
+    /// ledger's epoch. Show nothing yet. Reply, after any outage: [`Coordinator::on_harvested`].
+    Harvest {
+        /// The cut.
+        commit: Commit,
+        /// The yields, by partition.
+        yields: Vec<Bytes>,
+        /// The number of the first window.
+        first_seq: u64,
+    },
+    /// Wait until the stream has gone far enough past a milestone. Reply: [`Coordinator::on_scouted`].
+    Scout {
+        /// The last milestone.
+        from: Milestone,
+        /// How long to let chunks gather, unless they close a window or are many.
+        rest: Duration,
+    },
+    /// Show clients the estimate that was just finished, and the windows that the ledger has as published.
     Show,
     /// Tell clients that answers wait for a recovery, or no longer do.
     Recovering(bool),
@@ -109,6 +128,11 @@ pub struct Coordinator {
     answer: Answer,
     refresh: Refresh,
     opening: Option<Opening>,
+    scouting: Scouting,
+    /// What the last windows took to make.
+    harvest_effort: Duration,
+    /// Windows that are saved, and not yet published.
+    harvest: Option<Harvest>,
     /// Whether an estimate is waiting to be shown.
     unshown: bool,
     /// Whether this coordinator has an answer to stop with, no older than any that a client has seen.
@@ -135,7 +159,7 @@ impl Coordinator {
         let holders = ledger.homes.iter().map(|home| home.node).chain(ledger.shifts.iter().map(|shift| shift.node));
         Coordinator {
             me,
-            end: terms.scan.end(),
+            end: ledger.course.as_ref().map_or_else(|| terms.scan.end(), |course| course.milestone.end.clone()),
             began: now,
             changed: true,
             storing: false,
@@ -144,8 +168,11 @@ impl Coordinator {
             answer: if unanswered { Answer::Gathering { since: now, yields: BTreeMap::new() } } else { Answer::Made },
             refresh: Refresh::new(now + terms.every),
             opening: ledger.horizon.map(|horizon| Opening::new(now, &terms, horizon)),
+            scouting: Scouting::Idle,
+            harvest_effort: Duration::ZERO,
+            harvest: None,
             unshown: false,
-            can_stop: !unanswered || terms.blocking,
+            can_stop: !unanswered || terms.blocking || ledger.course.is_some(),
             stop_wanted: false,
             ending: None,
             last_setback: None,
@@ -254,8 +281,10 @@ impl Coordinator {
             return;
         }
         self.finish_if_gathered(actions);
+        self.publish(now);
         self.pass_over_barren_cut(now);
         self.extend_cut(now, actions);
+        self.set_milestone(actions);
         self.repair(now);
     }
 
@@ -274,10 +303,14 @@ impl Coordinator {
 
     fn finish_if_gathered(&mut self, actions: &mut Vec<CoordinatorAction>) {
         let Answer::Gathering { since, yields } = &mut self.answer else { return };
-        if yields.len() == self.terms.reducers as usize {
+        // Until its first ledger is stored, a coordinator's epoch may be a rival's too, and nothing is saved under it.
+        if yields.len() == self.terms.reducers as usize && !self.changed {
             let yields = std::mem::take(yields).into_values().map(|(_, bytes)| bytes).collect();
-            actions.push(CoordinatorAction::Finish { commit: self.ledger.commit.clone(), yields });
             self.answer = Answer::Finishing { since: *since };
+            actions.push(match self.unharvested() {
+                Some((commit, first_seq)) => CoordinatorAction::Harvest { commit, yields, first_seq },
+                None => CoordinatorAction::Finish { commit: self.ledger.commit.clone(), yields },
+            });
         }
     }
 

@@ -41,7 +41,8 @@ impl Opening {
 }
 
 pub(super) fn first_horizon(terms: &Terms, nodes: usize) -> Option<u32> {
-    Some(FIRST_HORIZON).filter(|&horizon| !terms.blocking && spares_nodes(horizon, terms, nodes))
+    let is_estimated = !terms.blocking && terms.continuous.is_none();
+    Some(FIRST_HORIZON).filter(|&horizon| is_estimated && spares_nodes(horizon, terms, nodes))
 }
 
 fn spares_nodes(horizon: u32, terms: &Terms, nodes: usize) -> bool {

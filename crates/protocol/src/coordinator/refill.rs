@@ -37,8 +37,10 @@ impl Coordinator {
             (self.recovering, self.last_rebuilding) = (true, now);
         }
         let still_searching = current.iter().any(|rebuild| rebuild.lacking.is_none());
+        // A report may be older than the base.
+        let base = self.ledger.commit.closing.as_ref().map(|closing| closing.base.cut.label()).unwrap_or_default();
         let mut lacking: BTreeMap<Home, Label> =
-            current.iter().filter_map(|rebuild| Some((rebuild.home, rebuild.lacking.clone()?))).collect();
+            current.iter().filter_map(|rebuild| Some((rebuild.home, rebuild.lacking.as_ref()?.minus(&base)))).collect();
 
         let (homes, shifts_before) = (&self.ledger.homes, self.ledger.shifts.len());
         self.ledger.shifts.retain(|shift| {

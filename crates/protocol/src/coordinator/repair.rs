@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use firstlight_model::{Failure, Label, NodeId};
 
-use super::dealing::{affinity, deal_by_affinity, deal_first};
+use super::dealing::{affinity, deal_by_affinity, deal_first, deal_to_sequencers};
 use super::{Answer, Coordinator};
 use crate::terms::{HEARTBEAT, SILENCE, patience};
 use crate::{Duty, Ending, Home, Role, Setback, Shift, Time};
 
-/// A job fails after this many transient failures with no answer between them.
+/// A job fails after this many transient failures with no answer between them. A continuous one outlives them.
 const SETBACKS_MAX: u32 = 8;
 
 /// Failures this close together count as one, as when a store's hiccup strikes every node.
@@ -40,7 +40,7 @@ impl Coordinator {
             }
             match failure {
                 Failure::Permanent(why) => return self.end_with(Ending::Failed(why)),
-                Failure::Transient(why) if self.ledger.setbacks >= SETBACKS_MAX => {
+                Failure::Transient(why) if self.ledger.setbacks >= SETBACKS_MAX && self.ledger.course.is_none() => {
                     return self.end_with(Ending::Failed(format!("gave up after {SETBACKS_MAX} tries: {why}")));
                 }
                 Failure::Transient(_) => self.peers.shun(now, node),
@@ -181,9 +181,10 @@ impl Coordinator {
         }
         let given: Label = self.unraced().flat_map(|shift| shift.todo.spans()).copied().collect();
         let orphans = self.end.label().minus(&self.ledger.commit.cut.label()).minus(&given);
-        let hands = match self.ledger.next_shift {
-            0 => deal_first(&orphans, self.terms.scan.maps(), trusted),
-            _ => deal_by_affinity(&orphans, trusted),
+        let hands = match (&self.terms.continuous, self.ledger.next_shift) {
+            (Some(continuous), _) => deal_to_sequencers(&orphans, self.terms.scan.maps(), trusted, continuous.stream),
+            (None, 0) => deal_first(&orphans, self.terms.scan.maps(), trusted),
+            (None, _) => deal_by_affinity(&orphans, trusted),
         };
         self.give_out(hands, 0);
     }

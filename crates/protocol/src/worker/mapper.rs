@@ -66,6 +66,13 @@ impl<D: Clone> Mapper<D> {
         self.kept.extend(delivered.filter_map(Parcel::piece));
     }
 
+    /// Drops the kept parcels that no reducer can want any more.
+    pub(super) fn forget(&mut self, base: &Label) {
+        let is_wanted = |piece: &Piece<D>| base.intersection(&piece.label).is_empty();
+        self.evictable = self.kept[..self.evictable].iter().filter(|piece| is_wanted(piece)).count();
+        self.kept.retain(is_wanted);
+    }
+
     pub(super) fn abandon(&mut self, shift: ShiftId) -> bool {
         self.cursors.remove(&shift).is_some()
     }
@@ -99,7 +106,7 @@ impl<D: Clone> Mapper<D> {
 
     pub(super) fn next_chunk(&mut self, orders: &Orders, open: impl FnOnce(bool) -> D) -> Option<Assignment<D>> {
         let pace = match orders.horizon {
-            _ if self.terms.blocking => Pace::OnRequest,
+            _ if self.terms.blocking || self.terms.continuous.is_some() => Pace::OnRequest,
             Some(horizon) => Pace::At(horizon),
             None => Pace::of(orders.settled, self.is_bulky()),
         };
@@ -241,7 +248,7 @@ impl<D: Clone> Cursor<D> {
                 Duty::Advance { .. } => None,
                 Duty::Refill(homes) => Some(homes.clone()),
             },
-            unstarted: terms.scan.chunks_in(&shift.todo).into(),
+            unstarted: terms.chunks_in(&shift.todo).into(),
             parcels: VecDeque::new(),
             next_index: shift.committed_parcels,
             close_wanted: false,

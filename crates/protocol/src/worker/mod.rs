@@ -233,6 +233,9 @@ impl<D: Clone> Worker<D> {
             self.reducers.values_mut().for_each(Reducer::yield_again);
             self.report_at_once();
         }
+        if let Some(base) = orders.base.as_ref().filter(|_| orders.base != self.orders.base) {
+            self.mapper.forget(&base.label());
+        }
         self.orders = orders;
         self.obey();
     }

@@ -8,6 +8,8 @@
 //! Rebuilding a lost partition is therefore the ordinary path, with more places to look: a checkpoint, then the
 //! parcels that nodes have kept, and last the coordinator, which has what remains mapped again.
 //!
+//! A continuous job's base is one more such place, which costs nothing: its chunks, as far as they matter, are no data.
+//!
 //! A user's code may break that premise. So every piece carries the digests of the attempts that made it, and the state
 //! is evaluated only if they add up to those that were stored with the cut.
 
@@ -19,7 +21,7 @@ use firstlight_model::{Label, Span};
 
 use super::{Piece, Source, WorkerAction};
 use crate::terms::{HEARTBEAT, patience};
-use crate::{Commit, Digest, Home, Orders, ParcelId, RebuildReport, Terms, Time};
+use crate::{Base, Commit, Digest, Home, Orders, ParcelId, RebuildReport, Terms, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -180,6 +182,9 @@ impl<D: Clone> Reducer<D> {
             }
         }
         self.fold_what_fits(commit);
+        if let Some(closing) = commit.closing.as_ref().filter(|_| !self.hopes_for_checkpoint()) {
+            self.reach_base(&closing.base, commit);
+        }
 
         match &mut self.phase {
             Phase::Evaluated { bytes, send_at } => {
@@ -213,6 +218,30 @@ impl<D: Clone> Reducer<D> {
             }
             Phase::Lacking | Phase::Mismatched | Phase::Evaluating => false,
         }
+    }
+
+    fn hopes_for_checkpoint(&self) -> bool {
+        match &self.phase {
+            Phase::Behind => self.label.is_empty(),
+            Phase::Searching(search) => search.awaited.contains(&Source::Checkpoint),
+            _ => false,
+        }
+    }
+
+    /// Takes the base as a piece. State that has only part of it is dropped, since digests cannot be split.
+    fn reach_base(&mut self, base: &Base, commit: &Commit) {
+        let label = base.cut.label();
+        if self.label.covers(&label) {
+            return;
+        }
+        (self.label, self.digest) = match self.label.join(&label) {
+            Ok(joined) => (joined, self.digest + base.digest),
+            Err(_) => {
+                self.folded.clear();
+                (label, base.digest)
+            }
+        };
+        self.missing = commit.cut.label().minus(&self.label);
     }
 
     fn fold_what_fits(&mut self, commit: &Commit) {

@@ -4,6 +4,7 @@
 
 mod digests;
 mod stages;
+mod windows;
 
 use std::time::Duration;
 

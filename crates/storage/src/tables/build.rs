@@ -99,6 +99,13 @@ pub fn index(definition: &TableDefinition, format: Option<Format>, sizes: BlockS
     Ok(Index { layout, schema: Arc::new(Schema::new(fields)), statistics })
 }
 
+pub fn without_rows(schema: Schema) -> Index {
+    let statistics = schema.fields().iter().map(|field| ColumnStatistics::unknown(field.data_type(), 0)).collect();
+    let (definition, folder, files, dialects, blocks) = Default::default();
+    let layout = Layout { definition, format: Format::Parquet, folder, files, dialects, blocks };
+    Index { layout, schema: Arc::new(schema), statistics }
+}
+
 /// Maps the items on many threads. If several fail, the failure is that of the first.
 pub fn in_parallel<Item: Sync, Output: Send>(
     items: &[Item],

@@ -28,7 +28,7 @@ pub struct FileEntry {
 }
 
 /// The folder that a table's files are below.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Folder(PathBuf);
 
 impl Folder {

@@ -26,7 +26,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt64Array};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use firstlight_model::api::{BlockReceipt, Column, TableDefinition, TableSummary};
 use firstlight_model::{BlockId, Failure, TableVersion};
@@ -70,6 +70,11 @@ impl Table {
     pub fn index_lines(path: &str) -> Result<Table, Failure> {
         let definition = TableDefinition { path: path.to_owned(), ..TableDefinition::default() };
         Table::index_with(&definition, Some(Format::Lines), BlockSizes::USUAL)
+    }
+
+    /// A table that has these columns and no files, to plan with.
+    pub fn without_rows(schema: Schema) -> Result<Table, Failure> {
+        Table::from_bytes(&build::without_rows(schema).encode()?)
     }
 
     fn index_with(definition: &TableDefinition, format: Option<Format>, sizes: BlockSizes) -> Result<Table, Failure> {

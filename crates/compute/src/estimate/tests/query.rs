@@ -118,6 +118,7 @@ impl Query {
         let clues = if job.has_clues { self.clues() } else { Clues::default() };
         let scan = Scan::new(job.seed, MAPS, 0..self.blocks());
         let plan = Plan {
+            continuous: None,
             user: String::new(),
             submitted: Default::default(),
             work: Work::Sql(String::new()),
@@ -139,7 +140,7 @@ impl Query {
             pages.push(self.pages[chunk.block as usize][usize::from(chunk.rank < job.observed_ranks)].clone());
         }
         let estimator = Estimator::new(&plan, move |block| weights[block as usize], clues);
-        let reach = Reach { cut: Cut::from(prefixes), weight, complete: false };
+        let reach = Reach { cut: Cut::from(prefixes), weight, complete: false, windows: 0..0 };
         (estimator, reach, self.aggregation.combine(&pages).unwrap())
     }
 

@@ -14,6 +14,7 @@ mod macros;
 mod rewrite;
 mod syntax;
 mod using;
+mod windows;
 
 use std::sync::LazyLock;
 
@@ -32,6 +33,7 @@ pub(super) use self::catalog::{CONFIG, Source};
 pub(super) use self::floats::{comparable, unguarded};
 pub(super) use self::rewrite::rewrite_expressions;
 pub(super) use self::syntax::Syntax;
+pub use self::windows::{WINDOWED, WindowCall};
 use super::error::Result;
 use super::{Tables, distinct};
 
@@ -51,6 +53,8 @@ pub(super) struct Query {
     pub columns: Vec<Column>,
     /// Every table that the text mentions, even if the plan turned out not to need it.
     pub mentioned: Vec<String>,
+    /// Its `TUMBLE` or `HOP`, if it is continuous.
+    pub window_call: Option<WindowCall>,
 }
 
 impl Query {
@@ -63,7 +67,7 @@ impl Query {
     }
 
     fn of(
-        Syntax { statement, mentioned, mut spellings }: Syntax,
+        Syntax { statement, mentioned, mut spellings, window_call }: Syntax,
         tables: &Tables,
         now: DateTime<Utc>,
     ) -> Result<Query> {
@@ -90,7 +94,7 @@ impl Query {
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());
         let columns = distinct_names(names).into_iter().zip(fields);
         let columns = columns.map(|(name, field)| Column { name, sql_type: sql_type_name(field.data_type()) });
-        Ok(Query { columns: columns.collect(), plan, mentioned: mentioned.into_keys().collect() })
+        Ok(Query { columns: columns.collect(), plan, mentioned: mentioned.into_keys().collect(), window_call })
     }
 }
 

@@ -17,7 +17,7 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Span;
 
 use super::catalog::FUNCTIONS;
-use super::{aggregates, distinct_names, macros, using};
+use super::{WindowCall, aggregates, distinct_names, macros, using, windows};
 use crate::sql::error::{Error, Result};
 
 /// One query, parsed.
@@ -28,6 +28,8 @@ pub(in crate::sql) struct Syntax {
     pub mentioned: BTreeMap<String, Span>,
     /// How its column aliases were written.
     pub spellings: HashMap<String, String>,
+    /// Its `TUMBLE` or `HOP`, which the statement now has a table for.
+    pub window_call: Option<WindowCall>,
 }
 
 impl Syntax {
@@ -50,7 +52,12 @@ impl Syntax {
             let place = review.places.get(table.table()).copied().unwrap_or(Span::empty());
             (table.table().to_owned(), place)
         });
-        Ok(Syntax { mentioned: mentioned.collect(), statement, spellings: review.spellings })
+        Ok(Syntax {
+            mentioned: mentioned.collect(),
+            statement,
+            spellings: review.spellings,
+            window_call: review.window_call,
+        })
     }
 }
 
@@ -61,6 +68,7 @@ const ONLY_QUERIES: &str =
 struct Review {
     places: HashMap<String, Span>,
     spellings: HashMap<String, String>,
+    window_call: Option<WindowCall>,
 }
 
 impl VisitorMut for Review {
@@ -107,6 +115,10 @@ impl VisitorMut for Review {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        match windows::replace(factor) {
+            Ok(call) => self.window_call = call.or(self.window_call.take()),
+            Err(error) => return ControlFlow::Break(error),
+        }
         let TableFactor::Table { name, args, sample, .. } = factor else { return ControlFlow::Continue(()) };
         let Some(table) = name.0.last().and_then(|part| part.as_ident()) else { return ControlFlow::Continue(()) };
         let why = if args.is_some() || table.quote_style == Some('\'') {

@@ -92,7 +92,7 @@ fn a_cut_with_no_answer_does_not_stop_the_reducers() {
     let chunk = plan.scan.in_order().find(|chunk| chunk.id.seq == 0 && chunk.block != BLOCKS - 1).unwrap();
     let mapped = program.map(&chunk).unwrap();
     let cut = (0..plan.scan.maps()).map(|map| u32::from(map == chunk.id.map)).collect::<Vec<_>>().into();
-    let reach = Reach { cut, weight: mapped.weight, complete: false };
+    let reach = Reach { cut, weight: mapped.weight, complete: false, windows: 0..0 };
 
     let share = program.reduce(Box::new([Ok(mapped.page)].into_iter()), &reach).unwrap();
     assert!(program.finish(&[share], &reach).unwrap_err().to_string().contains("Divide by zero"));

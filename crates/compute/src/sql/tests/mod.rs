@@ -117,7 +117,7 @@ impl Warehouse {
             prefixes[chunk.id.map as usize] += 1;
             weight += mapped.weight;
         }
-        let reach = Reach { cut: Cut::from(prefixes), weight, complete: chunks >= plan.scan.len() };
+        let reach = Reach { cut: Cut::from(prefixes), weight, complete: chunks >= plan.scan.len(), windows: 0..0 };
         if !plan.wiring.is_empty() {
             let state = (!pages.is_empty()).then(|| program.combine(&pages)).transpose()?;
             return program.finish(&stages::run(&*program, plan, state, &reach)?, &reach);

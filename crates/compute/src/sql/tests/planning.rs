@@ -3,11 +3,12 @@
 use firstlight_model::Options;
 
 use super::{BLOCKS, ROWS_IN_A_BLOCK, Warehouse, request};
-use crate::sql::{explain, plan_receipt, table_names};
+use crate::sql::{explain, plan_receipt, sources};
 
 #[test]
 fn tables_are_named_once_and_ctes_are_not() {
-    let names = table_names("WITH t AS (FROM Scans) SELECT (SELECT 1 FROM \"Depots\") FROM t, scans");
+    let names =
+        sources("WITH t AS (FROM Scans) SELECT (SELECT 1 FROM \"Depots\") FROM t, scans").map(|(names, _)| names);
     assert_eq!(names.unwrap(), ["depots", "scans"]);
 }
 

@@ -87,6 +87,7 @@ impl Cluster {
 
 fn plan() -> Plan {
     Plan {
+        continuous: None,
         user: "analyst".to_owned(),
         submitted: Utc::now(),
         work: Work::Sql(String::new()),

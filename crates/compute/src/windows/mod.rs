@@ -1,0 +1,191 @@
+//! Running any program once for each window of a stream.
+//!
+//! Invariant: a window's rows are what the program gives over just that window's records, as if they were a table. The
+//! program never sees two windows at once, so a top-k, a rank or a user's reducer needs to know nothing of them.
+//!
+//! ```text
+//! map      chunk -> its records, by pane -> the program's page for each -> one page, with a last column of panes
+//! reduce   state -> a run for each pane -> for each window, its panes merged -> the program's yield
+//! finish   for each window, the program's answer
+//! ```
+
+mod panes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
+use bytes::Bytes;
+use firstlight_model::api::Column;
+use firstlight_model::{Chunk, ChunkId, Failure, Label, Pane, WindowId, Windowing};
+use serde::{Deserialize, Serialize};
+
+pub use self::panes::forget_before;
+use crate::runs::{Purpose, Run, RunWriter, Snapshot, Space};
+use crate::{Finished, HashRange, Mapped, Page, Pages, Program, Reach, Result};
+
+/// An early answer shows this many of the open windows, from the oldest.
+const OPEN_WINDOWS_SHOWN: usize = 4;
+
+/// A stream's records, as its stored decisions fix them.
+pub trait Records: Send + Sync {
+    /// The place of the column of event times.
+    fn time_column(&self) -> usize;
+
+    /// These columns of the chunk's records that are on time: the same on every node, every time, or a failure.
+    fn read(&self, chunk: ChunkId, columns: &[usize]) -> Result<Vec<RecordBatch>>;
+}
+
+/// A program that can be given its input, rather than read a table's blocks.
+pub trait PaneProgram: Program {
+    /// The stream's columns that it reads.
+    fn input_columns(&self) -> Vec<usize>;
+
+    /// Maps those columns of one chunk's records in one pane. It keeps the first law of [`Program`].
+    fn map_pane(&self, pane: Pane, batches: &[RecordBatch]) -> Result<Page>;
+}
+
+/// The answers of a continuous job at one cut.
+#[derive(Debug, Default)]
+pub struct Answers {
+    /// The exact ones, in order. A window that holds nothing has none.
+    pub closed: Vec<(WindowId, Finished)>,
+    /// The result so far of the first few that are open.
+    pub open: Vec<(WindowId, Finished)>,
+    /// The last window that has any state.
+    pub last_held: Option<WindowId>,
+}
+
+/// A continuous job's code.
+pub struct Windowed {
+    inner: Arc<dyn PaneProgram>,
+    records: Arc<dyn Records>,
+    windowing: Windowing,
+    space: Space,
+}
+
+/// What one partition adds at a cut.
+#[derive(Default, Serialize, Deserialize)]
+struct Share {
+    yields: BTreeMap<WindowId, Bytes>,
+    last_held: Option<WindowId>,
+}
+
+impl Windowed {
+    /// Runs `inner` over each window of `records`.
+    pub fn new(inner: Arc<dyn PaneProgram>, records: Arc<dyn Records>, windowing: Windowing, space: Space) -> Windowed {
+        Windowed { inner, records, windowing, space }
+    }
+
+    /// Splits the state in one pass, into runs that can spill.
+    fn runs_by_pane(&self, state: Pages<'_>) -> Result<BTreeMap<Pane, Run>> {
+        let mut writers = BTreeMap::new();
+        for page in state {
+            for (pane, page) in panes::split(&page?)? {
+                writers.entry(pane).or_insert_with(|| RunWriter::new(&self.space, Purpose::Reducing)).push(page)?;
+            }
+        }
+        writers.into_iter().map(|(pane, writer)| Ok((pane, writer.finish()?))).collect()
+    }
+
+    fn reduce_window(&self, window: WindowId, runs: &BTreeMap<Pane, Run>, reach: &Reach) -> Result<Bytes> {
+        let mut panes = runs.range(self.windowing.panes_of(window));
+        let join = |all: Snapshot, (_, run): (_, &Run)| all.join(&Snapshot::new(Label::default(), run.clone()));
+        let state = panes.try_fold(Snapshot::default(), join)?;
+        self.inner.reduce(state.read(HashRange::ALL, &*self.inner), &reach_within(reach, window))
+    }
+}
+
+impl Program for Windowed {
+    fn columns(&self) -> Vec<Column> {
+        self.inner.columns()
+    }
+
+    fn map(&self, chunk: &Chunk) -> Result<Mapped> {
+        let mut columns = self.inner.input_columns();
+        columns.push(self.records.time_column());
+        let (mut weight, mut by_pane) = (0, BTreeMap::<Pane, Vec<RecordBatch>>::new());
+        for mut batch in self.records.read(chunk.id, &columns)? {
+            weight += batch.num_rows() as u64;
+            let times = batch.remove_column(columns.len() - 1);
+            let times = cast(&times, &DataType::Timestamp(TimeUnit::Microsecond, None)).map_err(panes::failure)?;
+            let times = times.as_primitive::<TimestampMicrosecondType>().values();
+            for (pane, part) in panes::group(&batch, times, |time| self.windowing.pane_at(time))? {
+                by_pane.entry(pane).or_default().push(part);
+            }
+        }
+        let pages = by_pane.iter().map(|(&pane, batches)| Ok((pane, self.inner.map_pane(pane, batches)?)));
+        Ok(Mapped { page: panes::join(pages, &*self.inner)?, weight, skipped_records: 0 })
+    }
+
+    fn digest(&self, page: &Page) -> Result<u64> {
+        self.inner.digest(page)
+    }
+
+    fn combine(&self, pages: &[Page]) -> Result<Page> {
+        let mut by_pane = BTreeMap::<Pane, Vec<Page>>::new();
+        for page in pages {
+            panes::split(page)?.into_iter().for_each(|(pane, part)| by_pane.entry(pane).or_default().push(part));
+        }
+        panes::join(by_pane.iter().map(|(&pane, parts)| Ok((pane, self.inner.combine(parts)?))), &*self.inner)
+    }
+
+    fn reduce(&self, state: Pages<'_>, reach: &Reach) -> Result<Bytes> {
+        let runs = self.runs_by_pane(state)?;
+        let last_held = runs.last_key_value().map(|(&pane, _)| self.windowing.windows_of(pane).end - 1);
+        let mut share = Share { last_held, ..Share::default() };
+        let mut next = reach.windows.start;
+        let held = runs.keys().flat_map(|&pane| {
+            let windows = self.windowing.windows_of(pane);
+            let unseen = next.max(windows.start)..windows.end;
+            next = next.max(windows.end);
+            unseen
+        });
+        for window in shown(held, &reach.windows) {
+            share.yields.insert(window, self.reduce_window(window, &runs, reach)?);
+        }
+        postcard::to_stdvec(&share).map(Bytes::from).map_err(garbled)
+    }
+
+    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
+        let shares = partitions.iter().map(|bytes| postcard::from_bytes(bytes).map_err(garbled));
+        let shares: Vec<Share> = shares.collect::<Result<_>>()?;
+        let held: BTreeSet<WindowId> = shares.iter().flat_map(|share| share.yields.keys()).copied().collect();
+        let mut answers =
+            Answers { last_held: shares.iter().filter_map(|it| it.last_held).max(), ..Answers::default() };
+        // One of the first few open windows of all is among the first few of each partition that holds any of it.
+        for window in shown(held.range(reach.windows.start..).copied(), &reach.windows) {
+            let yields: Vec<Bytes> = shares.iter().filter_map(|share| share.yields.get(&window).cloned()).collect();
+            match (self.inner.finish(&yields, &reach_within(reach, window)), reach.windows.contains(&window)) {
+                (finished, true) => answers.closed.push((window, finished?)),
+                (Ok(finished), false) => answers.open.push((window, finished)),
+                // A divisor may be zero so far.
+                (Err(_), false) => {}
+            }
+        }
+        Ok(Finished { windows: answers, ..Finished::empty() })
+    }
+}
+
+/// Of some windows in rising order, those that are `closed`, and the first few after them.
+fn shown(held: impl Iterator<Item = WindowId>, closed: &Range<WindowId>) -> impl Iterator<Item = WindowId> {
+    let mut open = 0;
+    held.take_while(move |window| {
+        open += usize::from(!closed.contains(window));
+        open <= OPEN_WINDOWS_SHOWN
+    })
+}
+
+/// What the inner program is told: that a closed window is all there is.
+fn reach_within(reach: &Reach, window: WindowId) -> Reach {
+    Reach { complete: reach.windows.contains(&window), windows: window..window + 1, ..reach.clone() }
+}
+
+fn garbled(error: postcard::Error) -> Failure {
+    Failure::Permanent(format!(
+        "cannot pass on a partition's windows: {error}; check that all nodes run the same build"
+    ))
+}

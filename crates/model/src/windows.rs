@@ -1,0 +1,135 @@
+//! Windows of event time, and what a plan says of a job that never ends.
+//!
+//! Invariant: window `w` is `[w * slide, w * slide + size)`, counted from 1970, on every node and in every job. State is
+//! kept by *pane*, the longest stretch of time that no window's edge divides, so a record is mapped once however many
+//! windows hold it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Cut;
+use crate::stream::StreamId;
+
+/// Names a window: its start, divided by the slide.
+pub type WindowId = i64;
+
+/// Names a pane: its start, divided by its length.
+pub type Pane = i64;
+
+/// Keeps the arithmetic on any timestamp from overflowing.
+const SIZE_MICROS_MAX: i64 = 366 * 86_400_000_000;
+const SLIDE_MICROS_MIN: i64 = 100_000;
+
+/// Closing a window merges this many panes at most.
+const PANES_MAX: i64 = 10_000;
+
+/// How event time is cut into windows. All times are in microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Windowing {
+    slide: i64,
+    size: i64,
+    pane: i64,
+}
+
+impl Windowing {
+    /// Windows of `size`, one starting every `slide`. They tumble if the two are equal.
+    pub fn new(slide: i64, size: i64) -> Result<Windowing, String> {
+        if slide < SLIDE_MICROS_MIN || size > SIZE_MICROS_MAX {
+            return Err("Windows can start at most ten times a second, and last at most a year".to_owned());
+        }
+        if size < slide {
+            return Err("These windows would leave gaps; give the slide first, and then the size".to_owned());
+        }
+        let (mut pane, mut rest) = (slide, size % slide);
+        while rest > 0 {
+            (pane, rest) = (rest, pane % rest);
+        }
+        if size / pane > PANES_MAX {
+            return Err(format!("Make the size a multiple of the slide, and at most {PANES_MAX} times as long"));
+        }
+        Ok(Windowing { slide, size, pane })
+    }
+
+    /// Whether a record can be in several windows.
+    pub fn hops(self) -> bool {
+        self.slide < self.size
+    }
+
+    /// The times in `window`.
+    pub fn bounds(self, window: WindowId) -> Range<i64> {
+        window * self.slide..window * self.slide + self.size
+    }
+
+    /// The first window that ends after `time`. If that is a watermark, all earlier ones have closed.
+    pub fn first_open_at(self, time: i64) -> WindowId {
+        time.saturating_sub(self.size).div_euclid(self.slide) + 1
+    }
+
+    /// The first window that starts after `time`.
+    pub fn first_after(self, time: i64) -> WindowId {
+        time.div_euclid(self.slide) + 1
+    }
+
+    /// The pane that holds `time`.
+    pub fn pane_at(self, time: i64) -> Pane {
+        time.div_euclid(self.pane)
+    }
+
+    /// The panes that make up `window`.
+    pub fn panes_of(self, window: WindowId) -> Range<Pane> {
+        let first = window.saturating_mul(self.slide / self.pane);
+        first..first.saturating_add(self.size / self.pane)
+    }
+
+    /// The windows that `pane` is part of.
+    pub fn windows_of(self, pane: Pane) -> Range<WindowId> {
+        self.first_open_at(pane * self.pane)..self.first_after(pane * self.pane)
+    }
+}
+
+/// The part of a plan that makes a job continuous. Its maps are the partitions of a stream's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Continuous {
+    /// The stream's name.
+    pub name: String,
+    /// Which life of it.
+    pub stream: StreamId,
+    /// Its windows.
+    pub windowing: Windowing,
+    /// The first window, and the chunks that it and all later ones can do without.
+    pub start: Milestone,
+}
+
+/// How far a continuous job is to read, and what that will complete.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestone {
+    /// The chunks.
+    pub end: Cut,
+    /// No later chunk adds to a window before this one.
+    pub first_open: WindowId,
+    /// Whether the log is known to go on past it, so that the job is catching up.
+    pub is_behind: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_is_in_a_window_exactly_when_its_pane_is() {
+        const UNIT: i64 = SLIDE_MICROS_MIN;
+        for (slide, size) in [(1, 1), (5, 5), (2, 6), (4, 6), (3, 7)] {
+            let windowing = Windowing::new(slide * UNIT, size * UNIT).unwrap();
+            for time in (-30..30).flat_map(|step| [step * UNIT - 1, step * UNIT]) {
+                let pane = windowing.pane_at(time);
+                for window in -40..40 {
+                    let holds = windowing.bounds(window).contains(&time);
+                    assert_eq!(windowing.panes_of(window).contains(&pane), holds);
+                    assert_eq!(windowing.windows_of(pane).contains(&window), holds);
+                    assert_eq!(window >= windowing.first_open_at(time), windowing.bounds(window).end > time);
+                }
+            }
+        }
+    }
+}
