@@ -9,7 +9,7 @@ use firstlight_client::Client;
 use firstlight_model::Options;
 
 use crate::cluster::{self, Folder, Shared};
-use crate::generate::Dataset;
+use crate::generate::{Dataset, Share};
 use crate::output::{self, Live, counted, seconds};
 use crate::query::{self, OnInterrupt};
 use crate::signals::{INTERRUPTED, Signals};
@@ -59,7 +59,8 @@ async fn prepare(rows: Option<u64>, signals: &Signals) -> Result<Client> {
     let scratch = signals.temporary_folder()?;
     let suited = (u64::from(machine::cores()) * ROWS_PER_CORE).clamp(*ROWS.start(), *ROWS.end());
     let affordable = (machine::memory_for_nodes()?.as_u64() / MEMORY_BYTES_PER_ROW).next_multiple_of(1_000_000);
-    let dataset = Dataset { rows: rows.unwrap_or(suited.min(affordable)), out: scratch.join("data"), seed: 1 };
+    let dataset =
+        Dataset { rows: rows.unwrap_or(suited.min(affordable)), out: scratch.join("data"), seed: 1, share: Share::ALL };
     let began = Instant::now();
     dataset.write_with_progress(signals)?;
     let scans = counted(dataset.rows, "shipment scan");

@@ -9,6 +9,7 @@ use firstlight_compute::sql::Tables;
 use firstlight_model::api::{TableDefinition, TableSummary};
 use firstlight_model::{Failure, PinnedTable, TableVersion};
 use firstlight_storage::meta::{MetaStore, Put};
+use firstlight_storage::objects::DiskCache;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::{DecodedColumns, Table};
 use futures::future::try_join_all;
@@ -32,15 +33,17 @@ pub(crate) struct Catalog {
     store: SharedStore,
     indexes: Cache<TableVersion, Arc<Table>>,
     decoded: Arc<DecodedColumns>,
+    pub(crate) cache: Arc<DiskCache>,
 }
 
 impl Catalog {
-    pub(crate) fn new(meta: MetaStore, store: SharedStore, decoded_bytes: u64) -> Catalog {
+    pub(crate) fn new(meta: MetaStore, store: SharedStore, decoded_bytes: u64, cache: Arc<DiskCache>) -> Catalog {
         Catalog {
             meta,
             store,
             indexes: Cache::new(CACHED_INDEXES),
             decoded: Arc::new(DecodedColumns::new(decoded_bytes)),
+            cache,
         }
     }
 
@@ -101,7 +104,7 @@ impl Catalog {
 
     async fn keep(&self, table: Table) -> Result<Arc<Table>, Failure> {
         self.store.put(&index_key(table.version()), table.to_bytes()).await?;
-        let table = Arc::new(table.sharing(self.decoded.clone()));
+        let table = self.equip(table);
         self.indexes.insert(table.version(), table.clone());
         Ok(table)
     }
@@ -112,7 +115,11 @@ impl Catalog {
                 "the index of table {name} is gone from the store; run `firstlight table add` again"
             ))
         })?;
-        Ok(Arc::new(off_the_runtime(move || Table::from_bytes(&bytes)).await?.sharing(self.decoded.clone())))
+        Ok(self.equip(off_the_runtime(move || Table::from_bytes(&bytes)).await?))
+    }
+
+    fn equip(&self, table: Table) -> Arc<Table> {
+        Arc::new(table.sharing(self.decoded.clone()).cached_in(self.cache.clone()))
     }
 }
 

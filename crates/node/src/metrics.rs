@@ -35,6 +35,8 @@ pub(crate) fn render(context: &Context) -> String {
         ("checkpoint_bytes", "Bytes written to checkpoints", metrics.checkpoint_bytes.get()),
         ("spilled_bytes", "Bytes written to spills", space.spilled_bytes()),
         ("evicted_runs", "Kept runs that were dropped for lack of disk", space.evicted_runs()),
+        ("cache_read_bytes", "Bytes of tables that were read from the cache", context.catalog.cache.read_bytes()),
+        ("cache_fetched_bytes", "Bytes that were brought from stores to it", context.catalog.cache.fetched_bytes()),
     ] {
         registry.register(name, help, ConstCounter::new(count));
     }
@@ -43,6 +45,7 @@ pub(crate) fn render(context: &Context) -> String {
         ("jobs_coordinated", "Jobs that this node now coordinates", context.coordinations.count()),
         ("jobs_working", "Jobs that this node now has a worker in", context.workers.count()),
         ("decoded_bytes", "Tables' columns that are held decoded", context.catalog.decoded().bytes() as usize),
+        ("cache_bytes", "How much of the disk the cache takes", context.catalog.cache.bytes() as usize),
     ] {
         registry.register(name, help, ConstGauge::new(level as i64));
     }

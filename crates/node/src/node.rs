@@ -10,6 +10,7 @@ use firstlight_compute::runs::Space;
 use firstlight_model::NodeId;
 use firstlight_protocol::Time;
 use firstlight_storage::meta::{Announcement, MetaStore};
+use firstlight_storage::objects::DiskCache;
 use firstlight_storage::output::Places;
 use firstlight_storage::shared::SharedStore;
 use tokio::net::{TcpListener, lookup_host};
@@ -69,12 +70,14 @@ impl Node {
     /// Starts a node that can also run these Rust programs. `examples/rust` has such a node.
     pub async fn start_with(settings: Settings, programs: Registry) -> anyhow::Result<Node> {
         let (meta, store) = open_stores(&settings)?;
+        store.check_access().await?;
         let (clients, client_address) = listen(&settings, settings.listen, "--listen").await?;
         let (peers, exchange_address) = listen(&settings, settings.exchange_listen, "--exchange-listen").await?;
         let exchange_address = resolve(&exchange_address, settings.exchange_listen).await?;
         let limits = settings.limits();
         let space = Space::new(&settings.dir.join("spills"), limits)?;
         let places = Places::open(&settings.allow_output)?;
+        let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
         let hosting = Hosting::open(programs, &settings.dir, limits.threads)?;
 
         let access = Access::open(meta.clone(), settings.first_token_digest()).await?;
@@ -96,7 +99,7 @@ impl Node {
             name: settings.name.clone(),
             access,
             membership,
-            catalog: Catalog::new(meta.clone(), store.clone(), settings.decoded_bytes()),
+            catalog: Catalog::new(meta.clone(), store.clone(), settings.decoded_bytes(), cache),
             records: Records::open(meta, store).await?,
             exchange,
             pool: Pool::start(limits.threads).context("cannot start the compute threads")?,

@@ -15,7 +15,7 @@ pub struct Settings {
     #[arg(long)]
     pub name: String,
 
-    /// This node's own folder. It holds only spills, and may be lost at any time.
+    /// This node's own folder. It holds only spills and the cache, and may be lost at any time.
     #[arg(long)]
     pub dir: PathBuf,
 
@@ -44,7 +44,7 @@ pub struct Settings {
     #[arg(long, value_delimiter = ',')]
     pub etcd: Vec<String>,
 
-    /// Keep table indexes, results and checkpoints here. Every node must see the same place.
+    /// Keep table indexes, results and checkpoints here: s3://BUCKET/PATH, hdfs://NAMENODE/PATH, or a shared folder.
     #[arg(long)]
     pub store: Option<String>,
 
@@ -63,11 +63,16 @@ pub struct Settings {
     /// The budget for spills, such as 100GiB.
     #[arg(long, default_value_t = DEFAULT_DISK)]
     pub disk: ByteSize,
+
+    /// How much of this node's folder may hold copies of what it has read of tables on S3 or HDFS.
+    #[arg(long, default_value_t = DEFAULT_CACHE)]
+    pub cache: ByteSize,
 }
 
 const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
 const DEFAULT_MEMORY: ByteSize = ByteSize::gib(4);
 const DEFAULT_DISK: ByteSize = ByteSize::gib(64);
+const DEFAULT_CACHE: ByteSize = ByteSize::gib(32);
 
 /// What the process needs before it holds any state: 70 MiB of its own code, tables' indexes and network buffers.
 const BASE_BYTES: u64 = 88 << 20;
@@ -93,6 +98,7 @@ impl Settings {
             threads: None,
             memory: DEFAULT_MEMORY,
             disk: DEFAULT_DISK,
+            cache: DEFAULT_CACHE,
         }
     }
 

@@ -44,7 +44,9 @@ pub(crate) async fn submit(
     let _submitting = context.submitting.clone();
     let id = JobId(key.map_or_else(rand::random, |key| xxh3_64(&[user.as_bytes(), b"\0", key].concat())));
     if let Some(target) = &mut submission.options.output {
-        match context.places.admit(target) {
+        let (places, wanted) = (context.places.clone(), target.clone());
+        let admitted = tokio::task::spawn_blocking(move || places.admit(&wanted)).await;
+        match admitted.unwrap_or_else(|error| Err(Failure::Transient(error.to_string()))) {
             Ok(admitted) => *target = admitted,
             // An earlier try of this very submit may be what made the target.
             Err(_) if context.records.plan(id).await?.is_some() => submission.options.output = None,

@@ -1,7 +1,8 @@
-//! Tables, spills, jobs' output, the metadata store and the shared store.
+//! Tables, spills, jobs' output, the metadata store, the shared store, and the way to S3 and HDFS.
 
 mod durable;
 pub mod meta;
+pub mod objects;
 pub mod output;
 pub mod shared;
 pub mod spill;

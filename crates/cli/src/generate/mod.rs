@@ -2,15 +2,14 @@
 //!
 //! Invariant: a file appears under its name only once it is whole.
 
+mod folder;
 mod rows;
 
-use std::collections::HashSet;
-use std::ffi::OsString;
-use std::fs::{self, File};
 use std::ops::{ControlFlow, Range};
 use std::panic::resume_unwind;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::str::FromStr;
 use std::thread;
 use std::time::Instant;
 
@@ -24,6 +23,7 @@ use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use rayon::prelude::*;
 
+use self::folder::Folder;
 use self::rows::ScanLog;
 use crate::output::{self, Screen, bar, counted, percent, seconds};
 use crate::signals::{INTERRUPTED, Signals};
@@ -44,12 +44,36 @@ pub struct Dataset {
     /// How many scans. A million take about 15 MB
     #[arg(long, value_name = "N")]
     pub rows: u64,
-    /// Writes DIR/scans and DIR/depots
+    /// Writes DIR/scans and DIR/depots. DIR may be at s3:// or hdfs://
     #[arg(long, value_name = "DIR")]
     pub out: PathBuf,
     /// The same rows and seed always give the same data
     #[arg(long, value_name = "S", default_value_t = 1)]
     pub seed: u64,
+    /// Write only share I of N, counting from 0, so that N machines can make one table between them
+    #[arg(long, value_name = "I/N", default_value = "0/1")]
+    pub share: Share,
+}
+
+/// Every `count`-th file, from the one at `index`.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    index: usize,
+    count: usize,
+}
+
+impl Share {
+    pub const ALL: Share = Share { index: 0, count: 1 };
+}
+
+impl FromStr for Share {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Share, Self::Err> {
+        let numbers = text.split_once('/').and_then(|(index, count)| index.parse().ok().zip(count.parse().ok()));
+        let share = numbers.filter(|(index, count)| index < count).map(|(index, count)| Share { index, count });
+        share.ok_or("give I/N, such as 0/16, with I below N")
+    }
 }
 
 /// Told how many more rows have been made. It can break off the work.
@@ -65,6 +89,8 @@ impl Dataset {
             return Ok(INTERRUPTED.into());
         }
         let (scans, took) = (counted(self.rows, "scan"), seconds(began.elapsed()));
+        let Share { index, count } = self.share;
+        let scans = if count == 1 { scans } else { format!("share {index}/{count} of {scans}") };
         output::print([format!("Wrote {scans}, and their depots, to {} in {took}.", self.out.display())])?;
         Ok(ExitCode::SUCCESS)
     }
@@ -75,7 +101,7 @@ impl Dataset {
         let outcome = self.write(&|rows| {
             let (done, screen) = &mut *progress.lock();
             *done += rows;
-            let share = *done as f64 / self.rows as f64;
+            let share = (*done as f64 * self.share.count as f64 / self.rows as f64).min(1.0);
             let line = format!("Generating {} {} {}", counted(self.rows, "scan"), bar(share, 30), percent(share));
             let goes_on = screen.draw(&[line]).is_ok() && !signals.is_interrupted();
             if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
@@ -92,52 +118,39 @@ impl Dataset {
             // An empty table still needs a file to hold its columns.
             files.push(0..0);
         }
-        let names: Vec<OsString> = (0..files.len()).map(|file| format!("part-{file:05}.parquet").into()).collect();
-        let scans = prepare_folder(self.out.join("scans"), &names)?;
+        let names: Vec<String> = (0..files.len()).map(|file| format!("part-{file:05}.parquet")).collect();
+        let scans = Folder::prepare(self.out.join("scans"), &names)?;
         // A file's blocks wait in memory until all are encoded. So only as many files are open as keep every core busy.
         let lanes = rayon::current_num_threads().div_ceil(16) + 1;
         let write_lane = |lane| {
-            let mut mine = files.iter().zip(&names).skip(lane).step_by(lanes);
-            mine.try_for_each(|(rows, name)| {
-                write_file(&scans.join(name), rows.clone(), &|rows| log.batch(rows), on_rows)
-            })
+            let share = files.iter().zip(&names).skip(self.share.index).step_by(self.share.count);
+            let mut mine = share.skip(lane).step_by(lanes);
+            mine.try_for_each(|(rows, name)| write_file(&scans, name, rows.clone(), &|rows| log.batch(rows), on_rows))
         };
         thread::scope(|scope| {
             let writers: Vec<_> = (0..lanes).map(|lane| scope.spawn(move || write_lane(lane))).collect();
             writers.into_iter().try_for_each(|writer| writer.join().unwrap_or_else(|panic| resume_unwind(panic)))
         })?;
 
+        if self.share.index > 0 {
+            return Ok(());
+        }
         let depots = rows::depots()?;
-        let path = prepare_folder(self.out.join("depots"), &["depots.parquet".into()])?.join("depots.parquet");
+        let folder = Folder::prepare(self.out.join("depots"), &["depots.parquet".into()])?;
         let slice = |block: Range<u64>| Ok(depots.slice(block.start as usize, (block.end - block.start) as usize));
-        write_file(&path, 0..depots.num_rows() as u64, &slice, &|_| ControlFlow::Continue(()))
+        write_file(&folder, "depots.parquet", 0..depots.num_rows() as u64, &slice, &|_| ControlFlow::Continue(()))
     }
-}
-
-/// Makes a table's folder. Files about to be replaced may be in it, but any other would become part of the table.
-fn prepare_folder(folder: PathBuf, names: &[OsString]) -> Result<PathBuf> {
-    fs::create_dir_all(&folder).with_context(|| format!("could not create {}", folder.display()))?;
-    let names: HashSet<_> = names.iter().collect();
-    for entry in fs::read_dir(&folder)? {
-        let name = entry?.file_name();
-        ensure!(
-            names.contains(&name) || name.as_encoded_bytes().starts_with(b"."),
-            "{} would be read as part of the new table: empty its folder, or choose another --out",
-            folder.join(name).display()
-        );
-    }
-    Ok(folder)
 }
 
 fn write_file(
-    path: &Path,
+    folder: &Folder,
+    name: &str,
     positions: Range<u64>,
     batch: &(dyn Fn(Range<u64>) -> Result<RecordBatch, ArrowError> + Sync),
     on_rows: OnRows,
 ) -> Result<()> {
     let write = || -> Result<()> {
-        let folder = path.parent().context("it has no folder")?;
-        let draft = tempfile::Builder::new().make_in(folder, |draft| File::create_new(draft))?;
+        let draft = folder.draft(name)?;
         let options = ArrowWriterOptions::new().with_properties(properties()?).with_skip_arrow_metadata(true);
         let (mut writer, encoders) =
             ArrowWriter::try_new_with_options(draft, batch(0..0)?.schema(), options)?.into_serialized_writer()?;
@@ -156,10 +169,9 @@ fn write_file(
             columns.into_iter().try_for_each(|column| column.append_to_row_group(&mut row_group))?;
             row_group.close()?;
         }
-        writer.into_inner()?.persist(path)?;
-        Ok(())
+        writer.into_inner()?.finish()
     };
-    write().with_context(|| format!("could not write {}", path.display()))
+    write().with_context(|| format!("could not write {}", folder.path.join(name).display()))
 }
 
 fn encode(batch: &RecordBatch, columns: &mut [ArrowColumnWriter]) -> Result<()> {
@@ -186,12 +198,15 @@ fn split(whole: Range<u64>, size: u64) -> Vec<Range<u64>> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::{self, File};
+    use std::path::Path;
+
     use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
     use super::*;
 
     fn generate(out: &Path, rows: u64) -> Result<()> {
-        Dataset { rows, out: out.into(), seed: 3 }.write(&|_| ControlFlow::Continue(()))
+        Dataset { rows, out: out.into(), seed: 3, share: Share::ALL }.write(&|_| ControlFlow::Continue(()))
     }
 
     #[test]

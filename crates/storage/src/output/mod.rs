@@ -13,8 +13,9 @@
 //! | [`Output::discard`] | whoever learns of any ending | removes it |
 //!
 //! A retry or a zombie can only add a draft that nobody chose, or the folder of an epoch that never commits. Once the
-//! hidden folder is gone, it cannot even do that.
+//! hidden folder is gone, it cannot even do that. An object store has its own way to take the same steps: see `objects`.
 
+mod objects;
 mod places;
 #[cfg(test)]
 mod tests;
@@ -27,10 +28,17 @@ use firstlight_model::{Failure, Plan, mix};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+use self::objects::InStore;
 pub use self::places::Places;
 use crate::durable::{create_folder, sync_folder};
+use crate::objects::{Address, Upload};
 
 const BUFFER_BYTES: usize = 256 << 10;
+
+/// The last file of an output, as in Hadoop.
+pub(crate) const SUCCESS: &str = "_SUCCESS";
+/// The first file of an output in an object store. It names the job's hidden folder.
+pub(crate) const CLAIM: &str = "_FIRSTLIGHT";
 
 /// Where one job writes.
 #[derive(Clone, Debug)]
@@ -41,9 +49,14 @@ pub struct Output {
 
 /// One attempt at one file. If it is dropped unfinished, it leaves nothing.
 pub struct Draft {
-    file: BufWriter<NamedTempFile>,
+    sink: Sink,
     output: Output,
     extension: &'static str,
+}
+
+enum Sink {
+    File(BufWriter<NamedTempFile>),
+    Object { name: String, upload: Box<Upload> },
 }
 
 /// A finished draft. It becomes output only if the job's exact answer lists it.
@@ -51,6 +64,12 @@ pub struct Draft {
 pub struct Part {
     draft: String,
     extension: String,
+}
+
+impl Part {
+    fn name(&self, number: usize) -> String {
+        format!("part-{number:05}{}", self.extension)
+    }
 }
 
 impl Output {
@@ -67,33 +86,44 @@ impl Output {
 
     /// Makes room for drafts. Nothing else creates the hidden folder, so a zombie cannot bring it back.
     pub fn prepare(&self) -> Result<(), Failure> {
+        if let Some(output) = self.in_store()? {
+            return output.prepare();
+        }
         self.check_way()?;
         create_folder(&self.staging).map_err(|error| self.failure(&error))
     }
 
     /// Starts a file, whose name will end in `extension`.
     pub fn draft(&self, extension: &'static str) -> Result<Draft, Failure> {
+        if let Some(output) = self.in_store()? {
+            let name = format!("draft-{:032x}", rand::random::<u128>());
+            let upload = Box::new(output.staging.join(&name)?.upload());
+            return Ok(Draft { sink: Sink::Object { name, upload }, output: self.clone(), extension });
+        }
         self.check_way()?;
         // Made as any file is, so that others can read the output if the umask allows it.
         let file =
             tempfile::Builder::new().prefix("draft-").rand_bytes(16).make_in(&self.staging, |it| File::create_new(it));
         let file = BufWriter::with_capacity(BUFFER_BYTES, file.map_err(|error| self.failure(&error))?);
-        Ok(Draft { file, output: self.clone(), extension })
+        Ok(Draft { sink: Sink::File(file), output: self.clone(), extension })
     }
 
     /// Builds the folder that will be the target if `epoch` ends the job. The parts are numbered in the order given.
     pub fn assemble(&self, epoch: u32, parts: &[Part]) -> Result<(), Failure> {
+        if let Some(output) = self.in_store()? {
+            return output.assemble(epoch, parts);
+        }
         self.check_way()?;
         places::check_vacant(&self.target)?;
         let folder = self.folder_of(epoch);
         let build = || {
             remove(&folder)?;
             fs::create_dir(&folder)?;
-            for (number, Part { draft, extension }) in parts.iter().enumerate() {
+            for (number, part) in parts.iter().enumerate() {
                 // The draft stays where it is, for the next coordinator if this one never commits.
-                link_or_copy(&self.staging.join(draft), &folder.join(format!("part-{number:05}{extension}")))?;
+                link_or_copy(&self.staging.join(&part.draft), &folder.join(part.name(number)))?;
             }
-            File::create_new(folder.join("_SUCCESS"))?.sync_all()?;
+            File::create_new(folder.join(SUCCESS))?.sync_all()?;
             sync_folder(&folder).and_then(|()| sync_folder(&self.staging))
         };
         build().map_err(|error| self.failure(&error))
@@ -101,6 +131,9 @@ impl Output {
 
     /// Puts in place the folder of the `epoch` that finished the job. Any number of nodes may call it, at any time.
     pub fn publish(&self, epoch: u32) -> Result<(), Failure> {
+        if let Some(output) = self.in_store()? {
+            return output.publish(epoch);
+        }
         let folder = self.folder_of(epoch);
         let renamed = fs::rename(&folder, &self.target);
         match renamed.and_then(|()| sync_folder(self.parent())) {
@@ -121,11 +154,17 @@ impl Output {
 
     /// Removes all that is hidden. Call it only once the job has ended, and its output, if any, is published.
     pub fn discard(&self) -> Result<(), Failure> {
-        remove(&self.staging).map_err(|error| self.failure(&error))
+        match self.in_store()? {
+            Some(output) => output.discard(),
+            None => remove(&self.staging).map_err(|error| self.failure(&error)),
+        }
     }
 
     /// What to tell the user of an error in writing here.
     pub fn failure(&self, error: &io::Error) -> Failure {
+        if let Some(failure) = error.get_ref().and_then(|cause| cause.downcast_ref::<Failure>()) {
+            return failure.clone();
+        }
         let message = format!("cannot write the output {}: {error}", self.target.display());
         match error.kind() {
             ErrorKind::NotFound => Failure::Permanent(format!("{message}; every node must see the same folder there")),
@@ -134,6 +173,11 @@ impl Output {
             }
             _ => Failure::Transient(message),
         }
+    }
+
+    fn in_store(&self) -> Result<Option<InStore>, Failure> {
+        let [target, staging] = [&self.target, &self.staging].map(|path| Address::parse(&path.to_string_lossy()));
+        Ok(target?.zip(staging?).map(|(target, staging)| InStore { target, staging }))
     }
 
     /// The path had no link in it when it was admitted. One that has appeared since could lead anywhere.
@@ -157,7 +201,15 @@ impl Output {
 impl Draft {
     /// Makes the file durable.
     pub fn finish(self) -> Result<Part, Failure> {
-        let Draft { file, output, extension } = self;
+        let Draft { sink, output, extension } = self;
+        let file = match sink {
+            Sink::File(file) => file,
+            Sink::Object { name, upload } => {
+                upload.finish()?;
+                output.in_store()?.map_or(Ok(()), InStore::check_open)?;
+                return Ok(Part { draft: name, extension: extension.to_owned() });
+            }
+        };
         let keep = || {
             let file = file.into_inner()?;
             file.as_file().sync_all()?;
@@ -171,11 +223,17 @@ impl Draft {
 
 impl Write for Draft {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.write(bytes)
+        match &mut self.sink {
+            Sink::File(file) => file.write(bytes),
+            Sink::Object { upload, .. } => upload.write(bytes),
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.file.flush()
+        match &mut self.sink {
+            Sink::File(file) => file.flush(),
+            Sink::Object { upload, .. } => upload.flush(),
+        }
     }
 }
 

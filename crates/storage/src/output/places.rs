@@ -8,8 +8,9 @@ use std::path::{Component, Path, PathBuf};
 use firstlight_model::Failure;
 
 use crate::durable::create_folder;
+use crate::objects::Address;
 
-/// The folders that `--allow-output` names.
+/// The folders that `--allow-output` names. Some may be URLs in object stores.
 #[derive(Clone, Debug)]
 pub struct Places(Vec<PathBuf>);
 
@@ -17,6 +18,9 @@ impl Places {
     /// Creates those that are missing.
     pub fn open(folders: &[PathBuf]) -> Result<Places, Failure> {
         let open = |folder: &PathBuf| {
+            if Address::parse(&folder.to_string_lossy())?.is_some() {
+                return Ok(folder.clone());
+            }
             let opened = create_folder(folder).and_then(|()| folder.canonicalize());
             opened
                 .map_err(|error| Failure::Permanent(format!("cannot use --allow-output {}: {error}", folder.display())))
@@ -24,20 +28,30 @@ impl Places {
         folders.iter().map(open).collect::<Result<_, _>>().map(Places)
     }
 
-    /// The true path of `target`, if a job may create it.
+    /// The true path of `target`, if a job may create it. It blocks while it asks a store.
     pub fn admit(&self, target: &str) -> Result<String, Failure> {
         let refusal = |why: &str| Failure::Permanent(format!("cannot write to {target}: {why}"));
+        let elsewhere = || {
+            let places: Vec<_> = self.0.iter().map(|place| place.to_string_lossy()).collect();
+            refusal(&match places.is_empty() {
+                true => "this cluster lets jobs write nowhere; start it with --allow-output DIR".to_owned(),
+                false => format!("--allow-output lets jobs write only below {}", places.join(" and ")),
+            })
+        };
+        if let Some(address) = Address::parse(target)? {
+            let mut places = self.0.iter().filter_map(|place| Address::parse(place.to_str()?).ok()?);
+            if !places.any(|place| address.is_below(&place)) {
+                return Err(elsewhere());
+            }
+            return super::objects::check_vacant(&address).map(|()| address.to_string());
+        }
         let path = Path::new(target);
         if !path.is_absolute() || path.components().any(|component| component == Component::ParentDir) {
             return Err(refusal("give a folder's full path, with no `..` in it"));
         }
         let resolved = resolve(path).map_err(|error| refusal(&error.to_string()))?;
         if !self.0.iter().any(|place| resolved.starts_with(place)) {
-            let places: Vec<_> = self.0.iter().map(|place| place.to_string_lossy()).collect();
-            return Err(refusal(&match places.is_empty() {
-                true => "this cluster lets jobs write nowhere; start it with --allow-output DIR".to_owned(),
-                false => format!("--allow-output lets jobs write only below {}", places.join(" and ")),
-            }));
+            return Err(elsewhere());
         }
         check_vacant(&resolved)?;
         resolved.into_os_string().into_string().map_err(|_| refusal("its true path is not UTF-8"))
@@ -58,5 +72,9 @@ pub(super) fn check_vacant(target: &Path) -> Result<(), Failure> {
     if target.symlink_metadata().is_err() {
         return Ok(());
     }
-    Err(Failure::Permanent(format!("the output {} already exists; remove it, or name another", target.display())))
+    Err(occupied(target.display()))
+}
+
+pub(super) fn occupied(target: impl std::fmt::Display) -> Failure {
+    Failure::Permanent(format!("the output {target} already exists; remove it, or name another"))
 }

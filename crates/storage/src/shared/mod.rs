@@ -14,38 +14,61 @@ mod tests;
 use std::fmt::Display;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_model::Failure;
 use futures::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
+use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use url::Url;
 
 pub use frames::{FrameReader, FrameWriter};
 
+use crate::objects::{Address, found};
+
 /// A handle on the shared store. Cloning it is cheap.
 #[derive(Clone, Debug)]
 pub struct SharedStore {
     objects: Arc<dyn ObjectStore>,
-    folder: PathBuf,
+    home: Home,
+}
+
+#[derive(Clone, Debug)]
+enum Home {
+    Folder(PathBuf),
+    Store(Address),
 }
 
 impl SharedStore {
-    /// Opens the store at a folder's path or `file://` URL, and creates the folder if need be.
+    /// Opens the store at a folder's path, which is created if need be, or at a `file://`, `s3://` or `hdfs://` URL.
     pub fn open(location: &str) -> Result<Self, Failure> {
         let unusable =
             |why: &dyn Display| Failure::Permanent(format!("cannot keep the shared store at {location}: {why}"));
-        let folder = if location.contains("://") {
-            let url = Url::parse(location).ok().filter(|url| url.scheme() == "file");
-            url.and_then(|url| url.to_file_path().ok()).ok_or_else(|| unusable(&"give a folder, or a file:// URL"))?
+        let folder = if location.starts_with("file://") {
+            let folder = Url::parse(location).ok().and_then(|url| url.to_file_path().ok());
+            folder.ok_or_else(|| unusable(&"give a folder's full path"))?
+        } else if let Some(address) = Address::parse(location)? {
+            let objects = Arc::new(PrefixStore::new(address.store().clone(), address.key().clone()));
+            return Ok(Self { objects, home: Home::Store(address) });
         } else {
             location.into()
         };
         crate::durable::create_folder(&folder).map_err(|error| unusable(&error))?;
         let files = LocalFileSystem::new_with_prefix(&folder).map_err(|error| unusable(&error))?;
-        Ok(Self { objects: Arc::new(files.with_fsync(true)), folder })
+        Ok(Self { objects: Arc::new(files.with_fsync(true)), home: Home::Folder(folder) })
+    }
+
+    /// Fails if an object store refuses this node, or has no such bucket. One that is only away for now passes.
+    pub async fn check_access(&self) -> Result<(), Failure> {
+        const WAIT: Duration = Duration::from_secs(5);
+        let Home::Store(address) = &self.home else { return Ok(()) };
+        match tokio::time::timeout(WAIT, address.join("nothing")?.list()).await {
+            Ok(Err(refusal @ Failure::Permanent(_))) => Err(refusal),
+            _ => Ok(()),
+        }
     }
 
     /// Stores `value` as an object of one frame, in place of whatever `key` held.
@@ -72,11 +95,13 @@ impl SharedStore {
 
     /// Opens an object, to read its frames one by one.
     pub async fn reader(&self, key: &str) -> Result<Option<FrameReader>, Failure> {
-        match self.objects.get(&path_of(key)?).await {
-            Ok(object) => Ok(Some(FrameReader::new(object))),
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(failed("read", key, error)),
-        }
+        let path = path_of(key)?;
+        let open = || async { found(self.objects.get(&path).await).map_err(|error| failed("read", key, error)) };
+        let object = match &self.home {
+            Home::Folder(_) => open().await,
+            Home::Store(address) => address.hedged(0, open).await,
+        };
+        Ok(object?.map(FrameReader::new))
     }
 
     /// The whole keys of the objects at any depth below `prefix`, in order.
@@ -105,13 +130,19 @@ impl SharedStore {
     /// Deletes every object below `prefix`.
     pub async fn delete_prefix(&self, prefix: &str) -> Result<(), Failure> {
         const DELETES_AT_ONCE: usize = 16;
+        let folder = match &self.home {
+            Home::Folder(folder) => folder,
+            Home::Store(address) => {
+                return address.join(prefix)?.clear().await.map_err(|it| failed("delete", prefix, it));
+            }
+        };
         futures::stream::iter(self.list(prefix).await?)
             .map(Ok)
             .try_for_each_concurrent(DELETES_AT_ONCE, |key| async move { self.delete(&key).await })
             .await?;
         // A file system also has folders, and the pieces that killed writers left. Neither is an object, so failing to
         // remove them only wastes space.
-        let _ = tokio::fs::remove_dir_all(self.folder.join(path_of(prefix)?.as_ref())).await;
+        let _ = tokio::fs::remove_dir_all(folder.join(path_of(prefix)?.as_ref())).await;
         Ok(())
     }
 }
@@ -121,5 +152,7 @@ fn path_of(key: &str) -> Result<Path, Failure> {
 }
 
 fn failed(verb: &str, key: impl Display, error: impl Display) -> Failure {
-    Failure::Transient(format!("cannot {verb} {key} in the shared store: {error}; check its disk and permissions"))
+    Failure::Transient(format!(
+        "cannot {verb} {key} in the shared store: {error}; check that it is up, has room, and lets this node in"
+    ))
 }

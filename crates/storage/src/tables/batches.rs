@@ -11,7 +11,7 @@ use firstlight_model::{BlockId, Failure};
 
 use super::decoded::{Column, DecodedColumns, Key, Lookup};
 use super::files::OpenFile;
-use super::{Format, Table, parquet, partitions, text};
+use super::{Format, Table, fetching, parquet, partitions, text};
 
 /// The rows in every batch of a block but its last. A batch of text also ends early once it is 64 MiB long.
 pub const BATCH_ROWS: usize = 8192;
@@ -61,15 +61,17 @@ impl Batches {
         let (index, layout) = (&table.index, &table.index.layout);
         let block = layout.blocks[id as usize];
         let entry = &layout.files[block.file as usize];
-        let file = layout.folder.open(entry)?;
+        let file = layout.folder.open_cached(entry, table.cache.as_ref())?;
         let key = |column: usize| (table.version, id, column);
         let look_up = |column| table.decoded.as_ref().map_or(Lookup::New, |decoded| decoded.look_up(key(column)));
         let wanted: Vec<_> =
             columns.iter().map(|&column| (index.schema.fields()[column].clone(), look_up(column))).collect();
 
         let to_decode = wanted.iter().filter(|(_, lookup)| !matches!(lookup, Lookup::Held(_)));
+        let to_decode = Vec::from_iter(to_decode.map(|(field, _)| field.clone()));
+        fetching::hold(&file, layout.format, block, &to_decode)?;
         let decoder = match layout.format {
-            Format::Parquet => parquet::open(&file, block, &Vec::from_iter(to_decode.map(|(field, _)| field.clone())))?,
+            Format::Parquet => parquet::open(&file, block, &to_decode)?,
             Format::Csv | Format::JsonLines => text::open(&file, index, block, columns)?,
             Format::Lines => text::lines::open(&file, block)?,
         };

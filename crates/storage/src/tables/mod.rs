@@ -1,4 +1,4 @@
-//! Tables: files on disk, indexed once and then read a block at a time.
+//! Tables: files on disk or in an object store, indexed once and then read a block at a time.
 //!
 //! **A block of a [`Table`] yields the same batches on every node, every time, or it fails.** The index fixes each
 //! file's size and time of change, each block's place, and each column's type. A read checks its file against the index
@@ -10,11 +10,13 @@
 mod batches;
 mod build;
 mod decoded;
+mod fetching;
 mod files;
 mod index;
 mod names;
 mod parquet;
 mod partitions;
+mod remote;
 mod statistics;
 #[cfg(test)]
 mod tests;
@@ -35,10 +37,14 @@ use xxhash_rust::xxh3::xxh3_128;
 pub use self::batches::{BATCH_ROWS, Batches};
 use self::build::BlockSizes;
 pub use self::decoded::DecodedColumns;
+pub use self::fetching::Fetch;
 use self::index::Index;
 pub use self::names::Format;
 pub use self::statistics::ColumnStatistics;
 pub use self::types::{parse_schema, sql_type_name};
+use crate::objects::DiskCache;
+
+const STORE_THREADS: usize = 128;
 
 /// The index of a table at one moment. It never changes, and holds no file open.
 ///
@@ -49,6 +55,7 @@ pub struct Table {
     version: TableVersion,
     row_counts: UInt64Array,
     decoded: Option<Arc<DecodedColumns>>,
+    cache: Option<Arc<DiskCache>>,
 }
 
 /// All that a block holds.
@@ -80,7 +87,9 @@ impl Table {
     fn index_with(definition: &TableDefinition, format: Option<Format>, sizes: BlockSizes) -> Result<Table, Failure> {
         // Even the node that builds an index uses the decoded copy, so that all nodes hold just the same.
         // Threads of its own, which end with it: idle ones would keep the memory that they had used.
-        let threads = rayon::ThreadPoolBuilder::new().build();
+        // In a store they mostly wait, so there are many. Zero means one for each core.
+        let count = if definition.path.contains("://") { STORE_THREADS } else { 0 };
+        let threads = rayon::ThreadPoolBuilder::new().num_threads(count).build();
         let threads = threads.map_err(|error| Failure::Transient(format!("cannot start threads to index: {error}")))?;
         Table::from_bytes(&threads.install(|| build::index(definition, format, sizes))?.encode()?)
     }
@@ -103,6 +112,7 @@ impl Table {
             version: TableVersion(xxh3_128(bytes)),
             row_counts,
             decoded: None,
+            cache: None,
         })
     }
 

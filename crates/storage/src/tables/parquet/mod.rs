@@ -5,6 +5,7 @@
 mod bounds;
 mod decode;
 mod footer;
+mod ranges;
 mod survey;
 mod uuids;
 
@@ -17,6 +18,7 @@ use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 
 pub use self::decode::open;
+pub use self::ranges::ranges;
 pub use self::survey::survey;
 use super::files::{FileStream, OpenFile};
 

@@ -1,0 +1,76 @@
+//! The folder of a table that is being generated, on disk or in an object store.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use firstlight_storage::objects::{Address, Upload};
+use tempfile::NamedTempFile;
+
+pub struct Folder {
+    pub path: PathBuf,
+    address: Option<Address>,
+}
+
+/// A file that has no name until it is finished.
+pub enum Draft {
+    File(NamedTempFile, PathBuf),
+    Object(Box<Upload>),
+}
+
+impl Folder {
+    /// Makes the folder. Files about to be replaced may be in it, but any other would become part of the table.
+    pub fn prepare(path: PathBuf, names: &[String]) -> Result<Folder> {
+        let address = Address::parse(&path.to_string_lossy())?;
+        let found = match &address {
+            Some(address) => address.names()?,
+            None => {
+                fs::create_dir_all(&path).with_context(|| format!("could not create {}", path.display()))?;
+                let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+                fs::read_dir(&path)?.map(|entry| entry.map(name)).collect::<io::Result<_>>()?
+            }
+        };
+        let names: HashSet<_> = names.iter().collect();
+        if let Some(stray) = found.iter().find(|name| !names.contains(name) && !name.starts_with('.')) {
+            let stray = path.join(stray);
+            bail!(
+                "{} would be read as part of the new table: empty its folder, or choose another --out",
+                stray.display()
+            );
+        }
+        Ok(Folder { path, address })
+    }
+
+    pub fn draft(&self, name: &str) -> Result<Draft> {
+        if let Some(address) = &self.address {
+            return Ok(Draft::Object(Box::new(address.join(name)?.upload())));
+        }
+        let file = tempfile::Builder::new().make_in(&self.path, |draft| File::create_new(draft))?;
+        Ok(Draft::File(file, self.path.join(name)))
+    }
+}
+
+impl Draft {
+    pub fn finish(self) -> Result<()> {
+        match self {
+            Draft::File(file, path) => drop(file.persist(path)?),
+            Draft::Object(upload) => upload.finish()?,
+        }
+        Ok(())
+    }
+}
+
+impl Write for Draft {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self {
+            Draft::File(file, _) => file.write(bytes),
+            Draft::Object(upload) => upload.write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Lists the objects below an address. A store gives a thousand names a request, one request after another, so folders
+//! are listed side by side.
+
+use firstlight_model::Failure;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectMeta;
+
+use super::{Address, found, wait};
+
+const FOLDERS_AT_ONCE: usize = 32;
+
+impl Address {
+    /// The paths of all the objects below this address, from there on and in no order. It blocks.
+    pub fn names(&self) -> Result<Vec<String>, Failure> {
+        let this = self.clone();
+        wait(async move { Ok(this.list().await?.iter().map(|object| this.path_to(object).to_owned()).collect()) })
+    }
+
+    /// The path from here to an object that [`Address::list`] gave.
+    pub(crate) fn path_to<'a>(&self, object: &'a ObjectMeta) -> &'a str {
+        object.location.as_ref()[self.key.as_ref().len()..].trim_start_matches('/')
+    }
+
+    /// The objects at any depth below this address, in no order.
+    pub(crate) async fn list(&self) -> Result<Vec<ObjectMeta>, Failure> {
+        let (mut objects, mut folders) = (Vec::new(), vec![self.clone()]);
+        while (1..FOLDERS_AT_ONCE).contains(&folders.len()) {
+            let levels = stream::iter(std::mem::take(&mut folders)).map(|folder| async move {
+                let level = || folder.store().list_with_delimiter(Some(&folder.key));
+                folder.persistently(level).await
+            });
+            for level in levels.buffer_unordered(FOLDERS_AT_ONCE).try_collect::<Vec<_>>().await? {
+                objects.extend(level.objects);
+                folders.extend(level.common_prefixes.into_iter().map(|key| self.at(key)));
+            }
+        }
+        let trees = stream::iter(folders).map(|folder| async move {
+            folder.persistently(|| folder.store().list(Some(&folder.key)).try_collect::<Vec<_>>()).await
+        });
+        objects.extend(trees.buffer_unordered(FOLDERS_AT_ONCE).try_concat().await?);
+        // Some tools mark a folder with an empty object of its name.
+        objects.retain(|object| object.location != self.key);
+        Ok(objects)
+    }
+
+    /// Deletes every object below this address.
+    pub(crate) async fn clear(&self) -> Result<(), Failure> {
+        let keys: Vec<_> = self.list().await?.into_iter().map(|object| object.location).collect();
+        let mut batches = vec![keys];
+        if self.has_folders() {
+            // Only an empty folder can be deleted, so the deepest go first.
+            let depth = self.key.parts().count();
+            let parents = |keys: &Vec<object_store::path::Path>, depth| {
+                let deeper = keys.iter().filter(|key| key.parts().count() > depth);
+                let parents: std::collections::BTreeSet<_> =
+                    deeper.map(|key| key.parts().take(depth).collect()).collect();
+                Vec::from_iter(parents)
+            };
+            let deepest = batches[0].iter().map(|key| key.parts().count()).max().unwrap_or(0);
+            let folders: Vec<_> = (depth + 1..deepest).rev().map(|depth| parents(&batches[0], depth)).collect();
+            batches.extend(folders.into_iter().chain([vec![self.key.clone()]]));
+        }
+        for keys in batches {
+            let mut deleted = self.store().delete_stream(stream::iter(keys).map(Ok).boxed());
+            while let Some(outcome) = deleted.next().await {
+                found(outcome).map_err(|error| self.failure("delete", error))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A listing is of no known size, so it cannot be told from a slow one. It is made again only if it fails.
+    async fn persistently<T, Listing: Future<Output = object_store::Result<T>>>(
+        &self,
+        list: impl Fn() -> Listing,
+    ) -> Result<T, Failure> {
+        const TRIES: u32 = 5;
+        let mut tries = 1;
+        loop {
+            match list().await.map_err(|error| self.failure("list", error)) {
+                Err(Failure::Transient(_)) if tries < TRIES => tries += 1,
+                outcome => return outcome,
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Reads one version of an object, through a node's cache.
+//!
+//! Invariant: bytes are given, or cached, only if the store said that they were of that version. The cache's keys name
+//! the version, so what it holds is never stale: it is at worst a faithful copy of what has since been replaced.
+
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use firstlight_model::Failure;
+use futures::future::try_join_all;
+use object_store::{GetOptions, ObjectMeta};
+use quick_cache::sync::Cache;
+use tokio::sync::Semaphore;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use super::cache::{Claim, DiskCache, Key};
+use super::{Address, start, wait};
+
+/// Ranges that are this close cost less in one request than in two.
+const GAP_BYTES: u64 = 32 << 10;
+/// One connection is slow, so a longer range is asked for in pieces, side by side.
+const REQUEST_BYTES: u64 = 8 << 20;
+
+/// Bounds the memory of all the requests under way, in KiB. A request counts for enough to bound their number too.
+static UNDER_WAY: Semaphore = Semaphore::const_new(64 << 10);
+const LEAST_REQUEST_KIB: u64 = 128;
+
+/// What was last heard of each version that is in use: when, and whether it was gone.
+static NEWS: LazyLock<Cache<Key, (Instant, Option<Failure>)>> = LazyLock::new(|| Cache::new(1 << 14));
+const NEWS_LIFE: Duration = Duration::from_secs(5);
+/// Each check holds one for a second, which bounds the requests that a warm scan makes.
+static CHECKS: Semaphore = Semaphore::const_new(16);
+
+/// An object as it was listed.
+#[derive(Clone)]
+pub(crate) struct Version {
+    address: Address,
+    size_bytes: u64,
+    stamp: i128,
+    key: Key,
+    cache: Option<Arc<DiskCache>>,
+}
+
+/// Differs between any two contents that an object has had. Listings and headers quote tags differently.
+pub(crate) fn stamp_of(object: &ObjectMeta) -> i128 {
+    let by_tag = object.e_tag.as_ref().map(|tag| xxh3_64(tag.trim_matches('"').as_bytes()).into());
+    by_tag.unwrap_or(object.last_modified.timestamp().into())
+}
+
+impl Version {
+    pub fn new(address: Address, size_bytes: u64, stamp: i128, cache: Option<Arc<DiskCache>>) -> Version {
+        let key = xxh3_128(format!("{size_bytes} {stamp} {address}").as_bytes());
+        Version { address, size_bytes, stamp, key, cache }
+    }
+
+    /// The bytes of these ranges, which must be in order. It blocks if some are not in the cache.
+    pub fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, Failure> {
+        let cached = |range: &Range<u64>| self.cache.as_ref()?.read(self.key_of(range));
+        let mut found: Vec<Option<Bytes>> = ranges.iter().map(cached).collect();
+        let missing = ranges.iter().zip(&found).filter(|(_, found)| found.is_none());
+        let (this, missing) = (self.clone(), Vec::from_iter(missing.map(|(range, _)| range.clone())));
+        if !missing.is_empty() {
+            let fetched = wait(async move { this.fetch(&missing).await })?;
+            found.iter_mut().filter(|found| found.is_none()).zip(fetched).for_each(|(slot, bytes)| *slot = bytes);
+        }
+        let get = |(range, found): (&Range<u64>, Option<Bytes>)| {
+            // Another reader has cached it meanwhile, though it may be gone again.
+            let (this, range) = (self.clone(), range.clone());
+            found.or_else(|| cached(&range)).map_or_else(|| wait(async move { this.get(range).await }), Ok)
+        };
+        ranges.iter().zip(found).map(get).collect()
+    }
+
+    /// Sees that the cache holds these ranges, which must be in order. Gives those that it had to ask the store for.
+    pub async fn fetch(&self, ranges: &[Range<u64>]) -> Result<Vec<Option<Bytes>>, Failure> {
+        let mut requests: Vec<(Range<u64>, Vec<(usize, Option<Claim>)>)> = Vec::new();
+        for (place, range) in ranges.iter().enumerate() {
+            let claim = match &self.cache {
+                Some(cache) => match cache.claim(self.key_of(range)).await {
+                    None => continue,
+                    claim => claim,
+                },
+                None => None,
+            };
+            match requests.last_mut() {
+                Some((span, wanted)) if range.start <= span.end + GAP_BYTES => {
+                    span.end = span.end.max(range.end);
+                    wanted.push((place, claim));
+                }
+                _ => requests.push((range.clone(), vec![(place, claim)])),
+            }
+        }
+        let requests = requests.into_iter().map(|(span, wanted)| async move {
+            let (whole, mut pieces) = (self.get(span.clone()).await?, Vec::new());
+            for (place, claim) in wanted {
+                let Range { start, end } = ranges[place];
+                let bytes = whole.slice((start - span.start) as usize..(end - span.start) as usize);
+                if let Some((cache, claim)) = self.cache.as_ref().zip(claim) {
+                    cache.fill(claim, bytes.clone()).await;
+                }
+                pieces.push((place, bytes));
+            }
+            Ok::<_, Failure>(pieces)
+        });
+        let mut fetched = vec![None; ranges.len()];
+        for (place, bytes) in try_join_all(Vec::from_iter(requests)).await?.into_iter().flatten() {
+            fetched[place] = Some(bytes);
+        }
+        Ok(fetched)
+    }
+
+    /// Fails if the store is known to have lost this version. It never waits: reads from a warm cache are right in any
+    /// case, and this is only so that a table which needs adding again does not go unnoticed.
+    pub fn check(&self) -> Result<(), Failure> {
+        let news = NEWS.get(&self.key);
+        let (is_fresh, failure) = news.map_or((false, None), |(at, failure)| (at.elapsed() < NEWS_LIFE, failure));
+        if !is_fresh
+            && self.cache.is_some()
+            && let Ok(permit) = CHECKS.try_acquire()
+        {
+            NEWS.insert(self.key, (Instant::now(), failure.clone()));
+            let this = self.clone();
+            drop(start(async move {
+                let outcome = this.compare(this.address.head().await?.as_ref());
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                drop(permit);
+                outcome
+            }));
+        }
+        failure.map_or(Ok(()), Err)
+    }
+
+    async fn get(&self, range: Range<u64>) -> Result<Bytes, Failure> {
+        let starts = range.clone().step_by(REQUEST_BYTES as usize);
+        let pieces = starts.map(|start| self.request(start..range.end.min(start + REQUEST_BYTES)));
+        let mut pieces = try_join_all(Vec::from_iter(pieces)).await?;
+        Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+    }
+
+    async fn request(&self, range: Range<u64>) -> Result<Bytes, Failure> {
+        let length = range.end - range.start;
+        let _room = UNDER_WAY.acquire_many((length >> 10).max(LEAST_REQUEST_KIB) as u32).await;
+        self.address.hedged(length, || self.attempt(range.clone())).await
+    }
+
+    async fn attempt(&self, range: Range<u64>) -> Result<Bytes, Failure> {
+        let (address, length) = (&self.address, range.end - range.start);
+        let failure = |error| address.failure("read", error);
+        let reply = match address.store().get_opts(address.key(), GetOptions::new().with_range(Some(range))).await {
+            Ok(reply) => reply,
+            // The object may be gone, or have become too short.
+            Err(error) => return self.compare(self.look().await?.as_ref()).and(Err(failure(error))),
+        };
+        self.compare(Some(&reply.meta))?;
+        let bytes = reply.bytes().await.map_err(failure);
+        if address.has_folders() {
+            // HDFS is asked what the file is, and then for its bytes. It may have been replaced in between.
+            self.compare(self.look().await?.as_ref())?;
+        }
+        match bytes? {
+            bytes if bytes.len() as u64 == length => Ok(bytes),
+            _ => Err(Failure::Transient(format!("cannot read {address}: the store's reply was cut short"))),
+        }
+    }
+
+    async fn look(&self) -> Result<Option<ObjectMeta>, Failure> {
+        let (address, options) = (&self.address, GetOptions::new().with_head(true));
+        let reply = super::found(address.store().get_opts(address.key(), options).await);
+        Ok(reply.map_err(|error| address.failure("read", error))?.map(|reply| reply.meta))
+    }
+
+    fn compare(&self, now: Option<&ObjectMeta>) -> Result<(), Failure> {
+        let (address, again) = (&self.address, "run `firstlight table add` again");
+        let failure = match now {
+            Some(now) if (now.size, stamp_of(now)) == (self.size_bytes, self.stamp) => None,
+            Some(_) => Some(Failure::Permanent(format!("{address} has changed since its table was added: {again}"))),
+            None => Some(Failure::Permanent(format!("cannot read {address}, which is gone: restore it, or {again}"))),
+        };
+        NEWS.insert(self.key, (Instant::now(), failure.clone()));
+        failure.map_or(Ok(()), Err)
+    }
+
+    fn key_of(&self, range: &Range<u64>) -> Key {
+        xxh3_128([self.key, range.start.into(), range.end.into()].map(u128::to_le_bytes).as_flattened())
+    }
+}

@@ -1,0 +1,156 @@
+//! Output in an object store, where there are no links, and perhaps no renames.
+//!
+//! Invariant: nothing but the parts that a stored ledger chose is ever put in the target, and `_SUCCESS` comes last.
+//! Every step can be repeated, by any node, at any time.
+//!
+//! An epoch's folder is a list of its drafts. On HDFS they are then gathered by renames, and the folder is renamed to
+//! the target. On S3 the target is first *claimed*, which only one job can do, and the store copies the drafts into it.
+//! A folder that is claimed and has no `_SUCCESS` is refused as a table.
+
+use firstlight_model::Failure;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{Error, ObjectStoreExt, PutMode};
+use tokio::io::AsyncWriteExt;
+
+use super::{CLAIM, Part, SUCCESS};
+use crate::objects::{Address, found, wait};
+
+/// It is there from the submit until the job's drafts are discarded.
+const OPEN: &str = "open";
+const MOVES_AT_ONCE: usize = 16;
+/// S3 copies no more in one request.
+const COPY_BYTES_MAX: u64 = 5 << 30;
+
+#[derive(Clone)]
+pub(super) struct InStore {
+    pub target: Address,
+    pub staging: Address,
+}
+
+impl InStore {
+    pub fn prepare(self) -> Result<(), Failure> {
+        wait(async move { put(&self.staging.join(OPEN)?, Vec::new()).await })
+    }
+
+    /// Follows the upload of a draft. A store makes up folders as it needs them, so a zombie clears up after itself.
+    pub fn check_open(self) -> Result<(), Failure> {
+        wait(async move {
+            if self.staging.join(OPEN)?.head().await?.is_some() {
+                return Ok(());
+            }
+            self.staging.clear().await?;
+            Err(Failure::Permanent(format!("cannot write the output {}: {} is gone", self.target, self.staging)))
+        })
+    }
+
+    pub fn assemble(self, epoch: u32, parts: &[Part]) -> Result<(), Failure> {
+        check_vacant(&self.target)?;
+        let (list, parts) = (self.list_of(epoch)?, serde_json::to_vec(parts).expect("parts are plain data"));
+        wait(async move { put(&list, parts).await })?;
+        self.check_open()
+    }
+
+    pub fn publish(self, epoch: u32) -> Result<(), Failure> {
+        wait(async move {
+            let published = self.move_parts(epoch).await;
+            // Whoever finishes first goes on to discard the drafts, under the feet of the others.
+            if published.is_err() && self.is_published().await? { Ok(()) } else { published }
+        })
+    }
+
+    pub fn discard(self) -> Result<(), Failure> {
+        wait(async move {
+            let open = self.staging.join(OPEN)?;
+            found(open.store().delete(open.key()).await).map_err(|error| open.failure("delete", error))?;
+            self.staging.clear().await
+        })
+    }
+
+    async fn move_parts(&self, epoch: u32) -> Result<(), Failure> {
+        let list = self.list_of(epoch)?;
+        let Some(parts) = get(&list).await? else { return Ok(()) };
+        let parts: Vec<Part> = serde_json::from_slice(&parts)
+            .map_err(|error| Failure::Transient(format!("{list} is damaged: {error}")))?;
+        if self.is_published().await? {
+            return Ok(());
+        }
+        let folder = if self.target.has_folders() { self.staging.join("whole")? } else { self.target.clone() };
+        let claim = folder.join(CLAIM)?;
+        match claim.store().put_opts(claim.key(), self.staging.to_string().into(), PutMode::Create.into()).await {
+            Err(Error::AlreadyExists { .. }) if self.holds(&folder).await? => {}
+            Err(Error::AlreadyExists { .. }) => return Err(self.taken()),
+            outcome => drop(outcome.map_err(|error| claim.failure("write", error))?),
+        }
+        let moves = parts.iter().enumerate().map(|(number, part)| Ok((part.draft.clone(), part.name(number))));
+        stream::iter(Vec::from_iter(moves))
+            .try_for_each_concurrent(MOVES_AT_ONCE, |(draft, name): (String, String)| {
+                let folder = &folder;
+                async move { bring(&self.staging.join(&draft)?, &folder.join(&name)?).await }
+            })
+            .await?;
+        put(&folder.join(SUCCESS)?, Vec::new()).await?;
+        match self.target.has_folders() {
+            true => match folder.store().rename_if_not_exists(folder.key(), self.target.key()).await {
+                Err(Error::AlreadyExists { .. }) => Err(self.taken()),
+                outcome => outcome.map_err(|error| self.target.failure("write", error)),
+            },
+            false => Ok(()),
+        }
+    }
+
+    async fn is_published(&self) -> Result<bool, Failure> {
+        Ok(self.target.join(SUCCESS)?.head().await?.is_some() && self.holds(&self.target).await?)
+    }
+
+    async fn holds(&self, folder: &Address) -> Result<bool, Failure> {
+        let claim = folder.join(CLAIM)?;
+        let unsettled = || Failure::Transient(format!("{claim} is being written"));
+        Ok(get(&claim).await?.ok_or_else(unsettled)? == self.staging.to_string())
+    }
+
+    fn taken(&self) -> Failure {
+        Failure::Permanent(format!(
+            "the job finished, but something else took {} at that very moment; its output is in {}",
+            self.target, self.staging
+        ))
+    }
+
+    fn list_of(&self, epoch: u32) -> Result<Address, Failure> {
+        self.staging.join(&format!("epoch-{epoch}"))
+    }
+}
+
+pub(super) fn check_vacant(target: &Address) -> Result<(), Failure> {
+    let address = target.clone();
+    let is_vacant = wait(async move {
+        let first = address.store().list(Some(address.key())).next().await.transpose();
+        Ok(first.map_err(|error| address.failure("list", error))?.is_none() && address.head().await?.is_none())
+    });
+    if is_vacant? { Ok(()) } else { Err(super::places::occupied(target)) }
+}
+
+/// Gives a draft its name, unless that has been done.
+async fn bring(draft: &Address, part: &Address) -> Result<(), Failure> {
+    let (store, failure) = (draft.store(), |error| part.failure("write", error));
+    let brought = match draft.head().await? {
+        _ if draft.has_folders() => store.rename(draft.key(), part.key()).await.map_err(failure),
+        Some(large) if large.size > COPY_BYTES_MAX => {
+            let (mut pieces, mut sink) = (store.get(draft.key()).await.map_err(failure)?.into_stream(), part.sink());
+            while let Some(piece) = pieces.try_next().await.map_err(failure)? {
+                sink.put(piece).await.map_err(failure)?;
+            }
+            sink.shutdown().await.map_err(|error| Failure::Transient(format!("cannot write {part}: {error}")))
+        }
+        _ => store.copy(draft.key(), part.key()).await.map_err(failure),
+    };
+    if brought.is_err() && part.head().await?.is_some() { Ok(()) } else { brought }
+}
+
+async fn put(object: &Address, bytes: Vec<u8>) -> Result<(), Failure> {
+    object.store().put(object.key(), bytes.into()).await.map(drop).map_err(|error| object.failure("write", error))
+}
+
+async fn get(object: &Address) -> Result<Option<bytes::Bytes>, Failure> {
+    let read = || async { found(async { object.store().get(object.key()).await?.bytes().await }.await) };
+    object.hedged(0, || async { read().await.map_err(|error| object.failure("read", error)) }).await
+}

@@ -1,0 +1,46 @@
+//! Which bytes of a file a block's columns are in.
+
+use std::ops::Range;
+
+use arrow::datatypes::FieldRef;
+use firstlight_model::Failure;
+use parquet::errors::ParquetError;
+use parquet::file::page_index::offset_index::PageLocation;
+
+use super::{footer, guarded};
+use crate::tables::files::OpenFile;
+use crate::tables::index::Block;
+
+/// Whole column chunks; or, for a part of a row group that has a page index, their dictionaries and that part's pages.
+pub fn ranges(file: &OpenFile, block: Block, fields: &[FieldRef]) -> Result<Vec<Range<u64>>, Failure> {
+    guarded(file, || -> Result<_, ParquetError> {
+        let mut footer = footer::for_decoding(file, false)?;
+        let (mut group, mut first_row) = (0, block.start);
+        while first_row >= footer.metadata().row_group_num_rows(group)? as u64 {
+            first_row -= footer.metadata().row_group_num_rows(group)? as u64;
+            group += 1;
+        }
+        if footer.metadata().row_group_num_rows(group)? as u64 != block.weight {
+            footer = footer::for_decoding(file, true)?;
+        }
+        let (page_index, mut ranges) = (footer.metadata().page_index_for_row_group(group), Vec::new());
+        for (leaf, column) in footer.metadata().row_group(group).columns().iter().enumerate() {
+            if !fields.iter().any(|field| Some(field.name()) == column.column_path().parts().first()) {
+                continue;
+            }
+            let (start, length) = column.byte_range();
+            match page_index.page_locations(leaf).filter(|pages| !pages.is_empty()) {
+                Some(pages) => {
+                    let pages_from = |row: u64| pages.partition_point(|page| page.first_row_index as u64 <= row);
+                    let start_of = |page: Option<&PageLocation>| page.map_or(start + length, |page| page.offset as u64);
+                    ranges.push(start..start_of(pages.first()));
+                    let (first, end) =
+                        (pages_from(first_row).saturating_sub(1), pages_from(first_row + block.weight - 1));
+                    ranges.push(start_of(pages.get(first))..start_of(pages.get(end)));
+                }
+                None => ranges.push(start..start + length),
+            }
+        }
+        Ok(ranges)
+    })
+}

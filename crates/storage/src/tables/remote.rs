@@ -1,0 +1,88 @@
+//! A table's file in an object store, read as if it were on disk.
+//!
+//! A request costs as much as a megabyte does, so decoders' small reads are served from *extents* that are held in
+//! memory. A block's reader names its extents beforehand. Any other read takes the file's tail or a fixed window.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use firstlight_model::Failure;
+use parking_lot::Mutex;
+
+use crate::objects::Version;
+
+/// Holds most Parquet footers, and all of a very small file.
+const TAIL_BYTES: u64 = 64 << 10;
+/// Windows grow from the first size to the second as a file is read on, since many readers want only a header.
+const WINDOW_BYTES: Range<u64> = 64 << 10..8 << 20;
+
+pub struct RemoteFile {
+    pub version: Version,
+    size_bytes: u64,
+    held: Mutex<Held>,
+}
+
+#[derive(Default)]
+struct Held {
+    extents: Vec<Extent>,
+    window: Extent,
+}
+
+#[derive(Default)]
+struct Extent {
+    start: u64,
+    bytes: Bytes,
+}
+
+impl RemoteFile {
+    pub fn new(version: Version, size_bytes: u64) -> RemoteFile {
+        RemoteFile { version, size_bytes, held: Mutex::default() }
+    }
+
+    pub fn tail(&self) -> Range<u64> {
+        self.size_bytes.saturating_sub(TAIL_BYTES)..self.size_bytes
+    }
+
+    /// The extents that hold these ranges, in order. A corrupt file may name any range, and its decoder will say so.
+    pub fn extents(&self, mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+        let tail = self.tail();
+        ranges.retain(|range| !range.is_empty() && range.end <= self.size_bytes);
+        ranges.iter_mut().filter(|range| range.start >= tail.start).for_each(|range| *range = tail.clone());
+        ranges.sort_unstable_by_key(|range| (range.start, range.end));
+        ranges.dedup();
+        ranges
+    }
+
+    /// Reads these ranges now, all at once, for the reads that will follow.
+    pub fn hold(&self, ranges: Vec<Range<u64>>) -> Result<(), Failure> {
+        let extents = self.extents(ranges);
+        let read = extents.iter().zip(self.version.read(&extents)?);
+        self.held.lock().extents = read.map(|(range, bytes)| Extent { start: range.start, bytes }).collect();
+        Ok(())
+    }
+
+    /// The bytes from `wanted.start` on: at least those wanted, which must lie in the file, and perhaps more.
+    pub fn read(&self, wanted: Range<u64>) -> Result<Bytes, Failure> {
+        let mut held = self.held.lock();
+        if let Some(bytes) = held.extents.iter().chain([&held.window]).find_map(|extent| extent.from(&wanted)) {
+            return Ok(bytes);
+        }
+        let last_bytes = held.window.bytes.len() as u64;
+        let reads_on = last_bytes > 0 && wanted.start == held.window.start + last_bytes;
+        let length = if reads_on { 4 * last_bytes } else { 0 }.clamp(WINDOW_BYTES.start, WINDOW_BYTES.end);
+        let window = match self.tail() {
+            tail if wanted.start >= tail.start => tail,
+            _ => wanted.start..wanted.end.max(wanted.start + length).min(self.size_bytes),
+        };
+        let bytes = self.version.read(std::slice::from_ref(&window))?.remove(0);
+        held.window = Extent { start: window.start, bytes };
+        Ok(held.window.from(&wanted).unwrap_or_default())
+    }
+}
+
+impl Extent {
+    fn from(&self, wanted: &Range<u64>) -> Option<Bytes> {
+        let holds = self.start <= wanted.start && wanted.end <= self.start + self.bytes.len() as u64;
+        holds.then(|| self.bytes.slice((wanted.start - self.start) as usize..))
+    }
+}
