@@ -15,7 +15,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::cache::{Claim, DiskCache, Key};
+use super::cache::{DiskCache, Key};
 use super::{Address, start, wait};
 
 /// Ranges that are this close cost less in one request than in two.
@@ -75,7 +75,7 @@ impl Version {
 
     /// Sees that the cache holds these ranges, which must be in order. Gives those that it had to ask the store for.
     pub async fn fetch(&self, ranges: &[Range<u64>]) -> Result<Vec<Option<Bytes>>, Failure> {
-        let mut requests: Vec<(Range<u64>, Vec<(usize, Option<Claim>)>)> = Vec::new();
+        let mut requests: Vec<(Range<u64>, Vec<_>)> = Vec::new();
         for (place, range) in ranges.iter().enumerate() {
             let claim = match &self.cache {
                 Some(cache) => match cache.claim(self.key_of(range)).await {
