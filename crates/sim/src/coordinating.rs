@@ -67,6 +67,10 @@ impl World {
         if !Rc::ptr_eq(&known, &members) && known != members {
             self.tell_coordinator(id, |coordinator, now| coordinator.on_members(now, &members));
         }
+        let leaving = self.leaving.clone();
+        if !leaving.is_empty() {
+            self.tell_coordinator(id, |coordinator, _| coordinator.on_leaving(&leaving));
+        }
     }
 
     /// The job is looked after by the node that its hint names, or once that has lost its lease, by its heir.
@@ -114,9 +118,10 @@ impl World {
     fn coordinate(&mut self, id: NodeId, version: Version, stored: Option<Rc<Ledger>>) {
         trace!(self, "{id} takes the job on");
         let (now, terms) = (self.clock(id), self.terms.clone());
-        let process = self.process(id);
-        process.coordinating = Some(Coordinating {
-            coordinator: Coordinator::new(now, id, terms, stored.map(Rc::unwrap_or_clone), &process.members),
+        let mut coordinator = Coordinator::new(now, id, terms, stored.map(Rc::unwrap_or_clone), &self.process(id).members);
+        coordinator.on_leaving(&self.leaving);
+        self.process(id).coordinating = Some(Coordinating {
+            coordinator,
             version,
             poll_at: Time::MAX,
             answer: None,

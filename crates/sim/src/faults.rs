@@ -12,6 +12,9 @@ use crate::world::{World, trace};
 /// A fault that lasts this long does not heal while the job runs.
 pub const FOREVER: Duration = Duration::from_secs(1 << 24);
 
+/// How long a node stays once it has said that it is leaving.
+const NOTICE: Duration = Duration::from_secs(5);
+
 /// One thing that goes wrong.
 #[derive(Clone, Debug)]
 pub struct Fault {
@@ -58,6 +61,8 @@ pub enum Victim {
 pub enum Harm {
     /// They lose all that they hold.
     Crash,
+    /// They say that they are leaving, and are gone a few seconds later.
+    Drain,
     /// They stop, and later go on as if nothing had happened.
     Freeze,
     /// All their work takes a hundred times as long.
@@ -115,6 +120,7 @@ impl World {
             self.afflict(seat, &seats, fault.harm, until);
             match fault.harm {
                 Harm::Crash => self.after(fault.lasts, move |world| world.restart(seat)),
+                Harm::Drain => self.after(NOTICE + fault.lasts, move |world| world.restart(seat)),
                 Harm::Freeze => self.after(fault.lasts, move |world| world.wake(seat)),
                 _ => {}
             }
@@ -146,6 +152,10 @@ impl World {
         let (id, ailments) = (node.id, &mut node.ailments);
         match harm {
             Harm::Crash => self.crash(id),
+            Harm::Drain => {
+                self.leaving.push(id);
+                self.on(id, NOTICE, move |world| world.crash(id));
+            }
             Harm::Freeze => prolong(&mut ailments.frozen),
             Harm::Slow => [&mut ailments.slow_mapping, &mut ailments.slow_reducing].into_iter().for_each(prolong),
             Harm::SlowReducing => prolong(&mut ailments.slow_reducing),

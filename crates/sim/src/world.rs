@@ -47,6 +47,8 @@ pub(crate) struct World {
     pub(crate) clients: Vec<Client>,
     /// The faults that wait for the job to reach their moment.
     pub(crate) lurking: Vec<Fault>,
+    /// The nodes that have said that they are leaving.
+    pub(crate) leaving: Vec<NodeId>,
     /// The latest cut that any coordinator has shown an estimate for.
     pub(crate) last_shown: u64,
     pub(crate) judge: Judge,
@@ -91,6 +93,7 @@ impl World {
             log,
             clients: Vec::new(),
             lurking: Vec::new(),
+            leaving: Vec::new(),
             last_shown: 0,
             judge: Judge::new(&scenario, &terms),
             outcome: Outcome::default(),

@@ -12,6 +12,7 @@ mod peers;
 mod refill;
 mod repair;
 mod stragglers;
+mod turnover;
 mod windows;
 
 use std::collections::BTreeMap;
@@ -178,7 +179,7 @@ impl Coordinator {
             last_setback: None,
             last_rebuilding: now,
             dawdlers: Dawdlers::default(),
-            recovering: ledger.epoch > 1,
+            recovering: !predecessors.is_empty(),
             told_recovering: false,
             terms,
             ledger,
@@ -232,6 +233,11 @@ impl Coordinator {
         self.stop_wanted = true;
     }
 
+    /// Ends the job with an error.
+    pub fn fail(&mut self, why: String) {
+        self.end_with(Ending::Failed(why));
+    }
+
     /// When [`Coordinator::poll`] should next be called, if no event comes first.
     pub fn next_wake(&self, now: Time) -> Time {
         self.refresh.deadlines().filter(|&at| at > now).fold(now + TICK, Time::min)
@@ -257,9 +263,11 @@ impl Coordinator {
         }
         self.decide(now, &mut actions);
 
-        if self.recovering != self.told_recovering {
-            self.told_recovering = self.recovering;
-            actions.push(CoordinatorAction::Recovering(self.recovering));
+        // Taking over from a node that is leaving is no news to clients.
+        let recovering = self.recovering && (self.told_recovering || !self.peers.hears_one_leaving(now));
+        if recovering != self.told_recovering {
+            self.told_recovering = recovering;
+            actions.push(CoordinatorAction::Recovering(recovering));
         }
         if std::mem::take(&mut self.changed) || now >= self.store_due {
             (self.storing, self.store_due) = (true, now + STORE_PERIOD);

@@ -24,6 +24,7 @@ const WITNESSED_SILENCE: Duration = Duration::from_secs(1);
 pub(super) struct Peers {
     me: NodeId,
     peers: BTreeMap<NodeId, Peer>,
+    leaving: BTreeSet<NodeId>,
     last_tick: Time,
 }
 
@@ -54,7 +55,8 @@ impl Peers {
         predecessors: &[NodeId],
     ) -> Peers {
         let expected = |node| (node, Peer { heard: Some(now), ..Peer::default() });
-        let mut peers = Peers { me, peers: holders.chain([me]).map(expected).collect(), last_tick: now };
+        let peers = holders.chain([me]).map(expected).collect();
+        let mut peers = Peers { me, peers, leaving: BTreeSet::new(), last_tick: now };
         peers.on_members(now, members);
         for &node in predecessors {
             peers.peers.entry(node).or_default().heard = None;
@@ -68,6 +70,18 @@ impl Peers {
             let newcomer = || Peer { heard: Some(now), ..Peer::default() };
             self.peers.entry(node).or_insert_with(newcomer).is_member = true;
         }
+    }
+
+    pub(super) fn on_leaving(&mut self, leaving: &[NodeId]) {
+        self.leaving = leaving.iter().copied().collect();
+    }
+
+    pub(super) fn is_leaving(&self, node: NodeId) -> bool {
+        self.leaving.contains(&node)
+    }
+
+    pub(super) fn hears_one_leaving(&self, now: Time) -> bool {
+        self.leaving.iter().any(|&node| !self.is_overdue(now, node))
     }
 
     /// A node that speaks but does not hear is as useless as a silent one, so it is heard only as far as it obeys.
@@ -181,9 +195,9 @@ impl Peers {
 
     /// The nodes to give work to, in order. There is always at least one.
     pub(super) fn trusted(&self, now: Time) -> Vec<NodeId> {
-        let blameless: Vec<NodeId> =
-            self.heard(now).filter(|(_, peer)| peer.shunned_until <= now).map(|(&node, _)| node).collect();
-        if blameless.is_empty() { self.reachable(now) } else { blameless }
+        let flaws = |node: NodeId, peer: &Peer| (self.is_leaving(node), peer.shunned_until > now);
+        let least = self.heard(now).map(|(&node, peer)| flaws(node, peer)).min();
+        self.heard(now).filter(|&(&node, peer)| Some(flaws(node, peer)) == least).map(|(&node, _)| node).collect()
     }
 
     /// If that would leave nobody, the others are pardoned. Blame that falls on everyone could steer no work away.

@@ -60,6 +60,9 @@ impl Coordinator {
         {
             return self.hand_over_if_isolated(now);
         }
+        if self.hand_over_if_leaving(now) {
+            return;
+        }
         self.peers.give_up_on_the_unreached(now);
         let obstacles = self.obstacles(now);
         for &node in &obstacles {
@@ -72,6 +75,7 @@ impl Coordinator {
         }
         self.rehome(now, &trusted, &obstacles, |home| distrusted(home.node));
         self.withdraw(|shift| distrusted(shift.node));
+        self.make_room_for_newcomers(now, &trusted);
         self.deal_orphans(&trusted);
         self.refill(now, &trusted);
         self.race_stragglers(now, &trusted);
@@ -165,7 +169,7 @@ impl Coordinator {
         (self.recovering, self.last_rebuilding, self.changed) = (true, now, true);
     }
 
-    fn withdraw(&mut self, must_go: impl Fn(&Shift) -> bool) {
+    pub(super) fn withdraw(&mut self, must_go: impl Fn(&Shift) -> bool) {
         for shift in self.ledger.shifts.extract_if(.., |shift| must_go(shift)) {
             let unmapped = self.peers.shift_report(&shift).map_or(u64::MAX, |report| u64::from(report.unmapped));
             self.ledger.chunks_rerun += shift.todo.len().saturating_sub(unmapped);

@@ -341,6 +341,11 @@ impl<D: Clone> Worker<D> {
         self.mapper.kept(wanted)
     }
 
+    /// The state of one of its reducers, and the cut that it is at, unless it is between two.
+    pub fn state_of(&self, home: Home) -> Option<(u64, Piece<D>)> {
+        self.reducers.get(&home)?.state()
+    }
+
     /// The data of its parcels that are not yet committed.
     pub fn uncommitted(&self) -> impl Iterator<Item = &D> {
         self.mapper.uncommitted()

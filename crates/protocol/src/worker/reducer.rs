@@ -129,6 +129,12 @@ impl<D: Clone> Reducer<D> {
         (self.seq == seq && matches!(self.phase, Phase::Merged | Phase::Evaluated { .. })).then_some(&self.folded)
     }
 
+    /// The state, and the cut that it is at, unless it is between two.
+    pub(super) fn state(&self) -> Option<(u64, Piece<D>)> {
+        let [data] = self.merged_at(self.seq)? else { return None };
+        Some((self.seq, Piece { label: self.label.clone(), digest: self.digest, data: data.clone() }))
+    }
+
     pub(super) fn on_last_stage(&mut self, seq: Option<u64>, bytes: Bytes) {
         if seq == Some(self.seq) {
             self.phase = Phase::Evaluated { bytes, send_at: Some(Time::ZERO) };

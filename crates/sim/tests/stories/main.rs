@@ -4,6 +4,7 @@
 
 mod digests;
 mod stages;
+mod turnover;
 mod windows;
 
 use std::time::Duration;

@@ -1,0 +1,60 @@
+//! Making use of nodes that join, and letting go of those that leave.
+//!
+//! Neither needs a rule of its own. A leaving node is not trusted, so its roles move as a dead node's do, while it still
+//! serves what it kept. A newcomer gets its share when the shifts are withdrawn and dealt again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use firstlight_model::NodeId;
+
+use super::Coordinator;
+use super::dealing::affinity;
+use crate::{Shift, Time};
+
+/// Dealing again is not worth it for less.
+const GAIN_MIN: Duration = Duration::from_secs(2);
+
+impl Coordinator {
+    /// These members are about to leave, and should be relieved of all their roles.
+    pub fn on_leaving(&mut self, leaving: &[NodeId]) {
+        self.peers.on_leaving(leaving);
+    }
+
+    /// A leaving coordinator names its successor, and leaves the rest to it. Says whether it did.
+    pub(super) fn hand_over_if_leaving(&mut self, now: Time) -> bool {
+        if !self.peers.is_leaving(self.me) {
+            return false;
+        }
+        let staying = self.peers.trusted(now).into_iter().filter(|&node| !self.peers.is_leaving(node));
+        let awake = staying.filter(|&node| !self.peers.is_overdue(now, node));
+        let Some(successor) = awake.max_by_key(|&node| affinity(self.ledger.revision, node)) else { return false };
+        (self.ledger.coordinator, self.changed) = (successor, true);
+        true
+    }
+
+    /// Withdraws the shifts, if sharing them with nodes that have yet to map anything would save more than it wastes.
+    pub(super) fn make_room_for_newcomers(&mut self, now: Time, trusted: &[NodeId]) {
+        let busy: BTreeSet<NodeId> = self.ledger.shifts.iter().map(|shift| shift.node).collect();
+        let is_new = |node: NodeId| self.peers.report(node).is_some_and(|report| report.chunks_mapped == 0);
+        if self.recovering || !trusted.iter().any(|&node| !busy.contains(&node) && is_new(node)) {
+            return;
+        }
+        let Some(usual) = self.usual_pace(now) else { return };
+        let unmapped = |shift: &Shift| self.peers.shift_report(shift).map_or(0, |report| u64::from(report.unmapped));
+        // A blocking job commits only whole maps, so those that are begun stay where they are.
+        let movable: Vec<&Shift> =
+            self.unraced().filter(|shift| !self.terms.blocking || unmapped(shift) == shift.todo.len()).collect();
+        // With a map for every node, no newcomer is left after the deal.
+        if movable.iter().map(|shift| shift.todo.spans().len()).sum::<usize>() < trusted.len() {
+            return;
+        }
+        let time = |chunks: u64, nodes: usize| usual.mul_f64(chunks as f64 / nodes as f64);
+        let as_it_is = time(movable.iter().map(|shift| unmapped(shift)).sum(), busy.len());
+        let afresh = time(movable.iter().map(|shift| shift.todo.len()).sum(), trusted.len());
+        if as_it_is > afresh + GAIN_MIN {
+            let ids: BTreeSet<_> = movable.iter().map(|shift| shift.id).collect();
+            self.withdraw(|shift| ids.contains(&shift.id));
+        }
+    }
+}
