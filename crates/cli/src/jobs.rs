@@ -1,11 +1,13 @@
-//! `firstlight jobs`, `log` and `cancel`.
+//! `firstlight jobs`, `progress`, `log` and `cancel`.
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use chrono::Local;
 use firstlight_model::api::JobSummary;
+use firstlight_model::progress::{NodeProgress, Progress};
 
 use crate::connect::Remote;
-use crate::output::{self, Cell, Screen, Table, percent};
+use crate::output::{self, Cell, Screen, Table, counted, percent};
 
 /// Lists the jobs, with the newest last, where the eye is.
 pub async fn list(remote: &Remote) -> Result<()> {
@@ -30,6 +32,42 @@ fn row(job: &JobSummary) -> Vec<Cell> {
         Cell::text(job.coordinator.as_deref().unwrap_or("-")),
         Cell::text(code.collect::<Vec<_>>().join(" ")).clipped(200),
     ]
+}
+
+/// Prints how far a job has got, and each node's part in it.
+pub async fn progress(job: &str, remote: &Remote) -> Result<()> {
+    let Progress { summary, error, takeovers, stats, maps, reducers, nodes, .. } =
+        remote.client()?.progress(job).await?;
+    let maps_done = maps.iter().filter(|map| map.committed == map.chunks).count();
+    output::print([
+        format!("Job {job} of {}: {}, {} read.", summary.user, summary.state, percent(summary.coverage)),
+        format!(
+            "{maps_done} of {} done; {}.",
+            counted(maps.len() as u64, "map"),
+            counted(reducers.len() as u64, "reducer")
+        ),
+        format!(
+            "Recoveries: {}, {} moved, {} mapped again.",
+            counted(takeovers.into(), "takeover"),
+            counted(stats.partitions_rebuilt, "partition"),
+            counted(stats.chunks_rerun, "chunk")
+        ),
+    ])?;
+    output::print(error.into_iter().chain([String::new()]))?;
+    let size = |bytes: Option<u64>| bytes.map_or("-".into(), |bytes| ByteSize(bytes).to_string());
+    let row = |NodeProgress { node, chunks_left, shuffle_bytes, held }: &NodeProgress| {
+        let figures = [
+            maps.iter().filter(|map| map.node.as_ref() == Some(node)).count().to_string(),
+            chunks_left.to_string(),
+            reducers.iter().filter(|reducer| reducer.node == *node).count().to_string(),
+            size(Some(*shuffle_bytes)),
+            size(held.map(|held| held.memory_bytes)),
+            size(held.map(|held| held.spilled_bytes)),
+        ];
+        [Cell::text(node)].into_iter().chain(figures.map(Cell::Number)).collect()
+    };
+    let names = ["node", "maps", "chunks left", "reducers", "sent", "held", "spilled"];
+    output::print(Table::new(names, nodes.iter().map(row).collect()).lines())
 }
 
 /// Prints a job's log.

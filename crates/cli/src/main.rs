@@ -13,6 +13,7 @@ mod jobs;
 mod machine;
 mod mapreduce;
 mod node;
+mod nodes;
 mod output;
 mod query;
 mod signals;
@@ -74,6 +75,22 @@ enum Command {
     },
     /// List a cluster's jobs
     Jobs(Remote),
+    /// Show how far a job has got: its maps, its reducers' homes, its spills and its recoveries
+    Progress {
+        /// Its id, from `firstlight jobs`
+        job: String,
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// List a cluster's nodes, with their load
+    Nodes(Remote),
+    /// Have a node hand its work to the others, and exit
+    Drain {
+        /// Its name, from `firstlight nodes`
+        node: String,
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// Print what a job's commands have written to standard error
     #[command(alias = "logs")]
     Log {
@@ -98,7 +115,7 @@ enum Command {
     /// Start, end and look at a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
-    /// Run one node until SIGTERM. It logs to standard error, at the level in FIRSTLIGHT_LOG
+    /// Run one node. SIGTERM drains it, and Ctrl-C stops it at once. It logs to standard error, at the level in FIRSTLIGHT_LOG
     #[command(args_override_self = true)]
     Node(firstlight_node::Settings),
     /// Write a month of made-up shipment scans, and their depots, as Parquet
@@ -122,6 +139,9 @@ impl Command {
             Command::Generate(dataset) => return dataset.run(),
             Command::Demo { rows } => return demo::run(rows).await,
             Command::Jobs(remote) => jobs::list(&remote).await?,
+            Command::Progress { job, remote } => jobs::progress(&job, &remote).await?,
+            Command::Nodes(remote) => nodes::list(&remote).await?,
+            Command::Drain { node, remote } => nodes::drain(&node, &remote).await?,
             Command::Log { job, remote } => jobs::log(&job, &remote).await?,
             Command::Cancel { job, remote } => jobs::cancel(&job, &remote).await?,
             Command::Table(command) => command.run().await?,

@@ -11,15 +11,22 @@ use tracing_subscriber::EnvFilter;
 use crate::signals::Signals;
 use crate::{allocator, cluster, machine};
 
-/// Serves until SIGTERM or Ctrl-C.
+/// Serves until it has drained, at SIGTERM or an operator's request; or until Ctrl-C.
 pub async fn serve(settings: Settings) -> Result<()> {
     allocator::shed_huge_pages(settings.memory)?;
     allocator::keep_within(settings.memory)?;
     prepare_process("info")?;
-    let node = Node::start(settings).await?;
+    let mut node = Node::start(settings).await?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let serve_and_drain = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            () = node.asked_to_drain() => {}
+        }
+        node.drain().await;
+    };
     tokio::select! {
-        _ = terminate.recv() => {}
+        () = serve_and_drain => {}
         _ = interrupt.recv() => {}
     }
     node.shutdown().await;
@@ -41,7 +48,12 @@ pub async fn start_private(signals: &Signals) -> Result<(Node, Client)> {
 
 fn prepare_process(default_log_level: &str) -> Result<()> {
     let filter = EnvFilter::try_from_env("FIRSTLIGHT_LOG").unwrap_or_else(|_| EnvFilter::new(default_log_level));
-    let coloured = io::stderr().is_terminal() && console::colors_enabled_stderr();
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_ansi(coloured).init();
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // People read terminals, and programs read the rest.
+    if io::stderr().is_terminal() {
+        logger.with_ansi(console::colors_enabled_stderr()).init();
+    } else {
+        logger.json().flatten_event(true).init();
+    }
     machine::raise_open_file_limit()
 }

@@ -28,6 +28,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use firstlight_model::access::{Grant, NewToken, TokenSummary};
 use firstlight_model::api::{Explanation, JobSummary, NodeSummary, Submission, TableDefinition, TableSummary};
+use firstlight_model::progress::Progress;
 use firstlight_model::{Options, UserProgram};
 use futures::future::ready;
 use reqwest::{Method, Response};
@@ -108,6 +109,11 @@ impl Client {
         self.fetch(Request::new(Method::GET, &["jobs"]), Patience::BRIEF).await
     }
 
+    /// How far a job has got, and where its parts are.
+    pub async fn progress(&self, job: &str) -> Result<Progress, Error> {
+        self.fetch(Request::new(Method::GET, &["jobs", job]), Patience::PLANNING).await
+    }
+
     /// How a query would run.
     pub async fn explain(&self, sql: impl Into<String>, options: Options) -> Result<Explanation, Error> {
         let submission = Submission { sql: Some(sql.into()), options, ..Submission::default() };
@@ -147,6 +153,16 @@ impl Client {
         let members: Vec<NodeSummary> = self.fetch(Request::new(Method::GET, &["nodes"]), Patience::BRIEF).await?;
         self.nodes.learn(&members);
         Ok(members)
+    }
+
+    /// The nodes, each with its load if it answers.
+    pub async fn loads(&self) -> Result<Vec<NodeSummary>, Error> {
+        self.fetch(Request::new(Method::GET, &["nodes"]).query("load=true"), Patience::PLANNING).await
+    }
+
+    /// Asks a node to hand its work over and exit. It returns as soon as the node has heard.
+    pub async fn drain(&self, node: &str) -> Result<NodeSummary, Error> {
+        self.fetch(Request::new(Method::POST, &["nodes", node, "drain"]), Patience::BRIEF).await
     }
 
     /// The members as the node at `url` sees them. It asks once, asks no other node, and waits for as long as it takes.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
+use crate::progress::Load;
 use crate::{Options, UserProgram};
 
 /// The body of `POST /v1/jobs` and `POST /v1/explain`.
@@ -248,4 +249,10 @@ pub struct NodeSummary {
     pub threads: u32,
     /// Its memory budget.
     pub memory_bytes: u64,
+    /// Whether it is handing its work over, to leave.
+    #[serde(default)]
+    pub draining: bool,
+    /// How busy it is, if that was asked for and it answered in time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load: Option<Load>,
 }

@@ -13,6 +13,7 @@ mod label;
 mod mix;
 mod plan;
 mod programs;
+pub mod progress;
 mod scan;
 mod spread;
 pub mod stream;

@@ -114,7 +114,7 @@ impl Follower {
                 if let Some(last_line) = self.relay(Feed::Here(news), 1).await? {
                     return Ok(last_line);
                 }
-                self.on_feed_lost(1).await?
+                self.on_feed_lost(1, self.context.id).await?
             }
             Start::After(after, ledger) => {
                 self.floor = Floor::new(after, ledger.commit.seq);
@@ -135,12 +135,12 @@ impl Follower {
             if let Some(last_line) = self.relay(Feed::From(call), ledger.epoch).await? {
                 return Ok(last_line);
             }
-            ledger = self.on_feed_lost(ledger.epoch).await?;
+            ledger = self.on_feed_lost(ledger.epoch, ledger.coordinator).await?;
         }
     }
 
     /// Reads the ledger, to see whom to ask next. It fails if asking from this node is no use.
-    async fn on_feed_lost(&mut self, epoch: u32) -> Result<Ledger, Failure> {
+    async fn on_feed_lost(&mut self, epoch: u32, coordinator: NodeId) -> Result<Ledger, Failure> {
         let before = self.lost;
         let since = before.map_or_else(Instant::now, |lost| lost.since);
         self.lost = Some(Lost { since, epoch });
@@ -151,7 +151,8 @@ impl Follower {
         if since.elapsed() > UNREACHED_MAX && self.context.membership.is_alive(ledger.coordinator).await? {
             return Err(Failure::Transient(format!("cannot reach node {}", ledger.coordinator)));
         }
-        if before.is_some_and(|lost| lost.epoch == epoch) {
+        // A coordinator that named its successor did not fail, and the job needs no recovery.
+        if before.is_some_and(|lost| lost.epoch == epoch) || ledger.coordinator != coordinator {
             sleep(RECONNECT_PAUSE).await;
         } else {
             self.send(recovery_line(true)).await;

@@ -4,13 +4,15 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use firstlight_compute::{Program, Reach, sql};
+use firstlight_model::api::JobSummary;
 use firstlight_model::{Failure, JobId, Plan, Work};
-use firstlight_protocol::{Commit, Terms};
+use firstlight_protocol::{Commit, Ending, Ledger, Terms};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 
 use crate::hosting;
+use crate::membership::Members;
 use crate::node::Context;
 use crate::pool::{Lane, Pool};
 
@@ -65,6 +67,28 @@ pub(crate) fn reach_of(commit: &Commit) -> Reach {
 /// The share of the planned input that a cut holds.
 pub(crate) fn coverage(plan: &Plan, commit: &Commit) -> f64 {
     if commit.complete { 1.0 } else { commit.tally.weight as f64 / plan.weight as f64 }
+}
+
+pub(crate) fn summary(job: JobId, plan: &Plan, ledger: &Ledger, members: &Members) -> JobSummary {
+    JobSummary {
+        job: job.to_string(),
+        user: plan.user.clone(),
+        submitted: plan.submitted,
+        state: state_of(ledger).to_owned(),
+        coverage: coverage(plan, &ledger.commit),
+        coordinator: ledger.ending.is_none().then(|| members.name_of(ledger.coordinator)),
+        sql: plan.work.to_string(),
+    }
+}
+
+/// What listings say of a job.
+pub(crate) fn state_of(ledger: &Ledger) -> &'static str {
+    match ledger.ending {
+        None => "running",
+        Some(Ending::Finished) => "finished",
+        Some(Ending::Stopped) => "stopped",
+        Some(Ending::Failed(_)) => "failed",
+    }
 }
 
 /// The jobs that some part of this node holds.

@@ -14,6 +14,8 @@
 //! | `pool` | the compute threads, and whose turn it is |
 //! | `exchange`, `wire`, `router` | the connections between nodes, what they carry, and who gets it |
 //! | `membership`, `catalog`, `records` | nodes, tables and jobs in the metadata and shared stores |
+//! | `draining`, `versions` | leave without holding jobs up; keep different builds apart |
+//! | `metrics`, `load` | tell operators how it is going |
 //!
 //! Network I/O runs on the caller's tokio runtime. Whatever computes, or waits for a local disk, runs on the pool.
 
@@ -21,10 +23,12 @@ mod access;
 mod api;
 mod catalog;
 mod coordinating;
+mod draining;
 pub mod exchange;
 mod follow;
 mod hosting;
 mod job;
+mod load;
 mod membership;
 mod metrics;
 mod node;
@@ -34,6 +38,7 @@ mod records;
 mod router;
 mod settings;
 mod submit;
+mod versions;
 mod wire;
 mod working;
 

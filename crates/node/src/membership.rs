@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use crate::exchange::Exchange;
 use crate::records::persistently;
+use crate::versions::BUILD;
 use crate::wire::{decode, encode};
 
 const PREFIX: &str = "nodes/";
@@ -22,8 +23,11 @@ const PREFIX: &str = "nodes/";
 /// What a node says of itself.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Member {
-    pub(crate) id: NodeId,
+    /// This and the name come first, so that any build can read them.
+    pub(crate) build: String,
     pub(crate) name: String,
+    pub(crate) id: NodeId,
+    pub(crate) is_leaving: bool,
     pub(crate) url: String,
     pub(crate) exchange_address: SocketAddr,
     pub(crate) threads: u32,
@@ -32,8 +36,8 @@ pub(crate) struct Member {
 
 impl Member {
     pub(crate) fn summary(&self) -> NodeSummary {
-        let Member { id, name, url, threads, memory_bytes, .. } = self.clone();
-        NodeSummary { id: name, incarnation: id.incarnation, url, threads, memory_bytes }
+        let Member { id, name, url, threads, memory_bytes, is_leaving: draining, .. } = self.clone();
+        NodeSummary { id: name, incarnation: id.incarnation, url, threads, memory_bytes, draining, load: None }
     }
 }
 
@@ -43,9 +47,10 @@ pub(crate) struct Members(BTreeMap<String, Member>);
 impl Members {
     /// A restarted node's former life may still hold its lease, but is known to be over.
     fn of(listing: &Listing, me: &Member) -> Members {
-        let mut members: Vec<Member> = listing.values().filter_map(|entry| decode(&entry.value).ok()).collect();
-        members.sort_by_key(|member| member.id.incarnation);
-        Members(members.into_iter().chain([me.clone()]).map(|member| (member.name.clone(), member)).collect())
+        let listed = listing.values().filter_map(|entry| decode::<Member>(&entry.value).ok());
+        let mut members: Vec<Member> = listed.filter(|member| member.build == BUILD).chain([me.clone()]).collect();
+        members.sort_by_key(|member| (member.id == me.id, member.id.incarnation, member.is_leaving));
+        Members(members.into_iter().map(|member| (member.name.clone(), member)).collect())
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Member> {
@@ -54,6 +59,10 @@ impl Members {
 
     pub(crate) fn ids(&self) -> Vec<NodeId> {
         self.iter().map(|member| member.id).collect()
+    }
+
+    pub(crate) fn leaving(&self) -> Vec<NodeId> {
+        self.iter().filter(|member| member.is_leaving).map(|member| member.id).collect()
     }
 
     /// A node's name, or its id if it is no longer a member.
@@ -66,6 +75,7 @@ impl Members {
 
 pub(crate) struct Membership {
     meta: MetaStore,
+    me: Member,
     members: watch::Receiver<Arc<Members>>,
 }
 
@@ -80,9 +90,9 @@ impl Membership {
         let lease = persistently(|| meta.announce(&key, encode(me), DEFAULT_TTL)).await?;
         let mut listings = persistently(|| meta.watch(PREFIX)).await?;
 
-        let me = me.clone();
+        let myself = me.clone();
         let digest = move |listing: &Listing| {
-            let members = Members::of(listing, &me);
+            let members = Members::of(listing, &myself);
             exchange.set_peers(members.iter().map(|member| (member.id, member.exchange_address)));
             Arc::new(members)
         };
@@ -90,7 +100,13 @@ impl Membership {
         tokio::spawn(async move {
             while listings.changed().await.is_ok() && sender.send(digest(&listings.borrow_and_update())).is_ok() {}
         });
-        Ok((Membership { meta: meta.clone(), members }, lease))
+        Ok((Membership { meta: meta.clone(), me: me.clone(), members }, lease))
+    }
+
+    /// Tells every node that this one is leaving. It has a key of its own, so that the lease is never let go of.
+    pub(crate) async fn give_notice(&self) -> Result<Announcement, Failure> {
+        let (key, me) = (format!("{}-leaving", key_of(self.me.id)), Member { is_leaving: true, ..self.me.clone() });
+        self.meta.announce(&key, encode(&me), DEFAULT_TTL).await
     }
 
     /// The members, as of a moment ago.
@@ -121,6 +137,13 @@ pub(crate) async fn claim_id(meta: &MetaStore, name: &str) -> Result<NodeId, Fai
             return Ok(NodeId { seat, incarnation });
         }
     }
+}
+
+/// The build and the name of a node that holds a lease, and runs another build.
+pub(crate) async fn stranger(meta: &MetaStore) -> Result<Option<(String, String)>, Failure> {
+    let listing = meta.list(PREFIX).await?;
+    let mut listed = listing.values().filter_map(|entry| decode::<(String, String)>(&entry.value).ok());
+    Ok(listed.find(|(build, _)| build != BUILD))
 }
 
 fn key_of(node: NodeId) -> String {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail, ensure};
 use firstlight_compute::programs::Registry;
@@ -27,14 +27,16 @@ use crate::membership::{self, Member, Membership};
 use crate::metrics::Metrics;
 use crate::pool::Pool;
 use crate::records::Records;
+use crate::versions::{self, BUILD};
 use crate::working::Workers;
-use crate::{Settings, api, router};
+use crate::{Settings, api, draining, router};
 
 /// A running node.
 pub struct Node {
     pub(crate) context: Arc<Context>,
     url: String,
     lease: Announcement,
+    notice: Option<Announcement>,
 }
 
 /// What every part of a node can reach.
@@ -58,6 +60,8 @@ pub(crate) struct Context {
     pub(crate) submitting: Arc<()>,
     started: Instant,
     runtime: Handle,
+    /// Cancelled once the node has been asked to leave.
+    pub(crate) draining: CancellationToken,
     pub(crate) stopping: CancellationToken,
 }
 
@@ -71,6 +75,7 @@ impl Node {
     pub async fn start_with(settings: Settings, programs: Registry) -> anyhow::Result<Node> {
         let (meta, store) = open_stores(&settings)?;
         store.check_access().await?;
+        versions::check(&meta).await?;
         let (clients, client_address) = listen(&settings, settings.listen, "--listen").await?;
         let (peers, exchange_address) = listen(&settings, settings.exchange_listen, "--exchange-listen").await?;
         let exchange_address = resolve(&exchange_address, settings.exchange_listen).await?;
@@ -85,7 +90,9 @@ impl Node {
         let (exchange, incoming) = Exchange::start(peers, id, &access::nodes_secret(&meta).await?);
         let url = format!("http://{client_address}");
         let me = Member {
+            build: BUILD.to_owned(),
             id,
+            is_leaving: false,
             name: settings.name.clone(),
             url: url.clone(),
             exchange_address,
@@ -109,23 +116,36 @@ impl Node {
             jobs: Jobs::default(),
             workers: Workers::default(),
             coordinations: Coordinations::default(),
-            metrics: Metrics::default(),
+            metrics: Metrics::new(&settings),
             submitting: Arc::default(),
             started: Instant::now(),
             runtime: Handle::current(),
+            draining: CancellationToken::new(),
             stopping: CancellationToken::new(),
         });
         context.spawn(router::route(context.clone(), incoming));
         context.spawn(coordinating::adopt_orphans(context.clone()));
         context.spawn(coordinating::sweep_leftovers(context.clone()));
         context.spawn(api::serve(context.clone(), clients));
-        tracing::info!(name = context.name, %id, url, threads = limits.threads, "the node is up");
-        Ok(Node { context, url, lease })
+        tracing::info!(name = context.name, %id, url, build = BUILD, threads = limits.threads, "the node is up");
+        Ok(Node { context, url, lease, notice: None })
     }
 
     /// Where it serves clients.
     pub fn url(&self) -> &str {
         &self.url
+    }
+
+    /// Completes once an operator has asked for this node to be drained.
+    pub async fn asked_to_drain(&self) {
+        self.context.draining.cancelled().await;
+        // An idle node could otherwise be gone before its reply to the operator is.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+
+    /// Hands its part in every job to other nodes. Shut it down afterwards.
+    pub async fn drain(&mut self) {
+        self.notice = draining::drain(&self.context).await;
     }
 
     /// Stops at once, as a crash would, except that the others need not wait for its lease to run out.
@@ -134,6 +154,9 @@ impl Node {
         self.context.pool.stop();
         self.context.hosting.pool.stop();
         self.lease.withdraw().await;
+        if let Some(notice) = self.notice {
+            notice.withdraw().await;
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! | Where | Key | Holds | Written |
 //! | --- | --- | --- | --- |
-//! | metadata | `plans/JOB` | the plan | once |
+//! | metadata | `plans/JOB` | the plan, and the build that made it | once |
 //! | metadata | `ledgers/JOB` | the ledger | by the coordinator, each time in place of the version that it knows |
 //! | metadata | `running/JOB` | who coordinates it | as a hint, so that orphans are found without reading ledgers |
 //! | shared | `results/JOB/EPOCH` | the last event | before the ledger that ends the job, which makes it the result |
@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::versions::BUILD;
 use crate::wire::{decode, encode};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -59,10 +60,14 @@ impl Records {
 
     /// Says whether this call was the one that created the job.
     pub(crate) async fn create_plan(&self, job: JobId, plan: &Plan) -> Result<bool, Failure> {
-        Ok(self.meta.put_if(&format!("plans/{job}"), None, encode(plan)).await? != Put::Conflict)
+        Ok(self.meta.put_if(&format!("plans/{job}"), None, encode(&(BUILD, plan))).await? != Put::Conflict)
     }
 
     pub(crate) async fn plan(&self, job: JobId) -> Result<Option<Plan>, Failure> {
+        Ok(self.plan_and_build(job).await?.map(|(_, plan)| plan))
+    }
+
+    pub(crate) async fn plan_and_build(&self, job: JobId) -> Result<Option<(String, Plan)>, Failure> {
         Ok(self.get(&format!("plans/{job}")).await?.map(|stored| stored.value))
     }
 
@@ -74,8 +79,9 @@ impl Records {
     pub(crate) async fn jobs(&self) -> Result<Vec<(JobId, Plan, Ledger)>, Failure> {
         let (plans, ledgers) = tokio::try_join!(self.meta.list("plans/"), self.meta.list("ledgers/"))?;
         let mut ledgers = by_job(&ledgers);
-        let joined =
-            by_job(&plans).into_iter().filter_map(|(job, plan)| Some((job, plan.value, ledgers.remove(&job)?.value)));
+        let joined = by_job::<(String, Plan)>(&plans)
+            .into_iter()
+            .filter_map(|(job, plan)| Some((job, plan.value.1, ledgers.remove(&job)?.value)));
         Ok(joined.collect())
     }
 

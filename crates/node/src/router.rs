@@ -10,8 +10,8 @@ use tokio::sync::mpsc;
 use crate::coordinating::{self, Input};
 use crate::exchange::Incoming;
 use crate::node::Context;
-use crate::wire::{Message, Request, decode};
-use crate::{follow, working};
+use crate::wire::{ACKNOWLEDGEMENT, Message, Request, decode, encode};
+use crate::{follow, load, working};
 
 pub(crate) async fn route(context: Arc<Context>, mut incoming: mpsc::Receiver<Incoming>) {
     while let Some(arrival) = incoming.recv().await {
@@ -38,6 +38,11 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
             context.spawn(coordinating::receive_yield(context.clone(), job, home, seq, call))
         }
         Request::FollowFor(coordinator) => context.spawn(follow::pass_on(context.clone(), job, coordinator, call)),
+        Request::Load => context.spawn(call.reply(encode(&load::here(context, job)))),
+        Request::Drain => {
+            context.draining.cancel();
+            context.spawn(call.reply(ACKNOWLEDGEMENT));
+        }
         Request::Follow => context.spawn(coordinating::serve_follower(context.clone(), job, call)),
     }
     Ok(())
@@ -52,6 +57,7 @@ fn on_message(context: &Arc<Context>, from: NodeId, message: Message) {
             }
         }
         Message::Report(job, report) => drop(context.coordinations.tell(job, Input::Report(from, report))),
+        Message::HandOver(job) => context.spawn(coordinating::take_over(context.clone(), job)),
         Message::Cancel(job) => drop(context.coordinations.tell(job, Input::Cancel)),
     }
 }

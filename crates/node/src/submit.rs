@@ -41,6 +41,9 @@ pub(crate) async fn submit(
     key: Option<&[u8]>,
     mut submission: Submission,
 ) -> Result<Accepted, Failure> {
+    if context.draining.is_cancelled() {
+        return Err(Failure::Transient(format!("node {} is draining; submit to another", context.name)));
+    }
     let _submitting = context.submitting.clone();
     let id = JobId(key.map_or_else(rand::random, |key| xxh3_64(&[user.as_bytes(), b"\0", key].concat())));
     if let Some(target) = &mut submission.options.output {

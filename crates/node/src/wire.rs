@@ -16,6 +16,8 @@ pub(crate) enum Message {
     Collect(JobId, ShiftId),
     Report(JobId, Box<Report>),
     Cancel(JobId),
+    /// The stored ledger names the receiver as the coordinator.
+    HandOver(JobId),
 }
 
 /// What a call is for.
@@ -33,6 +35,10 @@ pub(crate) enum Request {
     Follow,
     /// The same, passed on from a coordinator that the caller cannot reach.
     FollowFor(NodeId),
+    /// The reply is the node's load, and the room that this job takes there.
+    Load,
+    /// The node is to leave. The reply is an [`ACKNOWLEDGEMENT`].
+    Drain,
 }
 
 pub(crate) const ACKNOWLEDGEMENT: Bytes = Bytes::from_static(b"held");

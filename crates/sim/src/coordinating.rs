@@ -118,7 +118,8 @@ impl World {
     fn coordinate(&mut self, id: NodeId, version: Version, stored: Option<Rc<Ledger>>) {
         trace!(self, "{id} takes the job on");
         let (now, terms) = (self.clock(id), self.terms.clone());
-        let mut coordinator = Coordinator::new(now, id, terms, stored.map(Rc::unwrap_or_clone), &self.process(id).members);
+        let mut coordinator =
+            Coordinator::new(now, id, terms, stored.map(Rc::unwrap_or_clone), &self.process(id).members);
         coordinator.on_leaving(&self.leaving);
         self.process(id).coordinating = Some(Coordinating {
             coordinator,
@@ -186,7 +187,13 @@ impl World {
                 self.mark(Mark::Recovering);
                 self.reach(|moment| moment == Moment::Recovery);
             }
-            CoordinatorAction::Retire => self.process(id).coordinating = None,
+            CoordinatorAction::Retire => {
+                let successor = self.coordinating(id).coordinator.ledger().coordinator;
+                self.process(id).coordinating = None;
+                if successor != id {
+                    self.send(id, successor, move |world| world.adopt_if_orphaned(successor, successor));
+                }
+            }
         }
     }
 

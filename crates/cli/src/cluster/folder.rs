@@ -109,8 +109,8 @@ impl Folder {
     pub fn end(&self, ids: &[String]) -> Result<usize> {
         let alive = || ids.iter().filter_map(|id| self.live_pid(id)).collect::<Vec<_>>();
         let count = alive().len();
-        // A frozen node acts on SIGTERM only once it is woken.
-        for signals in [&[Signal::Term, Signal::Continue][..], &[Signal::Kill]] {
+        // SIGTERM would drain them into each other. A frozen node acts on a signal only once it is woken.
+        for signals in [&[Signal::Interrupt, Signal::Continue][..], &[Signal::Kill]] {
             for pid in alive() {
                 signals.iter().try_for_each(|&signal| machine::signal(pid, signal))?;
             }

@@ -8,8 +8,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use bytesize::ByteSize;
-use firstlight_model::api::NodeSummary;
 use futures::future::join_all;
 
 pub use firstlight_node::new_token;
@@ -19,6 +17,7 @@ pub use self::manifest::{Manifest, Shared};
 pub use self::up::up;
 use crate::connect::Remote;
 use crate::machine;
+use crate::nodes::{self, resources};
 use crate::output::{self, Cell, Table, counted};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -70,7 +69,7 @@ impl Command {
             }
             Command::Status { dir, remote } => match dir.as_deref().or(remote.folder().as_deref()) {
                 Some(dir) => status_of_processes(dir).await,
-                None => status_of_members(&remote).await,
+                None => nodes::list(&remote).await,
             },
         }
     }
@@ -86,15 +85,6 @@ fn report(report: &up::Report, folder: &Folder) -> Result<()> {
         format!("{ready} ready, {} of them started just now. To use the cluster:", report.started),
         format!("  export FIRSTLIGHT_CLUSTER={}", shlex::try_quote(&dir)?),
     ])
-}
-
-async fn status_of_members(remote: &Remote) -> Result<()> {
-    let mut members = remote.client()?.nodes().await?;
-    members.sort_by_key(|member| (member.id.len(), member.id.clone()));
-    let row =
-        |member: &NodeSummary| [[&member.id, &member.url].map(Cell::text).into(), resources(Some(member))].concat();
-    let names = ["node", "url", "starts", "threads", "memory"];
-    output::print(Table::new(names, members.iter().map(row).collect()).lines())
 }
 
 async fn status_of_processes(dir: &Path) -> Result<()> {
@@ -118,11 +108,4 @@ async fn status_of_processes(dir: &Path) -> Result<()> {
     });
     let names = ["node", "state", "pid", "url", "starts", "threads", "memory"];
     output::print(Table::new(names, join_all(rows).await).lines())
-}
-
-fn resources(node: Option<&NodeSummary>) -> Vec<Cell> {
-    let Some(node) = node else { return vec![Cell::text("-"); 3] };
-    [node.incarnation.to_string(), node.threads.to_string(), ByteSize(node.memory_bytes).to_string()]
-        .map(Cell::Number)
-        .into()
 }

@@ -95,6 +95,10 @@ impl Residence {
         Standing { purpose: state.purpose(), spillable_bytes: state.spillable_bytes, last_used: state.last_used }
     }
 
+    pub fn usage(&self) -> Usage {
+        self.state.lock().usage
+    }
+
     pub fn is_evicted(&self) -> bool {
         self.state.lock().evicted
     }

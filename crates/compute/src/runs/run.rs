@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use firstlight_model::Failure;
 
-use super::ledger::Purpose;
+use super::ledger::{Purpose, Usage};
 use super::residence::{Outline, Residence};
 use super::sizing::{hashes_of, owned, split};
 use super::space::Space;
@@ -97,6 +97,10 @@ impl Run {
     /// Whether both came from one call of [`Run::held_for`] or [`RunWriter::finish`].
     pub(super) fn is(&self, other: &Run) -> bool {
         Arc::ptr_eq(&self.hold, &other.hold)
+    }
+
+    pub(super) fn usage(&self) -> Usage {
+        self.hold.residence.usage()
     }
 
     pub(super) fn is_spilled(&self) -> bool {

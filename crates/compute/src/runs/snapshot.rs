@@ -3,7 +3,7 @@
 use firstlight_model::{Failure, Label};
 
 use super::compaction::total_bytes;
-use super::ledger::Purpose;
+use super::ledger::{Purpose, Usage};
 use super::merge::{Combine, merge};
 use super::run::Run;
 use crate::{HashRange, Pages, Result};
@@ -34,6 +34,11 @@ impl Snapshot {
     /// The size of those rows, if all were in memory.
     pub fn bytes(&self) -> u64 {
         total_bytes(&self.runs)
+    }
+
+    /// The room that each of its runs now takes.
+    pub fn usage(&self) -> Vec<Usage> {
+        self.runs.iter().map(Run::usage).collect()
     }
 
     /// Whether all of it is held as an open or in-flight parcel.

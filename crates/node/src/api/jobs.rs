@@ -13,7 +13,6 @@ use bytes::Bytes;
 use firstlight_model::JobId;
 use firstlight_model::access::Role;
 use firstlight_model::api::{Explanation, JobSummary, Submission, Submitted};
-use firstlight_protocol::Ending;
 use serde::Deserialize;
 use tokio::time::timeout;
 
@@ -22,7 +21,7 @@ use super::refusal::{Refused, parse};
 use crate::access::Caller;
 use crate::follow::{Start, current_ledger, follow};
 use crate::hosting;
-use crate::job::{Job, coverage};
+use crate::job::{Job, summary};
 use crate::node::Context;
 use crate::submit::{self, Accepted};
 
@@ -98,29 +97,10 @@ pub(super) async fn list(State(context): Node) -> Result<Json<Vec<JobSummary>>, 
     let members = context.membership.members();
     let mut jobs = context.records.jobs().await?;
     jobs.sort_by_key(|(_, plan, _)| plan.submitted);
-    let summaries = jobs.into_iter().map(|(job, plan, ledger)| {
-        let state = match ledger.ending {
-            None => "running",
-            Some(Ending::Finished) => "finished",
-            Some(Ending::Stopped) => "stopped",
-            Some(Ending::Failed(_)) => "failed",
-        };
-        let (coverage, sql) = (coverage(&plan, &ledger.commit), plan.work.to_string());
-        let coordinator = ledger.ending.is_none().then(|| members.name_of(ledger.coordinator));
-        JobSummary {
-            job: job.to_string(),
-            user: plan.user,
-            submitted: plan.submitted,
-            state: state.to_owned(),
-            coverage,
-            coordinator,
-            sql,
-        }
-    });
-    Ok(Json(summaries.collect()))
+    Ok(Json(jobs.iter().map(|(job, plan, ledger)| summary(*job, plan, ledger, &members)).collect()))
 }
 
-async fn find(context: &Context, id: &str) -> Result<Arc<Job>, Refused> {
+pub(super) async fn find(context: &Context, id: &str) -> Result<Arc<Job>, Refused> {
     let unknown = || Refused::new(StatusCode::NOT_FOUND, format!("there is no job {id}; `firstlight jobs` lists them"));
     let id: JobId = id.parse().map_err(|_| unknown())?;
     let plan = context.records.plan(id).await?.ok_or_else(unknown)?;

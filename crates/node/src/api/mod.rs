@@ -2,6 +2,7 @@
 
 mod guard;
 mod jobs;
+mod operations;
 mod refusal;
 mod tokens;
 
@@ -15,11 +16,10 @@ use axum::routing::{delete, get, post, put};
 use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use bytes::Bytes;
-use firstlight_model::api::{NodeSummary, TableSummary};
+use firstlight_model::api::TableSummary;
 use tokio::net::TcpListener;
 
 use self::refusal::{Refused, parse};
-use crate::membership::Member;
 use crate::metrics;
 use crate::node::Context;
 
@@ -31,18 +31,21 @@ type Node = State<Arc<Context>>;
 pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener) {
     let routes = Router::new()
         .route("/v1/jobs", post(jobs::submit).get(jobs::list).layer(DefaultBodyLimit::max(SUBMIT_BYTES_MAX)))
-        .route("/v1/jobs/{job}", delete(jobs::cancel))
+        .route("/v1/jobs/{job}", delete(jobs::cancel).get(operations::progress))
         .route("/v1/jobs/{job}/events", get(jobs::events))
         .route("/v1/jobs/{job}/log", get(jobs::log))
         .route("/v1/explain", post(jobs::explain))
         .route("/v1/tables", get(list_tables))
         .route("/v1/tables/{name}", put(add_table))
-        .route("/v1/nodes", get(list_nodes))
+        .route("/v1/nodes", get(operations::nodes))
+        .route("/v1/nodes/{name}/drain", post(operations::drain))
         .route("/v1/tokens", post(tokens::create).get(tokens::list))
         .route("/v1/tokens/{id}", delete(tokens::revoke))
         .route("/metrics", get(report_metrics))
         .fallback(async || Refused::new(StatusCode::NOT_FOUND, "there is no such path; docs/api.md lists them"))
         .layer(middleware::from_fn_with_state(context.clone(), guard::admit))
+        .route("/healthz", get(operations::health))
+        .route("/readyz", get(operations::readiness))
         .with_state(context);
     // An estimate is a small write, which must not wait for the acknowledgement of the last.
     let listener = listener.tap_io(|socket| drop(socket.set_nodelay(true)));
@@ -57,10 +60,6 @@ async fn add_table(State(context): Node, Path(name): Path<String>, body: Bytes) 
 
 async fn list_tables(State(context): Node) -> Result<Json<Vec<TableSummary>>, Refused> {
     Ok(Json(context.catalog.list().await?))
-}
-
-async fn list_nodes(State(context): Node) -> Json<Vec<NodeSummary>> {
-    Json(context.membership.members().iter().map(Member::summary).collect())
 }
 
 async fn report_metrics(State(context): Node) -> impl IntoResponse {

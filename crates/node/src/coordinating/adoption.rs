@@ -13,10 +13,10 @@ use firstlight_storage::meta::Version;
 use futures::StreamExt;
 use tokio::time::sleep;
 
-use super::Claim;
+use super::{Claim, Input};
 use crate::node::Context;
-use crate::output;
 use crate::records::{Hint, Records, Stored};
+use crate::{output, versions};
 
 const PERIOD: Duration = Duration::from_millis(500);
 const SWEEP_PERIOD: Duration = Duration::from_secs(5);
@@ -46,6 +46,15 @@ pub(crate) async fn adopt_orphans(context: Arc<Context>) {
             Ok(()) = hint_changes.changed() => {}
             () = sleep(PERIOD) => {}
         }
+    }
+}
+
+/// Takes a job that was handed to this node, without waiting for its hint to say so. If this fails, the hint will.
+pub(crate) async fn take_over(context: Arc<Context>, job: JobId) {
+    if let Some(hint) = context.records.hints().remove(&job)
+        && let Err(failure) = look_after(&context, job, hint).await
+    {
+        tracing::warn!(%job, %failure, "cannot take a job over; will try again");
     }
 }
 
@@ -82,7 +91,7 @@ async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> R
         let is_right = coordinator == hint.value.coordinator;
         return if is_right { Ok(()) } else { records.hint(job, Some(hint.version), coordinator).await };
     }
-    let Some(plan) = records.plan(job).await? else {
+    let Some((build, plan)) = records.plan_and_build(job).await? else {
         return if Utc::now() - hint.value.written > PLAN_WAIT {
             records.tidy(job, hint.version).await
         } else {
@@ -91,6 +100,9 @@ async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> R
     };
     tracing::info!(%job, from = %coordinator, "taking a job over");
     context.metrics.jobs_adopted.inc();
+    if let Some(why) = versions::objection(&build) {
+        context.coordinations.tell(job, Input::Fail(why));
+    }
     claim.coordinate(context.jobs.share(job, Arc::new(plan)), ledger);
     records.hint(job, Some(hint.version), *id).await
 }

@@ -15,8 +15,10 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
 
 use super::events::{self, Answer};
+use super::timing::Waits;
 use super::{Claim, Input};
-use crate::job::{Job, reach_of};
+use crate::job::{Job, reach_of, state_of};
+use crate::membership::Members;
 use crate::node::Context;
 use crate::output;
 use crate::pool::Lane;
@@ -36,6 +38,7 @@ struct Driver {
     parts: Vec<Part>,
     /// The job's last event, once the ledger that ends it is stored.
     last_line: Option<Bytes>,
+    waits: Waits,
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
 }
 
@@ -60,6 +63,7 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
     let context = claim.context.clone();
     let mut members = context.membership.changes();
     let (version, ledger) = stored.map(|stored| (stored.version, stored.value)).unzip();
+    let waits = Waits::of(&job.plan, ledger.as_ref());
     let coordinator =
         Coordinator::new(context.now(), context.id, job.terms.clone(), ledger, &members.borrow_and_update().ids());
     let replies = FuturesUnordered::new();
@@ -72,10 +76,16 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
         answer: None,
         parts: Vec::new(),
         last_line: None,
+        waits,
         replies,
     };
+    driver.on_members(&context.membership.members());
+    driver.expect_refresh();
 
     loop {
+        while let Ok(input) = driver.claim.inputs.try_recv() {
+            driver.on_input(input);
+        }
         for action in driver.coordinator.poll(context.now()) {
             if !driver.perform(action) {
                 return;
@@ -85,21 +95,30 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
         tokio::select! {
             Some(reply) = driver.replies.next() => if !driver.on_reply(reply) { return },
             Some(input) = driver.claim.inputs.recv() => driver.on_input(input),
-            Ok(()) = members.changed() => driver.coordinator.on_members(context.now(), &members.borrow_and_update().ids()),
+            Ok(()) = members.changed() => driver.on_members(&members.borrow_and_update()),
             () = sleep(driver.coordinator.next_wake(now) - now) => {}
-        }
-        while let Ok(input) = driver.claim.inputs.try_recv() {
-            driver.on_input(input);
         }
     }
 }
 
 impl Driver {
+    fn on_members(&mut self, members: &Members) {
+        self.coordinator.on_members(self.context.now(), &members.ids());
+        self.coordinator.on_leaving(&members.leaving());
+    }
+
+    fn expect_refresh(&self) {
+        if !self.job.plan.options.blocking {
+            self.claim.expect_refresh(self.job.plan.options.every);
+        }
+    }
+
     fn on_input(&mut self, input: Input) {
         match input {
             Input::Report(from, report) => self.coordinator.on_report(self.context.now(), from, *report),
             Input::Yield(home, seq, bytes) => self.coordinator.on_yield(self.context.now(), home, seq, bytes),
             Input::Cancel => self.coordinator.cancel(),
+            Input::Fail(why) => self.coordinator.fail(why),
         }
     }
 
@@ -118,6 +137,9 @@ impl Driver {
                 let verdict = outcome.map(|Made { answer, parts, verdict }| {
                     self.answer = answer.or(self.answer.take());
                     self.parts = parts;
+                    let is_exact = self.coordinator.ledger().commit.complete;
+                    self.waits.on_answer(verdict, is_exact, &self.job.plan, &self.context.metrics);
+                    self.expect_refresh();
                     verdict
                 });
                 self.coordinator.on_finished(self.context.now(), verdict);
@@ -160,9 +182,14 @@ impl Driver {
                 }
             }
             CoordinatorAction::Recovering(recovering) => {
+                context.metrics.recoveries.inc_by(recovering.into());
                 self.claim.publish(News::Status(events::recovery_line(recovering)))
             }
             CoordinatorAction::Retire => {
+                let ledger = self.coordinator.ledger();
+                if ledger.ending.is_none() {
+                    context.exchange.send(ledger.coordinator, encode(&Message::HandOver(job.id)));
+                }
                 self.last_line.take().into_iter().for_each(|line| self.claim.publish(News::Ending(line)));
                 return false;
             }
@@ -194,7 +221,14 @@ async fn store(
         ledger.ending = Some(Ending::Failed(failure.to_string()));
     }
     context.metrics.ledger_writes.inc();
+    let began = context.now();
     let Some(version) = context.records.replace_ledger(job.id, previous, &ledger).await else { return Reply::Deposed };
+    context.metrics.ledger_write_seconds.observe((context.now() - began).as_secs_f64());
+    if let Some(ending) = &ledger.ending {
+        let why = if let Ending::Failed(why) = ending { Some(why) } else { None };
+        tracing::info!(job = %job.id, user = job.plan.user, state = state_of(&ledger), why, "a job has ended");
+        context.metrics.jobs_ended.get_or_create(&[("state", state_of(&ledger))]).inc();
+    }
     if ledger.ending.is_some() && output::settle(&job.plan, &ledger).await.is_err() {
         // Each follower then reads the ledger, and tries for itself.
         last_line = None;

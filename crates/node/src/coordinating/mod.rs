@@ -3,10 +3,12 @@
 mod adoption;
 mod driver;
 mod events;
+mod timing;
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use firstlight_model::{JobId, NodeId};
@@ -14,7 +16,7 @@ use firstlight_protocol::{Home, Ledger, Report};
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, mpsc};
 
-pub(crate) use self::adoption::{adopt_orphans, sweep_leftovers};
+pub(crate) use self::adoption::{adopt_orphans, sweep_leftovers, take_over};
 pub(crate) use self::events::{error_line, recovery_line, started_line};
 use crate::exchange::Call;
 use crate::job::Job;
@@ -33,6 +35,7 @@ pub(crate) enum Input {
     Report(NodeId, Box<Report>),
     Yield(Home, u64, Bytes),
     Cancel,
+    Fail(String),
 }
 
 #[derive(Default)]
@@ -45,6 +48,8 @@ struct Handle {
     news: broadcast::Sender<News>,
     latest_estimate: Option<News>,
     latest_status: Option<News>,
+    /// When its next estimate is due, if it gives any.
+    refresh_due: Option<Instant>,
 }
 
 /// The sole right, on this node, to coordinate one job. Dropping it gives that up.
@@ -73,6 +78,17 @@ impl Coordinations {
         Some(Subscription { backlog, news: handle.news.subscribe() })
     }
 
+    /// How late the most overdue refresh is.
+    pub(crate) fn worst_delay(&self) -> Duration {
+        self.0
+            .lock()
+            .values()
+            .filter_map(|handle| handle.refresh_due)
+            .map(|due| due.elapsed())
+            .max()
+            .unwrap_or_default()
+    }
+
     pub(crate) fn count(&self) -> usize {
         self.0.lock().values().filter(|handle| handle.is_coordinating).count()
     }
@@ -90,6 +106,7 @@ impl Claim {
             news,
             latest_estimate: None,
             latest_status: None,
+            refresh_due: None,
         });
         Some(Claim { context: context.clone(), job, inputs })
     }
@@ -98,6 +115,11 @@ impl Claim {
     pub(crate) fn coordinate(self, job: Arc<Job>, stored: Option<Stored<Ledger>>) {
         self.context.coordinations.0.lock().entry(self.job).and_modify(|handle| handle.is_coordinating = true);
         self.context.clone().spawn(driver::drive(self, job, stored));
+    }
+
+    fn expect_refresh(&self, within: Duration) {
+        let mut handles = self.context.coordinations.0.lock();
+        handles.entry(self.job).and_modify(|handle| handle.refresh_due = Some(Instant::now() + within));
     }
 
     fn publish(&self, news: News) {

@@ -34,6 +34,13 @@ impl Call {
         self.sender.finish();
     }
 
+    /// Sends one message, and finishes. If that fails, the caller finds out by itself.
+    pub async fn reply(mut self, message: Bytes) {
+        if self.send(message).await.is_ok() {
+            self.finish();
+        }
+    }
+
     /// See [`CallSender::closed`].
     pub async fn closed(&mut self) {
         self.sender.closed().await;

@@ -52,12 +52,14 @@ struct Shared {
 struct State {
     turns: Turns<Runnable>,
     backlogs: HashMap<JobId, Arc<dyn Backlog>>,
+    idle_threads: usize,
     stopped: bool,
 }
 
 impl Pool {
     pub(crate) fn start(threads: usize) -> std::io::Result<Pool> {
-        let state = State { turns: Turns::new(threads as u32), backlogs: HashMap::new(), stopped: false };
+        let state =
+            State { turns: Turns::new(threads as u32), backlogs: HashMap::new(), idle_threads: 0, stopped: false };
         let pool = Pool(Arc::new(Shared { threads, state: Mutex::new(state), work_arrived: Condvar::new() }));
         for number in 0..threads {
             let (pool, runtime) = (pool.clone(), Handle::current());
@@ -72,6 +74,10 @@ impl Pool {
 
     pub(crate) fn threads(&self) -> usize {
         self.0.threads
+    }
+
+    pub(crate) fn busy_threads(&self) -> usize {
+        self.0.threads - self.0.state.lock().idle_threads
     }
 
     pub(crate) fn stop(&self) {
@@ -133,7 +139,11 @@ impl Pool {
         while !state.stopped {
             match state.turns.next() {
                 Some(turn) => take(turn, &mut state),
-                None => self.0.work_arrived.wait(&mut state),
+                None => {
+                    state.idle_threads += 1;
+                    self.0.work_arrived.wait(&mut state);
+                    state.idle_threads -= 1;
+                }
             }
         }
     }

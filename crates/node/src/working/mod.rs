@@ -5,6 +5,7 @@
 
 mod computing;
 mod courtesy;
+mod leaving;
 mod pages;
 mod pulling;
 mod rebuilding;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use firstlight_compute::runs::{Pile, Purpose};
+use firstlight_compute::runs::{Pile, Purpose, Usage};
 use firstlight_model::{JobId, Plan};
 use firstlight_protocol::{Orders, Terms, Time, Urgency, Worker, WorkerAction};
 use parking_lot::Mutex;
@@ -60,6 +61,10 @@ pub(crate) struct Workers(Mutex<HashMap<JobId, Option<Arc<Working>>>>);
 impl Workers {
     pub(crate) fn get(&self, job: JobId) -> Option<Arc<Working>> {
         self.0.lock().get(&job)?.clone()
+    }
+
+    pub(crate) fn all(&self) -> Vec<Arc<Working>> {
+        self.0.lock().values().flatten().cloned().collect()
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -148,6 +153,12 @@ impl Working {
         Some(outcome)
     }
 
+    /// The room that its open parcels and its reducers take.
+    pub(crate) fn usage(self: &Arc<Self>) -> Vec<Usage> {
+        let held = self.step(|worker, _| worker.held().cloned().collect::<Vec<_>>()).unwrap_or_default();
+        held.iter().flat_map(|pile| pile.snapshot().usage()).collect()
+    }
+
     fn pool(&self) -> &Pool {
         self.job.pool(&self.context)
     }
@@ -182,6 +193,7 @@ impl Working {
         match action {
             WorkerAction::Report { to, report } => {
                 for setback in &report.setbacks {
+                    self.context.metrics.setbacks.inc();
                     tracing::warn!(job = %self.job.id, role = ?setback.role, failure = %setback.failure, "gave up a role");
                 }
                 self.context.exchange.send(to, encode(&Message::Report(self.job.id, Box::new(report))));

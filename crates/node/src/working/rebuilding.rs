@@ -72,7 +72,12 @@ impl Working {
             && all_partitions_bytes as f64 <= thread_seconds * CHECKPOINT_BYTES_FOR_A_THREAD_SECOND
     }
 
-    async fn save(self: &Arc<Self>, partition: Partition, seq: u64, state: Piece<Data>) -> Result<(), Failure> {
+    pub(super) async fn save(
+        self: &Arc<Self>,
+        partition: Partition,
+        seq: u64,
+        state: Piece<Data>,
+    ) -> Result<(), Failure> {
         let (store, key) = (self.context.records.store(), checkpoint_key(self.job.id, partition, seq));
         let snapshot = snapshot_of(&state.data, &state.label)?;
         let mut writer = store.writer(&key)?;

@@ -156,12 +156,7 @@ impl Peers {
         due
     }
 
-    /// The nodes that are heard from.
-    pub(super) fn reachable(&self, now: Time) -> Vec<NodeId> {
-        self.heard(now).map(|(&node, _)| node).collect()
-    }
-
-    /// Those of them that may have kept something.
+    /// The nodes that are heard from, and may have kept something.
     pub(super) fn keepers(&self, now: Time) -> Vec<NodeId> {
         self.heard(now).filter(|(_, peer)| peer.is_enlisted).map(|(&node, _)| node).collect()
     }

@@ -351,6 +351,11 @@ impl<D: Clone> Worker<D> {
         self.mapper.uncommitted()
     }
 
+    /// That, and what its reducers hold.
+    pub fn held(&self) -> impl Iterator<Item = &D> {
+        self.uncommitted().chain(self.reducers.values().flat_map(Reducer::held))
+    }
+
     /// What to do now. Call it after every event, and at least every 100 ms.
     pub fn poll(&mut self, now: Time) -> Vec<WorkerAction<D>> {
         let mut actions = Vec::new();

@@ -135,6 +135,10 @@ impl<D: Clone> Reducer<D> {
         Some((self.seq, Piece { label: self.label.clone(), digest: self.digest, data: data.clone() }))
     }
 
+    pub(super) fn held(&self) -> impl Iterator<Item = &D> {
+        self.folded.iter().chain(self.tentative.values().map(|piece| &piece.data))
+    }
+
     pub(super) fn on_last_stage(&mut self, seq: Option<u64>, bytes: Bytes) {
         if seq == Some(self.seq) {
             self.phase = Phase::Evaluated { bytes, send_at: Some(Time::ZERO) };

@@ -22,7 +22,8 @@ fn any_fault_may_strike_during_a_drain() {
     for harm in [Harm::Crash, Harm::Freeze, Harm::Isolate, Harm::Deafen, Harm::Drain] {
         for victim in [Victim::Coordinator, Victim::Homes(0..1), Victim::Seats(0..1)] {
             tell_often(30, |calm| {
-                let second = Fault { delay: Duration::from_millis(300 + 60 * calm.seed), ..for_good(40, victim.clone(), harm) };
+                let second =
+                    Fault { delay: Duration::from_millis(300 + 60 * calm.seed), ..for_good(40, victim.clone(), harm) };
                 Scenario { faults: vec![for_good(40, Victim::Coordinator, Harm::Drain), second], ..calm }
             });
         }
@@ -33,7 +34,13 @@ fn any_fault_may_strike_during_a_drain() {
 fn nodes_that_join_shorten_a_running_job() {
     for blocking in [false, true] {
         let length = |lasts| {
-            let away = Fault { moment: Moment::Start, delay: Duration::ZERO, victim: Victim::Seats(6..8), harm: Harm::Crash, lasts };
+            let away = Fault {
+                moment: Moment::Start,
+                delay: Duration::ZERO,
+                victim: Victim::Seats(6..8),
+                harm: Harm::Crash,
+                lasts,
+            };
             let outcomes = tell(|calm| Scenario { blocking, chunks: 12_800, faults: vec![away.clone()], ..calm });
             outcomes.iter().map(|it| it.ended_at.unwrap()).max().unwrap()
         };

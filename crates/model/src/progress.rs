@@ -1,0 +1,86 @@
+//! What operators see of a job's insides and of a node's, as JSON. Nodes go by their names.
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::{JobSummary, Stats};
+
+/// The reply to `GET /v1/jobs/JOB`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Progress {
+    /// What the list of jobs says of it.
+    #[serde(flatten)]
+    pub summary: JobSummary,
+    /// Why it failed, if it did.
+    pub error: Option<String>,
+    /// The number of its latest cut.
+    pub seq: u64,
+    /// Whether its estimate is good enough that it no longer goes first.
+    pub settled: bool,
+    /// How often it has changed its coordinator.
+    pub takeovers: u32,
+    /// What it has cost, recoveries included.
+    pub stats: Stats,
+    /// By map.
+    pub maps: Vec<MapProgress>,
+    /// By partition.
+    pub reducers: Vec<ReducerProgress>,
+    /// The nodes that have worked on it.
+    pub nodes: Vec<NodeProgress>,
+}
+
+/// How far one map has got.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MapProgress {
+    /// How many chunks it has.
+    pub chunks: u32,
+    /// How many are in the cut.
+    pub committed: u32,
+    /// Who maps the rest.
+    pub node: Option<String>,
+}
+
+/// Where one partition is reduced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReducerProgress {
+    /// Its home.
+    pub node: String,
+    /// How many homes it had before.
+    pub moves: u32,
+}
+
+/// One node's part in a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeProgress {
+    /// Its name.
+    pub node: String,
+    /// The chunks that it has been given, and that are not yet committed.
+    pub chunks_left: u64,
+    /// What it has given to reducers.
+    pub shuffle_bytes: u64,
+    /// What it now holds for the job, if it answered in time.
+    pub held: Option<Held>,
+}
+
+/// The room that some state takes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Held {
+    /// In memory.
+    pub memory_bytes: u64,
+    /// Spilled to disk.
+    pub spilled_bytes: u64,
+}
+
+/// How busy a node is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Load {
+    /// Its compute threads that are at work.
+    pub busy_threads: u32,
+    /// The jobs that it coordinates.
+    pub jobs_coordinated: u32,
+    /// The jobs that it has a worker in.
+    pub jobs_working: u32,
+    /// The chunks that it has mapped since it started.
+    pub chunks_mapped: u64,
+    /// All jobs' state.
+    pub held: Held,
+}

@@ -1,0 +1,121 @@
+//! Requests from those who run the cluster: how jobs and nodes are doing, and draining.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use firstlight_model::access::Role;
+use firstlight_model::api::NodeSummary;
+use firstlight_model::progress::{MapProgress, NodeProgress, Progress, ReducerProgress};
+use firstlight_model::{Failure, NodeId, Plan};
+use firstlight_protocol::{Duty, Ending, Ledger};
+use futures::future::join_all;
+use serde::Deserialize;
+use tokio::time::timeout;
+
+use super::Node;
+use super::jobs::find;
+use super::refusal::Refused;
+use crate::access::Caller;
+use crate::follow::current_ledger;
+use crate::job::summary;
+use crate::load::{self, NO_JOB};
+use crate::membership::{Member, Members};
+use crate::wire::{Request, encode};
+
+const DRAIN_REPLY_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Wanted {
+    load: bool,
+}
+
+/// Whether the process answers at all. Restarting it would mend nothing else.
+pub(super) async fn health() -> &'static str {
+    "ok\n"
+}
+
+/// Whether to send clients here. Anyone may ask, so the reply gives no particulars.
+pub(super) async fn readiness(State(context): Node) -> (StatusCode, &'static str) {
+    if context.draining.is_cancelled() {
+        return (StatusCode::SERVICE_UNAVAILABLE, "draining\n");
+    }
+    match context.membership.is_alive(context.id).await {
+        Ok(true) => (StatusCode::OK, "ok\n"),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "holds no lease in the metadata store\n"),
+    }
+}
+
+pub(super) async fn nodes(State(context): Node, Query(wanted): Query<Wanted>) -> Json<Vec<NodeSummary>> {
+    let members = context.membership.members();
+    let summaries = members.iter().map(async |member: &Member| {
+        let reply = if wanted.load { load::ask(&context, member.id, NO_JOB).await } else { None };
+        NodeSummary { load: reply.map(|(load, _)| load), ..member.summary() }
+    });
+    Json(join_all(summaries.collect::<Vec<_>>()).await)
+}
+
+pub(super) async fn drain(State(context): Node, Path(name): Path<String>) -> Result<Json<NodeSummary>, Refused> {
+    let members = context.membership.members();
+    let unknown =
+        || Refused::new(StatusCode::NOT_FOUND, format!("there is no node {name}; `firstlight nodes` lists them"));
+    let member = members.iter().find(|member| member.name == name).ok_or_else(unknown)?;
+    let mut call = context.exchange.call(member.id, NO_JOB, encode(&Request::Drain));
+    let silent = |_| Failure::Transient(format!("node {name} does not answer; if it is frozen, kill it"));
+    timeout(DRAIN_REPLY_WAIT, call.recv()).await.map_err(silent)??;
+    Ok(Json(member.summary()))
+}
+
+pub(super) async fn progress(
+    State(context): Node,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Result<Json<Progress>, Refused> {
+    let job = find(&context, &id).await?;
+    if job.plan.work.is_foreign() {
+        // Its error may quote files that are in no table.
+        caller.require(Role::Programmer, "looking into a program")?;
+    }
+    let (ledger, members) = (current_ledger(&context, &job).await?, context.membership.members());
+    let holders = ledger.homes.iter().map(|home| home.node).chain(ledger.shifts.iter().map(|shift| shift.node));
+    let nodes: BTreeSet<NodeId> = holders.chain(ledger.costs.keys().copied()).collect();
+    let nodes = nodes.into_iter().map(async |node| {
+        let reply = if ledger.ending.is_none() { load::ask(&context, node, job.id).await } else { None };
+        NodeProgress {
+            node: members.name_of(node),
+            chunks_left: ledger.shifts.iter().filter(|shift| shift.node == node).map(|shift| shift.todo.len()).sum(),
+            shuffle_bytes: ledger.costs.get(&node).map_or(0, |costs| costs.shuffle_bytes),
+            held: reply.map(|(_, held)| held),
+        }
+    });
+    let nodes = join_all(nodes.collect::<Vec<_>>()).await;
+    let reducers =
+        ledger.homes.iter().map(|home| ReducerProgress { node: members.name_of(home.node), moves: home.moves });
+    Ok(Json(Progress {
+        summary: summary(job.id, &job.plan, &ledger, &members),
+        error: if let Some(Ending::Failed(why)) = &ledger.ending { Some(why.clone()) } else { None },
+        seq: ledger.commit.seq,
+        settled: ledger.settled,
+        takeovers: ledger.epoch.saturating_sub(1),
+        stats: ledger.stats(),
+        maps: maps(&job.plan, &ledger, &members),
+        reducers: reducers.collect(),
+        nodes,
+    }))
+}
+
+fn maps(plan: &Plan, ledger: &Ledger, members: &Members) -> Vec<MapProgress> {
+    let end = plan.scan.end();
+    let counts = end.prefixes().iter().zip(ledger.commit.cut.prefixes());
+    let mut maps: Vec<_> = counts.map(|(&chunks, &committed)| MapProgress { chunks, committed, node: None }).collect();
+    for shift in ledger.shifts.iter().filter(|shift| matches!(shift.duty, Duty::Advance { .. })) {
+        let name = members.name_of(shift.node);
+        for span in shift.todo.spans() {
+            maps[span.map as usize].node = Some(name.clone());
+        }
+    }
+    maps
+}
