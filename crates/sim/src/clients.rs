@@ -202,6 +202,13 @@ impl World {
         });
     }
 
+    /// A process that exits closes its sockets, so its clients need not wait to find that it is gone.
+    pub(crate) fn exit(&mut self, id: NodeId) {
+        self.crash(id);
+        let streams = self.clients.iter().map(|client| client.stream).filter(|stream| stream.node == id);
+        streams.collect::<Vec<_>>().into_iter().for_each(|stream| self.end_stream(stream));
+    }
+
     fn end_stream(&mut self, stream: Stream) {
         if self.client_of(stream).is_some() {
             self.mark(Mark::ClientReattached);

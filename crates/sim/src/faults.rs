@@ -154,7 +154,7 @@ impl World {
             Harm::Crash => self.crash(id),
             Harm::Drain => {
                 self.leaving.push(id);
-                self.on(id, NOTICE, move |world| world.crash(id));
+                self.on(id, NOTICE, move |world| world.exit(id));
             }
             Harm::Freeze => prolong(&mut ailments.frozen),
             Harm::Slow => [&mut ailments.slow_mapping, &mut ailments.slow_reducing].into_iter().for_each(prolong),
