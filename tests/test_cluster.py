@@ -103,6 +103,6 @@ def test_with_etcd_the_metadata_is_really_there(firstlight, endless_tables, asse
 
 
 def test_a_node_that_listens_everywhere_must_say_how_it_is_reached(firstlight, tmp_path):
-    common = {"name": "a", "dir": tmp_path / "a", "token": "secret", "cluster_dir": tmp_path}
+    common = {"name": "a", "dir": tmp_path / "a", "cluster_dir": tmp_path}
     assert "--advertise" in firstlight.fail("node", listen="0.0.0.0:0", **common)
     assert "--etcd" in firstlight.fail("node", exchange_listen="0.0.0.0:0", advertise="192.0.2.1", **common)

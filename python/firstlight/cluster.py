@@ -7,6 +7,7 @@ import base64
 import json
 import os
 import shlex
+import ssl
 import sys
 import time
 import uuid
@@ -16,7 +17,7 @@ from http.client import HTTPException, HTTPResponse
 from pathlib import Path
 from typing import Any
 from urllib.error import HTTPError
-from urllib.request import ProxyHandler, Request, build_opener
+from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
 from firstlight.job import PACKAGE, Job, Pair, decode_key
 
@@ -57,20 +58,24 @@ class Answer:
 class Cluster:
     """`urls` is any node's, or several with commas between, or the folder that was given to `cluster up`.
 
-    The defaults are `FIRSTLIGHT_CLUSTER` and `FIRSTLIGHT_TOKEN`.
+    `ca` is the file of an authority to trust in place of the system's: the cluster's `secrets/ca.pem`.
+    The defaults are `FIRSTLIGHT_CLUSTER`, `FIRSTLIGHT_TOKEN` and `FIRSTLIGHT_CA`.
     """
 
-    def __init__(self, urls: Place | None = None, token: str | None = None):
+    def __init__(self, urls: Place | None = None, token: str | None = None, ca: Place | None = None):
         named = os.fspath(urls or os.environ.get("FIRSTLIGHT_CLUSTER", ""))
         if not named:
             raise FirstlightError("which cluster? Give its URL, or set FIRSTLIGHT_CLUSTER")
+        token = token or os.environ.get("FIRSTLIGHT_TOKEN", "")
         if os.path.isdir(named):
             described = json.loads(Path(named, "cluster.json").read_text())
             named, token = ",".join(node["url"] for node in described["nodes"]), token or described["token"]
+            ca = ca or described.get("ca")
         self._urls = [url.strip().rstrip("/") for url in named.split(",")]
-        self._token = token or os.environ.get("FIRSTLIGHT_TOKEN", "")
+        self._token = token
+        trust = ssl.create_default_context(cafile=ca or os.environ.get("FIRSTLIGHT_CA"))
         # The token is for the nodes, and not for any proxy that the environment names.
-        self._opener = build_opener(ProxyHandler({}))
+        self._opener = build_opener(ProxyHandler({}), HTTPSHandler(context=trust))
 
     def run(self, job: Job, input: Place | Table, **options: Any) -> Answer:
         """The exact answer, with no time spent on early ones."""
@@ -142,8 +147,10 @@ class Cluster:
             try:
                 return self._opener.open(Request(self._urls[0] + path, body, headers, method=method), timeout=timeout_s)
             except (OSError, HTTPException) as error:
-                if isinstance(error, HTTPError) and error.code < 500:
+                if isinstance(error, HTTPError) and error.code < 500 and error.code != 429:
                     raise FirstlightError(_message(error)) from None
+                if isinstance(getattr(error, "reason", None), ssl.SSLCertVerificationError):
+                    raise FirstlightError(f"{error.reason}; give `ca` the cluster's secrets/ca.pem") from None
                 if self._urls[0] == last and time.monotonic() > deadline:
                     raise FirstlightError(f"no node of the cluster could serve the request ({error})") from error
             self._pass_over_node()

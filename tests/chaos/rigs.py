@@ -135,6 +135,7 @@ class NetworkedRig(Rig):
                 exchange_listen=f"{node.host.address}:{EXCHANGE_PORT}",
                 etcd=",".join(map(self.etcd.url, self.etcd.hosts)),
                 store=self.store,
+                allow_plain_text=True,
                 **self.options,
             )
             # Only the date is faked. No one can set the monotonic clock; a pause is what makes that one leap.

@@ -1,11 +1,12 @@
 """A client of one node's HTTP API. It never retries or fails over, so that a test sees just what the node did."""
 
 import json
+import ssl
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
-from http.client import HTTPConnection, HTTPResponse
+from http.client import HTTPConnection, HTTPResponse, HTTPSConnection
 from urllib.parse import urlsplit
 
 from harness.events import Event, Recording, parse_event
@@ -27,6 +28,14 @@ class Api:
     token: str | None
     silence_s: float | None = None
     """After so long with no byte, a request fails."""
+    trust: ssl.SSLContext | None = None
+    """For an https:// URL."""
+
+    def connect(self) -> HTTPConnection:
+        address = urlsplit(self.url).netloc
+        if self.trust:
+            return HTTPSConnection(address, timeout=self.silence_s, context=self.trust)
+        return HTTPConnection(address, timeout=self.silence_s)
 
     @contextmanager
     def open(self, method: str, path: str, body=None, headers: dict | None = None) -> Iterator[HTTPResponse]:
@@ -34,7 +43,7 @@ class Api:
         headers = {"Content-Type": "application/json"} | (headers or {})
         if self.token is not None:
             headers["Authorization"] = f"Bearer {self.token}"
-        with closing(HTTPConnection(urlsplit(self.url).netloc, timeout=self.silence_s)) as connection:
+        with closing(self.connect()) as connection:
             connection.request(method, path, None if body is None else json.dumps(body).encode(), headers)
             with connection.getresponse() as reply:
                 if reply.status >= 300:

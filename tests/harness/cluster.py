@@ -1,6 +1,7 @@
 """A cluster of real node processes, started as a user would start it."""
 
 import json
+import ssl
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -35,7 +36,12 @@ class Cluster:
         self.firstlight.run("cluster", "up", dir=self.folder, **self.options)
         described = json.loads((self.folder / "cluster.json").read_text())
         token = described["token"]
-        self.nodes = [Node(n["id"], n["pid"], Path(n["dir"]), Api(n["url"], token)) for n in described["nodes"]]
+        trust = ssl.create_default_context(cafile=described["ca"]) if "ca" in described else None
+        self.nodes = [
+            Node(n["id"], n["pid"], Path(n["dir"]), Api(n["url"], token, trust=trust)) for n in described["nodes"]
+        ]
+        if trust:
+            self.firstlight = self.firstlight.with_variables(FIRSTLIGHT_CA=described["ca"])
         self.firstlight = self.firstlight.with_variables(FIRSTLIGHT_TOKEN=token)
 
     def down(self) -> None:

@@ -1,6 +1,7 @@
 """Watches processes that are not our children, such as the nodes that `cluster up` leaves running. Linux only."""
 
 import os
+import resource
 import signal
 import socket
 import time
@@ -24,6 +25,10 @@ def free_ports(count: int) -> list[int]:
     with ExitStack() as stack:
         listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
         return [listener.getsockname()[1] for listener in listeners]
+
+
+def raise_open_file_limit() -> None:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
 
 def is_running(pid: int) -> bool:

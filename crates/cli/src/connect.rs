@@ -19,6 +19,9 @@ pub struct Remote {
     // The variable is read by hand: clap would count it as a conflict with `--table`.
     #[arg(long, value_name = "URL")]
     cluster: Option<String>,
+    /// Trust this authority for https:// URLs, in place of the system's: the cluster's secrets/ca.pem
+    #[arg(long, value_name = "FILE", env = "FIRSTLIGHT_CA")]
+    ca: Option<PathBuf>,
 }
 
 impl Remote {
@@ -34,12 +37,15 @@ impl Remote {
 
     /// A client of the cluster.
     pub fn client(&self) -> Result<Client> {
+        let token = env::var(TOKEN_VARIABLE).unwrap_or_default();
         if let Some(folder) = self.folder() {
-            return Manifest::read(&folder)?.client();
+            // Whoever names a token means to act as its user, not as the folder's administrator.
+            let manifest = Manifest::read(&folder)?;
+            return if token.is_empty() { manifest } else { Manifest { token, ..manifest } }.client();
         }
         let urls = self.named().with_context(|| format!("which cluster? Give --cluster, or set {CLUSTER_VARIABLE}"))?;
-        let token = env::var(TOKEN_VARIABLE).unwrap_or_default();
-        let client = Client::new(urls.split(',').filter(|url| !url.trim().is_empty()), &token)?;
+        let client =
+            Client::trusting(self.ca.as_deref(), urls.split(',').filter(|url| !url.trim().is_empty()), &token)?;
         ensure!(!token.is_empty(), "{TOKEN_VARIABLE} is not set. `cluster up` writes the token to cluster.json");
         Ok(client)
     }

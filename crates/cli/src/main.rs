@@ -16,6 +16,7 @@ mod node;
 mod nodes;
 mod output;
 mod query;
+mod settings;
 mod signals;
 mod token;
 
@@ -116,8 +117,10 @@ enum Command {
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Run one node. SIGTERM drains it, and Ctrl-C stops it at once. It logs to standard error, at the level in FIRSTLIGHT_LOG
-    #[command(args_override_self = true)]
+    #[command(args_override_self = true, arg = settings::file_option())]
     Node(firstlight_node::Settings),
+    /// Print the reference to a node's settings, in Markdown
+    Settings,
     /// Write a month of made-up shipment scans, and their depots, as Parquet
     #[command(after_help = "Example:\n  firstlight generate --rows 100000000 --out data")]
     Generate(generate::Dataset),
@@ -146,6 +149,7 @@ impl Command {
             Command::Cancel { job, remote } => jobs::cancel(&job, &remote).await?,
             Command::Table(command) => command.run().await?,
             Command::Token(command) => command.run().await?,
+            Command::Settings => output::print(settings::reference())?,
             Command::Cluster(command) => command.run().await?,
             Command::Node(settings) => node::serve(settings).await?,
         }
@@ -167,7 +171,10 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    let command = Command::parse();
+    let command = match settings::spelled_out(std::env::args_os().collect()) {
+        Ok(words) => Command::parse_from(words),
+        Err(error) => return report(&error, false),
+    };
     let prints_events = matches!(
         command,
         Command::Sql { format: Format::Jsonl, .. }

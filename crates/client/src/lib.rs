@@ -22,6 +22,7 @@ mod lines;
 mod nodes;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 
 use base64::Engine;
@@ -68,7 +69,16 @@ pub struct Client {
 impl Client {
     /// A client that tries `urls` in order, and later the other nodes that it learns of. It does not connect yet.
     pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, token: &str) -> Result<Client, Error> {
-        Ok(Client { nodes: Arc::new(Nodes::new(urls, token)?) })
+        Client::trusting(None, urls, token)
+    }
+
+    /// As [`Client::new`]. With an `authority`, a file in PEM, it trusts that in place of the system's authorities.
+    pub fn trusting(
+        authority: Option<&Path>,
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        token: &str,
+    ) -> Result<Client, Error> {
+        Ok(Client { nodes: Arc::new(Nodes::new(urls, token, authority)?) })
     }
 
     /// Starts one job, however many tries that takes, and follows it. Nothing is sent until the stream is polled.

@@ -5,6 +5,7 @@
 //! way a frozen node costs little, and a busy one is not made to start again.
 
 use std::net::IpAddr;
+use std::path::Path;
 use std::time::Duration;
 
 use firstlight_model::api::{NodeSummary, Refusal};
@@ -13,7 +14,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{Method, Response, StatusCode, Url};
+use reqwest::{Certificate, Method, Response, StatusCode, Url};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 
@@ -109,7 +110,11 @@ pub(crate) struct Nodes {
 }
 
 impl Nodes {
-    pub(crate) fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, token: &str) -> Result<Nodes, Error> {
+    pub(crate) fn new(
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        token: &str,
+        authority: Option<&Path>,
+    ) -> Result<Nodes, Error> {
         let mut queue = Vec::new();
         enqueue(&mut queue, urls.into_iter().map(|url| parse_url(url.as_ref())).collect::<Result<_, _>>()?);
         if queue.is_empty() {
@@ -119,6 +124,12 @@ impl Nodes {
         if queue.iter().any(is_loopback) {
             http = http.no_proxy();
         }
+        if let Some(path) = authority {
+            http = http.tls_certs_only(read_authority(path)?);
+        } else if !queue.iter().any(|url| url.scheme() == "https") {
+            // Reading the system's would be part of the wait for an estimate.
+            http = http.tls_certs_only([]);
+        }
         let http = http.build().map_err(|error| Error::Invalid(format!("could not set up HTTP: {}", cause(&error))))?;
         Ok(Nodes { http, token: token.trim().into(), queue: Mutex::new(queue) })
     }
@@ -127,7 +138,10 @@ impl Nodes {
     pub(crate) fn learn(&self, members: &[NodeSummary]) {
         let mut urls: Vec<Url> = members.iter().filter_map(|member| parse_url(&member.url).ok()).collect();
         urls.shuffle(&mut rand::rng());
-        enqueue(&mut self.queue.lock(), urls);
+        let mut queue = self.queue.lock();
+        // A token that was entrusted to TLS never travels without it.
+        urls.retain(|url| queue.iter().any(|known| known.scheme() == url.scheme()));
+        enqueue(&mut queue, urls);
     }
 
     /// Sends a node to the back of the queue.
@@ -223,6 +237,9 @@ impl Nodes {
 
         let missed = |error: reqwest::Error| match format!("{}: {}", name(&node), cause(&error)) {
             why if error.is_builder() => Miss::Refused(why),
+            why if why.contains("UnknownIssuer") => {
+                Miss::Unreachable(format!("{why}; give --ca, or FIRSTLIGHT_CA, the cluster's secrets/ca.pem"))
+            }
             why if error.is_connect() => Miss::Unreachable(why),
             why => Miss::Interrupted(why),
         };
@@ -269,6 +286,13 @@ fn enqueue(queue: &mut Vec<Url>, urls: Vec<Url>) {
 fn parse_url(text: &str) -> Result<Url, Error> {
     let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
     url.ok_or_else(|| Error::Invalid(format!("{text:?} is not a node's URL: write it like http://127.0.0.1:7401")))
+}
+
+fn read_authority(path: &Path) -> Result<Vec<Certificate>, Error> {
+    let unusable = |why: String| Error::Invalid(format!("cannot trust {}: {why}", path.display()));
+    let pem = std::fs::read(path).map_err(|error| unusable(error.to_string()))?;
+    let found = Certificate::from_pem_bundle(&pem).ok().filter(|found| !found.is_empty());
+    found.ok_or_else(|| unusable("it holds no certificate in PEM".into()))
 }
 
 fn is_loopback(url: &Url) -> bool {

@@ -96,6 +96,12 @@ pub(crate) fn state_of(ledger: &Ledger) -> &'static str {
 pub(crate) struct Jobs(Mutex<HashMap<JobId, Weak<Job>>>);
 
 impl Jobs {
+    /// How many of a user's jobs this node takes part in.
+    pub(crate) fn running_for(&self, user: &str) -> usize {
+        let jobs: Vec<_> = self.0.lock().values().filter_map(Weak::upgrade).collect();
+        jobs.iter().filter(|job| job.plan.user == user && !job.ended.is_cancelled()).count()
+    }
+
     /// The job with this id. `plan` must be its stored plan.
     pub(crate) fn share(&self, id: JobId, plan: Arc<Plan>) -> Arc<Job> {
         let mut jobs = self.0.lock();

@@ -6,7 +6,7 @@
 //! | Module | Role |
 //! | --- | --- |
 //! | `api`, `submit`, `follow` | serve clients, for any job on any node |
-//! | `access` | who is calling, and what they may do |
+//! | `access`, `perimeter`, `tls` | who is calling and what they may do; what is encrypted, and what is hidden |
 //! | `coordinating` | drives the coordinators of the jobs that this node has taken |
 //! | `working` | drives this node's worker in every job: maps, sends, reduces, rebuilds |
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
@@ -26,6 +26,8 @@ mod coordinating;
 mod draining;
 pub mod exchange;
 mod follow;
+#[cfg(test)]
+mod fuzz;
 mod hosting;
 mod job;
 mod load;
@@ -33,11 +35,13 @@ mod membership;
 mod metrics;
 mod node;
 mod output;
+mod perimeter;
 mod pool;
 mod records;
 mod router;
 mod settings;
 mod submit;
+mod tls;
 mod versions;
 mod wire;
 mod working;
@@ -46,3 +50,4 @@ pub use access::{digest_of, new_token};
 pub use firstlight_compute::programs::Registry;
 pub use node::Node;
 pub use settings::Settings;
+pub use tls::{Tls, certify};

@@ -29,7 +29,7 @@ use crate::pool::Pool;
 use crate::records::Records;
 use crate::versions::{self, BUILD};
 use crate::working::Workers;
-use crate::{Settings, api, draining, router};
+use crate::{Settings, api, draining, perimeter, router};
 
 /// A running node.
 pub struct Node {
@@ -44,6 +44,8 @@ pub(crate) struct Context {
     pub(crate) id: NodeId,
     pub(crate) name: String,
     pub(crate) access: Access,
+    pub(crate) load: api::Load,
+    pub(crate) max_jobs: usize,
     pub(crate) membership: Membership,
     pub(crate) catalog: Catalog,
     pub(crate) records: Records,
@@ -76,9 +78,11 @@ impl Node {
         let (meta, store) = open_stores(&settings)?;
         store.check_access().await?;
         versions::check(&meta).await?;
+        perimeter::protect_secrets(&settings)?;
         let (clients, client_address) = listen(&settings, settings.listen, "--listen").await?;
         let (peers, exchange_address) = listen(&settings, settings.exchange_listen, "--exchange-listen").await?;
         let exchange_address = resolve(&exchange_address, settings.exchange_listen).await?;
+        let tls = perimeter::tls(&settings, [settings.listen.ip(), exchange_address.ip()])?;
         let limits = settings.limits();
         let space = Space::new(&settings.dir.join("spills"), limits)?;
         let places = Places::open(&settings.allow_output)?;
@@ -87,8 +91,8 @@ impl Node {
 
         let access = Access::open(meta.clone(), settings.first_token_digest()).await?;
         let id = membership::claim_id(&meta, &settings.name).await?;
-        let (exchange, incoming) = Exchange::start(peers, id, &access::nodes_secret(&meta).await?);
-        let url = format!("http://{client_address}");
+        let (exchange, incoming) = Exchange::start(peers, id, &access::nodes_secret(&meta).await?, tls.clone());
+        let url = format!("{}://{client_address}", tls.scheme());
         let me = Member {
             build: BUILD.to_owned(),
             id,
@@ -105,6 +109,8 @@ impl Node {
             id,
             name: settings.name.clone(),
             access,
+            load: api::Load::default(),
+            max_jobs: settings.max_jobs,
             membership,
             catalog: Catalog::new(meta.clone(), store.clone(), settings.decoded_bytes(), cache),
             records: Records::open(meta, store).await?,
@@ -126,7 +132,7 @@ impl Node {
         context.spawn(router::route(context.clone(), incoming));
         context.spawn(coordinating::adopt_orphans(context.clone()));
         context.spawn(coordinating::sweep_leftovers(context.clone()));
-        context.spawn(api::serve(context.clone(), clients));
+        context.spawn(api::serve(context.clone(), clients, tls));
         tracing::info!(name = context.name, %id, url, build = BUILD, threads = limits.threads, "the node is up");
         Ok(Node { context, url, lease, notice: None })
     }
@@ -183,7 +189,7 @@ fn open_stores(settings: &Settings) -> anyhow::Result<(MetaStore, SharedStore)> 
     };
     let meta = match settings.etcd.as_slice() {
         [] => MetaStore::embedded(embedded("metadata")?)?,
-        endpoints => MetaStore::etcd(endpoints, &settings.etcd_namespace())?,
+        _ => perimeter::open_etcd(settings)?,
     };
     let store = match &settings.store {
         Some(location) => SharedStore::open(location)?,

@@ -2,7 +2,7 @@
 //!
 //! | Where | Key | Holds | Written |
 //! | --- | --- | --- | --- |
-//! | metadata | `plans/JOB` | the plan, and the build that made it | once |
+//! | metadata | `plans/JOB` | the plan, with the build and a digest of the request that made it | once |
 //! | metadata | `ledgers/JOB` | the ledger | by the coordinator, each time in place of the version that it knows |
 //! | metadata | `running/JOB` | who coordinates it | as a hint, so that orphans are found without reading ledgers |
 //! | shared | `results/JOB/EPOCH` | the last event | before the ledger that ends the job, which makes it the result |
@@ -29,6 +29,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// How long [`persistently`] keeps trying. It outlasts an election in etcd.
 const PERSISTENCE: Duration = Duration::from_secs(20);
+
+/// Tells a submit that is repeated from another with the same key.
+pub(crate) type RequestDigest = [u8; blake3::OUT_LEN];
 
 /// A value, and the write that stored it.
 pub(crate) struct Stored<T> {
@@ -59,8 +62,8 @@ impl Records {
     }
 
     /// Says whether this call was the one that created the job.
-    pub(crate) async fn create_plan(&self, job: JobId, plan: &Plan) -> Result<bool, Failure> {
-        Ok(self.meta.put_if(&format!("plans/{job}"), None, encode(&(BUILD, plan))).await? != Put::Conflict)
+    pub(crate) async fn create_plan(&self, job: JobId, plan: &Plan, request: RequestDigest) -> Result<bool, Failure> {
+        Ok(self.meta.put_if(&format!("plans/{job}"), None, encode(&(BUILD, plan, request))).await? != Put::Conflict)
     }
 
     pub(crate) async fn plan(&self, job: JobId) -> Result<Option<Plan>, Failure> {
@@ -69,6 +72,11 @@ impl Records {
 
     pub(crate) async fn plan_and_build(&self, job: JobId) -> Result<Option<(String, Plan)>, Failure> {
         Ok(self.get(&format!("plans/{job}")).await?.map(|stored| stored.value))
+    }
+
+    pub(crate) async fn plan_and_request(&self, job: JobId) -> Result<Option<(Plan, RequestDigest)>, Failure> {
+        let stored = self.get::<(String, _, _)>(&format!("plans/{job}")).await?;
+        Ok(stored.map(|Stored { value: (_, plan, request), .. }| (plan, request)))
     }
 
     pub(crate) async fn ledger(&self, job: JobId) -> Result<Option<Stored<Ledger>>, Failure> {
@@ -118,6 +126,10 @@ impl Records {
 
     pub(crate) fn hint_changes(&self) -> watch::Receiver<Snapshot> {
         self.running.clone()
+    }
+
+    pub(crate) fn running_count(&self) -> usize {
+        self.running.borrow().len()
     }
 
     pub(crate) fn seems_running(&self, job: JobId) -> bool {

@@ -40,6 +40,22 @@ pub struct Settings {
     #[arg(long, value_name = "HOST")]
     pub advertise: Option<String>,
 
+    /// A folder of keys and passwords, which no job can read. `firstlight cluster certify` makes one.
+    #[arg(long, value_name = "DIR")]
+    pub secrets: Option<PathBuf>,
+
+    /// Use TLS for clients, and mutual TLS between nodes, even on loopback. Off loopback it is always on.
+    #[arg(long)]
+    pub tls: bool,
+
+    /// Go without TLS off loopback. Anyone on the network can then read tokens and data, and change them.
+    #[arg(long)]
+    pub allow_plain_text: bool,
+
+    /// How many jobs the cluster may run at once, and one user half as many. A submit beyond that is told to wait.
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_JOBS)]
+    pub max_jobs: usize,
+
     /// Keep the metadata in this etcd cluster, given as URLs with commas between.
     #[arg(long, value_delimiter = ',')]
     pub etcd: Vec<String>,
@@ -70,6 +86,7 @@ pub struct Settings {
 }
 
 const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
+const DEFAULT_MAX_JOBS: usize = 2_000;
 const DEFAULT_MEMORY: ByteSize = ByteSize::gib(4);
 const DEFAULT_DISK: ByteSize = ByteSize::gib(64);
 const DEFAULT_CACHE: ByteSize = ByteSize::gib(32);
@@ -92,6 +109,10 @@ impl Settings {
             listen: any_loopback_port,
             exchange_listen: any_loopback_port,
             advertise: None,
+            secrets: None,
+            tls: false,
+            allow_plain_text: false,
+            max_jobs: DEFAULT_MAX_JOBS,
             etcd: Vec::new(),
             store: None,
             allow_output: Vec::new(),

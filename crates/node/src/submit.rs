@@ -6,14 +6,14 @@ use std::time::Duration;
 use chrono::Utc;
 use firstlight_compute::sql::{self, Request, Tables};
 use firstlight_model::api::Submission;
-use firstlight_model::{Failure, JobId, Options, Plan, Work, mix};
+use firstlight_model::{Failure, JobId, Options, Plan, mix};
 use tokio::time::{Instant, sleep};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::coordinating::{Claim, Subscription};
 use crate::job::Job;
 use crate::node::Context;
 use crate::pool::Lane;
+use crate::records::RequestDigest;
 use crate::wire::{Message, encode};
 use crate::{hosting, output};
 
@@ -39,32 +39,21 @@ pub(crate) async fn submit(
     context: &Arc<Context>,
     user: &str,
     key: Option<&[u8]>,
-    mut submission: Submission,
+    submission: Submission,
 ) -> Result<Accepted, Failure> {
     if context.draining.is_cancelled() {
         return Err(Failure::Transient(format!("node {} is draining; submit to another", context.name)));
     }
     let _submitting = context.submitting.clone();
-    let id = JobId(key.map_or_else(rand::random, |key| xxh3_64(&[user.as_bytes(), b"\0", key].concat())));
-    if let Some(target) = &mut submission.options.output {
-        let (places, wanted) = (context.places.clone(), target.clone());
-        let admitted = tokio::task::spawn_blocking(move || places.admit(&wanted)).await;
-        match admitted.unwrap_or_else(|error| Err(Failure::Transient(error.to_string()))) {
-            Ok(admitted) => *target = admitted,
-            // An earlier try of this very submit may be what made the target.
-            Err(_) if context.records.plan(id).await?.is_some() => submission.options.output = None,
-            Err(refusal) => return Err(refusal),
-        }
-    }
-    let sql = submission.sql.clone().map(Work::Sql);
+    let id = key.map_or_else(|| JobId(rand::random()), |key| id_for(user, key));
+    let request = digest_of(user, &submission);
     let plan = match plan(context, user, submission).await {
         Ok(plan) => Arc::new(plan),
-        // An earlier try of this very submit may have been planned, before a file was lost or with another pilot.
+        // An earlier try of this very submit may have made its output, or been planned before a file was lost.
         Err(refusal) if key.is_some() => {
-            let stored = context.records.plan(id).await?.filter(|stored| sql.as_ref() == Some(&stored.work));
-            let stored = stored.ok_or(refusal)?;
-            context.records.hint(id, None, context.id).await?;
-            return Ok(Accepted { job: context.jobs.share(id, Arc::new(stored)), news: None });
+            let stored = context.records.plan_and_request(id).await?.ok_or(refusal)?;
+            let accepted = repeated(context, id, request, stored)?;
+            return context.records.hint(id, None, context.id).await.map(|()| accepted);
         }
         Err(refusal) => return Err(refusal),
     };
@@ -72,16 +61,14 @@ pub(crate) async fn submit(
 
     let claim = Claim::new(context, id);
     let (created, ()) =
-        tokio::try_join!(context.records.create_plan(id, &plan), context.records.hint(id, None, context.id))?;
+        tokio::try_join!(context.records.create_plan(id, &plan, request), context.records.hint(id, None, context.id))?;
     if !created {
-        let stored = context.records.plan(id).await?;
-        if stored.as_ref() != Some(&plan) {
+        let vanished = || Failure::Transient(format!("job {id} was collected just now; submit it again"));
+        let stored = context.records.plan_and_request(id).await?.ok_or_else(vanished)?;
+        if stored.0 != *plan {
             output::discard(&plan).await;
         }
-        let stored = stored.filter(|stored| stored.work == plan.work);
-        let reused =
-            || Failure::Permanent("that Idempotency-Key was used for another query; send a new key".to_owned());
-        return Ok(Accepted { job: context.jobs.share(id, Arc::new(stored.ok_or_else(reused)?)), news: None });
+        return repeated(context, id, request, stored);
     }
     context.metrics.jobs_submitted.inc();
     let job = context.jobs.share(id, plan);
@@ -115,7 +102,39 @@ pub(crate) async fn cancel(context: &Context, job: JobId) -> Result<(), Failure>
     Err(Failure::Transient(format!("job {job} is recovering, and has not stopped yet; cancel it again")))
 }
 
-async fn plan(context: &Context, user: &str, submission: Submission) -> Result<Plan, Failure> {
+/// A key is its user's alone: no one else can find, or take, the job that it names.
+fn id_for(user: &str, key: &[u8]) -> JobId {
+    let mut id = [0; size_of::<JobId>()];
+    blake3::Hasher::new().update(user.as_bytes()).update(b"\0").update(key).finalize_xof().fill(&mut id);
+    JobId(u64::from_le_bytes(id))
+}
+
+/// It is of what the request means, not of how it is spaced or ordered.
+fn digest_of(user: &str, submission: &Submission) -> RequestDigest {
+    let mut hasher = blake3::Hasher::new();
+    serde_json::to_writer(&mut hasher, &(user, submission)).expect("plain data always serialises");
+    hasher.finalize().into()
+}
+
+/// The job that an earlier submit with the same key started, if that asked for the same.
+fn repeated(
+    context: &Context,
+    id: JobId,
+    request: RequestDigest,
+    (plan, earlier): (Plan, RequestDigest),
+) -> Result<Accepted, Failure> {
+    if earlier != request {
+        return Err(Failure::Permanent("that Idempotency-Key was used for another request; send a new key".to_owned()));
+    }
+    Ok(Accepted { job: context.jobs.share(id, Arc::new(plan)), news: None })
+}
+
+async fn plan(context: &Context, user: &str, mut submission: Submission) -> Result<Plan, Failure> {
+    if let Some(target) = &mut submission.options.output {
+        let (places, wanted) = (context.places.clone(), target.clone());
+        let admitted = tokio::task::spawn_blocking(move || places.admit(&wanted)).await;
+        *target = admitted.map_err(|error| Failure::Transient(error.to_string()))??;
+    }
     match submission {
         Submission { sql: Some(sql), program: None, options, .. } => {
             with_tables(context, request(context, user, sql, options)?, sql::plan).await

@@ -4,6 +4,7 @@ mod durable;
 pub mod meta;
 pub mod objects;
 pub mod output;
+pub mod secrets;
 pub mod shared;
 pub mod spill;
 pub mod tables;

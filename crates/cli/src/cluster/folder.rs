@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.json    the token, the nodes and their settings
+//! secrets/        where that file really is, with any keys and passwords. No job can read it
 //! shared/         the embedded metadata and store
 //! nodes/ID/       a node's own folder
 //! logs/ID.log     what it printed, over all its lives
@@ -26,6 +27,8 @@ use sysinfo::Signal;
 use super::manifest::{Manifest, Member};
 use crate::machine;
 
+pub const SECRETS: &str = "secrets";
+
 /// How long a node has to end after each signal.
 const GRACE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(5);
@@ -42,7 +45,7 @@ impl Folder {
     pub fn create(path: &Path) -> Result<Folder> {
         let create = || {
             fs::create_dir_all(path)?;
-            for part in ["shared", "nodes", "logs", "run"] {
+            for part in [SECRETS, "shared", "nodes", "logs", "run"] {
                 fs::DirBuilder::new().recursive(true).mode(0o700).create(path.join(part))?;
             }
             path.canonicalize()
@@ -58,6 +61,10 @@ impl Folder {
 
     pub fn path(&self) -> &Path {
         &self.root
+    }
+
+    pub fn secrets(&self) -> PathBuf {
+        self.root.join(SECRETS)
     }
 
     pub fn node_dir(&self, id: &str) -> PathBuf {
@@ -87,6 +94,7 @@ impl Folder {
             let log = File::options().create(true).append(true).open(self.log_path(&member.id))?;
             let mut command = Command::new(std::env::current_exe()?);
             command.args(["node", "--name", &member.id, "--listen", &member.address()?.to_string()]);
+            command.arg("--secrets").arg(self.secrets());
             command.arg("--dir").arg(&member.dir).arg("--cluster-dir").arg(self.root.join("shared")).args(options);
             command.arg(format!("--token-digest={}", firstlight_node::digest_of(token.as_bytes())));
             command.env_remove("FIRSTLIGHT_TOKEN").process_group(0);

@@ -1,10 +1,12 @@
 //! `cluster.json`: all that is needed to reach a cluster, and to restart its nodes as they were.
 //!
-//! Invariant: the file is always whole, and only its owner can ever read it, for it holds the token.
+//! Invariant: the file is always whole, and only its owner can ever read it, for it holds the token. It is a link
+//! into the secrets' folder, since a folder stays hidden from jobs even when a file in it is replaced.
 
 use std::fs;
 use std::io::Write;
 use std::net::SocketAddr;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +15,7 @@ use firstlight_client::Client;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
+use super::folder::SECRETS;
 use crate::catalog::absolute;
 
 const FILE_NAME: &str = "cluster.json";
@@ -22,6 +25,9 @@ const FILE_NAME: &str = "cluster.json";
 pub struct Manifest {
     /// The administrator's token.
     pub token: String,
+    /// The authority that clients are to trust, if the nodes use TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca: Option<PathBuf>,
     pub nodes: Vec<Member>,
     pub settings: Shared,
 }
@@ -49,6 +55,10 @@ pub struct Shared {
     /// A place below which jobs may write. May be repeated
     #[arg(long, value_name = "DIR", value_parser = absolute)]
     pub allow_output: Vec<String>,
+    /// Use TLS for clients and mutual TLS between nodes, with certificates that are made in DIR/secrets
+    #[arg(long)]
+    #[serde(default)]
+    pub tls: bool,
     /// Each node's compute threads [default: its share of the cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub threads: Option<u32>,
@@ -83,10 +93,14 @@ impl Manifest {
     pub fn write(&self, dir: &Path) -> Result<()> {
         let write = || -> Result<()> {
             // A temporary file is created for its owner only.
-            let mut draft = tempfile::NamedTempFile::new_in(dir)?;
+            let mut draft = tempfile::NamedTempFile::new_in(dir.join(SECRETS))?;
             draft.write_all((serde_json::to_string_pretty(self)? + "\n").as_bytes())?;
             draft.as_file().sync_all()?;
-            draft.persist(dir.join(FILE_NAME))?;
+            let (file, link) = (Path::new(SECRETS).join(FILE_NAME), dir.join(FILE_NAME));
+            draft.persist(dir.join(&file))?;
+            if !link.is_symlink() {
+                tempfile::Builder::new().make_in(dir, |draft| symlink(&file, draft))?.persist(link)?;
+            }
             Ok(())
         };
         write().with_context(|| format!("could not write {}", dir.join(FILE_NAME).display()))
@@ -101,14 +115,14 @@ impl Manifest {
     pub fn client(&self) -> Result<Client> {
         let mut urls: Vec<&str> = self.nodes.iter().map(|member| member.url.as_str()).collect();
         urls.shuffle(&mut rand::rng());
-        Ok(Client::new(urls, &self.token)?)
+        Ok(Client::trusting(self.ca.as_deref(), urls, &self.token)?)
     }
 }
 
 impl Member {
     /// Where it listens.
     pub fn address(&self) -> Result<SocketAddr> {
-        let address = self.url.trim_start_matches("http://").parse();
+        let address = self.url.trim_start_matches("http://").trim_start_matches("https://").parse();
         address
             .with_context(|| format!("{FILE_NAME} gives {} the URL {}, which cannot be listened at", self.id, self.url))
     }
@@ -123,10 +137,15 @@ impl Shared {
             places_stay,
             "this cluster keeps its metadata or its store elsewhere. For a new one, use another --dir"
         );
+        ensure!(
+            self.tls || !given.tls,
+            "this cluster's URLs are http://, for good. For one with TLS, use another --dir"
+        );
         let newer = |old: Vec<String>, new: Vec<String>| if new.is_empty() { old } else { new };
         Ok(Shared {
             etcd: given.etcd.or(self.etcd),
             store: self.store,
+            tls: self.tls,
             allow_output: newer(self.allow_output, given.allow_output),
             threads: given.threads.or(self.threads),
             memory: given.memory.or(self.memory),

@@ -45,6 +45,11 @@ pub enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
+    /// Make a certificate authority for nodes that are started by hand. Copy the folder to each, and give it as --secrets
+    Certify {
+        /// The folder. It gets ca.pem, which clients are to trust, and ca.key, which only nodes may have
+        dir: PathBuf,
+    },
     /// Show the nodes
     Status {
         /// The cluster's folder. With it, dead and frozen nodes are shown too
@@ -66,6 +71,10 @@ impl Command {
                 let (folder, _) = Folder::open(&dir)?;
                 let _lock = folder.lock()?;
                 output::print([format!("Ended {}.", counted(folder.end_nodes()? as u64, "node"))])
+            }
+            Command::Certify { dir } => {
+                let authority = std::path::absolute(firstlight_node::certify(&dir)?)?.display().to_string();
+                output::print([format!("For clients: export FIRSTLIGHT_CA={}", shlex::try_quote(&authority)?)])
             }
             Command::Status { dir, remote } => match dir.as_deref().or(remote.folder().as_deref()) {
                 Some(dir) => status_of_processes(dir).await,

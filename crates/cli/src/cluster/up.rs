@@ -45,7 +45,8 @@ pub async fn up(folder: &Folder, count: Option<u32>, given: Shared) -> Result<Re
     machine::raise_open_file_limit()?;
     let is_new = !Manifest::exists(folder.path());
     let mut manifest = if is_new {
-        Manifest { token: super::new_token(), nodes: Vec::new(), settings: given }
+        let ca = given.tls.then(|| firstlight_node::certify(&folder.secrets())).transpose()?;
+        Manifest { token: super::new_token(), ca, nodes: Vec::new(), settings: given }
     } else {
         let old = Manifest::read(folder.path())?;
         Manifest { settings: old.settings.updated(given)?, ..old }
@@ -77,16 +78,17 @@ fn resize(manifest: &mut Manifest, folder: &Folder, count: Option<u32>) -> Resul
     manifest.nodes.truncate(count);
     for index in manifest.nodes.len()..count {
         let id = format!("node{index}");
-        manifest.nodes.push(Member { pid: 0, dir: folder.node_dir(&id), url: free_url(&manifest.nodes)?, id });
+        manifest.nodes.push(Member { pid: 0, dir: folder.node_dir(&id), url: free_url(manifest)?, id });
     }
     Ok(())
 }
 
 /// The URL of a port that is free just now. It is drawn at random, so that clusters seldom race for one.
-fn free_url(members: &[Member]) -> Result<String> {
+fn free_url(manifest: &Manifest) -> Result<String> {
+    let (members, scheme) = (&manifest.nodes, if manifest.settings.tls { "https" } else { "http" });
     let ports = std::iter::repeat_with(|| rand::random_range(PORTS)).take(PORTS.len());
     let free = ports.filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
-    let mut urls = free.map(|port| format!("http://127.0.0.1:{port}"));
+    let mut urls = free.map(|port| format!("{scheme}://127.0.0.1:{port}"));
     urls.find(|url| members.iter().all(|member| member.url != *url)).context("found no free port for a node")
 }
 
@@ -103,7 +105,8 @@ fn node_options(manifest: &Manifest) -> Result<Vec<String>> {
     ];
     let options = options.into_iter().filter_map(|(name, value)| Some(format!("--{name}={}", value?)));
     let places = settings.allow_output.iter().map(|place| format!("--allow-output={place}"));
-    Ok(options.chain(places).chain(settings.node_options.iter().cloned()).collect())
+    let tls = settings.tls.then(|| "--tls".to_owned());
+    Ok(options.chain(tls).chain(places).chain(settings.node_options.iter().cloned()).collect())
 }
 
 struct Launch<'a> {
@@ -164,7 +167,7 @@ impl Launch<'_> {
         let member = &self.manifest.nodes[index];
         let port_is_taken = TcpListener::bind(member.address()?).is_err();
         if port_is_taken && index >= self.settled {
-            self.manifest.nodes[index].url = free_url(&self.manifest.nodes)?;
+            self.manifest.nodes[index].url = free_url(&self.manifest)?;
         } else if port_is_taken {
             let (id, url) = (&member.id, &member.url);
             ensure!(self.began.elapsed() < PORT_TIMEOUT, "{id} cannot restart: another program listens at {url}");

@@ -22,6 +22,7 @@ mod sorting;
 mod spool;
 #[cfg(test)]
 mod tests;
+mod veil;
 mod watchdog;
 
 use std::collections::BTreeMap;

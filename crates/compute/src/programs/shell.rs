@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use firstlight_model::api::Counters;
@@ -17,6 +17,7 @@ use tempfile::TempDir;
 
 use super::pairs::{count, count_all};
 use super::process::{Conversation, Fault, Process, SHELL, Sink};
+use super::veil::Veil;
 use super::{Files, Host};
 use crate::Result;
 
@@ -53,11 +54,13 @@ pub(super) struct Shell {
     files: Files,
     /// Where the files are, once a task has needed them.
     unpacked: Mutex<Option<Arc<TempDir>>>,
+    /// Drawn for the first task, if this machine allows it.
+    veil: OnceLock<Option<Veil>>,
 }
 
 impl Shell {
     pub(super) fn new(commands: Commands, files: Files, host: Arc<dyn Host>) -> Shell {
-        Shell { commands, host, idle: Mutex::default(), files, unpacked: Mutex::default() }
+        Shell { commands, host, idle: Mutex::default(), files, unpacked: Mutex::default(), veil: OnceLock::new() }
     }
 
     /// Runs a task, and adds to `counters`. `begin` gives each attempt its input, and somewhere to put its output.
@@ -129,6 +132,12 @@ impl Shell {
         // Whatever the node's own settings, text sorts and sets iterate in the same order everywhere.
         command.envs([("LANG", "C.UTF-8"), ("PYTHONHASHSEED", "0"), ("PERL_HASH_SEED", "0")]);
         command.envs(task.variables).envs(&self.commands.environment);
+        let unveiled = |error: &io::Error| {
+            tracing::warn!(%error, "a user's commands can read this node's secrets; install util-linux, and allow user namespaces");
+        };
+        if let Some(veil) = self.veil.get_or_init(|| Veil::draw().inspect_err(unveiled).ok()) {
+            command = veil.cover(&command, folder.path());
+        }
         Process::start(command, folder, self.commands.resident)
     }
 

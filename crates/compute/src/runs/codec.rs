@@ -1,7 +1,7 @@
 //! Pages as bytes: for the wire, for spills and for checkpoints.
 //!
 //! Invariant: `decode` gives back the page that was encoded, or a transient failure. It trusts no byte, not even a
-//! length, before the checksum has matched.
+//! length, before the checksum has matched; and even then, no length that so few bytes could not stand for.
 //!
 //! A page is written as an Arrow IPC stream, whose buffers are packed into [`planes`] and then compressed with LZ4.
 //!
@@ -11,6 +11,7 @@
 
 use std::collections::HashMap;
 use std::fmt::Display;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BufferSpec, RecordBatch, layout};
 use arrow::buffer::{Buffer, MutableBuffer};
@@ -29,6 +30,8 @@ use crate::{Page, Result};
 
 const CHECKSUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = CHECKSUM_BYTES + 2 * size_of::<u32>();
+
+const LZ4_MAX_RATIO: usize = 255;
 
 /// What the widest of Arrow's values need, so that none is copied when it is decoded.
 const ALIGNMENT_BYTES: usize = 16;
@@ -61,11 +64,16 @@ pub fn decode(mut bytes: Bytes) -> Result<Page> {
         return Err(damaged("it does not match its checksum"));
     }
     let (stream_bytes, packed_bytes) = (bytes.get_u32_le() as usize, bytes.get_u32_le() as usize);
+    if packed_bytes > LZ4_MAX_RATIO * bytes.len() || stream_bytes > planes::MAX_RATIO * packed_bytes {
+        return Err(damaged("it claims to be longer than it can be"));
+    }
     let packed = lz4_flex::block::decompress(&bytes, packed_bytes).map_err(damaged)?;
     let mut stream = MutableBuffer::from_len_zeroed(stream_bytes);
     planes::unpack(&packed, &mut stream).ok_or_else(|| damaged("its lengths do not add up"))?;
 
-    let batch = StreamDecoder::new().decode(&mut stream.into()).map_err(damaged)?;
+    // Arrow panics at some buffers that point outside their stream.
+    let batch = catch_unwind(AssertUnwindSafe(|| StreamDecoder::new().decode(&mut stream.into())));
+    let batch = batch.map_err(|_| damaged("it is not Arrow"))?.map_err(damaged)?;
     batch.filter(has_rising_hashes).map(Page::new).ok_or_else(|| damaged("it holds no batch with rising hashes"))
 }
 

@@ -13,6 +13,9 @@
 
 use std::array;
 
+/// No buffer is more than this many times as long as it is once packed.
+pub(super) const MAX_RATIO: usize = 32;
+
 /// Shorter buffers are not worth a header.
 const MIN_VALUES: usize = 16;
 
@@ -85,6 +88,8 @@ fn pack_planes<const WIDTH: usize>(values: &[[u8; WIDTH]], packed: &mut Vec<u8>)
     for value in values {
         varying = array::from_fn(|plane| varying[plane] | (value[plane] ^ model[plane]));
     }
+    // One plane is always written, for LZ4 to remove, so that a few bytes cannot stand for gigabytes.
+    varying[0] |= u8::from(varying == [0; WIDTH]);
     packed.extend(model);
     packed.extend(varying);
     for plane in (0..WIDTH).filter(|&plane| varying[plane] != 0) {

@@ -1,6 +1,8 @@
-//! What every request passes before its handler: is the token good, and does its role allow this?
+//! What every request passes before its handler: is the token good, does its role allow this, and is there room?
 //!
 //! Invariant: a route that [`needed_role`] does not name is for administrators only. So one that is forgotten is closed.
+
+use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
@@ -11,6 +13,7 @@ use firstlight_model::access::Role;
 use futures::StreamExt;
 
 use super::Node;
+use super::connections::Connection;
 use super::refusal::Refused;
 
 /// The least role that may use a route, or `None` if any token may. Handlers check what depends on the body or the job.
@@ -32,16 +35,21 @@ pub(super) async fn admit(State(context): Node, mut request: Request, next: Next
         None => None,
     };
     let Some(caller) = caller else { return Ok(unauthorized()) };
+    request.extensions().get::<Arc<Connection>>().inspect(|connection| connection.recognise());
     if let Some(route) = request.extensions().get::<MatchedPath>()
         && let Some(role) = needed_role(request.method(), route.as_str())
     {
         caller.require(role, &format!("{} {}", request.method(), route.as_str()))?;
     }
+    let place = context.load.enter(&caller.user)?;
     request.extensions_mut().insert(caller.clone());
     Ok(next.run(request).await.map(|body| match body.size_hint().exact() {
         Some(_) => body,
         // The client sees a stream that broke off, asks again, and is told why.
-        None => Body::from_stream(body.into_data_stream().take_until(caller.revoked())),
+        None => Body::from_stream(body.into_data_stream().take_until(async move {
+            let _place = place;
+            caller.revoked().await;
+        })),
     }))
 }
 

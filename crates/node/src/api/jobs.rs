@@ -17,6 +17,7 @@ use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::Node;
+use super::load::check_room;
 use super::refusal::{Refused, parse};
 use crate::access::Caller;
 use crate::follow::{Start, current_ledger, follow};
@@ -27,6 +28,11 @@ use crate::submit::{self, Accepted};
 
 /// While there is no event, a space is sent this often. JSON ignores it, and a client can tell that the node is not frozen.
 const KEEPALIVE: Duration = Duration::from_millis(500);
+
+const QUERY_BYTES_MAX: usize = 2 << 20;
+
+/// A program may bring its files.
+const PROGRAM_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -40,17 +46,24 @@ pub(super) async fn submit(
     Extension(caller): Extension<Caller>,
     Query(parameters): Query<Parameters>,
     headers: HeaderMap,
-    body: Bytes,
+    body: Body,
 ) -> Result<Response, Refused> {
     let key = headers.get("idempotency-key").map(|key| key.as_bytes());
+    let bytes_max = if caller.role.includes(Role::Programmer) { PROGRAM_BYTES_MAX } else { QUERY_BYTES_MAX };
+    let (body, _room) = context.load.read(&headers, body, bytes_max).await?;
     let submission: Submission = parse(&body)?;
     if submission.program.is_some() {
         caller.require(Role::Programmer, "running a program")?;
     }
-    match submit::submit(&context, &caller.user, key, submission).await? {
+    let turn = context.load.turn_to_submit().await;
+    let (theirs, all) = (context.jobs.running_for(&caller.user), context.records.running_count());
+    check_room("jobs running", &caller.user, theirs, all, context.max_jobs)?;
+    let accepted = submit::submit(&context, &caller.user, key, submission).await?;
+    drop(turn);
+    match accepted {
         Accepted { job, .. } if !parameters.follow => Ok(Json(Submitted { job: job.id.to_string() }).into_response()),
-        Accepted { job, news: Some(news) } => Ok(stream(context, job, Start::Birth(news))),
-        Accepted { job, news: None } => attach(context, job, 0).await,
+        Accepted { job, news: Some(news) } => Ok(stream(context.clone(), job, Start::Birth(news))),
+        Accepted { job, news: None } => attach(context.clone(), job, 0).await,
     }
 }
 

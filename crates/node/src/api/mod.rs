@@ -1,36 +1,41 @@
 //! The HTTP API, as `docs/api.md` lists it. `guard` says which role may use each route.
 
+mod connections;
 mod guard;
 mod jobs;
+mod load;
 mod operations;
 mod refusal;
 mod tokens;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::middleware;
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post, put};
-use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use bytes::Bytes;
 use firstlight_model::api::TableSummary;
 use tokio::net::TcpListener;
+use tower_http::timeout::RequestBodyTimeoutLayer;
 
+pub(crate) use self::load::Load;
 use self::refusal::{Refused, parse};
 use crate::metrics;
 use crate::node::Context;
+use crate::tls::Tls;
 
-/// A submit may carry a program's files.
-const SUBMIT_BYTES_MAX: usize = 64 << 20;
+/// A request whose body stalls for this long is given up.
+const BODY_SILENCE_MAX: Duration = Duration::from_secs(30);
 
 type Node = State<Arc<Context>>;
 
-pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener) {
+pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener, tls: Tls) {
     let routes = Router::new()
-        .route("/v1/jobs", post(jobs::submit).get(jobs::list).layer(DefaultBodyLimit::max(SUBMIT_BYTES_MAX)))
+        .route("/v1/jobs", post(jobs::submit).get(jobs::list))
         .route("/v1/jobs/{job}", delete(jobs::cancel).get(operations::progress))
         .route("/v1/jobs/{job}/events", get(jobs::events))
         .route("/v1/jobs/{job}/log", get(jobs::log))
@@ -46,12 +51,9 @@ pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener) {
         .layer(middleware::from_fn_with_state(context.clone(), guard::admit))
         .route("/healthz", get(operations::health))
         .route("/readyz", get(operations::readiness))
-        .with_state(context);
-    // An estimate is a small write, which must not wait for the acknowledgement of the last.
-    let listener = listener.tap_io(|socket| drop(socket.set_nodelay(true)));
-    if let Err(error) = axum::serve(listener, routes).await {
-        tracing::error!(%error, "stopped serving clients");
-    }
+        .layer(RequestBodyTimeoutLayer::new(BODY_SILENCE_MAX))
+        .with_state(context.clone());
+    connections::accept(&context, listener, tls, routes).await;
 }
 
 async fn add_table(State(context): Node, Path(name): Path<String>, body: Bytes) -> Result<Json<TableSummary>, Refused> {

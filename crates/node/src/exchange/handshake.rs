@@ -2,13 +2,15 @@
 //!
 //! Both ends send a greeting with a fresh nonce, and then a keyed hash of both greetings and their own role. So the
 //! secret never travels, and a proof cannot be replayed or reflected. The dialler proves itself first, so a stranger who
-//! dials in gets nothing to guess the secret from. What follows the handshake is not encrypted.
+//! dials in gets nothing to guess the secret from. Off loopback, all of this is inside mutual TLS.
 
 use std::io::{self, ErrorKind};
 
 use bytes::{Buf, BufMut};
 use firstlight_model::NodeId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::Tls;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"1stlight");
 /// Changes whenever the handshake or the frames do.
@@ -22,12 +24,13 @@ const LISTENER: u8 = b'l';
 /// This node's name, and the key that proves it.
 pub(super) struct Identity {
     pub(super) id: NodeId,
+    pub(super) tls: Tls,
     key: [u8; blake3::KEY_LEN],
 }
 
 impl Identity {
-    pub(super) fn new(id: NodeId, secret: &[u8]) -> Self {
-        Self { id, key: blake3::derive_key("firstlight exchange handshake", secret) }
+    pub(super) fn new(id: NodeId, secret: &[u8], tls: Tls) -> Self {
+        Self { id, tls, key: blake3::derive_key("firstlight exchange handshake", secret) }
     }
 
     /// Shakes hands on a connection that this node made to reach `meant`.
@@ -72,7 +75,7 @@ impl Identity {
         stream.read_exact(&mut theirs).await?;
         let mut fields = theirs.as_slice();
         if fields.get_u64_le() != MAGIC {
-            return Err(refused("it is not a Firstlight node's exchange port".to_owned()));
+            return Err(refused("it is not a Firstlight node's exchange port, or only one of us uses TLS".to_owned()));
         }
         let version = fields.get_u32_le();
         if version != WIRE_VERSION {
@@ -100,7 +103,10 @@ async fn expect_proof(stream: &mut (impl AsyncRead + Unpin), expected: blake3::H
     if stream.read_exact(&mut proof).await.is_ok() && expected == proof {
         return Ok(());
     }
-    Err(refused("the handshake failed; check that every node has the cluster's secret".to_owned()))
+    Err(refused(
+        "the handshake failed; it has another cluster's secret, so check that it uses the same metadata store"
+            .to_owned(),
+    ))
 }
 
 fn refused(why: String) -> io::Error {

@@ -11,6 +11,9 @@ use bytes::Bytes;
 use super::frame::{CallId, Frame};
 use super::outbox::Outbox;
 
+/// How much room a message gets on its word alone. Most fit, and the rest get more as their bytes arrive.
+const TRUSTED_BYTES: usize = 2 << 20;
+
 /// The call ended without its sender having finished.
 pub(super) struct CutShort;
 
@@ -50,7 +53,10 @@ impl Inbox {
         if piece.len() == total_bytes {
             call.messages.push_back(piece);
         } else {
-            call.partial.reserve_exact(total_bytes.saturating_sub(call.partial.len()));
+            if call.partial.capacity() < call.partial.len() + piece.len() {
+                let believed_bytes = total_bytes.min(TRUSTED_BYTES.max(4 * call.partial.len()));
+                call.partial.reserve_exact(believed_bytes.saturating_sub(call.partial.len()));
+            }
             call.partial.extend_from_slice(&piece);
             if call.partial.len() < total_bytes {
                 return;

@@ -34,6 +34,8 @@ use tokio_util::sync::DropGuard;
 pub use call::{Call, CallReceiver, CallSender};
 use peers::Peers;
 
+use crate::Tls;
+
 /// The largest message, and the largest header of a call.
 pub const MAX_CONTROL_BYTES: usize = 16 << 20;
 
@@ -75,9 +77,9 @@ pub struct Exchange {
 
 impl Exchange {
     /// Serves `listener` on the current runtime as node `id`, talking only to nodes that know `secret`.
-    pub fn start(listener: TcpListener, id: NodeId, secret: &[u8]) -> (Self, mpsc::Receiver<Incoming>) {
+    pub fn start(listener: TcpListener, id: NodeId, secret: &[u8], tls: Tls) -> (Self, mpsc::Receiver<Incoming>) {
         let (arrivals, incoming) = mpsc::channel(MAX_WAITING_ARRIVALS);
-        let (peers, close_on_drop) = Peers::start(listener, handshake::Identity::new(id, secret), arrivals);
+        let (peers, close_on_drop) = Peers::start(listener, handshake::Identity::new(id, secret, tls), arrivals);
         (Self { peers, _close_on_drop: Arc::new(close_on_drop) }, incoming)
     }
 

@@ -25,6 +25,7 @@ use super::frame::MAX_PIECE_BYTES;
 use super::handshake::Identity;
 use super::link::Link;
 use super::{Incoming, connection};
+use crate::tls::Channel;
 
 /// How long a link waits for a connection, and a connection for its handshake.
 const CONNECT_DEADLINE: Duration = Duration::from_secs(2);
@@ -119,9 +120,10 @@ impl Peers {
         }
     }
 
-    async fn answer(self: Arc<Self>, mut stream: TcpStream, address: SocketAddr) {
+    async fn answer(self: Arc<Self>, stream: TcpStream, address: SocketAddr) {
         let handshake = async {
             tune(&stream)?;
+            let mut stream = self.identity.tls.accept_node(stream).await?;
             let peer = self.identity.answer(&mut stream).await?;
             self.offer(peer, stream).await;
             io::Result::Ok(())
@@ -153,8 +155,9 @@ impl Peers {
         while self.table.lock().is_waiting(link) {
             let address = self.table.lock().addresses.get(&link.peer).copied();
             if let Some(address) = address {
-                let mut stream = TcpStream::connect(address).await?;
+                let stream = TcpStream::connect(address).await?;
                 tune(&stream)?;
+                let mut stream = self.identity.tls.dial_node(stream, address.ip()).await?;
                 self.identity.dial(&mut stream, link.peer).await?;
                 self.offer(link.peer, stream).await;
             } else if started_at.elapsed() > ADDRESS_DEADLINE {
@@ -166,7 +169,7 @@ impl Peers {
     }
 
     /// Gives an authenticated connection to the peer's link, if it is chosen, and otherwise closes it.
-    async fn offer(self: &Arc<Self>, peer: NodeId, mut stream: TcpStream) {
+    async fn offer(self: &Arc<Self>, peer: NodeId, mut stream: Channel) {
         let we_choose = self.identity.id < peer;
         if !we_choose && stream.read_u8().await.ok() != Some(CHOSEN) {
             return;

@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use announcement::Announcement;
+pub use etcd::EtcdCredentials;
 
 /// How long an announced key outlives its process, unless there is a reason to choose otherwise.
 pub const DEFAULT_TTL: Duration = Duration::from_secs(3);
@@ -74,11 +75,11 @@ impl MetaStore {
         Ok(Self { backend: Arc::new(embedded::Embedded::open(dir.as_ref())?) })
     }
 
-    /// Uses the etcd cluster at `endpoints` (`host:port` or `http://host:port`), keeping all keys below `namespace`.
+    /// Uses the etcd cluster at `endpoints` (`[http[s]://]host:port`), keeping all keys below `namespace`.
     ///
     /// Nothing is dialled until the first operation.
-    pub fn etcd(endpoints: &[String], namespace: &str) -> Result<Self, Failure> {
-        Ok(Self { backend: Arc::new(etcd::Etcd::open(endpoints, namespace)?) })
+    pub fn etcd(endpoints: &[String], namespace: &str, credentials: EtcdCredentials) -> Result<Self, Failure> {
+        Ok(Self { backend: Arc::new(etcd::Etcd::open(endpoints, namespace, credentials)?) })
     }
 
     /// What `key` holds now.

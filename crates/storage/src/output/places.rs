@@ -50,6 +50,7 @@ impl Places {
             return Err(refusal("give a folder's full path, with no `..` in it"));
         }
         let resolved = resolve(path).map_err(|error| refusal(&error.to_string()))?;
+        crate::secrets::check(&resolved).map_err(|error| refusal(&error.to_string()))?;
         if !self.0.iter().any(|place| resolved.starts_with(place)) {
             return Err(elsewhere());
         }

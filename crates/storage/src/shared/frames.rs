@@ -69,6 +69,7 @@ impl FrameWriter {
 pub struct FrameReader {
     path: Path,
     source: Pin<Box<dyn AsyncRead + Send>>,
+    object_bytes: u64,
     last_seal: u64,
     ended: bool,
 }
@@ -82,7 +83,7 @@ impl FrameReader {
             }
             GetResultPayload::Stream(stream) => Box::pin(StreamReader::new(stream)),
         };
-        Self { path: object.meta.location, source, last_seal: LAYOUT, ended: false }
+        Self { path: object.meta.location, source, object_bytes: object.meta.size, last_seal: LAYOUT, ended: false }
     }
 
     /// The next frame, exactly as it was written, or `None` once all have been read.
@@ -101,6 +102,9 @@ impl FrameReader {
         if length == END_MARK {
             self.ended = true;
             return Ok(None);
+        }
+        if length > self.object_bytes {
+            return Err(self.damaged("it ends early"));
         }
         let mut frame = vec![0; length as usize];
         self.fill(&mut frame).await?;

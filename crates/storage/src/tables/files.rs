@@ -124,7 +124,7 @@ impl Folder {
             Some(address) => {
                 Source::Store(RemoteFile::new(Version::new(address, size_bytes, stamp, cache.cloned()), size_bytes))
             }
-            None => Source::Disk(File::open(&path).map_err(|error| unreadable(&path, &error))?),
+            None => Source::Disk(crate::secrets::open(&path).map_err(|error| unreadable(&path, &error))?),
         };
         let identity = FileIdentity { path, size_bytes, stamp };
         let file = OpenFile(Arc::new(Opened { source, identity, read_failure: OnceLock::new() }));

@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::ast::{
     Expr, Select, SelectItem, Statement, VisitMut, VisitorMut, visit_expressions_mut,
 };
 
+use super::bounds;
 use super::catalog::Catalog;
 
 /// Each use costs one more attempt at planning.
@@ -24,6 +25,7 @@ pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<Logica
         if unknown.is_none_or(|mut unknown| statement.visit(&mut unknown).is_continue()) {
             return outcome;
         }
+        bounds::check_tree(&statement)?;
         uses += 1;
     }
 }

@@ -7,6 +7,7 @@ mod aggregates;
 mod aliases;
 mod arithmetic;
 mod blame;
+mod bounds;
 mod catalog;
 mod floats;
 mod functions;
@@ -16,6 +17,7 @@ mod syntax;
 mod using;
 mod windows;
 
+use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use chrono::{DateTime, SubsecRound, Utc};
@@ -100,15 +102,15 @@ impl Query {
 
 /// Renames repeats as DuckDB does in JSON: `a`, `a:1`, `a:2`.
 fn distinct_names(names: impl IntoIterator<Item = String>) -> Vec<String> {
-    let mut distinct: Vec<String> = Vec::new();
-    for name in names {
+    let mut taken = HashSet::new();
+    let distinct = |name: String| {
         let mut candidate = name.clone();
         let mut repeats = 0;
-        while distinct.contains(&candidate) {
+        while !taken.insert(candidate.clone()) {
             repeats += 1;
             candidate = format!("{name}:{repeats}");
         }
-        distinct.push(candidate);
-    }
-    distinct
+        candidate
+    };
+    names.into_iter().map(distinct).collect()
 }

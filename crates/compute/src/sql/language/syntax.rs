@@ -13,11 +13,11 @@ use datafusion::sql::sqlparser::ast::{
     Spanned, TableFactor, Value, VisitMut, VisitorMut, WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
-use datafusion::sql::sqlparser::parser::Parser;
-use datafusion::sql::sqlparser::tokenizer::Span;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::{Span, Tokenizer};
 
 use super::catalog::FUNCTIONS;
-use super::{WindowCall, aggregates, distinct_names, macros, using, windows};
+use super::{WindowCall, aggregates, bounds, distinct_names, macros, using, windows};
 use crate::sql::error::{Error, Result};
 
 /// One query, parsed.
@@ -34,7 +34,12 @@ pub(in crate::sql) struct Syntax {
 
 impl Syntax {
     pub(in crate::sql) fn parse(sql: &str) -> Result<Syntax> {
-        let mut statements = Parser::parse_sql(&DuckDbDialect, sql)?.into_iter();
+        bounds::check_text(sql)?;
+        let tokens = Tokenizer::new(&DuckDbDialect, sql).tokenize_with_location().map_err(ParserError::from)?;
+        bounds::check_tokens(&tokens)?;
+        let statements = Parser::new(&DuckDbDialect).with_tokens_with_locations(tokens).parse_statements()?;
+        bounds::check_tree(&statements)?;
+        let mut statements = statements.into_iter();
         let mut query = match (statements.next(), statements.next()) {
             (Some(ast::Statement::Query(query)), None) => query,
             (None, _) => return Err(Error::refusal("The query is empty; write a SELECT")),
@@ -46,6 +51,7 @@ impl Syntax {
         if let ControlFlow::Break(error) = query.visit(&mut review) {
             return Err(error);
         }
+        bounds::check_tree(&query)?;
         let statement = ast::Statement::Query(query);
         let wrapped = parser::Statement::Statement(Box::new(statement.clone()));
         let mentioned = resolve_table_references(&wrapped, true)?.0.into_iter().map(|table| {
@@ -145,7 +151,8 @@ impl VisitorMut for Review {
             },
             _ => Ok(None),
         };
-        match rewritten {
+        // A macro may repeat its argument, which may be a macro.
+        match rewritten.and_then(|it| bounds::check_tree(&it).map(|()| it)) {
             Ok(Some(rewritten)) => *expr = rewritten,
             Ok(None) => {}
             Err(error) => return ControlFlow::Break(error),

@@ -41,6 +41,36 @@ async fn a_wrong_secret_is_refused_and_the_right_one_never_travels() {
 }
 
 #[tokio::test]
+async fn under_tls_nothing_is_legible_and_the_secret_alone_does_not_let_a_node_in() {
+    let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let [ours, theirs, forged] = folders.each_ref().map(|folder| folder.path());
+    let start = async |seat, secrets: &std::path::Path| {
+        crate::certify(secrets).unwrap();
+        let tls = Tls::open(secrets, vec!["127.0.0.1".to_owned()]).unwrap();
+        Node::start_with(NodeId { seat, incarnation: 1 }, SECRET, tls).await
+    };
+    let (a, mut b, foreigner) = (start(1, ours).await, start(2, ours).await, start(3, theirs).await);
+    // It trusts our authority, as anyone may, but its own certificate is another's.
+    let both = [theirs, ours].map(|folder| std::fs::read(folder.join("ca.pem")).unwrap()).concat();
+    std::fs::write(forged.join("ca.pem"), both).unwrap();
+    std::fs::copy(theirs.join("ca.key"), forged.join("ca.key")).unwrap();
+    for outsider in [foreigner, start(4, forged).await, Node::start(5).await] {
+        outsider.exchange.set_peers([(b.id, b.address)]);
+        failure_of(&mut outsider.call(&b)).await;
+        assert!(b.incoming.is_empty());
+    }
+
+    let proxy = Proxy::between(&a, &b).await;
+    let (mut call, other_end) = (a.call(&b), b.next_call().await);
+    tokio::spawn(echo(other_end));
+    for message in [Bytes::from("confidential"), pattern(5 << 20)] {
+        call.send(message.clone()).await.unwrap();
+        assert_eq!(call.recv().await.unwrap().unwrap(), message);
+    }
+    assert!(!proxy.outward.lock().carried.windows(12).any(|window| window == b"confidential"));
+}
+
+#[tokio::test]
 async fn a_restarted_node_gets_nothing_meant_for_its_last_life() {
     let (a, last_life) = (Node::start(1).await, NodeId { seat: 2, incarnation: 1 });
     let b = Node::start_as(NodeId { incarnation: 2, ..last_life }, SECRET).await;

@@ -3,6 +3,7 @@
 mod calls;
 mod faults;
 mod flow;
+mod fuzz;
 mod proxy;
 
 use std::time::Duration;
@@ -27,9 +28,13 @@ impl Node {
     }
 
     async fn start_as(id: NodeId, secret: &[u8]) -> Self {
+        Self::start_with(id, secret, Tls::default()).await
+    }
+
+    async fn start_with(id: NodeId, secret: &[u8], tls: Tls) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let (exchange, incoming) = Exchange::start(listener, id, secret);
+        let (exchange, incoming) = Exchange::start(listener, id, secret, tls);
         Self { id, address, exchange, incoming }
     }
 

@@ -62,7 +62,7 @@ impl Cluster {
         }
         let context = self.first();
         let claim = Claim::new(context, id).unwrap();
-        context.records.create_plan(id, &plan).await.unwrap();
+        context.records.create_plan(id, &plan, Default::default()).await.unwrap();
         context.records.hint(id, None, context.id).await.unwrap();
         claim.coordinate(context.jobs.share(id, plan), None);
         id

@@ -8,13 +8,16 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use reqwest::header::AUTHORIZATION;
 use reqwest::{Client, Response, StatusCode};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use url::Url;
 
+use super::login::{EtcdCredentials, Login};
 use crate::meta::DEADLINE;
 
 /// How long a request waits before it also goes to the next member.
@@ -32,6 +35,9 @@ const KEEPALIVE_PERIOD: Duration = Duration::from_secs(2);
 pub(super) struct Members {
     client: Client,
     urls: Vec<Url>,
+    login: Option<Login>,
+    /// By member, the token from our last login there. Each has its own, so that a frozen one holds up no other.
+    sessions: Vec<tokio::sync::Mutex<Option<String>>>,
     preferred: watch::Sender<usize>,
     answered_at: Mutex<Instant>,
 }
@@ -57,6 +63,9 @@ pub(super) enum Trouble {
     Invalid(String),
     #[error("its lease has run out")]
     NoSuchLease,
+    /// It had no effect.
+    #[error("our login has expired")]
+    LoggedOut,
 }
 
 impl From<reqwest::Error> for Trouble {
@@ -71,12 +80,21 @@ impl From<reqwest::Error> for Trouble {
 
 impl Members {
     /// There must be at least one URL.
-    pub(super) fn new(urls: Vec<Url>) -> Result<Self, Trouble> {
+    pub(super) fn new(urls: Vec<Url>, credentials: EtcdCredentials) -> Result<Self, Trouble> {
         let client =
             Client::builder().no_proxy().tcp_keepalive(KEEPALIVE_PERIOD).tcp_keepalive_interval(KEEPALIVE_PERIOD);
         // Nodes start at different members, to share the load.
         let preferred = watch::Sender::new(rand::random_range(0..urls.len()));
-        Ok(Self { client: client.build()?, urls, preferred, answered_at: Mutex::new(Instant::now()) })
+        let (client, sessions) =
+            (credentials.secure(client).build()?, urls.iter().map(|_| Default::default()).collect());
+        Ok(Self {
+            client,
+            login: credentials.login,
+            sessions,
+            urls,
+            preferred,
+            answered_at: Mutex::new(Instant::now()),
+        })
     }
 
     /// Follows which member answered last.
@@ -148,7 +166,39 @@ impl Members {
 
     /// Sends a request to one member, and returns once the reply starts.
     pub(super) async fn post(&self, member: usize, method: &str, request: &Value) -> Result<Response, Trouble> {
+        let Some(login) = &self.login else { return self.send(member, method, request, None).await };
+        let token = self.session(member, login, None).await?;
+        match self.send(member, method, request, Some(&token)).await {
+            Err(Trouble::LoggedOut) => {
+                self.send(member, method, request, Some(&self.session(member, login, Some(&token)).await?)).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// A token for a member, other than `stale`. A login costs etcd a tenth of a second, so requests share one.
+    async fn session(&self, member: usize, login: &Login, stale: Option<&str>) -> Result<String, Trouble> {
+        let mut session = self.sessions[member].lock().await;
+        if let Some(token) = session.as_deref().filter(|&token| Some(token) != stale) {
+            return Ok(token.to_owned());
+        }
+        let reply = async { Ok(self.send(member, "auth/authenticate", login, None).await?.json::<Value>().await?) };
+        let reply = reply.await.map_err(|trouble| match trouble {
+            Trouble::Unknown(why) => Trouble::Unsent(why),
+            other => other,
+        })?;
+        Ok(session.insert(reply["token"].as_str().unwrap_or_default().to_owned()).clone())
+    }
+
+    async fn send(
+        &self,
+        member: usize,
+        method: &str,
+        request: &impl Serialize,
+        token: Option<&str>,
+    ) -> Result<Response, Trouble> {
         let post = self.client.post(format!("{}v3/{method}", self.urls[member])).json(request);
+        let post = token.iter().fold(post, |post, token| post.header(AUTHORIZATION, *token));
         // This asks a member without a leader to refuse at once, and to end its watches, rather than wait.
         let response = post.header("Grpc-Metadata-hasleader", "true").send().await?;
         let status = response.status();
@@ -157,6 +207,13 @@ impl Members {
         }
         let body: Value = response.json().await.unwrap_or_default();
         Err(match (status, body["message"].as_str()) {
+            (StatusCode::UNAUTHORIZED, _) => Trouble::LoggedOut,
+            (_, Some(message)) if message.contains("revision of auth store is old") => Trouble::LoggedOut,
+            (_, Some(message))
+                if ["user name is empty", "authentication", "permission"].iter().any(|it| message.contains(it)) =>
+            {
+                Trouble::Invalid(format!("{message}; check `etcd-login`, in the --secrets folder"))
+            }
             (StatusCode::BAD_REQUEST, Some(message)) => Trouble::Invalid(message.to_owned()),
             (StatusCode::NOT_FOUND, Some(_)) => Trouble::NoSuchLease,
             (_, message) => Trouble::Unknown(message.map_or_else(|| status.to_string(), str::to_owned)),

@@ -5,6 +5,7 @@
 //! that has answered a moment before.
 
 mod follow;
+mod login;
 mod members;
 mod wire;
 
@@ -20,6 +21,7 @@ use tokio::sync::watch;
 use url::Url;
 
 use super::{Backend, Entry, LeaseId, Listing, Put, Snapshot, Version};
+pub use login::EtcdCredentials;
 use members::{Members, Trouble};
 
 pub(super) struct Etcd {
@@ -31,12 +33,13 @@ pub(super) struct Etcd {
 }
 
 impl Etcd {
-    pub(super) fn open(endpoints: &[String], namespace: &str) -> Result<Self, Failure> {
+    pub(super) fn open(endpoints: &[String], namespace: &str, credentials: EtcdCredentials) -> Result<Self, Failure> {
         if endpoints.is_empty() {
             return Err(Failure::Permanent("no etcd endpoint was given; give each member's host:port".to_owned()));
         }
         let urls = endpoints.iter().map(|text| parse_endpoint(text)).collect::<Result<_, _>>()?;
-        let members = Members::new(urls).map_err(|why| Failure::Permanent(format!("cannot use etcd: {why}")))?;
+        let members =
+            Members::new(urls, credentials).map_err(|why| Failure::Permanent(format!("cannot use etcd: {why}")))?;
         Ok(Self { members, place: endpoints.join(","), namespace: format!("{}/", namespace.trim_end_matches('/')) })
     }
 
@@ -147,7 +150,15 @@ impl Backend for Etcd {
 }
 
 fn parse_endpoint(text: &str) -> Result<Url, Failure> {
-    let address = text.trim().trim_start_matches("http://");
-    let url = Url::parse(&format!("http://{address}")).ok().filter(|url| url.path() == "/");
-    url.ok_or_else(|| Failure::Permanent(format!("{text:?} is not an etcd endpoint; write http://host:port")))
+    if text.contains('@') {
+        let why =
+            "an etcd endpoint may not hold a password; put USER:PASSWORD in `etcd-login`, in the --secrets folder";
+        return Err(Failure::Permanent(why.to_owned()));
+    }
+    let (scheme, address) = text.trim().split_once("://").unwrap_or(("http", text.trim()));
+    let url = Url::parse(&format!("{scheme}://{address}")).ok();
+    let url = url.filter(|url| matches!(url.scheme(), "http" | "https") && url.path() == "/");
+    url.ok_or_else(|| {
+        Failure::Permanent(format!("{text:?} is not an etcd endpoint; write https://host:port, or http://"))
+    })
 }

@@ -43,12 +43,12 @@ impl EtcdCluster {
     }
 
     pub(super) fn store(&self) -> MetaStore {
-        MetaStore::etcd(&self.endpoints, "test").unwrap()
+        MetaStore::etcd(&self.endpoints, "test", Default::default()).unwrap()
     }
 
     /// A client that knows only one member.
     pub(super) fn store_at(&self, member: usize) -> MetaStore {
-        MetaStore::etcd(&self.endpoints[member..=member], "test").unwrap()
+        MetaStore::etcd(&self.endpoints[member..=member], "test", Default::default()).unwrap()
     }
 
     pub(super) async fn leader(&self) -> usize {

@@ -92,7 +92,7 @@ async fn a_watch_that_must_resume_from_a_compacted_revision_lists_again() {
 async fn namespaces_are_apart_and_oversized_values_are_refused_for_good() {
     let cluster = EtcdCluster::start(1).await;
     written(&cluster.store(), "k", None, "").await;
-    let other = MetaStore::etcd(&cluster.endpoints, "tes").unwrap();
+    let other = MetaStore::etcd(&cluster.endpoints, "tes", Default::default()).unwrap();
     assert_eq!(other.list("").await.unwrap(), Listing::new());
     assert!(matches!(other.put_if("k", None, vec![0; 1_700_000].into()).await, Err(Failure::Permanent(_))));
 }

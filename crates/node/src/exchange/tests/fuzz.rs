@@ -1,0 +1,41 @@
+//! A peer that has passed the handshake, and then says anything at all.
+
+use super::*;
+use crate::exchange::connection::carry;
+use crate::exchange::frame::{CallId, Frame, HEADER_BYTES};
+use crate::exchange::link::Link;
+use crate::fuzz::fuzz;
+
+/// Makes every frame's two CRCs good, whatever its header now claims.
+fn reseal(mut wire: &mut [u8]) {
+    while let Some((header, rest)) = wire.split_first_chunk_mut::<HEADER_BYTES>() {
+        let length = rest.len().min(u32::from_le_bytes(*header[17..].first_chunk().unwrap()) as usize);
+        header[21..25].copy_from_slice(&crc32fast::hash(&rest[..length]).to_le_bytes());
+        let crc = crc32fast::hash(&header[..25]);
+        header[25..].copy_from_slice(&crc.to_le_bytes());
+        wire = &mut rest[length..];
+    }
+}
+
+#[test]
+fn frames_of_any_kind_in_any_order() {
+    let (call, piece, mut sample) = (CallId::opened_here(1), Bytes::from_static(b"half"), Vec::new());
+    let frames = [
+        Frame::Ping,
+        Frame::Open { call, job: JOB, header: piece.clone() },
+        Frame::Data { call, total_bytes: 8, piece: piece.clone() },
+        Frame::Credit { call, wanted: 1 },
+        Frame::Data { call, total_bytes: 8, piece: piece.clone() },
+        Frame::End { call, finished: true },
+        Frame::Stop { call },
+        Frame::Message(piece),
+    ];
+    frames.iter().for_each(|frame| frame.encode(&mut sample));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    fuzz(100_000, vec![sample], |mut wire| {
+        reseal(&mut wire);
+        let (link, (arrivals, incoming)) = (Link::new(NodeId { seat: 1, incarnation: 1 }), mpsc::channel(64));
+        runtime.block_on(carry(&link, tokio::io::join(&wire[..], tokio::io::sink()), &arrivals));
+        incoming.len() > 1
+    });
+}

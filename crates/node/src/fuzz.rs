@@ -1,0 +1,143 @@
+//! Bad bytes give an error, never a crash or a huge allocation: seeded trials of every decoder that is fed from outside.
+//!
+//! A checksum would stop nearly every trial at the door. So where there is one, it is made good again after the damage,
+//! as an attacker would. `FUZZ_TRIALS` runs more of them.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray, UInt32Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
+use bytes::Bytes;
+use firstlight_compute::{Page, runs};
+use firstlight_model::api::Submission;
+use firstlight_model::{Options, Plan, Work};
+use firstlight_protocol::Ledger;
+use firstlight_storage::shared::SharedStore;
+use firstlight_storage::spill::SpillFolder;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::wire::{Message, News, Request, decode, encode};
+
+/// The inputs are a few kilobytes. The most that any decoder takes on trust is one control frame, of 16 MiB.
+const ALLOCATED_BYTES_MAX: u64 = 20 << 20;
+
+/// Feeds `accepts` damaged copies of `samples`, and of those copies that it accepted, so that it is led ever deeper.
+pub(crate) fn fuzz(trials: u64, mut samples: Vec<Vec<u8>>, mut accepts: impl FnMut(Vec<u8>) -> bool) {
+    let trials = std::env::var("FUZZ_TRIALS").map_or(trials, |trials| trials.parse().unwrap());
+    let (mut accepted, mut most_bytes) = (0, 0);
+    for seed in 0..trials {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut bytes = samples.choose(random).unwrap().clone();
+        (0..random.random_range(1..4)).for_each(|_| damage(&mut bytes, random));
+        let mut outcome = None;
+        let allocated = allocation_counter::measure(|| {
+            outcome = catch_unwind(AssertUnwindSafe(|| accepts(bytes.clone()))).ok();
+        });
+        most_bytes = most_bytes.max(allocated.bytes_max);
+        assert!(most_bytes <= ALLOCATED_BYTES_MAX, "seed {seed} made it allocate {most_bytes} bytes");
+        if outcome.unwrap_or_else(|| panic!("seed {seed} made it panic")) {
+            accepted += 1;
+            samples.extend((samples.len() < 500).then_some(bytes));
+        }
+    }
+    println!("it accepted {accepted} of {trials}, and held {most_bytes} bytes at most");
+    assert!(0 < accepted && accepted < trials, "the trials missed the decoder");
+}
+
+fn damage(bytes: &mut Vec<u8>, random: &mut StdRng) {
+    let start = random.random_range(0..=bytes.len());
+    let end = bytes.len().min(start + random.random_range(1..=16));
+    let huge = u64::MAX >> random.random_range(0..40);
+    let overwrite: Vec<u8> = match random.random_range(0..12) {
+        0 => return bytes.truncate(start),
+        1 => return drop(bytes.drain(start..end)),
+        2 => return drop(bytes.splice(start..start, bytes[start..end].repeat(random.random_range(1..200)))),
+        // A length, as each of our formats would write it.
+        3 => huge.to_le_bytes().into(),
+        4 => (huge as u32 >> random.random_range(0..4)).to_le_bytes().into(),
+        5 => encode(&huge).into(),
+        6..=8 => vec![random.random_range(0..6)],
+        9 => vec![random.random()],
+        _ => bytes.get(start).map(|byte| byte ^ (1 << random.random_range(0..8))).into_iter().collect(),
+    };
+    bytes[start..].iter_mut().zip(overwrite).for_each(|(byte, new)| *byte = new);
+}
+
+/// Zeros are the least value of nearly any type, and the fuzzer finds the rest from there.
+fn fuzz_value<T: DeserializeOwned>(start: &[u8]) {
+    fuzz(100_000, vec![[start, &[0; 200]].concat()], |bytes| decode::<T>(&bytes).is_ok());
+}
+
+#[test]
+fn what_nodes_send_and_store() {
+    (0..4).for_each(|kind| fuzz_value::<Message>(&[kind]));
+    fuzz_value::<Request>(&[]);
+    fuzz_value::<News>(&[]);
+    fuzz_value::<Ledger>(&[]);
+    fuzz_value::<Plan>(&encode(&("ana", "2027-01-04T12:00:00Z", Work::Sql("SELECT 1".into()), Options::default())));
+}
+
+#[test]
+fn submits() {
+    let query = r#"{"sql": "SELECT 1", "every": "1s 5ms", "until_error": "2%", "maps": 3, "x": [[{"y": [1e9]}]]}"#;
+    let program = r#"{"program": {"input": {"lines": "/in"}, "code": {"commands": {"timeout": "99999years",
+        "steps": [{"mapper": "cat", "reducer": "cat"}]}}}, "files": {"a": "YQ=="}}"#;
+    fuzz(100_000, vec![query.into(), program.into()], |bytes| serde_json::from_slice::<Submission>(&bytes).is_ok());
+}
+
+/// The state that is sent, spilled and checkpointed.
+#[test]
+fn pages() {
+    let texts: ArrayRef = Arc::new(StringArray::from_iter((0..40).map(|row| (row % 5 > 0).then(|| "ab".repeat(row)))));
+    let dictionary = DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8));
+    let columns: [ArrayRef; 5] = [
+        Arc::new(Int64Array::from_iter_values((0..40).map(|row| row % 7))),
+        Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>((0..40).map(|row| Some([Some(row), None])))),
+        cast(&texts, &DataType::Utf8View).unwrap(),
+        cast(&texts, &dictionary).unwrap(),
+        texts,
+    ];
+    let samples = columns.map(|column| {
+        let hashes: ArrayRef = Arc::new(UInt32Array::from_iter_values(0..40));
+        let page = Page::new(RecordBatch::try_from_iter([("hash", hashes), ("state", column)]).unwrap());
+        runs::encode(&page).unwrap()[size_of::<u64>()..].to_vec()
+    });
+    fuzz(200_000, samples.into(), |bytes| {
+        runs::decode([&xxh3_64(&bytes).to_le_bytes(), &bytes[..]].concat().into()).is_ok()
+    });
+}
+
+#[test]
+fn spills() {
+    let (folder, record) = (tempfile::tempdir().unwrap(), b"a record, and then some bytes that are not its own");
+    let file = SpillFolder::open(folder.path()).unwrap().new_file();
+    let extent = file.append(&record[..8]).unwrap();
+    fuzz(3_000, vec![record.into()], |bytes| {
+        std::fs::write(file.path(), bytes).unwrap();
+        file.read(extent).inspect(|read| assert_eq!(*read, record[..8])).is_ok()
+    });
+}
+
+/// Results, checkpoints and tables' indexes.
+#[test]
+fn objects_in_the_shared_store() {
+    let (folder, runtime) = (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let (store, path) = (SharedStore::open(folder.path().to_str().unwrap()).unwrap(), folder.path().join("object"));
+    runtime.block_on(store.put("object", Bytes::from_static(b"a result"))).unwrap();
+    fuzz(3_000, vec![std::fs::read(&path).unwrap()], |mut bytes| {
+        if let Some((sealed, seal)) = bytes.get_mut(..24).map(|header| header.split_at_mut(16)) {
+            seal.copy_from_slice(&xxh3_64_with_seed(sealed, u64::from_le_bytes(*b"flframe1")).to_le_bytes());
+        }
+        std::fs::write(&path, bytes).unwrap();
+        runtime
+            .block_on(store.get("object"))
+            .inspect(|read| assert_eq!(read.as_deref(), Some(&b"a result"[..])))
+            .is_ok()
+    });
+}

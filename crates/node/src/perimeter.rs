@@ -1,0 +1,55 @@
+//! What a node's settings mean for its safety. It is all settled before the node answers anyone.
+//!
+//! Invariant: nothing of a node's crosses a network in plain text, unless `--allow-plain-text` says that it may.
+
+use std::net::IpAddr;
+
+use anyhow::{Context as _, Result, bail};
+use firstlight_storage::meta::{EtcdCredentials, MetaStore};
+use firstlight_storage::secrets;
+
+use crate::Settings;
+use crate::tls::Tls;
+
+const OR_ALLOW_IT: &str = "or, if no one else can use this network, give --allow-plain-text";
+
+/// Keeps jobs away from the secrets' folder and the embedded metadata, which must exist by now if it is used.
+pub(crate) fn protect_secrets(settings: &Settings) -> Result<()> {
+    let metadata = settings.cluster_dir.iter().filter(|_| settings.etcd.is_empty()).map(|dir| dir.join("metadata"));
+    for place in metadata.chain(settings.secrets.clone()) {
+        secrets::protect(&place).with_context(|| format!("cannot use {}", place.display()))?;
+    }
+    Ok(())
+}
+
+/// How to secure connections, for a node that clients and other nodes reach at these addresses.
+pub(crate) fn tls(settings: &Settings, addresses: [IpAddr; 2]) -> Result<Tls> {
+    let exposed = [settings.listen, settings.exchange_listen].into_iter().find(|address| !address.ip().is_loopback());
+    let reason = match exposed {
+        _ if settings.tls => "--tls needs certificates".to_owned(),
+        Some(address) if !settings.allow_plain_text => format!("{address} is not on loopback, and so needs TLS"),
+        _ => return Ok(Tls::default()),
+    };
+    let advice = || format!("{reason}. Give --secrets a folder from `firstlight cluster certify`; {OR_ALLOW_IT}");
+    let hosts = addresses.iter().map(IpAddr::to_string).chain(settings.advertise.clone());
+    let hosts = hosts.chain(["localhost", "127.0.0.1"].map(String::from)).collect();
+    Tls::open(settings.secrets.as_ref().with_context(advice)?, hosts).with_context(advice)
+}
+
+pub(crate) fn open_etcd(settings: &Settings) -> Result<MetaStore> {
+    let credentials = settings.secrets.as_deref().map(EtcdCredentials::read).transpose()?.unwrap_or_default();
+    let meta = MetaStore::etcd(&settings.etcd, &settings.etcd_namespace(), credentials)?;
+    match settings.etcd.iter().find(|endpoint| is_exposed(endpoint)) {
+        Some(endpoint) if !settings.allow_plain_text => {
+            bail!("etcd at {endpoint} is not on loopback, and so needs TLS. Give its https:// URL; {OR_ALLOW_IT}")
+        }
+        _ => Ok(meta),
+    }
+}
+
+/// Whether `[SCHEME://]HOST:PORT` is reached in plain text, over a network.
+fn is_exposed(endpoint: &str) -> bool {
+    let address = endpoint.trim().trim_start_matches("http://");
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    !(address.starts_with("https://") || host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()))
+}

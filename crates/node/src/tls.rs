@@ -1,0 +1,147 @@
+//! TLS: for clients, and mutual between nodes.
+//!
+//! Invariant: a node trusts the authority in its `ca.pem`, and no other.
+//!
+//! A node that has the authority's key certifies itself, in memory, for the names by which it is reached. So every
+//! machine gets the same two files, whenever it joins, and there is nothing to renew. A firm with an authority of its
+//! own gives each node a `node.pem` and `node.key` instead.
+
+use std::io::{self, Write};
+use std::net::IpAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context as _, Result};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+};
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::either::Either;
+
+const AUTHORITY: &str = "ca.pem";
+const AUTHORITY_KEY: &str = "ca.key";
+const NODE: &str = "node.pem";
+const NODE_KEY: &str = "node.key";
+
+/// A connection, encrypted or not.
+pub(crate) type Channel = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// How a node secures its connections. The default does not.
+#[derive(Clone, Default)]
+pub struct Tls(Option<Arc<Configs>>);
+
+struct Configs {
+    for_clients: TlsAcceptor,
+    for_nodes: TlsAcceptor,
+    to_nodes: TlsConnector,
+}
+
+type Identity = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
+
+/// Makes an authority in the folder `secrets`, unless it has one. Returns the file that clients are to trust.
+pub fn certify(secrets: &Path) -> Result<PathBuf> {
+    let make = || -> Result<()> {
+        let (mut terms, key) = (CertificateParams::default(), KeyPair::generate()?);
+        terms.distinguished_name.push(DnType::CommonName, format!("Firstlight cluster {:08x}", rand::random::<u32>()));
+        terms.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        terms.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        std::fs::DirBuilder::new().recursive(true).mode(0o700).create(secrets)?;
+        // The certificate comes last, since it is what says that the work is done.
+        for (name, pem) in [(AUTHORITY_KEY, key.serialize_pem()), (AUTHORITY, terms.self_signed(&key)?.pem())] {
+            let mut for_its_owner_only = tempfile::NamedTempFile::new_in(secrets)?;
+            for_its_owner_only.write_all(pem.as_bytes())?;
+            for_its_owner_only.as_file().sync_all()?;
+            for_its_owner_only.persist(secrets.join(name))?;
+        }
+        Ok(())
+    };
+    let authority = secrets.join(AUTHORITY);
+    if !authority.exists() {
+        make().with_context(|| format!("could not make certificates in {}", secrets.display()))?;
+    }
+    Ok(authority)
+}
+
+impl Tls {
+    /// With the certificates in the folder `secrets`, for a node that is reached at these names and addresses.
+    pub(crate) fn open(secrets: &Path, hosts: Vec<String>) -> Result<Tls> {
+        let mut trusted = RootCertStore::empty();
+        certificates(&secrets.join(AUTHORITY))?.into_iter().try_for_each(|authority| trusted.add(authority))?;
+        let (chain, key) = match secrets.join(NODE) {
+            given if given.exists() => (certificates(&given)?, private_key(&secrets.join(NODE_KEY))?),
+            _ => certify_self(secrets, hosts)?,
+        };
+
+        let (trusted, crypto) = (Arc::new(trusted), Arc::new(aws_lc_rs::default_provider()));
+        let server = ServerConfig::builder_with_provider(crypto.clone()).with_safe_default_protocol_versions()?;
+        let only_nodes = WebPkiClientVerifier::builder_with_provider(trusted.clone(), crypto.clone()).build()?;
+        let for_clients = server.clone().with_no_client_auth().with_single_cert(chain.clone(), key.clone_key())?;
+        let for_nodes =
+            server.with_client_cert_verifier(only_nodes).with_single_cert(chain.clone(), key.clone_key())?;
+        let client = ClientConfig::builder_with_provider(crypto).with_safe_default_protocol_versions()?;
+        let to_nodes = client.with_root_certificates(trusted).with_client_auth_cert(chain, key)?;
+        Ok(Tls(Some(Arc::new(Configs {
+            for_clients: Arc::new(for_clients).into(),
+            for_nodes: Arc::new(for_nodes).into(),
+            to_nodes: Arc::new(to_nodes).into(),
+        }))))
+    }
+
+    pub(crate) fn scheme(&self) -> &'static str {
+        if self.0.is_some() { "https" } else { "http" }
+    }
+
+    pub(crate) async fn accept_client(&self, socket: TcpStream) -> io::Result<Channel> {
+        let Some(configs) = &self.0 else { return Ok(Either::Left(socket)) };
+        configs.for_clients.accept(socket).await.map(encrypted)
+    }
+
+    /// The peer must show a certificate of the authority's.
+    pub(crate) async fn accept_node(&self, socket: TcpStream) -> io::Result<Channel> {
+        let Some(configs) = &self.0 else { return Ok(Either::Left(socket)) };
+        configs.for_nodes.accept(socket).await.map(encrypted)
+    }
+
+    /// The peer must show a certificate of the authority's, for the address that was dialled.
+    pub(crate) async fn dial_node(&self, socket: TcpStream, address: IpAddr) -> io::Result<Channel> {
+        let Some(configs) = &self.0 else { return Ok(Either::Left(socket)) };
+        configs.to_nodes.connect(address.into(), socket).await.map(encrypted)
+    }
+}
+
+fn encrypted(stream: impl Into<TlsStream<TcpStream>>) -> Channel {
+    Either::Right(Box::new(stream.into()))
+}
+
+/// Its dates span centuries, so that a wrong clock cannot part a node from its cluster.
+fn certify_self(secrets: &Path, hosts: Vec<String>) -> Result<Identity> {
+    let authority_key = KeyPair::from_pem(&read(&secrets.join(AUTHORITY_KEY))?)?;
+    let authority = Issuer::from_ca_cert_pem(&read(&secrets.join(AUTHORITY))?, authority_key)?;
+    let (mut terms, key) = (CertificateParams::new(hosts)?, KeyPair::generate()?);
+    terms.distinguished_name.push(DnType::CommonName, "Firstlight node");
+    terms.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    terms.use_authority_key_identifier_extension = true;
+    Ok((vec![terms.signed_by(&key, &authority)?.into()], PrivateKeyDer::Pkcs8(key.serialize_der().into())))
+}
+
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let found: Result<_, _> = CertificateDer::pem_slice_iter(read(path)?.as_bytes()).collect();
+    found.with_context(|| format!("{} is not in PEM", path.display()))
+}
+
+/// The parser's own error is left out, since it may quote the key.
+fn private_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
+    let key = PrivateKeyDer::from_pem_slice(read(path)?.as_bytes()).ok();
+    key.with_context(|| format!("{} holds no private key in PEM", path.display()))
+}
+
+fn read(path: &Path) -> Result<String> {
+    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
