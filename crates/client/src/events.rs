@@ -19,7 +19,7 @@ use crate::nodes::{self, Patience, Request};
 use crate::{Client, Error};
 
 /// A node that has nothing to say still sends a space twice a second. After this long, it is frozen or cut off.
-const LONGEST_SILENCE: Duration = Duration::from_millis(2500);
+const LONGEST_SILENCE: Duration = Duration::from_millis(1500);
 
 /// A job's events, from `started` to `final` or `stopped`. Dropping it leaves the job running.
 ///

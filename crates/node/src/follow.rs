@@ -26,6 +26,8 @@ use crate::wire::{News, Request, decode, encode};
 /// After this long without news, the ledger is read again: the coordinator may be deposed, and not know it.
 const DOUBT: Duration = Duration::from_millis(1500);
 
+const SUSPECT_DOUBT: Duration = Duration::from_millis(250);
+
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
 /// A node that has been unable to reach any coordinator for longer than a lease lasts is itself the one that is cut off.
@@ -111,7 +113,7 @@ impl Follower {
         let mut ledger = match start {
             Start::Birth(news) => {
                 self.introduce(self.context.id).await?;
-                if let Some(last_line) = self.relay(Feed::Here(news), 1).await? {
+                if let Some(last_line) = self.relay(Feed::Here(news), self.context.id, 1).await? {
                     return Ok(last_line);
                 }
                 self.on_feed_lost(1, self.context.id).await?
@@ -132,7 +134,7 @@ impl Follower {
                 None => {}
             }
             let call = self.call(ledger.coordinator, self.lost.is_some_and(|lost| lost.epoch == ledger.epoch));
-            if let Some(last_line) = self.relay(Feed::From(call), ledger.epoch).await? {
+            if let Some(last_line) = self.relay(Feed::From(call), ledger.coordinator, ledger.epoch).await? {
                 return Ok(last_line);
             }
             ledger = self.on_feed_lost(ledger.epoch, ledger.coordinator).await?;
@@ -182,9 +184,9 @@ impl Follower {
     ///
     /// A node that has no news and cannot read the ledger may be cut off, with the job going on elsewhere. It fails, so
     /// that its client looks there.
-    async fn relay(&mut self, mut feed: Feed, epoch: u32) -> Result<Option<Bytes>, Failure> {
+    async fn relay(&mut self, mut feed: Feed, coordinator: NodeId, epoch: u32) -> Result<Option<Bytes>, Failure> {
         loop {
-            let Ok(news) = timeout(DOUBT, feed.next()).await else {
+            let Some(news) = feed.next_unless_doubted(&self.context, coordinator).await else {
                 let stored = self.context.records.ledger(self.job.id).await?;
                 if stored.is_some_and(|stored| stored.value.epoch != epoch || stored.value.ending.is_some()) {
                     return Ok(None);
@@ -212,6 +214,18 @@ impl Follower {
 }
 
 impl Feed {
+    /// `None` once it is time to read the ledger. That is sooner if the coordinator is silent, for its heir is on the way.
+    async fn next_unless_doubted(&mut self, context: &Context, coordinator: NodeId) -> Option<Option<News>> {
+        let since = Instant::now();
+        loop {
+            match timeout(SUSPECT_DOUBT, self.next()).await {
+                Ok(news) => return Some(news),
+                Err(_) if since.elapsed() >= DOUBT || context.suspicion.is_suspected(coordinator) => return None,
+                Err(_) => {}
+            }
+        }
+    }
+
     async fn next(&mut self) -> Option<News> {
         match self {
             Feed::Here(subscription) => subscription.next().await,

@@ -41,6 +41,7 @@ mod records;
 mod router;
 mod settings;
 mod submit;
+mod suspicion;
 mod tls;
 mod versions;
 mod wire;

@@ -27,6 +27,7 @@ use crate::membership::{self, Member, Membership};
 use crate::metrics::Metrics;
 use crate::pool::Pool;
 use crate::records::Records;
+use crate::suspicion::{self, Suspicion};
 use crate::versions::{self, BUILD};
 use crate::working::Workers;
 use crate::{Settings, api, draining, perimeter, router};
@@ -47,6 +48,7 @@ pub(crate) struct Context {
     pub(crate) load: api::Load,
     pub(crate) max_jobs: usize,
     pub(crate) membership: Membership,
+    pub(crate) suspicion: Suspicion,
     pub(crate) catalog: Catalog,
     pub(crate) records: Records,
     pub(crate) exchange: Exchange,
@@ -112,6 +114,7 @@ impl Node {
             load: api::Load::default(),
             max_jobs: settings.max_jobs,
             membership,
+            suspicion: Suspicion::default(),
             catalog: Catalog::new(meta.clone(), store.clone(), settings.decoded_bytes(), cache),
             records: Records::open(meta, store).await?,
             exchange,
@@ -130,6 +133,7 @@ impl Node {
             stopping: CancellationToken::new(),
         });
         context.spawn(router::route(context.clone(), incoming));
+        context.spawn(suspicion::keep_watch(context.clone()));
         context.spawn(coordinating::adopt_orphans(context.clone()));
         context.spawn(coordinating::sweep_leftovers(context.clone()));
         context.spawn(api::serve(context.clone(), clients, tls));

@@ -179,13 +179,9 @@ impl Records {
     }
 }
 
-/// Below this prefix, a partition's checkpoints sort from the oldest to the newest.
+/// Where a partition's checkpoints are.
 pub(crate) fn checkpoint_prefix(job: JobId, partition: Partition) -> String {
     format!("checkpoints/{job}/{partition}")
-}
-
-pub(crate) fn checkpoint_key(job: JobId, partition: Partition, seq: u64) -> String {
-    format!("{}/{seq:020}", checkpoint_prefix(job, partition))
 }
 
 /// Tries something that is safe to repeat until it works, fails for good, or has failed for a long time.

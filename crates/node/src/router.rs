@@ -38,6 +38,7 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
             context.spawn(coordinating::receive_yield(context.clone(), job, home, seq, call))
         }
         Request::FollowFor(coordinator) => context.spawn(follow::pass_on(context.clone(), job, coordinator, call)),
+        Request::Testify(suspect) => context.spawn(call.reply(encode(&context.suspicion.is_suspected(suspect)))),
         Request::Load => context.spawn(call.reply(encode(&load::here(context, job)))),
         Request::Drain => {
             context.draining.cancel();

@@ -35,6 +35,8 @@ pub(crate) enum Request {
     Follow,
     /// The same, passed on from a coordinator that the caller cannot reach.
     FollowFor(NodeId),
+    /// The reply is whether that node fails to respond to this one too.
+    Testify(NodeId),
     /// The reply is the node's load, and the room that this job takes there.
     Load,
     /// The node is to leave. The reply is an [`ACKNOWLEDGEMENT`].

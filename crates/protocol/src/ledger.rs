@@ -40,7 +40,7 @@ pub struct Ledger {
     pub setbacks: u32,
     /// Coordinators that gave the job up since the last answer.
     pub resigned: Vec<NodeId>,
-    /// Chunks whose output was lost, and that were given out again.
+    /// Chunks whose output was lost, or lost a race, so that they were mapped again.
     pub chunks_rerun: u64,
     /// What each node last reported having spent.
     pub costs: BTreeMap<NodeId, Costs>,
@@ -77,6 +77,12 @@ impl Ledger {
     /// The same job in a new epoch. Once that is stored, every write of an earlier coordinator fails.
     pub fn taken_over_by(self, coordinator: NodeId) -> Ledger {
         Ledger { epoch: self.epoch + 1, coordinator, ..self }
+    }
+
+    /// Whether the job may be taken from a coordinator that does not respond, and yet holds a lease. Two sides of a
+    /// partition would each find the other so, and this is what keeps them from taking it back and forth.
+    pub fn may_be_taken_early(&self) -> bool {
+        self.epoch <= 2
     }
 
     /// Whether `home` is where its partition is now.

@@ -82,6 +82,8 @@ pub struct Report {
     pub lacks_room: bool,
     /// Whether its chunks' output is so large that each extra send loses much combining.
     pub bulky: bool,
+    /// How many times longer its node's work has lately taken than the processor time that went into it.
+    pub slowdown: u32,
     /// What it has spent.
     pub costs: Costs,
 }

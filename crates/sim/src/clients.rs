@@ -23,13 +23,14 @@ use crate::world::{World, trace};
 const LOOK: Duration = millis(500);
 
 /// A client leaves a node that has sent nothing, not even a space, for this long.
-const CLIENT_PATIENCE: Duration = millis(2500);
+const CLIENT_PATIENCE: Duration = millis(1500);
 
 /// How often a stream looks at its feed.
 const RECONNECT_PAUSE: Duration = millis(100);
 
 /// After this long without news, a stream reads the ledger again.
 const DOUBT: Duration = millis(1500);
+const SUSPECT_DOUBT: Duration = millis(250);
 
 /// A stream ends once it has reached no coordinator for this long, though the job has one.
 const UNREACHED_MAX: Duration = millis(3500);
@@ -244,7 +245,8 @@ impl World {
             feed.asked_at = now;
             self.follow(stream, feed);
         }
-        if now - feed.doubted_at >= DOUBT {
+        let doubt = if self.suspects(stream.node, feed.owner) { SUSPECT_DOUBT } else { DOUBT };
+        if now - feed.doubted_at >= doubt {
             feed.doubted_at = now;
             self.read_ledger(stream, move |world, ledger, _| {
                 let is_deposed = |open: &mut Feed| open.epoch == feed.epoch && open.epoch != ledger.epoch;

@@ -64,8 +64,12 @@ impl World {
 
     pub(crate) fn on_members(&mut self, id: NodeId, members: Rc<[NodeId]>) {
         let known = std::mem::replace(&mut self.process(id).members, members.clone());
-        if !Rc::ptr_eq(&known, &members) && known != members {
-            self.tell_coordinator(id, |coordinator, now| coordinator.on_members(now, &members));
+        if self.scenario.refuses || !Rc::ptr_eq(&known, &members) && known != members {
+            let (gone, living): (Vec<_>, Vec<_>) = members.iter().partition(|&&node| self.is_refused(id, node));
+            self.tell_coordinator(id, |coordinator, now| {
+                coordinator.on_members(now, &living);
+                gone.into_iter().for_each(|node| coordinator.on_absent(node));
+            });
         }
         let leaving = self.leaving.clone();
         if !leaving.is_empty() {
@@ -73,16 +77,18 @@ impl World {
         }
     }
 
-    /// The job is looked after by the node that its hint names, or once that has lost its lease, by its heir.
+    /// The job is looked after by the node that its hint names, or once that is absent, by its heir.
     pub(crate) fn adopt_if_orphaned(&mut self, id: NodeId, named: NodeId) {
-        let job = JobId(self.scenario.seed);
-        let process = self.process(id);
-        let guardian =
-            if process.members.binary_search(&named).is_ok() { Some(named) } else { heir(job, &process.members) };
+        let members = self.process(id).members.clone();
+        let responds = |&node: &NodeId| !self.is_refused(id, node) && !self.suspects(id, node);
+        let guardian = match members.binary_search(&named).is_ok() && responds(&named) {
+            true => Some(named),
+            false => heir(JobId(self.scenario.seed), &members.iter().copied().filter(responds).collect::<Vec<_>>()),
+        };
         if guardian != Some(id) {
             return;
         }
-        if process.coordinating.is_some() {
+        if self.process(id).coordinating.is_some() {
             return self.replace_hint(id, named, Some(id));
         }
         self.ask_store(
@@ -94,7 +100,12 @@ impl World {
                     return world.replace_hint(id, named, None);
                 }
                 let owner = ledger.as_ref().map_or(named, |ledger| ledger.coordinator);
-                let is_taken = move |world: &mut World| owner != id && world.store.holds_lease(world.now, owner);
+                let is_early = ledger.as_ref().is_some_and(|it| it.may_be_taken_early()) && world.is_absent(id, owner);
+                let holds_lease = move |world: &World| world.store.holds_lease(world.now, owner);
+                if is_early && holds_lease(world) {
+                    world.mark(Mark::EarlyTakeover);
+                }
+                let is_taken = move |world: &mut World| owner != id && !is_early && holds_lease(world);
                 world.ask_store(id, is_taken, move |world, is_taken| match is_taken {
                     Some(true) => world.replace_hint(id, named, Some(owner)),
                     Some(false) if world.process(id).coordinating.is_none() => world.coordinate(id, version, ledger),
@@ -102,6 +113,17 @@ impl World {
                 });
             },
         );
+    }
+
+    /// A real node asks only a few others.
+    fn is_absent(&mut self, id: NodeId, coordinator: NodeId) -> bool {
+        let members = self.process(id).members.clone();
+        let asked = members.iter().filter(|&&node| node != id && node != coordinator && !self.is_refused(id, node));
+        let mut replying = asked.clone().filter(|&&node| self.is_linked(id, node));
+        self.is_refused(id, coordinator)
+            || self.suspects(id, coordinator)
+                && 2 * replying.clone().count() > asked.count()
+                && replying.any(|&witness| self.suspects(witness, coordinator))
     }
 
     fn replace_hint(&mut self, id: NodeId, previous: NodeId, hint: Option<NodeId>) {

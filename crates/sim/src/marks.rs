@@ -36,6 +36,8 @@ marks! {
     Takeover,
     /// That happened after its last cut was stored.
     TakeoverAtLastCut,
+    /// An heir did not wait for the lease of a coordinator that was gone or silent.
+    EarlyTakeover,
     /// A coordinator that was cut off named its successor.
     Handover,
     /// A coordinator's write was refused by the fence.

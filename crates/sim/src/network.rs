@@ -92,7 +92,7 @@ impl World {
         speaks(one, other) && speaks(other, one)
     }
 
-    fn is_heard(&self, from: NodeId, to: NodeId) -> bool {
+    pub(crate) fn is_heard(&self, from: NodeId, to: NodeId) -> bool {
         self.node(from).ailments.unheard_by.get(&to.seat).is_none_or(|&until| until <= self.now)
     }
 

@@ -19,6 +19,11 @@ use crate::world::{Task, World, trace};
 /// How often a node renews its lease, and catches up with the store.
 const BEAT: Duration = millis(400);
 
+/// After this many beats a node has noticed that its coordinator is silent, or that it is slow itself. A real one does
+/// so in 1.25 to 1.75 s, and in about 2 s.
+const BEATS_TO_SUSPECT: u32 = 5;
+const BEATS_TO_FEEL_SLOW: u32 = 6;
+
 /// How many times longer work takes on a node that has been slowed.
 const SLOWDOWN: u32 = 100;
 
@@ -39,6 +44,10 @@ pub(crate) struct Node {
 pub(crate) struct Process {
     /// The nodes that held leases when it last heard.
     pub(crate) members: Rc<[NodeId]>,
+    /// For how many beats the job's coordinator, or its last, has been silent, and who that is.
+    unheard: Option<(NodeId, u32)>,
+    /// For how many it has been slow.
+    slow_beats: u32,
     pub(crate) coordinating: Option<Coordinating>,
     pub(crate) working: Option<Working>,
     /// Until then, late orders do not start the job again.
@@ -108,6 +117,34 @@ impl World {
         (healthy * SLOWDOWN).min(slow_until.saturating_sub(self.now) + healthy)
     }
 
+    pub(crate) fn slowdown(&mut self, id: NodeId) -> u32 {
+        let is_felt = self.scenario.shows_slowdown && self.process(id).slow_beats >= BEATS_TO_FEEL_SLOW;
+        self.node(id).work_percent * if is_felt { SLOWDOWN } else { 1 } / 100
+    }
+
+    /// Whether `id` would be told, if it dialled `peer`, that nothing listens there.
+    pub(crate) fn is_refused(&self, id: NodeId, peer: NodeId) -> bool {
+        let is_down = self.node(peer).process.is_none();
+        self.scenario.refuses && is_down && self.is_heard(id, peer) && self.is_heard(peer, id)
+    }
+
+    /// Whether `id` has found its coordinator, `peer`, to be silent.
+    pub(crate) fn suspects(&self, id: NodeId, peer: NodeId) -> bool {
+        let unheard = self.node(id).process.as_ref().and_then(|process| process.unheard);
+        unheard.is_some_and(|(node, beats)| node == peer && beats >= BEATS_TO_SUSPECT)
+    }
+
+    fn keep_watch(&mut self, id: NodeId) {
+        let coordinator = self.process(id).working.as_ref().map(Working::coordinator);
+        let former = self.process(id).unheard.map(|(node, _)| node);
+        let silent = coordinator.into_iter().chain(former).find(|&node| !self.is_linked(id, node));
+        let is_slow = self.now < self.node(id).ailments.slow_reducing;
+        let process = self.process(id);
+        let beats = process.unheard.filter(|&(node, _)| Some(node) == silent).map_or(0, |(_, beats)| beats);
+        process.unheard = silent.map(|node| (node, beats + 1));
+        process.slow_beats = if is_slow { process.slow_beats + 1 } else { 0 };
+    }
+
     pub(crate) fn start_cluster(&mut self) {
         for seat in 0..self.scenario.nodes {
             let id = self.start_process(seat);
@@ -144,6 +181,7 @@ impl World {
 
     fn beat(&mut self, id: NodeId) {
         self.on(id, BEAT, move |world| world.beat(id));
+        self.keep_watch(id);
         let renew = move |world: &mut World| {
             world.store.renew_lease(world.now, id);
             (world.store.members(world.now), world.store.hint)

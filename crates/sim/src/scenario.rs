@@ -80,6 +80,10 @@ pub struct Scenario {
     pub barren_percent: u32,
     /// Whether a chunk gives other output each time that it is mapped.
     pub fickle: bool,
+    /// Whether a slow node can tell that it is. It cannot if, say, each of its instructions takes longer.
+    pub shows_slowdown: bool,
+    /// Whether a crash leaves the machine up, to refuse connections.
+    pub refuses: bool,
     /// What fails wherever it is tried.
     pub poison: Option<Poison>,
     /// What goes wrong by chance.
@@ -151,6 +155,8 @@ impl Scenario {
             eviction_percent: 0,
             barren_percent: 0,
             fickle: false,
+            shows_slowdown: false,
+            refuses: false,
             poison: None,
             hazards: Hazards::default(),
             faults: Vec::new(),
@@ -197,6 +203,8 @@ impl Scenario {
             eviction_percent: dice.pick(&[0, 0, 30, 100]),
             barren_percent: 0,
             fickle: false,
+            shows_slowdown: seed.is_multiple_of(2),
+            refuses: seed.is_multiple_of(3),
             poison: (chunks > 0 && dice.percent(3)).then(|| dice.pick(&poisons)),
             hazards: Hazards::random(dice, length),
             faults: Vec::new(),

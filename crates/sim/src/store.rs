@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use firstlight_model::{ChunkId, Label, NodeId, Partition};
-use firstlight_protocol::{Digest, Ledger, Time};
+use firstlight_model::{ChunkId, Label, NodeId};
+use firstlight_protocol::{Digest, Home, Ledger, Time};
 
 use crate::checks::Answer;
 use crate::dice::millis;
@@ -36,12 +36,12 @@ pub(crate) struct Store {
     pub(crate) results: BTreeMap<u32, Option<Rc<Answer>>>,
     /// By number and epoch.
     pub(crate) windows: BTreeMap<(u64, u32), Saved>,
-    pub(crate) checkpoints: BTreeMap<Partition, Checkpoint>,
+    /// For each home, its whole state at some cut, and then what it has gained since.
+    pub(crate) checkpoints: BTreeMap<Home, Vec<Checkpoint>>,
 }
 
 #[derive(Clone)]
 pub(crate) struct Checkpoint {
-    pub(crate) seq: u64,
     pub(crate) label: Label,
     pub(crate) digest: Digest,
     pub(crate) chunks: Vec<ChunkId>,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use firstlight_model::{ChunkId, Failure, Label, NodeId};
+use firstlight_model::{ChunkId, Failure, Label, NodeId, Partition};
 use firstlight_protocol::{
     Assignment, Commit, Delivery, Digest, Home, Orders, Output, Piece, Slice, Source, Tally, Time, Urgency, Worker,
     WorkerAction,
@@ -27,6 +27,9 @@ const ORDERS_LOOK: Duration = millis(20);
 /// How long an ended job is remembered.
 const MOURNING: Duration = millis(10_000);
 
+/// How often a checkpoint is of the whole state, though the gain would do.
+const WHOLE_CHECKPOINT_PERCENT: u32 = 30;
+
 /// How many times longer a huge block takes to map, or a huge partition to reduce.
 pub(crate) const HUGE: u32 = 100;
 
@@ -38,6 +41,12 @@ pub(crate) struct Working {
     errands_begun: u64,
     /// The slices that each reducer was given and has not folded, to see which it drops.
     unfolded: BTreeMap<Home, Vec<Weak<Pile>>>,
+}
+
+impl Working {
+    pub(crate) fn coordinator(&self) -> NodeId {
+        self.worker.orders().coordinator
+    }
 }
 
 /// Saved state on its way to a reducer.
@@ -84,7 +93,8 @@ impl World {
     }
 
     fn tick(&mut self, id: NodeId) {
-        if self.tell_worker(id, |_, _| ()).is_some() {
+        let slowdown = self.slowdown(id);
+        if self.tell_worker(id, |worker, _| worker.on_slowdown(slowdown)).is_some() {
             self.on(id, TICK, move |world| world.tick(id));
         }
     }
@@ -187,7 +197,7 @@ impl World {
                     world.tell_worker(id, |worker, now| worker.on_yielded(now, home, reply.is_some()));
                 });
             }
-            WorkerAction::Checkpoint { home, seq, state } => self.checkpoint(home, seq, state),
+            WorkerAction::Checkpoint { home, state, gain } => self.checkpoint(home, state, gain),
             WorkerAction::Fetch { home, source, wanted } => self.fetch(home, source, wanted),
         }
     }
@@ -253,24 +263,37 @@ impl World {
         }
     }
 
-    fn checkpoint(&mut self, home: Home, seq: u64, state: Piece<Data>) {
-        let checkpoint = Checkpoint {
-            seq,
-            label: state.label,
-            digest: state.digest,
-            chunks: data::read([&state.data], home.partition),
-        };
+    fn checkpoint(&mut self, home: Home, state: Piece<Data>, gain: Option<Piece<Vec<Data>>>) {
+        let gain = gain.filter(|_| !self.dice.percent(WHOLE_CHECKPOINT_PERCENT));
+        let is_whole = gain.is_none();
+        let Piece { label, digest, data } =
+            gain.unwrap_or(Piece { label: state.label, digest: state.digest, data: vec![state.data] });
+        let link = Checkpoint { label, digest, chunks: data::read(&data, home.partition) };
         let write = move |world: &mut World| {
-            let checkpoints = &mut world.store.checkpoints;
-            if world.dice.percent(world.scenario.eviction_percent) {
-                checkpoints.remove(&home.partition);
-            } else if checkpoints.get(&home.partition).is_none_or(|newest| newest.seq < seq) {
-                checkpoints.insert(home.partition, checkpoint);
+            let chain = world.store.checkpoints.entry(home).or_default();
+            if is_whole {
+                chain.clear();
             }
+            chain.push(link);
         };
-        self.ask_store(home.node, write, move |world, _| {
-            world.tell_worker(home.node, |worker, now| worker.on_checkpointed(now, home));
+        self.ask_store(home.node, write, move |world, written| {
+            world.tell_worker(home.node, |worker, _| worker.on_checkpointed(home, written.is_some()));
         });
+    }
+
+    /// Each link of the newest chain may turn out to be damaged.
+    fn restore(&mut self, partition: Partition, mut wanted: Label) -> Found {
+        let chains = self.store.checkpoints.iter().filter(|(home, _)| home.partition == partition);
+        let mut found = Found::default();
+        for link in chains.max_by_key(|(home, _)| home.moves).into_iter().flat_map(|(_, chain)| chain) {
+            if wanted.covers(&link.label) && !self.dice.percent(self.scenario.eviction_percent) {
+                wanted = wanted.minus(&link.label);
+                found.0 = found.0.join(&link.label).expect("it was still wanted");
+                found.1 += link.digest;
+                found.2.extend(&link.chunks);
+            }
+        }
+        found
     }
 
     fn fetch(&mut self, home: Home, source: Source, wanted: Label) {
@@ -289,11 +312,7 @@ impl World {
             world.tell_worker(id, |worker, now| worker.on_fetched(now, home, source, piece));
         };
         let Source::Kept(keeper) = source else {
-            let read = move |world: &mut World| {
-                let newest = world.store.checkpoints.get(&partition).filter(|newest| wanted.covers(&newest.label));
-                newest.cloned().map(|checkpoint| (checkpoint.label, checkpoint.digest, checkpoint.chunks))
-            };
-            return self.ask_store(id, read, end);
+            return self.ask_store(id, move |world| Some(world.restore(partition, wanted)), end);
         };
         let serve = move |world: &mut World, call| {
             let mut kept = world.tell_worker(keeper, |worker, _| worker.kept(&wanted)).unwrap_or_default();

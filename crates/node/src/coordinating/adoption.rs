@@ -1,22 +1,24 @@
 //! Finding jobs that have no coordinator, and giving them one; and clearing up after those that have ended.
 //!
 //! Each hint is one node's to look after: the node that it names, or that node's heir once it has lost its lease.
+//! A lease takes seconds to run out, so the heir steps in sooner if the node is gone, or if two nodes find it silent.
 //! Two nodes may for a moment both believe that it is theirs. The fence on the ledger lets only one of them act.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{TimeDelta, Utc};
-use firstlight_model::{Failure, JobId};
+use firstlight_model::{Failure, JobId, NodeId};
 use firstlight_protocol::{Ledger, heir};
 use firstlight_storage::meta::Version;
 use futures::StreamExt;
 use tokio::time::sleep;
 
 use super::{Claim, Input};
+use crate::exchange::Trouble;
 use crate::node::Context;
 use crate::records::{Hint, Records, Stored};
-use crate::{output, versions};
+use crate::{output, suspicion, versions};
 
 const PERIOD: Duration = Duration::from_millis(500);
 const SWEEP_PERIOD: Duration = Duration::from_secs(5);
@@ -27,13 +29,24 @@ const PLAN_WAIT: TimeDelta = TimeDelta::hours(1);
 
 pub(crate) async fn adopt_orphans(context: Arc<Context>) {
     let (mut member_changes, mut hint_changes) = (context.membership.changes(), context.records.hint_changes());
+    let mut suspect_changes = context.suspicion.suspects();
     loop {
+        let suspects = suspect_changes.borrow_and_update().clone();
         let members = context.membership.members().ids();
-        let is_mine = |(job, hint): &(JobId, Stored<Hint>)| match members.contains(&hint.value.coordinator) {
-            true => hint.value.coordinator == context.id,
-            false => heir(*job, &members) == Some(context.id),
+        let responsive: Vec<NodeId> = members.iter().copied().filter(|node| !suspects.contains_key(node)).collect();
+        let guardian = |job, named| match responsive.contains(&named) {
+            true => Some(named),
+            false => heir(job, &responsive),
         };
-        let mine: Vec<_> = context.records.hints().into_iter().filter(is_mine).collect();
+        let mut mine = Vec::new();
+        for (job, hint) in context.records.hints() {
+            match guardian(job, hint.value.coordinator) {
+                Some(node) if node == context.id => mine.push((job, hint)),
+                // Nodes often fail together, and then the job is the next heir's.
+                Some(node) if node != hint.value.coordinator => context.exchange.probe(node),
+                _ => {}
+            }
+        }
         let look_after = async |(job, hint)| {
             if let Err(failure) = look_after(&context, job, hint).await {
                 tracing::warn!(%job, %failure, "cannot look after a job; will try again");
@@ -44,6 +57,7 @@ pub(crate) async fn adopt_orphans(context: Arc<Context>) {
         tokio::select! {
             Ok(()) = member_changes.changed() => {}
             Ok(()) = hint_changes.changed() => {}
+            Ok(()) = suspect_changes.changed() => {}
             () = sleep(PERIOD) => {}
         }
     }
@@ -87,7 +101,9 @@ async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> R
         return Ok(());
     }
     let coordinator = ledger.as_ref().map_or(hint.value.coordinator, |ledger| ledger.value.coordinator);
-    if coordinator != *id && membership.is_alive(coordinator).await? {
+    let is_early = ledger.as_ref().is_some_and(|ledger| ledger.value.may_be_taken_early())
+        && is_absent(context, job, coordinator).await;
+    if coordinator != *id && !is_early && membership.is_alive(coordinator).await? {
         let is_right = coordinator == hint.value.coordinator;
         return if is_right { Ok(()) } else { records.hint(job, Some(hint.version), coordinator).await };
     }
@@ -105,6 +121,15 @@ async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> R
     }
     claim.coordinate(context.jobs.share(job, Arc::new(plan)), ledger);
     records.hint(job, Some(hint.version), *id).await
+}
+
+async fn is_absent(context: &Context, job: JobId, coordinator: NodeId) -> bool {
+    let trouble = context.suspicion.suspects().borrow().get(&coordinator).copied();
+    match trouble {
+        Some(Trouble::Gone) => true,
+        Some(Trouble::Silent) => suspicion::is_borne_out(context, job, coordinator).await,
+        None => false,
+    }
 }
 
 async fn clear_up(records: &Records, job: JobId, ended: &Ledger, hint: Version) -> Result<(), Failure> {

@@ -17,8 +17,8 @@ use tokio::time::sleep;
 use super::events::{self, Answer};
 use super::timing::Waits;
 use super::{Claim, Input};
+use crate::exchange::Trouble;
 use crate::job::{Job, reach_of, state_of};
-use crate::membership::Members;
 use crate::node::Context;
 use crate::output;
 use crate::pool::Lane;
@@ -64,8 +64,11 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
     let mut members = context.membership.changes();
     let (version, ledger) = stored.map(|stored| (stored.version, stored.value)).unzip();
     let waits = Waits::of(&job.plan, ledger.as_ref());
-    let coordinator =
+    let mut suspects = context.suspicion.suspects();
+    let mut coordinator =
         Coordinator::new(context.now(), context.id, job.terms.clone(), ledger, &members.borrow_and_update().ids());
+    // At the start a node is cheap to do without. Later, a silent one is given a little longer.
+    suspects.borrow_and_update().keys().for_each(|&node| coordinator.on_absent(node));
     let replies = FuturesUnordered::new();
     let mut driver = Driver {
         context: context.clone(),
@@ -79,7 +82,7 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
         waits,
         replies,
     };
-    driver.on_members(&context.membership.members());
+    driver.on_members();
     driver.expect_refresh();
 
     loop {
@@ -95,15 +98,22 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
         tokio::select! {
             Some(reply) = driver.replies.next() => if !driver.on_reply(reply) { return },
             Some(input) = driver.claim.inputs.recv() => driver.on_input(input),
-            Ok(()) = members.changed() => driver.on_members(&members.borrow_and_update()),
+            Ok(()) = members.changed() => driver.on_members(),
+            Ok(()) = suspects.changed() => driver.on_members(),
             () = sleep(driver.coordinator.next_wake(now) - now) => {}
         }
     }
 }
 
 impl Driver {
-    fn on_members(&mut self, members: &Members) {
-        self.coordinator.on_members(self.context.now(), &members.ids());
+    /// A node that is gone is a member only until its lease runs out, and that is not waited for.
+    fn on_members(&mut self) {
+        let suspects = self.context.suspicion.suspects().borrow().clone();
+        let members = self.context.membership.members();
+        let (gone, living): (Vec<_>, Vec<_>) =
+            members.ids().into_iter().partition(|node| suspects.get(node) == Some(&Trouble::Gone));
+        self.coordinator.on_members(self.context.now(), &living);
+        gone.into_iter().for_each(|node| self.coordinator.on_absent(node));
         self.coordinator.on_leaving(&members.leaving());
     }
 

@@ -17,16 +17,21 @@ use super::frame::{HEADER_BYTES, Header, MAX_PIECE_BYTES};
 use super::link::Link;
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(250);
+const SUSPECT_SILENT_HEARTBEATS: u32 = 5;
 const MAX_SILENT_HEARTBEATS: u32 = 8;
+
+pub(super) fn is_silent(link: &Link) -> bool {
+    link.silent_heartbeats.load(Ordering::Relaxed) >= SUSPECT_SILENT_HEARTBEATS
+}
 
 /// Runs until the link is broken.
 pub(super) async fn carry(link: &Arc<Link>, stream: impl AsyncRead + AsyncWrite, arrivals: &mpsc::Sender<Incoming>) {
     let (source, sink) = tokio::io::split(stream);
-    let silent_heartbeats = AtomicU32::new(0);
+    let silent_heartbeats = &link.silent_heartbeats;
     let Err(error) = tokio::select! {
-        stopped = read_frames(link, source, arrivals, &silent_heartbeats) => stopped,
+        stopped = read_frames(link, source, arrivals, silent_heartbeats) => stopped,
         stopped = write_frames(link, sink) => stopped,
-        stopped = beat(link, &silent_heartbeats) => stopped,
+        stopped = beat(link, silent_heartbeats) => stopped,
         () = link.broken.cancelled() => return,
     };
     match error.kind() {

@@ -5,6 +5,7 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -27,6 +28,8 @@ pub(super) struct Link {
     /// Wakes the connection's heartbeat.
     pub(super) may_expect_answer: Notify,
     pub(super) broken: CancellationToken,
+    /// How many heartbeats have passed since the peer, who owes an answer, last said anything.
+    pub(super) silent_heartbeats: AtomicU32,
     state: Mutex<State>,
 }
 
@@ -47,6 +50,7 @@ impl Link {
             may_have_frames: Notify::new(),
             may_expect_answer: Notify::new(),
             broken: CancellationToken::new(),
+            silent_heartbeats: AtomicU32::new(0),
             state: Mutex::default(),
         })
     }

@@ -22,6 +22,7 @@ mod peers;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -68,6 +69,15 @@ pub enum Incoming {
     },
 }
 
+/// How a peer fails to respond.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// Its machine says that nothing listens there.
+    Gone,
+    /// It owes an answer, and has said nothing for over a second.
+    Silent,
+}
+
 /// A handle on this node's connections. When the last clone is dropped, they close and their calls fail.
 #[derive(Clone)]
 pub struct Exchange {
@@ -86,6 +96,16 @@ impl Exchange {
     /// Replaces the directory of addresses. A node that is not in it can still dial in, and be answered.
     pub fn set_peers(&self, addresses: impl IntoIterator<Item = (NodeId, SocketAddr)>) {
         self.peers.set_addresses(addresses.into_iter().collect());
+    }
+
+    /// The peers that lately failed to respond. One that nothing was asked of is not among them.
+    pub fn unresponsive(&self) -> BTreeMap<NodeId, Trouble> {
+        self.peers.unresponsive()
+    }
+
+    /// Finds out whether a peer responds, for [`Exchange::unresponsive`] to tell.
+    pub fn probe(&self, peer: NodeId) {
+        self.peers.link_to(peer).doubt();
     }
 
     /// Sends a message, without waiting. It arrives at most once: it is lost if the peer is unreachable or far behind.

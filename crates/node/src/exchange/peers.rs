@@ -5,7 +5,7 @@
 //! chosen, so crossed dials lose nothing. Which connection a node's link uses is never in dispute: when the higher node
 //! hears of a new choice, the lower has already given up the old one.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::frame::MAX_PIECE_BYTES;
 use super::handshake::Identity;
 use super::link::Link;
-use super::{Incoming, connection};
+use super::{Incoming, Trouble, connection};
 use crate::tls::Channel;
 
 /// How long a link waits for a connection, and a connection for its handshake.
@@ -38,6 +38,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
 /// Each failed dial doubles the wait before the next, up to this.
 const MAX_BACKOFF: Duration = Duration::from_millis(400);
+
+/// How long a failure is held against a peer, if no connection is made meanwhile. By then its lease has spoken.
+const SUSPICION: Duration = Duration::from_secs(3);
 
 const CHOSEN: u8 = 0xc5;
 
@@ -54,6 +57,7 @@ struct Table {
     addresses: HashMap<NodeId, SocketAddr>,
     links: HashMap<NodeId, Slot>,
     backoffs: HashMap<NodeId, Backoff>,
+    troubles: HashMap<NodeId, (Trouble, Instant)>,
 }
 
 struct Slot {
@@ -90,6 +94,14 @@ impl Peers {
             }
         }
         table.addresses = addresses;
+    }
+
+    pub(super) fn unresponsive(&self) -> BTreeMap<NodeId, Trouble> {
+        let table = &mut *self.table.lock();
+        table.troubles.retain(|_, (_, at)| at.elapsed() < SUSPICION);
+        let working = table.links.values().map(|slot| &slot.link).filter(|link| !link.broken.is_cancelled());
+        let silent = working.filter(|link| connection::is_silent(link)).map(|link| (link.peer, Trouble::Silent));
+        silent.chain(table.troubles.iter().map(|(&peer, &(trouble, _))| (peer, trouble))).collect()
     }
 
     /// The working link to `peer`, or a new one, for which a connection is sought.
@@ -140,7 +152,7 @@ impl Peers {
             return connection::loop_back(link, &self.arrivals).await;
         }
         let dialled = timeout(CONNECT_DEADLINE, self.dial_until_connected(link)).await;
-        if let Err(error) = dialled.unwrap_or_else(|_| Err(io::Error::other("it does not answer"))) {
+        if let Err(error) = dialled.unwrap_or_else(|_| Err(io::Error::new(ErrorKind::TimedOut, "it does not answer"))) {
             self.table.lock().give_up_unless_connected(link, error);
         }
         link.broken.cancelled().await;
@@ -175,13 +187,17 @@ impl Peers {
             return;
         }
         let Some(link) = self.table.lock().claim(peer, we_choose) else { return };
-        let (guard, arrivals) = (BreakOnDrop(link), self.arrivals.clone());
+        let (guard, this) = (BreakOnDrop(link), self.clone());
         self.spawn(async move {
             let link = &guard.0;
             if we_choose && let Err(error) = stream.write_u8(CHOSEN).await {
                 return link.break_off(error);
             }
-            connection::carry(link, stream, &arrivals).await;
+            connection::carry(link, stream, &this.arrivals).await;
+            let mut table = this.table.lock();
+            if connection::is_silent(link) && table.working_slot(peer).is_none_or(|slot| !slot.connected) {
+                table.troubles.insert(peer, (Trouble::Silent, Instant::now()));
+            }
         });
     }
 }
@@ -201,6 +217,12 @@ impl Table {
 
     fn give_up_unless_connected(&mut self, link: &Arc<Link>, error: io::Error) {
         if self.is_waiting(link) {
+            let trouble = match error.kind() {
+                ErrorKind::ConnectionRefused => Some(Trouble::Gone),
+                ErrorKind::TimedOut => Some(Trouble::Silent),
+                _ => None,
+            };
+            self.troubles.extend(trouble.map(|trouble| (link.peer, (trouble, Instant::now()))));
             link.break_off(error);
             let wait = self.backoffs.get(&link.peer).map_or(RETRY_PAUSE, |last| MAX_BACKOFF.min(last.wait * 2));
             self.backoffs.insert(link.peer, Backoff { failed_at: Instant::now(), wait });
@@ -210,6 +232,7 @@ impl Table {
     /// The link that a new connection is to carry, or `None` if we choose to keep the connection that we have.
     fn claim(&mut self, peer: NodeId, we_choose: bool) -> Option<Arc<Link>> {
         self.backoffs.remove(&peer);
+        self.troubles.remove(&peer);
         let slot = match self.working_slot(peer) {
             Some(slot) if !slot.connected => slot,
             Some(slot) if we_choose => {

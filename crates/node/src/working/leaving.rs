@@ -18,7 +18,7 @@ impl Working {
     /// Checkpoints each reducer here at its next whole cut, however large, so that its next home maps nothing again.
     pub(crate) async fn save_homes(self: Arc<Self>) {
         let save = async |home: Home| {
-            let (seq, state) = loop {
+            let state = loop {
                 let is_held = |orders: &Orders| orders.seq > 0 && orders.homes.contains(&home);
                 match self.step(|worker, _| is_held(worker.orders()).then(|| worker.state_of(home))).flatten() {
                     None => return,
@@ -26,7 +26,7 @@ impl Working {
                     Some(Some(state)) => break state,
                 }
             };
-            if let Err(failure) = self.save(home.partition, seq, state).await {
+            if let Err(failure) = self.save_whole(home, state).await {
                 tracing::warn!(job = %self.job.id, home.partition, %failure, "cannot save a reducer before leaving");
             }
         };

@@ -3,6 +3,7 @@
 //! Whichever thread has news for a worker tells it, under its lock, and starts what it then asks for: see
 //! [`Working::step`]. So a compute thread goes from one chunk to the next without waking any other.
 
+mod checkpoints;
 mod computing;
 mod courtesy;
 mod leaving;
@@ -15,19 +16,20 @@ mod staging;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use firstlight_compute::runs::{Pile, Purpose, Usage};
 use firstlight_model::{JobId, Plan};
-use firstlight_protocol::{Orders, Terms, Time, Urgency, Worker, WorkerAction};
+use firstlight_protocol::{Home, Orders, Terms, Time, Urgency, Worker, WorkerAction};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use self::checkpoints::Chain;
 pub(crate) use self::pulling::serve_pull;
 use self::relay::Relay;
 use self::sending::Outlets;
@@ -80,6 +82,7 @@ pub(crate) struct Working {
     outlets: Outlets,
     /// For what an answer is waiting for, such as a recovery. It must not queue behind parcels that are past the cut.
     express_outlets: Outlets,
+    chains: Mutex<BTreeMap<Home, Chain>>,
     relay: Relay,
     stage_ended: Notify,
     loading: AtomicBool,
@@ -120,6 +123,7 @@ impl Working {
             }),
             outlets: outlets(),
             express_outlets: outlets(),
+            chains: Mutex::default(),
             relay: Relay::new(context.pool.threads()),
             stage_ended: Notify::new(),
             loading: AtomicBool::new(false),
@@ -204,7 +208,7 @@ impl Working {
             WorkerAction::RunStage { run, commit, inputs } => self.spawn(this.run_stage(run, commit, inputs)),
             WorkerAction::Pull { from, pull } => self.spawn(this.pull(from, pull)),
             WorkerAction::Yield { to, home, seq, bytes } => self.spawn(this.send_yield(to, home, seq, bytes)),
-            WorkerAction::Checkpoint { home, seq, state } => self.spawn(this.checkpoint(home, seq, state)),
+            WorkerAction::Checkpoint { home, state, gain } => self.spawn(this.checkpoint(home, state, gain)),
             WorkerAction::Fetch { home, source, wanted } => self.spawn(this.fetch(home, source, wanted)),
         }
     }
@@ -221,7 +225,7 @@ impl Working {
             sleep(TICK).await;
             let state_bytes = Purpose::ALL.iter().map(|&purpose| self.context.space.usage(purpose).memory_bytes).sum();
             self.context.catalog.decoded().give_way_to(state_bytes);
-            self.step(|_, _| ());
+            self.step(|worker, _| worker.on_slowdown(self.context.suspicion.slowdown()));
             if doubted.elapsed() > DOUBT_PERIOD && !self.context.records.seems_running(self.job.id) {
                 doubted = Instant::now();
                 self.spawn(self.clone().end_if_over());

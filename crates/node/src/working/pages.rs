@@ -14,6 +14,9 @@ use crate::pool::{Lane, next_turn};
 
 /// Where encoded pages go.
 pub(super) trait Sink: Send + 'static {
+    /// Whether an answer may be waiting for them. If not, they go ahead of no other job, however few they are.
+    const IS_AWAITED: bool = true;
+
     fn put(&mut self, page: Bytes, rows: u64) -> impl Future<Output = Result<(), Failure>> + Send;
 }
 
@@ -60,7 +63,7 @@ impl Working {
         mut sink: S,
     ) -> Result<S, Mishap> {
         let merger = self.program().await.map_err(Mishap::Here)?.merger(stage);
-        let lane = self.lane_for(snapshot.bytes());
+        let lane = if S::IS_AWAITED { self.lane_for(snapshot.bytes()) } else { Lane::Of(self.job.id) };
         let errand = async move {
             for page in snapshot.read(range, merger) {
                 let (bytes, rows) = page.and_then(|page| Ok((runs::encode(&page)?, page.rows() as u64)))?;
@@ -115,6 +118,8 @@ pub(super) struct Saving {
 }
 
 impl Sink for Saving {
+    const IS_AWAITED: bool = false;
+
     async fn put(&mut self, page: Bytes, _rows: u64) -> Result<(), Failure> {
         self.working.context.metrics.checkpoint_bytes.inc_by(page.len() as u64);
         self.writer.write(page).await

@@ -1,34 +1,19 @@
-//! Saving a partition's state, and finding it again for a reducer that starts empty.
+//! Finding a partition's state again, for a reducer that starts empty.
 //!
 //! All of this only saves time. Whatever fails here is logged and passed over, and the chunks are mapped again.
 
 use std::sync::Arc;
 
-use firstlight_compute::HashRange;
 use firstlight_compute::runs::Snapshot;
 use firstlight_model::{Failure, Label, NodeId, Partition};
 use firstlight_protocol::{Digest, Home, Piece, Source};
 
-use super::computing::snapshot_of;
-use super::pages::{Mishap, Reading, Saving, Spring};
+use super::pages::{Mishap, Reading, Spring};
 use super::{Data, Working};
 use crate::exchange::Call;
-use crate::records::{checkpoint_key, checkpoint_prefix};
 use crate::wire::{Request, decode, encode};
 
-/// Writing this much takes about a fiftieth of a second.
-const CHECKPOINT_BYTES_FOR_A_THREAD_SECOND: f64 = (10 << 20) as f64;
-
 impl Working {
-    pub(super) async fn checkpoint(self: Arc<Self>, home: Home, seq: u64, state: Piece<Data>) {
-        if self.is_worth_saving(&state)
-            && let Err(failure) = self.save(home.partition, seq, state).await
-        {
-            tracing::warn!(job = %self.job.id, home.partition, %failure, "skipped a checkpoint");
-        }
-        self.step(|worker, now| worker.on_checkpointed(now, home));
-    }
-
     pub(super) async fn fetch(self: Arc<Self>, home: Home, source: Source, wanted: Label) {
         let found = match source {
             Source::Checkpoint => self.restore(home.partition, &wanted).await,
@@ -61,46 +46,6 @@ impl Working {
         }
     }
 
-    /// A checkpoint spares only the mapping of what a lost node had kept, so it must be small beside the time that the
-    /// job has taken. State that grows as fast as blocks can be read costs more to write once than that would to redo.
-    /// And nobody waits for a blocking job's next refresh.
-    fn is_worth_saving(&self, state: &Piece<Data>) -> bool {
-        let threads: u32 = self.context.membership.members().iter().map(|member| member.threads).sum();
-        let thread_seconds = (self.context.now() - self.began).as_secs_f64() * f64::from(threads);
-        let all_partitions_bytes = state.data.snapshot().bytes() * u64::from(self.job.plan.reducers);
-        !self.job.plan.options.blocking
-            && all_partitions_bytes as f64 <= thread_seconds * CHECKPOINT_BYTES_FOR_A_THREAD_SECOND
-    }
-
-    pub(super) async fn save(
-        self: &Arc<Self>,
-        partition: Partition,
-        seq: u64,
-        state: Piece<Data>,
-    ) -> Result<(), Failure> {
-        let (store, key) = (self.context.records.store(), checkpoint_key(self.job.id, partition, seq));
-        let snapshot = snapshot_of(&state.data, &state.label)?;
-        let mut writer = store.writer(&key)?;
-        writer.write(encode(&(&state.label, state.digest))).await?;
-        drop(state);
-        let saving =
-            self.pour(snapshot, Reading::of_state(HashRange::ALL), Saving { writer, working: self.clone() }).await;
-        saving.map_err(Mishap::into_failure)?.writer.finish().await?;
-
-        for older in store.list(&checkpoint_prefix(self.job.id, partition)).await?.iter().filter(|other| **other < key)
-        {
-            store.delete(older).await?;
-        }
-        Ok(())
-    }
-
-    async fn restore(&self, partition: Partition, wanted: &Label) -> Result<Option<Piece<Data>>, Failure> {
-        let store = self.context.records.store();
-        let Some(newest) = store.list(&checkpoint_prefix(self.job.id, partition)).await?.pop() else { return Ok(None) };
-        let Some(mut reader) = store.reader(&newest).await? else { return Ok(None) };
-        self.draw_labelled(&mut reader, wanted).await
-    }
-
     async fn fetch_kept(
         &self,
         node: NodeId,
@@ -111,7 +56,11 @@ impl Working {
     }
 
     /// Reads a label and a digest, and then its pages, unless it would be of no use.
-    async fn draw_labelled(&self, spring: &mut impl Spring, wanted: &Label) -> Result<Option<Piece<Data>>, Failure> {
+    pub(super) async fn draw_labelled(
+        &self,
+        spring: &mut impl Spring,
+        wanted: &Label,
+    ) -> Result<Option<Piece<Data>>, Failure> {
         let Some((label, digest)) = spring.take().await?.map(|bytes| decode::<(Label, Digest)>(&bytes)).transpose()?
         else {
             return Ok(None);

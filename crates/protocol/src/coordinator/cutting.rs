@@ -130,7 +130,9 @@ impl Coordinator {
             None if self.ledger.settled => waiting.is_empty() && !bulky && !self.terms.blocking,
             None => waiting.is_empty() || few_lag && self.is_impatient(now),
         };
-        if ready {
+        // A home that has gone quiet cannot answer. If it is dead, what is not yet committed need not be recovered.
+        if ready && !self.ledger.homes.iter().any(|home| home.node != self.me && self.peers.is_overdue(now, home.node))
+        {
             // However quick the job, its first answer is an estimate.
             let first_only = finishes && self.ledger.commit.seq == 0 && !self.terms.blocking;
             self.commit_offers(now, if first_only { 1 } else { usize::MAX });
@@ -222,11 +224,11 @@ impl Coordinator {
         (commit.seq, commit.parcels, commit.complete) = (commit.seq + 1, parcels, complete);
 
         // What is left overlapping the cut lost a race.
-        let continues_cut =
-            |shift: &Shift| shift.todo.spans().iter().all(|span| span.start == commit.cut.prefix(span.map));
-        self.ledger
-            .shifts
-            .retain(|shift| matches!(shift.duty, Duty::Refill(_)) || !shift.todo.is_empty() && continues_cut(shift));
+        let cut = commit.cut.clone();
+        let continues_cut = |shift: &Shift| shift.todo.spans().iter().all(|span| span.start == cut.prefix(span.map));
+        self.withdraw(|shift| {
+            !matches!(shift.duty, Duty::Refill(_)) && (shift.todo.is_empty() || !continues_cut(shift))
+        });
         self.answer = Answer::Gathering { since: now, yields: BTreeMap::new() };
         (self.refresh, self.changed) = (Refresh::new(self.refresh.due), true);
         self.close_windows();

@@ -11,6 +11,7 @@ mod pace;
 mod peers;
 mod refill;
 mod repair;
+mod starvation;
 mod stragglers;
 mod turnover;
 mod windows;
@@ -144,6 +145,8 @@ pub struct Coordinator {
     last_setback: Option<Time>,
     /// When a partition was last moved, or seen to be rebuilding.
     last_rebuilding: Time,
+    /// When the last answer was made, or a partition moved since.
+    waiting_since: Time,
     dawdlers: Dawdlers,
     recovering: bool,
     told_recovering: bool,
@@ -178,6 +181,7 @@ impl Coordinator {
             ending: None,
             last_setback: None,
             last_rebuilding: now,
+            waiting_since: now,
             dawdlers: Dawdlers::default(),
             recovering: !predecessors.is_empty(),
             told_recovering: false,
@@ -194,6 +198,11 @@ impl Coordinator {
     /// The nodes that hold leases have changed.
     pub fn on_members(&mut self, now: Time, members: &[NodeId]) {
         self.peers.on_members(now, members);
+    }
+
+    /// This node knows that `node` does not respond, so it is not waited for. It is trusted again once it reports.
+    pub fn on_absent(&mut self, node: NodeId) {
+        self.peers.on_absent(node);
     }
 
     /// A worker has reported.
@@ -306,7 +315,7 @@ impl Coordinator {
         if self.terms.runs_stages_at(&self.ledger.commit) && self.ledger.commit.seq > 1 && !self.recovering {
             self.refresh.rest_after_stages(now, effort);
         }
-        (self.recovering, self.dawdlers) = (false, Dawdlers::default());
+        (self.recovering, self.waiting_since, self.dawdlers) = (false, now, Dawdlers::default());
     }
 
     fn finish_if_gathered(&mut self, actions: &mut Vec<CoordinatorAction>) {

@@ -58,10 +58,12 @@ impl Peers {
         let peers = holders.chain([me]).map(expected).collect();
         let mut peers = Peers { me, peers, leaving: BTreeSet::new(), last_tick: now };
         peers.on_members(now, members);
-        for &node in predecessors {
-            peers.peers.entry(node).or_default().heard = None;
-        }
+        predecessors.iter().for_each(|&node| peers.on_absent(node));
         peers
+    }
+
+    pub(super) fn on_absent(&mut self, node: NodeId) {
+        self.peers.entry(node).or_default().heard = None;
     }
 
     pub(super) fn on_members(&mut self, now: Time, members: &[NodeId]) {

@@ -112,6 +112,7 @@ impl Coordinator {
             }
         }
         obstacles.extend(self.slow_at_stages());
+        obstacles.extend(self.starved_homes(now).iter().map(|home| home.node));
         if !self.terms.runs_stages_at(&self.ledger.commit) {
             obstacles.extend(self.slow_homes(now).map(|home| home.node));
         }
@@ -166,9 +167,10 @@ impl Coordinator {
             let slow_moves = home.slow_moves + u32::from(slow.contains(&home.node));
             *home = Home { node, moves: home.moves + 1, slow_moves, ..*home };
         }
-        (self.recovering, self.last_rebuilding, self.changed) = (true, now, true);
+        (self.recovering, self.last_rebuilding, self.waiting_since, self.changed) = (true, now, now, true);
     }
 
+    /// Takes shifts back. What they had mapped and not committed is mapped again, or in a race already has been.
     pub(super) fn withdraw(&mut self, must_go: impl Fn(&Shift) -> bool) {
         for shift in self.ledger.shifts.extract_if(.., |shift| must_go(shift)) {
             let unmapped = self.peers.shift_report(&shift).map_or(u64::MAX, |report| u64::from(report.unmapped));

@@ -37,7 +37,11 @@ impl Coordinator {
     pub(super) fn make_room_for_newcomers(&mut self, now: Time, trusted: &[NodeId]) {
         let busy: BTreeSet<NodeId> = self.ledger.shifts.iter().map(|shift| shift.node).collect();
         let is_new = |node: NodeId| self.peers.report(node).is_some_and(|report| report.chunks_mapped == 0);
-        if self.recovering || !trusted.iter().any(|&node| !busy.contains(&node) && is_new(node)) {
+        // A stream's maps go to their sequencers, so dealing them again would change nothing, time after time.
+        if self.recovering
+            || self.terms.continuous.is_some()
+            || !trusted.iter().any(|&node| !busy.contains(&node) && is_new(node))
+        {
             return;
         }
         let Some(usual) = self.usual_pace(now) else { return };

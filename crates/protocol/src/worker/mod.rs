@@ -8,6 +8,7 @@ mod mapper;
 mod parcel;
 mod reducer;
 mod rounds;
+mod saving;
 mod staging;
 
 use std::collections::BTreeMap;
@@ -92,10 +93,10 @@ pub enum WorkerAction<D> {
     Checkpoint {
         /// The reducer.
         home: Home,
-        /// The cut that the state is at.
-        seq: u64,
         /// The state.
         state: Piece<D>,
+        /// What it has gained since this home's last checkpoint, if that was written. It is enough to save this.
+        gain: Option<Piece<Vec<D>>>,
     },
     /// Look for saved state that fits within `wanted`. Reply: [`Worker::on_fetched`].
     Fetch {
@@ -193,6 +194,7 @@ pub struct Worker<D> {
     reducers: BTreeMap<Home, Reducer<D>>,
     staging: Staging<D>,
     lacks_room: bool,
+    slowdown: u32,
     setbacks: Vec<Setback>,
     costs: Costs,
     reports_sent: u64,
@@ -210,6 +212,7 @@ impl<D: Clone> Worker<D> {
             staging: Staging::new(terms.clone()),
             terms,
             lacks_room: false,
+            slowdown: 1,
             setbacks: Vec::new(),
             costs: Costs::default(),
             reports_sent: 0,
@@ -249,6 +252,11 @@ impl<D: Clone> Worker<D> {
     pub fn on_no_room(&mut self) {
         self.lacks_room = true;
         self.mapper.make_room();
+    }
+
+    /// The node has measured its [slowdown](Report::slowdown) again.
+    pub fn on_slowdown(&mut self, slowdown: u32) {
+        self.slowdown = slowdown;
     }
 
     /// How much its next chunk matters, if it has one.
@@ -321,10 +329,10 @@ impl<D: Clone> Worker<D> {
         }
     }
 
-    /// The reply to [`WorkerAction::Checkpoint`], whether or not that worked: a checkpoint only saves time.
-    pub fn on_checkpointed(&mut self, now: Time, home: Home) {
+    /// The reply to [`WorkerAction::Checkpoint`]. It need not have been written: a checkpoint only saves time.
+    pub fn on_checkpointed(&mut self, home: Home, written: bool) {
         if let Some(reducer) = self.reducers.get_mut(&home) {
-            reducer.on_checkpointed(now);
+            reducer.on_checkpointed(written);
         }
     }
 
@@ -341,8 +349,8 @@ impl<D: Clone> Worker<D> {
         self.mapper.kept(wanted)
     }
 
-    /// The state of one of its reducers, and the cut that it is at, unless it is between two.
-    pub fn state_of(&self, home: Home) -> Option<(u64, Piece<D>)> {
+    /// The state of one of its reducers, unless it is between two cuts.
+    pub fn state_of(&self, home: Home) -> Option<Piece<D>> {
         self.reducers.get(&home)?.state()
     }
 
@@ -426,6 +434,7 @@ impl<D: Clone> Worker<D> {
             chunks_mapped: self.mapper.chunks_mapped(),
             lacks_room: self.lacks_room,
             bulky: self.mapper.is_bulky(),
+            slowdown: self.slowdown,
             costs: self.costs,
         }
     }

@@ -19,17 +19,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_model::{Label, Span};
 
+use super::saving::Saving;
 use super::{Piece, Source, WorkerAction};
 use crate::terms::{HEARTBEAT, patience};
 use crate::{Base, Commit, Digest, Home, Orders, ParcelId, RebuildReport, Terms, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-
-/// A job shorter than this is cheaper to redo than to checkpoint.
-const CHECKPOINT_PAUSE_MIN: Duration = Duration::from_secs(2);
-
-/// Checkpoints are spaced so that writing them takes at most one part in this many of the time.
-const CHECKPOINT_SPACING: u32 = 10;
 
 pub(super) struct Reducer<D> {
     home: Home,
@@ -48,7 +43,7 @@ pub(super) struct Reducer<D> {
     /// What that cut has, and the state does not.
     missing: Label,
     phase: Phase,
-    checkpoint: Checkpoint,
+    saving: Saving<D>,
 }
 
 enum Phase {
@@ -79,13 +74,6 @@ struct Search {
     replies: Vec<Duration>,
 }
 
-#[derive(Clone, Copy)]
-enum Checkpoint {
-    Unscheduled,
-    Due(Time),
-    Writing { since: Time },
-}
-
 impl<D: Clone> Reducer<D> {
     pub(super) fn new(home: Home) -> Self {
         Reducer {
@@ -99,7 +87,7 @@ impl<D: Clone> Reducer<D> {
             staged: false,
             missing: Label::default(),
             phase: Phase::Behind,
-            checkpoint: Checkpoint::Unscheduled,
+            saving: Saving::new(),
         }
     }
 
@@ -129,10 +117,10 @@ impl<D: Clone> Reducer<D> {
         (self.seq == seq && matches!(self.phase, Phase::Merged | Phase::Evaluated { .. })).then_some(&self.folded)
     }
 
-    /// The state, and the cut that it is at, unless it is between two.
-    pub(super) fn state(&self) -> Option<(u64, Piece<D>)> {
+    /// The state, unless it is between two cuts.
+    pub(super) fn state(&self) -> Option<Piece<D>> {
         let [data] = self.merged_at(self.seq)? else { return None };
-        Some((self.seq, Piece { label: self.label.clone(), digest: self.digest, data: data.clone() }))
+        Some(Piece { label: self.label.clone(), digest: self.digest, data: data.clone() })
     }
 
     pub(super) fn held(&self) -> impl Iterator<Item = &D> {
@@ -153,10 +141,8 @@ impl<D: Clone> Reducer<D> {
         self.yield_at(now + RETRY_PAUSE);
     }
 
-    pub(super) fn on_checkpointed(&mut self, now: Time) {
-        if let Checkpoint::Writing { since } = self.checkpoint {
-            self.checkpoint = Checkpoint::Due(now + CHECKPOINT_PAUSE_MIN.max((now - since) * CHECKPOINT_SPACING));
-        }
+    pub(super) fn on_checkpointed(&mut self, written: bool) {
+        self.saving.on_checkpointed(written);
     }
 
     pub(super) fn holds_another_attempt(&self) -> bool {
@@ -195,13 +181,20 @@ impl<D: Clone> Reducer<D> {
         if let Some(closing) = commit.closing.as_ref().filter(|_| !self.hopes_for_checkpoint()) {
             self.reach_base(&closing.base, commit);
         }
+        // Nobody waits for a blocking job's next refresh.
+        if !commit.complete
+            && !terms.blocking
+            && self.saving.is_due(now)
+            && let Some(state) = self.state()
+        {
+            actions.push(self.saving.begin(now, self.home, terms.reducers, state));
+        }
 
         match &mut self.phase {
             Phase::Evaluated { bytes, send_at } => {
                 if send_at.take_if(|at| *at <= now).is_some() {
                     let (to, home, seq) = (orders.coordinator, self.home, self.seq);
                     actions.push(WorkerAction::Yield { to, home, seq, bytes: bytes.clone() });
-                    self.checkpoint_if_due(now, commit, actions);
                 }
                 false
             }
@@ -252,6 +245,7 @@ impl<D: Clone> Reducer<D> {
             }
         };
         self.missing = commit.cut.label().minus(&self.label);
+        self.saving.start_over();
     }
 
     fn fold_what_fits(&mut self, commit: &Commit) {
@@ -272,6 +266,7 @@ impl<D: Clone> Reducer<D> {
     where
         D: 'a,
     {
+        let (digest_before, folded_before) = (self.digest, self.folded.len());
         let mut taken = BTreeSet::<Span>::new();
         for Piece { label, digest, data } in pieces {
             if self.missing.covers(label) && !label.spans().iter().any(|span| overlaps(&taken, span)) {
@@ -284,6 +279,7 @@ impl<D: Clone> Reducer<D> {
             let gained: Label = taken.into_iter().collect();
             self.label = self.label.join(&gained).expect("what is missing is not in the state");
             self.missing = self.missing.minus(&gained);
+            self.saving.on_folded(&gained, self.digest - digest_before, &self.folded[folded_before..]);
         }
     }
 
@@ -299,18 +295,6 @@ impl<D: Clone> Reducer<D> {
         actions.extend(awaited.iter().map(fetch));
         self.phase = Phase::Searching(Search { since: now, among_keepers, awaited, replies: Vec::new() });
         true
-    }
-
-    fn checkpoint_if_due(&mut self, now: Time, commit: &Commit, actions: &mut Vec<WorkerAction<D>>) {
-        match (self.checkpoint, self.folded.as_slice()) {
-            (Checkpoint::Unscheduled, _) => self.checkpoint = Checkpoint::Due(now + CHECKPOINT_PAUSE_MIN),
-            (Checkpoint::Due(at), [data]) if at <= now && !commit.complete => {
-                self.checkpoint = Checkpoint::Writing { since: now };
-                let state = Piece { label: self.label.clone(), digest: self.digest, data: data.clone() };
-                actions.push(WorkerAction::Checkpoint { home: self.home, seq: self.seq, state });
-            }
-            _ => {}
-        }
     }
 
     fn yield_at(&mut self, at: Time) {

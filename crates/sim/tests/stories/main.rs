@@ -2,8 +2,10 @@
 //!
 //! Times are virtual, so they are exact. To see the figures: `cargo test --release -p firstlight-sim -- --nocapture`.
 
+mod deaths;
 mod digests;
 mod stages;
+mod starvation;
 mod turnover;
 mod windows;
 
@@ -44,6 +46,10 @@ fn moves(outcome: &Outcome) -> u64 {
     outcome.ledger.as_ref().expect("the job began").stats().partitions_rebuilt
 }
 
+fn longest(outcomes: &[Outcome], time: impl Fn(&Outcome) -> Duration) -> Duration {
+    outcomes.iter().map(time).max().expect("a story is told at least once")
+}
+
 #[test]
 fn a_clean_run_suspects_nobody_and_repeats_nothing() {
     let stories: [fn(Scenario) -> Scenario; 6] = [
@@ -74,7 +80,7 @@ fn a_block_that_takes_ten_seconds_is_raced_at_most_once_and_moves_nothing() {
             assert_eq!(outcome.count(mark), 0, "{mark:?}");
         }
         assert!(outcome.mapped_at.len() <= 3200 + 200 * outcome.count(Mark::Race) as usize);
-        assert_eq!(outcome.ledger.unwrap().chunks_rerun, 0);
+        assert!(outcome.ledger.unwrap().chunks_rerun <= outcome.mapped_at.len() as u64 - 3200, "nothing was lost");
     }
 }
 

@@ -5,22 +5,18 @@ use std::time::Duration;
 use firstlight_model::{Input, Wiring};
 use firstlight_sim::{Harm, Mark, Outcome, Scenario, Victim};
 
-use super::{for_good, moves, seconds, tell};
+use super::{for_good, longest, moves, seconds, tell};
 
 /// How many of its stages run at each cut.
 const STAGES_AT_A_CUT: u32 = 3;
 
-fn staged(calm: Scenario, stage_time: Duration) -> Scenario {
+pub(super) fn staged(calm: Scenario, stage_time: Duration) -> Scenario {
     let mut wiring = Wiring::default();
     let table = wiring.add([]);
     let groups = wiring.add([Input::State, Input::Share(table)]);
     let total = wiring.add([Input::Share(groups)]);
     wiring.add([Input::Share(groups), Input::Whole(total)]);
     Scenario { wiring, reducers: 8, stage_time, ..calm }
-}
-
-fn longest(outcomes: &[Outcome], time: impl Fn(&Outcome) -> Duration) -> Duration {
-    outcomes.iter().map(time).max().expect("a story is told at least once")
 }
 
 #[test]
@@ -40,16 +36,21 @@ fn a_partition_that_has_far_more_to_read_is_not_moved() {
 /// Its stage pulls nothing, so from outside it looks the same as a node that has turned slow.
 #[test]
 fn a_partition_that_takes_twenty_seconds_over_its_part_of_a_table_is_moved_at_most_once() {
-    let outcomes = tell(|calm| Scenario { huge_partition: Some(1), ..staged(calm, seconds(1) / 5) });
-    assert!(outcomes.iter().all(|outcome| moves(outcome) <= 1));
+    for outcome in tell(|calm| Scenario { huge_partition: Some(1), ..staged(calm, seconds(1) / 5) }) {
+        assert!(moves(&outcome) <= 1);
+        assert!(outcome.mapped_at.len() <= 3200 + 200 * moves(&outcome) as usize, "{}", outcome.mapped_at.len());
+        assert_eq!((outcome.count(Mark::Takeover), outcome.count(Mark::Race)), (0, 0));
+    }
 }
 
+/// Its node cannot tell that it is slow, so the limit of ten seconds is missed. If it can, see `starvation`.
 #[test]
 fn a_slow_home_is_moved_and_none_of_those_that_wait_for_it() {
     let faults = vec![for_good(30, Victim::Homes(3..4), Harm::SlowReducing)];
     let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
     let gap = longest(&outcomes, Outcome::longest_refresh_gap);
     println!("a slow home: refreshes at most {gap:.1?} apart");
+    assert!(gap < seconds(11));
     assert!(outcomes.iter().all(|outcome| moves(outcome) == 1));
 }
 

@@ -1,0 +1,37 @@
+//! Homes on a node that gets far less of its processors than it asks for.
+//!
+//! Other slowness is judged by how long most reducers take, and a job with one or two has no such majority. Nor can time
+//! alone tell a slow node from a large partition, which is why patience has to grow. A node's own
+//! [slowdown](crate::Report::slowdown) says nothing of the work, so it needs neither.
+
+use std::time::Duration;
+
+use super::Coordinator;
+use crate::{Home, Time};
+
+/// A node is starved if its slowdown is at least this, and this many times the usual one.
+const SLOWDOWN_MIN: u32 = 6;
+const TIMES_THE_USUAL: u32 = 4;
+
+/// It keeps its homes until an answer is this late. A partition that spills much could slow any node, so each move
+/// makes this four times as long.
+const LATENESS: Duration = Duration::from_secs(1);
+
+impl Coordinator {
+    pub(super) fn starved_homes(&self, now: Time) -> Vec<Home> {
+        let lateness = (now - self.waiting_since).saturating_sub(self.terms.every);
+        let slowdown = |home: &Home| self.peers.report(home.node).map_or(0, |report| report.slowdown);
+        let is_late = |home: &&Home| lateness > LATENESS * 4u32.pow(home.slow_moves.min(6));
+        let mut starved: Vec<Home> =
+            self.ledger.homes.iter().filter(is_late).filter(|home| slowdown(home) >= SLOWDOWN_MIN).copied().collect();
+        if !starved.is_empty() {
+            let trusted = self.peers.trusted(now);
+            let mut all: Vec<u32> =
+                trusted.iter().filter_map(|&node| Some(self.peers.report(node)?.slowdown)).collect();
+            all.sort_unstable();
+            let usual = all.get(all.len().saturating_sub(1) / 2);
+            starved.retain(|home| usual.is_some_and(|usual| slowdown(home) / TIMES_THE_USUAL >= *usual));
+        }
+        starved
+    }
+}

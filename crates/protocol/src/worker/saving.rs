@@ -1,0 +1,62 @@
+//! When a partition's state is offered for a checkpoint, and what it has gained since the last.
+//!
+//! Whatever was committed after the last checkpoint is mapped again if its mapper is lost with the reducer, and every
+//! answer waits for that. So a checkpoint follows nearly every cut, which is affordable since it need hold only the gain.
+
+use std::time::Duration;
+
+use firstlight_model::Label;
+
+use super::{Piece, WorkerAction};
+use crate::{Digest, Home, Time};
+
+/// A job shorter than this is cheaper to redo than to checkpoint.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+
+const PAUSE_MIN: Duration = Duration::from_millis(500);
+
+/// Keeps a job to about 30 writes a second. One with more partitions has more nodes, which redo a loss sooner.
+const PAUSE_PER_PARTITION: Duration = Duration::from_millis(30);
+
+pub(super) struct Saving<D> {
+    /// When the next may begin. Unknown until there is a cut.
+    due: Option<Time>,
+    is_writing: bool,
+    /// What was folded since the last checkpoint. Nothing is held for the sake of one that was not written.
+    gain: Option<Piece<Vec<D>>>,
+}
+
+impl<D: Clone> Saving<D> {
+    pub(super) fn new() -> Self {
+        Saving { due: None, is_writing: false, gain: None }
+    }
+
+    pub(super) fn on_folded(&mut self, label: &Label, digest: Digest, pieces: &[D]) {
+        if let Some(gain) = &mut self.gain {
+            gain.label = gain.label.join(label).expect("nothing is folded twice");
+            gain.digest += digest;
+            gain.data.extend_from_slice(pieces);
+        }
+    }
+
+    /// The state has changed other than by folding, so the next checkpoint must be of all of it.
+    pub(super) fn start_over(&mut self) {
+        self.gain = None;
+    }
+
+    pub(super) fn on_checkpointed(&mut self, written: bool) {
+        self.is_writing = false;
+        self.gain.take_if(|_| !written);
+    }
+
+    pub(super) fn is_due(&mut self, now: Time) -> bool {
+        let is_saved = self.gain.as_ref().is_some_and(|gain| gain.label.is_empty());
+        !self.is_writing && !is_saved && now >= *self.due.get_or_insert(now + FIRST_PAUSE)
+    }
+
+    pub(super) fn begin(&mut self, now: Time, home: Home, partitions: u32, state: Piece<D>) -> WorkerAction<D> {
+        (self.is_writing, self.due) = (true, Some(now + PAUSE_MIN.max(PAUSE_PER_PARTITION * partitions)));
+        let gain = self.gain.replace(Piece { label: Label::default(), digest: Digest::default(), data: Vec::new() });
+        WorkerAction::Checkpoint { home, state, gain }
+    }
+}

@@ -1,0 +1,79 @@
+//! Stories of how soon a death is noticed, and how much is mapped again for it.
+
+use std::time::Duration;
+
+use firstlight_sim::{Fault, Harm, Mark, Moment, Outcome, Scenario, Victim};
+
+use super::{for_good, longest, seconds, tell};
+
+/// One node is left to redo what four had done since the last checkpoint, which must therefore be recent.
+#[test]
+fn four_nodes_of_five_die_at_once() {
+    for refuses in [false, true] {
+        for bulky in [false, true] {
+            let faults = vec![for_good(60, Victim::Seats(0..4), Harm::Crash)];
+            let outcomes = tell(|calm| Scenario { nodes: 5, refuses, bulky, faults: faults.clone(), ..calm });
+            let gap = longest(&outcomes, Outcome::longest_refresh_gap);
+            println!("four of five die (refusing: {refuses}, bulky: {bulky}): a gap of {gap:.1?}");
+            assert!(gap < seconds(10));
+        }
+    }
+}
+
+#[test]
+fn a_reducers_death_costs_little_more_than_what_its_node_had_not_committed() {
+    let faults = vec![for_good(80, Victim::Homes(1..2), Harm::Crash)];
+    for outcome in tell(|calm| Scenario { faults: faults.clone(), ..calm }) {
+        // It had mapped 320 chunks, about 20 in each second.
+        assert!(outcome.mapped_at.len() <= 3200 + 40, "{}", outcome.mapped_at.len());
+    }
+}
+
+/// Its lease would keep the job waiting for over three seconds. The model's client finds even a crash only by its silence.
+#[test]
+fn a_job_that_has_no_estimate_yet_soon_gets_past_its_coordinator() {
+    for (harm, refuses, limit_ms) in
+        [(Harm::Crash, true, 2200), (Harm::Crash, false, 2800), (Harm::Freeze, false, 2800)]
+    {
+        let (moment, delay) = (Moment::Start, Duration::from_millis(50));
+        let faults = vec![Fault { moment, delay, ..for_good(0, Victim::Coordinator, harm) }];
+        let outcomes = tell(|calm| Scenario { reducers: 1, refuses, faults: faults.clone(), ..calm });
+        let wait = longest(&outcomes, |outcome| outcome.refreshed_at[0]);
+        println!("{harm:?} of a new job's coordinator (refusing: {refuses}): a first estimate after {wait:.1?}");
+        assert!(wait < Duration::from_millis(limit_ms));
+    }
+}
+
+#[test]
+fn a_node_that_is_itself_cut_off_takes_no_job_over() {
+    for seat in 1..8 {
+        for harm in [Harm::CutFromNodes, Harm::CutFrom(0)] {
+            let faults = vec![for_good(40, Victim::Seats(seat..seat + 1), harm)];
+            let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..calm });
+            assert!(outcomes.iter().all(|outcome| outcome.count(Mark::Takeover) == 0));
+        }
+    }
+}
+
+/// Each side has a witness that the other's coordinator is silent.
+#[test]
+fn two_sides_of_a_partition_do_not_take_a_job_back_and_forth() {
+    for side in [0..3, 0..4, 0..5] {
+        let faults = vec![for_good(40, Victim::Seats(side), Harm::CutFromNodes)];
+        let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..calm });
+        let most = outcomes.iter().map(|outcome| outcome.count(Mark::Takeover)).max().unwrap();
+        println!("two sides: {most} takeovers, a gap of {:.1?}", longest(&outcomes, Outcome::longest_refresh_gap));
+        assert!(most <= 4);
+    }
+}
+
+#[test]
+fn chunks_that_are_mapped_twice_in_a_race_are_counted() {
+    let faults = vec![for_good(40, Victim::Seats(7..8), Harm::Slow)];
+    for outcome in tell(|calm| Scenario { bulky: true, faults: faults.clone(), ..calm }) {
+        let twice = outcome.mapped_at.len() as u64 - 3200;
+        assert!(outcome.count(Mark::Race) > 0 && twice > 4);
+        // Each thread may finish a chunk after its last report.
+        assert!(outcome.ledger.unwrap().chunks_rerun.abs_diff(twice) <= 2);
+    }
+}
