@@ -1,47 +1,45 @@
 """A job of about a minute loses one node of sixteen at 80%, or has it slowed tenfold. How much longer does it take?
 
-The job is made long by letting every node run for only part of the time, so recovering is slowed as much as working.
+The job is made long by a costly filter, so mapping a chunk again costs as much as it did the first time.
 """
 
 from contextlib import ExitStack
 
-from bench.limits.rig import LARGE_STATE, Rig, Run, side_by_side
+from bench.limits.rig import LARGE_STATE, Rig, Run
 from bench.scoring import print_table
 from harness.processes import kill
 from harness.strain import slowed, wait_until_mapped
 
 NODES = 16
 SECONDS = 65
-# The filter is always true. It gives a job with 500 groups enough to do.
-SMALL_STATE = """
-SELECT depot, count(*) AS n, sum(charge) AS revenue FROM scans
-WHERE length(CAST(scan_time AS VARCHAR)) > 0 GROUP BY depot"""
+SMALL_STATE = "SELECT depot, count(*) AS n, sum(charge) AS revenue FROM scans GROUP BY depot"
 FAULTS = ("none", "a node dies", "the coordinator dies", "a node is slowed")
+TRIAL_TOIL = 2
 
 
-def _run(rig: Rig, sql: str, rows: float, times: float, fault: str) -> Run:
+def _run(rig: Rig, sql: str, rows: float, toil: int, fault: str) -> Run:
     with rig.cluster(nodes=NODES, threads=1, memory="1GiB") as cluster, ExitStack() as stack:
         victim = cluster.nodes[0 if "coordinator" in fault else 1]
-        stack.enter_context(slowed([node for node in cluster.nodes if node is not victim], times))
-        victims_pace = stack.enter_context(ExitStack())
-        victims_pace.enter_context(slowed([victim], times))
 
         def meanwhile() -> None:
-            if fault == "none":
-                return
-            wait_until_mapped(cluster.nodes, 0.8 * rig.chunks(rows))
-            victims_pace.close()
-            kill(victim.pid) if "dies" in fault else victims_pace.enter_context(slowed([victim], 10 * times))
+            if fault != "none":
+                wait_until_mapped(cluster.nodes, 0.8 * rig.chunks(rows))
+                kill(victim.pid) if "dies" in fault else stack.enter_context(slowed([victim], 10))
 
-        return rig.run(cluster, sql, meanwhile)
+        return rig.run(cluster, sql, meanwhile, toil)
+
+
+def _toil_for_a_minute(rig: Rig, sql: str, rows: float) -> int:
+    plain, trial = (_run(rig, sql, rows, toil, "none").seconds for toil in (0, TRIAL_TOIL))
+    return max(0, round(TRIAL_TOIL * (SECONDS - plain) / max(trial - plain, 0.1)))
 
 
 def measure(rig: Rig) -> str:
     table, ratios = [], []
     for state, sql, rows in (("small", SMALL_STATE, rig.rows), ("large", LARGE_STATE, rig.rows / 2)):
         sql = rig.over_first(rows, sql)
-        times = max(1, SECONDS / _run(rig, sql, rows, 1, "none").seconds)
-        runs = side_by_side(_run, [(rig, sql, rows, times, fault) for fault in FAULTS])
+        toil = _toil_for_a_minute(rig, sql, rows)
+        runs = [_run(rig, sql, rows, toil, fault) for fault in FAULTS]
         for fault, run in zip(FAULTS, runs, strict=True):
             ratios.append(run.seconds / runs[0].seconds)
             figures = [f"{run.seconds:.1f}", f"{run.longest_wait_s:.1f}", str(run.stats["chunks_rerun"])]

@@ -72,11 +72,15 @@ class Rig:
             for sql in queries:
                 self._oracle.run(sql)
 
-    def run(self, cluster: Cluster, sql: str, meanwhile: Callable[[], None] = lambda: None, **options) -> Run:
-        """The first node coordinates. The last is the client's, so `meanwhile` may harm any other."""
+    def run(self, cluster: Cluster, sql: str, meanwhile: Callable[[], None] = lambda: None, toil=0, **options) -> Run:
+        """The first node coordinates. The last is the client's, so `meanwhile` may harm any other.
+
+        `toil` adds a filter that is always true, and whose cost grows with it. The oracle is spared that.
+        """
         self.expect(sql)
+        costly = f"WHERE levenshtein(repeat(CAST(shipment_id AS VARCHAR), {toil}), 'firstlight') >= 0 GROUP BY"
         began = time.monotonic()
-        job = cluster.api.submit(sql, **options)
+        job = cluster.api.submit(sql.replace("GROUP BY", costly, 1) if toil else sql, **options)
         with ThreadPoolExecutor() as threads:
             seen = threads.submit(_timed_events, cluster.nodes[-1], job, began)
             meanwhile()
