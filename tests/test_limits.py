@@ -150,14 +150,27 @@ def test_jobs_finish_while_a_node_that_maps_and_reduces_is_held_back(start, orac
     victim = cluster.nodes[1]
     job = cluster.api.submit(sql, reducers=5)
     wait_until_mapped([victim], 1)
+    mapped_before = total([victim], "chunks_mapped")
     with strain([victim]):
         other, events = cluster.api.run(other_sql), list(cluster.api.watch(job))
+        # A frozen node cannot be asked. Nor can a slowed one later: once let go, it maps on until it hears of the end.
+        mapped_since = 0 if strain is frozen else total([victim], "chunks_mapped") - mapped_before
     assert_promises_kept(other, other_sql, oracle)
     assert_promises_kept(events, sql, oracle)
     assert final(events)["stats"]["partitions_rebuilt"] >= 1, "the reducer was not moved"
     elsewhere = total([node for node in cluster.nodes if node is not victim], "chunks_mapped") - other_chunks
     assert elsewhere > 0.9 * WIDE_CHUNKS, "not even half of its chunks ran elsewhere"
+    assert mapped_since < (WIDE_CHUNKS / 5 - mapped_before) / 2, "it was left to map half of its share itself"
     wait_until_freed(cluster)
+
+
+def test_a_lone_reducer_with_large_state_is_moved_off_a_slow_node(start, oracle):
+    cluster, sql = start(nodes=4, memory="256MiB"), many_groups(200)
+    job = cluster.api.submit(sql, reducers=1)
+    with slowed([cluster.nodes[0]], 20):
+        events = list(cluster.nodes[-1].api.watch(job))
+    assert_promises_kept(events, sql, oracle)
+    assert final(events)["stats"]["partitions_rebuilt"] >= 1, "the reducer was not moved"
 
 
 def test_a_job_is_not_left_with_a_slow_node_that_coordinates_and_reduces_it(start, oracle):
@@ -185,7 +198,9 @@ def test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping
     stats = final(events)["stats"]
     assert stats["partitions_rebuilt"] == reducers / nodes
     assert stats["recovery_fetches"] <= stats["partitions_rebuilt"] * nodes
-    assert stats["chunks_rerun"] <= lost_chunks + chunks / 50, "more was mapped again than the dead node had"
+    survivors = [node for node in cluster.nodes if node is not cluster.nodes[1]]
+    mapped_twice = total(survivors, "chunks_mapped") + lost_chunks - chunks
+    assert max(mapped_twice, stats["chunks_rerun"]) <= lost_chunks + chunks / 50, "more was redone than the node had"
 
 
 def test_early_answers_shuffle_little_more_than_a_blocking_run(start, made_once):

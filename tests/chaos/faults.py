@@ -141,7 +141,14 @@ def pause_at_final_commit(it: Strike):
 
 @kind(PAST_LEASE_S, "second")
 def pause_any(it: Strike):
-    yield from _frozen(it, it.random.choice(it.rig.nodes))
+    """No lease runs out while etcd has no quorum, and a new leader renews them all. So it lasts until one can have."""
+    node = it.random.choice(it.rig.nodes)
+    it.hit([node])
+    node.signal(signal.SIGSTOP)
+    yield
+    if it.rig.keeps_leases():
+        wait_until(lambda: _has_lost_its_lease(it, node), f"{node.name}, which is frozen, loses its lease")
+    node.signal(signal.SIGCONT)
 
 
 @kind(3.0)
@@ -162,9 +169,13 @@ def _frozen(it: Strike, node: Node) -> Iterator[None]:
     it.hit([node])
     node.signal(signal.SIGSTOP)
     yield
-    others = (other for other in it.rig.nodes if other is not node)
-    it.fault.effects["lost_lease"] = any((seen := other.members()) and node.name not in seen for other in others)
+    it.fault.effects["lost_lease"] = _has_lost_its_lease(it, node)
     node.signal(signal.SIGCONT)
+
+
+def _has_lost_its_lease(it: Strike, node: Node) -> bool:
+    others = (other for other in it.rig.nodes if other is not node)
+    return any((seen := other.members()) and node.name not in seen for other in others)
 
 
 # The network. Clients still reach a node that is cut off, so they can hear a deposed coordinator.

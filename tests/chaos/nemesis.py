@@ -23,6 +23,7 @@ from harness.processes import wait_until
 # After every kind has struck alone, this share of the faults that spare processes have a crash or a pause in the midst.
 DOUBLED_SHARE = 0.5
 DOUBLED = ("partition_", "flip_bits_on", "flip_bits_in_spills", "fill_shared", "kill_etcd", "jump_")
+SECOND_KINDS = ("kill_any", "pause_any")
 # An answer that comes sooner than this after a blow may have been on its way already.
 NOTICE_S = 2.0
 SECOND_CHANCES = 3
@@ -43,23 +44,34 @@ class Nemesis:
                 if not is_first_round and len(self.record.faults) >= faults:
                     break
                 doubles = may_double and not is_first_round and kind.name.startswith(DOUBLED)
-                self.strike(kind, kind.lasts_s, doubled=doubles and self.random.random() < DOUBLED_SHARE)
+                self.strike(
+                    kind, kind.lasts_s, SECOND_KINDS if doubles and self.random.random() < DOUBLED_SHARE else ()
+                )
             is_first_round = False
         # A blow can miss, as when it cuts a link that nothing was using. Every kind must land, so it is struck again.
         for _ in range(SECOND_CHANCES):
             landed = {fault.kind for fault in self.record.faults if not was_aimed_badly(fault, self.record)}
             for kind in map(KINDS.get, sorted({fault.kind for fault in self.record.faults} - landed)):
-                self.strike(kind, kind.lasts_s).is_repeat = True
+                self._strike_again(kind, [it for it in kinds if it.name.startswith(DOUBLED)])
 
-    def strike(self, kind: Kind, lasts_s: float, doubled: bool = False) -> Fault:
+    def _strike_again(self, kind: Kind, firsts: list[Kind]) -> None:
+        """A kind that is meant for the midst of another fault is struck there again, and not alone."""
+        before = len(self.record.faults)
+        first, second_kinds = (self.random.choice(firsts), (kind.name,)) if kind.name in SECOND_KINDS else (kind, ())
+        self.strike(first, first.lasts_s, second_kinds)
+        for fault in self.record.faults[before:]:
+            fault.is_repeat = True
+
+    def strike(self, kind: Kind, lasts_s: float, second_kinds: tuple[str, ...] = ()) -> Fault:
+        """One of the kinds in `second_kinds`, if there are any, strikes in its midst."""
         with self._struck(kind) as fault:
-            if doubled:
+            if second_kinds:
                 time.sleep(self.random.uniform(0, lasts_s))
-                second = KINDS[self.random.choice(["kill_any", "pause_any"])]
+                second = KINDS[self.random.choice(second_kinds)]
                 with self._struck(second):
                     time.sleep(second.lasts_s)
             time.sleep(max(0.0, fault.struck + lasts_s - now()))
-            if lasts_s > NOTICE_S and not doubled and not kind.stops_everything:
+            if lasts_s > NOTICE_S and not second_kinds and not kind.stops_everything:
                 self._demand_a_way_around(fault)
         self.rig.wait_until_whole()
         self._demand_progress(fault)

@@ -63,6 +63,10 @@ class Rig(ABC):
     def urls(self) -> list[str]:
         return [node.api.url for node in self.nodes]
 
+    def keeps_leases(self) -> bool:
+        """Whether the metadata store is in a state to let a lease run out."""
+        return True
+
     def node(self, name: str) -> Node:
         return next(node for node in self.nodes if node.name == name)
 
@@ -146,6 +150,9 @@ class NetworkedRig(Rig):
                 "FAKETIME_DONT_FAKE_MONOTONIC": "1",
             }
             node.pid = _spawn(node.host.command(command), node.log, self.firstlight.environment() | calendar)
+
+    def keeps_leases(self) -> bool:
+        return 2 * len(self.etcd.pids) > len(self.etcd.hosts)
 
     def set_clock(self, node: Node, offset_s: int) -> None:
         staged = node.log.with_suffix(".staged")
