@@ -16,9 +16,11 @@ use futures::future::try_join_all;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
+use crate::copies;
 use crate::wire::{decode, encode};
 
 const PREFIX: &str = "tables/";
+pub(crate) const INDEXES: &str = "indexes";
 const CACHED_INDEXES: usize = 256;
 const NAME_BYTES_MAX: usize = 63;
 
@@ -81,6 +83,12 @@ impl Catalog {
         self.meta.list(PREFIX).await?.values().map(|entry| Ok(decode::<Entry>(&entry.value)?.summary)).collect()
     }
 
+    /// The names of the indexes that the catalog points at.
+    pub(crate) async fn indexes_in_use(&self) -> Result<Vec<String>, Failure> {
+        let entries = self.meta.list(PREFIX).await?;
+        entries.values().map(|entry| Ok(index_name(decode::<Entry>(&entry.value)?.version))).collect()
+    }
+
     /// The latest versions of those of `names` that exist.
     pub(crate) async fn latest(&self, names: Vec<String>) -> Result<Tables, Failure> {
         let pin = async |name: String| {
@@ -103,14 +111,14 @@ impl Catalog {
     }
 
     async fn keep(&self, table: Table) -> Result<Arc<Table>, Failure> {
-        self.store.put(&index_key(table.version()), table.to_bytes()).await?;
+        copies::put(&self.store, &index_name(table.version()), table.to_bytes()).await?;
         let table = self.equip(table);
         self.indexes.insert(table.version(), table.clone());
         Ok(table)
     }
 
     async fn fetch(&self, PinnedTable { name, version }: &PinnedTable) -> Result<Arc<Table>, Failure> {
-        let bytes = self.store.get(&index_key(*version)).await?.ok_or_else(|| {
+        let bytes = copies::get(&self.store, &index_name(*version)).await?.ok_or_else(|| {
             Failure::Permanent(format!(
                 "the index of table {name} is gone from the store; run `firstlight table add` again"
             ))
@@ -130,8 +138,8 @@ fn is_plain(name: &str) -> bool {
         && name.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '_')
 }
 
-fn index_key(version: TableVersion) -> String {
-    format!("indexes/{version}")
+pub(crate) fn index_name(version: TableVersion) -> String {
+    format!("{INDEXES}/{version}")
 }
 
 /// Indexing can take minutes, and mostly waits for files, so it takes no thread from the pool.

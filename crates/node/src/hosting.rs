@@ -2,7 +2,7 @@
 //!
 //! | Key in the shared store | Holds | Written |
 //! | --- | --- | --- |
-//! | `files/DIGEST` | the files that were sent with a job | before the plan that names them |
+//! | `files/DIGEST` | [`copies`] of the files that were sent with a job | before the plan that names them |
 //! | `logs/JOB/TIME-RANDOM` | what one task wrote to standard error | before the task counts as done |
 
 use std::collections::BTreeMap;
@@ -20,16 +20,19 @@ use firstlight_compute::Program;
 use firstlight_compute::programs::{Files, Host, Reader, Registry, Setup};
 use firstlight_compute::runs::Space;
 use firstlight_compute::sql::{Request, Tables};
-use firstlight_model::{Code, Commands, Failure, JobId, Plan, Source, UserProgram};
+use firstlight_model::{Code, Commands, Failure, JobId, Plan, Source, UserProgram, Work};
 use firstlight_storage::shared::SharedStore;
 use futures::{Stream, StreamExt};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use crate::copies;
 use crate::job::Job;
 use crate::node::Context;
 use crate::pool::{Lane, Pool};
 use crate::wire::{decode, encode};
+
+pub(crate) const FILES: &str = "files";
 
 /// What one node adds to one job's log.
 const LOG_BYTES_MAX: usize = 16 << 20;
@@ -90,7 +93,7 @@ pub(crate) async fn load(
     let files = match &program.code {
         Code::Commands(Commands { files: Some(digest), .. }) => {
             let gone = || Failure::Permanent("the job's files are gone from the store; submit it again".to_owned());
-            decode(&store.get(&files_key(digest)).await?.ok_or_else(gone)?)?
+            decode(&copies::get(store, &files_name(digest)).await?.ok_or_else(gone)?)?
         }
         _ => Files::new(),
     };
@@ -148,14 +151,21 @@ async fn store_files(store: &SharedStore, sent: BTreeMap<String, String>) -> Res
     }
     let bytes = encode(&files);
     let digest = blake3::hash(&bytes).to_string();
-    store.put(&files_key(&digest), bytes).await.map(|()| Some(digest))
+    copies::put(store, &files_name(&digest), bytes).await.map(|()| Some(digest))
 }
 
-fn files_key(digest: &str) -> String {
-    format!("files/{digest}")
+/// The name of the files that were sent with a job.
+pub(crate) fn files_of(plan: &Plan) -> Option<String> {
+    let Work::Program(program) = &plan.work else { return None };
+    let Code::Commands(commands) = &program.code else { return None };
+    commands.files.as_deref().map(files_name)
 }
 
-fn log_prefix(job: JobId) -> String {
+fn files_name(digest: &str) -> String {
+    format!("{FILES}/{digest}")
+}
+
+pub(crate) fn log_prefix(job: JobId) -> String {
     format!("logs/{job}")
 }
 

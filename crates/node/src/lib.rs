@@ -15,6 +15,7 @@
 //! | `exchange`, `wire`, `router` | the connections between nodes, what they carry, and who gets it |
 //! | `membership`, `catalog`, `records` | nodes, tables and jobs in the metadata and shared stores |
 //! | `draining`, `versions` | leave without holding jobs up; keep different builds apart |
+//! | `collection`, `copies` | delete old jobs, and what only they kept alive |
 //! | `metrics`, `load` | tell operators how it is going |
 //!
 //! Network I/O runs on the caller's tokio runtime. Whatever computes, or waits for a local disk, runs on the pool.
@@ -22,7 +23,9 @@
 mod access;
 mod api;
 mod catalog;
+mod collection;
 mod coordinating;
+mod copies;
 mod draining;
 pub mod exchange;
 mod follow;

@@ -30,7 +30,7 @@ use crate::records::Records;
 use crate::suspicion::{self, Suspicion};
 use crate::versions::{self, BUILD};
 use crate::working::Workers;
-use crate::{Settings, api, draining, perimeter, router};
+use crate::{Settings, api, collection, draining, perimeter, router};
 
 /// A running node.
 pub struct Node {
@@ -136,6 +136,7 @@ impl Node {
         context.spawn(suspicion::keep_watch(context.clone()));
         context.spawn(coordinating::adopt_orphans(context.clone()));
         context.spawn(coordinating::sweep_leftovers(context.clone()));
+        context.spawn(collection::collect_garbage(context.clone(), settings.retention));
         context.spawn(api::serve(context.clone(), clients, tls));
         tracing::info!(name = context.name, %id, url, build = BUILD, threads = limits.threads, "the node is up");
         Ok(Node { context, url, lease, notice: None })
@@ -174,6 +175,11 @@ impl Context {
     /// The protocol's clock. Setting the date does not move it.
     pub(crate) fn now(&self) -> Time {
         self.started.elapsed()
+    }
+
+    /// Whether chores that one node does for all are this node's.
+    pub(crate) fn is_first_member(&self) -> bool {
+        self.membership.members().iter().next().is_some_and(|first| first.id == self.id)
     }
 
     /// Runs `task` on the network runtime, until it ends or the node stops.

@@ -1,21 +1,28 @@
 //! The node's part in committing a job's output. [`firstlight_storage::output`] has the steps, and why they are safe.
 
-use firstlight_model::{Failure, Plan};
+use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Ending, Ledger};
 use firstlight_storage::output::{Output, Part};
 
-use crate::records::persistently;
+use crate::records::{Records, persistently};
 
-/// Comes before the job's plan is stored.
-pub(crate) async fn prepare(plan: &Plan) -> Result<(), Failure> {
+/// Comes before the job's plan is stored. It first leaves word for the collector, in case that never happens.
+pub(crate) async fn prepare(records: &Records, job: JobId, plan: &Plan) -> Result<(), Failure> {
+    if plan.options.output.is_some() {
+        records.declare_output_intent(job, plan).await?;
+    }
     with_output(plan, Output::prepare).await
 }
 
 /// Undoes [`prepare`], and all that was written since. What it cannot remove is hidden, and harms only the disk.
 pub(crate) async fn discard(plan: &Plan) {
-    if let Err(failure) = with_output(plan, Output::discard).await {
+    if let Err(failure) = remove_drafts(plan).await {
         tracing::warn!(%failure, "cannot remove a job's drafts");
     }
+}
+
+pub(crate) async fn remove_drafts(plan: &Plan) -> Result<(), Failure> {
+    with_output(plan, Output::discard).await
 }
 
 /// Comes before the ledger that finishes the job in this epoch.

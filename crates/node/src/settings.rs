@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use firstlight_compute::runs::Limits;
@@ -80,6 +81,10 @@ pub struct Settings {
     #[arg(long, default_value_t = DEFAULT_DISK)]
     pub disk: ByteSize,
 
+    /// How long an ended job is kept, with its result and its log. Files that it wrote to an output are never deleted.
+    #[arg(long, value_name = "TIME", default_value = DEFAULT_RETENTION, value_parser = retention)]
+    pub retention: Duration,
+
     /// How much of this node's folder may hold copies of what it has read of tables on S3 or HDFS.
     #[arg(long, default_value_t = DEFAULT_CACHE)]
     pub cache: ByteSize,
@@ -88,6 +93,7 @@ pub struct Settings {
 const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
 const DEFAULT_MAX_JOBS: usize = 2_000;
 const DEFAULT_MEMORY: ByteSize = ByteSize::gib(4);
+const DEFAULT_RETENTION: &str = "1day";
 const DEFAULT_DISK: ByteSize = ByteSize::gib(64);
 const DEFAULT_CACHE: ByteSize = ByteSize::gib(32);
 
@@ -96,6 +102,11 @@ const BASE_BYTES: u64 = 88 << 20;
 
 /// What a thread needs to decode and group one block in which every row has a key of its own.
 const THREAD_BYTES: u64 = 32 << 20;
+
+fn retention(text: &str) -> Result<Duration, String> {
+    let time = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    if time < Duration::from_secs(1) { Err("give at least 1s".to_owned()) } else { Ok(time) }
+}
 
 impl Settings {
     /// The defaults, for a node with embedded metadata and store in `cluster_dir`.
@@ -119,6 +130,7 @@ impl Settings {
             threads: None,
             memory: DEFAULT_MEMORY,
             disk: DEFAULT_DISK,
+            retention: retention(DEFAULT_RETENTION).expect("the default is valid"),
             cache: DEFAULT_CACHE,
         }
     }

@@ -57,7 +57,7 @@ pub(crate) async fn submit(
         }
         Err(refusal) => return Err(refusal),
     };
-    output::prepare(&plan).await?;
+    output::prepare(&context.records, id, &plan).await?;
 
     let claim = Claim::new(context, id);
     let (created, ()) =

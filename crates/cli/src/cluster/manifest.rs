@@ -68,6 +68,9 @@ pub struct Shared {
     /// Each node's budget for spills, such as 100GiB
     #[arg(long, value_name = "SIZE", value_parser = bytes)]
     pub disk: Option<u64>,
+    /// How long ended jobs are kept, such as 12h [default: 1day]
+    #[arg(long, value_name = "TIME")]
+    pub retention: Option<String>,
     /// More options for each node: see `firstlight node --help`
     #[arg(last = true, value_name = "NODE OPTIONS")]
     pub node_options: Vec<String>,
@@ -150,6 +153,7 @@ impl Shared {
             threads: given.threads.or(self.threads),
             memory: given.memory.or(self.memory),
             disk: given.disk.or(self.disk),
+            retention: given.retention.or(self.retention),
             node_options: newer(self.node_options, given.node_options),
         })
     }

@@ -100,6 +100,7 @@ fn node_options(manifest: &Manifest) -> Result<Vec<String>> {
         ("threads", Some(threads.to_string())),
         ("memory", Some(settings.memory.unwrap_or(share_of_memory.as_u64()).to_string())),
         ("disk", settings.disk.map(|bytes| bytes.to_string())),
+        ("retention", settings.retention.clone()),
         ("etcd", settings.etcd.clone()),
         ("store", settings.store.clone()),
     ];

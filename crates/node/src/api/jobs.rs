@@ -108,13 +108,22 @@ pub(super) async fn explain(
 /// Every job, the oldest first.
 pub(super) async fn list(State(context): Node) -> Result<Json<Vec<JobSummary>>, Refused> {
     let members = context.membership.members();
-    let mut jobs = context.records.jobs().await?;
-    jobs.sort_by_key(|(_, plan, _)| plan.submitted);
-    Ok(Json(jobs.iter().map(|(job, plan, ledger)| summary(*job, plan, ledger, &members)).collect()))
+    // In this order, a job that ends meanwhile is in both lists rather than in neither.
+    let (current, ended) = (context.records.current_jobs().await?, context.records.ended_jobs().await?);
+    let current = current.iter().filter(|(job, ..)| !ended.contains_key(job));
+    let mut jobs: Vec<_> = current.map(|(job, plan, ledger)| summary(*job, plan, ledger, &members)).collect();
+    jobs.extend(ended.into_values().map(|ended| ended.value.summary));
+    jobs.sort_by_key(|job| job.submitted);
+    Ok(Json(jobs))
 }
 
 pub(super) async fn find(context: &Context, id: &str) -> Result<Arc<Job>, Refused> {
-    let unknown = || Refused::new(StatusCode::NOT_FOUND, format!("there is no job {id}; `firstlight jobs` lists them"));
+    let unknown = || {
+        Refused::new(
+            StatusCode::NOT_FOUND,
+            format!("there is no job {id}, or it has been collected; `firstlight jobs` lists them"),
+        )
+    };
     let id: JobId = id.parse().map_err(|_| unknown())?;
     let plan = context.records.plan(id).await?.ok_or_else(unknown)?;
     Ok(context.jobs.share(id, Arc::new(plan)))

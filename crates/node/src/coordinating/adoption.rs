@@ -16,8 +16,9 @@ use tokio::time::sleep;
 
 use super::{Claim, Input};
 use crate::exchange::Trouble;
+use crate::job::summary;
 use crate::node::Context;
-use crate::records::{Hint, Records, Stored};
+use crate::records::{Hint, Stored};
 use crate::{output, suspicion, versions};
 
 const PERIOD: Duration = Duration::from_millis(500);
@@ -76,8 +77,9 @@ pub(crate) async fn take_over(context: Arc<Context>, job: JobId) {
 pub(crate) async fn sweep_leftovers(context: Arc<Context>) {
     loop {
         sleep(SWEEP_PERIOD).await;
-        let is_first = context.membership.members().iter().next().is_some_and(|first| first.id == context.id);
-        if is_first && let Err(failure) = context.records.sweep().await {
+        if context.is_first_member()
+            && let Err(failure) = context.records.sweep().await
+        {
             tracing::warn!(%failure, "cannot delete ended jobs' checkpoints; will try again");
         }
     }
@@ -93,7 +95,7 @@ async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> R
     if let Some(ended) = ledger.take_if(|ledger| ledger.value.ending.is_some()) {
         // A bad disk can hold this up for long, and orphans must not wait for it. The claim keeps it to one try at a time.
         context.spawn(async move {
-            if let Err(failure) = clear_up(&claim.context.records, job, &ended.value, hint.version).await {
+            if let Err(failure) = clear_up(&claim.context, job, &ended.value, hint.version).await {
                 tracing::warn!(%job, %failure, "cannot clear up after a job; will try again");
             }
             drop(claim);
@@ -132,12 +134,14 @@ async fn is_absent(context: &Context, job: JobId, coordinator: NodeId) -> bool {
     }
 }
 
-async fn clear_up(records: &Records, job: JobId, ended: &Ledger, hint: Version) -> Result<(), Failure> {
-    // The coordinator may have died between its commit and its rename, with no client there to finish that.
-    if let Some(plan) = records.plan(job).await?
-        && let Err(failure @ Failure::Transient(_)) = output::settle(&plan, ended).await
-    {
-        return Err(failure);
+async fn clear_up(context: &Context, job: JobId, ended: &Ledger, hint: Version) -> Result<(), Failure> {
+    let Context { records, membership, .. } = context;
+    if let Some(plan) = records.plan(job).await? {
+        // The coordinator may have died between its commit and its rename, with no client there to finish that.
+        if let Err(failure @ Failure::Transient(_)) = output::settle(&plan, ended).await {
+            return Err(failure);
+        }
+        records.note_end(job, summary(job, &plan, ended, &membership.members())).await?;
     }
     records.tidy(job, hint).await
 }

@@ -234,8 +234,9 @@ impl Working {
     }
 
     async fn end_if_over(self: Arc<Self>) {
-        if let Ok(Some(ledger)) = self.context.records.ledger(self.job.id).await
-            && ledger.value.ending.is_some()
+        // Orders follow a stored ledger, so a job that has none has been collected.
+        if let Ok(ledger) = self.context.records.ledger(self.job.id).await
+            && ledger.is_none_or(|ledger| ledger.value.ending.is_some())
         {
             self.end();
         }

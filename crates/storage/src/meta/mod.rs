@@ -34,6 +34,8 @@ pub const DEFAULT_TTL: Duration = Duration::from_secs(3);
 /// The longest that any call waits for the store.
 const DEADLINE: Duration = Duration::from_secs(2);
 
+const COMPACTION_DEADLINE: Duration = Duration::from_secs(60);
+
 /// Names one write. A key never has the same version twice, even if it is deleted and made again. Versions have no order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Version(u64);
@@ -104,6 +106,12 @@ impl MetaStore {
         in_time("list", prefix, self.backend.list(prefix)).await
     }
 
+    /// Frees the room of what no key holds any longer. Call it every minute or so: etcd keeps all since the last call.
+    pub async fn compact(&self) -> Result<(), Failure> {
+        let late = |_| Failure::Transient("the metadata store took too long to compact; check its disk".to_owned());
+        tokio::time::timeout(COMPACTION_DEADLINE, self.backend.compact()).await.map_err(late)?
+    }
+
     /// Follows a small prefix until the last receiver is dropped. The receiver starts with a fresh listing.
     ///
     /// Snapshots lag by up to half a second and may skip states, but never go back. While the store is away, the last
@@ -134,6 +142,7 @@ trait Backend: Send + Sync {
     async fn put_if(&self, key: &str, expected: Option<Version>, value: Bytes) -> Result<Put, Failure>;
     async fn delete_if(&self, key: &str, expected: Version) -> Result<bool, Failure>;
     async fn list(&self, prefix: &str) -> Result<Listing, Failure>;
+    async fn compact(&self) -> Result<(), Failure>;
     /// Starts to publish the prefix's changes, until no one is watching.
     fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure>;
     /// Writes a key that vanishes unless it is renewed within `ttl`.

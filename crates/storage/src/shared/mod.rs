@@ -127,6 +127,13 @@ impl SharedStore {
         }
     }
 
+    /// Removes the folder that a file system keeps for `prefix`, if it is empty. A write there at that moment may fail.
+    pub async fn prune(&self, prefix: &str) {
+        if let (Home::Folder(folder), Ok(path)) = (&self.home, path_of(prefix)) {
+            let _ = tokio::fs::remove_dir(folder.join(path.as_ref())).await;
+        }
+    }
+
     /// Deletes every object below `prefix`.
     pub async fn delete_prefix(&self, prefix: &str) -> Result<(), Failure> {
         const DELETES_AT_ONCE: usize = 16;

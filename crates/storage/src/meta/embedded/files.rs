@@ -17,6 +17,7 @@
 //! A change is visible a moment before it is durable. So a writer *stamps* its value, or removes the emptied folder,
 //! only after syncing; and a reader that finds this undone does it for the writer before reporting anything.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -87,8 +88,8 @@ impl Files {
     ) -> io::Result<Put> {
         let version = Version(rand::random());
         let path = self.value_path(version);
-        ValueFile::create(&path, version, value, ttl)
-            .and_then(|()| sync_folder(&self.root.join("values")))
+        let _in_progress = ValueFile::create(&path, version, value, ttl)
+            .and_then(|file| sync_folder(&self.root.join("values")).map(|()| file))
             .inspect_err(|_| discard(&path))?;
         let written = match expected {
             Some(expected) => self.update(key, expected, version)?,
@@ -131,6 +132,25 @@ impl Files {
             }
         }
         Ok(listing)
+    }
+
+    /// Removes the values that dead writers left. A writer that is only frozen still has its value locked.
+    pub(super) fn sweep(&self) -> io::Result<()> {
+        let mut unnamed: HashSet<String> = names_in(&self.root.join("values"))?.into_iter().collect();
+        for group in names_in(&self.root.join("keys"))?.iter().map(|group| self.root.join("keys").join(group)) {
+            for key in names_in(&group)? {
+                head_of(&group.join(key))?.map(|version| unnamed.remove(&name_of(version)));
+            }
+        }
+        let versions = unnamed.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).map(Version);
+        let seized: Vec<_> = versions.filter_map(|it| Some((it, ValueFile::seize(&self.value_path(it))?))).collect();
+        if seized.is_empty() {
+            return Ok(());
+        }
+        // No head can come to name these now, but one may have since the first look. This also makes the heads durable.
+        let named: HashSet<Version> = self.list("")?.values().map(|entry| entry.version).collect();
+        seized.iter().filter(|(it, _)| !named.contains(it)).for_each(|(it, _)| discard(&self.value_path(*it)));
+        Ok(())
     }
 
     /// Where the watchers of `prefix` tell each other what they saw.

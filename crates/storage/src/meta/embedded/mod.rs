@@ -70,6 +70,10 @@ impl Backend for Embedded {
         self.run(prefix, Files::list).await
     }
 
+    async fn compact(&self) -> Result<(), Failure> {
+        self.run("values", |files, _| files.sweep()).await
+    }
+
     fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure> {
         let thread = std::thread::Builder::new().name("meta-watch".to_owned());
         let started = thread.spawn(move || follow::follow(&self.files, &prefix, &snapshots));

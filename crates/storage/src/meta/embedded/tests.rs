@@ -84,3 +84,18 @@ async fn a_damaged_or_missing_value_is_an_error_and_not_an_absence() {
     fs::remove_file(&path).unwrap();
     assert!(matches!(store.get("k").await, Err(Failure::Permanent(_))));
 }
+
+#[test]
+fn a_sweep_removes_a_dead_writers_value_and_spares_a_frozen_ones() -> std::io::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let files = Files::open(folder.path())?;
+    assert_ne!(files.put_if("jobs/1", None, b"kept", None)?, Put::Conflict);
+    let [dead, frozen] = [1, 2].map(|version| folder.path().join(format!("values/{version:016x}")));
+    drop(super::value_file::ValueFile::create(&dead, Version(1), b"", None)?);
+    let _writer = super::value_file::ValueFile::create(&frozen, Version(2), b"", None)?;
+
+    files.sweep()?;
+    assert_eq!((dead.exists(), frozen.exists()), (false, true));
+    assert_eq!(files.get("jobs/1")?.map(|entry| entry.value), Some("kept".into()));
+    Ok(())
+}

@@ -24,8 +24,8 @@ pub(super) struct ValueFile {
 }
 
 impl ValueFile {
-    /// Writes and syncs a new, unstamped file.
-    pub(super) fn create(path: &Path, version: Version, value: &[u8], ttl: Option<Duration>) -> io::Result<()> {
+    /// Writes and syncs a new, unstamped file. It is locked against [`ValueFile::seize`] until it is dropped.
+    pub(super) fn create(path: &Path, version: Version, value: &[u8], ttl: Option<Duration>) -> io::Result<File> {
         let ttl_ms = ttl.map_or(NO_TTL, |ttl| ttl.as_millis() as u64);
         let checked = [&ttl_ms.to_le_bytes(), value].concat();
         let mut contents = Vec::with_capacity(HEADER_BYTES + value.len());
@@ -33,8 +33,14 @@ impl ValueFile {
         contents.put_u64_le(xxh3_64_with_seed(&checked, version.0));
         contents.put_slice(&checked);
         let mut file = File::create_new(path)?;
+        file.lock_shared()?;
         file.write_all(&contents)?;
-        file.sync_data()
+        file.sync_data().map(|()| file)
+    }
+
+    /// Locks a file whose writer has finished or died. An empty one may be about to be locked, so it is left alone.
+    pub(super) fn seize(path: &Path) -> Option<File> {
+        File::open(path).ok().filter(|file| file.metadata().is_ok_and(|it| it.len() > 0) && file.try_lock().is_ok())
     }
 
     pub(super) fn read(path: &Path, version: Version) -> io::Result<Self> {

@@ -10,6 +10,7 @@ mod members;
 mod wire;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -30,6 +31,8 @@ pub(super) struct Etcd {
     place: String,
     /// What every key starts with. It ends in a slash.
     namespace: String,
+    /// etcd's revision when it was last compacted from here, or zero.
+    compactable: AtomicI64,
 }
 
 impl Etcd {
@@ -40,7 +43,12 @@ impl Etcd {
         let urls = endpoints.iter().map(|text| parse_endpoint(text)).collect::<Result<_, _>>()?;
         let members =
             Members::new(urls, credentials).map_err(|why| Failure::Permanent(format!("cannot use etcd: {why}")))?;
-        Ok(Self { members, place: endpoints.join(","), namespace: format!("{}/", namespace.trim_end_matches('/')) })
+        Ok(Self {
+            members,
+            compactable: AtomicI64::new(0),
+            place: endpoints.join(","),
+            namespace: format!("{}/", namespace.trim_end_matches('/')),
+        })
     }
 
     fn stored_key(&self, key: &str) -> String {
@@ -118,6 +126,21 @@ impl Backend for Etcd {
 
     async fn list(&self, prefix: &str) -> Result<Listing, Failure> {
         Ok(self.list_with_revision(prefix).await.map_err(self.failed("list", prefix))?.0)
+    }
+
+    /// A period's history stays, so that a watch that was broken off can resume.
+    async fn compact(&self) -> Result<(), Failure> {
+        let (_, now) = self.list_with_revision("nothing/").await.map_err(self.failed("compact", "history"))?;
+        let before = self.compactable.swap(now, Relaxed);
+        if before == 0 {
+            return Ok(());
+        }
+        match self.members.once::<IgnoredAny>(wire::COMPACTION, &json!({"revision": before.to_string()})).await {
+            Err(trouble) if !trouble.to_string().contains("has been compacted") => {
+                Err(self.failed("compact", "history")(trouble))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure> {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer};
 pub(super) const RANGE: &str = "kv/range";
 pub(super) const PUT: &str = "kv/put";
 pub(super) const TXN: &str = "kv/txn";
+pub(super) const COMPACTION: &str = "kv/compaction";
 pub(super) const WATCH: &str = "watch";
 pub(super) const LEASE_GRANT: &str = "lease/grant";
 pub(super) const LEASE_KEEP_ALIVE: &str = "lease/keepalive";

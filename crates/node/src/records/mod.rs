@@ -2,11 +2,15 @@
 //!
 //! | Where | Key | Holds | Written |
 //! | --- | --- | --- | --- |
-//! | metadata | `plans/JOB` | the plan, with the build and a digest of the request that made it | once |
+//! | metadata | `plans/JOB` | the plan, with the build and a digest of the request that made it; in the end, a tombstone | once each |
 //! | metadata | `ledgers/JOB` | the ledger | by the coordinator, each time in place of the version that it knows |
 //! | metadata | `running/JOB` | who coordinates it | as a hint, so that orphans are found without reading ledgers |
+//! | metadata | `ended/JOB` | what listings say of it | before its hint is deleted |
+//! | metadata | `outputs/RANDOM` | a plan that has an output | before its hidden folder is made |
 //! | shared | `results/JOB/EPOCH` | the last event | before the ledger that ends the job, which makes it the result |
 //! | shared | `checkpoints/JOB/PARTITION/SEQ` | a label and its state | by any reducer, unfenced: a label cannot go stale |
+
+mod remains;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +21,7 @@ use firstlight_model::{Failure, JobId, NodeId, Partition, Plan};
 use firstlight_protocol::Ledger;
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
 use firstlight_storage::shared::SharedStore;
+use futures::{StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -25,6 +30,7 @@ use tokio::time::{Instant, sleep};
 use crate::versions::BUILD;
 use crate::wire::{decode, encode};
 
+const READS_AT_ONCE: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// How long [`persistently`] keeps trying. It outlasts an election in etcd.
@@ -46,6 +52,13 @@ pub(crate) struct Hint {
     pub(crate) written: DateTime<Utc>,
 }
 
+/// What holds a job's id.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PlanRecord {
+    Made { build: String, plan: Box<Plan>, request: RequestDigest },
+    Tombstone(DateTime<Utc>),
+}
+
 pub(crate) struct Records {
     meta: MetaStore,
     store: SharedStore,
@@ -63,7 +76,8 @@ impl Records {
 
     /// Says whether this call was the one that created the job.
     pub(crate) async fn create_plan(&self, job: JobId, plan: &Plan, request: RequestDigest) -> Result<bool, Failure> {
-        Ok(self.meta.put_if(&format!("plans/{job}"), None, encode(&(BUILD, plan, request))).await? != Put::Conflict)
+        let record = PlanRecord::Made { build: BUILD.to_owned(), plan: Box::new(plan.clone()), request };
+        Ok(self.meta.put_if(&format!("plans/{job}"), None, encode(&record)).await? != Put::Conflict)
     }
 
     pub(crate) async fn plan(&self, job: JobId) -> Result<Option<Plan>, Failure> {
@@ -71,26 +85,35 @@ impl Records {
     }
 
     pub(crate) async fn plan_and_build(&self, job: JobId) -> Result<Option<(String, Plan)>, Failure> {
-        Ok(self.get(&format!("plans/{job}")).await?.map(|stored| stored.value))
+        Ok(match self.get(&format!("plans/{job}")).await?.map(|stored| stored.value) {
+            Some(PlanRecord::Made { build, plan, .. }) => Some((build, *plan)),
+            Some(PlanRecord::Tombstone(_)) | None => None,
+        })
     }
 
     pub(crate) async fn plan_and_request(&self, job: JobId) -> Result<Option<(Plan, RequestDigest)>, Failure> {
-        let stored = self.get::<(String, _, _)>(&format!("plans/{job}")).await?;
-        Ok(stored.map(|Stored { value: (_, plan, request), .. }| (plan, request)))
+        match self.get(&format!("plans/{job}")).await?.map(|stored| stored.value) {
+            Some(PlanRecord::Made { plan, request, .. }) => Ok(Some((*plan, request))),
+            Some(PlanRecord::Tombstone(_)) => {
+                Err(Failure::Permanent("that Idempotency-Key's job has been collected; send a new key".to_owned()))
+            }
+            None => Ok(None),
+        }
     }
 
     pub(crate) async fn ledger(&self, job: JobId) -> Result<Option<Stored<Ledger>>, Failure> {
         self.get(&format!("ledgers/{job}")).await
     }
 
-    /// Every job that has begun.
-    pub(crate) async fn jobs(&self) -> Result<Vec<(JobId, Plan, Ledger)>, Failure> {
-        let (plans, ledgers) = tokio::try_join!(self.meta.list("plans/"), self.meta.list("ledgers/"))?;
-        let mut ledgers = by_job(&ledgers);
-        let joined = by_job::<(String, Plan)>(&plans)
-            .into_iter()
-            .filter_map(|(job, plan)| Some((job, plan.value.1, ledgers.remove(&job)?.value)));
-        Ok(joined.collect())
+    /// The jobs that have begun, and have not been cleared up after.
+    pub(crate) async fn current_jobs(&self) -> Result<Vec<(JobId, Plan, Ledger)>, Failure> {
+        let read = async |job| {
+            let (plan, ledger) = tokio::try_join!(self.plan(job), self.ledger(job))?;
+            Ok::<_, Failure>(plan.zip(ledger).map(|(plan, ledger)| (job, plan, ledger.value)))
+        };
+        let jobs = by_job::<Hint>(&self.meta.list("running/").await?).into_keys();
+        let found: Vec<_> = futures::stream::iter(jobs).map(read).buffered(READS_AT_ONCE).try_collect().await?;
+        Ok(found.into_iter().flatten().collect())
     }
 
     /// Rule 5: stores `ledger` only in place of `previous`. `None` means that another coordinator has the job.
