@@ -18,6 +18,7 @@ mod output;
 mod query;
 mod settings;
 mod signals;
+mod stream;
 mod token;
 
 use std::io;
@@ -110,6 +111,9 @@ enum Command {
     /// Add and list a cluster's tables
     #[command(subcommand)]
     Table(catalog::Command),
+    /// Create, feed, list and drop a cluster's streams
+    #[command(subcommand)]
+    Stream(stream::Command),
     /// Make, list and revoke the tokens of a cluster's users
     #[command(subcommand)]
     Token(token::Command),
@@ -148,6 +152,7 @@ impl Command {
             Command::Log { job, remote } => jobs::log(&job, &remote).await?,
             Command::Cancel { job, remote } => jobs::cancel(&job, &remote).await?,
             Command::Table(command) => command.run().await?,
+            Command::Stream(command) => command.run().await?,
             Command::Token(command) => command.run().await?,
             Command::Settings => output::print(settings::reference())?,
             Command::Cluster(command) => command.run().await?,

@@ -30,6 +30,7 @@ use base64::prelude::BASE64_STANDARD;
 use firstlight_model::access::{Grant, NewToken, TokenSummary};
 use firstlight_model::api::{Explanation, JobSummary, NodeSummary, Submission, TableDefinition, TableSummary};
 use firstlight_model::progress::Progress;
+use firstlight_model::stream::{Ingested, StreamDefinition, StreamStatus};
 use firstlight_model::{Options, UserProgram};
 use futures::future::ready;
 use reqwest::{Method, Response};
@@ -141,6 +142,29 @@ impl Client {
     /// The catalog.
     pub async fn tables(&self) -> Result<Vec<TableSummary>, Error> {
         self.fetch(Request::new(Method::GET, &["tables"]), Patience::BRIEF).await
+    }
+
+    /// Creates a stream, unless there is one of this name and definition already.
+    pub async fn create_stream(&self, name: &str, definition: &StreamDefinition) -> Result<StreamStatus, Error> {
+        self.fetch(Request::new(Method::PUT, &["streams", name]).json(definition)?, Patience::PLANNING).await
+    }
+
+    /// Stores a batch of JSON lines in a stream, once, however many tries that takes.
+    pub async fn send_records(&self, stream: &str, lines: Vec<u8>) -> Result<Ingested, Error> {
+        let key = format!("{:032x}", rand::random::<u128>());
+        let request = Request::new(Method::POST, &["streams", stream, "records"]).idempotency_key(&key).lines(lines);
+        self.fetch(request, Patience::RESTART).await
+    }
+
+    /// The streams, and how far each has got.
+    pub async fn streams(&self) -> Result<Vec<StreamStatus>, Error> {
+        self.fetch(Request::new(Method::GET, &["streams"]), Patience::BRIEF).await
+    }
+
+    /// Deletes a stream and its tables.
+    pub async fn drop_stream(&self, name: &str) -> Result<(), Error> {
+        let request = Request::new(Method::DELETE, &["streams", name]);
+        self.nodes.send(&request, Patience::PLANNING, |_| ready(Ok(()))).await.map(drop)
     }
 
     /// Makes a token. A try that is cut short may leave another behind, whose secret no one knows.

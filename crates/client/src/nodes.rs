@@ -8,6 +8,7 @@ use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
 
+use bytes::Bytes;
 use firstlight_model::api::{NodeSummary, Refusal};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -45,7 +46,7 @@ impl Patience {
     pub(crate) const PLANNING: Patience = Patience::seconds(2, 3, 60, 120);
     /// For work that is too heavy to start twice.
     pub(crate) const INDEXING: Patience = Patience::seconds(3600, 3, 15, 3600);
-    /// For a job that is known to exist: long enough for every node to restart.
+    /// For a job that is known to exist, or records that have nowhere else to go: long enough for every node to restart.
     pub(crate) const RESTART: Patience = Patience::seconds(1, 150, 150, 150);
 
     const fn seconds(hedge: u64, unreachable: u64, failing: u64, total: u64) -> Patience {
@@ -70,14 +71,15 @@ pub(crate) struct Request {
     path: Vec<String>,
     query: Option<String>,
     idempotency_key: Option<String>,
-    json: Option<String>,
+    /// Its content type, and its bytes.
+    body: Option<(&'static str, Bytes)>,
 }
 
 impl Request {
     /// `path` is what follows `/v1`.
     pub(crate) fn new(method: Method, path: &[&str]) -> Request {
         let path = ["v1"].iter().chain(path).map(|segment| segment.to_string()).collect();
-        Request { method, path, query: None, idempotency_key: None, json: None }
+        Request { method, path, query: None, idempotency_key: None, body: None }
     }
 
     pub(crate) fn query(self, query: impl Into<String>) -> Request {
@@ -90,7 +92,11 @@ impl Request {
 
     pub(crate) fn json(self, body: &impl Serialize) -> Result<Request, Error> {
         let json = serde_json::to_string(body).map_err(|error| Error::Invalid(error.to_string()))?;
-        Ok(Request { json: Some(json), ..self })
+        Ok(Request { body: Some(("application/json", json.into())), ..self })
+    }
+
+    pub(crate) fn lines(self, lines: Vec<u8>) -> Request {
+        Request { body: Some(("application/jsonl", lines.into())), ..self }
     }
 }
 
@@ -231,8 +237,8 @@ impl Nodes {
         if let Some(key) = &request.idempotency_key {
             builder = builder.header("Idempotency-Key", key);
         }
-        if let Some(json) = &request.json {
-            builder = builder.header(CONTENT_TYPE, "application/json").body(json.clone());
+        if let Some((content_type, bytes)) = &request.body {
+            builder = builder.header(CONTENT_TYPE, *content_type).body(bytes.clone());
         }
 
         let missed = |error: reqwest::Error| match format!("{}: {}", name(&node), cause(&error)) {

@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use firstlight_compute::sql::Tables;
 use firstlight_model::api::{TableDefinition, TableSummary};
+use firstlight_model::stream::StreamDefinition;
 use firstlight_model::{Failure, PinnedTable, TableVersion};
 use firstlight_storage::meta::{MetaStore, Put};
 use firstlight_storage::objects::DiskCache;
 use firstlight_storage::shared::SharedStore;
+use firstlight_storage::streams::{Recipe, Side, Stream, Streams};
 use firstlight_storage::tables::{DecodedColumns, Table};
 use futures::future::try_join_all;
 use quick_cache::sync::Cache;
@@ -21,6 +23,7 @@ use crate::wire::{decode, encode};
 
 const PREFIX: &str = "tables/";
 pub(crate) const INDEXES: &str = "indexes";
+const REJECTED: &str = "_rejected";
 const CACHED_INDEXES: usize = 256;
 const NAME_BYTES_MAX: usize = 63;
 
@@ -33,16 +36,24 @@ struct Entry {
 pub(crate) struct Catalog {
     meta: MetaStore,
     store: SharedStore,
+    streams: Arc<Streams>,
     indexes: Cache<TableVersion, Arc<Table>>,
     decoded: Arc<DecodedColumns>,
     pub(crate) cache: Arc<DiskCache>,
 }
 
 impl Catalog {
-    pub(crate) fn new(meta: MetaStore, store: SharedStore, decoded_bytes: u64, cache: Arc<DiskCache>) -> Catalog {
+    pub(crate) fn new(
+        meta: MetaStore,
+        store: SharedStore,
+        streams: Arc<Streams>,
+        decoded_bytes: u64,
+        cache: Arc<DiskCache>,
+    ) -> Catalog {
         Catalog {
             meta,
             store,
+            streams,
             indexes: Cache::new(CACHED_INDEXES),
             decoded: Arc::new(DecodedColumns::new(decoded_bytes)),
             cache,
@@ -56,10 +67,9 @@ impl Catalog {
 
     /// Indexes a table's files as they are now, in place of any table of that name. Running jobs keep their version.
     pub(crate) async fn add(&self, name: &str, definition: TableDefinition) -> Result<TableSummary, Failure> {
-        let name = name.to_lowercase();
-        if !is_plain(&name) {
-            let rule = format!("up to {NAME_BYTES_MAX} letters, digits and underscores, not starting with a digit");
-            return Err(Failure::Permanent(format!("{name:?} cannot name a table: use {rule}")));
+        let name = checked(name)?;
+        if self.of_stream(&name).await?.is_some() {
+            return Err(Failure::Permanent(format!("{name} is a stream's table: choose another name")));
         }
         let table = off_the_runtime(move || Table::index(&definition)).await?;
         let entry = Entry { version: table.version(), summary: table.summary(&name) };
@@ -74,13 +84,42 @@ impl Catalog {
         }
     }
 
+    /// Creates a stream, which is also the tables `NAME` and `NAME_rejected`.
+    pub(crate) async fn add_stream(&self, name: &str, definition: StreamDefinition) -> Result<Arc<Stream>, Failure> {
+        let name = checked(name)?;
+        for table in [name.clone(), checked(&format!("{name}{REJECTED}"))?] {
+            if name.ends_with(REJECTED) || self.meta.get(&format!("{PREFIX}{table}")).await?.is_some() {
+                return Err(Failure::Permanent(format!("the name {table} is taken by a table: choose another")));
+            }
+        }
+        self.streams.create(&name, definition).await
+    }
+
+    /// What a version is made of, if it is of a stream's table.
+    pub(crate) async fn recipe(&self, version: TableVersion) -> Result<Option<Recipe>, Failure> {
+        let bytes = match self.indexes.get(&version) {
+            Some(table) => Some(table.to_bytes()),
+            None => copies::get(&self.store, &index_name(version)).await?,
+        };
+        Ok(bytes.and_then(|bytes| Recipe::from_bytes(&bytes)))
+    }
+
     /// Indexes files as lines, for one job. The table has a version that the job can pin, and no name.
     pub(crate) async fn lines(&self, path: String) -> Result<Arc<Table>, Failure> {
         self.keep(off_the_runtime(move || Table::index_lines(&path)).await?).await
     }
 
     pub(crate) async fn list(&self) -> Result<Vec<TableSummary>, Failure> {
-        self.meta.list(PREFIX).await?.values().map(|entry| Ok(decode::<Entry>(&entry.value)?.summary)).collect()
+        let listing = self.meta.list(PREFIX).await?;
+        let summaries = listing.values().map(|entry| Ok(decode::<Entry>(&entry.value)?.summary));
+        let mut summaries = summaries.collect::<Result<Vec<_>, Failure>>()?;
+        for stream in self.streams.list().await? {
+            for (side, suffix) in [(Side::Records, ""), (Side::Rejected, REJECTED)] {
+                let table = self.streams.table(&stream.recipe(side).await?).await?;
+                summaries.push(table.summary(&format!("{}{suffix}", stream.name())));
+            }
+        }
+        Ok(summaries)
     }
 
     /// The names of the indexes that the catalog points at.
@@ -93,7 +132,8 @@ impl Catalog {
     pub(crate) async fn latest(&self, names: Vec<String>) -> Result<Tables, Failure> {
         let pin = async |name: String| {
             let Some(entry) = self.meta.get(&format!("{PREFIX}{}", name.to_lowercase())).await? else {
-                return Ok(None);
+                let version = self.snapshot(&name.to_lowercase()).await?;
+                return Ok(version.map(|version| PinnedTable { name, version }));
             };
             decode(&entry.value).map(|Entry { version, .. }| Some(PinnedTable { name, version }))
         };
@@ -110,6 +150,17 @@ impl Catalog {
         Ok(tables)
     }
 
+    async fn of_stream(&self, table: &str) -> Result<Option<(Arc<Stream>, Side)>, Failure> {
+        let (name, side) = table.strip_suffix(REJECTED).map_or((table, Side::Records), |name| (name, Side::Rejected));
+        Ok(self.streams.named(name).await?.map(|stream| (stream, side)))
+    }
+
+    /// Makes a version of a stream's table as it is now.
+    async fn snapshot(&self, table: &str) -> Result<Option<TableVersion>, Failure> {
+        let Some((stream, side)) = self.of_stream(table).await? else { return Ok(None) };
+        Ok(Some(self.keep(self.streams.table(&stream.recipe(side).await?).await?).await?.version()))
+    }
+
     async fn keep(&self, table: Table) -> Result<Arc<Table>, Failure> {
         copies::put(&self.store, &index_name(table.version()), table.to_bytes()).await?;
         let table = self.equip(table);
@@ -123,12 +174,21 @@ impl Catalog {
                 "the index of table {name} is gone from the store; run `firstlight table add` again"
             ))
         })?;
-        Ok(self.equip(off_the_runtime(move || Table::from_bytes(&bytes)).await?))
+        Ok(self.equip(match Recipe::from_bytes(&bytes) {
+            Some(recipe) => self.streams.table(&recipe).await?,
+            None => off_the_runtime(move || Table::from_bytes(&bytes)).await?,
+        }))
     }
 
     fn equip(&self, table: Table) -> Arc<Table> {
         Arc::new(table.sharing(self.decoded.clone()).cached_in(self.cache.clone()))
     }
+}
+
+fn checked(name: &str) -> Result<String, Failure> {
+    let rule = format!("up to {NAME_BYTES_MAX} letters, digits and underscores, not starting with a digit");
+    let refusal = || Failure::Permanent(format!("{name:?} cannot name a table: use {rule}"));
+    is_plain(name).then(|| name.to_lowercase()).ok_or_else(refusal)
 }
 
 fn is_plain(name: &str) -> bool {

@@ -9,6 +9,7 @@
 //! | `access`, `perimeter`, `tls` | who is calling and what they may do; what is encrypted, and what is hidden |
 //! | `coordinating` | drives the coordinators of the jobs that this node has taken |
 //! | `working` | drives this node's worker in every job: maps, sends, reduces, rebuilds |
+//! | `ingest`, `sequencing`, `clock` | log streams' records, decide their chunks, and write their tables |
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
 //! | `output` | commits the files that a job writes |
 //! | `pool` | the compute threads, and whose turn it is |
@@ -23,6 +24,7 @@
 mod access;
 mod api;
 mod catalog;
+mod clock;
 mod collection;
 mod coordinating;
 mod copies;
@@ -32,6 +34,7 @@ mod follow;
 #[cfg(test)]
 mod fuzz;
 mod hosting;
+mod ingest;
 mod job;
 mod load;
 mod membership;
@@ -42,6 +45,7 @@ mod perimeter;
 mod pool;
 mod records;
 mod router;
+mod sequencing;
 mod settings;
 mod submit;
 mod suspicion;

@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 
 use crate::Settings;
 use crate::node::Context;
+use crate::sequencing::StreamMetrics;
 use crate::versions::BUILD;
 
 /// Counts of what has happened. Levels are read from their owners when they are asked for.
@@ -33,6 +34,7 @@ pub(crate) struct Metrics {
     pub(crate) chunks_mapped: Counter,
     pub(crate) shuffle_bytes: Counter,
     pub(crate) checkpoint_bytes: Counter,
+    pub(crate) streams: StreamMetrics,
 }
 
 /// The bounds include the 10 s and 20 s that are promised, so that an alert on either is exact.
@@ -128,6 +130,8 @@ pub(crate) fn render(context: &Context) -> String {
         }
     }
     registry.register("state_bytes", "Jobs' state that this node holds", state);
+
+    metrics.streams.register(&mut registry);
 
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");

@@ -13,24 +13,27 @@ use firstlight_storage::meta::{Announcement, MetaStore};
 use firstlight_storage::objects::DiskCache;
 use firstlight_storage::output::Places;
 use firstlight_storage::shared::SharedStore;
+use firstlight_storage::streams::{Logs, Streams};
 use tokio::net::{TcpListener, lookup_host};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::{self, Access};
 use crate::catalog::Catalog;
+use crate::clock::Clock;
 use crate::coordinating::{self, Coordinations};
 use crate::exchange::Exchange;
 use crate::hosting::Hosting;
+use crate::ingest::Intake;
 use crate::job::Jobs;
 use crate::membership::{self, Member, Membership};
 use crate::metrics::Metrics;
 use crate::pool::Pool;
-use crate::records::Records;
+use crate::records::{Records, persistently};
 use crate::suspicion::{self, Suspicion};
 use crate::versions::{self, BUILD};
 use crate::working::Workers;
-use crate::{Settings, api, collection, draining, perimeter, router};
+use crate::{Settings, api, collection, draining, perimeter, router, sequencing};
 
 /// A running node.
 pub struct Node {
@@ -50,6 +53,9 @@ pub(crate) struct Context {
     pub(crate) membership: Membership,
     pub(crate) suspicion: Suspicion,
     pub(crate) catalog: Catalog,
+    pub(crate) streams: Arc<Streams>,
+    pub(crate) intake: Intake,
+    pub(crate) clock: Clock,
     pub(crate) records: Records,
     pub(crate) exchange: Exchange,
     pub(crate) pool: Pool,
@@ -107,6 +113,10 @@ impl Node {
         };
         let (membership, lease) = Membership::join(&meta, &me, exchange.clone()).await?;
 
+        let streams =
+            Arc::new(Streams::new(meta.clone(), store.clone(), open_logs(&settings)?, settings.stream_bytes()));
+        let stream_listings = persistently(|| streams.watch()).await?;
+
         let context = Arc::new(Context {
             id,
             name: settings.name.clone(),
@@ -115,7 +125,10 @@ impl Node {
             max_jobs: settings.max_jobs,
             membership,
             suspicion: Suspicion::default(),
-            catalog: Catalog::new(meta.clone(), store.clone(), settings.decoded_bytes(), cache),
+            catalog: Catalog::new(meta.clone(), store.clone(), streams.clone(), settings.decoded_bytes(), cache),
+            streams,
+            intake: Intake::new(settings.stream_bytes() / 4, limits.threads),
+            clock: Clock::default(),
             records: Records::open(meta, store).await?,
             exchange,
             pool: Pool::start(limits.threads).context("cannot start the compute threads")?,
@@ -138,6 +151,8 @@ impl Node {
         context.spawn(coordinating::sweep_leftovers(context.clone()));
         context.spawn(collection::collect_garbage(context.clone(), settings.retention));
         context.spawn(api::serve(context.clone(), clients, tls));
+        context.spawn(sequencing::take_turns(context.clone(), stream_listings));
+        context.spawn(sequencing::clear_away_dropped(context.clone()));
         tracing::info!(name = context.name, %id, url, build = BUILD, threads = limits.threads, "the node is up");
         Ok(Node { context, url, lease, notice: None })
     }
@@ -206,6 +221,17 @@ fn open_stores(settings: &Settings) -> anyhow::Result<(MetaStore, SharedStore)> 
         None => SharedStore::open(&embedded("store")?.to_string_lossy())?,
     };
     Ok((meta, store))
+}
+
+/// A cluster that spans machines has no log unless it is given Kafka.
+fn open_logs(settings: &Settings) -> anyhow::Result<Option<Logs>> {
+    if settings.kafka.is_empty() {
+        let dir = settings.cluster_dir.as_ref().filter(|_| settings.exchange_listen.ip().is_loopback());
+        return Ok(dir.map(|dir| Logs::embedded(&dir.join("log"))));
+    }
+    let read = |path| std::fs::read_to_string(path).context("cannot read the file that --kafka-properties names");
+    let properties = settings.kafka_properties.as_ref().map(read).transpose()?;
+    Ok(Some(Logs::kafka(&settings.kafka, &properties.unwrap_or_default())?))
 }
 
 /// A listener, and the `host:port` at which others reach it.

@@ -11,7 +11,7 @@ use crate::coordinating::{self, Input};
 use crate::exchange::Incoming;
 use crate::node::Context;
 use crate::wire::{ACKNOWLEDGEMENT, Message, Request, decode, encode};
-use crate::{follow, load, working};
+use crate::{clock, follow, load, working};
 
 pub(crate) async fn route(context: Arc<Context>, mut incoming: mpsc::Receiver<Incoming>) {
     while let Some(arrival) = incoming.recv().await {
@@ -44,6 +44,7 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
             context.draining.cancel();
             context.spawn(call.reply(ACKNOWLEDGEMENT));
         }
+        Request::Time => context.spawn(clock::tell_time(call)),
         Request::Follow => context.spawn(coordinating::serve_follower(context.clone(), job, call)),
     }
     Ok(())

@@ -65,6 +65,14 @@ pub struct Settings {
     #[arg(long)]
     pub store: Option<String>,
 
+    /// Keep streams' logs in the Kafka that has these brokers, given as host:port with commas between.
+    #[arg(long, value_name = "BROKERS", value_delimiter = ',')]
+    pub kafka: Vec<String>,
+
+    /// A file of librdkafka's properties, one `name=value` a line, such as those for TLS and SASL.
+    #[arg(long, value_name = "FILE")]
+    pub kafka_properties: Option<PathBuf>,
+
     /// A place below which jobs may write. Every node must see the same folder there. May be repeated.
     #[arg(long, value_name = "DIR")]
     pub allow_output: Vec<PathBuf>,
@@ -126,6 +134,8 @@ impl Settings {
             max_jobs: DEFAULT_MAX_JOBS,
             etcd: Vec::new(),
             store: None,
+            kafka: Vec::new(),
+            kafka_properties: None,
             allow_output: Vec::new(),
             threads: None,
             memory: DEFAULT_MEMORY,
@@ -155,6 +165,11 @@ impl Settings {
     /// How much of the memory may hold decoded columns, while state does not need it. A small node has none to spare.
     pub(crate) fn decoded_bytes(&self) -> u64 {
         self.memory.as_u64().saturating_sub(ByteSize::gib(1).as_u64()) / 3
+    }
+
+    /// How much of the memory may hold streams' latest chunks. A quarter as much again may hold batches on their way in.
+    pub(crate) fn stream_bytes(&self) -> u64 {
+        (self.memory.as_u64() / 8).min(ByteSize::mib(512).as_u64())
     }
 
     /// Clusters that share an etcd keep apart. What makes nodes one cluster is that they share a store.

@@ -37,6 +37,8 @@ pub(crate) enum Request {
     FollowFor(NodeId),
     /// The reply is whether that node fails to respond to this one too.
     Testify(NodeId),
+    /// The reply is what the node's own clock says.
+    Time,
     /// The reply is the node's load, and the room that this job takes there.
     Load,
     /// The node is to leave. The reply is an [`ACKNOWLEDGEMENT`].

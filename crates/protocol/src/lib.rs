@@ -2,6 +2,7 @@
 //!
 //! Events and the time go in; actions come out. The node carries the actions out with sockets and disks, and the
 //! simulator with seeded faults. A job has one [`Coordinator`], and a [`Worker`] on each node.
+//! Each partition of a stream has a [`Sequencer`].
 //!
 //! ```text
 //!                 Ledger ── stored first ──► Orders
@@ -37,6 +38,7 @@ mod edition;
 mod floor;
 mod ledger;
 mod message;
+mod sequencer;
 mod terms;
 mod worker;
 
@@ -46,6 +48,7 @@ pub use edition::{Edition, Lap, Portion, Progress, Pull, StageRun};
 pub use floor::Floor;
 pub use ledger::{Commit, Costs, Digest, Duty, Ending, Home, Ledger, ParcelId, Shift, ShiftId, Tally};
 pub use message::{Offer, Orders, RebuildReport, Report, Role, Setback, ShiftReport, Slice};
+pub use sequencer::{Probe, Sequencer};
 pub use terms::{Terms, Time};
 pub use worker::{
     Assignment, Delivery, Gathered, Holdup, Made, Output, Piece, Pulled, Source, Urgency, Worker, WorkerAction,

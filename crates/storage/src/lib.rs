@@ -1,4 +1,4 @@
-//! Tables, spills, jobs' output, the metadata store, the shared store, and the way to S3 and HDFS.
+//! Tables, streams, spills, jobs' output, the metadata store, the shared store, and the way to S3 and HDFS.
 
 mod durable;
 pub mod meta;
@@ -7,4 +7,5 @@ pub mod output;
 pub mod secrets;
 pub mod shared;
 pub mod spill;
+pub mod streams;
 pub mod tables;

@@ -52,6 +52,12 @@ pub struct Shared {
     /// Keep table indexes, results and checkpoints here [default: in DIR]
     #[arg(long, value_name = "URL", value_parser = absolute)]
     pub store: Option<String>,
+    /// Keep streams' logs in this Kafka, given as host:port with commas between [default: embedded, in DIR]
+    #[arg(long, value_name = "BROKERS")]
+    pub kafka: Option<String>,
+    /// A file of librdkafka's properties, one name=value a line, such as those for TLS and SASL
+    #[arg(long, value_name = "FILE", value_parser = absolute)]
+    pub kafka_properties: Option<String>,
     /// A place below which jobs may write. May be repeated
     #[arg(long, value_name = "DIR", value_parser = absolute)]
     pub allow_output: Vec<String>,
@@ -135,10 +141,12 @@ impl Shared {
     /// These settings, with whatever `given` gives in their place.
     pub fn updated(self, given: Shared) -> Result<Shared> {
         let moved = |old: &Option<String>, new: &Option<String>| new.is_some() && new != old;
-        let places_stay = self.etcd.is_some() >= given.etcd.is_some() && !moved(&self.store, &given.store);
+        let places_stay = self.etcd.is_some() >= given.etcd.is_some()
+            && self.kafka.is_some() >= given.kafka.is_some()
+            && !moved(&self.store, &given.store);
         ensure!(
             places_stay,
-            "this cluster keeps its metadata or its store elsewhere. For a new one, use another --dir"
+            "this cluster keeps its metadata, store or logs elsewhere. For a new one, use another --dir"
         );
         ensure!(
             self.tls || !given.tls,
@@ -149,6 +157,8 @@ impl Shared {
             etcd: given.etcd.or(self.etcd),
             store: self.store,
             tls: self.tls,
+            kafka: given.kafka.or(self.kafka),
+            kafka_properties: given.kafka_properties.or(self.kafka_properties),
             allow_output: newer(self.allow_output, given.allow_output),
             threads: given.threads.or(self.threads),
             memory: given.memory.or(self.memory),

@@ -103,6 +103,8 @@ fn node_options(manifest: &Manifest) -> Result<Vec<String>> {
         ("retention", settings.retention.clone()),
         ("etcd", settings.etcd.clone()),
         ("store", settings.store.clone()),
+        ("kafka", settings.kafka.clone()),
+        ("kafka-properties", settings.kafka_properties.clone()),
     ];
     let options = options.into_iter().filter_map(|(name, value)| Some(format!("--{name}={}", value?)));
     let places = settings.allow_output.iter().map(|place| format!("--allow-output={place}"));

@@ -21,7 +21,15 @@ fn needed_role(method: &Method, route: &str) -> Option<Role> {
     match (method.as_str(), route) {
         ("GET", "/v1/nodes" | "/metrics") => None,
         ("POST", "/v1/streams/{name}/records") => Some(Role::Ingest),
-        ("GET", "/v1/jobs" | "/v1/jobs/{job}" | "/v1/jobs/{job}/events" | "/v1/tables" | "/v1/streams")
+        (
+            "GET",
+            "/v1/jobs"
+            | "/v1/jobs/{job}"
+            | "/v1/jobs/{job}/events"
+            | "/v1/tables"
+            | "/v1/streams"
+            | "/v1/streams/{name}",
+        )
         | ("POST", "/v1/jobs" | "/v1/explain")
         | ("DELETE", "/v1/jobs/{job}") => Some(Role::Analyst),
         ("GET", "/v1/jobs/{job}/log") => Some(Role::Programmer),

@@ -6,6 +6,7 @@ mod jobs;
 mod load;
 mod operations;
 mod refusal;
+mod streams;
 mod tokens;
 
 use std::sync::Arc;
@@ -42,6 +43,9 @@ pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener, tls: Tls
         .route("/v1/explain", post(jobs::explain))
         .route("/v1/tables", get(list_tables))
         .route("/v1/tables/{name}", put(add_table))
+        .route("/v1/streams", get(streams::list))
+        .route("/v1/streams/{name}", put(streams::create).get(streams::show).delete(streams::remove))
+        .route("/v1/streams/{name}/records", post(streams::ingest))
         .route("/v1/nodes", get(operations::nodes))
         .route("/v1/nodes/{name}/drain", post(operations::drain))
         .route("/v1/tokens", post(tokens::create).get(tokens::list))

@@ -116,6 +116,16 @@ impl Records {
         Ok(found.into_iter().flatten().collect())
     }
 
+    /// The plans of the jobs that may be running, from the store itself.
+    pub(crate) async fn running_plans(&self) -> Result<Vec<Plan>, Failure> {
+        let jobs = by_job::<Hint>(&self.meta.list("running/").await?);
+        Ok(futures::future::try_join_all(jobs.into_keys().map(|job| self.plan(job)))
+            .await?
+            .into_iter()
+            .flatten()
+            .collect())
+    }
+
     /// Rule 5: stores `ledger` only in place of `previous`. `None` means that another coordinator has the job.
     ///
     /// It waits out any outage, because a write that seemed to fail may have happened, and only the store can say.

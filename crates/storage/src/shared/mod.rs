@@ -78,6 +78,21 @@ impl SharedStore {
         writer.finish().await
     }
 
+    /// Stores just these bytes, for a format that has readers of its own. They find it at [`SharedStore::location_of`].
+    pub async fn put_file(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
+        self.objects.put(&path_of(key)?, bytes.into()).await.map(drop).map_err(|error| failed("write", key, error))
+    }
+
+    /// Where an object is, as a table's path would name it.
+    pub fn location_of(&self, key: &str) -> String {
+        match &self.home {
+            Home::Folder(folder) => {
+                std::path::absolute(folder).unwrap_or(folder.clone()).join(key).display().to_string()
+            }
+            Home::Store(address) => format!("{}/{key}", address.to_string().trim_end_matches('/')),
+        }
+    }
+
     /// Reads a whole object. If it has several frames, they are joined.
     pub async fn get(&self, key: &str) -> Result<Option<Bytes>, Failure> {
         let Some(mut reader) = self.reader(key).await? else { return Ok(None) };

@@ -13,6 +13,7 @@ mod decoded;
 mod fetching;
 mod files;
 mod index;
+mod join;
 mod names;
 mod parquet;
 mod partitions;
@@ -41,6 +42,7 @@ pub use self::fetching::Fetch;
 use self::index::Index;
 pub use self::names::Format;
 pub use self::statistics::ColumnStatistics;
+pub(crate) use self::text::JsonColumns;
 pub use self::types::{parse_schema, sql_type_name};
 use crate::objects::DiskCache;
 

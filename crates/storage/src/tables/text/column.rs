@@ -45,6 +45,10 @@ impl Column {
         self.is_valid.len()
     }
 
+    pub fn is_valid(&self, row: usize) -> bool {
+        self.is_valid.get(row) == Some(&true)
+    }
+
     /// Adds a value or a null. Returns false, and adds nothing, if the text is not of the column's type.
     #[must_use]
     pub fn push(&mut self, text: Option<&str>) -> bool {

@@ -65,7 +65,7 @@ impl Decoder for TextDecoder {
             }
             let pushed = match &mut self.csv {
                 Some(csv) => push_csv(csv, &record, &self.dialect.columns, &mut self.columns),
-                None => push_json(&record, &self.dialect.columns, &mut self.columns, rows),
+                None => push_json(record.bytes, &self.dialect.columns, &mut self.columns, rows),
             };
             match pushed {
                 Ok(()) => (rows, bytes) = (rows + 1, bytes + record.bytes.len()),
@@ -117,11 +117,11 @@ fn push_csv(
 }
 
 /// If a key is repeated, its last value counts.
-fn push_json(record: &Record, names: &[String], columns: &mut [Option<Column>], row: usize) -> Result<(), String> {
+pub fn push_json(record: &[u8], names: &[String], columns: &mut [Option<Column>], row: usize) -> Result<(), String> {
     let mut pushed = Ok(());
     // Records mostly have their keys in the order of the columns.
     let mut likely = 0;
-    for_each_member(record.bytes, |key, value| {
+    for_each_member(record, |key, value| {
         let found = names.get(likely).is_some_and(|name| name == key).then_some(likely);
         let Some(position) = found.or_else(|| position_of(names, key)) else { return };
         likely = position + 1;

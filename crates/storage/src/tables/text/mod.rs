@@ -14,6 +14,7 @@ mod guess;
 mod header;
 mod json;
 pub mod lines;
+mod loose;
 mod records;
 mod split;
 mod survey;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::decode::open;
 pub use self::guess::Guesses;
+pub use self::loose::JsonColumns;
 pub use self::survey::survey;
 
 /// How one file's records are taken apart.

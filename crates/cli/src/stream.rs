@@ -1,0 +1,160 @@
+//! `firstlight stream`: the streams that a cluster takes records into.
+
+use std::io::{self, BufRead, BufReader};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use firstlight_client::Client;
+use firstlight_model::stream::{StreamDefinition, StreamStatus};
+use humantime::parse_duration;
+use tokio::sync::mpsc;
+
+use crate::connect::Remote;
+use crate::output::{self, Cell, Table, counted, grouped};
+
+/// Standard input is read this much at a time, and on to the end of the line.
+const PIECE_BYTES: usize = 64 << 10;
+
+/// A batch is whatever has been read while the last was being sent, up to this many pieces.
+const BATCH_PIECES: usize = 32;
+
+/// The rest are in `NAME_rejected`.
+const SHOWN_REJECTIONS: u64 = 10;
+
+/// What to do with streams.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create a stream. It is also a table, and so is NAME_rejected
+    #[command(after_help = "Examples:
+  firstlight stream create scans --schema \"scan_time TIMESTAMP, depot VARCHAR\" --time scan_time --lateness 10s
+  firstlight stream create clicks --schema \"at TIMESTAMP, page VARCHAR\" --time at --lateness 1m --topic clicks")]
+    Create {
+        /// What queries will call it
+        name: String,
+        #[command(flatten)]
+        remote: Remote,
+        /// Its columns
+        #[arg(long, value_name = "\"col TYPE, ...\"")]
+        schema: String,
+        /// The TIMESTAMP column that says when each record happened
+        #[arg(long, value_name = "COL")]
+        time: String,
+        /// How far out of order a record may be, and still count in its window
+        #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
+        lateness: Duration,
+        /// How many partitions its log has [default: 4]
+        #[arg(long, value_name = "N", conflicts_with = "topic")]
+        partitions: Option<u32>,
+        /// Read this existing Kafka topic, which has one JSON object in each message
+        #[arg(long)]
+        topic: Option<String>,
+        /// How far ahead of its arrival a record may be dated, and not be marked `future` [default: 1m]
+        #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
+        ahead: Option<Duration>,
+        /// How long a sender of old records may pause before the watermark moves on to the present [default: 5s]
+        #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
+        idle: Option<Duration>,
+        /// How far back a new query can start [default: 7days]
+        #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
+        history: Option<Duration>,
+    },
+    /// Send JSON lines from standard input. Each counts once, whichever nodes fail meanwhile
+    #[command(after_help = "Example:\n  tail -F scans.jsonl | firstlight stream send scans")]
+    Send {
+        /// The stream
+        name: String,
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// List the streams, and how far each has got
+    List {
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// Delete a stream and its tables. Its queries end, and a topic that it only read is left as it is
+    Drop {
+        /// The stream
+        name: String,
+        #[command(flatten)]
+        remote: Remote,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Command::Create { name, remote, schema, time, lateness, partitions, topic, ahead, idle, history } => {
+                let ahead = ahead.unwrap_or_else(StreamDefinition::usual_ahead);
+                let idle = idle.unwrap_or_else(StreamDefinition::usual_idle);
+                let history = history.unwrap_or_else(StreamDefinition::usual_history);
+                let definition = StreamDefinition { schema, time, lateness, partitions, topic, ahead, idle, history };
+                let stream = remote.client()?.create_stream(&name, &definition).await?;
+                warn(&stream);
+                let partitions = counted(stream.partitions.len() as u64, "partition");
+                output::print([format!("Created the stream {}, with {partitions}.", stream.name)])
+            }
+            Command::Send { name, remote } => send(&remote.client()?, &name).await,
+            Command::List { remote } => {
+                let streams = remote.client()?.streams().await?;
+                streams.iter().for_each(warn);
+                let names = ["stream", "partitions", "on time", "late", "future", "rejected", "lag", "watermark"];
+                output::print(Table::new(names, streams.iter().map(row).collect()).lines())
+            }
+            Command::Drop { name, remote } => {
+                remote.client()?.drop_stream(&name).await?;
+                output::print([format!("Dropped the stream {name}.")])
+            }
+        }
+    }
+}
+
+/// One batch is under way at a time, so that old records reach the log in the order in which they were read.
+async fn send(client: &Client, stream: &str) -> Result<()> {
+    client.nodes().await?;
+    let (sender, mut pieces) = mpsc::channel(BATCH_PIECES);
+    let reading = std::thread::spawn(move || read_pieces(&sender));
+    let (mut batch, mut lines, mut accepted, mut rejected) = (Vec::new(), 0, 0, 0);
+    while pieces.recv_many(&mut batch, BATCH_PIECES).await > 0 {
+        let body = std::mem::take(&mut batch).concat();
+        let count = body.iter().filter(|&&byte| byte == b'\n').count() as u64;
+        let reply = client.send_records(stream, body).await;
+        let reply =
+            reply.with_context(|| format!("only the first {} are known to be stored", counted(lines, "line")))?;
+        for (rejection, _) in reply.rejected.iter().zip(rejected..SHOWN_REJECTIONS) {
+            output::note(format!("line {} was rejected: {}", lines + rejection.line, rejection.why));
+        }
+        (lines, accepted, rejected) =
+            (lines + count, accepted + reply.accepted, rejected + reply.rejected.len() as u64);
+    }
+    reading.join().expect("reading does not panic").context("cannot read standard input")?;
+    let others = (rejected > 0).then(|| format!(" {stream}_rejected has the other {}.", counted(rejected, "line")));
+    output::print([format!("Stored {} in {stream}.{}", counted(accepted, "record"), others.unwrap_or_default())])
+}
+
+/// Passes on whole lines as soon as they have come.
+fn read_pieces(pieces: &mpsc::Sender<Vec<u8>>) -> io::Result<()> {
+    let mut input = BufReader::with_capacity(PIECE_BYTES, io::stdin().lock());
+    loop {
+        let buffered = input.fill_buf()?;
+        let mut piece = buffered[..buffered.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1)].to_vec();
+        input.consume(piece.len());
+        if piece.is_empty() {
+            input.read_until(b'\n', &mut piece)?;
+        }
+        if piece.is_empty() || pieces.blocking_send(piece).is_err() {
+            return Ok(());
+        }
+    }
+}
+
+fn warn(stream: &StreamStatus) {
+    stream.warnings.iter().for_each(|warning| output::note(format!("warning: {}: {warning}", stream.name)));
+}
+
+fn row(StreamStatus { name, records, partitions, watermark, .. }: &StreamStatus) -> Vec<Cell> {
+    let count = |count: u64| Cell::Number(grouped(&count.to_string()));
+    let counts = [partitions.len() as u64, records.on_time, records.late, records.future, records.rejected].map(count);
+    let lag = partitions.iter().map(|partition| partition.lag_messages).sum::<Option<u64>>();
+    let watermark = watermark.map_or("-".to_owned(), |time| time.format("%F %T").to_string());
+    [&[Cell::text(name)], &counts[..], &[lag.map_or(Cell::Number("?".into()), count), Cell::text(&watermark)]].concat()
+}

@@ -1,0 +1,131 @@
+//! Drives one partition's [`Sequencer`]: reads the log, builds each chunk, and stores the decision.
+//!
+//! Building a chunk is how its event times are learnt, so its rows are kept for the table writer and for the queries
+//! on this node. While they keep up, a record is fetched and parsed once.
+
+use std::time::{Duration, Instant};
+
+use firstlight_model::Failure;
+use firstlight_model::stream::{Head, PAGE_DECISIONS};
+use firstlight_protocol::{Probe, Sequencer};
+use firstlight_storage::meta::Version;
+use firstlight_storage::streams::{ChunkBuilder, Reader};
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::oneshot::{self, error::TryRecvError};
+
+use super::Post;
+
+/// How long a chunk gathers records, unless it is full first.
+const CHUNK_PERIOD: Duration = Duration::from_millis(200);
+
+/// How many full chunks may wait for the table writer. More would push those that it needs out of memory.
+const LEAD_CHUNKS: u64 = 2;
+
+/// A table writer that is stuck slows the sequencer, but does not stop it.
+const LEAD_PATIENCE: Duration = Duration::from_secs(2);
+
+const PAGES_AT_ONCE: usize = 32;
+
+/// Takes the partition over, and decides its chunks until this node's turn is over.
+pub(super) fn decide(post: &Post) -> Result<(), Failure> {
+    let (sequencer, version) = post.wait(take_over(post))?;
+    if sequencer.head().halted.is_some() {
+        return Ok(());
+    }
+    let reader = post.stream.log(post.partition).reader(sequencer.head().position.offset)?;
+    let mut driver = Driver { post, sequencer, version, reader, probing: None };
+    loop {
+        driver.decide_one()?;
+        driver.probe_if_silent()?;
+    }
+}
+
+async fn take_over(post: &Post) -> Result<(Sequencer, Version), Failure> {
+    let Post { context, stream, partition, .. } = post;
+    let (head, version) = match stream.head(*partition).await? {
+        Some((head, version)) => (head, Some(version)),
+        None if stream.definition().topic.is_some() => {
+            (Head::start(context.id, stream.log(*partition).bounds().await?.0), None)
+        }
+        None => (Head::start(context.id, 0), None),
+    };
+    let head = Head { sequencer: context.id, ..head };
+    let version = stream.store_head(*partition, version, &head, None).await?;
+    let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
+    let pages = futures::stream::iter(head.keys_from / PAGE_DECISIONS..last_page);
+    let pages: Vec<_> = pages.map(|page| stream.page(*partition, page)).buffered(PAGES_AT_ONCE).try_collect().await?;
+    Ok((Sequencer::resume(stream.rules(), head, pages.iter().flat_map(|page| page.iter())), version))
+}
+
+struct Driver<'a> {
+    post: &'a Post,
+    sequencer: Sequencer,
+    version: Version,
+    reader: Box<dyn Reader>,
+    /// A probe that the log has not yet answered.
+    probing: Option<(Probe, oneshot::Receiver<Result<u64, Failure>>)>,
+}
+
+impl Driver<'_> {
+    fn decide_one(&mut self) -> Result<(), Failure> {
+        let (post @ Post { context, stream, partition, .. }, sequencer) = (self.post, &mut self.sequencer);
+        let mut builder = ChunkBuilder::new(stream);
+        let read = self.reader.read(Instant::now() + CHUNK_PERIOD, u64::MAX, &mut |message| {
+            if stream.key_of(&message).is_none_or(|(key, arrival)| sequencer.admit(message.offset, key, arrival)) {
+                builder.push(&message)?;
+            }
+            Ok(!builder.is_full() && !sequencer.is_full())
+        });
+        let offset = match (read, post.loss.lock().take()) {
+            (Err(Failure::Permanent(why)), _) | (_, Some(why)) => return Err(self.halt(why)),
+            (read, None) => read?,
+        };
+        if let Some((probe, answer)) = &mut self.probing {
+            match answer.try_recv() {
+                Err(TryRecvError::Empty) => {}
+                answered => {
+                    answered.into_iter().flatten().for_each(|end| sequencer.on_confirmed(*probe, end));
+                    self.probing = None;
+                }
+            }
+        }
+
+        let clock = post.wait(context.cluster_time())?;
+        let (rows, judged) = builder.finish(sequencer.head().position, clock)?;
+        let Some(decision) = sequencer.decide(offset, judged, rows.times, clock) else { return Ok(()) };
+        let is_backlogged = rows.is_full;
+        self.version = post.wait(stream.store_head(*partition, Some(self.version), sequencer.head(), Some(rows)))?;
+        context.metrics.streams.count(stream.name(), *partition, &decision);
+        if is_backlogged {
+            let mut taken = post.taken.subscribe();
+            let caught_up = taken.wait_for(|&taken| taken + LEAD_CHUNKS >= decision.to.seq);
+            post.wait(async { Ok(tokio::time::timeout(LEAD_PATIENCE, caught_up).await.is_ok()) })?;
+        }
+        Ok(())
+    }
+
+    fn probe_if_silent(&mut self) -> Result<(), Failure> {
+        let post @ Post { context, stream, partition, .. } = self.post;
+        let clock = post.wait(context.cluster_time())?;
+        if self.probing.is_some() || !self.sequencer.is_silent(clock) {
+            return Ok(());
+        }
+        let others = if self.sequencer.needs_others() { post.wait(stream.heads())? } else { Vec::new() };
+        if let Some(probe) = self.sequencer.probe(clock, &Vec::from_iter(others.into_iter().flatten())) {
+            let (log, (answer, answered)) = (stream.log(*partition).clone(), oneshot::channel());
+            context.spawn(async move { drop(answer.send(log.confirm_end().await)) });
+            self.probing = Some((probe, answered));
+        }
+        Ok(())
+    }
+
+    /// Stops the partition for good. A deposed sequencer, to which a trimmed log looks the same, is fenced here too.
+    fn halt(&self, why: String) -> Failure {
+        let post @ Post { stream, partition, .. } = self.post;
+        let head = Head { halted: Some(why.clone()), ..self.sequencer.head().clone() };
+        post.wait(stream.store_head(*partition, Some(self.version), &head, None)).err().unwrap_or_else(|| {
+            tracing::error!(stream = stream.name(), partition, why, "the partition has stopped");
+            Failure::Permanent(why)
+        })
+    }
+}

@@ -1,0 +1,163 @@
+//! Runs the sequencer and the table writer of each partition that falls to this node.
+//!
+//! Every node works out the same places from the members. While two disagree, both may try: the conditional writes of
+//! the head and the manifest let only one get on at a time, so the places decide only speed.
+
+mod deciding;
+mod metrics;
+mod status;
+mod tabling;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use firstlight_model::Failure;
+use firstlight_model::stream::StreamId;
+use firstlight_storage::meta::Snapshot;
+use firstlight_storage::streams::{Recipe, Stream};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+pub(crate) use self::metrics::StreamMetrics;
+pub(crate) use self::status::status_of;
+use crate::node::Context;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const COMPLAINT_PERIOD: Duration = Duration::from_secs(10);
+
+/// How often a node looks for streams to let go of, and one of them for streams to clear away.
+const SWEEP_PERIOD: Duration = Duration::from_secs(5);
+
+/// How long what is left of a dropped stream stays, for those who have not heard, and for a creation under way.
+const CONDEMNED_FOR: Duration = Duration::from_secs(45);
+
+/// This node's turn at one partition: what its two threads share.
+struct Post {
+    context: Arc<Context>,
+    stream: Arc<Stream>,
+    partition: u32,
+    runtime: Handle,
+    over: CancellationToken,
+    /// How many chunks the table writer has taken.
+    taken: watch::Sender<u64>,
+    /// Set by the table writer, if the log has lost what was decided.
+    loss: Mutex<Option<String>>,
+}
+
+impl Post {
+    /// Runs `work` on a thread of its own, and starts it again from what is stored whenever it fails.
+    fn run(self: &Arc<Self>, role: &'static str, work: fn(&Post) -> Result<(), Failure>) {
+        let post = self.clone();
+        let started = std::thread::Builder::new().name(role.to_owned()).spawn(move || {
+            let _runtime = post.runtime.enter();
+            let mut complained: Option<Instant> = None;
+            while let Err(failure) = work(&post)
+                && !post.over.is_cancelled()
+            {
+                if complained.is_none_or(|complained| complained.elapsed() > COMPLAINT_PERIOD) {
+                    complained = Some(Instant::now());
+                    tracing::warn!(stream = post.stream.name(), post.partition, %failure, "the {role} starts again");
+                }
+                std::thread::sleep(RETRY_PAUSE);
+            }
+        });
+        if let Err(error) = started {
+            tracing::error!(stream = self.stream.name(), self.partition, %error, "cannot start the {role}");
+        }
+    }
+
+    /// Waits for something on the runtime, unless the turn ends first.
+    fn wait<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+        let outcome = self.runtime.block_on(self.over.run_until_cancelled(work));
+        outcome.unwrap_or_else(|| Err(Failure::Transient("the partition has moved".to_owned())))
+    }
+}
+
+impl Drop for Post {
+    fn drop(&mut self) {
+        self.context.metrics.streams.lay_down(self.stream.name(), self.partition);
+    }
+}
+
+/// Takes up and lays down partitions, as streams and members come and go.
+pub(crate) async fn take_turns(context: Arc<Context>, mut listings: watch::Receiver<Snapshot>) {
+    let (mut members, mut posts) = (context.membership.changes(), HashMap::<(StreamId, u32), DropGuard>::new());
+    loop {
+        let (nodes, listing) = (members.borrow_and_update().ids(), listings.borrow_and_update().clone());
+        let streams = context.streams.in_listing(&listing).unwrap_or_else(|failure| {
+            tracing::error!(%failure, "this node cannot sequence the cluster's streams");
+            Vec::new()
+        });
+        let mut held = std::mem::take(&mut posts);
+        for stream in streams {
+            let places = (0..).zip(stream.id().place(stream.partitions(), &nodes));
+            for (partition, _) in places.filter(|&(_, node)| node == context.id) {
+                let key = (stream.id(), partition);
+                posts.insert(key, held.remove(&key).unwrap_or_else(|| take_up(&context, stream.clone(), partition)));
+            }
+        }
+        drop(held);
+        tokio::select! {
+            Ok(()) = members.changed() => {}
+            Ok(()) = listings.changed() => {
+                if let Err(failure) = crate::records::persistently(|| context.streams.close_dropped()).await {
+                    tracing::warn!(%failure, "cannot tell which streams have been dropped");
+                }
+            }
+            else => return,
+        }
+    }
+}
+
+fn take_up(context: &Arc<Context>, stream: Arc<Stream>, partition: u32) -> DropGuard {
+    let over = context.stopping.child_token();
+    let post = Arc::new(Post {
+        context: context.clone(),
+        stream,
+        partition,
+        runtime: Handle::current(),
+        over: over.clone(),
+        taken: watch::Sender::new(0),
+        loss: Mutex::default(),
+    });
+    post.run("sequencer", deciding::decide);
+    post.run("table writer", tabling::write);
+    over.drop_guard()
+}
+
+/// One node deletes what is left of dropped streams.
+pub(crate) async fn clear_away_dropped(context: Arc<Context>) {
+    let mut seen = HashMap::<StreamId, Instant>::new();
+    loop {
+        tokio::time::sleep(SWEEP_PERIOD).await;
+        let sweep = async {
+            let is_mine = context.membership.members().ids().first() == Some(&context.id);
+            let condemned = if is_mine { context.streams.condemned().await? } else { Vec::new() };
+            seen = condemned.into_iter().map(|id| (id, seen.get(&id).copied().unwrap_or_else(Instant::now))).collect();
+            for (&id, _) in seen.iter().filter(|(_, since)| since.elapsed() > CONDEMNED_FOR) {
+                if pinned_parts(&context, id).await?.is_empty() {
+                    context.streams.clear_away(id).await?;
+                }
+            }
+            Ok::<(), Failure>(())
+        };
+        if let Err(failure) = sweep.await {
+            tracing::warn!(%failure, "cannot clear away dropped streams; will try again");
+        }
+    }
+}
+
+/// The keys of the parts of a stream's tables that running jobs read.
+async fn pinned_parts(context: &Context, stream: StreamId) -> Result<HashSet<String>, Failure> {
+    let mut keys = HashSet::new();
+    for plan in context.records.running_plans().await? {
+        for pin in plan.sampled.iter().chain(&plan.whole) {
+            let recipe = context.catalog.recipe(pin.version).await?;
+            keys.extend(recipe.iter().filter(|recipe| recipe.stream() == stream).flat_map(Recipe::keys));
+        }
+    }
+    Ok(keys)
+}

@@ -1,0 +1,53 @@
+//! How far a stream has got, from what is stored. Any node can say.
+
+use std::time::Duration;
+
+use chrono::DateTime;
+use firstlight_model::Failure;
+use firstlight_model::api::Column;
+use firstlight_model::stream::{PartitionStatus, Position, StreamStatus, Tally};
+use firstlight_storage::streams::Stream;
+use firstlight_storage::tables::sql_type_name;
+use futures::future::join_all;
+
+use crate::node::Context;
+
+/// A log that takes longer to say where it ends is shown with no lag.
+const LOG_PATIENCE: Duration = Duration::from_millis(700);
+
+pub(crate) async fn status_of(context: &Context, stream: &Stream) -> Result<StreamStatus, Failure> {
+    // Each is read before what runs ahead of it.
+    let (tabled, heads) = (stream.tabled().await?, stream.heads().await?);
+    let ends =
+        (0..stream.partitions()).map(|partition| tokio::time::timeout(LOG_PATIENCE, stream.log(partition).bounds()));
+    let (ends, members) = (join_all(ends).await, context.membership.members());
+    let all = |tally: Tally| tally.rows() + tally.rejected;
+
+    let (mut partitions, mut warnings) = (Vec::new(), stream.warnings().to_vec());
+    for ((head, tabled), end) in heads.into_iter().zip(tabled).zip(ends) {
+        let position = head.as_ref().map_or(Position::start(0), |head| head.position);
+        partitions.push(PartitionStatus {
+            sequencer: head.as_ref().map(|head| members.name_of(head.sequencer)),
+            records: position.tally,
+            untabled_records: all(position.tally).saturating_sub(all(tabled.tally)),
+            lag_messages: end
+                .ok()
+                .and_then(Result::ok)
+                .map(|(first, end)| end.saturating_sub(first.max(position.offset))),
+            watermark: DateTime::from_timestamp_micros(position.watermark),
+        });
+        warnings.extend(head.and_then(|head| head.halted));
+    }
+    let columns = stream.schema().fields().iter();
+    Ok(StreamStatus {
+        name: stream.name().to_owned(),
+        definition: stream.definition().clone(),
+        columns: columns
+            .map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) })
+            .collect(),
+        warnings,
+        records: partitions.iter().fold(Tally::default(), |sum, partition| sum + partition.records),
+        watermark: partitions.iter().map(|partition| partition.watermark).min().flatten(),
+        partitions,
+    })
+}

@@ -1,0 +1,69 @@
+//! The idempotency keys that a partition remembers. They are stored with the decisions that first saw them.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use firstlight_model::stream::{Decision, Micros};
+
+/// An hour is promised. The rest is for batches that reach the log in another order than that of their arrival.
+const LIFE: Micros = 65 * 60 * 1_000_000;
+
+/// More than this many, and the oldest are forgotten early.
+const REMEMBERED_MAX: usize = 500_000;
+
+pub const PER_DECISION_MAX: usize = 1024;
+
+#[derive(Default)]
+pub struct Keys {
+    known: BTreeSet<u128>,
+    /// The number, the clock and the keys of each decision that has any, oldest first.
+    decided: VecDeque<(u64, Micros, Vec<u128>)>,
+    undecided: Vec<u128>,
+    /// The log has been read up to what arrived at this time. Keys age by this and not by the clock, so that a repeat
+    /// is still known for one after waiting out an outage in the log.
+    read_until: Micros,
+}
+
+impl Keys {
+    pub fn recall(&mut self, decision: &Decision, first_seq: u64) {
+        if decision.from.seq >= first_seq && !decision.keys.is_empty() {
+            self.known.extend(&decision.keys);
+            self.decided.push_back((decision.from.seq, decision.clock, decision.keys.clone()));
+        }
+    }
+
+    /// Says whether the key is new.
+    pub fn insert(&mut self, key: u128, arrival: Micros) -> bool {
+        self.read_until = arrival;
+        let is_new = self.known.insert(key);
+        self.undecided.extend(is_new.then_some(key));
+        is_new
+    }
+
+    pub fn note_drained(&mut self, at: Micros) {
+        self.read_until = at;
+    }
+
+    pub fn undecided(&self) -> usize {
+        self.undecided.len()
+    }
+
+    /// The keys that are new in this decision.
+    pub fn decide(&mut self, seq: u64, clock: Micros) -> Vec<u128> {
+        let horizon = self.read_until.min(clock) - LIFE;
+        while let Some((_, _, old)) =
+            self.decided.pop_front_if(|(_, seen, _)| *seen < horizon || self.known.len() > REMEMBERED_MAX)
+        {
+            for key in &old {
+                self.known.remove(key);
+            }
+        }
+        let keys = std::mem::take(&mut self.undecided);
+        self.decided.extend((!keys.is_empty()).then(|| (seq, clock, keys.clone())));
+        keys
+    }
+
+    /// The oldest decision whose keys are remembered.
+    pub fn first_seq(&self) -> Option<u64> {
+        self.decided.front().map(|&(seq, ..)| seq)
+    }
+}

@@ -1,0 +1,166 @@
+//! The sequencer of one partition of a stream: it decides where chunks end, which batches are repeats, and when
+//! silence may move the watermark.
+//!
+//! A decision is only a proposal until the [`Head`] that holds it has been stored in place of the last one. If that
+//! fails, the sequencer is thrown away. All that its successor needs is in the stored decisions.
+//!
+//! **An idle advance makes late no record that was acknowledged in time.** It reads the clock, *then* has the log
+//! confirm an end that is past all it has acknowledged, and moves the watermark only once it has read up to there.
+//! Whatever comes later in the log, even an append that was under way, was acknowledged after that reading. A log that
+//! is unreachable confirms nothing, and one that is backlogged is not read to its end: neither is taken for idle.
+
+mod keys;
+#[cfg(test)]
+mod tests;
+
+use firstlight_model::stream::{DAWN, Decision, Head, Micros, PAGE_DECISIONS, Position, Rules};
+
+use self::keys::Keys;
+
+/// How long a partition is silent before it is probed, and the least time between probes.
+const PROBE_PERIOD: Micros = 500_000;
+
+/// A question for the log: where does it end, as of now?
+#[derive(Clone, Copy, Debug)]
+pub struct Probe {
+    asked: Micros,
+    /// The event time that the partition is taken to have reached, if it is idle.
+    reached: Micros,
+    on_time: u64,
+}
+
+/// Decides one partition's chunks. Every `clock` is the cluster's time.
+pub struct Sequencer {
+    rules: Rules,
+    head: Head,
+    keys: Keys,
+    /// Of the chunk that is being read.
+    duplicates: Vec<u64>,
+    /// A probe, and the end that the log gave.
+    confirmed: Option<(Probe, u64)>,
+    probed: Micros,
+    /// Since when this sequencer has known that the stream has records. Earlier silence shows nothing.
+    watching_since: Option<Micros>,
+    /// Whether the last thing to move the watermark was the clock.
+    follows_clock: bool,
+}
+
+impl Sequencer {
+    /// Carries on from a stored `head`, given the decisions before its page, from its `keys_from` on.
+    pub fn resume<'a>(rules: Rules, head: Head, earlier: impl Iterator<Item = &'a Decision>) -> Sequencer {
+        let mut keys = Keys::default();
+        earlier.for_each(|decision| keys.recall(decision, head.keys_from));
+        head.page.iter().for_each(|decision| keys.recall(decision, head.keys_from));
+        Sequencer {
+            rules,
+            head,
+            keys,
+            duplicates: Vec::new(),
+            confirmed: None,
+            probed: DAWN,
+            watching_since: None,
+            follows_clock: false,
+        }
+    }
+
+    /// What is to be stored.
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+
+    /// Whether the batch at `offset` counts. Only the first with each key does.
+    pub fn admit(&mut self, offset: u64, key: u128, arrival: Micros) -> bool {
+        let is_first = self.keys.insert(key, arrival);
+        if !is_first {
+            self.duplicates.push(offset);
+        }
+        is_first
+    }
+
+    /// Whether the chunk must end here, lest the head outgrow the metadata store.
+    pub fn is_full(&self) -> bool {
+        self.keys.undecided() + self.duplicates.len() >= keys::PER_DECISION_MAX
+    }
+
+    /// Ends the chunk at `offset`. `judged` is the head's position, moved on by the records that were admitted.
+    ///
+    /// Returns the decision, unless there is nothing to decide. It is now in the head, which must be stored.
+    pub fn decide(
+        &mut self,
+        offset: u64,
+        judged: Position,
+        times: Option<(Micros, Micros)>,
+        clock: Micros,
+    ) -> Option<Decision> {
+        let from = self.head.position;
+        let mut to = Position { seq: from.seq + 1, offset, ..judged };
+        if times.is_some() {
+            (self.head.heard, self.follows_clock) = (clock, false);
+        }
+        // Records that have come since the probe show that the partition was not idle, and move the watermark themselves.
+        if let Some((probe, _)) = self.confirmed.take_if(|&mut (_, end)| offset >= end)
+            && probe.on_time == to.tally.on_time
+        {
+            to.watermark = to.watermark.max(probe.reached.saturating_sub(self.rules.lateness));
+            self.follows_clock = probe.reached == probe.asked;
+            self.keys.note_drained(probe.asked);
+        }
+        if (to.offset, to.watermark) == (from.offset, from.watermark) {
+            return None;
+        }
+
+        let (duplicates, keys) = (std::mem::take(&mut self.duplicates), self.keys.decide(from.seq, clock));
+        let decision = Decision { from, to, times, clock, duplicates, keys };
+        if self.head.page.len() as u64 == PAGE_DECISIONS {
+            self.head.page.clear();
+        }
+        self.head.page.push(decision.clone());
+        self.head.position = to;
+        self.head.keys_from = self.keys.first_seq().unwrap_or(to.seq);
+        Some(decision)
+    }
+
+    /// Whether it is time to call [`Sequencer::probe`].
+    pub fn is_silent(&self, clock: Micros) -> bool {
+        self.confirmed.is_none() && clock.saturating_sub(self.head.heard.max(self.probed)) >= PROBE_PERIOD
+    }
+
+    /// Whether that needs the other partitions' heads.
+    pub fn needs_others(&self) -> bool {
+        !self.follows_clock && !self.is_live(self.head.position.greatest, self.head.heard)
+    }
+
+    /// What to ask the log, if its answer could move the watermark. The clock must be read before the log is asked.
+    ///
+    /// While records come in time, silence is taken at its word. While old ones are being sent, a silent partition
+    /// only keeps up with the others, or the rest of those would all be late. Once all have been silent for the
+    /// stream's `idle`, it moves on to the present.
+    pub fn probe(&mut self, clock: Micros, others: &[Head]) -> Option<Probe> {
+        self.probed = clock;
+        let heads = || others.iter().chain([&self.head]);
+        let greatest = heads().map(|head| head.position.greatest).max().filter(|&greatest| greatest > DAWN)?;
+        let heard = heads().map(|head| head.heard).max()?;
+        let since = *self.watching_since.get_or_insert(clock);
+        let is_quiet = |heard: Micros| clock - heard.max(since) >= self.rules.idle;
+        let reached = if self.follows_clock || self.is_live(greatest, heard) || is_quiet(heard) {
+            clock
+        } else {
+            is_quiet(self.head.heard).then_some(greatest.min(clock))?
+        };
+        let Position { watermark, tally, .. } = self.head.position;
+        (reached.saturating_sub(self.rules.lateness) > watermark).then_some(Probe {
+            asked: clock,
+            reached,
+            on_time: tally.on_time,
+        })
+    }
+
+    /// The log has confirmed that all it had acknowledged when the probe was made is before `end`.
+    pub fn on_confirmed(&mut self, probe: Probe, end: u64) {
+        self.confirmed = Some((probe, end));
+    }
+
+    fn is_live(&self, greatest: Micros, heard: Micros) -> bool {
+        greatest > DAWN && greatest >= heard.saturating_sub(self.rules.lateness)
+    }
+}

@@ -1,0 +1,103 @@
+//! A batch as we log it: one message with its key, its arrival and all its lines, so that they are durable together or
+//! not at all. The lines are parsed once, by the node that takes them in.
+//!
+//! ```text
+//! version (1 byte) | key (16) | arrival (8) | the lines that were rejected (postcard) | the others (Arrow IPC, LZ4)
+//! ```
+
+use arrow::array::RecordBatch;
+use arrow::error::ArrowError;
+use arrow::ipc::CompressionType;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use bytes::{Buf, BufMut, Bytes};
+use firstlight_model::Failure;
+use firstlight_model::stream::{Ingested, Micros, Rejection};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::log::MESSAGE_BYTES_MAX;
+use super::{Message, Stream, encode};
+use crate::tables::JsonColumns;
+
+const VERSION: u8 = 1;
+
+/// Every line that is rejected is answered, and logged, with a sentence. So a body's size alone bounds neither.
+const REJECTED_LINES_MAX: usize = 100_000;
+
+/// Lines that have been parsed, and are ready to be appended.
+pub struct Batch {
+    /// The partition that its key picks.
+    pub partition: u32,
+    /// What to append there.
+    pub message: Bytes,
+    /// What to tell the sender once that is done.
+    pub reply: Ingested,
+}
+
+/// A logged batch, taken apart.
+pub(super) struct Logged {
+    pub(super) arrival: Micros,
+    pub(super) rejected: Vec<(Rejection, String)>,
+    pub(super) rows: RecordBatch,
+}
+
+impl Stream {
+    /// Parses JSON lines that arrived at this time. Blank lines are not records.
+    pub fn parse(&self, key: &[u8], arrival: Micros, lines: &[u8]) -> Result<Batch, Failure> {
+        if let Some(topic) = &self.definition().topic {
+            return Err(Failure::Permanent(format!(
+                "the stream {} reads the topic {topic}: send to that",
+                self.name()
+            )));
+        }
+        let too_large = || Failure::Permanent("the batch is too large to log: send fewer lines at a time".to_owned());
+        let (mut columns, mut rejected) = (JsonColumns::new(&self.declared, self.time_column()), Vec::new());
+        let mut start = 0;
+        for (end, line) in memchr::memchr_iter(b'\n', lines).chain([lines.len()]).zip(1..) {
+            let record = lines[std::mem::replace(&mut start, end + 1)..end].trim_ascii();
+            if let Some(Err(why)) = (!record.is_empty()).then(|| columns.push(record)) {
+                rejected.push((Rejection { line, why }, String::from_utf8_lossy(record).into_owned()));
+                if rejected.len() > REJECTED_LINES_MAX {
+                    return Err(too_large());
+                }
+            }
+        }
+
+        let (key, accepted) = (xxh3_128(key), columns.rows() as u64);
+        let mut message = vec![VERSION];
+        message.put_u128_le(key);
+        message.put_i64_le(arrival);
+        message.put(encode(&rejected));
+        let write = || {
+            let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::LZ4_FRAME))?;
+            let mut writer = StreamWriter::try_new_with_options(message, &self.declared, options)?;
+            writer.write(&RecordBatch::try_new(self.declared.clone(), columns.finish()?)?)?;
+            writer.into_inner()
+        };
+        let message = write().map_err(|error| Failure::Permanent(format!("cannot log the batch: {error}")))?;
+        if message.len() > MESSAGE_BYTES_MAX {
+            return Err(too_large());
+        }
+        let reply = Ingested { accepted, rejected: rejected.into_iter().map(|(rejection, _)| rejection).collect() };
+        Ok(Batch { partition: (key % u128::from(self.partitions())) as u32, message: message.into(), reply })
+    }
+
+    /// The digest of a message's idempotency key and its arrival, if it is a batch.
+    pub fn key_of(&self, message: &Message) -> Option<(u128, Micros)> {
+        let mut header = message.payload.get(1..).filter(|_| self.definition().topic.is_none())?;
+        Some((header.try_get_u128_le().ok()?, header.try_get_i64_le().ok()?))
+    }
+}
+
+impl Logged {
+    pub(super) fn read(mut message: &[u8]) -> Result<Logged, ArrowError> {
+        let unknown = || ArrowError::ParseError("it is no batch that this release wrote".to_owned());
+        let (Ok(VERSION), Ok(_key), Ok(arrival)) =
+            (message.try_get_u8(), message.try_get_u128_le(), message.try_get_i64_le())
+        else {
+            return Err(unknown());
+        };
+        let (rejected, rest) = postcard::take_from_bytes(message).map_err(|_| unknown())?;
+        Ok(Logged { arrival, rejected, rows: StreamReader::try_new(rest, None)?.next().ok_or_else(unknown)?? })
+    }
+}

@@ -1,0 +1,206 @@
+//! Turns messages into a chunk's rows. The sequencer and every replay use this, so the result depends on nothing but
+//! the messages, the position before them, and the decision's clock.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{
+    ArrayRef, AsArray, Int32DictionaryArray, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
+};
+use arrow::compute::concat_batches;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit, TimestampMicrosecondType};
+use arrow::error::ArrowError;
+use firstlight_model::Failure;
+use firstlight_model::stream::{Micros, Position, TIMING_COLUMN, Timing};
+
+use super::batch::Logged;
+use super::{Message, Stream};
+use crate::tables::{BATCH_ROWS, JsonColumns};
+
+/// A chunk ends at the first message that takes it past either.
+const CHUNK_ROWS: usize = 128 << 10;
+const CHUNK_BYTES: usize = 16 << 20;
+
+/// The columns of `NAME_rejected`. `line` is the record's number in its batch.
+pub(super) static REJECTED: LazyLock<SchemaRef> = LazyLock::new(|| {
+    let columns = [
+        ("arrived", DataType::Timestamp(TimeUnit::Microsecond, None)),
+        ("log_offset", DataType::Int64),
+        ("line", DataType::Int64),
+        ("record", DataType::Utf8),
+        ("why", DataType::Utf8),
+    ];
+    Arc::new(Schema::new(columns.map(|(name, data_type)| Field::new(name, data_type, true)).to_vec()))
+});
+
+/// All that a chunk holds.
+pub struct Rows {
+    /// In the stream's schema, with `_timing` as a dictionary.
+    pub(super) batches: Vec<RecordBatch>,
+    pub(super) rejected: RecordBatch,
+    /// The least and the greatest event time of the records that are on time.
+    pub times: Option<(Micros, Micros)>,
+    /// The memory that it takes.
+    pub bytes: usize,
+    /// Whether it is as large as chunks get, which shows that more is waiting.
+    pub is_full: bool,
+}
+
+impl Rows {
+    pub(super) fn project(&self, columns: &[usize]) -> Result<Vec<RecordBatch>, Failure> {
+        let projected = self.batches.iter().map(|batch| batch.project(columns)).collect::<Result<_, _>>();
+        projected.map_err(|error| Failure::Permanent(format!("cannot read a stream's chunk: {error}")))
+    }
+}
+
+struct Rejected {
+    arrival: Micros,
+    offset: u64,
+    line: u64,
+    record: String,
+    why: String,
+}
+
+/// Gathers one chunk.
+pub struct ChunkBuilder<'a> {
+    stream: &'a Stream,
+    /// For a topic that ordinary producers fill, the records that are not yet a batch.
+    loose: JsonColumns,
+    /// For our own, the logged batches that are not yet joined into one of a good size.
+    small: Vec<RecordBatch>,
+    batches: Vec<RecordBatch>,
+    /// For each message with rows, its arrival and how many.
+    messages: Vec<(Micros, usize)>,
+    rejected: Vec<Rejected>,
+    batched_rows: usize,
+    rows: usize,
+    bytes: usize,
+}
+
+impl ChunkBuilder<'_> {
+    /// An empty one.
+    pub fn new(stream: &Stream) -> ChunkBuilder<'_> {
+        ChunkBuilder {
+            stream,
+            loose: JsonColumns::new(&stream.declared, stream.time_column()),
+            small: Vec::new(),
+            batches: Vec::new(),
+            messages: Vec::new(),
+            rejected: Vec::new(),
+            batched_rows: 0,
+            rows: 0,
+            bytes: 0,
+        }
+    }
+
+    /// Whether the chunk should end here.
+    pub fn is_full(&self) -> bool {
+        self.rows + self.rejected.len() >= CHUNK_ROWS || self.bytes >= CHUNK_BYTES
+    }
+
+    /// Adds the next message.
+    pub fn push(&mut self, message: &Message) -> Result<(), Failure> {
+        let pushed = if self.stream.definition().topic.is_some() {
+            self.push_record(message);
+            Ok(())
+        } else {
+            self.push_batch(message)
+        };
+        let is_batch = self.rows - self.batched_rows >= BATCH_ROWS;
+        pushed.and_then(|()| if is_batch { self.end_batch() } else { Ok(()) }).map_err(|error| {
+            let (name, offset) = (self.stream.name(), message.offset);
+            Failure::Permanent(format!("cannot read offset {offset} in the log of the stream {name}: {error}"))
+        })
+    }
+
+    /// The rows, and `position` moved on by their timings. No message is taken to have arrived after `clock`.
+    pub fn finish(mut self, mut position: Position, clock: Micros) -> Result<(Rows, Position), Failure> {
+        let rows = self.end_batch().and_then(|()| self.judge(&mut position, clock));
+        let failure = |error| format!("cannot build a chunk of the stream {}: {error}", self.stream.name());
+        Ok((rows.map_err(|error| Failure::Permanent(failure(error)))?, position))
+    }
+
+    fn push_record(&mut self, &Message { offset, stamp, payload }: &Message) {
+        let arrival = stamp.unwrap_or(Micros::MAX);
+        self.bytes += payload.len();
+        match self.loose.push(payload) {
+            Ok(()) => self.count(arrival, 1),
+            Err(why) => {
+                let record = String::from_utf8_lossy(payload).into_owned();
+                self.rejected.push(Rejected { arrival, offset, line: 1, record, why });
+            }
+        }
+    }
+
+    fn push_batch(&mut self, &Message { offset, payload, .. }: &Message) -> Result<(), ArrowError> {
+        // An empty message only marks where the log once ended.
+        if payload.is_empty() {
+            return Ok(());
+        }
+        let Logged { arrival, rejected, rows } = Logged::read(payload)?;
+        for (rejection, record) in rejected {
+            self.bytes += record.len() + rejection.why.len();
+            self.rejected.push(Rejected { arrival, offset, line: rejection.line, record, why: rejection.why });
+        }
+        if rows.num_rows() > 0 {
+            let slices = rows.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+            self.bytes += slices.sum::<Result<usize, _>>()?;
+            self.count(arrival, rows.num_rows());
+            self.small.push(rows);
+        }
+        Ok(())
+    }
+
+    fn count(&mut self, arrival: Micros, rows: usize) {
+        self.messages.push((arrival, rows));
+        self.rows += rows;
+    }
+
+    fn end_batch(&mut self) -> Result<(), ArrowError> {
+        let declared = &self.stream.declared;
+        if self.loose.rows() > 0 {
+            self.batches.push(RecordBatch::try_new(declared.clone(), self.loose.finish()?)?);
+        } else if !self.small.is_empty() {
+            self.batches.push(concat_batches(declared, &std::mem::take(&mut self.small))?);
+        }
+        self.batched_rows = self.rows;
+        Ok(())
+    }
+
+    fn judge(&self, position: &mut Position, clock: Micros) -> Result<Rows, ArrowError> {
+        let (rules, mut messages) = (self.stream.rules(), self.messages.iter());
+        let names: ArrayRef = Arc::new(StringArray::from(Timing::NAMES.to_vec()));
+        let (mut batches, mut least, mut greatest) = (Vec::new(), Micros::MAX, Micros::MIN);
+        for batch in &self.batches {
+            let times = batch.column(self.stream.time_column()).as_primitive::<TimestampMicrosecondType>().values();
+            let mut timings: Vec<i32> = Vec::with_capacity(times.len());
+            while timings.len() < times.len()
+                && let Some(&(arrival, rows)) = messages.next()
+            {
+                let times = &times[timings.len()..][..rows];
+                position.judge(rules, arrival.min(clock), times, |timing| timings.push(timing as i32));
+            }
+            for (&time, _) in times.iter().zip(&timings).filter(|&(_, &timing)| timing == Timing::OnTime as i32) {
+                (least, greatest) = (least.min(time), greatest.max(time));
+            }
+            let timings: ArrayRef = Arc::new(Int32DictionaryArray::try_new(timings.into(), names.clone())?);
+            let timing = Arc::new(Field::new(TIMING_COLUMN, timings.data_type().clone(), true));
+            let schema = Schema::new(Vec::from_iter(batch.schema_ref().fields().iter().cloned().chain([timing])));
+            let batch = RecordBatch::try_new(Arc::new(schema), [batch.columns(), &[timings]].concat())?;
+            batches.push(batch);
+        }
+
+        position.tally.rejected += self.rejected.len() as u64;
+        let lines = self.rejected.iter();
+        let columns: Vec<ArrayRef> = vec![
+            Arc::new(TimestampMicrosecondArray::from_iter_values(lines.clone().map(|line| line.arrival.min(clock)))),
+            Arc::new(Int64Array::from_iter_values(lines.clone().map(|line| line.offset as i64))),
+            Arc::new(Int64Array::from_iter_values(lines.clone().map(|line| line.line as i64))),
+            Arc::new(StringArray::from_iter_values(lines.clone().map(|line| &line.record))),
+            Arc::new(StringArray::from_iter_values(lines.map(|line| &line.why))),
+        ];
+        let rejected = RecordBatch::try_new(REJECTED.clone(), columns)?;
+        let bytes = batches.iter().chain([&rejected]).map(RecordBatch::get_array_memory_size).sum();
+        let times = (least <= greatest).then_some((least, greatest));
+        Ok(Rows { batches, rejected, times, bytes, is_full: self.is_full() })
+    }
+}

@@ -1,0 +1,191 @@
+//! Storing, finding and following a partition's decisions.
+//!
+//! The latest are in its [`Head`], in the metadata store, where one conditional write both stores a decision and fences
+//! every other sequencer. A full page moves to the shared store before a head leaves it out. It holds only decisions
+//! that have taken effect, so whoever writes it writes the same bytes.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use firstlight_model::Failure;
+use firstlight_model::stream::{Decision, Head, PAGE_DECISIONS, Position, StreamId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::{Rows, Stream, decode, encode, fenced_put};
+use crate::meta::Version;
+
+/// How often a node asks after a partition that it maps but does not sequence.
+const POLL_PERIOD: Duration = Duration::from_millis(200);
+
+/// A sequencer that has stored nothing for this long may have been replaced.
+const LOCAL_SILENCE: Duration = Duration::from_millis(750);
+
+/// How far a partition's decisions have got.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// Where the last one ended.
+    pub position: Position,
+    /// Why there will never be another.
+    pub halted: Option<String>,
+}
+
+/// What this node last learnt of a partition's head.
+pub(super) struct Following {
+    progress: watch::Sender<Progress>,
+    page: Mutex<Vec<Decision>>,
+    stored_here: Mutex<Option<Instant>>,
+    is_polled: AtomicBool,
+}
+
+impl Default for Following {
+    fn default() -> Following {
+        Following {
+            progress: watch::Sender::new(Progress { position: Position::start(0), halted: None }),
+            page: Mutex::default(),
+            stored_here: Mutex::default(),
+            is_polled: AtomicBool::new(false),
+        }
+    }
+}
+
+impl Following {
+    fn learn(&self, head: &Head) {
+        self.progress.send_if_modified(|known| {
+            let is_news = (head.position.seq, head.halted.is_some()) > (known.position.seq, known.halted.is_some());
+            if is_news {
+                self.page.lock().clone_from(&head.page);
+                known.position = head.position;
+                known.halted = known.halted.take().or(head.halted.clone());
+            }
+            is_news
+        });
+    }
+}
+
+impl Stream {
+    /// Follows a partition. The sequencer's own node hears at once, and any other polls while it has a receiver.
+    ///
+    /// The first value may be long out of date, but none is ever ahead of what is stored.
+    pub fn watch(self: &Arc<Self>, partition: u32) -> watch::Receiver<Progress> {
+        let following = &self.following[partition as usize];
+        let receiver = following.progress.subscribe();
+        if !following.is_polled.swap(true, SeqCst) {
+            self.stores.runtime.spawn(self.clone().poll(partition));
+        }
+        receiver
+    }
+
+    /// Where each partition stands now.
+    pub async fn positions(&self) -> Result<Vec<Position>, Failure> {
+        Ok(self.heads().await?.into_iter().map(|head| head.map_or(Position::start(0), |head| head.position)).collect())
+    }
+
+    /// The first few of these decisions. There is at least one, unless the first has not been made.
+    pub async fn decisions(&self, partition: u32, seqs: Range<u64>) -> Result<Vec<Decision>, Failure> {
+        let wanted = |page: &[Decision]| -> Vec<Decision> {
+            page.iter().filter(|decision| seqs.contains(&decision.from.seq)).cloned().collect()
+        };
+        let following = &self.following[partition as usize];
+        if following.progress.borrow().position.seq <= seqs.start {
+            self.head(partition).await?;
+        }
+        {
+            let page = following.page.lock();
+            if page.first().is_none_or(|first| first.from.seq <= seqs.start) {
+                return Ok(wanted(&page));
+            }
+        }
+        Ok(wanted(&self.page(partition, seqs.start / PAGE_DECISIONS).await?))
+    }
+
+    /// Each partition's head, unless it has not had a sequencer yet.
+    pub async fn heads(&self) -> Result<Vec<Option<Head>>, Failure> {
+        let listing = self.stores.meta.list(&heads_prefix(self.id())).await?;
+        let head = |partition| listing.get(&self.head_key(partition)).map(|stored| decode(&stored.value)).transpose();
+        (0..self.partitions()).map(head).collect()
+    }
+
+    /// One partition's head, and the version on which the next write of it must be conditional.
+    pub async fn head(&self, partition: u32) -> Result<Option<(Head, Version)>, Failure> {
+        let Some(stored) = self.stores.meta.get(&self.head_key(partition)).await? else { return Ok(None) };
+        let head = decode(&stored.value)?;
+        self.following[partition as usize].learn(&head);
+        Ok(Some((head, stored.version)))
+    }
+
+    /// Stores a head in place of the `expected` one, and keeps the `rows` of its last decision for this node's readers.
+    /// After a failure, the sequencer must start again from what is stored.
+    pub async fn store_head(
+        &self,
+        partition: u32,
+        expected: Option<Version>,
+        head: &Head,
+        rows: Option<Rows>,
+    ) -> Result<Version, Failure> {
+        let version = fenced_put(&self.stores.meta, &self.head_key(partition), expected, encode(head)).await?;
+        if let Some(rows) = rows {
+            self.stores.recent.keep_chunk(self.id(), partition, head.position.seq - 1, Arc::new(rows));
+        }
+        let following = &self.following[partition as usize];
+        *following.stored_here.lock() = Some(Instant::now());
+        following.learn(head);
+        if head.page.len() as u64 == PAGE_DECISIONS {
+            let key = self.page_key(partition, head.page[0].from.seq / PAGE_DECISIONS);
+            self.stores.store.put(&key, encode(&head.page)).await?;
+        }
+        Ok(version)
+    }
+
+    /// A page that is no longer in the head.
+    pub async fn page(&self, partition: u32, page: u64) -> Result<Arc<[Decision]>, Failure> {
+        let key = self.page_key(partition, page);
+        let fetch = async {
+            let bytes = self.stores.store.get(&key).await?.ok_or_else(|| {
+                let advice = "the stream has been dropped, or the shared store has lost it";
+                Failure::Permanent(format!("{key}, of the stream {}, is gone: {advice}", self.name()))
+            })?;
+            decode::<Vec<Decision>>(&bytes).map(Arc::from)
+        };
+        self.stores.recent.pages.get_or_insert_async(&key, fetch).await
+    }
+
+    pub(super) fn page_key(&self, partition: u32, page: u64) -> String {
+        format!("streams/{}/decisions/{partition}/{page:012}", self.id())
+    }
+
+    /// Tells those who follow the stream on this node that it has ended.
+    pub(super) fn halt(&self, why: &Failure) {
+        for following in &self.following {
+            following.progress.send_modify(|known| known.halted = Some(why.to_string()));
+        }
+    }
+
+    fn head_key(&self, partition: u32) -> String {
+        format!("{}{partition}", heads_prefix(self.id()))
+    }
+
+    async fn poll(self: Arc<Self>, partition: u32) {
+        let following = &self.following[partition as usize];
+        loop {
+            if following.stored_here.lock().is_none_or(|stored| stored.elapsed() > LOCAL_SILENCE) {
+                // While the store is away, the last value stays.
+                let _ = self.head(partition).await;
+            }
+            tokio::time::sleep(POLL_PERIOD).await;
+            if following.progress.is_closed() {
+                following.is_polled.store(false, SeqCst);
+                // A receiver that was made just now may have seen the flag still set.
+                if following.progress.is_closed() || following.is_polled.swap(true, SeqCst) {
+                    return;
+                }
+            }
+        }
+    }
+}
+
+pub(super) fn heads_prefix(id: StreamId) -> String {
+    format!("heads/{id}/")
+}

@@ -1,0 +1,283 @@
+//! The log of one machine: a folder, without locks. A process can freeze or die between any two system calls and hold
+//! up no one.
+//!
+//! ```text
+//! TOPIC/PARTITION/messages/OFFSET   one message and its checksum, durable before it has this name
+//! TOPIC/PARTITION/floors/OFFSET     empty; messages before the greatest of these may have been deleted
+//! TOPIC/PARTITION/drafts/           messages that have no offset yet
+//! ```
+//!
+//! An append links its draft to the first free offset, which fails if another got there first. A writer that wakes from
+//! a long freeze may find an offset free because it was trimmed. So the floor is raised before anything is deleted,
+//! and both writers and readers look at it *afterwards*: nothing counts that was linked or read below it.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use firstlight_model::Failure;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Backend, Inspection, Log, Message, Reader, Topic, Visitor, lost};
+use crate::durable::{create_folder, sync_folder};
+
+/// A draft this old was left by a writer that died. If it only froze, its append fails.
+const DRAFT_LIFE: Duration = Duration::from_secs(600);
+
+pub(super) struct Embedded(pub(super) PathBuf);
+
+#[async_trait]
+impl Backend for Embedded {
+    async fn create(&self, name: &str, partitions: u32) -> Result<Vec<String>, Failure> {
+        off_the_runtime(self.0.join(name), move |topic| {
+            for partition in 0..partitions {
+                for part in ["messages", "floors", "drafts"] {
+                    create_folder(&topic.join(partition.to_string()).join(part))?;
+                }
+            }
+            Ok(Vec::new())
+        })
+        .await
+    }
+
+    async fn inspect(&self, name: &str) -> Result<Inspection, Failure> {
+        Err(Failure::Permanent(format!("cannot read the topic {name}: start the cluster with --kafka")))
+    }
+
+    async fn remove(&self, name: &str) -> Result<(), Failure> {
+        off_the_runtime(self.0.join(name), |topic| if topic.exists() { fs::remove_dir_all(topic) } else { Ok(()) })
+            .await
+    }
+
+    fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log> {
+        Arc::new(Folder { path: self.0.join(&topic.name).join(partition.to_string()), taken: Arc::default() })
+    }
+}
+
+#[derive(Clone)]
+struct Folder {
+    path: PathBuf,
+    /// Every offset before this is known to have been taken.
+    taken: Arc<AtomicU64>,
+}
+
+impl Folder {
+    fn message(&self, offset: u64) -> PathBuf {
+        self.path.join("messages").join(offset.to_string())
+    }
+
+    fn numbers_in(&self, part: &str) -> io::Result<Vec<u64>> {
+        let names = fs::read_dir(self.path.join(part))?.map(|entry| Ok(entry?.file_name()));
+        let names = names.collect::<io::Result<Vec<_>>>()?;
+        Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
+    }
+
+    fn floor(&self) -> io::Result<u64> {
+        Ok(self.numbers_in("floors")?.into_iter().max().unwrap_or(0))
+    }
+
+    /// Lists the messages, so it sees past any that are missing.
+    fn end(&self) -> io::Result<u64> {
+        let last = self.numbers_in("messages")?.into_iter().max();
+        Ok(last.map_or(0, |last| last + 1).max(self.floor()?))
+    }
+
+    fn link(&self, message: &[u8]) -> io::Result<()> {
+        let mut draft = tempfile::NamedTempFile::new_in(self.path.join("drafts"))?;
+        draft.write_all(message)?;
+        draft.write_all(&xxh3_64(message).to_le_bytes())?;
+        draft.as_file().sync_all()?;
+        loop {
+            let mut offset = match self.taken.load(Relaxed) {
+                0 => self.end()?,
+                taken => taken.max(self.floor()?),
+            };
+            while let Err(error) = fs::hard_link(draft.path(), self.message(offset)) {
+                if error.kind() != ErrorKind::AlreadyExists {
+                    return Err(error);
+                }
+                offset += 1;
+            }
+            self.taken.fetch_max(offset + 1, Relaxed);
+            if offset >= self.floor()? {
+                return sync_folder(&self.path.join("messages"));
+            }
+        }
+    }
+
+    fn delete_before(&self, floor: u64) -> io::Result<()> {
+        let floors = self.path.join("floors");
+        File::create(floors.join(floor.to_string()))?;
+        sync_folder(&floors)?;
+        for part in ["messages", "floors"] {
+            for old in self.numbers_in(part)?.into_iter().filter(|&old| old < floor) {
+                // Another may be trimming too.
+                let _ = fs::remove_file(self.path.join(part).join(old.to_string()));
+            }
+        }
+        for draft in fs::read_dir(self.path.join("drafts"))?.flatten() {
+            let age = draft.metadata().and_then(|draft| draft.modified()).map(|written| written.elapsed());
+            if matches!(age, Ok(Ok(age)) if age > DRAFT_LIFE) {
+                let _ = fs::remove_file(draft.path());
+            }
+        }
+        Ok(())
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let folder = self.clone();
+        off_the_runtime(self.path.clone(), move |_| work(&folder)).await
+    }
+}
+
+#[async_trait]
+impl Log for Folder {
+    async fn append(&self, message: Bytes) -> Result<(), Failure> {
+        self.run(move |folder| folder.link(&message)).await
+    }
+
+    async fn bounds(&self) -> Result<(u64, u64), Failure> {
+        self.run(|folder| Ok((folder.floor()?, folder.end()?))).await
+    }
+
+    async fn confirm_end(&self) -> Result<u64, Failure> {
+        self.run(Folder::end).await
+    }
+
+    async fn trim(&self, offset: u64) -> Result<(), Failure> {
+        self.run(move |folder| folder.delete_before(offset)).await
+    }
+
+    fn reader(&self, offset: u64) -> Result<Box<dyn Reader>, Failure> {
+        Ok(Box::new(FolderReader { folder: self.clone(), next: offset, durable: offset }))
+    }
+}
+
+struct FolderReader {
+    folder: Folder,
+    next: u64,
+    /// The names before this have been synced, whatever became of their writers.
+    durable: u64,
+}
+
+impl FolderReader {
+    fn fetch(&mut self) -> io::Result<Result<Option<Vec<u8>>, &'static str>> {
+        if self.next >= self.durable {
+            self.durable = self.folder.end()?;
+            if self.next == self.durable {
+                return Ok(Ok(None));
+            }
+            sync_folder(&self.folder.path.join("messages"))?;
+        }
+        let mut bytes = match fs::read(self.folder.message(self.next)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Err("its file is missing")),
+            bytes => bytes?,
+        };
+        if self.next < self.folder.floor()? {
+            return Ok(Err("it was trimmed"));
+        }
+        let checksum = bytes.split_off(bytes.len().saturating_sub(size_of::<u64>()));
+        Ok(if checksum == xxh3_64(&bytes).to_le_bytes() { Ok(Some(bytes)) } else { Err("its file is damaged") })
+    }
+}
+
+impl Reader for FolderReader {
+    fn read(&mut self, deadline: Instant, end: u64, visit: &mut Visitor) -> Result<u64, Failure> {
+        loop {
+            let fetched = self.fetch().map_err(|error| unusable(&self.folder.path, &error))?;
+            let place = || format!("the log in {}", self.folder.path.display());
+            let left = deadline.saturating_duration_since(Instant::now());
+            match fetched.map_err(|why| lost(&place(), self.next, why))? {
+                Some(payload) => {
+                    let wants_more = visit(Message { offset: self.next, stamp: None, payload: &payload })?;
+                    self.next += 1;
+                    if !wants_more || self.next == end {
+                        return Ok(self.next);
+                    }
+                }
+                // What comes meanwhile is read in one go, with one sync.
+                None => std::thread::sleep(left),
+            }
+            if left.is_zero() && self.next >= self.durable {
+                return Ok(self.next);
+            }
+        }
+    }
+}
+
+async fn off_the_runtime<T: Send + 'static>(
+    path: PathBuf,
+    work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+) -> Result<T, Failure> {
+    let outcome = tokio::task::spawn_blocking(move || work(&path).map_err(|error| unusable(&path, &error))).await;
+    outcome.map_err(|error| Failure::Transient(format!("cannot use the log: {error}")))?
+}
+
+fn unusable(path: &Path, error: &io::Error) -> Failure {
+    Failure::Transient(format!("cannot use the log in {}: {error}; check its disk", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_all(log: &dyn Log, from: u64) -> Result<Vec<Vec<u8>>, Failure> {
+        let mut payloads = Vec::new();
+        log.reader(from)?.read(Instant::now(), u64::MAX, &mut |message| {
+            payloads.push(message.payload.to_vec());
+            Ok(true)
+        })?;
+        Ok(payloads)
+    }
+
+    async fn two_handles(dir: &Path) -> [Arc<dyn Log>; 2] {
+        let (logs, topic) = (Embedded(dir.to_owned()), Topic { name: "t".to_owned(), is_foreign: false });
+        logs.create("t", 1).await.unwrap();
+        [logs.partition(&topic, 0), logs.partition(&topic, 0)]
+    }
+
+    #[tokio::test]
+    async fn racing_appends_each_get_an_offset() {
+        let dir = tempfile::tempdir().unwrap();
+        let logs = two_handles(dir.path()).await;
+        let appends = (0..40u8).map(|number| logs[usize::from(number % 2)].append(vec![number].into()));
+        futures::future::try_join_all(appends).await.unwrap();
+        let mut found = read_all(&*logs[0], 0).unwrap().concat();
+        found.sort_unstable();
+        assert_eq!(found, Vec::from_iter(0..40));
+    }
+
+    #[tokio::test]
+    async fn a_writer_that_slept_through_a_trim_appends_above_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let [sleeper, other] = two_handles(dir.path()).await;
+        for log in [&sleeper, &other, &other] {
+            log.append("old".into()).await.unwrap();
+        }
+        other.trim(3).await.unwrap();
+        sleeper.append("new".into()).await.unwrap();
+        assert_eq!(read_all(&*other, 3).unwrap(), [b"new"]);
+    }
+
+    #[tokio::test]
+    async fn a_missing_or_damaged_message_is_not_skipped() {
+        let dir = tempfile::tempdir().unwrap();
+        let [log, _] = two_handles(dir.path()).await;
+        for _ in 0..3 {
+            log.append("scan".into()).await.unwrap();
+        }
+        fs::remove_file(dir.path().join("t/0/messages/0")).unwrap();
+        fs::write(dir.path().join("t/0/messages/1"), "scam and a checksum").unwrap();
+        for from in [0, 1] {
+            assert!(matches!(read_all(&*log, from), Err(Failure::Permanent(_))));
+        }
+    }
+}

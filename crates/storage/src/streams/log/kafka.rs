@@ -1,0 +1,237 @@
+//! The log of many machines: a Kafka topic for each stream.
+//!
+//! Our own topics have three replicas, and acknowledge only what two have synced to disk. They never elect a leader
+//! that is behind, and delete nothing until we trim them.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use firstlight_model::Failure;
+use parking_lot::Mutex;
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
+use rdkafka::client::DefaultClientContext;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::metadata::Metadata;
+use rdkafka::producer::{FutureProducer, FutureRecord};
+use rdkafka::{ClientConfig, Offset, TopicPartitionList};
+
+use super::kafka_reader::KafkaReader;
+use super::{Backend, Inspection, Log, MESSAGE_BYTES_MAX, Reader, Topic};
+
+/// The longest that a call waits for the brokers.
+const DEADLINE: Duration = Duration::from_secs(5);
+
+const REPLICAS: usize = 3;
+
+/// Leaves room for Kafka's own framing.
+const FRAMED_BYTES_MAX: usize = MESSAGE_BYTES_MAX + (1 << 20);
+
+const DURABLE: [(&str, &str); 7] = [
+    ("flush.messages", "1"),
+    ("unclean.leader.election.enable", "false"),
+    ("cleanup.policy", "delete"),
+    ("retention.ms", "-1"),
+    ("retention.bytes", "-1"),
+    // Trimming frees only whole segments.
+    ("segment.bytes", "134217728"),
+    ("segment.ms", "3600000"),
+];
+
+type Admin = AdminClient<DefaultClientContext>;
+type Clients = (FutureProducer, Arc<Admin>);
+
+/// A setting, whether a value of it can lose records, and how.
+type Risk = (&'static str, fn(&str) -> bool, &'static str);
+
+#[derive(Clone)]
+pub(super) struct Kafka {
+    config: ClientConfig,
+    brokers: String,
+    /// Made when they are first needed: each has threads, and most nodes of a large cluster never use them.
+    clients: Arc<Mutex<Option<Clients>>>,
+}
+
+impl Kafka {
+    pub(super) fn open(brokers: &[String], properties: &str) -> Result<Kafka, Failure> {
+        let (mut config, brokers) = (ClientConfig::new(), brokers.join(","));
+        config.set("client.id", "firstlight").set("reconnect.backoff.max.ms", "1000");
+        config.set("socket.timeout.ms", "6000").set("socket.connection.setup.timeout.ms", "3000");
+        // A frozen leader gives no error, so only asking the others shows that it has been replaced.
+        config.set("topic.metadata.refresh.interval.ms", "2000").set("metadata.max.age.ms", "900000");
+        for (line, number) in properties.lines().map(str::trim).zip(1..) {
+            match line.split_once('=') {
+                _ if line.is_empty() || line.starts_with('#') => {}
+                Some((name, value)) => _ = config.set(name.trim(), value.trim()),
+                None => {
+                    return Err(Failure::Permanent(format!("line {number} of Kafka's properties is not name=value")));
+                }
+            }
+        }
+        config.set("bootstrap.servers", &brokers).set("allow.auto.create.topics", "false");
+        config.create_native_config().map_err(|error| {
+            // The library's own message would show the value, which may be a password.
+            let why = if let KafkaError::ClientConfig(_, why, ..) = error { why } else { error.to_string() };
+            Failure::Permanent(format!("cannot use the properties for Kafka: {why}"))
+        })?;
+        Ok(Kafka { config, brokers, clients: Arc::default() })
+    }
+
+    fn clients(&self) -> Result<Clients, Failure> {
+        let mut clients = self.clients.lock();
+        if let Some(clients) = &*clients {
+            return Ok(clients.clone());
+        }
+        let mut producing = self.config.clone();
+        producing.set("acks", "all").set("linger.ms", "2").set("message.max.bytes", FRAMED_BYTES_MAX.to_string());
+        producing.set("message.timeout.ms", DEADLINE.as_millis().to_string());
+        let unusable = |error| Failure::Permanent(format!("cannot use Kafka at {}: {error}", self.brokers));
+        // The end of a partition is to include open transactions: while there is one, the partition is not idle.
+        let admin = self.config.clone().set("isolation.level", "read_uncommitted").create();
+        let made = (producing.create().map_err(unusable)?, Arc::new(admin.map_err(unusable)?));
+        Ok(clients.insert(made).clone())
+    }
+
+    fn failed(&self, verb: &str, topic: &str, why: impl Display) -> Failure {
+        Failure::Transient(format!(
+            "cannot {verb} the topic {topic} in Kafka at {}: {why}; if this lasts, check the brokers and credentials",
+            self.brokers
+        ))
+    }
+
+    /// Runs one of the library's blocking questions.
+    async fn ask<T: Send + 'static>(
+        &self,
+        topic: &str,
+        question: impl FnOnce(&Admin, &str) -> Result<T, KafkaError> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let (admin, name) = (self.clients()?.1, topic.to_owned());
+        let answer = tokio::task::spawn_blocking(move || question(&admin, &name)).await;
+        answer.map_err(|error| self.failed("find", topic, error))?.map_err(|error| self.failed("find", topic, error))
+    }
+
+    async fn metadata(&self, topic: &str) -> Result<Metadata, Failure> {
+        self.ask(topic, |admin, topic| admin.inner().fetch_metadata(Some(topic), DEADLINE)).await
+    }
+
+    async fn warnings_of(&self, name: &str, replicas: usize) -> Result<Vec<String>, Failure> {
+        let described = self.clients()?.1.describe_configs(&[ResourceSpecifier::Topic(name)], &in_time()).await;
+        let Some(Ok(settings)) = described.map_err(|error| self.failed("describe", name, error))?.pop() else {
+            return Ok(vec![format!("the settings of the topic {name} cannot be read, and may lose records")]);
+        };
+        let value = |key| settings.get(key).and_then(|entry| entry.value.as_deref()).unwrap_or_default();
+        let mut warnings = Vec::from_iter((replicas < REPLICAS).then(|| {
+            format!("the topic {name} has a replication factor of {replicas}, so losing a broker can lose records")
+        }));
+        let risks: [Risk; 6] = [
+            ("min.insync.replicas", |value| value == "1", "one broker alone may hold what is acknowledged"),
+            ("unclean.leader.election.enable", |value| value == "true", "a broker that is behind may lead"),
+            ("flush.messages", |value| value != "1", "what is acknowledged may not survive a power cut"),
+            ("cleanup.policy", |value| value.contains("compact"), "records may be replaced before they are read"),
+            ("retention.ms", |value| value != "-1", "records may expire if the stream falls that far behind"),
+            ("retention.bytes", |value| value != "-1", "records may expire if the stream falls that far behind"),
+        ];
+        for (key, _, harm) in risks.into_iter().filter(|(key, is_risky, _)| is_risky(value(key))) {
+            warnings.push(format!("the topic {name} can lose data: it has {key}={}, so {harm}", value(key)));
+        }
+        Ok(warnings)
+    }
+}
+
+#[async_trait]
+impl Backend for Kafka {
+    async fn create(&self, name: &str, partitions: u32) -> Result<Vec<String>, Failure> {
+        // A lone broker is someone trying us out. Two are three with one away, which is no reason to settle for less.
+        let replicas = if self.metadata(name).await?.brokers().len() == 1 { 1 } else { REPLICAS };
+        let (in_sync, message_bytes) = (replicas.min(2).to_string(), FRAMED_BYTES_MAX.to_string());
+        let mut topic = NewTopic::new(name, partitions as i32, TopicReplication::Fixed(replicas as i32));
+        topic.config.extend(DURABLE);
+        topic.config.extend([("min.insync.replicas", &*in_sync), ("max.message.bytes", &*message_bytes)]);
+        let created = self.clients()?.1.create_topics([&topic], &in_time()).await;
+        match created.map_err(|error| self.failed("create", name, error))?.pop() {
+            Some(Err((_, code))) => Err(self.failed("create", name, code)),
+            _ if replicas == 1 => Ok(vec!["Kafka has one broker, so losing its disk loses records".to_owned()]),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    async fn inspect(&self, name: &str) -> Result<Inspection, Failure> {
+        let metadata = self.metadata(name).await?;
+        let partitions = metadata.topics().first().map(|topic| topic.partitions()).unwrap_or_default();
+        let replicas = partitions.iter().map(|partition| partition.replicas().len()).min().ok_or_else(|| {
+            Failure::Permanent(format!("Kafka at {} shows no topic {name}: check its name and access", self.brokers))
+        })?;
+        let partitions = partitions.len() as u32;
+        Ok(Inspection { partitions, warnings: self.warnings_of(name, replicas).await? })
+    }
+
+    async fn remove(&self, name: &str) -> Result<(), Failure> {
+        let deleted = self.clients()?.1.delete_topics(&[name], &in_time()).await;
+        match deleted.map_err(|error| self.failed("delete", name, error))?.pop() {
+            Some(Err((_, code))) if code != RDKafkaErrorCode::UnknownTopicOrPartition => {
+                Err(self.failed("delete", name, code))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log> {
+        Arc::new(Partition { kafka: self.clone(), topic: topic.clone(), number: partition as i32 })
+    }
+}
+
+struct Partition {
+    kafka: Kafka,
+    topic: Topic,
+    number: i32,
+}
+
+impl Partition {
+    async fn produce(&self, payload: &[u8]) -> Result<u64, Failure> {
+        let record = FutureRecord::<(), _>::to(&self.topic.name).partition(self.number).payload(payload);
+        let delivery = self.kafka.clients()?.0.send(record, Duration::ZERO).await;
+        let offset = delivery.map_err(|(error, _)| self.kafka.failed("append to", &self.topic.name, error))?.offset;
+        u64::try_from(offset).map_err(|_| self.kafka.failed("append to", &self.topic.name, "it gave no offset"))
+    }
+}
+
+#[async_trait]
+impl Log for Partition {
+    async fn append(&self, message: Bytes) -> Result<(), Failure> {
+        self.produce(&message).await.map(drop)
+    }
+
+    async fn bounds(&self) -> Result<(u64, u64), Failure> {
+        let number = self.number;
+        let asking = move |admin: &Admin, topic: &str| admin.inner().fetch_watermarks(topic, number, DEADLINE);
+        self.kafka.ask(&self.topic.name, asking).await.map(|(first, end)| (first as u64, end as u64))
+    }
+
+    /// A leader that has been replaced, and does not know it, would name an end that is too early. It cannot get an
+    /// append acknowledged, so in our own topics the end is found by appending an empty message.
+    async fn confirm_end(&self) -> Result<u64, Failure> {
+        if self.topic.is_foreign { Ok(self.bounds().await?.1) } else { Ok(self.produce(&[]).await? + 1) }
+    }
+
+    async fn trim(&self, offset: u64) -> Result<(), Failure> {
+        if self.topic.is_foreign {
+            return Ok(());
+        }
+        let failed = |error| self.kafka.failed("trim", &self.topic.name, error);
+        let mut floors = TopicPartitionList::new();
+        floors.add_partition_offset(&self.topic.name, self.number, Offset::Offset(offset as i64)).map_err(failed)?;
+        let deleting = self.kafka.clients()?.1.delete_records(&floors, &in_time());
+        deleting.await.map_err(failed)?.elements().iter().try_for_each(|floor| floor.error()).map_err(failed)
+    }
+
+    fn reader(&self, offset: u64) -> Result<Box<dyn Reader>, Failure> {
+        let reader = KafkaReader::open(self.kafka.config.clone(), &self.topic.name, self.number, offset);
+        Ok(Box::new(reader.map_err(|error| self.kafka.failed("read", &self.topic.name, error))?))
+    }
+}
+
+fn in_time() -> AdminOptions {
+    AdminOptions::new().request_timeout(Some(DEADLINE * 2)).operation_timeout(Some(DEADLINE))
+}

@@ -1,0 +1,118 @@
+//! Reads one partition of a Kafka topic. It shows only committed transactions, and stores no offsets in Kafka: the
+//! decisions are the only record of how far a stream has got.
+
+use std::time::{Duration, Instant};
+
+use firstlight_model::Failure;
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::message::{BorrowedMessage, OwnedMessage};
+use rdkafka::{ClientConfig, Message as _, Offset, TopicPartitionList};
+
+use super::{Message, Reader, Visitor, lost};
+
+/// Reading the clock for every message would cost a twentieth of the time.
+const MESSAGES_PER_LOOK_AT_THE_CLOCK: u32 = 64;
+
+const SETTINGS: [(&str, &str); 12] = [
+    ("isolation.level", "read_committed"),
+    ("auto.offset.reset", "error"),
+    ("check.crcs", "true"),
+    // The library assigns partitions only to a member of a group, but never joins it or commits to it.
+    ("enable.auto.commit", "false"),
+    ("enable.auto.offset.store", "false"),
+    ("fetch.wait.max.ms", "100"),
+    ("fetch.error.backoff.ms", "100"),
+    ("fetch.queue.backoff.ms", "5"),
+    ("max.partition.fetch.bytes", "2097152"),
+    ("queued.max.messages.kbytes", "8192"),
+    ("queued.min.messages", "20000"),
+    ("socket.nagle.disable", "true"),
+];
+
+pub(super) struct KafkaReader {
+    consumer: BaseConsumer,
+    place: String,
+    next: u64,
+    /// A message that came before it was wanted.
+    ahead: Option<OwnedMessage>,
+}
+
+impl KafkaReader {
+    pub(super) fn open(mut config: ClientConfig, topic: &str, partition: i32, offset: u64) -> Result<Self, KafkaError> {
+        config.extend(SETTINGS.map(|(key, value)| (key.to_owned(), value.to_owned())));
+        if config.get("group.id").is_none() {
+            config.set("group.id", "firstlight");
+        }
+        let consumer: BaseConsumer = config.create()?;
+        let mut start = TopicPartitionList::new();
+        start.add_partition_offset(topic, partition, Offset::Offset(offset as i64))?;
+        consumer.assign(&start)?;
+        Ok(KafkaReader {
+            consumer,
+            place: format!("partition {partition} of the topic {topic}"),
+            next: offset,
+            ahead: None,
+        })
+    }
+
+    /// Transactions' markers, and the messages of aborted ones, take up offsets but are not shown.
+    fn pass_what_is_hidden(&mut self, end: u64) {
+        let position = self.consumer.position().ok().and_then(|list| Some(list.elements().first()?.offset()));
+        if let Some(Offset::Offset(position)) = position {
+            self.next = self.next.max(end.min(position as u64));
+        }
+    }
+}
+
+impl Reader for KafkaReader {
+    fn read(&mut self, deadline: Instant, end: u64, visit: &mut Visitor) -> Result<u64, Failure> {
+        if let Some(message) = self.ahead.take_if(|message| (message.offset() as u64) < end) {
+            self.next = message.offset() as u64 + 1;
+            if !visit(shown(&message))? {
+                return Ok(self.next);
+            }
+        }
+        let mut left = Duration::MAX;
+        while !left.is_zero() && self.next < end && self.ahead.is_none() {
+            left = deadline.saturating_duration_since(Instant::now());
+            for turn in 0..MESSAGES_PER_LOOK_AT_THE_CLOCK {
+                let polled = self.consumer.poll(if turn == 0 { left } else { Duration::ZERO });
+                let Some(message) = sort_out(polled, &self.place, self.next)? else { break };
+                if message.offset() as u64 >= end {
+                    self.ahead = Some(message.detach());
+                    break;
+                }
+                self.next = message.offset() as u64 + 1;
+                if !visit(shown(&message))? || self.next == end {
+                    return Ok(self.next);
+                }
+            }
+        }
+        self.pass_what_is_hidden(end);
+        Ok(self.next)
+    }
+}
+
+fn shown(message: &impl rdkafka::Message) -> Message<'_> {
+    let stamp = message.timestamp().to_millis().filter(|&ms| ms > 0).map(|ms| ms.saturating_mul(1000));
+    Message { offset: message.offset() as u64, stamp, payload: message.payload().unwrap_or_default() }
+}
+
+fn sort_out<'a>(
+    polled: Option<Result<BorrowedMessage<'a>, KafkaError>>,
+    place: &str,
+    next: u64,
+) -> Result<Option<BorrowedMessage<'a>>, Failure> {
+    use RDKafkaErrorCode::*;
+    match polled.transpose() {
+        Ok(Some(message)) if (message.offset() as u64) < next => Err(lost(place, next, "the log was written anew")),
+        Ok(message) => Ok(message),
+        Err(KafkaError::MessageConsumption(AutoOffsetReset | OffsetOutOfRange)) => {
+            Err(lost(place, next, "it has expired, or the log was cut short"))
+        }
+        // The library dials again by itself, and the partition may be on another broker anyway.
+        Err(KafkaError::MessageConsumption(BrokerTransportFailure | OperationTimedOut)) => Ok(None),
+        Err(error) => Err(Failure::Transient(format!("cannot read {place}: {error}"))),
+    }
+}

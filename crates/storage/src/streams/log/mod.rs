@@ -1,0 +1,115 @@
+//! Logs: partitions of numbered messages, in a folder or in Kafka.
+//!
+//! An append is atomic, and durable before it returns. A reader is shown only what is durable, in the order of the
+//! offsets, and is told if any that it has not read are gone. An append that fails may have happened, and one that
+//! succeeds may have happened twice: a message carries a key, by which the sequencer tells.
+
+mod embedded;
+mod kafka;
+mod kafka_reader;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use firstlight_model::Failure;
+use firstlight_model::stream::Micros;
+
+/// The largest message that any log must take.
+pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
+
+/// Where a cluster keeps its streams' logs.
+#[derive(Clone)]
+pub struct Logs(Arc<dyn Backend>);
+
+impl Logs {
+    /// In a folder that the processes of one machine share. None of them can block another.
+    pub fn embedded(dir: &Path) -> Logs {
+        Logs(Arc::new(embedded::Embedded(dir.to_owned())))
+    }
+
+    /// In Kafka. `properties` has lines of `name=value` for librdkafka, such as those for TLS and SASL.
+    ///
+    /// Nothing is dialled until it is needed.
+    pub fn kafka(brokers: &[String], properties: &str) -> Result<Logs, Failure> {
+        Ok(Logs(Arc::new(kafka::Kafka::open(brokers, properties)?)))
+    }
+
+    pub(super) fn backend(&self) -> &dyn Backend {
+        self.0.as_ref()
+    }
+}
+
+/// Names a log.
+#[derive(Clone)]
+pub(super) struct Topic {
+    pub(super) name: String,
+    /// Whether ordinary producers fill it. If so, we never change it.
+    pub(super) is_foreign: bool,
+}
+
+/// What was found of an existing topic.
+pub(super) struct Inspection {
+    pub(super) partitions: u32,
+    /// The ways in which its settings can lose records.
+    pub(super) warnings: Vec<String>,
+}
+
+#[async_trait]
+pub(super) trait Backend: Send + Sync {
+    /// Returns the ways in which the new log can lose records.
+    async fn create(&self, name: &str, partitions: u32) -> Result<Vec<String>, Failure>;
+    async fn inspect(&self, name: &str) -> Result<Inspection, Failure>;
+    async fn remove(&self, name: &str) -> Result<(), Failure>;
+    fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log>;
+}
+
+/// One partition of a log.
+#[async_trait]
+pub trait Log: Send + Sync {
+    /// Adds a message.
+    async fn append(&self, message: Bytes) -> Result<(), Failure>;
+
+    /// The first offset that the log holds, and one past the last. Good for showing, not for deciding.
+    async fn bounds(&self) -> Result<(u64, u64), Failure>;
+
+    /// An offset that is past every message which was acknowledged before this call.
+    async fn confirm_end(&self) -> Result<u64, Failure>;
+
+    /// Lets go of the messages before `offset`.
+    async fn trim(&self, offset: u64) -> Result<(), Failure>;
+
+    /// Starts to read at `offset`.
+    fn reader(&self, offset: u64) -> Result<Box<dyn Reader>, Failure>;
+}
+
+/// A message, for as long as it is being shown.
+pub struct Message<'a> {
+    /// Its place in the partition. Offsets rise, but not always by one.
+    pub offset: u64,
+    /// The time that Kafka holds for it.
+    pub stamp: Option<Micros>,
+    /// What was appended.
+    pub payload: &'a [u8],
+}
+
+/// What a reader shows its messages to. It returns whether it wants another.
+pub type Visitor<'a> = dyn FnMut(Message) -> Result<bool, Failure> + 'a;
+
+/// Reads one partition in order. Its calls block.
+pub trait Reader: Send {
+    /// Shows `visit` the next messages before the offset `end`, until it wants no more or the `deadline` has passed.
+    /// Returns the offset before which all have now been shown.
+    ///
+    /// The failure is permanent if the log has lost what comes next.
+    fn read(&mut self, deadline: Instant, end: u64, visit: &mut Visitor) -> Result<u64, Failure>;
+}
+
+fn lost(place: &str, offset: u64, why: &str) -> Failure {
+    Failure::Permanent(format!(
+        "{place} has lost offset {offset}, which had not been read ({why}). The stream has stopped rather than skip \
+         records: its table can still be queried, and a new stream can read what is left"
+    ))
+}

@@ -1,0 +1,275 @@
+//! Streams: their logs, their sequencers' decisions, and their tables.
+//!
+//! ```text
+//! metadata   streams/NAME                the definition
+//!            heads/ID/PARTITION          the latest decisions, and the fence          (`decisions`)
+//!            manifests/ID/PARTITION      which files hold the chunks so far           (`table`)
+//!            pins/ID                     which decisions queries still need           (`pins`)
+//! store      streams/ID/decisions/...    earlier decisions, by the page
+//!            streams/ID/{table,rejected}/...
+//! ```
+//!
+//! **A decided chunk yields the same rows in the same order wherever and whenever it is read.** They come from memory
+//! on the node that sequenced it, from the table once they are there, and from the log in between. So the log is
+//! trimmed right behind the table, however far behind a query is.
+
+mod batch;
+mod chunk;
+mod decisions;
+mod log;
+mod pins;
+mod recent;
+mod stream;
+mod table;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use firstlight_model::Failure;
+use firstlight_model::stream::{StreamDefinition, StreamId};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+pub use self::batch::Batch;
+pub use self::chunk::{ChunkBuilder, Rows};
+pub use self::decisions::Progress;
+use self::log::Topic;
+pub use self::log::{Log, Logs, Message, Reader};
+pub use self::pins::Start;
+use self::recent::Recent;
+pub use self::stream::{Replay, Stream};
+pub use self::table::{Recipe, Side, TableWriter};
+use crate::meta::{Listing, MetaStore, Put, Snapshot, Version};
+use crate::shared::SharedStore;
+
+const STREAMS_PREFIX: &str = "streams/";
+
+/// Holds the streams that are being cleared away, by id.
+const DROPPED_PREFIX: &str = "dropped-streams/";
+
+const USUAL_PARTITIONS: u32 = 4;
+const PARTITIONS_MAX: u32 = 256;
+
+/// What is stored of a stream when it is created.
+#[derive(Clone, Serialize, Deserialize)]
+struct Entry {
+    id: StreamId,
+    name: String,
+    definition: StreamDefinition,
+    partitions: u32,
+    warnings: Vec<String>,
+}
+
+impl Entry {
+    fn topic(&self) -> Topic {
+        let foreign = self.definition.topic.clone();
+        Topic {
+            is_foreign: foreign.is_some(),
+            name: foreign.unwrap_or(format!("firstlight.{}.{}", self.name, self.id)),
+        }
+    }
+}
+
+/// What all of a node's streams use.
+struct Stores {
+    meta: MetaStore,
+    store: SharedStore,
+    recent: Recent,
+    runtime: Handle,
+}
+
+/// A node's handle on the cluster's streams.
+pub struct Streams {
+    stores: Arc<Stores>,
+    logs: Option<Logs>,
+    open: Mutex<HashMap<StreamId, Arc<Stream>>>,
+}
+
+impl Streams {
+    /// Holds up to `memory_bytes` of decoded chunks. With no `logs`, no stream can be created.
+    pub fn new(meta: MetaStore, store: SharedStore, logs: Option<Logs>, memory_bytes: u64) -> Streams {
+        let stores = Stores { meta, store, recent: Recent::new(memory_bytes), runtime: Handle::current() };
+        Streams { stores: Arc::new(stores), logs, open: Mutex::default() }
+    }
+
+    /// Creates a stream, unless there is one of this name and definition already.
+    pub async fn create(&self, name: &str, definition: StreamDefinition) -> Result<Arc<Stream>, Failure> {
+        loop {
+            match self.named(name).await? {
+                Some(stream) if stream.definition() == &definition => return Ok(stream),
+                Some(_) => {
+                    let advice = "choose another name, or run `firstlight stream drop` first";
+                    return Err(Failure::Permanent(format!("the stream {name} exists, and differs: {advice}")));
+                }
+                None => self.try_to_create(name, definition.clone()).await?,
+            }
+        }
+    }
+
+    /// The stream that has this name now.
+    pub async fn named(&self, name: &str) -> Result<Option<Arc<Stream>>, Failure> {
+        let stored = self.stores.meta.get(&key_of(name)).await?;
+        stored.map(|stored| self.open(decode(&stored.value)?)).transpose()
+    }
+
+    /// The stream that has this id, unless it has been dropped.
+    pub async fn get(&self, id: StreamId) -> Result<Arc<Stream>, Failure> {
+        if let Some(stream) = self.open.lock().get(&id) {
+            return Ok(stream.clone());
+        }
+        self.list().await?.into_iter().find(|stream| stream.id() == id).ok_or_else(|| dropped(&id.to_string()))
+    }
+
+    /// All streams, by name.
+    pub async fn list(&self) -> Result<Vec<Arc<Stream>>, Failure> {
+        self.in_listing(&self.stores.meta.list(STREAMS_PREFIX).await?)
+    }
+
+    /// Follows which streams there are.
+    pub async fn watch(&self) -> Result<watch::Receiver<Snapshot>, Failure> {
+        self.stores.meta.watch(STREAMS_PREFIX).await
+    }
+
+    /// The streams in what [`Streams::watch`] saw.
+    pub fn in_listing(&self, listing: &Listing) -> Result<Vec<Arc<Stream>>, Failure> {
+        listing.values().map(|stored| self.open(decode(&stored.value)?)).collect()
+    }
+
+    /// Lets go of the streams that are open here and have been dropped, and tells those who follow them.
+    pub async fn close_dropped(&self) -> Result<(), Failure> {
+        let open: Vec<StreamId> = self.open.lock().keys().copied().collect();
+        let existing = self.list().await?;
+        for id in open.into_iter().filter(|&id| existing.iter().all(|stream| stream.id() != id)) {
+            self.stores.recent.forget(id);
+            self.open.lock().remove(&id).inspect(|stream| stream.halt(&dropped(stream.name())));
+        }
+        Ok(())
+    }
+
+    /// Takes away a stream's name, and says whether there was one. [`Streams::clear_away`] deletes the rest.
+    pub async fn drop_stream(&self, name: &str) -> Result<bool, Failure> {
+        while let Some(stored) = self.stores.meta.get(&key_of(name)).await? {
+            self.condemn(&decode(&stored.value)?).await?;
+            if self.stores.meta.delete_if(&key_of(name), stored.version).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The streams that were dropped, or whose creation has not got as far as a name.
+    pub async fn condemned(&self) -> Result<Vec<StreamId>, Failure> {
+        let listing = self.stores.meta.list(DROPPED_PREFIX).await?;
+        listing.values().map(|stored| Ok(decode::<Entry>(&stored.value)?.id)).collect()
+    }
+
+    /// Deletes all that is left of a condemned stream, unless it has a name after all. Call it only long after the
+    /// stream was condemned, when nothing creates or writes to it any more.
+    pub async fn clear_away(&self, id: StreamId) -> Result<(), Failure> {
+        let (Stores { meta, store, .. }, key) = (&*self.stores, format!("{DROPPED_PREFIX}{id}"));
+        let Some(stored) = meta.get(&key).await? else { return Ok(()) };
+        let entry: Entry = decode(&stored.value)?;
+        if self.named(&entry.name).await?.is_none_or(|stream| stream.id() != id) {
+            if !entry.topic().is_foreign {
+                self.logs()?.backend().remove(&entry.topic().name).await?;
+            }
+            store.delete_prefix(&format!("streams/{id}")).await?;
+            for prefix in [decisions::heads_prefix(id), table::manifests_prefix(id), pins::key_of(id)] {
+                for (key, stored) in meta.list(&prefix).await? {
+                    meta.delete_if(&key, stored.version).await?;
+                }
+            }
+        }
+        meta.delete_if(&key, stored.version).await.map(drop)
+    }
+
+    /// The name is written last, so a stream that has one is whole.
+    async fn try_to_create(&self, name: &str, definition: StreamDefinition) -> Result<(), Failure> {
+        let logs = self.logs()?.backend();
+        let (partitions, warnings) = match &definition.topic {
+            Some(topic) => logs.inspect(topic).await.map(|found| (found.partitions, found.warnings))?,
+            None => (definition.partitions.unwrap_or(USUAL_PARTITIONS), Vec::new()),
+        };
+        if !(1..=PARTITIONS_MAX).contains(&partitions) {
+            return Err(Failure::Permanent(format!("a stream has 1 to {PARTITIONS_MAX} partitions, not {partitions}")));
+        }
+        let mut entry = Entry { id: StreamId(rand::random()), name: name.to_owned(), definition, partitions, warnings };
+        let stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
+        self.condemn(&entry).await?;
+        if !entry.topic().is_foreign {
+            entry.warnings = logs.create(&entry.topic().name, partitions).await?;
+        }
+        stream.create_tables().await?;
+        self.stores.meta.put_if(&key_of(name), None, encode(&entry)).await.map(drop)
+    }
+
+    /// Notes that a stream is to be cleared away if it turns out to have no name.
+    async fn condemn(&self, entry: &Entry) -> Result<(), Failure> {
+        let key = format!("{DROPPED_PREFIX}{}", entry.id);
+        update(&self.stores.meta, &key, |note: &mut Option<Entry>| Ok(note.replace(entry.clone()))).await.map(drop)
+    }
+
+    fn open(&self, entry: Entry) -> Result<Arc<Stream>, Failure> {
+        let mut open = self.open.lock();
+        if let Some(stream) = open.get(&entry.id) {
+            return Ok(stream.clone());
+        }
+        let stream = Arc::new(Stream::open(entry, self.stores.clone(), self.logs()?)?);
+        open.insert(stream.id(), stream.clone());
+        Ok(stream)
+    }
+
+    fn logs(&self) -> Result<&Logs, Failure> {
+        let why = "the embedded log serves one machine only: for streams in this cluster, start its nodes with --kafka";
+        self.logs.as_ref().ok_or_else(|| Failure::Permanent(why.to_owned()))
+    }
+}
+
+fn key_of(name: &str) -> String {
+    format!("{STREAMS_PREFIX}{name}")
+}
+
+fn dropped(name: &str) -> Failure {
+    Failure::Permanent(format!("the stream {name} has been dropped"))
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("plain data always serialises").into()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
+    postcard::from_bytes(bytes).map_err(|error| {
+        let what = std::any::type_name::<T>();
+        Failure::Transient(format!("cannot decode a {what}: {error}; check that all nodes run the same build"))
+    })
+}
+
+/// Changes what `key` holds, whoever else is doing so. `change` may be called again, on their value.
+async fn update<Value: Serialize + DeserializeOwned, Outcome>(
+    meta: &MetaStore,
+    key: &str,
+    mut change: impl FnMut(&mut Option<Value>) -> Result<Outcome, Failure>,
+) -> Result<Outcome, Failure> {
+    loop {
+        let stored = meta.get(key).await?;
+        let mut value = stored.as_ref().map(|stored| decode(&stored.value)).transpose()?;
+        let outcome = change(&mut value)?;
+        let Some(value) = value else { return Ok(outcome) };
+        if let Put::Written(_) = meta.put_if(key, stored.map(|stored| stored.version), encode(&value)).await? {
+            return Ok(outcome);
+        }
+    }
+}
+
+/// Writes a key that has one rightful writer. If it has been written by another, or the outcome is unknown, the writer
+/// must start again from what is stored.
+async fn fenced_put(meta: &MetaStore, key: &str, expected: Option<Version>, value: Bytes) -> Result<Version, Failure> {
+    match meta.put_if(key, expected, value).await? {
+        Put::Written(version) => Ok(version),
+        Put::Conflict => Err(Failure::Transient(format!("another node has taken over {key}"))),
+    }
+}

@@ -1,0 +1,134 @@
+//! Pins: how a query keeps the decisions that it may have to replay.
+//!
+//! A stream's pins and floors are one key. A floor is raised only as far as the pins allow, and before any page below
+//! it is deleted; a pin is accepted only at or above the floor. So the two cannot race.
+
+use std::collections::BTreeMap;
+
+use firstlight_model::stream::{DAWN, Decision, Micros, PAGE_DECISIONS, Position, StreamId, micros};
+use firstlight_model::{Failure, JobId};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::{Stream, decode, update};
+
+/// The most pages that one call forgets.
+const PAGES_AT_ONCE: u64 = 1024;
+
+#[derive(Serialize, Deserialize)]
+struct Pins {
+    /// By partition, the first decision that is kept. It starts a page.
+    floors: Vec<u64>,
+    held: BTreeMap<JobId, Vec<u64>>,
+}
+
+/// Where a query starts.
+#[derive(Clone, Debug)]
+pub struct Start {
+    /// By partition, the position before its first chunk.
+    pub positions: Vec<Position>,
+    /// Every record that is on time, and not before this time, is in those chunks or later ones. It is later than was
+    /// asked for only if the stream's history does not go back so far.
+    pub complete_from: Micros,
+}
+
+impl Stream {
+    /// Pins the latest start from which a query sees every record that is on time and not before `time`.
+    pub async fn pin_from(&self, holder: JobId, time: Micros) -> Result<Start, Failure> {
+        // A holder's pin never falls: a query that has been submitted twice may be running already.
+        let floors =
+            self.change_pins(|pins| Ok(pins.held.entry(holder).or_insert(pins.floors.clone()).clone())).await?;
+        let searches = (0..).zip(floors).map(|(partition, floor)| {
+            self.search(partition, floor, move |decision| decision.to.greatest >= time.max(DAWN + 1))
+        });
+        let positions = try_join_all(searches).await?;
+        let passed = positions.iter().map(|position| position.greatest).max().filter(|&passed| passed > DAWN);
+        Ok(Start { complete_from: passed.map_or(time, |passed| time.max(passed + 1)), positions })
+    }
+
+    /// Keeps each partition's decisions from these on, in place of what the holder had pinned.
+    pub async fn pin(&self, holder: JobId, seqs: &[u64]) -> Result<(), Failure> {
+        self.change_pins(|pins| {
+            if seqs.iter().zip(&pins.floors).any(|(seq, floor)| seq < floor) {
+                let why = format!("the stream {} has forgotten where the query stood: start it anew", self.name());
+                return Err(Failure::Permanent(why));
+            }
+            pins.held.insert(holder, seqs.to_vec());
+            Ok(())
+        })
+        .await
+    }
+
+    /// Lets go of whatever the holder had pinned.
+    pub async fn unpin(&self, holder: JobId) -> Result<(), Failure> {
+        self.change_pins(|pins| Ok(pins.held.remove(&holder))).await.map(drop)
+    }
+
+    /// The jobs that hold pins.
+    pub async fn holders(&self) -> Result<Vec<JobId>, Failure> {
+        Ok(self.pins().await?.held.into_keys().collect())
+    }
+
+    /// Deletes the decisions before `tabled` that are older than the stream's history, hold no key that is still
+    /// remembered, and are not pinned.
+    pub async fn forget(&self, partition: u32, tabled: u64, now: Micros) -> Result<(), Failure> {
+        let needed = self.head(partition).await?.map_or(0, |(head, _)| head.keys_from.min(tabled));
+        let (at, horizon) = (partition as usize, now.saturating_sub(micros(self.definition().history)));
+        let floor = self.pins().await?.floors[at];
+        let first = self.decisions(partition, floor..floor + 1).await?.pop();
+        if first.is_none_or(|first| first.clock > horizon) {
+            return Ok(());
+        }
+        let expired = self.search(partition, floor, |decision| decision.clock > horizon).await?.seq;
+        // The page that holds the last decision stays, so that a search always finds a position.
+        let wanted = expired.min(needed).saturating_sub(1).min(floor + PAGES_AT_ONCE * PAGE_DECISIONS);
+        if wanted < floor + PAGE_DECISIONS {
+            return Ok(());
+        }
+        let raise = |pins: &mut Pins| {
+            let allowed = pins.held.values().map(|seqs| seqs[at]).fold(wanted, u64::min);
+            pins.floors[at] = pins.floors[at].max(allowed - allowed % PAGE_DECISIONS);
+            Ok(pins.floors[at])
+        };
+        for page in floor / PAGE_DECISIONS..self.change_pins(raise).await? / PAGE_DECISIONS {
+            self.stores.store.delete(&self.page_key(partition, page)).await?;
+        }
+        Ok(())
+    }
+
+    /// The position before the first decision from `floor` on that `is_past`, or else after the last.
+    async fn search(
+        &self,
+        partition: u32,
+        floor: u64,
+        is_past: impl Fn(&Decision) -> bool,
+    ) -> Result<Position, Failure> {
+        let mut found = self.head(partition).await?.map_or(Position::start(0), |(head, _)| head.position);
+        let mut low = floor;
+        while low < found.seq {
+            let middle = low.midpoint(found.seq);
+            match self.decisions(partition, middle..middle + 1).await?.pop() {
+                Some(decision) if is_past(&decision) => found = decision.from,
+                _ => low = middle + 1,
+            }
+        }
+        Ok(found)
+    }
+
+    async fn pins(&self) -> Result<Pins, Failure> {
+        let stored = self.stores.meta.get(&key_of(self.id())).await?;
+        stored.map_or_else(|| Ok(self.no_pins()), |stored| decode(&stored.value))
+    }
+
+    async fn change_pins<T>(&self, mut change: impl FnMut(&mut Pins) -> Result<T, Failure>) -> Result<T, Failure> {
+        update(&self.stores.meta, &key_of(self.id()), |pins| change(pins.get_or_insert_with(|| self.no_pins()))).await
+    }
+
+    fn no_pins(&self) -> Pins {
+        Pins { floors: vec![0; self.partitions() as usize], held: BTreeMap::new() }
+    }
+}
+
+pub(super) fn key_of(id: StreamId) -> String {
+    format!("pins/{id}")
+}

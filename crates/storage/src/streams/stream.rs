@@ -1,0 +1,169 @@
+//! One stream, and the reading of its chunks.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use firstlight_model::Failure;
+use firstlight_model::stream::{Decision, Rules, StreamDefinition, StreamId, TIMING_COLUMN};
+
+use super::decisions::Following;
+use super::{ChunkBuilder, Entry, Log, Logs, Reader, Rows, Stores};
+use crate::tables::parse_schema;
+
+/// How long the log may show nothing of a chunk that was decided, before the read is left to be tried again.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// A reader of the log and its offset, kept from one chunk to the next.
+#[derive(Default)]
+pub struct Replay(Option<(Box<dyn Reader>, u64)>);
+
+/// A stream. Methods that take a partition or a column panic if it has no such one.
+pub struct Stream {
+    pub(super) entry: Entry,
+    pub(super) stores: Arc<Stores>,
+    /// The columns that records have.
+    pub(super) declared: SchemaRef,
+    schema: SchemaRef,
+    time_column: usize,
+    logs: Vec<Arc<dyn Log>>,
+    pub(super) following: Vec<Following>,
+}
+
+impl Stream {
+    pub(super) fn open(entry: Entry, stores: Arc<Stores>, logs: &Logs) -> Result<Stream, Failure> {
+        let declared = parse_schema(&entry.definition.schema)?;
+        let position = |name: &str| declared.fields().iter().position(|field| field.name().eq_ignore_ascii_case(name));
+        if position(TIMING_COLUMN).is_some() {
+            return Err(Failure::Permanent(format!("every stream has a column {TIMING_COLUMN}: rename yours")));
+        }
+        let time = &entry.definition.time;
+        let time_column = position(time)
+            .filter(|&column| matches!(declared.field(column).data_type(), DataType::Timestamp(..)))
+            .ok_or_else(|| Failure::Permanent(format!("--time must name a TIMESTAMP column, and {time} is none")))?;
+        let timing = Arc::new(Field::new(TIMING_COLUMN, DataType::Utf8, true));
+        let schema = Schema::new(Vec::from_iter(declared.fields().iter().cloned().chain([timing])));
+        let partitions = 0..entry.partitions;
+        Ok(Stream {
+            declared: Arc::new(declared),
+            schema: Arc::new(schema),
+            time_column,
+            logs: partitions.clone().map(|partition| logs.backend().partition(&entry.topic(), partition)).collect(),
+            following: partitions.map(|_| Following::default()).collect(),
+            entry,
+            stores,
+        })
+    }
+
+    /// What names this life of it.
+    pub fn id(&self) -> StreamId {
+        self.entry.id
+    }
+
+    /// Its name, which is also that of its table.
+    pub fn name(&self) -> &str {
+        &self.entry.name
+    }
+
+    /// What it was created with.
+    pub fn definition(&self) -> &StreamDefinition {
+        &self.entry.definition
+    }
+
+    /// What decides its timings and watermarks.
+    pub fn rules(&self) -> Rules {
+        self.definition().into()
+    }
+
+    /// The ways in which its log could lose records, as they were when it was created.
+    pub fn warnings(&self) -> &[String] {
+        &self.entry.warnings
+    }
+
+    /// Partitions are numbered from zero up to this.
+    pub fn partitions(&self) -> u32 {
+        self.entry.partitions
+    }
+
+    /// The declared columns, and then [`TIMING_COLUMN`]. It is also the schema of the stream's table.
+    pub fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    /// The column of event times: timestamps in microseconds, none of them null.
+    pub fn time_column(&self) -> usize {
+        self.time_column
+    }
+
+    /// One partition of its log.
+    pub fn log(&self, partition: u32) -> &Arc<dyn Log> {
+        &self.logs[partition as usize]
+    }
+
+    /// These columns of a chunk's records, of all timings. It blocks, so it must not be called on the runtime.
+    ///
+    /// As in a table, **a `Utf8` column may come as `Dictionary(Int32, Utf8)`**. Where one batch ends and the next
+    /// begins may differ from one read to another.
+    pub fn read(&self, partition: u32, decision: &Decision, columns: &[usize]) -> Result<Vec<RecordBatch>, Failure> {
+        let rows = decision.from.tally.rows()..decision.to.tally.rows();
+        if rows.is_empty() {
+            return Ok(Vec::new());
+        }
+        if let Some(held) = self.stores.recent.chunk(self.id(), partition, decision.from.seq) {
+            return held.project(columns);
+        }
+        if let Some(batches) = self.read_from_table(partition, rows.clone(), columns)? {
+            return Ok(batches);
+        }
+        match self.rows(partition, decision, &mut Replay::default()) {
+            Ok(replayed) => replayed.project(columns),
+            // The chunk may have reached the table, and been trimmed, just now.
+            Err(failure) => self.read_from_table(partition, rows, columns)?.ok_or(failure),
+        }
+    }
+
+    /// All of a chunk that is not yet in the table, from memory or else from the log. It blocks.
+    pub fn rows(&self, partition: u32, decision: &Decision, replay: &mut Replay) -> Result<Arc<Rows>, Failure> {
+        let (Decision { from, to, clock, .. }, open) = (decision, replay.0.take());
+        if let Some(held) = self.stores.recent.chunk(self.id(), partition, from.seq) {
+            return Ok(held);
+        }
+        let open = open.filter(|(_, offset)| *offset == from.offset).map(|(reader, _)| reader);
+        if from.tally == to.tally && open.is_none() {
+            return Ok(Arc::new(ChunkBuilder::new(self).finish(*from, *clock)?.0));
+        }
+        let mut reader = open.map_or_else(|| self.log(partition).reader(from.offset), Ok)?;
+        let rows = Arc::new(self.rebuild(&mut *reader, decision)?);
+        self.stores.recent.keep_chunk(self.id(), partition, from.seq, rows.clone());
+        replay.0 = Some((reader, to.offset));
+        Ok(rows)
+    }
+
+    fn rebuild(&self, reader: &mut dyn Reader, decision: &Decision) -> Result<Rows, Failure> {
+        let Decision { from, to, clock, duplicates, .. } = decision;
+        let (mut builder, mut offset) = (ChunkBuilder::new(self), from.offset);
+        while offset < to.offset {
+            let reached = reader.read(Instant::now() + PATIENCE, to.offset, &mut |message| {
+                if duplicates.binary_search(&message.offset).is_err() {
+                    builder.push(&message)?;
+                }
+                Ok(true)
+            })?;
+            if std::mem::replace(&mut offset, reached) == reached {
+                return Err(Failure::Transient(format!("the log of the stream {} does not answer", self.name())));
+            }
+        }
+        let (rows, judged) = builder.finish(*from, *clock)?;
+        if (judged.tally, judged.greatest) != (to.tally, to.greatest) {
+            return Err(Failure::Permanent(format!(
+                "offsets {} to {} in the log of the stream {} no longer hold what they did: check whether its topic \
+                 is compacted, or has had an unclean election",
+                from.offset,
+                to.offset,
+                self.name()
+            )));
+        }
+        Ok(rows)
+    }
+}

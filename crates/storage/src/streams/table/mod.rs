@@ -1,0 +1,201 @@
+//! A stream's two tables: its records, and the lines that were rejected.
+//!
+//! Each partition has a *manifest*, which lists the parts that hold the rows of its chunks so far, in order. One
+//! conditional write of it adds files and moves past their chunks together, so **every record is in the table once**.
+//!
+//! A part is a Parquet file, or the index of many. Small files are merged into larger ones, and the indexes of full
+//! files into larger indexes, so a manifest stays a few dozen entries long. A version of the table is a [`Recipe`]:
+//! a list of parts, which each node joins for itself. So neither a commit nor a version costs more as the table grows.
+
+mod manifest;
+mod writer;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use firstlight_model::Failure;
+use firstlight_model::stream::{Position, StreamId};
+use futures::{StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+
+use self::manifest::{Manifest, Part};
+pub use self::writer::TableWriter;
+use super::chunk::REJECTED;
+use super::{Stores, Stream, Streams, decode, encode};
+use crate::tables::Table;
+
+/// Each table starts with this file, which has no rows. So it has its columns before it has any records.
+const FIRST_FILE: &str = "empty.parquet";
+
+const RECIPE_MAGIC: &[u8] = b"FLRECIPE";
+const PARTS_AT_ONCE: usize = 16;
+
+/// One of a stream's two tables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    /// `NAME`
+    Records,
+    /// `NAME_rejected`
+    Rejected,
+}
+
+impl Side {
+    const BOTH: [Side; 2] = [Side::Records, Side::Rejected];
+
+    fn key(self, stream: StreamId, name: &str) -> String {
+        format!("streams/{stream}/{}/{name}", ["table", "rejected"][self as usize])
+    }
+}
+
+/// One version of a stream's table.
+#[derive(Serialize, Deserialize)]
+pub struct Recipe {
+    stream: StreamId,
+    side: Side,
+    parts: Vec<String>,
+}
+
+impl Recipe {
+    /// The recipe that [`Table::to_bytes`] gave, unless those bytes are a whole index.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Recipe> {
+        decode(bytes.strip_prefix(RECIPE_MAGIC)?).ok()
+    }
+
+    /// Whose table it is.
+    pub fn stream(&self) -> StreamId {
+        self.stream
+    }
+
+    /// The keys of the objects that must not be deleted while a job pins this version.
+    pub fn keys(&self) -> impl Iterator<Item = String> {
+        self.parts.iter().map(|name| self.side.key(self.stream, name))
+    }
+
+    /// What [`Table::to_bytes`] gives for this version.
+    pub fn to_bytes(&self) -> Bytes {
+        [RECIPE_MAGIC, &encode(self)].concat().into()
+    }
+}
+
+impl Streams {
+    /// Joins a recipe's parts.
+    pub async fn table(&self, recipe: &Recipe) -> Result<Table, Failure> {
+        let (parts, bytes) = (self.stores.parts(recipe.keys().collect()).await?, recipe.to_bytes());
+        off_the_runtime(move || Table::join(&parts, Some(bytes))).await
+    }
+}
+
+impl Stores {
+    async fn parts(&self, keys: Vec<String>) -> Result<Vec<Arc<Table>>, Failure> {
+        futures::stream::iter(keys).map(|key| self.part(key)).buffered(PARTS_AT_ONCE).try_collect().await
+    }
+
+    async fn part(&self, key: String) -> Result<Arc<Table>, Failure> {
+        let load = async {
+            if key.ends_with(".parquet") {
+                let location = self.store.location_of(&key);
+                return off_the_runtime(move || Table::index_file(location)).await.map(Arc::new);
+            }
+            let gone = || Failure::Permanent(format!("{key} is gone from the shared store: restore it"));
+            let bytes = self.store.get(&key).await?.ok_or_else(gone)?;
+            off_the_runtime(move || Table::from_bytes(&bytes)).await.map(Arc::new)
+        };
+        self.recent.parts.get_or_insert_async(&key, load).await
+    }
+}
+
+impl Stream {
+    /// One of its tables, as it is now.
+    pub async fn recipe(&self, side: Side) -> Result<Recipe, Failure> {
+        let manifests = self.manifests().await?;
+        let parts = manifests.iter().flat_map(|manifest| &manifest.parts[side as usize]).map(|part| part.name.clone());
+        Ok(Recipe { stream: self.id(), side, parts: [FIRST_FILE.to_owned()].into_iter().chain(parts).collect() })
+    }
+
+    /// By partition, how far the tables have got.
+    pub async fn tabled(&self) -> Result<Vec<Position>, Failure> {
+        Ok(self.manifests().await?.into_iter().map(|manifest| manifest.position).collect())
+    }
+
+    pub(super) async fn create_tables(&self) -> Result<(), Failure> {
+        for side in Side::BOTH {
+            let bytes = writer::Draft::new(self.schema_of(side))?.finish()?;
+            self.stores.store.put_file(&side.key(self.id(), FIRST_FILE), bytes).await?;
+        }
+        Ok(())
+    }
+
+    /// These of a partition's rows, counted from its first, unless the table does not have them all yet.
+    pub(super) fn read_from_table(
+        &self,
+        partition: u32,
+        rows: Range<u64>,
+        columns: &[usize],
+    ) -> Result<Option<Vec<RecordBatch>>, Failure> {
+        let Stores { meta, runtime, recent, .. } = &*self.stores;
+        let Some(stored) = runtime.block_on(meta.get(&self.manifest_key(partition)))? else { return Ok(None) };
+        let manifest: Manifest = decode(&stored.value)?;
+        if manifest.position.tally.rows() < rows.end {
+            return Ok(None);
+        }
+        let mut found = Vec::new();
+        for (part, rows) in overlapping(&manifest.parts[Side::Records as usize], rows, |part: &&Part| part.rows) {
+            // A file that was merged away, and deleted, while this thread stood still will not be asked for again.
+            let passing = |failure: Failure| Failure::Transient(failure.to_string());
+            let table =
+                runtime.block_on(self.stores.part(Side::Records.key(self.id(), &part.name))).map_err(passing)?;
+            for (block, rows) in overlapping(0..table.block_count(), rows, |&block| table.weight(block)) {
+                let read = || table.read(block, columns).map(|block| block.batches).map_err(passing);
+                let batches = recent.block((&table, block, columns), read)?;
+                for (batch, rows) in overlapping(batches.iter(), rows, |batch| batch.num_rows() as u64) {
+                    found.push(batch.slice(rows.start as usize, (rows.end - rows.start) as usize));
+                }
+            }
+        }
+        Ok(Some(found))
+    }
+
+    fn schema_of(&self, side: Side) -> &SchemaRef {
+        match side {
+            Side::Records => self.schema(),
+            Side::Rejected => &REJECTED,
+        }
+    }
+
+    async fn manifests(&self) -> Result<Vec<Manifest>, Failure> {
+        let listing = self.stores.meta.list(&manifests_prefix(self.id())).await?;
+        let stored = (0..self.partitions()).map(|partition| listing.get(&self.manifest_key(partition)));
+        stored.map(|stored| stored.map_or(Ok(Manifest::default()), |stored| decode(&stored.value))).collect()
+    }
+
+    fn manifest_key(&self, partition: u32) -> String {
+        format!("{}{partition}", manifests_prefix(self.id()))
+    }
+}
+
+pub(super) fn manifests_prefix(id: StreamId) -> String {
+    format!("manifests/{id}/")
+}
+
+/// Of pieces laid end to end, those that hold some of `rows`, each with which of its own those are.
+fn overlapping<Piece>(
+    pieces: impl IntoIterator<Item = Piece>,
+    rows: Range<u64>,
+    length: impl Fn(&Piece) -> u64,
+) -> impl Iterator<Item = (Piece, Range<u64>)> {
+    let mut end = 0;
+    pieces.into_iter().filter_map(move |piece| {
+        let start = end;
+        end += length(&piece);
+        let own = rows.start.clamp(start, end) - start..rows.end.clamp(start, end) - start;
+        (!own.is_empty()).then_some((piece, own))
+    })
+}
+
+async fn off_the_runtime(work: impl FnOnce() -> Result<Table, Failure> + Send + 'static) -> Result<Table, Failure> {
+    let outcome = tokio::task::spawn_blocking(work).await;
+    outcome.map_err(|error| Failure::Transient(format!("cannot index a stream's table: {error}")))?
+}

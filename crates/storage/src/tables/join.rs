@@ -1,0 +1,56 @@
+//! Tables that are made of others, so that one which grows need not be indexed anew.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use firstlight_model::api::TableDefinition;
+use firstlight_model::{Failure, TableVersion};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::build::{self, BlockSizes};
+use super::index::{Block, Index, Layout};
+use super::{ColumnStatistics, Format, Table};
+
+impl Table {
+    /// Indexes one Parquet file.
+    pub(crate) fn index_file(path: String) -> Result<Table, Failure> {
+        let definition = TableDefinition { path, ..TableDefinition::default() };
+        let thread = rayon::ThreadPoolBuilder::new().num_threads(1).build();
+        let thread = thread.map_err(|error| Failure::Transient(format!("cannot start a thread to index: {error}")))?;
+        Table::from_bytes(
+            &thread.install(|| build::index(&definition, Some(Format::Parquet), BlockSizes::USUAL))?.encode()?,
+        )
+    }
+
+    /// One table with the blocks of all the `parts`, in order. They are Parquet, in one folder, and have one schema.
+    ///
+    /// If there are bytes from which the parts can be found again, those stand for the index, which is not encoded.
+    pub(crate) fn join(parts: &[Arc<Table>], recipe: Option<Bytes>) -> Result<Table, Failure> {
+        let first = &parts[0].index;
+        let (mut files, mut blocks) = (Vec::new(), Vec::new());
+        for Layout { files: its_files, blocks: its_blocks, .. } in parts.iter().map(|part| &part.index.layout) {
+            blocks.extend(its_blocks.iter().map(|block| Block { file: files.len() as u32 + block.file, ..*block }));
+            files.extend_from_slice(its_files);
+        }
+        let statistics = first.schema.fields().iter().enumerate().map(|(column, field)| {
+            let of_parts = Vec::from_iter(parts.iter().map(|part| part.statistics(column).clone()));
+            ColumnStatistics::concat(field.data_type(), &of_parts)
+                .map_err(|error| Failure::Permanent(format!("cannot index the column {}: {error}", field.name())))
+        });
+        let statistics = statistics.collect::<Result<_, _>>()?;
+        let file = &first.layout.definition.path;
+        let path = file.strip_suffix(&files[0].path).unwrap_or(file).to_owned();
+        let layout = Layout {
+            definition: TableDefinition { path, ..TableDefinition::default() },
+            format: Format::Parquet,
+            folder: first.layout.folder.clone(),
+            files,
+            dialects: Default::default(),
+            blocks,
+        };
+        let index = Index { layout, schema: first.schema.clone(), statistics };
+        let encoded = recipe.map_or_else(|| index.encode().map(Bytes::from), Ok)?;
+        let row_counts = index.layout.blocks.iter().map(|block| block.weight).collect();
+        Ok(Table { index, version: TableVersion(xxh3_128(&encoded)), encoded, row_counts, decoded: None, cache: None })
+    }
+}
