@@ -139,6 +139,7 @@ DEEP = {
     "macros": lambda n: f"SELECT {'sign(' * n}a{')' * n} FROM t",
     "coalesce": lambda n: f"SELECT {'coalesce(' * n}a{', b)' * n} FROM t",
     "between": lambda n: f"SELECT {'(' * n}a > 0{' BETWEEN (b > 0) AND (b > 1))' * n} FROM t",
+    "aliases": lambda n: f"SELECT a AS x0, {', '.join(f'x{i} + x{i} AS x{i + 1}' for i in range(n))} FROM t",
     "with": chained,
     "doubling": lambda n: doubling(max(n // 20, 1)),
 }

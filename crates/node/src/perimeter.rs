@@ -2,7 +2,9 @@
 //!
 //! Invariant: nothing of a node's crosses a network in plain text, unless `--allow-plain-text` says that it may.
 
+use std::fs::Permissions;
 use std::net::IpAddr;
+use std::os::unix::fs::PermissionsExt;
 
 use anyhow::{Context as _, Result, bail};
 use firstlight_storage::meta::{EtcdCredentials, MetaStore};
@@ -15,8 +17,13 @@ const OR_ALLOW_IT: &str = "or, if no one else can use this network, give --allow
 
 /// Keeps jobs away from the secrets' folder and the embedded metadata, which must exist by now if it is used.
 pub(crate) fn protect_secrets(settings: &Settings) -> Result<()> {
-    let metadata = settings.cluster_dir.iter().filter(|_| settings.etcd.is_empty()).map(|dir| dir.join("metadata"));
-    for place in metadata.chain(settings.secrets.clone()) {
+    let metadata = settings.cluster_dir.as_ref().filter(|_| settings.etcd.is_empty()).map(|dir| dir.join("metadata"));
+    if let Some(folder) = &metadata {
+        // It holds the nodes' secret, which is not for the machine's other users.
+        let closed = std::fs::set_permissions(folder, Permissions::from_mode(0o700));
+        closed.with_context(|| format!("cannot make {} private", folder.display()))?;
+    }
+    for place in metadata.into_iter().chain(settings.secrets.clone()) {
         secrets::protect(&place).with_context(|| format!("cannot use {}", place.display()))?;
     }
     Ok(())

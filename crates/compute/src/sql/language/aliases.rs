@@ -8,24 +8,32 @@ use datafusion::common::{DataFusionError, Result, SchemaError, Span};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::{
-    Expr, Select, SelectItem, Statement, VisitMut, VisitorMut, visit_expressions_mut,
+    Expr, Select, SelectItem, Spanned, Statement, VisitMut, VisitorMut, visit_expressions_mut,
 };
 
 use super::bounds;
 use super::catalog::Catalog;
+use crate::sql::error::Error;
 
 /// Each use costs one more attempt at planning.
 const MOST_USES: usize = 200;
 
+/// Each use is written out, so aliases that are made of aliases can double at every step.
+const MOST_ADDED_TERMS: usize = 5_000;
+
 pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<LogicalPlan> {
-    let mut uses = 0;
+    let (mut uses, mut first_terms) = (0, None);
     loop {
         let outcome = SqlToRel::new(catalog).sql_statement_to_plan(statement.clone());
         let unknown = outcome.as_ref().err().and_then(unknown_name).filter(|_| uses < MOST_USES);
         if unknown.is_none_or(|mut unknown| statement.visit(&mut unknown).is_continue()) {
             return outcome;
         }
-        bounds::check_tree(&statement)?;
+        let terms = bounds::terms(&statement)?;
+        if terms > *first_terms.get_or_insert(terms) + MOST_ADDED_TERMS {
+            let why = "The aliases here build on one another too much; define some of them in a subquery";
+            return Err(Error::refusal_at(statement.span(), why).into());
+        }
         uses += 1;
     }
 }

@@ -50,7 +50,13 @@ pub(super) fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
 
 /// Checks a query, or an expression that has been rewritten.
 pub(super) fn check_tree(tree: &impl Visit) -> Result<()> {
-    tree.visit(&mut Measure::default()).break_value().map_or(Ok(()), Err)
+    terms(tree).map(drop)
+}
+
+/// How many expressions there are in a tree, if it is within bounds.
+pub(super) fn terms(tree: &impl Visit) -> Result<usize> {
+    let mut measure = Measure::default();
+    tree.visit(&mut measure).break_value().map_or(Ok(measure.size.terms), Err)
 }
 
 fn check(count: usize, max: usize, things: &str) -> ControlFlow<Error> {
