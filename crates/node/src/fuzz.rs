@@ -3,9 +3,8 @@
 //! A checksum would stop nearly every trial at the door. So where there is one, it is made good again after the damage,
 //! as an attacker would. `FUZZ_TRIALS` runs more of them.
 
-use std::cell::Cell;
-use std::panic::{self, AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Once};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray, UInt32Array};
 use arrow::compute::cast;
@@ -37,30 +36,18 @@ pub(crate) fn fuzz(trials: u64, mut samples: Vec<Vec<u8>>, mut accepts: impl FnM
         let mut bytes = samples.choose(random).unwrap().clone();
         (0..random.random_range(1..4)).for_each(|_| damage(&mut bytes, random));
         let mut outcome = None;
-        let allocated = allocation_counter::measure(|| outcome = quietly(|| accepts(bytes.clone())));
+        let allocated =
+            allocation_counter::measure(|| outcome = catch_unwind(AssertUnwindSafe(|| accepts(bytes.clone()))).ok());
+        let is_accepted = outcome.unwrap_or_else(|| panic!("seed {seed} made it panic"));
         most_bytes = most_bytes.max(allocated.bytes_max);
         assert!(most_bytes <= ALLOCATED_BYTES_MAX, "seed {seed} made it allocate {most_bytes} bytes");
-        if outcome.unwrap_or_else(|| panic!("seed {seed} made it panic")) {
+        if is_accepted {
             accepted += 1;
             samples.extend((samples.len() < 500).then_some(bytes));
         }
     }
     println!("it accepted {accepted} of {trials}, and held {most_bytes} bytes at most");
     assert!(0 < accepted && accepted < trials, "the trials missed the decoder");
-}
-
-/// `None` if it panics. Printing the backtrace of a panic, even of one that is caught, would count as its allocation.
-fn quietly<T>(work: impl FnOnce() -> T) -> Option<T> {
-    thread_local!(static IS_QUIET: Cell<bool> = const { Cell::new(false) });
-    static HOOKED: Once = Once::new();
-    HOOKED.call_once(|| {
-        let usual = panic::take_hook();
-        panic::set_hook(Box::new(move |panic| if IS_QUIET.get() { eprintln!("{panic}") } else { usual(panic) }));
-    });
-    IS_QUIET.set(true);
-    let outcome = catch_unwind(AssertUnwindSafe(work)).ok();
-    IS_QUIET.set(false);
-    outcome
 }
 
 fn damage(bytes: &mut Vec<u8>, random: &mut StdRng) {

@@ -11,7 +11,6 @@
 
 use std::collections::HashMap;
 use std::fmt::Display;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BufferSpec, RecordBatch, layout};
 use arrow::buffer::{Buffer, MutableBuffer};
@@ -72,9 +71,7 @@ pub fn decode(mut bytes: Bytes) -> Result<Page> {
     planes::unpack(&packed, &mut stream).ok_or_else(|| damaged("its lengths do not add up"))?;
 
     check_lengths(&stream).ok_or_else(|| damaged("it claims to be longer than it is"))?;
-    // Arrow panics at some buffers that point outside their stream.
-    let batch = catch_unwind(AssertUnwindSafe(|| StreamDecoder::new().decode(&mut stream.into())));
-    let batch = batch.map_err(|_| damaged("it is not Arrow"))?.map_err(damaged)?;
+    let batch = StreamDecoder::new().decode(&mut stream.into()).map_err(damaged)?;
     batch.filter(has_rising_hashes).map(Page::new).ok_or_else(|| damaged("it holds no batch with rising hashes"))
 }
 

@@ -50,7 +50,7 @@ pub(super) async fn submit(
 ) -> Result<Response, Refused> {
     let key = headers.get("idempotency-key").map(|key| key.as_bytes());
     let bytes_max = if caller.role.includes(Role::Programmer) { PROGRAM_BYTES_MAX } else { QUERY_BYTES_MAX };
-    let (body, _room) = context.load.read(&headers, body, bytes_max).await?;
+    let (body, _room) = context.load.read(body, bytes_max).await?;
     let submission: Submission = parse(&body)?;
     if submission.program.is_some() {
         caller.require(Role::Programmer, "running a program")?;

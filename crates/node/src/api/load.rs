@@ -6,8 +6,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use axum::body::Body;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::body::{Body, HttpBody};
+use axum::http::StatusCode;
 use bytes::Bytes;
 use bytesize::ByteSize;
 use parking_lot::Mutex;
@@ -69,7 +69,6 @@ impl Load {
     /// Reads a body of up to `bytes_max`, once there is room for it. The room is taken for as long as the permit lives.
     pub(super) async fn read(
         &self,
-        headers: &HeaderMap,
         body: Body,
         bytes_max: usize,
     ) -> Result<(Bytes, Option<SemaphorePermit<'_>>), Refused> {
@@ -80,10 +79,7 @@ impl Load {
                 format!("the request broke off, or is over the {limit} that it may be"),
             )
         };
-        let bytes = headers
-            .get(header::CONTENT_LENGTH)
-            .and_then(|length| length.to_str().ok()?.parse().ok())
-            .unwrap_or(bytes_max);
+        let bytes = body.size_hint().exact().map_or(bytes_max, |bytes| bytes as usize);
         if bytes > bytes_max {
             return Err(too_large());
         }

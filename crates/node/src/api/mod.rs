@@ -21,7 +21,7 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use firstlight_model::api::TableSummary;
 use tokio::net::TcpListener;
-use tower_http::timeout::RequestBodyTimeoutLayer;
+use tower_http::timeout::RequestBodyDeadlineLayer;
 
 pub(crate) use self::load::Load;
 use self::refusal::{Refused, parse};
@@ -29,8 +29,8 @@ use crate::metrics;
 use crate::node::Context;
 use crate::tls::Tls;
 
-/// A request whose body stalls for this long is given up.
-const BODY_SILENCE_MAX: Duration = Duration::from_secs(30);
+/// A request whose body takes longer is given up, however steadily it trickles.
+const BODY_DEADLINE: Duration = Duration::from_secs(120);
 
 type Node = State<Arc<Context>>;
 
@@ -55,7 +55,7 @@ pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener, tls: Tls
         .layer(middleware::from_fn_with_state(context.clone(), guard::admit))
         .route("/healthz", get(operations::health))
         .route("/readyz", get(operations::readiness))
-        .layer(RequestBodyTimeoutLayer::new(BODY_SILENCE_MAX))
+        .layer(RequestBodyDeadlineLayer::new(BODY_DEADLINE))
         .with_state(context.clone());
     connections::accept(&context, listener, tls, routes).await;
 }
