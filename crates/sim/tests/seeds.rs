@@ -11,14 +11,6 @@ fn every_seed_keeps_the_promises_and_every_rare_branch_runs() {
     }
 }
 
-/// These hold their stories only while [`Scenario::random`] and the order of events stay as they are.
-#[test]
-fn seeds_that_once_found_a_bug_pass() {
-    for seed in [162_764, 187_590, 382_253, 433_462, 514_734] {
-        assert_eq!(Scenario::random(seed).run().violation, None, "seed {seed}");
-    }
-}
-
 #[test]
 fn so_does_every_seed_with_stages() {
     let survey = Survey::of(FIRST_STAGED_SEED..FIRST_STAGED_SEED + 5_000);

@@ -4,6 +4,7 @@
 
 mod deaths;
 mod digests;
+mod regressions;
 mod stages;
 mod starvation;
 mod turnover;
