@@ -1,8 +1,9 @@
 //! Makes the allocator serve a node's memory budget.
 //!
-//! The allocator is fast because it takes memory in huge pages, and keeps what is freed for a few seconds. A node that
-//! spills frees gigabytes in that time. So it may do both only while there is room to spare.
+//! The allocator is fast because it takes memory in huge pages, and keeps what is freed for a while. A node that spills
+//! frees gigabytes in that time. So it may do both only while there is room to spare.
 
+use std::ffi::c_long;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
@@ -23,6 +24,10 @@ const LEAST_BUDGET_FOR_HUGE_PAGES: ByteSize = ByteSize::gib(2);
 /// The allocator reads this before `main` begins, and never again.
 const HUGE_PAGES_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
 
+/// Longer than the lull between two rushes. On a virtual machine whose host takes free memory back, touching a gigabyte
+/// again costs seconds.
+const KEEP_FREED_MS: c_long = 60_000;
+
 /// The fastest that a node has been seen to grow. The closer it is to its budget, the sooner it is looked at again.
 const GROWTH_BYTES_PER_MS: u64 = 8 << 20;
 const LOOK_PERIOD_MIN: Duration = Duration::from_millis(10);
@@ -41,7 +46,8 @@ pub fn shed_huge_pages(budget: ByteSize) -> Result<()> {
 /// From now on, memory that is freed goes straight back to the system whenever the process is near `budget`.
 pub fn keep_within(budget: ByteSize) -> Result<()> {
     let mut residence = Residence::of_this_process()?;
-    let (near_bytes, usual_delay_ms) = (budget.as_u64() / 4 * 3, mimalloc::option_get(mi_option_purge_delay));
+    let near_bytes = budget.as_u64() / 4 * 3;
+    mimalloc::option_set(mi_option_purge_delay, KEEP_FREED_MS);
     let watch = move || {
         let mut was_near = false;
         loop {
@@ -50,7 +56,7 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
             if is_near != std::mem::replace(&mut was_near, is_near) {
                 // What is already waiting would never be returned once there is no delay.
                 mimalloc::collect(is_near);
-                mimalloc::option_set(mi_option_purge_delay, if is_near { 0 } else { usual_delay_ms });
+                mimalloc::option_set(mi_option_purge_delay, if is_near { 0 } else { KEEP_FREED_MS });
             }
             let period = Duration::from_millis(spare_bytes / GROWTH_BYTES_PER_MS);
             thread::sleep(period.clamp(LOOK_PERIOD_MIN, LOOK_PERIOD_MAX));

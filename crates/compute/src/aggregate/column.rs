@@ -6,25 +6,40 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int32Array, Int64Array, NullBufferBuilder, make_array};
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::arrays::binary_of_values;
+use super::coded::{Coded, look_up};
 use super::encoding::{Encoding, cast};
 use crate::Result;
 
 pub(super) struct Column {
-    /// What lies under a NULL is arbitrary.
+    /// One for each row; or if there are `codes`, for each entry. What lies under a NULL is arbitrary.
     pub words: Vec<i64>,
+    codes: Option<ScalarBuffer<u16>>,
     pub nulls: Option<NullBuffer>,
     stored_type: DataType,
     strings: Strings,
 }
 
 impl Column {
+    /// A word for each row.
     pub fn new(encoding: &Encoding, batches: &[ArrayRef]) -> Result<Column> {
+        let mut column = Column::of_entries(encoding, batches)?;
+        let entries = std::mem::take(&mut column.words);
+        Ok(Column { words: column.for_rows(entries), codes: None, ..column })
+    }
+
+    /// The same, but if the batches are [`Coded`] there is only a word for each of their entries.
+    pub fn of_entries(encoding: &Encoding, batches: &[ArrayRef]) -> Result<Column> {
+        let Some(Coded { entries, codes }) = Coded::of(batches) else { return Column::of_rows(encoding, batches) };
+        Ok(Column { codes: Some(codes), nulls: nulls_of(batches), ..Column::of_rows(encoding, &[entries])? })
+    }
+
+    fn of_rows(encoding: &Encoding, batches: &[ArrayRef]) -> Result<Column> {
         let mut words = Vec::with_capacity(batches.iter().map(|batch| batch.len()).sum());
         let mut strings = Strings::default();
         // The batches of a block usually share one dictionary, which is then translated once.
@@ -44,7 +59,19 @@ impl Column {
             let codes = codes.as_primitive::<Int32Type>().values().iter();
             words.extend(codes.map(|&code| translation.get(code as usize).copied().unwrap_or(0)));
         }
-        Ok(Column { words, nulls: nulls_of(batches), stored_type: encoding.stored_type(), strings })
+        Ok(Column { words, codes: None, nulls: nulls_of(batches), stored_type: encoding.stored_type(), strings })
+    }
+
+    pub fn is_coded(&self) -> bool {
+        self.codes.is_some()
+    }
+
+    /// Given something for each of the words, the same for each row.
+    pub fn for_rows<T: Copy>(&self, for_words: Vec<T>) -> Vec<T> {
+        match &self.codes {
+            Some(codes) => look_up(&for_words, codes).collect(),
+            None => for_words,
+        }
     }
 
     /// The same column, with words that sort as its values do.
@@ -81,7 +108,8 @@ impl Column {
     /// Some of the rows, in their stored form.
     pub fn take(&self, rows: &[u32]) -> Result<ArrayRef> {
         let valid = |nulls: &NullBuffer| rows.iter().map(|&row| nulls.is_valid(row as usize)).collect();
-        self.store(rows.iter().map(|&row| self.words[row as usize]).collect(), self.nulls.as_ref().map(valid))
+        let word = |row: usize| self.words[self.codes.as_ref().map_or(row, |codes| codes[row].into())];
+        self.store(rows.iter().map(|&row| word(row as usize)).collect(), self.nulls.as_ref().map(valid))
     }
 
     /// Words of this column in their stored form, with zeros under the NULLs.
@@ -102,6 +130,9 @@ impl Column {
 
 /// The NULLs of several batches, end to end, if there are any.
 pub(super) fn nulls_of(batches: &[ArrayRef]) -> Option<NullBuffer> {
+    if let [only] = batches {
+        return only.logical_nulls().filter(|nulls| nulls.null_count() > 0);
+    }
     let mut nulls = NullBufferBuilder::new(batches.iter().map(|batch| batch.len()).sum());
     for batch in batches {
         match batch.logical_nulls() {

@@ -161,5 +161,5 @@ fn sum_of_lists(lists: &Lists, encoding: &Encoding, addend: &Addend) -> Result<A
     let groups = lengths.iter().zip(0..).flat_map(|(&length, group)| std::iter::repeat_n(group, length as usize));
     let arguments = [vec![encoding.decode(&lists.values)?]];
     let sum = Sum { argument: 0, addend: addend.clone(), selection: Selection::default() };
-    sum.accumulate(&Rows::new(groups.collect(), lengths.len(), &arguments, &[]))
+    sum.accumulate(&Rows::new(groups.collect(), lengths.clone(), &arguments, &[]))
 }

@@ -8,8 +8,9 @@ use firstlight_model::{BlockId, Failure};
 
 use super::alignment::Alignment;
 use super::column::Column;
+use super::grouping::Groups;
 use super::state::Rows;
-use super::{Aggregation, arrange_keys, grouping, hash};
+use super::{Aggregation, arrange_keys, hash};
 use crate::{Page, Result};
 
 /// Rows are numbered in 32 bits, and the exact sums leave room for this many carries.
@@ -73,15 +74,14 @@ impl<'a> Grouper<'a> {
             return aggregation.combine(&[]);
         }
         let keys = aggregation.keys.iter().zip(&self.keys);
-        let keys = keys.map(|(encoding, batches)| Column::new(encoding, batches)).collect::<Result<Vec<_>>>()?;
-        let (mut group_of_row, first_rows) = grouping::number_groups(&keys, self.rows);
+        let keys = keys.map(|(encoding, batches)| Column::of_entries(encoding, batches)).collect::<Result<Vec<_>>>()?;
+        let groups = Groups::among(&keys, self.rows);
 
-        let keys = keys.iter().map(|key| key.take(&first_rows)).collect::<Result<Vec<_>>>()?;
-        let alignment = Alignment::of_rows(&hash::of_keys(&keys, first_rows.len()), &keys)?;
-        let places = alignment.targets();
-        group_of_row.iter_mut().for_each(|group| *group = places[*group as usize]);
+        let keys = keys.iter().map(|key| key.take(&groups.members)).collect::<Result<Vec<_>>>()?;
+        let alignment = Alignment::of_rows(&hash::of_keys(&keys, groups.members.len()), &keys)?;
+        let (group_of_row, sizes) = groups.placed(alignment.targets());
 
-        let rows = Rows::new(group_of_row, alignment.groups(), &self.arguments, &self.filters);
+        let rows = Rows::new(group_of_row, sizes, &self.arguments, &self.filters);
         let mut columns = arrange_keys(&alignment, &keys)?;
         for state in &aggregation.layout.states {
             columns.push(state.accumulate(&rows)?);

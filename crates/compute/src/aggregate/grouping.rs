@@ -7,106 +7,110 @@
 use super::column::{Column, for_each_null};
 
 /// An array with this many slots for each row is still quicker than hashing.
-const DIRECT_SLOTS_PER_ROW: u128 = 2;
+const DIRECT_SLOTS_PER_ROW: u64 = 1;
 
-/// One more than the greatest possible code.
-const CODE_SPACE: u128 = 1 << 64;
+/// Codes stay below this, which leaves room for NULL's.
+const MOST_CODES: u64 = u32::MAX as u64;
 
-/// Numbers the groups in order of appearance. Returns each row's group, and each group's first row.
-pub(super) fn number_groups(keys: &[Column], rows: usize) -> (Vec<u32>, Vec<u32>) {
-    match keys.iter().map(Codes::of).reduce(Codes::pack) {
-        Some(codes) => codes.number(),
-        None => (vec![0; rows], vec![0]),
+/// The groups, in no particular order.
+pub(super) struct Groups {
+    codes: Codes,
+    /// One row of each.
+    pub members: Vec<u32>,
+    /// How many rows each has.
+    sizes: Vec<u32>,
+}
+
+impl Groups {
+    pub fn among(keys: &[Column], rows: usize) -> Groups {
+        let Some(mut codes) = keys.iter().map(Codes::of).reduce(Codes::pack) else {
+            return Groups {
+                codes: Codes { codes: vec![0; rows], span: 1 },
+                members: vec![0],
+                sizes: vec![rows as u32],
+            };
+        };
+        if codes.span > DIRECT_SLOTS_PER_ROW * rows as u64 {
+            codes = Codes::by_hashing(codes.codes.iter().map(|&code| code.into()));
+        }
+        let mut slots = vec![(0, 0); codes.span as usize];
+        for (&code, row) in codes.codes.iter().zip(0..) {
+            let (member, size) = &mut slots[code as usize];
+            (*member, *size) = (row, *size + 1);
+        }
+        let (members, sizes) = slots.into_iter().filter(|&(_, size)| size > 0).unzip();
+        Groups { codes, members, sizes }
+    }
+
+    /// Given each group's place, each row's group's place, and how many rows each place has.
+    pub fn placed(self, places: &[u32]) -> (Vec<u32>, Vec<i64>) {
+        let Codes { mut codes, span } = self.codes;
+        let (mut place_of_code, mut sizes) = (vec![0; span as usize], vec![0; places.len()]);
+        for ((&member, &size), &place) in self.members.iter().zip(&self.sizes).zip(places) {
+            place_of_code[codes[member as usize] as usize] = place;
+            sizes[place as usize] = size.into();
+        }
+        codes.iter_mut().for_each(|code| *code = place_of_code[*code as usize]);
+        (codes, sizes)
     }
 }
 
 /// A code for each row, each less than `span`.
 struct Codes {
-    codes: Vec<u64>,
-    span: u128,
+    codes: Vec<u32>,
+    span: u64,
 }
 
 impl Codes {
     fn of(key: &Column) -> Codes {
         let (least, greatest) = key.bounds();
-        let codes = key.words.iter().map(|word| word.wrapping_sub(least) as u64).collect();
-        let mut codes = Codes { codes, span: u128::from(greatest.abs_diff(least)) + 1 };
-        if key.nulls.is_some() {
-            if codes.span == CODE_SPACE {
-                codes = codes.compact();
+        let (entries, range) = (&key.words, greatest.abs_diff(least));
+        // A dictionary's entries are far fewer than the rows, so it is they that are hashed.
+        let widest = if key.is_coded() { entries.len() as u64 } else { MOST_CODES - 1 };
+        let Codes { codes, mut span } = match range < widest {
+            true => {
+                Codes { codes: entries.iter().map(|word| word.wrapping_sub(least) as u32).collect(), span: range + 1 }
             }
-            for_each_null(key.nulls.as_ref(), |row| codes.codes[row] = codes.span as u64);
-            codes.span += 1;
+            false => Codes::by_hashing(entries.iter().map(|&word| word as u64)),
+        };
+        let mut codes = key.for_rows(codes);
+        for_each_null(key.nulls.as_ref(), |row| codes[row] = span as u32);
+        span += u64::from(key.nulls.is_some());
+        Codes { codes, span }
+    }
+
+    fn pack(mut self, next: Codes) -> Codes {
+        let span = self.span * next.span;
+        if span > MOST_CODES {
+            let pairs = self.codes.iter().zip(&next.codes);
+            return Codes::by_hashing(pairs.map(|(&code, &digit)| u64::from(code) << 32 | u64::from(digit)));
         }
-        codes
+        self.codes.iter_mut().zip(&next.codes).for_each(|(code, digit)| *code = *code * next.span as u32 + digit);
+        Codes { span, ..self }
     }
 
-    fn pack(mut self, mut next: Codes) -> Codes {
-        while self.span.saturating_mul(next.span) >= CODE_SPACE {
-            if self.span > next.span {
-                self = self.compact();
-            } else {
-                next = next.compact();
-            }
-        }
-        self.codes.iter_mut().zip(&next.codes).for_each(|(code, digit)| *code = *code * next.span as u64 + digit);
-        self.span *= next.span;
-        self
-    }
-
-    /// The same groups, with a span of at most the number of rows.
-    fn compact(&self) -> Codes {
-        let (groups, first_rows) = self.number();
-        Codes { codes: groups.into_iter().map(u64::from).collect(), span: first_rows.len() as u128 }
-    }
-
-    fn number(&self) -> (Vec<u32>, Vec<u32>) {
-        if self.span <= DIRECT_SLOTS_PER_ROW * self.codes.len() as u128 {
-            self.number_directly()
-        } else {
-            self.number_by_hashing()
-        }
-    }
-
-    // In both tables a slot holds one more than its group's number, so that a fresh table is all zeros.
-
-    fn number_directly(&self) -> (Vec<u32>, Vec<u32>) {
-        let mut slots = vec![0u32; self.span as usize];
-        let mut first_rows = Vec::new();
-        let groups = self.codes.iter().enumerate().map(|(row, &code)| {
-            let slot = &mut slots[code as usize];
-            if *slot == 0 {
-                first_rows.push(row as u32);
-                *slot = first_rows.len() as u32;
-            }
-            *slot - 1
-        });
-        (groups.collect(), first_rows)
-    }
-
-    fn number_by_hashing(&self) -> (Vec<u32>, Vec<u32>) {
-        let rows = self.codes.len();
-        let mut slots = vec![0u32; (2 * rows).next_power_of_two()];
+    /// Numbers the distinct words in order of appearance.
+    fn by_hashing(words: impl ExactSizeIterator<Item = u64>) -> Codes {
+        // A slot holds one more than its word's number, so that a fresh table is all zeros.
+        let mut slots = vec![0u32; (2 * words.len()).next_power_of_two()];
         let mask = slots.len() - 1;
-        let mut first_rows = Vec::with_capacity(rows);
-        let mut group_codes = Vec::with_capacity(rows);
-        let groups = self.codes.iter().enumerate().map(|(row, &code)| {
-            let mut place = scatter(code) & mask;
+        let mut distinct = Vec::with_capacity(words.len());
+        let codes = words.map(|word| {
+            let mut place = scatter(word) & mask;
             loop {
                 let slot = &mut slots[place];
                 if *slot == 0 {
-                    first_rows.push(row as u32);
-                    group_codes.push(code);
-                    *slot = first_rows.len() as u32;
+                    distinct.push(word);
+                    *slot = distinct.len() as u32;
                     return *slot - 1;
                 }
-                if group_codes[*slot as usize - 1] == code {
+                if distinct[*slot as usize - 1] == word {
                     return *slot - 1;
                 }
                 place = (place + 1) & mask;
             }
         });
-        (groups.collect(), first_rows)
+        Codes { codes: codes.collect(), span: distinct.len() as u64 }
     }
 }
 

@@ -14,6 +14,7 @@
 mod alignment;
 mod arrays;
 mod call;
+mod coded;
 mod column;
 mod encoding;
 mod evaluation;

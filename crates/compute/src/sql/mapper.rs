@@ -65,7 +65,7 @@ impl Mapper {
     /// Gives `sink` the rows of a block that are to be grouped. Says how many bad records were skipped.
     pub(super) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
         let mesh = self.sieve.mesh_for(block);
-        let mut batches = self.table.batches(block, &mesh.columns)?;
+        let mut batches = self.table.coded_batches(block, &mesh.columns)?;
         self.pass(mesh, batches.by_ref().map(|batch| Ok(batch?)), sink)?;
         Ok(batches.skipped_records())
     }

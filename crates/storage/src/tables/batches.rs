@@ -3,18 +3,30 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, DictionaryArray, Int32Array, RecordBatch, RecordBatchOptions, new_null_array};
-use arrow::compute::{CastOptions, cast_with_options, take};
-use arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use arrow::array::{ArrayRef, AsArray, DictionaryArray, Int32Array, RecordBatch, RecordBatchOptions, new_null_array};
+use arrow::compute::{CastOptions, cast_with_options, concat, take};
+use arrow::datatypes::{DataType, Field, FieldRef, Int32Type, Schema, UInt16Type};
 use arrow::error::ArrowError;
 use firstlight_model::{BlockId, Failure};
 
-use super::decoded::{Column, DecodedColumns, Key, Lookup};
+use super::decoded::{DecodedColumns, Key, Lookup};
 use super::files::OpenFile;
 use super::{Format, Table, fetching, parquet, partitions, text};
 
 /// The rows in every batch of a block but its last. A batch of text also ends early once it is 64 MiB long.
 pub const BATCH_ROWS: usize = 8192;
+
+/// The same for [`Form::Coded`], if no column has values of unknown size. Most blocks are then one batch.
+const CODED_BATCH_ROWS: usize = 1 << 17;
+
+/// How the columns that a file keeps in dictionaries are to be given.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Form {
+    /// As [`Table::batches`] says.
+    Plain,
+    /// As [`Table::coded_batches`] says.
+    Coded,
+}
 
 /// Decodes some of the columns that a file holds, from one of its blocks.
 pub trait Decoder: Send {
@@ -37,19 +49,21 @@ pub struct Batches {
     columns: Vec<(FieldRef, Source)>,
     /// The cache, and the columns that it is to be given.
     to_keep: Option<(Arc<DecodedColumns>, Vec<Keeping>)>,
-    batches_read: usize,
+    form: Form,
+    rows_read: usize,
     has_ended: bool,
 }
 
 struct Keeping {
     key: Key,
     place: usize,
+    /// So far, unless the column is whole already.
     batches: Vec<ArrayRef>,
 }
 
 enum Source {
-    /// As an earlier read decoded it.
-    Held(Column),
+    /// All of the block's rows.
+    Whole(ArrayRef),
     /// At this position.
     Decoded(usize),
     /// A whole batch of one value.
@@ -57,42 +71,52 @@ enum Source {
 }
 
 impl Batches {
-    pub(super) fn open(table: &Table, id: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
+    pub(super) fn open(table: &Table, id: BlockId, columns: &[usize], form: Form) -> Result<Batches, Failure> {
         let (index, layout) = (&table.index, &table.index.layout);
         let block = layout.blocks[id as usize];
         let entry = &layout.files[block.file as usize];
         let file = layout.folder.open_cached(entry, table.cache.as_ref())?;
-        let key = |column: usize| (table.version, id, column);
-        let look_up = |column| table.decoded.as_ref().map_or(Lookup::New, |decoded| decoded.look_up(key(column)));
-        let wanted: Vec<_> =
-            columns.iter().map(|&column| (index.schema.fields()[column].clone(), look_up(column))).collect();
 
-        let to_decode = wanted.iter().filter(|(_, lookup)| !matches!(lookup, Lookup::Held(_)));
-        let to_decode = Vec::from_iter(to_decode.map(|(field, _)| field.clone()));
-        fetching::hold(&file, layout.format, block, &to_decode)?;
+        let (mut wanted, mut keeping) = (Vec::new(), Vec::new());
+        for (place, &column) in columns.iter().enumerate() {
+            let (key, mut whole) = ((table.version, id, column), None);
+            match table.decoded.as_ref().map(|decoded| decoded.look_up(key)) {
+                Some(Lookup::Held(held)) => whole = Some(held),
+                Some(Lookup::Wanted) => keeping.push(Keeping { key, place, batches: Vec::new() }),
+                Some(Lookup::Asked(_)) | None => {}
+            }
+            wanted.push((index.schema.fields()[column].clone(), whole));
+        }
+        fetching::hold(&file, layout.format, block, &lacking(&wanted))?;
+
+        let mut batch_rows = BATCH_ROWS;
         let decoder = match layout.format {
-            Format::Parquet => parquet::open(&file, block, &to_decode)?,
+            Format::Parquet => {
+                for (field, whole) in wanted.iter_mut().filter(|(_, whole)| whole.is_none()) {
+                    *whole = parquet::read_coded(&file, block, field)?;
+                }
+                if form == Form::Coded && wanted.iter().all(|(field, whole)| is_narrow(field, whole.as_ref())) {
+                    batch_rows = CODED_BATCH_ROWS.min(block.weight as usize);
+                }
+                parquet::open(&file, block, &lacking(&wanted), batch_rows)?
+            }
             Format::Csv | Format::JsonLines => text::open(&file, index, block, columns)?,
             Format::Lines => text::lines::open(&file, block)?,
         };
-        let (mut sources, mut keeping) = (Vec::new(), Vec::new());
-        for (place, (field, lookup)) in wanted.into_iter().enumerate() {
-            let source = match (lookup, decoder.position(field.name())) {
-                (Lookup::Held(column), _) => Source::Held(column),
-                (Lookup::Wanted, Some(position)) => {
-                    keeping.push(Keeping { key: key(columns[place]), place, batches: Vec::new() });
-                    Source::Decoded(position)
-                }
-                (Lookup::New, Some(position)) => Source::Decoded(position),
-                (_, None) => {
+        let with_source = |(field, whole): (FieldRef, Option<ArrayRef>)| {
+            let source = match (whole, decoder.position(field.name())) {
+                (Some(whole), _) => Source::Whole(whole),
+                (None, Some(position)) => Source::Decoded(position),
+                (None, None) => {
                     let value = partitions::constant(&entry.path, &field)?;
-                    Source::Constant(repeat(value).map_err(|error| file.failure(error))?)
+                    Source::Constant(repeat(value, batch_rows).map_err(|error| file.failure(error))?)
                 }
             };
-            sources.push((field, source));
-        }
+            Ok((field, source))
+        };
+        let columns = wanted.into_iter().map(with_source).collect::<Result<_, Failure>>()?;
         let to_keep = table.decoded.clone().map(|decoded| (decoded, keeping));
-        Ok(Batches { file, decoder, columns: sources, to_keep, batches_read: 0, has_ended: false })
+        Ok(Batches { file, decoder, columns, to_keep, form, rows_read: 0, has_ended: false })
     }
 
     /// How many bad records have been left out so far.
@@ -103,15 +127,16 @@ impl Batches {
     fn next_batch(&mut self) -> Result<Option<RecordBatch>, Failure> {
         let Some((rows, decoded)) = self.decoder.next_rows()? else {
             self.file.check_unchanged()?;
-            if let Some((cache, keeping)) = self.to_keep.take() {
-                keeping.into_iter().for_each(|column| cache.keep(column.key, column.batches));
-            }
+            self.keep();
             return Ok(None);
         };
         let (mut fields, mut arrays) = (Vec::new(), Vec::new());
         for (field, source) in &self.columns {
             let array = match source {
-                Source::Held(column) => column[self.batches_read].clone(),
+                Source::Whole(column) if self.form == Form::Coded => column.slice(self.rows_read, rows),
+                Source::Whole(column) => {
+                    plain(column.slice(self.rows_read, rows)).map_err(|error| self.file.failure(error))?
+                }
                 Source::Decoded(position) => self.conform(&decoded[*position], field)?,
                 Source::Constant(values) => values.slice(0, rows),
             };
@@ -122,18 +147,35 @@ impl Batches {
             });
             arrays.push(array);
         }
-        self.batches_read += 1;
+        self.rows_read += rows;
         for column in self.to_keep.iter_mut().flat_map(|(_, keeping)| keeping) {
-            column.batches.push(arrays[column.place].clone());
+            if let (_, Source::Decoded(_)) = self.columns[column.place] {
+                column.batches.push(arrays[column.place].clone());
+            }
         }
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         let batch = RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), arrays, &options);
         batch.map(Some).map_err(|error| self.file.failure(error))
     }
 
+    fn keep(&mut self) {
+        let Some((cache, keeping)) = self.to_keep.take() else { return };
+        for Keeping { key, place, batches } in keeping {
+            let whole = match &self.columns[place].1 {
+                Source::Whole(whole) => Some(whole.clone()),
+                // One that is too large for an array is not kept.
+                Source::Decoded(_) => concat(&Vec::from_iter(batches.iter().map(AsRef::as_ref))).ok(),
+                Source::Constant(_) => None,
+            };
+            whole.into_iter().for_each(|whole| cache.keep(key, whole));
+        }
+    }
+
     fn conform(&self, array: &ArrayRef, field: &Field) -> Result<ArrayRef, Failure> {
-        let (found, wanted) = (array.data_type(), field.data_type());
-        if found == wanted || matches!((found, wanted), (DataType::Dictionary(..), DataType::Utf8)) {
+        let wanted = field.data_type();
+        if array.data_type() == wanted
+            || matches!((array.data_type(), wanted), (DataType::Dictionary(..), DataType::Utf8))
+        {
             return Ok(array.clone());
         }
         cast_with_options(array, wanted, &CastOptions { safe: false, ..CastOptions::default() }).map_err(|error| {
@@ -160,10 +202,30 @@ impl Iterator for Batches {
     }
 }
 
-fn repeat(value: ArrayRef) -> Result<ArrayRef, ArrowError> {
-    let zeros = Int32Array::from_value(0, BATCH_ROWS);
+fn lacking(wanted: &[(FieldRef, Option<ArrayRef>)]) -> Vec<FieldRef> {
+    wanted.iter().filter(|(_, whole)| whole.is_none()).map(|(field, _)| field.clone()).collect()
+}
+
+/// Whether a row takes only a few bytes. That does not depend on whether the column was found in the cache.
+fn is_narrow(field: &Field, whole: Option<&ArrayRef>) -> bool {
+    let is_coded = whole.is_some_and(|whole| whole.as_any_dictionary_opt().is_some());
+    is_coded || field.data_type().is_primitive() || field.data_type() == &DataType::Boolean
+}
+
+fn plain(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let Some(coded) = array.as_dictionary_opt::<UInt16Type>() else { return Ok(array) };
+    match coded.values().data_type() {
+        DataType::Utf8 => {
+            Ok(Arc::new(DictionaryArray::<Int32Type>::try_new(coded.keys().unary(i32::from), coded.values().clone())?))
+        }
+        _ => take(coded.values(), coded.keys(), None),
+    }
+}
+
+fn repeat(value: ArrayRef, rows: usize) -> Result<ArrayRef, ArrowError> {
+    let zeros = Int32Array::from_value(0, rows);
     match value.data_type() {
-        data_type if value.logical_null_count() > 0 => Ok(new_null_array(data_type, BATCH_ROWS)),
+        data_type if value.logical_null_count() > 0 => Ok(new_null_array(data_type, rows)),
         DataType::Utf8 => Ok(Arc::new(DictionaryArray::try_new(zeros, value)?)),
         _ => take(&value, &zeros, None),
     }

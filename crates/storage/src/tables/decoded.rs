@@ -3,10 +3,9 @@
 //! Invariant: an entry holds just what [`Batches`](super::Batches) would decode. It is made only by a read that ended
 //! well, and is named by the table's version. A read still checks that its file is unchanged, whatever it finds here.
 //!
-//! A column is kept the *second* time that it is decoded. Keeping costs fresh memory, which a lone scan would never
-//! earn back.
+//! A column is kept only once it has been asked for several times. Memory that a process has never touched can cost
+//! more than decoding into memory that it has, and a scan or two would never earn that back.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::ArrayRef;
@@ -16,7 +15,10 @@ use quick_cache::sync::Cache;
 
 /// About what an entry costs before its arrays.
 const ENTRY_BYTES: u64 = 256;
-const USUAL_COLUMN_BYTES: u64 = 1 << 19;
+const USUAL_COLUMN_BYTES: u64 = 1 << 18;
+
+/// A column is kept when it is decoded for this time.
+const READS_TO_KEEP: u8 = 3;
 
 /// The cache is resized in this many steps, so that most calls to do so cost nothing.
 const STEPS: u64 = 16;
@@ -24,22 +26,21 @@ const STEPS: u64 = 16;
 /// One column of one block of one table.
 pub(super) type Key = (TableVersion, BlockId, usize);
 
-/// A column's batches.
-pub(super) type Column = Arc<[ArrayRef]>;
-
 /// A bounded cache of decoded Parquet columns. It holds tables' data, and never anything computed from them.
 pub struct DecodedColumns {
-    columns: Cache<Key, Option<Column>, Size>,
+    columns: Cache<Key, Lookup, Size>,
     most_bytes: u64,
     given_up_bytes: AtomicU64,
 }
 
 /// What the cache knows of a column.
+#[derive(Clone)]
 pub(super) enum Lookup {
-    Held(Column),
-    /// It was asked for before, so it is worth keeping.
+    Held(ArrayRef),
+    /// It has been asked for so often that it is worth keeping.
     Wanted,
-    New,
+    /// Only this many times.
+    Asked(u8),
 }
 
 impl DecodedColumns {
@@ -65,44 +66,48 @@ impl DecodedColumns {
     }
 
     pub(super) fn look_up(&self, key: Key) -> Lookup {
-        match self.columns.get(&key) {
-            Some(Some(column)) => Lookup::Held(column),
-            Some(None) => Lookup::Wanted,
-            None => {
-                self.columns.insert(key, None);
-                Lookup::New
-            }
-        }
+        let found = match self.columns.get(&key).unwrap_or(Lookup::Asked(0)) {
+            Lookup::Asked(times) if times + 1 < READS_TO_KEEP => Lookup::Asked(times + 1),
+            Lookup::Asked(_) | Lookup::Wanted => return Lookup::Wanted,
+            held => return held,
+        };
+        self.columns.insert(key, found.clone());
+        found
     }
 
-    pub(super) fn keep(&self, key: Key, batches: Vec<ArrayRef>) {
-        self.columns.insert(key, Some(batches.into()));
+    pub(super) fn keep(&self, key: Key, column: ArrayRef) {
+        self.columns.insert(key, Lookup::Held(column));
     }
 }
 
 #[derive(Clone)]
 struct Size;
 
-impl Weighter<Key, Option<Column>> for Size {
-    fn weight(&self, _: &Key, column: &Option<Column>) -> u64 {
-        let batches = column.iter().flat_map(|column| column.iter());
-        ENTRY_BYTES + batches.map(|batch| batch.get_array_memory_size() as u64).sum::<u64>()
+impl Weighter<Key, Lookup> for Size {
+    fn weight(&self, _: &Key, entry: &Lookup) -> u64 {
+        match entry {
+            Lookup::Held(column) => ENTRY_BYTES + column.get_array_memory_size() as u64,
+            Lookup::Wanted | Lookup::Asked(_) => ENTRY_BYTES,
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use arrow::array::Int64Array;
 
     use super::*;
 
     #[test]
-    fn a_column_is_wanted_the_second_time_and_gives_way_to_state() {
+    fn a_column_is_wanted_the_third_time_and_gives_way_to_state() {
         let (cache, key) = (DecodedColumns::new(1 << 30), (TableVersion(1), 7, 0));
-        assert!(matches!(cache.look_up(key), Lookup::New));
+        assert!(matches!(cache.look_up(key), Lookup::Asked(1)));
+        assert!(matches!(cache.look_up(key), Lookup::Asked(2)));
         assert!(matches!(cache.look_up(key), Lookup::Wanted));
-        cache.keep(key, vec![Arc::new(Int64Array::from_value(1, 8192))]);
-        assert!(matches!(cache.look_up((TableVersion(2), 7, 0)), Lookup::New));
+        cache.keep(key, Arc::new(Int64Array::from_value(1, 8192)));
+        assert!(matches!(cache.look_up((TableVersion(2), 7, 0)), Lookup::Asked(1)));
 
         cache.give_way_to(1 << 28);
         assert!(matches!(cache.look_up(key), Lookup::Held(_)));

@@ -35,6 +35,7 @@ use firstlight_model::api::{BlockReceipt, Column, TableDefinition, TableSummary}
 use firstlight_model::{BlockId, Failure, TableVersion};
 use xxhash_rust::xxh3::xxh3_128;
 
+use self::batches::Form;
 pub use self::batches::{BATCH_ROWS, Batches};
 use self::build::BlockSizes;
 pub use self::decoded::DecodedColumns;
@@ -206,7 +207,13 @@ impl Table {
     /// has its type in [`Table::schema`]. Batches of a block share their dictionary's values where the file does.
     /// The key under a null is not a valid code. With no columns, the batches carry only their row counts.
     pub fn batches(&self, block: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
-        Batches::open(self, block, columns)
+        Batches::open(self, block, columns, Form::Plain)
+    }
+
+    /// The same in larger batches, in which **any flat column may also come as `Dictionary(UInt16, _)`**. Whether it
+    /// does depends only on the file. Such a dictionary has no NULL entry, and every key in it is a valid code.
+    pub fn coded_batches(&self, block: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
+        Batches::open(self, block, columns, Form::Coded)
     }
 
     /// Collects [`Table::batches`]. Prefer that where a block may be large: a compressed text file is one block.

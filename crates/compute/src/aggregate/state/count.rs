@@ -13,9 +13,9 @@ use crate::aggregate::column::for_each_null;
 pub(super) fn accumulate(selection: &Selection, rows: &Rows) -> ArrayRef {
     let group = |row: usize| rows.group_of_row[row] as usize;
     let counts = match rows.mask(selection) {
-        None => rows.sizes().clone(),
+        None => rows.sizes.clone(),
         Some(mask) if 2 * mask.null_count() < mask.len() => {
-            let mut counts = rows.sizes().to_vec();
+            let mut counts = rows.sizes.to_vec();
             for_each_null(Some(&mask), |row| counts[group(row)] -= 1);
             counts.into()
         }

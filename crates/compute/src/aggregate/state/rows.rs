@@ -4,7 +4,6 @@
 //! thrown away afterwards. So NULLs and filters cost no branch, and each state needs only one loop.
 
 use std::borrow::Cow;
-use std::cell::OnceCell;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
@@ -28,18 +27,19 @@ pub(in crate::aggregate) struct Rows<'a> {
     pub group_of_row: Vec<u32>,
     arguments: &'a [Vec<ArrayRef>],
     filters: &'a [Vec<BooleanArray>],
-    sizes: OnceCell<ScalarBuffer<i64>>,
+    /// How many rows each group has.
+    pub(super) sizes: ScalarBuffer<i64>,
 }
 
 impl<'a> Rows<'a> {
     /// Each argument and filter is a list of batches.
     pub fn new(
         group_of_row: Vec<u32>,
-        groups: usize,
+        sizes: Vec<i64>,
         arguments: &'a [Vec<ArrayRef>],
         filters: &'a [Vec<BooleanArray>],
     ) -> Self {
-        Rows { groups, group_of_row, arguments, filters, sizes: OnceCell::new() }
+        Rows { groups: sizes.len(), group_of_row, arguments, filters, sizes: sizes.into() }
     }
 
     pub(super) fn batches(&self, argument: usize) -> &[ArrayRef] {
@@ -50,18 +50,6 @@ impl<'a> Rows<'a> {
     pub(super) fn whole(&self, argument: usize, data_type: &DataType) -> Result<ArrayRef> {
         let batches = self.batches(argument).iter().map(|batch| cast(batch, data_type)).collect::<Result<Vec<_>>>()?;
         concat(&batches.iter().map(AsRef::as_ref).collect::<Vec<_>>()).map_err(failure)
-    }
-
-    /// How many rows each group has.
-    pub(super) fn sizes(&self) -> &ScalarBuffer<i64> {
-        self.sizes.get_or_init(|| {
-            if self.groups == 1 {
-                return vec![self.group_of_row.len() as i64].into();
-            }
-            let mut sizes = vec![0; self.groups];
-            self.group_of_row.iter().for_each(|&group| sizes[group as usize] += 1);
-            sizes.into()
-        })
     }
 
     /// Which rows are selected, unless all are.

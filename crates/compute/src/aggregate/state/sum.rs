@@ -6,12 +6,14 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowPrimitiveType, AsArray, Decimal128Array};
+use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, i256};
 
 use super::{Rows, Selection, terms};
 use crate::Result;
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of, binary_rows};
+use crate::aggregate::coded::{Coded, look_up};
 use crate::aggregate::encoding::{cast, plain};
 use crate::aggregate::exact::{Adder, Exact};
 use crate::aggregate::numbers;
@@ -96,8 +98,12 @@ impl Sum {
 
     pub fn accumulate(&self, rows: &Rows) -> Result<ArrayRef> {
         let routes = rows.route(&self.selection);
-        let floats = |argument| {
-            rows.whole(argument, &DataType::Float64).map(|floats| floats.as_primitive::<Float64Type>().values().clone())
+        let floats = |argument| rows.whole(argument, &DataType::Float64).map(|floats| values_of(&floats));
+        let own_floats = || -> Result<_> {
+            Ok(match Coded::of(rows.batches(self.argument)) {
+                Some(Coded { entries, codes }) => (values_of(&cast(&entries, &DataType::Float64)?), Some(codes)),
+                None => (floats(self.argument)?, None),
+            })
         };
         match &self.addend {
             Addend::Narrow(data_type @ DataType::Int64) => self.add_narrow::<Int64Type>(data_type, &routes, rows),
@@ -109,11 +115,16 @@ impl Sum {
                     None => terms::add_i256(decimals.as_primitive::<Decimal256Type>().values(), &routes, rows.groups),
                 }
             }
-            Addend::Float => terms::add_floats(&floats(self.argument)?, &routes, rows.groups),
+            Addend::Float => {
+                let (x, codes) = own_floats()?;
+                terms::add_floats(&x, codes.as_deref(), &routes, rows.groups)
+            }
+            Addend::Product(other) if *other == self.argument => {
+                let (x, codes) = own_floats()?;
+                terms::add_products(&x, &x, codes.as_deref(), &routes, rows.groups)
+            }
             Addend::Product(other) => {
-                let x = floats(self.argument)?;
-                let y = if *other == self.argument { x.clone() } else { floats(*other)? };
-                terms::add_products(&x, &y, &routes, rows.groups)
+                terms::add_products(&floats(self.argument)?, &floats(*other)?, None, &routes, rows.groups)
             }
         }
     }
@@ -124,11 +135,11 @@ impl Sum {
     {
         let mut sums = vec![0i128; rows.groups + 1];
         for batch in rows.batches(self.argument) {
-            let batch = cast(batch, data_type)?;
-            for (&group, &value) in routes.iter().zip(batch.as_primitive::<T>().values()) {
-                // Only the bin can wrap, since anything may lie under a NULL.
-                let sum = &mut sums[group as usize];
-                *sum = sum.wrapping_add(value.into());
+            match Coded::of(std::slice::from_ref(batch)) {
+                Some(Coded { entries, codes }) => {
+                    add_to(&mut sums, routes, look_up(cast(&entries, data_type)?.as_primitive::<T>().values(), &codes));
+                }
+                None => add_to(&mut sums, routes, cast(batch, data_type)?.as_primitive::<T>().values().iter().copied()),
             }
             routes = &routes[batch.len()..];
         }
@@ -160,6 +171,18 @@ impl Sum {
         }
         binary_of(&ends, bytes)
     }
+}
+
+fn add_to(sums: &mut [i128], routes: &[u32], values: impl Iterator<Item = impl Into<i128>>) {
+    for (&group, value) in routes.iter().zip(values) {
+        // Only the bin can wrap, since anything may lie under a NULL.
+        let sum = &mut sums[group as usize];
+        *sum = sum.wrapping_add(value.into());
+    }
+}
+
+fn values_of(floats: &ArrayRef) -> ScalarBuffer<f64> {
+    floats.as_primitive::<Float64Type>().values().clone()
 }
 
 fn narrow_column(sums: Vec<i128>) -> ArrayRef {

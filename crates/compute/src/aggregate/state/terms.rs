@@ -10,6 +10,7 @@ use arrow::datatypes::i256;
 
 use crate::Result;
 use crate::aggregate::arrays::binary_of;
+use crate::aggregate::coded::look_up;
 use crate::aggregate::exact::{self, DIGIT_BITS, UNIT_PLACE, special};
 
 /// Values of wildly different sizes, in very many groups, take several passes rather than more memory than this.
@@ -21,32 +22,39 @@ const FRACTION_BITS: u32 = 52;
 const EXPONENT_BIAS: usize = 1075;
 const UNIT_BIT: usize = UNIT_PLACE * DIGIT_BITS;
 
-pub(super) fn add_floats(values: &[f64], routes: &[u32], groups: usize) -> Result<ArrayRef> {
+/// With `codes`, each row has one of the `values`, and otherwise the next.
+pub(super) fn add_floats(values: &[f64], codes: Option<&[u16]>, routes: &[u32], groups: usize) -> Result<ArrayRef> {
     let bit = |exponent| exponent + UNIT_BIT - EXPONENT_BIAS;
     let reach = Reach::of(values);
-    let specials = specials(reach.finite, values.iter().map(|&value| special::of(value)), routes, groups);
+    let specials = specials(reach.finite, values.iter().map(|&value| special::of(value)), codes, routes, groups);
     let terms = values.iter().map(|&value| {
         let (significand, exponent) = split(value);
         let bit = bit(exponent);
         (bit / DIGIT_BITS, [i128::from(significand) * shift(bit)])
     });
-    add(terms, bit(reach.least) / DIGIT_BITS..=bit(reach.greatest) / DIGIT_BITS, &specials, routes)
+    add_coded(terms, codes, bit(reach.least) / DIGIT_BITS..=bit(reach.greatest) / DIGIT_BITS, &specials, routes)
 }
 
-pub(super) fn add_products(x: &[f64], y: &[f64], routes: &[u32], groups: usize) -> Result<ArrayRef> {
+pub(super) fn add_products(
+    x: &[f64],
+    y: &[f64],
+    codes: Option<&[u16]>,
+    routes: &[u32],
+    groups: usize,
+) -> Result<ArrayRef> {
     let bit = |x_exponent: usize, y_exponent: usize| x_exponent + y_exponent + UNIT_BIT - 2 * EXPONENT_BIAS;
     let x_reach = Reach::of(x);
     let y_reach = if std::ptr::eq(x, y) { x_reach } else { Reach::of(y) };
     let flags =
         x.iter().zip(y).map(|(x, y)| if x.is_finite() && y.is_finite() { special::NONE } else { special::of(x * y) });
-    let specials = specials(x_reach.finite && y_reach.finite, flags, routes, groups);
+    let specials = specials(x_reach.finite && y_reach.finite, flags, codes, routes, groups);
     let terms = x.iter().zip(y).map(|(&x, &y)| {
         let ((x, x_exponent), (y, y_exponent)) = (split(x), split(y));
         let (product, bit) = (i128::from(x) * i128::from(y), bit(x_exponent, y_exponent));
         (bit / DIGIT_BITS, halves(product).map(|half| half * shift(bit)))
     });
     let places = bit(x_reach.least, y_reach.least) / DIGIT_BITS..=bit(x_reach.greatest, y_reach.greatest) / DIGIT_BITS;
-    add(terms, places, &specials, routes)
+    add_coded(terms, codes, places, &specials, routes)
 }
 
 pub(super) fn add_i128(values: &[i128], routes: &[u32], groups: usize) -> Result<ArrayRef> {
@@ -61,6 +69,20 @@ pub(super) fn add_i256(values: &[i256], routes: &[u32], groups: usize) -> Result
         (UNIT_PLACE, [(low as u64).into(), (low >> 64) as i128, third, fourth])
     });
     add(terms, UNIT_PLACE..=UNIT_PLACE, &vec![special::NONE; groups], routes)
+}
+
+/// Splitting a value into terms costs more than adding them, so with codes it is done once for each entry.
+fn add_coded<const N: usize>(
+    terms: impl Iterator<Item = (usize, [i128; N])> + Clone,
+    codes: Option<&[u16]>,
+    places: RangeInclusive<usize>,
+    specials: &[u8],
+    routes: &[u32],
+) -> Result<ArrayRef> {
+    match codes {
+        Some(codes) => add(look_up(&Vec::from_iter(terms), codes), places, specials, routes),
+        None => add(terms, places, specials, routes),
+    }
 }
 
 /// Adds up each group's rows. A row is a place and `N` terms, which go to that place and to every second one above it.
@@ -95,9 +117,17 @@ fn add<const N: usize>(
 }
 
 /// Each group's infinities and NaNs. The rows are not read if all are known to be finite.
-fn specials(finite: bool, flags: impl Iterator<Item = u8>, routes: &[u32], groups: usize) -> Vec<u8> {
+fn specials(
+    finite: bool,
+    flags: impl Iterator<Item = u8>,
+    codes: Option<&[u16]>,
+    routes: &[u32],
+    groups: usize,
+) -> Vec<u8> {
     let mut specials = vec![special::NONE; groups + 1];
     if !finite {
+        let flags = Vec::from_iter(flags);
+        let flags = codes.map(|codes| look_up(&flags, codes).collect()).unwrap_or(flags);
         routes.iter().zip(flags).for_each(|(&group, flags)| specials[group as usize] |= flags);
     }
     specials.pop();

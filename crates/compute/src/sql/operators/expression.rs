@@ -1,16 +1,18 @@
 //! DataFusion's physical expressions, made to fail on overflow and to take advantage of dictionaries.
 //!
-//! Invariant: whether a string column arrives as a dictionary changes how fast an expression is, never its value.
-//! DataFusion plans for plain strings, so every use of a string column is wrapped in an [`OfOneString`].
+//! Invariant: whether a column arrives as a dictionary changes how fast an expression is, never its value. DataFusion
+//! plans for plain values, so every use of a column that [`may_be_coded`] is wrapped in an [`OfOneColumn`].
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, Int32Array, RecordBatch, new_null_array};
-use arrow::buffer::BooleanBuffer;
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, PrimitiveArray, RecordBatch, new_null_array,
+};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::{concat, take};
-use arrow::datatypes::{DataType, FieldRef, Int32Type, Schema};
+use arrow::datatypes::{ArrowDictionaryKeyType, ArrowNativeType, DataType, FieldRef, Int32Type, Schema, UInt16Type};
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
@@ -21,7 +23,7 @@ use datafusion::physical_expr::expressions::{BinaryExpr, Column};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 
-use super::rows::{Rows, decode};
+use super::rows::{Rows, decode, may_be_coded};
 use crate::sql::language::CONFIG;
 
 type Physical = Arc<dyn PhysicalExpr>;
@@ -38,7 +40,7 @@ impl Expression {
                 None => Transformed::no(node),
             })
         })?;
-        Ok(Expression(checked.data.transform_down(|node| OfOneString::wrap(node, schema.as_arrow()))?.data))
+        Ok(Expression(checked.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data))
     }
 
     /// The expression just as DataFusion plans it.
@@ -53,9 +55,9 @@ impl Expression {
         collect_columns(&self.0).iter().for_each(|column| live[column.index()] = true);
     }
 
-    /// Its value for each row. Strings may come as a dictionary, whose values need not be distinct.
+    /// Its value for each row. It may come as a dictionary, as [`Rows`] says, whose values need not be distinct.
     pub(in crate::sql) fn evaluate(&self, rows: &Rows) -> Result<ArrayRef> {
-        match self.0.downcast_ref::<OfOneString>() {
+        match self.0.downcast_ref::<OfOneColumn>() {
             Some(root) => root.encoded(&rows.batch()?),
             None => self.0.evaluate(&rows.batch()?)?.into_array(rows.count),
         }
@@ -64,6 +66,7 @@ impl Expression {
     /// The value of a condition for each row.
     pub(in crate::sql) fn test(&self, rows: &Rows) -> Result<BooleanArray> {
         let value = self.evaluate(rows)?;
+        let value = value.as_dictionary_opt::<UInt16Type>().map_or(Ok(value.clone()), spread)?;
         match value.data_type() {
             DataType::Null => Ok(BooleanArray::new_null(rows.count)),
             _ => as_boolean_array(&value).cloned(),
@@ -71,79 +74,102 @@ impl Expression {
     }
 }
 
-/// A function of one string column, worked out once for each entry of its dictionary instead of once for each row.
+/// A function of one column, worked out once for each entry of its dictionary instead of once for each row.
 #[derive(Debug, Eq)]
-struct OfOneString {
+struct OfOneColumn {
     column: Physical,
-    /// Reads the strings as column 0.
+    /// Reads the values as column 0.
     function: Physical,
     field: FieldRef,
 }
 
-impl OfOneString {
+impl OfOneColumn {
     fn wrap(node: Physical, schema: &Schema) -> Result<Transformed<Physical>> {
         let columns = Vec::from_iter(collect_columns(&node));
         let [column] = &columns[..] else { return Ok(Transformed::no(node)) };
-        if schema.field(column.index()).data_type() != &DataType::Utf8 {
+        if !may_be_coded(schema.field(column.index()).data_type()) {
             return Ok(Transformed::no(node));
         }
         let field = node.return_field(schema)?;
         let function = node.transform_up(|node| {
             Ok(if node.is::<Column>() { Transformed::yes(Arc::new(Column::new("", 0))) } else { Transformed::no(node) })
         })?;
-        let wrapped = OfOneString { column: Arc::new(column.clone()), function: function.data, field };
+        let wrapped = OfOneColumn { column: Arc::new(column.clone()), function: function.data, field };
         Ok(Transformed::new(Arc::new(wrapped), true, TreeNodeRecursion::Jump))
     }
 
     fn encoded(&self, batch: &RecordBatch) -> Result<ArrayRef> {
-        let strings = self.column.evaluate(batch)?.into_array(batch.num_rows())?;
+        let values = self.column.evaluate(batch)?.into_array(batch.num_rows())?;
         if self.function.is::<Column>() {
-            return Ok(strings);
+            return Ok(values);
         }
-        // A dictionary may hold entries that no row uses. If one of those fails, say in a cast, the rows decide.
-        let dictionary = strings.as_dictionary_opt().filter(|dictionary| dictionary.values().len() < strings.len());
-        match dictionary.map(|dictionary| self.through_codes(dictionary)) {
-            Some(Ok(values)) => Ok(values),
-            _ => self.apply(decode(&strings)?),
-        }
+        let results = values.as_dictionary_opt::<UInt16Type>().and_then(|coded| self.through_codes(coded));
+        let results = results.or_else(|| self.through_codes(values.as_dictionary_opt::<Int32Type>()?));
+        results.map_or_else(|| self.apply(decode(&values)?), Ok)
     }
 
-    fn through_codes(&self, dictionary: &DictionaryArray<Int32Type>) -> Result<ArrayRef> {
-        let (mut codes, mut entries) = (dictionary.keys().clone(), dictionary.values().clone());
-        if codes.null_count() > 0 {
+    /// A dictionary may hold entries that no row uses. If one of those fails, say in a cast, the rows decide.
+    fn through_codes<K: ArrowDictionaryKeyType>(&self, coded: &DictionaryArray<K>) -> Option<ArrayRef> {
+        let (codes, entries) = (coded.keys(), coded.values());
+        if entries.len() >= coded.len() {
+            return None;
+        }
+        let results = match codes.nulls().filter(|nulls| nulls.null_count() > 0) {
+            None => coded.with_values(self.apply(entries.clone()).ok()?),
             // A function of NULL need not be NULL, so NULL gets an entry of its own.
-            codes = Int32Array::from_iter_values(codes.iter().map(|code| code.unwrap_or(entries.len() as i32)));
-            entries = concat(&[&entries, &new_null_array(entries.data_type(), 1)])?;
-        }
-        let results = self.apply(entries)?;
-        Ok(match results.data_type() {
-            DataType::Utf8 => Arc::new(DictionaryArray::try_new(codes, results)?),
-            DataType::Boolean => {
-                let results = results.as_boolean();
-                let nulls = results.nulls().filter(|nulls| nulls.null_count() > 0);
-                let nulls = nulls.map(|nulls| gather_bits(nulls.inner(), codes.values()).into());
-                Arc::new(BooleanArray::new(gather_bits(results.values(), codes.values()), nulls))
+            Some(nulls) => {
+                let results = self.apply(concat(&[entries, &new_null_array(entries.data_type(), 1)]).ok()?).ok()?;
+                if results.is_null(entries.len()) {
+                    coded.with_values(results.slice(0, entries.len()))
+                } else {
+                    let (mut codes, null) = (codes.values().to_vec(), K::Native::from_usize(entries.len())?);
+                    (!nulls.inner()).set_indices().for_each(|row| codes[row] = null);
+                    DictionaryArray::try_new(PrimitiveArray::new(codes.into(), None), results).ok()?
+                }
             }
-            _ => take(&results, &codes, None)?,
-        })
+        };
+        match results.values().data_type() {
+            DataType::Utf8 => Some(Arc::new(results)),
+            other if other.is_primitive() && K::DATA_TYPE == DataType::UInt16 => Some(Arc::new(results)),
+            _ => spread(&results).ok(),
+        }
     }
 
-    fn apply(&self, strings: ArrayRef) -> Result<ArrayRef> {
-        let count = strings.len();
-        self.function.evaluate(&Rows::new(vec![strings], count).batch()?)?.into_array(count)
+    fn apply(&self, values: ArrayRef) -> Result<ArrayRef> {
+        let count = values.len();
+        self.function.evaluate(&Rows::new(vec![values], count).batch()?)?.into_array(count)
     }
 }
 
-/// For each code, its bit. This is the inner loop of most filters.
-fn gather_bits(bits: &BooleanBuffer, codes: &[i32]) -> BooleanBuffer {
-    let table: Vec<u8> = bits.iter().map(u8::from).collect();
-    let pack = |codes: &[i32]| codes.iter().rev().fold(0, |byte, &code| byte << 1 | table[code as usize]);
+/// Each row's value. For conditions, this is the inner loop of most filters.
+pub(super) fn spread<K: ArrowDictionaryKeyType>(coded: &DictionaryArray<K>) -> Result<ArrayRef> {
+    let Some(verdicts) = coded.values().as_boolean_opt() else { return Ok(take(coded.values(), coded.keys(), None)?) };
+    let codes = coded.keys().values();
+    let nulls = verdicts.nulls().filter(|nulls| nulls.null_count() > 0);
+    let nulls = nulls.map(|nulls| NullBuffer::new(gather_bits(nulls.inner(), codes)));
+    let nulls = NullBuffer::union(nulls.as_ref(), coded.keys().nulls());
+    Ok(Arc::new(BooleanArray::new(gather_bits(verdicts.values(), codes), nulls)))
+}
+
+/// For each code, its bit.
+fn gather_bits<Code: ArrowNativeType>(bits: &BooleanBuffer, codes: &[Code]) -> BooleanBuffer {
+    match bits.count_set_bits() {
+        0 => return BooleanBuffer::new_unset(codes.len()),
+        all if all == bits.len() => return BooleanBuffer::new_set(codes.len()),
+        _ => {}
+    }
+    // With a place for every 16-bit code, the loop has no test of bounds.
+    let mut table = vec![0u8; bits.len().max(1 << 16)];
+    bits.set_indices().for_each(|code| table[code] = 1);
+    assert!(table.len() >= 1 << 16);
+    let bit = |code: Code| table.get(code.as_usize()).copied().unwrap_or(0);
+    let pack = |codes: &[Code]| codes.iter().rev().fold(0, |byte, &code| 2 * byte + bit(code));
     let (eights, rest) = codes.as_chunks::<8>();
     let bytes: Vec<u8> = eights.iter().map(|eight| pack(eight)).chain([pack(rest)]).collect();
     BooleanBuffer::new(bytes.into(), 0, codes.len())
 }
 
-impl PhysicalExpr for OfOneString {
+impl PhysicalExpr for OfOneColumn {
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
         Ok(ColumnarValue::Array(decode(&self.encoded(batch)?)?))
     }
@@ -158,7 +184,7 @@ impl PhysicalExpr for OfOneString {
 
     fn with_new_children(self: Arc<Self>, children: Vec<Physical>) -> Result<Physical> {
         let (function, field) = (self.function.clone(), self.field.clone());
-        Ok(Arc::new(OfOneString { column: children[0].clone(), function, field }))
+        Ok(Arc::new(OfOneColumn { column: children[0].clone(), function, field }))
     }
 
     fn fmt_sql(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -166,19 +192,19 @@ impl PhysicalExpr for OfOneString {
     }
 }
 
-impl fmt::Display for OfOneString {
+impl fmt::Display for OfOneColumn {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} of {}", self.function, self.column)
     }
 }
 
-impl PartialEq for OfOneString {
+impl PartialEq for OfOneColumn {
     fn eq(&self, other: &Self) -> bool {
         (&self.column, &self.function) == (&other.column, &other.function)
     }
 }
 
-impl Hash for OfOneString {
+impl Hash for OfOneColumn {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (&self.column, &self.function).hash(state);
     }

@@ -5,15 +5,16 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, NullArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::{cast, not};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, UInt16Type};
 use datafusion::common::{DFSchema, JoinType, NullEquality};
 use datafusion::logical_expr::{Expr, Join};
 
+use super::expression::spread;
 use super::join_index::{JoinIndex, any_null};
-use super::rows::decode;
+use super::rows::{decode, may_be_coded};
 use super::{Expression, Rows, Sink, whole};
 use crate::sql::error::{Error, Result};
 
@@ -137,6 +138,9 @@ impl Probe {
 
     pub(super) fn run(&self, rows: Rows, sink: Sink<'_>) -> Result<()> {
         let keys = self.keys.iter().map(|key| key.evaluate(&rows)).collect::<Result<Vec<_>, _>>()?;
+        if let Some(joined) = self.through_codes(&rows, &keys)? {
+            return sink(joined);
+        }
         let matched = self.pair_up(&rows, &self.index.look_up(&keys, rows.count)?, sink)?;
         if self.kind == Kind::Inner {
             return Ok(());
@@ -156,6 +160,39 @@ impl Probe {
                 sink(self.side_by_side(lonely, nulls))
             }
         }
+    }
+
+    /// The usual join, of a coded key to a table that has each key once, is a join of the key's entries. The columns that
+    /// it adds borrow the key's codes, so they cost nothing for each row.
+    fn through_codes(&self, rows: &Rows, keys: &[ArrayRef]) -> Result<Option<Rows>> {
+        let ([key], Kind::Inner, None) = (keys, self.kind, &self.residual) else { return Ok(None) };
+        let key = key.as_dictionary_opt::<UInt16Type>();
+        let Some(key) = key.filter(|key| key.values().len() < rows.count && key.keys().null_count() == 0) else {
+            return Ok(None);
+        };
+        let buckets = self.index.look_up(std::slice::from_ref(key.values()), key.values().len())?;
+        let partners: Vec<&[u32]> = buckets.iter().map(|&bucket| self.index.rows_in(bucket)).collect();
+        if self.whole.count == 0 || partners.iter().any(|partners| partners.len() > 1) {
+            return Ok(None);
+        }
+        let places = UInt32Array::from_iter_values(partners.iter().map(|it| it.first().copied().unwrap_or(0)));
+        let entries = self.whole.clone().keep(&self.output.whole).take(&places)?.decoded()?.columns;
+        if !entries.iter().all(|column| column.data_type().is_null() || may_be_coded(column.data_type())) {
+            return Ok(None);
+        }
+        let matched = BooleanBuffer::from_iter(partners.iter().map(|partners| !partners.is_empty()));
+        let matched = spread(&key.with_values(Arc::new(BooleanArray::from(matched))))?;
+
+        let mut probe = rows.clone().keep(&self.output.probe);
+        probe.columns.push(Arc::new(key.clone()));
+        let mut probe = probe.filter(matched.as_boolean())?;
+        let Some(key) = probe.columns.pop().filter(|_| probe.count > 0) else { return Ok(None) };
+        let of_rows = |entries: ArrayRef| match entries.data_type() {
+            DataType::Null => Arc::new(NullArray::new(key.len())) as ArrayRef,
+            _ => key.as_any_dictionary().with_values(entries),
+        };
+        let whole = Rows::new(entries.into_iter().map(of_rows).collect(), probe.count);
+        Ok(Some(self.side_by_side(probe, whole)))
     }
 
     /// Says which rows have a match. If this kind of join yields the pairs themselves, they go to `sink`.

@@ -5,10 +5,10 @@
 
 use std::hash::Hash;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::NullBuffer;
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use arrow::compute::{cast, take};
+use arrow::datatypes::{DataType, Int64Type, UInt32Type};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::HashMap;
 
@@ -63,12 +63,13 @@ impl JoinIndex {
     /// The bucket that each of `count` rows matches.
     pub(super) fn look_up(&self, keys: &[ArrayRef], count: usize) -> Result<Vec<u32>> {
         if let [key] = keys
-            && let Some(dictionary) = key.as_dictionary_opt::<Int32Type>()
+            && let Some(dictionary) = key.as_any_dictionary_opt()
             && dictionary.values().len() < count
             && dictionary.keys().null_count() == 0
         {
             let of_entry = self.look_up(std::slice::from_ref(dictionary.values()), dictionary.values().len())?;
-            return Ok(dictionary.keys().values().iter().map(|&code| of_entry[code as usize]).collect());
+            let of_row = take(&UInt32Array::from(of_entry), dictionary.keys(), None)?;
+            return Ok(of_row.as_primitive::<UInt32Type>().values().to_vec());
         }
         Ok(match &self.buckets {
             Buckets::One => vec![1; count],

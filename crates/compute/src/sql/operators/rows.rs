@@ -1,7 +1,8 @@
 //! What passes from one operator to the next.
 //!
-//! Invariant: a column has the type that the plan gives it, with two exceptions that only a [`Pipeline`] makes. A string
-//! column may be a dictionary, and a column that nothing later reads may be a `NullArray`, which costs nothing.
+//! Invariant: a column has the type that the plan gives it, with exceptions that only a [`Pipeline`] meets. A string
+//! column may be a dictionary; so may any that [`may_be_coded`], with 16-bit codes, if the pipeline was fed such columns;
+//! and a column that nothing later reads may be a `NullArray`, which costs nothing.
 //!
 //! [`Pipeline`]: super::Pipeline
 
@@ -106,6 +107,11 @@ impl From<RecordBatch> for Rows {
         let (_, columns, count) = batch.into_parts();
         Rows::new(columns, count)
     }
+}
+
+/// Whether a column of this type can be a dictionary.
+pub(super) fn may_be_coded(data_type: &DataType) -> bool {
+    data_type.is_primitive() || matches!(data_type, DataType::Utf8 | DataType::Boolean)
 }
 
 /// A column's values, one for each row.

@@ -1,7 +1,7 @@
 //! Decodes one block. It yields exactly the rows that the index counted, or fails.
 
 use arrow::array::{ArrayRef, RecordBatchReader};
-use arrow::datatypes::{DataType, FieldRef};
+use arrow::datatypes::{DataType, Field, FieldRef};
 use firstlight_model::Failure;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
@@ -10,13 +10,33 @@ use parquet::arrow::arrow_reader::{
 use parquet::errors::ParquetError;
 use parquet::schema::types::TypePtr;
 
-use super::{footer, guarded, uuids};
-use crate::tables::batches::{BATCH_ROWS, Decoder};
+use super::{coded, footer, guarded, uuids};
+use crate::tables::batches::Decoder;
 use crate::tables::files::OpenFile;
 use crate::tables::index::Block;
 
+/// A whole column of the block as a dictionary and codes, if the file has it so, and in the table's own type.
+pub fn read_coded(file: &OpenFile, block: Block, field: &Field) -> Result<Option<ArrayRef>, Failure> {
+    guarded(file, || {
+        let footer = footer::for_decoding(file, false)?;
+        let root = footer.schema().fields().find(field.name());
+        let root = root.filter(|(_, stored)| stored.data_type() == field.data_type());
+        let Some(leaf) = root.and_then(|(root, _)| footer::flat_leaves(footer.metadata())[root]) else {
+            return Ok(None);
+        };
+        let (group, first_row) = footer::group_of(footer.metadata(), block)?;
+        let chunk = footer.metadata().row_group(group).column(leaf);
+        coded::read(file, chunk, field.data_type(), first_row..first_row + block.weight as usize)
+    })
+}
+
 /// Starts to decode those of `fields` that the file holds.
-pub fn open(file: &OpenFile, block: Block, fields: &[FieldRef]) -> Result<Box<dyn Decoder>, Failure> {
+pub fn open(
+    file: &OpenFile,
+    block: Block,
+    fields: &[FieldRef],
+    batch_rows: usize,
+) -> Result<Box<dyn Decoder>, Failure> {
     if let Some(field) = fields.iter().find(|field| matches!(field.data_type(), DataType::Interval(_))) {
         // The library would drop the months, and say nothing.
         return Err(Failure::Permanent(format!(
@@ -25,8 +45,13 @@ pub fn open(file: &OpenFile, block: Block, fields: &[FieldRef]) -> Result<Box<dy
             file.path()
         )));
     }
-    let mut decoder =
-        ParquetDecoder { file: file.clone(), reader: None, uuids: Vec::new(), rows_left: block.weight as usize };
+    let mut decoder = ParquetDecoder {
+        file: file.clone(),
+        reader: None,
+        uuids: Vec::new(),
+        rows_left: block.weight as usize,
+        batch_rows,
+    };
     if !fields.is_empty() {
         let footer = guarded(file, || footer::for_decoding(file, false))?;
         let is_wanted = |column: &TypePtr| fields.iter().any(|field| field.name() == column.name());
@@ -34,7 +59,7 @@ pub fn open(file: &OpenFile, block: Block, fields: &[FieldRef]) -> Result<Box<dy
         let roots: Vec<usize> = (0..columns.len()).filter(|&root| is_wanted(&columns[root])).collect();
         decoder.uuids = (0..roots.len()).filter(|&position| uuids::is_uuid(&columns[roots[position]])).collect();
         if !roots.is_empty() {
-            decoder.reader = Some(guarded(file, || reader(file, footer, block, roots))?);
+            decoder.reader = Some(guarded(file, || reader(file, footer, block, roots, batch_rows))?);
         }
     }
     Ok(Box::new(decoder))
@@ -45,12 +70,9 @@ fn reader(
     footer: ArrowReaderMetadata,
     block: Block,
     roots: Vec<usize>,
+    batch_rows: usize,
 ) -> Result<ParquetRecordBatchReader, ParquetError> {
-    let (mut group, mut rows_before) = (0, block.start as usize);
-    while rows_before >= footer.metadata().row_group_num_rows(group)? {
-        rows_before -= footer.metadata().row_group_num_rows(group)?;
-        group += 1;
-    }
+    let (group, rows_before) = footer::group_of(footer.metadata(), block)?;
     let is_whole_group = footer.metadata().row_group_num_rows(group)? == block.weight as usize;
     let footer = if is_whole_group { footer } else { footer::for_decoding(file, true)? };
 
@@ -58,7 +80,7 @@ fn reader(
     let mut builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.clone(), footer)
         .with_row_groups(vec![group])
         .with_projection(projection)
-        .with_batch_size(BATCH_ROWS);
+        .with_batch_size(batch_rows);
     if !is_whole_group {
         let part = vec![RowSelector::skip(rows_before), RowSelector::select(block.weight as usize)];
         builder = builder.with_row_selection(part.into()).with_row_selection_policy(RowSelectionPolicy::Selectors);
@@ -73,6 +95,7 @@ struct ParquetDecoder {
     /// Which of the reader's columns are UUIDs.
     uuids: Vec<usize>,
     rows_left: usize,
+    batch_rows: usize,
 }
 
 impl Decoder for ParquetDecoder {
@@ -81,7 +104,7 @@ impl Decoder for ParquetDecoder {
     }
 
     fn next_rows(&mut self) -> Result<Option<(usize, Vec<ArrayRef>)>, Failure> {
-        let rows = self.rows_left.min(BATCH_ROWS);
+        let rows = self.rows_left.min(self.batch_rows);
         self.rows_left -= rows;
         let mut columns = Vec::new();
         if let Some(reader) = &mut self.reader {

@@ -3,17 +3,16 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::Schema;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::basic::Type;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{
-    ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData, ParquetStatisticsPolicy::SkipAll,
-};
+use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetStatisticsPolicy::SkipAll};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use crate::tables::files::{FileIdentity, OpenFile};
+use crate::tables::index::Block;
 use crate::tables::types::TIMESTAMP;
 
 const CACHE_BYTES: u64 = 64 << 20;
@@ -42,21 +41,26 @@ pub fn for_survey(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderM
         file,
         options().with_encoding_stats_as_mask(false).with_offset_index_policy(page_index(with_page_index)),
     )?;
-    retype(&footer, |_, _| None)
+    retype(&footer)
 }
 
-/// The footer without them, set to keep strings in their dictionaries.
+/// The footer without them.
 pub fn for_decoding(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, ParquetError> {
     CACHE.get_or_insert_with(&(file.identity().clone(), with_page_index), || {
         let options = options().with_column_stats_policy(SkipAll).with_size_stats_policy(SkipAll);
         let footer = ArrowReaderMetadata::load(file, options.with_offset_index_policy(page_index(with_page_index)))?;
-        retype(&footer, |field, leaf| {
-            let groups = footer.metadata().row_groups();
-            let is_coded = groups.iter().all(|group| group.num_rows() == 0 || is_all_dictionary(group.column(leaf)));
-            (field.data_type() == &DataType::Utf8 && is_coded)
-                .then(|| DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8)))
-        })
+        retype(&footer)
     })
+}
+
+/// The row group that holds a block, and the block's first row in it.
+pub fn group_of(metadata: &ParquetMetaData, block: Block) -> Result<(usize, usize), ParquetError> {
+    let (mut group, mut first_row) = (0, block.start as usize);
+    while first_row >= metadata.row_group_num_rows(group)? {
+        first_row -= metadata.row_group_num_rows(group)?;
+        group += 1;
+    }
+    Ok((group, first_row))
 }
 
 /// Types come from Parquet's own schema. A writer's Arrow schema would add only layouts in memory, which we choose.
@@ -81,29 +85,12 @@ pub fn flat_leaves(metadata: &ParquetMetaData) -> Vec<Option<usize>> {
     leaves
 }
 
-/// Has flat columns decoded as the types that `choose` gives.
-fn retype(
-    footer: &ArrowReaderMetadata,
-    choose: impl Fn(&Field, usize) -> Option<DataType>,
-) -> Result<ArrowReaderMetadata, ParquetError> {
+/// Has `INT96` read in microseconds. In nanoseconds, the default, the year 9999 would wrap around.
+fn retype(footer: &ArrowReaderMetadata) -> Result<ArrowReaderMetadata, ParquetError> {
     let fields = footer.schema().fields().iter().zip(flat_leaves(footer.metadata())).map(|(field, leaf)| {
-        let chosen = leaf.and_then(|leaf| match footer.parquet_schema().column(leaf).physical_type() {
-            // In nanoseconds, the default, the year 9999 would wrap around.
-            Type::INT96 => Some(TIMESTAMP),
-            _ => choose(field, leaf),
-        });
-        field.as_ref().clone().with_data_type(chosen.unwrap_or_else(|| field.data_type().clone()))
+        let is_int96 = leaf.is_some_and(|leaf| footer.parquet_schema().column(leaf).physical_type() == Type::INT96);
+        if is_int96 { field.as_ref().clone().with_data_type(TIMESTAMP) } else { field.as_ref().clone() }
     });
     let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
     ArrowReaderMetadata::try_new(footer.metadata().clone(), options().with_schema(schema))
-}
-
-/// Writers give up on a dictionary that grows too large. Building one again from plain pages costs more than it saves.
-fn is_all_dictionary(column: &ColumnChunkMetaData) -> bool {
-    use parquet::basic::Encoding::{PLAIN_DICTIONARY, RLE_DICTIONARY};
-    let is_dictionary = |encoding| matches!(encoding, PLAIN_DICTIONARY | RLE_DICTIONARY);
-    match column.page_encoding_stats_mask() {
-        Some(data_pages) => data_pages.encodings().all(is_dictionary),
-        None => column.encodings().any(is_dictionary),
-    }
 }

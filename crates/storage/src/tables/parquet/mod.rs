@@ -3,9 +3,11 @@
 //! Every call into the library goes through [`guarded`], so no file, however corrupt, does worse than fail its job.
 
 mod bounds;
+mod coded;
 mod decode;
 mod footer;
 mod ranges;
+mod runs;
 mod survey;
 mod uuids;
 
@@ -17,7 +19,7 @@ use firstlight_model::Failure;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 
-pub use self::decode::open;
+pub use self::decode::{open, read_coded};
 pub use self::ranges::ranges;
 pub use self::survey::survey;
 use super::files::{FileStream, OpenFile};

@@ -15,11 +15,8 @@ use crate::tables::index::Block;
 pub fn ranges(file: &OpenFile, block: Block, fields: &[FieldRef]) -> Result<Vec<Range<u64>>, Failure> {
     guarded(file, || -> Result<_, ParquetError> {
         let mut footer = footer::for_decoding(file, false)?;
-        let (mut group, mut first_row) = (0, block.start);
-        while first_row >= footer.metadata().row_group_num_rows(group)? as u64 {
-            first_row -= footer.metadata().row_group_num_rows(group)? as u64;
-            group += 1;
-        }
+        let (group, first_row) = footer::group_of(footer.metadata(), block)?;
+        let first_row = first_row as u64;
         if footer.metadata().row_group_num_rows(group)? as u64 != block.weight {
             footer = footer::for_decoding(file, true)?;
         }

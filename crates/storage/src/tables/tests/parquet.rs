@@ -2,11 +2,11 @@
 
 use ::parquet::basic::Compression;
 use ::parquet::data_type::{FixedLenByteArrayType, Int96Type};
-use ::parquet::file::properties::{EnabledStatistics, WriterPropertiesBuilder};
+use ::parquet::file::properties::{EnabledStatistics, WriterPropertiesBuilder, WriterVersion};
 use ::parquet::file::writer::SerializedFileWriter;
 use ::parquet::schema::parser::parse_message_type;
 use arrow::array::{AsArray, Float64Array, Int32Array, ListArray, StringArray, UInt32Array};
-use arrow::datatypes::{DataType, Int32Type};
+use arrow::datatypes::{DataType, Int32Type, UInt16Type};
 use firstlight_model::api::BlockReceipt;
 use firstlight_model::mix;
 
@@ -51,6 +51,38 @@ fn strings_stay_in_their_dictionary_unless_the_writer_gave_it_up() {
     assert!(dictionary(0).len() == 3 && dictionary(0).ptr_eq(&dictionary(1)));
     assert_eq!(batches[0].column(1).data_type(), &DataType::Utf8);
     assert_eq!(rows(&table)[9_999], "D0|S9999");
+}
+
+#[test]
+fn coded_columns_equal_what_was_written_however_their_pages_are_laid_out() {
+    const ROWS: u64 = 9_000;
+    // Runs of one value, scattered values, and NULLs both ways.
+    let numbers = |distinct: u64, nulls: bool| {
+        let number = move |row: u64| mix(distinct, if row / 700 % 2 == 0 { row / 50 } else { row });
+        let is_null = move |row: u64| nulls && (number(row) % 11 == 0 || (2_000..3_500).contains(&row));
+        Int32Array::from_iter((0..ROWS).map(|row| (!is_null(row)).then(|| (number(row) % distinct) as i32 - 1)))
+    };
+    let types = [DataType::Int32, DataType::Date32, DataType::Int64, DataType::Float32, DataType::Float64];
+    let types = [&types[..], &[DataType::Decimal128(9, 2), DataType::Decimal128(18, 3), DataType::Utf8]].concat();
+    for (case, distinct) in (0..14).map(|bits| 1u64 << bits).enumerate() {
+        let mut site = Site::new();
+        site.sizes.parquet_rows = if case % 3 == 0 { ROWS } else { 2_100 };
+        let written = types.iter().map(|it| arrow::compute::cast(&numbers(distinct, case % 4 != 1), it).unwrap());
+        let written: Vec<ArrayRef> = written.collect();
+        let version = [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0][case / 2 % 2];
+        let pages = WriterProperties::builder().set_data_page_row_count_limit(500).set_write_batch_size(100);
+        let columns = ["a", "b", "c", "d", "e", "f", "g", "h"].into_iter().zip(written.clone()).collect();
+        site.write_parquet_with("a.parquet", columns, pages.set_writer_version(version).build());
+
+        let table = site.index();
+        assert!(table.block_count() > 1 || case % 3 == 0 || distinct > 1_000, "case {case} was not split");
+        for (column, written) in written.iter().enumerate() {
+            let batches = (0..table.block_count()).flat_map(|block| table.coded_batches(block, &[column]).unwrap());
+            let read: Vec<ArrayRef> = batches.map(|batch| batch.unwrap().column(0).clone()).collect();
+            assert!(read.iter().all(|array| array.as_dictionary_opt::<UInt16Type>().is_some()));
+            assert_eq!(Vec::from_iter(read.iter().flat_map(|array| shown(array))), shown(written), "case {case}");
+        }
+    }
 }
 
 #[test]

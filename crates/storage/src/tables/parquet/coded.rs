@@ -1,0 +1,170 @@
+//! Reads a column as the file has it: a dictionary, and a code for each row. That is a quarter of the bytes of most
+//! columns, and whatever depends on the value alone can be worked out once for each entry.
+//!
+//! Invariant: a column that is read here has just the values that the library would give. The library still finds,
+//! checks and decompresses the pages, and reads every column that is not of this simple kind.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayData, ArrayRef, AsArray, BinaryBuilder, Decimal128Array, DictionaryArray, StringArray, UInt16Array, make_array,
+};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use parquet::basic::{Encoding, Type};
+use parquet::column::page::{Page, PageReader};
+use parquet::errors::{ParquetError, Result};
+use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::serialized_reader::SerializedPageReader;
+
+use super::runs::{self, corrupt};
+use crate::tables::files::OpenFile;
+
+/// Reads some `rows` of a flat column of a row group, if it is of this kind. `data_type` is what the library calls it.
+pub(super) fn read(
+    file: &OpenFile,
+    chunk: &ColumnChunkMetaData,
+    data_type: &DataType,
+    rows: Range<usize>,
+) -> Result<Option<ArrayRef>> {
+    if !is_all_dictionary(chunk) || !is_stored_plainly(data_type, chunk.column_type()) {
+        return Ok(None);
+    }
+    let group_rows = usize::try_from(chunk.num_values())?;
+    let mut pages = SerializedPageReader::new(Arc::new(file.clone()), chunk, group_rows, None)?;
+    let entries = match pages.get_next_page()? {
+        Some(Page::DictionaryPage { buf, num_values: count @ 1..=0xffff, .. }) => {
+            entries(&buf, count as usize, chunk.column_type(), data_type)?
+        }
+        _ => return Ok(None),
+    };
+
+    let mut first_row = 0;
+    while first_row < rows.start
+        && let Some(page_rows) = pages.peek_next_page()?.and_then(|page| page.num_levels)
+        && first_row + page_rows <= rows.start
+    {
+        pages.skip_next_page()?;
+        first_row += page_rows;
+    }
+    let mut column = Codes { codes: Vec::with_capacity(rows.len() + 8), nulls: Vec::new() };
+    while first_row + column.codes.len() < rows.end {
+        let page = pages.get_next_page()?.ok_or_else(|| corrupt("is missing"))?;
+        let page_end = first_row + column.codes.len() + page.num_values() as usize;
+        if page_end > group_rows {
+            return Err(corrupt("has more rows than its group"));
+        }
+        let Some((levels, codes)) = parts_of(&page, chunk.column_descr().max_def_level() > 0)? else { return Ok(None) };
+        column.append(levels, codes, page.num_values() as usize - page_end.saturating_sub(rows.end))?;
+    }
+    Ok(Some(Arc::new(DictionaryArray::try_new(column.without_first(rows.start - first_row), entries)?)))
+}
+
+/// Writers give up on a dictionary that grows too large, and go on with plain pages.
+fn is_all_dictionary(chunk: &ColumnChunkMetaData) -> bool {
+    match chunk.page_encoding_stats_mask() {
+        Some(data_pages) => data_pages.encodings().all(is_dictionary),
+        None => chunk.encodings().any(is_dictionary),
+    }
+}
+
+fn is_dictionary(encoding: Encoding) -> bool {
+    matches!(encoding, Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY)
+}
+
+fn is_stored_plainly(data_type: &DataType, stored: Type) -> bool {
+    use DataType::*;
+    matches!(
+        (data_type, stored),
+        (Int32 | Date32 | Time32(_) | Decimal128(..), Type::INT32)
+            | (Int64 | Timestamp(..) | Time64(_) | Decimal128(..), Type::INT64)
+            | (Float32, Type::FLOAT)
+            | (Float64, Type::DOUBLE)
+            | (Utf8, Type::BYTE_ARRAY)
+    )
+}
+
+fn entries(mut bytes: &[u8], count: usize, stored: Type, data_type: &DataType) -> Result<ArrayRef> {
+    let as_stored = |data_type: &DataType| {
+        let data = ArrayData::builder(data_type.clone()).len(count).add_buffer(Buffer::from_slice_ref(bytes));
+        data.build().map(make_array).map_err(ParquetError::from)
+    };
+    let decimals: Decimal128Array = match (data_type, stored) {
+        (DataType::Utf8, _) => {
+            let mut strings = BinaryBuilder::with_capacity(count, bytes.len());
+            for _ in 0..count {
+                strings.append_value(take_counted(&mut bytes)?);
+            }
+            return Ok(Arc::new(StringArray::try_from_binary(strings.finish())?));
+        }
+        (DataType::Decimal128(..), Type::INT32) => {
+            as_stored(&DataType::Int32)?.as_primitive::<Int32Type>().unary(i128::from)
+        }
+        (DataType::Decimal128(..), _) => as_stored(&DataType::Int64)?.as_primitive::<Int64Type>().unary(i128::from),
+        _ => return as_stored(data_type),
+    };
+    Ok(Arc::new(decimals.with_data_type(data_type.clone())))
+}
+
+/// Takes a length, and then that many bytes.
+fn take_counted<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8]> {
+    let length = bytes.split_off(..4).and_then(<[u8]>::first_chunk).map(|&length| u32::from_le_bytes(length));
+    length.and_then(|length| bytes.split_off(..length as usize)).ok_or_else(|| corrupt("ends too soon"))
+}
+
+/// The runs that say which rows have a value, and those of the codes. `None` if the page is written another way.
+type Parts<'a> = (Option<&'a [u8]>, &'a [u8]);
+
+fn parts_of(page: &Page, is_nullable: bool) -> Result<Option<Parts<'_>>> {
+    let mut bytes = &page.buffer()[..];
+    let levels = match *page {
+        _ if !is_dictionary(page.encoding()) => return Ok(None),
+        Page::DataPage { .. } if !is_nullable => None,
+        Page::DataPage { def_level_encoding: Encoding::RLE, .. } => Some(take_counted(&mut bytes)?),
+        Page::DataPageV2 { rep_levels_byte_len: 0, def_levels_byte_len: length, .. } => {
+            Some(bytes.split_off(..length as usize).ok_or_else(|| corrupt("ends too soon"))?)
+        }
+        _ => return Ok(None),
+    };
+    Ok(bytes.first().is_none_or(|&width| width <= 16).then_some((levels.filter(|_| is_nullable), bytes)))
+}
+
+struct Codes {
+    /// Zero for a NULL.
+    codes: Vec<u16>,
+    nulls: Vec<u32>,
+}
+
+impl Codes {
+    fn append(&mut self, levels: Option<&[u8]>, codes: &[u8], rows: usize) -> Result<()> {
+        let (first_row, first_null) = (self.codes.len(), self.nulls.len());
+        if let Some(levels) = levels {
+            runs::for_each_zero(levels, rows, |row| self.nulls.push((first_row + row) as u32))?;
+        }
+        let nulls = &self.nulls[first_null..];
+        let (&width, codes) = codes.split_first().unwrap_or((&0, &[]));
+        runs::decode(codes, width, rows - nulls.len(), &mut self.codes)?;
+
+        // From the last, each stretch between two NULLs moves up by as many as come before it.
+        let mut end = first_row + rows;
+        self.codes.resize(end, 0);
+        for (before, null) in nulls.iter().map(|&null| null as usize).enumerate().rev() {
+            self.codes.copy_within(null - before..end - before - 1, null + 1);
+            end = null;
+        }
+        nulls.iter().for_each(|&null| self.codes[null as usize] = 0);
+        Ok(())
+    }
+
+    fn without_first(mut self, rows: usize) -> UInt16Array {
+        self.codes.drain(..rows);
+        let nulls = (!self.nulls.is_empty()).then(|| {
+            let mut valid = vec![u8::MAX; self.codes.len().div_ceil(8)];
+            let nulls = self.nulls.iter().filter_map(|&null| (null as usize).checked_sub(rows));
+            nulls.for_each(|null| valid[null / 8] &= !(1 << (null % 8)));
+            NullBuffer::new(BooleanBuffer::new(valid.into(), 0, self.codes.len()))
+        });
+        UInt16Array::new(self.codes.into(), nulls)
+    }
+}

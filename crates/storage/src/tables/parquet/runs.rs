@@ -1,0 +1,131 @@
+//! Parquet's runs of small numbers, in which dictionary codes and the places of NULLs are written.
+//!
+//! Each run is one number repeated, or groups of eight that are packed into `width` bits each. The library's decoder is
+//! private, and widens every code to the value that it stands for.
+
+use parquet::errors::ParquetError;
+
+/// A group is read through a window of this size, whatever its width.
+const WINDOW_BYTES: usize = 16;
+
+/// Appends the first `count` numbers in `bytes`.
+pub(super) fn decode(mut bytes: &[u8], width: u8, count: usize, numbers: &mut Vec<u16>) -> Result<(), ParquetError> {
+    let unpack = UNPACKERS.get(usize::from(width)).ok_or_else(|| corrupt("has codes of over 16 bits"))?;
+    let (width, end) = (usize::from(width), numbers.len() + count);
+    let mut filled = numbers.len();
+    // The last group may run past the end.
+    numbers.resize(end + 8, 0);
+    while filled < end {
+        let header = varint(&mut bytes).ok_or_else(|| corrupt("ends too soon"))?;
+        let (is_packed, length) = (header & 1 == 1, header >> 1);
+        if is_packed {
+            let groups = length.min((end - filled).div_ceil(8));
+            // Some writers leave out the padding of the last group.
+            if bytes.len() * 8 < (8 * groups).min(end - filled) * width {
+                return Err(corrupt("ends too soon"));
+            }
+            unpack(bytes, numbers[filled..][..8 * groups].as_chunks_mut().0);
+            bytes = bytes.get(groups * width..).unwrap_or_default();
+            filled += 8 * groups;
+        } else {
+            let number = bytes.split_off(..width.div_ceil(8)).ok_or_else(|| corrupt("ends too soon"))?;
+            let length = length.min(end - filled);
+            numbers[filled..][..length].fill(number.iter().rfold(0, |high, &byte| high << 8 | u16::from(byte)));
+            filled += length;
+        }
+    }
+    numbers.truncate(end);
+    Ok(())
+}
+
+/// Visits the places of the zeros among the first `count` numbers in `bytes`, which have one bit each.
+pub(super) fn for_each_zero(mut bytes: &[u8], count: usize, mut visit: impl FnMut(usize)) -> Result<(), ParquetError> {
+    let mut start = 0;
+    while start < count {
+        let header = varint(&mut bytes).ok_or_else(|| corrupt("ends too soon"))?;
+        let is_packed = header & 1 == 1;
+        let length = ((header >> 1) * if is_packed { 8 } else { 1 }).min(count - start);
+        match bytes.split_off(..if is_packed { length.div_ceil(8) } else { 1 }) {
+            Some(bits) if is_packed => {
+                for (place, mut zeros) in bits.iter().map(|byte| !byte).enumerate() {
+                    while zeros != 0 && 8 * place + (zeros.trailing_zeros() as usize) < length {
+                        visit(start + 8 * place + zeros.trailing_zeros() as usize);
+                        zeros &= zeros - 1;
+                    }
+                }
+            }
+            Some([0]) => (start..start + length).for_each(&mut visit),
+            Some([1]) => {}
+            _ => return Err(corrupt("does not say which of its rows are NULL")),
+        }
+        start += length;
+    }
+    Ok(())
+}
+
+pub(super) fn corrupt(how: &str) -> ParquetError {
+    ParquetError::General(format!("a page {how}"))
+}
+
+fn varint(bytes: &mut &[u8]) -> Option<usize> {
+    let length = 1 + bytes.iter().take(5).position(|byte| byte & 0x80 == 0)?;
+    Some(bytes.split_off(..length)?.iter().rfold(0, |high, &byte| high << 7 | usize::from(byte & 0x7f)))
+}
+
+type Unpacker = fn(&[u8], &mut [[u16; 8]]);
+
+/// With the width as a constant, a group is a few shifts and no branch.
+const UNPACKERS: [Unpacker; 17] = {
+    macro_rules! of_widths {
+        ($($width:literal)*) => { [$(unpack::<$width>),*] };
+    }
+    of_widths!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16)
+};
+
+fn unpack<const WIDTH: usize>(bytes: &[u8], groups: &mut [[u16; 8]]) {
+    for (place, group) in groups.iter_mut().enumerate() {
+        let rest = bytes.get(place * WIDTH..).unwrap_or_default();
+        let window = rest.first_chunk().copied().unwrap_or_else(|| padded(rest));
+        let bits = u128::from_le_bytes(window);
+        let halves = [bits as u64, (bits >> (4 * WIDTH)) as u64];
+        let spread =
+            halves.map(|half| (0..4).fold(0, |four, n| four | (half >> (n * WIDTH) & mask(WIDTH)) << (16 * n)));
+        *group = std::array::from_fn(|n| (spread[n / 4] >> (16 * (n % 4))) as u16);
+    }
+}
+
+const fn mask(width: usize) -> u64 {
+    (1 << width) - 1
+}
+
+#[cold]
+fn padded(rest: &[u8]) -> [u8; WINDOW_BYTES] {
+    std::array::from_fn(|place| rest.get(place).copied().unwrap_or(0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn decoded(bytes: &[u8], width: u8, count: usize) -> Option<Vec<u16>> {
+        let mut numbers = Vec::new();
+        decode(bytes, width, count, &mut numbers).ok().map(|()| numbers)
+    }
+
+    #[test]
+    fn runs_are_read_as_the_format_describes_them() {
+        let (packed, repeated) = ([3, 0b1000_1000, 0b1100_0110, 0b1111_1010], [6, 5]);
+        assert_eq!(decoded(&[&packed[..], &repeated].concat(), 3, 10).unwrap(), [0, 1, 2, 3, 4, 5, 6, 7, 5, 5]);
+        assert_eq!(decoded(&packed[..3], 3, 5).unwrap(), [0, 1, 2, 3, 4], "without its padding");
+        assert_eq!(decoded(&[4], 0, 2).unwrap(), [0, 0]);
+        assert_eq!(decoded(&[4, 0x34, 0x12], 16, 2).unwrap(), [0x1234; 2]);
+    }
+
+    #[test]
+    fn numbers_that_are_not_there_are_never_made_up() {
+        assert_eq!(decoded(&[3, 0x88, 0xc6], 3, 6), None);
+        assert_eq!(decoded(&[6, 5], 3, 4), None);
+        assert_eq!(decoded(&[0, 5, 1, 0x80], 3, 1), None);
+        assert_eq!(decoded(&[2, 0, 0, 0], 17, 1), None);
+    }
+}
