@@ -18,6 +18,7 @@ pub(super) struct Parcel<D> {
     pub(super) id: ParcelId,
     pub(super) data: D,
     pub(super) tally: Tally,
+    pub(super) round: u32,
     /// Chunks started and not yet finished.
     running: u32,
     contents: Contents,
@@ -48,9 +49,9 @@ enum SendState {
 }
 
 impl<D: Clone> Parcel<D> {
-    pub(super) fn open(id: ParcelId, data: D) -> Self {
+    pub(super) fn open(id: ParcelId, round: u32, data: D) -> Self {
         let contents = Contents::Open(Vec::new());
-        Parcel { id, data, tally: Tally::default(), running: 0, contents, sends: BTreeMap::new(), unheld: 0 }
+        Parcel { id, round, data, tally: Tally::default(), running: 0, contents, sends: BTreeMap::new(), unheld: 0 }
     }
 
     /// How many chunks it has, while it can take more.
