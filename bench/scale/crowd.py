@@ -72,11 +72,11 @@ def main() -> None:
         rig = Rig(firstlight, prepare_tables(firstlight, Path(scratch), options), Path(scratch))
         cores, load = len(os.sched_getaffinity(0)), os.getloadavg()[0]
         print(f"{rig.rows:,} rows; {options.nodes} nodes on {cores} cores, whose load was {load:.1f}", flush=True)
-        with (
-            running_etcd(Path(scratch) / "etcd") as etcd,
-            rig.cluster(nodes=options.nodes, threads=1, memory="256MiB", etcd=etcd.endpoints) as cluster,
-        ):
-            longest_s = measure(rig, cluster)
+        with running_etcd(Path(scratch) / "etcd") as etcd:
+            # etcd is meant to have machines of its own. As one process among hundreds, it would hardly run.
+            os.nice(15)
+            with rig.cluster(nodes=options.nodes, threads=1, memory="512MiB", etcd=etcd.endpoints) as cluster:
+                longest_s = measure(rig, cluster)
     print(f"\nEvery answer was exact. The longest wait for a refresh: {longest_s:.1f} s")
     sys.exit(longest_s > REFRESH_LIMIT_S)
 

@@ -45,7 +45,7 @@ pub fn shed_huge_pages(budget: ByteSize) -> Result<()> {
 
 /// From now on, memory that is freed goes straight back to the system whenever the process is near `budget`.
 pub fn keep_within(budget: ByteSize) -> Result<()> {
-    let mut residence = Residence::of_this_process()?;
+    let residence = Residence::of_this_process()?;
     let near_bytes = budget.as_u64() / 4 * 3;
     mimalloc::option_set(mi_option_purge_delay, KEEP_FREED_MS);
     let watch = move || {

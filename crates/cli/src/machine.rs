@@ -1,5 +1,8 @@
 //! What this machine, or the container that the command runs in, has to offer.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use sysinfo::{MemoryRefreshKind, Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, RefreshKind, System};
@@ -22,19 +25,20 @@ pub fn memory_for_nodes() -> Result<ByteSize> {
     Ok(ByteSize(bytes / 100 * MEMORY_PERCENT_FOR_NODES))
 }
 
-/// How much of this process is in memory.
-pub struct Residence(System);
+/// How much of this process is in memory. It is asked up to a hundred times a second, so it costs one system call.
+pub struct Residence(File);
 
 impl Residence {
     pub fn of_this_process() -> Result<Residence> {
-        look_at(std::process::id()).map(Residence)
+        File::open("/proc/self/status").map(Residence).context("could not look at this process")
     }
 
-    pub fn bytes(&mut self) -> u64 {
-        let me = Pid::from_u32(std::process::id());
-        let only_memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
-        self.0.refresh_processes_specifics(ProcessesToUpdate::Some(&[me]), false, only_memory);
-        self.0.process(me).map_or(0, sysinfo::Process::memory)
+    pub fn bytes(&self) -> u64 {
+        let mut status = [0; 4096];
+        let length = self.0.read_at(&mut status, 0).unwrap_or(0);
+        let status = String::from_utf8_lossy(&status[..length]);
+        let kib = status.split_once("VmRSS:").and_then(|(_, rest)| rest.split_whitespace().next()?.parse().ok());
+        ByteSize::kib(kib.unwrap_or(0)).as_u64()
     }
 }
 

@@ -1,6 +1,7 @@
 //! Drives one [`Coordinator`]: stores its ledgers, sends its orders, and makes and shows its answers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_compute::Precision;
@@ -24,6 +25,12 @@ use crate::output;
 use crate::pool::Lane;
 use crate::records::{Stored, persistently};
 use crate::wire::{Message, News, encode};
+
+/// A poll takes time in proportion to the cluster, and so does the number of reports. So after one that came to nothing,
+/// they gather for this many times as long. A small cluster's polls are too quick for that to be worth a timer.
+const REST_PER_POLL: u32 = 20;
+const REST_MIN: Duration = Duration::from_millis(1);
+const REST_MAX: Duration = Duration::from_millis(15);
 
 struct Driver {
     context: Arc<Context>,
@@ -89,10 +96,16 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
         while let Ok(input) = driver.claim.inputs.try_recv() {
             driver.on_input(input);
         }
-        for action in driver.coordinator.poll(context.now()) {
+        let began = context.now();
+        let actions = driver.coordinator.poll(began);
+        let rest = if actions.is_empty() { (context.now() - began) * REST_PER_POLL } else { Duration::ZERO };
+        for action in actions {
             if !driver.perform(action) {
                 return;
             }
+        }
+        if rest >= REST_MIN {
+            sleep(rest.min(REST_MAX)).await;
         }
         let now = context.now();
         tokio::select! {

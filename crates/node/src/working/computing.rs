@@ -60,7 +60,8 @@ impl Working {
 
     async fn reduce(self: &Arc<Self>, commit: Commit, pieces: Vec<Data>) -> Result<(Data, Bytes), Failure> {
         let state = Arc::new(Pile::new(&self.context.space, Purpose::Reducing));
-        pieces.into_iter().try_for_each(|piece| state.absorb(&piece.snapshot()))?;
+        // The old state comes first and has by far the longest label, which each later piece would have to rewrite.
+        pieces.into_iter().rev().try_for_each(|piece| state.absorb(&piece.snapshot()))?;
         let lane = self.lane_for(snapshot_of(&state, &commit.cut.label())?.bytes());
         let lane = if self.job.plan.work.is_foreign() { Lane::Of(self.job.id) } else { lane };
         if self.job.terms.runs_stages_at(&commit) {

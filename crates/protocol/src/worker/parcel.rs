@@ -9,6 +9,7 @@ use std::time::Duration;
 use firstlight_model::{ChunkId, Label, Partition};
 
 use super::{Holdup, Piece, WorkerAction};
+use crate::message::placement;
 use crate::terms::{SILENCE, patience};
 use crate::{Home, ParcelId, Slice, Tally, Time};
 
@@ -25,6 +26,8 @@ pub(super) struct Parcel<D> {
     sends: BTreeMap<Partition, Send>,
     /// How many of `sends` are not held.
     unheld: usize,
+    /// The placement that `sends` are for, and when one is next due. A worker is polled several times for each slice.
+    looked: Option<(u32, Time)>,
 }
 
 enum Contents {
@@ -51,7 +54,17 @@ enum SendState {
 impl<D: Clone> Parcel<D> {
     pub(super) fn open(id: ParcelId, round: u32, data: D) -> Self {
         let contents = Contents::Open(Vec::new());
-        Parcel { id, round, data, tally: Tally::default(), running: 0, contents, sends: BTreeMap::new(), unheld: 0 }
+        Parcel {
+            id,
+            round,
+            data,
+            tally: Tally::default(),
+            running: 0,
+            contents,
+            sends: BTreeMap::new(),
+            unheld: 0,
+            looked: None,
+        }
     }
 
     /// How many chunks it has, while it can take more.
@@ -106,7 +119,8 @@ impl<D: Clone> Parcel<D> {
 
     /// Sends each of `homes` its slice, unless it has it or is getting it.
     pub(super) fn deliver(&mut self, now: Time, homes: &[Home], revision: u64, actions: &mut Vec<WorkerAction<D>>) {
-        if self.sealed().is_none() || self.is_held_by(homes) {
+        let placement = placement(homes);
+        if self.sealed().is_none() || self.looked.is_some_and(|(seen, due)| seen == placement && now < due) {
             return;
         }
         let Contents::Closed(label) = &self.contents else { return };
@@ -124,6 +138,8 @@ impl<D: Clone> Parcel<D> {
             }
         }
         self.unheld = self.sends.values().filter(|send| !matches!(send.state, SendState::Held { .. })).count();
+        let due = |send: &Send| if let SendState::Due(at) = send.state { at } else { Time::MAX };
+        self.looked = Some((placement, self.sends.values().map(due).fold(Time::MAX, Time::min)));
     }
 
     /// Says whether that was the last slice.
@@ -138,6 +154,7 @@ impl<D: Clone> Parcel<D> {
         if let Some(send) = self.flying_to(home) {
             send.state = SendState::Due(now + RETRY_PAUSE);
             send.lost_before = true;
+            self.looked = self.looked.map(|(seen, due)| (seen, due.min(now + RETRY_PAUSE)));
         }
     }
 
