@@ -15,9 +15,13 @@ from harness.cluster import Cluster
 from harness.etcd import running_etcd
 from harness.processes import cpu_s, kill, memory_bytes
 from harness.strain import total, wait_until_mapped
-from harness.workload import LATE_BY_DEPOT, TOP_CUSTOMERS
+from harness.workload import LATE_BY_DEPOT
 
 MAPS, REDUCERS = 6000, 200
+# Its 50,000 keys are in nearly every parcel. Two million would not fit in a 200th of most machines.
+WIDE = """
+SELECT scanner_id, count(*) AS n, sum(charge) AS revenue FROM scans
+GROUP BY scanner_id ORDER BY n DESC, scanner_id LIMIT 100"""
 IDLE_S = 10
 REFRESH_LIMIT_S = 10
 HEADER = ["job", "first estimate s", "longest wait s", "exact s", "CPU s", "shuffle MB", "rebuilt", "chunks rerun"]
@@ -53,10 +57,10 @@ def measure(rig: Rig, cluster: Cluster) -> float:
 
     print_idle_cost(cluster, "at the start")
     time_job("the main job", LATE_BY_DEPOT.sql)
-    time_job("wide", TOP_CUSTOMERS.sql, maps=MAPS, reducers=REDUCERS)
+    time_job("wide", WIDE, maps=MAPS, reducers=REDUCERS)
     print_idle_cost(cluster, "after two jobs")
     mapped_before = total(cluster.nodes[1:2], "chunks_mapped")
-    time_job("wide, with a death", TOP_CUSTOMERS.sql, strike, maps=MAPS, reducers=REDUCERS)
+    time_job("wide, with a death", WIDE, strike, maps=MAPS, reducers=REDUCERS)
     print_table(HEADER, rows)
     return max(waits_s)
 
@@ -75,7 +79,7 @@ def main() -> None:
         with running_etcd(Path(scratch) / "etcd") as etcd:
             # etcd is meant to have machines of its own. As one process among hundreds, it would hardly run.
             os.nice(15)
-            with rig.cluster(nodes=options.nodes, threads=1, memory="512MiB", etcd=etcd.endpoints) as cluster:
+            with rig.cluster(nodes=options.nodes, threads=1, memory="256MiB", etcd=etcd.endpoints) as cluster:
                 longest_s = measure(rig, cluster)
     print(f"\nEvery answer was exact. The longest wait for a refresh: {longest_s:.1f} s")
     sys.exit(longest_s > REFRESH_LIMIT_S)

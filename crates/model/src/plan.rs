@@ -101,8 +101,6 @@ pub struct Options {
     pub seed: Option<u64>,
     /// The classic batch run: combine once per map, send when the map ends, no early answers.
     pub blocking: bool,
-    /// Cut only at whole rounds of the planned order. It is here to be measured against ragged cuts.
-    pub whole_rounds: bool,
     /// Add what an outsider needs to recompute each early answer.
     pub receipt: bool,
     /// Write the exact answer into this new folder, instead of sending it.
@@ -121,7 +119,6 @@ impl Default for Options {
             small_rows: None,
             seed: None,
             blocking: false,
-            whole_rounds: false,
             receipt: false,
             output: None,
             output_format: OutputFormat::Parquet,

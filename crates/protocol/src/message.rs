@@ -97,8 +97,6 @@ pub struct ShiftReport {
     pub unmapped: u32,
     /// Its chunks in the open parcel, which would be sent if the coordinator collected now.
     pub unsent: u32,
-    /// The whole round of its first chunk that is in no offer.
-    pub unoffered_round: Option<u32>,
     /// Its uncommitted parcels that every reducer holds, in order.
     pub offers: Vec<Offer>,
 }
@@ -110,8 +108,6 @@ pub struct Offer {
     pub index: u32,
     /// Its chunks.
     pub label: Label,
-    /// The whole round that they begin in.
-    pub round: u32,
     /// Their totals.
     pub tally: Tally,
     /// [`placement`] of the homes that hold it. If a home has moved since, it must be delivered there first.

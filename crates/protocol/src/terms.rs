@@ -41,8 +41,6 @@ pub struct Terms {
     pub blocking: bool,
     /// Its stream, if it is continuous.
     pub continuous: Option<Continuous>,
-    /// Whether every cut is a prefix of the planned order.
-    pub whole_rounds: bool,
 }
 
 impl Terms {
@@ -69,7 +67,6 @@ impl From<&Plan> for Terms {
             every: plan.options.every,
             blocking: plan.options.blocking,
             continuous: plan.continuous.clone(),
-            whole_rounds: plan.options.whole_rounds,
         }
     }
 }

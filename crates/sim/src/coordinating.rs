@@ -324,9 +324,6 @@ impl World {
         let followers = coordinating.followers.clone();
         trace!(self, "{id} shows cut {}", answer.commit.seq);
         self.check_early_answer(&answer);
-        let cut = &answer.commit.cut;
-        let in_order = self.terms.scan.in_order().take_while(|chunk| cut.contains(chunk.id)).count();
-        self.outcome.shown.push((self.now, cut.label().len() as usize, in_order));
         self.last_shown = self.last_shown.max(answer.commit.seq);
         followers.into_iter().for_each(|(stream, via)| self.pass_on(id, via, stream, answer.clone()));
     }

@@ -23,8 +23,6 @@ pub struct Outcome {
     pub struck_at: Vec<Time>,
     /// When the first client was given an answer with more coverage.
     pub refreshed_at: Vec<Time>,
-    /// When each cut was shown, how many chunks it had, and how many of those were a prefix of the planned order.
-    pub shown: Vec<(Time, usize, usize)>,
     /// When each chunk was mapped, reruns included.
     pub mapped_at: Vec<Time>,
     /// When each window was published.
@@ -33,8 +31,6 @@ pub struct Outcome {
     pub most_piles: usize,
     /// How often each thing happened.
     pub marks: BTreeMap<Mark, u64>,
-    /// How many slices were sent.
-    pub slices: u64,
     /// How many events ran.
     pub steps: u64,
     /// What coordinators spent on taking reports.

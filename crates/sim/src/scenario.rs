@@ -44,8 +44,6 @@ pub struct Scenario {
     pub every: Duration,
     /// Whether it has no early answers.
     pub blocking: bool,
-    /// Whether it cuts only at whole rounds.
-    pub whole_rounds: bool,
     /// Whether its chunks' output is large.
     pub bulky: bool,
     /// The coverage at which its estimate is good.
@@ -139,7 +137,6 @@ impl Scenario {
             stream: None,
             every: millis(1000),
             blocking: false,
-            whole_rounds: false,
             bulky: false,
             settled_percent: 5,
             sufficient_percent: None,
@@ -188,7 +185,6 @@ impl Scenario {
             stream: None,
             every: millis(dice.pick(&[100, 500, 1000, 1000, 3000])),
             blocking,
-            whole_rounds: false,
             bulky: dice.percent(30),
             settled_percent: dice.pick(&[0, 10, 50, 100]),
             sufficient_percent: (!blocking && dice.percent(4)).then(|| dice.within(1..=99)),

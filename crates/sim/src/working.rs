@@ -211,7 +211,6 @@ impl World {
             return self.on(id, Duration::ZERO, move |world| end(world, Delivery::Unreadable(failure)));
         }
         let chunks = data::read([parcel], home.partition);
-        self.outcome.slices += 1;
         let receive = move |world: &mut World, call| world.receive_slice(slice, chunks, call, ORDERS_WAIT);
         self.call(id, home.node, receive, move |world, reply| {
             end(world, reply.map_or(Delivery::Lost, |()| Delivery::Held))

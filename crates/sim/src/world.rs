@@ -79,18 +79,11 @@ impl Scenario {
 
 impl World {
     fn new(scenario: Scenario, tracing: bool) -> World {
-        let Scenario { seed, maps, chunks, reducers, every, blocking, whole_rounds, .. } = scenario;
+        let Scenario { seed, maps, chunks, reducers, every, blocking, .. } = scenario;
         let (scan, wiring) = (Scan::new(seed, maps, 0..chunks), scenario.wiring.clone());
         let log = scenario.stream.map(|stream| Log::new(stream, seed, &scan.end()));
-        let terms = Arc::new(Terms {
-            scan,
-            reducers,
-            wiring,
-            every,
-            blocking,
-            whole_rounds,
-            continuous: log.as_ref().map(Log::plan),
-        });
+        let terms =
+            Arc::new(Terms { scan, reducers, wiring, every, blocking, continuous: log.as_ref().map(Log::plan) });
         let mut dice = Dice::new(!seed);
         World {
             now: Time::ZERO,

@@ -106,12 +106,9 @@ impl Coordinator {
         if self.ledger.course.is_some() {
             // Short of its milestone, a cut closes no window, so it is made only to free room.
             if finishes || self.mapping_lacks_room() {
-                self.commit_offers(now, |_, _| true);
+                self.commit_offers(now, usize::MAX);
             }
             return;
-        }
-        if self.terms.whole_rounds {
-            return self.commit_whole_rounds(now, finishes, &waiting);
         }
         let bulky = self.peers.reports().any(|(_, report)| report.bulky);
         let few_lag = waiting.len() <= (offers.len() / LAGGARDS.0).max(LAGGARDS.1);
@@ -138,23 +135,7 @@ impl Coordinator {
         {
             // However quick the job, its first answer is an estimate.
             let first_only = finishes && self.ledger.commit.seq == 0 && !self.terms.blocking;
-            self.commit_offers(now, |place, _| place == 0 || !first_only);
-        }
-    }
-
-    /// Commits the rounds that every shift has offered all of. A good estimate is refreshed only once a period.
-    fn commit_whole_rounds(&mut self, now: Time, finishes: bool, waiting: &BTreeSet<ShiftId>) {
-        if finishes || self.opening.is_some() && waiting.is_empty() {
-            return self.commit_offers(now, |_, _| true);
-        }
-        let unoffered_round = |shift: &Shift| {
-            let Some(report) = self.peers.shift_report(shift) else { return Some(0) };
-            let mut fresh = report.offers.iter().filter(|offer| offer.index >= shift.committed_parcels);
-            fresh.nth(self.offers_of(shift).len()).map(|offer| offer.round).or(report.unoffered_round)
-        };
-        let whole = self.unraced().filter_map(unoffered_round).min().unwrap_or(u32::MAX);
-        if self.opening.is_none() && (!self.ledger.settled || now >= self.refresh.due) {
-            self.commit_offers(now, |_, offer| offer.round < whole);
+            self.commit_offers(now, if first_only { 1 } else { usize::MAX });
         }
     }
 
@@ -219,11 +200,8 @@ impl Coordinator {
         now >= *self.refresh.impatient_at.get_or_insert(now + patience)
     }
 
-    fn commit_offers(&mut self, now: Time, takes: impl Fn(usize, &Offer) -> bool) {
-        let taken = |shift| {
-            let offers = self.offers_of(shift).iter().enumerate();
-            offers.map_while(|(place, offer)| takes(place, offer).then(|| offer.clone())).collect()
-        };
+    fn commit_offers(&mut self, now: Time, most_per_shift: usize) {
+        let taken = |shift| self.offers_of(shift).iter().take(most_per_shift).cloned().collect::<Vec<_>>();
         let mut offers: BTreeMap<ShiftId, Vec<Offer>> =
             self.advancing().map(|shift| (shift.id, taken(shift))).collect();
         let commit = &mut self.ledger.commit;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use firstlight_model::{Chunk, Label};
 
 use super::parcel::Parcel;
-use super::rounds::{Pace, round_of, whole_round_of};
+use super::rounds::{Pace, round_of};
 use super::{Assignment, Holdup, Output, Piece, Urgency, WorkerAction};
 use crate::message::placement;
 use crate::{Duty, Home, Offer, Orders, ParcelId, Shift, ShiftId, ShiftReport, Terms, Time};
@@ -115,10 +115,8 @@ impl<D: Clone> Mapper<D> {
         let chunk = cursor.unstarted.pop_front()?;
         let rerun = cursor.refill.is_some();
 
-        let round = |chunk: &Chunk| whole_round_of(self.terms.scan.len(), chunk.rank);
         if cursor.open_chunks().is_none() {
-            let id = ParcelId { shift, index: cursor.next_index };
-            cursor.parcels.push_back(Parcel::open(id, round(&chunk), open(rerun)));
+            cursor.parcels.push_back(Parcel::open(ParcelId { shift, index: cursor.next_index }, open(rerun)));
             cursor.next_index += 1;
         }
         let parcel = cursor.parcels.back_mut()?;
@@ -127,11 +125,6 @@ impl<D: Clone> Mapper<D> {
 
         match cursor.unstarted.front() {
             None => cursor.close(),
-            Some(next) if self.terms.whole_rounds && orders.horizon.is_none() => {
-                if !rerun && round(next) != round(&chunk) {
-                    cursor.close();
-                }
-            }
             Some(next) => cursor.close_wanted |= pace.ends_round(self.terms.scan.len(), chunk.rank, next.rank),
         }
         cursor.close_if_wanted();
@@ -196,20 +189,12 @@ impl<D: Clone> Mapper<D> {
     pub(super) fn reports(&self, homes: &[Home]) -> Vec<ShiftReport> {
         let offer = |parcel: &Parcel<D>| {
             let label = parcel.sealed().filter(|_| parcel.is_held_by(homes))?.clone();
-            Some(Offer {
-                index: parcel.id.index,
-                round: parcel.round,
-                label,
-                tally: parcel.tally,
-                placement: placement(homes),
-            })
+            Some(Offer { index: parcel.id.index, label, tally: parcel.tally, placement: placement(homes) })
         };
         let report = |(&id, cursor): (&ShiftId, &Cursor<D>)| ShiftReport {
             id,
             unmapped: cursor.unstarted.len() as u32 + cursor.parcels.iter().map(Parcel::running).sum::<u32>(),
             unsent: cursor.open_chunks().unwrap_or(0),
-            unoffered_round: (cursor.parcels.iter().find(|parcel| offer(parcel).is_none()).map(|parcel| parcel.round))
-                .or(cursor.unstarted.front().map(|chunk| whole_round_of(self.terms.scan.len(), chunk.rank))),
             offers: cursor.parcels.iter().map_while(offer).collect(),
         };
         self.cursors.iter().map(report).collect()

@@ -19,7 +19,6 @@ pub(super) struct Parcel<D> {
     pub(super) id: ParcelId,
     pub(super) data: D,
     pub(super) tally: Tally,
-    pub(super) round: u32,
     /// Chunks started and not yet finished.
     running: u32,
     contents: Contents,
@@ -52,11 +51,10 @@ enum SendState {
 }
 
 impl<D: Clone> Parcel<D> {
-    pub(super) fn open(id: ParcelId, round: u32, data: D) -> Self {
+    pub(super) fn open(id: ParcelId, data: D) -> Self {
         let contents = Contents::Open(Vec::new());
         Parcel {
             id,
-            round,
             data,
             tally: Tally::default(),
             running: 0,

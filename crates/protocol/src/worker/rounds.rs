@@ -48,12 +48,6 @@ pub(super) fn round_of(chunks: u32, rank: u32) -> u32 {
     (u64::from(rank).pow(2) / first.pow(2)).checked_ilog2().map_or(0, |steps| steps.max(1))
 }
 
-/// Nobody collects a whole round, so those stop growing at a 32nd of the scan, or refreshes would.
-pub(super) fn whole_round_of(chunks: u32, rank: u32) -> u32 {
-    let step = chunks.div_ceil(32).max(FIRST_ROUND_CHUNKS);
-    round_of(chunks, rank.min(2 * step)) + (rank / step).saturating_sub(1)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
