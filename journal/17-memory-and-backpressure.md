@@ -35,6 +35,8 @@ Wrong guess: that parked merges and pages in transit, which nothing charges, wou
 
 ## What does not keep to the budget
 
+[22](22-what-did-not-fit.md) has since dealt with the first two.
+
 - An exact answer that is sent to the client is held whole, several times over. Two million rows peaked at 929 MiB of
   1,024, but a day of customers took a 128 MiB node to 436 (as first built).
 - A distinct count beside other aggregates, and a percentile, still keep a group's values in one row.

@@ -43,7 +43,7 @@ misses is now tried again at the job's start.
 | With a kill, s | 3.1 | 4.4 | 3.2 | 4.0 | 1.6 | 11.2 | 13.5 | 2.4 | 4.7 | 17.3 | 7.3 |
 
 The slowest are in one stage, and read up to 256 MiB whole on one thread. On a single node, Q2 took 8.4 s so, and 0.9 s
-with `--small-rows 4000000`; Q9 took 17 s and 11 s. The limit for one stage is probably too high.
+with `--small-rows 4000000`; Q9 took 17 s and 11 s. The limit for one stage was too high: see [22](22-what-did-not-fit.md).
 
 Skew, on 24 million rows and four nodes of 128 MiB: a semi join on a key with three values, and a left join in which half
 the keys were NULL and a quarter were one value. Both equalled DuckDB's, and no node's resident memory passed 143 MiB.

@@ -217,3 +217,54 @@ def test_early_answers_shuffle_little_more_than_a_blocking_run(start, made_once)
     assert coverages == sorted(set(coverages))
     assert final(early)["rows"] == final(blocking)["rows"]
     assert final(early)["stats"]["shuffle_bytes"] <= 1.25 * final(blocking)["stats"]["shuffle_bytes"]
+
+
+LARGE_ANSWERS = {
+    "groups": f"SELECT {padded(60)} AS name, sum(grams) AS grams FROM wide GROUP BY 1 ORDER BY 2 DESC, 1",
+    "a slice": f"SELECT {padded(60)} AS name FROM wide ORDER BY grams, id LIMIT 1500000 OFFSET 300000",
+    "in stages": f"SELECT {padded(60)} AS name, b.grams FROM wide JOIN wide AS b USING (id) ORDER BY name",
+}
+
+
+@pytest.mark.parametrize("sql", LARGE_ANSWERS.values(), ids=LARGE_ANSWERS)
+def test_an_exact_answer_larger_than_the_memory_is_sent_within_it(start, oracle, sql):
+    budget_bytes = 128 * MIB
+    cluster = start(nodes=2, memory=budget_bytes)
+    answer = final(cluster.api.run(sql, reducers=3, small_rows=100_000, every="60s"))
+    assert answer["row_count"] == len(answer["rows"])
+    assert answer["rows"] == oracle.compute(sql).rows
+    assert all(peak_memory_bytes(node.pid) <= 1.25 * budget_bytes for node in cluster.nodes)
+    wait_until_freed(cluster)
+
+
+# Half of the rows have one key, and a quarter have none.
+SKEWED = f"(SELECT id, {padded(100)} AS name, grams, if(id % 2 = 0, 7, if(id % 4 = 1, id, NULL)) AS k FROM wide)"
+HOT_KEYS = {
+    "a join": f"SELECT count(b.id) AS n, max(name) AS last FROM {SKEWED} AS a LEFT JOIN wide AS b ON k = b.id",
+    "a rank": f"""SELECT sum(r % 1000 * lane) AS n, max(name) AS last
+        FROM (SELECT name, id % 5 AS lane, rank() OVER (PARTITION BY k ORDER BY grams) AS r FROM {SKEWED})""",
+    "a total": f"""SELECT sum(t % 1000) AS n, max(name) AS last
+        FROM (SELECT name, sum(grams) OVER (PARTITION BY k) AS t FROM {SKEWED})""",
+    "copies": f"""SELECT count(*) AS n
+        FROM (SELECT rpad(k::VARCHAR, 100, '.') FROM {SKEWED} EXCEPT ALL SELECT name FROM {SKEWED})""",
+    "a sort": f"SELECT id FROM {SKEWED} ORDER BY k, name LIMIT 10 OFFSET 1000000",
+}
+
+
+@pytest.mark.parametrize("sql", HOT_KEYS.values(), ids=HOT_KEYS)
+def test_a_hot_key_and_a_flood_of_nulls_keep_to_the_memory(start, oracle, sql):
+    budget_bytes = 128 * MIB
+    cluster = start(nodes=2, memory=budget_bytes)
+    assert_promises_kept(cluster.api.run(sql, small_rows=100_000, blocking=True), sql, oracle)
+    assert all(peak_memory_bytes(node.pid) <= 1.25 * budget_bytes for node in cluster.nodes)
+
+
+MEDIANS = "SELECT median(id) AS a, quantile_cont(id, 0.99) AS b, median(id + 1.5e0) AS c, count(*) AS n FROM wide"
+
+
+def test_a_group_whose_values_cannot_fit_is_refused_or_spread_but_never_held(start, oracle):
+    budget_bytes = 128 * MIB
+    cluster = start(nodes=1, memory=budget_bytes)
+    assert "One group's values take over" in cluster.fail("sql", MEDIANS)
+    assert_promises_kept(cluster.api.run(MEDIANS, small_rows=100_000), MEDIANS, oracle)
+    assert peak_memory_bytes(cluster.nodes[0].pid) <= 1.25 * budget_bytes

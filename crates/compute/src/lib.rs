@@ -7,10 +7,12 @@ mod page;
 mod program;
 pub mod programs;
 pub mod runs;
+mod shelf;
 pub mod sql;
 mod stage;
 pub mod windows;
 
 pub use page::{HashRange, Page};
 pub use program::{Finished, Mapped, Pages, Precision, Program, Reach, Result};
+pub use shelf::Shelf;
 pub use stage::{Feed, Stage, Task};

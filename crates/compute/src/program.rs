@@ -95,6 +95,9 @@ pub struct Finished {
     pub precision: Precision,
     /// The files that hold an exact answer's rows, in order, if the plan has an output: see [`crate::output`].
     pub written: Option<Vec<Part>>,
+    /// Where on the [`Shelf`](crate::Shelf) an exact answer's rows are, if they are too many for `rows`. Its frames end
+    /// between rows, and together are what would stand between the brackets.
+    pub shelved: Option<String>,
     /// What the program has counted.
     pub counters: Counters,
     /// A continuous job's answers, which it has in place of rows.
@@ -112,6 +115,7 @@ impl Finished {
             unscaled_rows: None,
             precision: Precision::Settled,
             written: None,
+            shelved: None,
             counters: Counters::new(),
             windows: windows::Answers::default(),
         }
@@ -125,6 +129,10 @@ impl Finished {
     /// An exact answer whose rows are in these parts.
     pub fn written(row_count: u64, parts: Vec<Part>) -> Finished {
         Finished { row_count, written: Some(parts), ..Finished::empty() }
+    }
+
+    pub(crate) fn shelved(row_count: u64, key: String) -> Finished {
+        Finished { row_count, shelved: Some(key), ..Finished::empty() }
     }
 }
 

@@ -42,6 +42,8 @@ pub(crate) enum Start {
 }
 
 /// The job's events, as lines. They end without a last event if this node cannot go on, so that the client tries another.
+///
+/// A large last event comes in pieces, which end between rows. Only the last of them ends its line.
 pub(crate) fn follow(context: Arc<Context>, job: Arc<Job>, start: Start) -> mpsc::Receiver<Bytes> {
     let (lines, receiver) = mpsc::channel(1);
     context.clone().spawn(async move {
@@ -130,7 +132,7 @@ impl Follower {
             }
             match &ledger.ending {
                 Some(Ending::Failed(why)) => return Ok(error_line(why)),
-                Some(_) => return persistently(|| self.context.records.result(self.job.id, ledger.epoch)).await,
+                Some(_) => return self.send_result(ledger.epoch).await,
                 None => {}
             }
             let call = self.call(ledger.coordinator, self.lost.is_some_and(|lost| lost.epoch == ledger.epoch));
@@ -139,6 +141,15 @@ impl Follower {
             }
             ledger = self.on_feed_lost(ledger.epoch, ledger.coordinator).await?;
         }
+    }
+
+    /// Sends all of the stored last event but its last piece, and returns that.
+    async fn send_result(&self, epoch: u32) -> Result<Bytes, Failure> {
+        let (mut piece, mut rest) = persistently(|| self.context.records.result(self.job.id, epoch)).await?;
+        while let Some(next) = rest.next().await? {
+            self.send(std::mem::replace(&mut piece, next)).await;
+        }
+        Ok(piece)
     }
 
     /// Reads the ledger, to see whom to ask next. It fails if asking from this node is no use.

@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
-use firstlight_compute::{Program, Reach, sql};
+use firstlight_compute::{Program, Reach, Shelf, sql};
 use firstlight_model::api::JobSummary;
 use firstlight_model::{Failure, JobId, Plan, Work};
 use firstlight_protocol::{Commit, Ending, Ledger, Terms};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 
@@ -15,6 +16,7 @@ use crate::hosting;
 use crate::membership::Members;
 use crate::node::Context;
 use crate::pool::{Lane, Pool};
+use crate::records::shelf_prefix;
 
 pub(crate) struct Job {
     pub(crate) id: JobId,
@@ -32,7 +34,11 @@ impl Job {
             let plan = self.plan.clone();
             let tables = context.catalog.pinned(plan.sampled.iter().chain(&plan.whole).cloned().collect()).await?;
             match &self.plan.work {
-                Work::Sql(_) => context.pool.run(Lane::Of(self.id), async move { sql::load(&plan, &tables) }).await,
+                Work::Sql(_) => {
+                    let (space, store) = (context.space.clone(), context.records.store().clone());
+                    let shelf = Shelf { space, store, prefix: shelf_prefix(self.id), runtime: Handle::current() };
+                    context.pool.run(Lane::Of(self.id), async move { sql::load(&plan, &tables, &shelf) }).await
+                }
                 Work::Program(program) => hosting::load(context, self, program, tables).await,
             }
         };

@@ -44,6 +44,7 @@ use self::encoding::Encoding;
 pub use self::grouper::Grouper;
 use self::layout::Layout;
 pub use self::measures::{Formula, Measure, Observation, Observations};
+pub(crate) use self::percentile::Percentile;
 use crate::{Page, Result};
 
 /// A `GROUP BY` and its aggregate calls: how to make, merge and read their state.

@@ -17,8 +17,8 @@ use crate::Result;
 /// Fractions are held in decimal, as they were written: in binary, 0.07 of 100 values is a little over 7.
 const WHOLE: i128 = 1_000_000_000_000_000;
 
-#[derive(Debug)]
-pub(super) struct Percentile {
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Percentile {
     /// Out of [`WHOLE`].
     fraction: i128,
     interpolate: bool,
@@ -41,46 +41,58 @@ impl Percentile {
         Ok(Percentile { fraction: (fraction * WHOLE as f64).round() as i128, interpolate, descending })
     }
 
-    pub fn evaluate(&self, lists: &Lists, encoding: &Encoding, output: &DataType) -> Result<ArrayRef> {
-        let has_values_between =
-            output.is_numeric() || (output.is_temporal() && !matches!(output, DataType::Interval(_)));
-        let interpolate = self.interpolate && has_values_between;
-        let Neighbours { from, to, weights } = self.neighbours(lists, interpolate)?;
-        let from = cast(&encoding.decode(&from)?, output)?;
-        if !interpolate {
+    pub(super) fn evaluate(&self, lists: &Lists, encoding: &Encoding, output: &DataType) -> Result<ArrayRef> {
+        let Neighbours { from, to, weights } = self.neighbours(lists, output)?;
+        self.between(&encoding.decode(&from)?, &encoding.decode(&to)?, &weights, output)
+    }
+
+    /// Among `total` values, the ranks from the least of the two that it lies between, and its weight for [`Self::between`].
+    pub fn place(&self, total: i64, output: &DataType) -> ([i64; 2], i128) {
+        let total = i128::from(total);
+        let (rank, weight) = if self.interpolates(output) {
+            ((total - 1) * self.fraction / WHOLE, (total - 1) * self.fraction % WHOLE)
+        } else {
+            ((total * self.fraction - 1).max(0) / WHOLE, 0)
+        };
+        let ranks = [rank, rank + i128::from(weight > 0)];
+        (ranks.map(|rank| if self.descending { total - 1 - rank } else { rank } as i64), weight)
+    }
+
+    /// Each group's percentile, given its values at those ranks.
+    pub fn between(&self, from: &ArrayRef, to: &ArrayRef, weights: &[i128], output: &DataType) -> Result<ArrayRef> {
+        let from = cast(from, output)?;
+        if !self.interpolates(output) {
             return Ok(from);
         }
-        let to = cast(&encoding.decode(&to)?, output)?;
+        let to = cast(to, output)?;
         if output.is_floating() {
-            between_floats(&from, &to, &weights)
+            between_floats(&from, &to, weights)
         } else if output.is_decimal() {
-            between_decimals(&from, &to, &weights)
+            between_decimals(&from, &to, weights)
         } else {
-            between_words(&from, &to, &weights)
+            between_words(&from, &to, weights)
         }
     }
 
-    fn neighbours(&self, lists: &Lists, interpolate: bool) -> Result<Neighbours> {
+    fn interpolates(&self, output: &DataType) -> bool {
+        self.interpolate && (output.is_numeric() || output.is_temporal() && !matches!(output, DataType::Interval(_)))
+    }
+
+    fn neighbours(&self, lists: &Lists, output: &DataType) -> Result<Neighbours> {
         let counts = lists.counts.as_ref().map_or(&[][..], |counts| counts.values());
         let (mut from, mut to, mut weights) = (Vec::new(), Vec::new(), Vec::new());
         for span in lists.offsets.windows(2) {
             let counts = &counts[span[0]..span[1]];
-            let total = i128::from(counts.iter().sum::<i64>());
-            let (rank, weight) = if interpolate {
-                ((total - 1) * self.fraction / WHOLE, (total - 1) * self.fraction % WHOLE)
-            } else {
-                ((total * self.fraction - 1).max(0) / WHOLE, 0)
-            };
-            let entry = |rank: i128| {
-                let mut left = if self.descending { total - 1 - rank } else { rank } as i64;
+            let (ranks, weight) = self.place(counts.iter().sum(), output);
+            let entry = |mut left: i64| {
                 let found = counts.iter().position(|count| {
                     left -= count;
                     left < 0
                 });
                 found.map(|entry| (span[0] + entry) as u32)
             };
-            from.push(entry(rank));
-            to.push(entry(rank + i128::from(weight > 0)));
+            from.push(entry(ranks[0]));
+            to.push(entry(ranks[1]));
             weights.push(weight);
         }
         let values =

@@ -62,6 +62,8 @@ pub(super) struct Budget {
     pub window_bytes: u64,
     /// How much input a compaction merges before it lets go of its thread.
     pub step_bytes: u64,
+    /// The most that the rows of a single hash may take. They are in memory whole, several times over in a merge.
+    pub group_bytes: u64,
     /// The most runs that are merged at once.
     pub fan_in: usize,
 }
@@ -79,6 +81,7 @@ impl Budget {
             page_bytes,
             window_bytes: (merge_bytes / 8).clamp(page_bytes, MIB),
             step_bytes: 32 * page_bytes,
+            group_bytes: (limits.memory_bytes / 6).max(8 * MIB),
             fan_in: (merge_bytes / 2 / page_bytes).max(4) as usize,
         }
     }

@@ -7,6 +7,8 @@
 use std::iter;
 use std::vec;
 
+use firstlight_model::Failure;
+
 use super::ledger::{Budget, Purpose};
 use super::run::{Reader, Run};
 use super::sizing::{hashes_of, split, used_bytes};
@@ -98,7 +100,18 @@ impl<C: Combine> Merge<C> {
         if contributors <= 1 {
             return Ok(pieces);
         }
-        Ok(split(self.combiner.merge(&pieces)?, self.budget.page_bytes))
+        let pages = split(self.combiner.merge(&pieces)?, self.budget.page_bytes);
+        if pages
+            .iter()
+            .any(|page| hashes_of(page).end - hashes_of(page).start == 1 && used_bytes(page) > self.budget.group_bytes)
+        {
+            return Err(Failure::Permanent(format!(
+                "One group's values take over {} MiB, which is all that a node can give them. A percentile or a DISTINCT \
+                 aggregate keeps each distinct value: round the values, raise --memory, or spread them with a lower --small-rows",
+                self.budget.group_bytes >> 20
+            )));
+        }
+        Ok(pages)
     }
 
     /// Hashes are spread evenly, so the pages at hand tell how far a window of the right size reaches. Should they

@@ -16,6 +16,9 @@ const MOST_WHOLE_ROWS: u64 = 1 << 20;
 /// How far to look for the rows of a `LIMIT`, before leaving the search to the whole cluster.
 const MOST_ROWS_SEARCHED: u64 = 1 << 22;
 
+/// How far to go on, for as long as rows turn up often enough that this should do.
+const MOST_ROWS_SEARCHED_IN_HOPE: u64 = 1 << 26;
+
 pub(super) struct Glimpse {
     /// With values for its subqueries.
     pub shape: Shape,
@@ -59,21 +62,23 @@ pub(super) fn needed_blocks(plan: &LogicalPlan, shape: &Shape) -> Result<Vec<Blo
     else {
         return Ok(needed);
     };
-    let (mut missing, mut searched) = (Slice::of(limit)?.end(), 0);
-    if needed.len() < 2 || missing as u64 > MOST_ROWS_SEARCHED {
+    let (wanted, mut found, mut searched) = (Slice::of(limit)?.end() as u64, 0, 0);
+    if needed.len() < 2 || wanted > MOST_ROWS_SEARCHED {
         return Ok(needed);
     }
     let Some(glimpse) = Glimpse::of(plan)? else { return Ok(needed) };
+    // One thread soon falls behind the cluster, so it looks at only a small part of the table.
+    let horizon = (shape.route.rows_in(needed.iter().copied()) / 8).min(MOST_ROWS_SEARCHED_IN_HOPE);
     for (place, &block) in needed.iter().enumerate() {
         searched += shape.route.rows_in([block]);
-        if searched > MOST_ROWS_SEARCHED {
+        if searched > MOST_ROWS_SEARCHED && searched * wanted > found * horizon {
             break;
         }
         glimpse.read(block, &mut |rows| {
-            missing = missing.saturating_sub(rows.count);
+            found += rows.count as u64;
             Ok(())
         })?;
-        if missing == 0 {
+        if found >= wanted {
             needed.truncate(place + 1);
             break;
         }

@@ -26,6 +26,7 @@ mod lineage;
 mod mapper;
 mod operators;
 mod outlook;
+mod overflow;
 mod program;
 mod reducer;
 mod route;
@@ -49,7 +50,7 @@ pub use self::continuous::table_of_a_window;
 use self::language::{Query, Syntax};
 pub use self::language::{WINDOWED, WindowCall};
 use crate::windows::PaneProgram;
-use crate::{Program, Result};
+use crate::{Program, Result, Shelf};
 
 /// Tables by their names in the catalog.
 pub type Tables = BTreeMap<String, Arc<Table>>;
@@ -94,10 +95,11 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
 }
 
 /// The program of a plan. `tables` holds those that the plan pins (`sampled` and `whole`), at those versions.
-pub fn load(plan: &Plan, tables: &Tables) -> Result<Arc<dyn Program>> {
+pub fn load(plan: &Plan, tables: &Tables, shelf: &Shelf) -> Result<Arc<dyn Program>> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
+    let load = if plan.wiring.is_empty() { program::load } else { staged::load };
     Query::new(sql, tables, plan.submitted)
-        .and_then(|query| if plan.wiring.is_empty() { program::load(query, plan) } else { staged::load(query, plan) })
+        .and_then(|query| load(query, plan, shelf))
         .map_err(|error| error.pointing_into(sql))
 }
 

@@ -14,17 +14,18 @@ use super::finisher::{Finisher, Shown};
 use super::json;
 use super::language::Query;
 use super::mapper::Mapper;
-use super::operators::{Grouping, whole};
+use super::operators::{Grouping, Rows, whole};
 use super::outlook::Outlook;
+use super::overflow::Overflow;
 use super::reducer::{Listing, Reducer, Share};
 use super::shape::Shape;
 use crate::estimate::Estimator;
 use crate::output::{Output, PartWriter};
-use crate::{Finished, Mapped, Page, Pages, Program, Reach};
+use crate::{Finished, Mapped, Page, Pages, Program, Reach, Shelf};
 
 const NOTHING_YET: &str = "no row has qualified yet";
 
-pub(super) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
+pub(super) fn load(query: Query, plan: &Plan, shelf: &Shelf) -> Result<Arc<dyn Program>> {
     let columns = query.columns;
     if plan.sampled.is_none() {
         return Ok(Arc::new(Unsampled { columns, destination: destination(plan), plan: query.plan }));
@@ -34,7 +35,7 @@ pub(super) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
             "This node plans the query differently from the one that took it; run one version everywhere".into(),
         )
     })?;
-    Ok(Arc::new(Sampled { mapper: Mapper::new(&shape, plan)?, answers: Answers::new(&shape, plan, columns)? }))
+    Ok(Arc::new(Sampled { mapper: Mapper::new(&shape, plan)?, answers: Answers::new(&shape, plan, columns, shelf)? }))
 }
 
 /// A query that scans one table in chunks.
@@ -71,6 +72,7 @@ pub(super) struct Answers {
     destination: Destination,
     reducer: Reducer,
     finisher: Finisher,
+    overflow: Option<Overflow>,
     outlook: Outlook,
     /// Without one, early answers are the result so far.
     estimator: Option<Estimator>,
@@ -78,7 +80,7 @@ pub(super) struct Answers {
 }
 
 impl Answers {
-    pub(super) fn new(shape: &Shape, plan: &Plan, columns: Vec<Column>) -> Result<Answers> {
+    pub(super) fn new(shape: &Shape, plan: &Plan, columns: Vec<Column>, shelf: &Shelf) -> Result<Answers> {
         let estimator = match shape.is_estimated() && !plan.options.blocking {
             true => {
                 let table = shape.route.table.clone();
@@ -86,7 +88,9 @@ impl Answers {
             }
             false => None,
         };
-        Ok(Answers { estimator, ..Answers::unscaled(shape, plan, columns)? })
+        let overflow = Overflow::before(&shape.on_coordinator, shape.reduced_schema(), plan.reducers, shelf)?;
+        let overflow = overflow.filter(|_| shape.regrouping.is_none());
+        Ok(Answers { estimator, overflow, ..Answers::unscaled(shape, plan, columns)? })
     }
 
     /// Answers that are the result so far, whatever the shape.
@@ -94,6 +98,7 @@ impl Answers {
         Ok(Answers {
             reducer: Reducer::new(shape, plan.reducers)?,
             finisher: Finisher::new(shape)?,
+            overflow: None,
             outlook: Outlook::new(shape, &columns)?,
             estimator: None,
             receipt: plan.options.receipt,
@@ -114,6 +119,12 @@ impl Answers {
 
     pub(super) fn finish(&self, grouping: &Grouping, partitions: &[Bytes], reach: &Reach) -> crate::Result<Finished> {
         let shares = partitions.iter().map(|bytes| Share::from_bytes(bytes)).collect::<crate::Result<Vec<_>>>()?;
+        if let Some(overflow) = &self.overflow
+            && let listings = shares.iter().map(|share| &share.plain).collect()
+            && let Some(finished) = overflow.finish(listings, &self.columns, &self.destination)?
+        {
+            return Ok(finished);
+        }
         if reach.complete {
             return Ok(exact(
                 &self.columns,
@@ -131,7 +142,18 @@ impl Answers {
         Ok(self.early_answer(grouping, &shares)?)
     }
 
-    fn share(&self, grouping: &Grouping, state: Pages<'_>, reach: &Reach) -> Result<Share> {
+    fn share(&self, grouping: &Grouping, mut state: Pages<'_>, reach: &Reach) -> Result<Share> {
+        if let Some(overflow) = self.overflow.as_ref().filter(|_| reach.complete) {
+            let mut groups = 0;
+            let plain = overflow.list(|sink| {
+                state.try_for_each(|page| {
+                    let page = page?;
+                    groups += page.rows();
+                    self.reducer.pipeline.run(grouping.evaluate(&page)?, sink)
+                })
+            })?;
+            return Ok(Share { groups, plain, ..Share::default() });
+        }
         match self.estimator.as_ref().filter(|_| !reach.complete) {
             Some(estimator) => {
                 self.reducer.scaled(grouping, state, (&self.outlook, &estimator.at(reach)?), self.receipt)
@@ -220,10 +242,13 @@ pub(super) fn exact(columns: &[Column], shown: &Shown, destination: &Destination
     let Some((output, format)) = destination else {
         return Ok(Finished::plain(shown.row_count as u64, json::rows(columns, &shown.rows)?));
     };
-    let names = columns.iter().map(|column| &column.name);
-    let named = names.zip(shown.rows.decoded()?.columns).map(|(name, column)| (name, column, true));
-    let batch = RecordBatch::try_from_iter_with_nullable(named)?;
+    let batch = named(columns, &shown.rows)?;
     let mut writer = PartWriter::new(output, *format, batch.schema())?;
     writer.write(&batch)?;
     Ok(Finished::written(shown.row_count as u64, vec![writer.finish()?]))
+}
+
+pub(super) fn named(columns: &[Column], rows: &Rows) -> Result<RecordBatch> {
+    let named = columns.iter().zip(rows.decoded()?.columns).map(|(column, values)| (&column.name, values, true));
+    Ok(RecordBatch::try_from_iter_with_nullable(named)?)
 }

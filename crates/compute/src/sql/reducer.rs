@@ -58,6 +58,8 @@ pub(super) struct Listing {
     visible_columns: usize,
     /// An Arrow stream of one batch, or nothing.
     encoded: Bytes,
+    /// Where the rows are instead, in order, if they [overflowed](super::overflow).
+    pub shelved: Option<String>,
 }
 
 impl Listing {
@@ -67,7 +69,11 @@ impl Listing {
         let batch = Rows::new([rows.columns, rows.carried].concat(), rows.count).batch()?;
         let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema())?;
         writer.write(&batch)?;
-        Ok(Listing { offered, visible_columns, encoded: writer.into_inner()?.into() })
+        Ok(Listing { offered, visible_columns, encoded: writer.into_inner()?.into(), shelved: None })
+    }
+
+    pub(super) fn shelved(offered: usize, key: String) -> Listing {
+        Listing { offered, shelved: Some(key), ..Listing::default() }
     }
 
     pub(super) fn rows(&self) -> Result<Option<Rows>> {

@@ -16,7 +16,7 @@ pub(super) const ROWS_IN_AN_ESTIMATE: usize = 10_000;
 
 /// Which of the rows that reach the coordinator's operators matter, and in what order.
 pub(super) struct Shortlist {
-    order: Order,
+    pub order: Order,
     /// How many matter to the exact answer.
     length: usize,
     /// What those operators do to the number of rows, if all that they do is to drop some from each end.
@@ -52,8 +52,13 @@ impl Shortlist {
         self.length < usize::MAX
     }
 
+    /// Whether the operators only sort, drop rows from each end, and work on each row by itself.
+    pub(super) fn keeps_order(&self) -> bool {
+        self.slices.is_some()
+    }
+
     /// How many rows matter to an answer.
-    fn length(&self, exact: bool) -> usize {
+    pub(super) fn length(&self, exact: bool) -> usize {
         match &self.slices {
             Some(slices) if !exact => self
                 .length

@@ -41,8 +41,7 @@ struct Driver {
     version: Option<Version>,
     /// The answer that was made last. It is not yet shown, if the coordinator has not said to.
     answer: Option<Answer>,
-    /// The files of the exact answer, if it has any.
-    parts: Vec<Part>,
+    elsewhere: Elsewhere,
     /// The job's last event, once the ledger that ends it is stored.
     last_line: Option<Bytes>,
     waits: Waits,
@@ -58,12 +57,23 @@ enum Reply {
 /// What came of finishing a cut.
 struct Made {
     answer: Option<Answer>,
-    parts: Vec<Part>,
+    elsewhere: Elsewhere,
     verdict: Verdict,
 }
 
+/// The rows of an exact answer that does not hold them.
+#[derive(Clone)]
+struct Elsewhere {
+    parts: Vec<Part>,
+    shelved: Option<String>,
+}
+
+impl Elsewhere {
+    const NOWHERE: Elsewhere = Elsewhere { parts: Vec::new(), shelved: None };
+}
+
 impl Made {
-    const NOTHING: Made = Made { answer: None, parts: Vec::new(), verdict: Verdict::Barren };
+    const NOTHING: Made = Made { answer: None, elsewhere: Elsewhere::NOWHERE, verdict: Verdict::Barren };
 }
 
 pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Ledger>>) {
@@ -84,7 +94,7 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
         coordinator,
         version,
         answer: None,
-        parts: Vec::new(),
+        elsewhere: Elsewhere::NOWHERE,
         last_line: None,
         waits,
         replies,
@@ -157,9 +167,9 @@ impl Driver {
                 self.coordinator.on_stored();
             }
             Reply::Finished(outcome) => {
-                let verdict = outcome.map(|Made { answer, parts, verdict }| {
+                let verdict = outcome.map(|Made { answer, elsewhere, verdict }| {
                     self.answer = answer.or(self.answer.take());
-                    self.parts = parts;
+                    self.elsewhere = elsewhere;
                     let is_exact = self.coordinator.ledger().commit.complete;
                     self.waits.on_answer(verdict, is_exact, &self.job.plan, &self.context.metrics);
                     self.expect_refresh();
@@ -184,8 +194,8 @@ impl Driver {
             }
             CoordinatorAction::Store(ledger) => {
                 let answer = if ledger.ending.is_some() { self.answer.take() } else { None };
-                let parts = self.parts.clone();
-                self.replies.push(store(context.clone(), job.clone(), self.version, *ledger, answer, parts).boxed());
+                let rows = self.elsewhere.clone();
+                self.replies.push(store(context.clone(), job.clone(), self.version, *ledger, answer, rows).boxed());
             }
             CoordinatorAction::Finish { commit, yields } => {
                 let finishing = finish(context.clone(), job.clone(), commit, yields);
@@ -228,7 +238,7 @@ async fn store(
     previous: Option<Version>,
     mut ledger: Ledger,
     answer: Option<Answer>,
-    parts: Vec<Part>,
+    Elsewhere { parts, shelved }: Elsewhere,
 ) -> Reply {
     tracing::debug!(job = %job.id, ledger.revision, ledger.commit.seq, shifts = ledger.shifts.len(), "storing a ledger");
     if ledger.ending == Some(Ending::Finished)
@@ -238,7 +248,8 @@ async fn store(
     }
     let mut last_line = events::last_line(&job, &ledger, answer);
     if let (Some(Ending::Finished | Ending::Stopped), Some(line)) = (&ledger.ending, &last_line)
-        && let Err(failure) = persistently(|| context.records.save_result(job.id, ledger.epoch, line.clone())).await
+        && let Err(failure) =
+            persistently(|| context.records.save_result(job.id, ledger.epoch, line.clone(), shelved.as_deref())).await
     {
         last_line = Some(events::error_line(&failure));
         ledger.ending = Some(Ending::Failed(failure.to_string()));
@@ -252,8 +263,8 @@ async fn store(
         tracing::info!(job = %job.id, user = job.plan.user, state = state_of(&ledger), why, "a job has ended");
         context.metrics.jobs_ended.get_or_create(&[("state", state_of(&ledger))]).inc();
     }
-    if ledger.ending.is_some() && output::settle(&job.plan, &ledger).await.is_err() {
-        // Each follower then reads the ledger, and tries for itself.
+    if shelved.is_some() || ledger.ending.is_some() && output::settle(&job.plan, &ledger).await.is_err() {
+        // Each follower then reads the ledger, and the result, for itself.
         last_line = None;
     }
     Reply::Stored { version, last_line }
@@ -284,6 +295,6 @@ async fn finish(context: Arc<Context>, job: Arc<Job>, commit: Commit, yields: Ve
     if commit.complete && job.plan.options.output.is_some() && finished.written.is_none() {
         return Err(Failure::Permanent("this program writes no files; run it without an output".to_owned()));
     }
-    let parts = finished.written.take().unwrap_or_default();
-    Ok(Made { answer: Some(events::answer(&job, &commit, finished)), parts, verdict })
+    let elsewhere = Elsewhere { parts: finished.written.take().unwrap_or_default(), shelved: finished.shelved.take() };
+    Ok(Made { answer: Some(events::answer(&job, &commit, finished)), elsewhere, verdict })
 }

@@ -9,6 +9,7 @@
 //! | metadata | `outputs/RANDOM` | a plan that has an output | before its hidden folder is made |
 //! | shared | `results/JOB/EPOCH` | the last event | before the ledger that ends the job, which makes it the result |
 //! | shared | `checkpoints/JOB/PARTITION/SEQ` | a label and its state | by any reducer, unfenced: a label cannot go stale |
+//! | shared | `checkpoints/JOB/shelf/NAME` | rows of a large exact answer | by its reducers, and by its coordinator |
 
 mod remains;
 
@@ -20,7 +21,7 @@ use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, JobId, NodeId, Partition, Plan};
 use firstlight_protocol::Ledger;
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
-use firstlight_storage::shared::SharedStore;
+use firstlight_storage::shared::{FrameReader, SharedStore};
 use futures::{StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -196,14 +197,30 @@ impl Records {
         self.store.delete_prefix(&format!("checkpoints/{job}")).await
     }
 
-    pub(crate) async fn save_result(&self, job: JobId, epoch: u32, line: Bytes) -> Result<(), Failure> {
-        self.store.put(&result_key(job, epoch), line).await
+    /// Saves a job's last event. If its rows are `shelved`, they are copied into its empty list, a frame at a time.
+    pub(crate) async fn save_result(
+        &self,
+        job: JobId,
+        epoch: u32,
+        line: Bytes,
+        shelved: Option<&str>,
+    ) -> Result<(), Failure> {
+        let Some(shelved) = shelved else { return self.store.put(&result_key(job, epoch), line).await };
+        let mut rows = self.store.reader(shelved).await?.ok_or_else(|| result_is_gone(job))?;
+        let list = line.iter().position(|&byte| byte == b'[').expect("an answer's first list is its rows") + 1;
+        let mut writer = self.store.writer(&result_key(job, epoch))?;
+        writer.write(line.slice(..list)).await?;
+        while let Some(frame) = rows.next().await? {
+            writer.write(frame).await?;
+        }
+        writer.write(line.slice(list..)).await?;
+        writer.finish().await
     }
 
-    pub(crate) async fn result(&self, job: JobId, epoch: u32) -> Result<Bytes, Failure> {
-        let gone =
-            || Failure::Permanent(format!("the result of job {job} is gone from the store; run the query again"));
-        self.store.get(&result_key(job, epoch)).await?.ok_or_else(gone)
+    /// The first piece of a job's last event, which is usually all of it, and the rest.
+    pub(crate) async fn result(&self, job: JobId, epoch: u32) -> Result<(Bytes, FrameReader), Failure> {
+        let mut pieces = self.store.reader(&result_key(job, epoch)).await?.ok_or_else(|| result_is_gone(job))?;
+        Ok((pieces.next().await?.ok_or_else(|| result_is_gone(job))?, pieces))
     }
 
     async fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<Stored<T>>, Failure> {
@@ -215,6 +232,15 @@ impl Records {
 /// Where a partition's checkpoints are.
 pub(crate) fn checkpoint_prefix(job: JobId, partition: Partition) -> String {
     format!("checkpoints/{job}/{partition}")
+}
+
+/// It is among the checkpoints, and so is deleted with them.
+pub(crate) fn shelf_prefix(job: JobId) -> String {
+    format!("checkpoints/{job}/shelf")
+}
+
+fn result_is_gone(job: JobId) -> Failure {
+    Failure::Permanent(format!("the result of job {job} is gone from the store; run the query again"))
 }
 
 /// Tries something that is safe to repeat until it works, fails for good, or has failed for a long time.

@@ -60,6 +60,14 @@ fn date_diff(unit: &str) -> Option<String> {
 
 /// What a call stands for, if it is a call of one of these functions.
 pub(super) fn expand(call: &Function) -> Result<Option<Expr>> {
+    // DataFusion's are unsigned, and so would become decimals as soon as they met another integer.
+    if call.over.is_some() && ["row_number", "rank", "dense_rank", "ntile"].contains(&&*call.name.to_string()) {
+        let mut signed = parse("CAST(0 AS BIGINT)")?;
+        if let Expr::Cast { expr, .. } = &mut signed {
+            **expr = Expr::Function(call.clone());
+        }
+        return Ok(Some(signed));
+    }
     let FunctionArguments::List(list) = &call.args else { return Ok(None) };
     let arguments = list.args.iter().map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),

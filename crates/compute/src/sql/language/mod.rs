@@ -9,6 +9,7 @@ mod arithmetic;
 mod blame;
 mod bounds;
 mod catalog;
+mod copies;
 mod floats;
 mod functions;
 mod macros;
@@ -78,7 +79,7 @@ impl Query {
             spellings.entry(name).or_insert(spelled);
         }
 
-        let plan = aliases::plan(statement, &catalog)?;
+        let plan = copies::number(aliases::plan(statement, &catalog)?)?;
         SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)

@@ -9,8 +9,8 @@ use datafusion::logical_expr::Volatility;
 use datafusion::sql::parser;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
-    self, Distinct, Expr, Function, Ident, JoinOperator, Select, SelectItem, SetExpr, SetOperator, SetQuantifier,
-    Spanned, TableFactor, Value, VisitMut, VisitorMut, WildcardAdditionalOptions,
+    self, Distinct, Expr, Function, Ident, JoinOperator, Select, SelectItem, SetExpr, Spanned, TableFactor, Value,
+    VisitMut, VisitorMut, WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -90,8 +90,7 @@ impl VisitorMut for Review {
     }
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
-        let reviewed = check_set_operations(&query.body).and_then(|()| using::spell_out(query));
-        reviewed.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        using::spell_out(query).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
@@ -179,16 +178,6 @@ fn check_call(function: &Function) -> Result<()> {
         aggregate.and_then(|known| aggregates::why_refused(known.name()))
     };
     why.map_or(Ok(()), |why| Err(Error::refusal_at(function.name.span(), why)))
-}
-
-/// DataFusion would keep or drop all the copies of a row alike, instead of counting them.
-fn check_set_operations(body: &SetExpr) -> Result<()> {
-    let SetExpr::SetOperation { op, set_quantifier, left, right } = body else { return Ok(()) };
-    if *op != SetOperator::Union && *set_quantifier == SetQuantifier::All {
-        let why = format!("{op} ALL is not supported; leave out ALL, or number the copies of a row with row_number()");
-        return Err(Error::refusal_at(right.span(), why));
-    }
-    check_set_operations(left).and(check_set_operations(right))
 }
 
 /// Gives each computed column the name that DuckDB would, and makes repeated names distinct, as DataFusion requires.

@@ -5,11 +5,11 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{RecordBatch, RecordBatchOptions, UInt64Array};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt64Array};
 use arrow::compute::{CastOptions, cast_with_options, concat_batches};
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, DataFusionError, Result as FusionResult};
+use datafusion::common::{DFSchema, DFSchemaRef, Result as FusionResult};
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::execution::{SessionState, SessionStateBuilder};
@@ -22,17 +22,18 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
+use tokio::runtime::Runtime;
 
 use super::Rows;
 use super::checked::checked;
 use super::sliding::without_subtraction;
-use crate::sql::error::{Error, Result};
+use crate::sql::error::Result;
 use crate::sql::language::{CONFIG, rewrite_expressions, window_counterpart};
 
 /// Starts the names of carried columns. A query's own names are in lower case, so they cannot clash.
 const CARRIED: &str = "CARRIED";
 
-static SESSION: LazyLock<SessionState> =
+pub(super) static SESSION: LazyLock<SessionState> =
     LazyLock::new(|| SessionStateBuilder::new().with_config(SessionConfig::from((**CONFIG).clone())).build());
 
 pub(super) fn run(plan: &LogicalPlan, mut inputs: Vec<Rows>) -> Result<Rows> {
@@ -40,37 +41,57 @@ pub(super) fn run(plan: &LogicalPlan, mut inputs: Vec<Rows>) -> Result<Rows> {
     for rows in inputs.iter_mut().filter(|_| is_window) {
         rows.carried.push(Arc::new(UInt64Array::from_iter_values(0..rows.count as u64)));
     }
-    let leaves = plan.inputs().into_iter().zip(inputs).map(|(input, rows)| leaf(input.schema(), rows));
-    let leaves = leaves.collect::<Result<Vec<_>>>()?;
-    let node = match (plan, &leaves[..]) {
-        (_, []) => plan.clone(),
-        (LogicalPlan::Window(window), [input]) => {
-            let functions = window.window_expr.iter().map(|function| with_counterpart(function, input.schema()));
-            LogicalPlan::Window(Window::try_new(functions.collect::<FusionResult<_>>()?, Arc::new(input.clone()))?)
-        }
-        (LogicalPlan::Unnest(_), _) => plan.with_new_exprs(Vec::new(), leaves)?,
-        _ => plan.with_new_exprs(plan.expressions(), leaves)?,
-    };
-    let node = rewrite_expressions(node, checked)?;
-    let output =
-        tokio::runtime::Builder::new_current_thread().build().map_err(DataFusionError::from)?.block_on(async {
-            let physical = DefaultPhysicalPlanner::default().create_physical_plan(&node, &*SESSION).await?;
-            let physical = if is_window { with_stable_sort(physical)? } else { physical };
-            let batches = collect(physical.clone(), SESSION.task_ctx()).await?;
-            Ok::<_, Error>(concat_batches(&physical.schema(), &batches)?)
-        })?;
-
-    let mut rows = Rows::new(Vec::new(), output.num_rows());
-    for (field, column) in node.schema().fields().iter().zip(output.columns()) {
-        if field.name().starts_with(CARRIED) {
-            rows.carried.push(column.clone());
-        } else {
-            let planned = plan.schema().field(rows.columns.len()).data_type();
-            rows.columns.push(cast_with_options(column, planned, &CastOptions { safe: false, ..Default::default() })?);
-        }
-    }
+    let delegated = Delegated::new(plan, inputs)?;
+    let physical = if is_window { with_stable_sort(delegated.physical.clone())? } else { delegated.physical.clone() };
+    let output = concat_batches(&physical.schema(), &runtime()?.block_on(collect(physical, SESSION.task_ctx()))?)?;
+    let mut rows = delegated.rows_of(output.columns(), output.num_rows())?;
     rows.carried.truncate(rows.carried.len() - usize::from(is_window));
     Ok(rows)
+}
+
+pub(super) fn runtime() -> FusionResult<Runtime> {
+    Ok(tokio::runtime::Builder::new_current_thread().build()?)
+}
+
+/// A node, as DataFusion would run it on some rows.
+pub(super) struct Delegated {
+    pub physical: Arc<dyn ExecutionPlan>,
+    /// What it gives, with the carried columns among the others.
+    given: DFSchemaRef,
+    planned: DFSchemaRef,
+}
+
+impl Delegated {
+    pub(super) fn new(plan: &LogicalPlan, inputs: Vec<Rows>) -> Result<Delegated> {
+        let leaves = plan.inputs().into_iter().zip(inputs).map(|(input, rows)| leaf(input.schema(), rows));
+        let leaves = leaves.collect::<Result<Vec<_>>>()?;
+        let node = match (plan, &leaves[..]) {
+            (_, []) => plan.clone(),
+            (LogicalPlan::Window(window), [input]) => {
+                let functions = window.window_expr.iter().map(|function| with_counterpart(function, input.schema()));
+                LogicalPlan::Window(Window::try_new(functions.collect::<FusionResult<_>>()?, Arc::new(input.clone()))?)
+            }
+            (LogicalPlan::Unnest(_), _) => plan.with_new_exprs(Vec::new(), leaves)?,
+            _ => plan.with_new_exprs(plan.expressions(), leaves)?,
+        };
+        let node = rewrite_expressions(node, checked)?;
+        let physical = runtime()?.block_on(DefaultPhysicalPlanner::default().create_physical_plan(&node, &*SESSION))?;
+        Ok(Delegated { physical, given: node.schema().clone(), planned: plan.schema().clone() })
+    }
+
+    /// What it gave, with the types that were planned.
+    pub(super) fn rows_of(&self, columns: &[ArrayRef], count: usize) -> Result<Rows> {
+        let (mut rows, strictly) = (Rows::new(Vec::new(), count), CastOptions { safe: false, ..Default::default() });
+        for (field, column) in self.given.fields().iter().zip(columns) {
+            if field.name().starts_with(CARRIED) {
+                rows.carried.push(column.clone());
+            } else {
+                let planned = self.planned.field(rows.columns.len()).data_type();
+                rows.columns.push(cast_with_options(column, planned, &strictly)?);
+            }
+        }
+        Ok(rows)
+    }
 }
 
 /// Breaks ties by the last column, which numbers the rows. Otherwise the order of one partition's peers would depend

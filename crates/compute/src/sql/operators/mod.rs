@@ -14,6 +14,8 @@ mod order;
 mod pipeline;
 mod rows;
 mod sliding;
+pub(super) mod sorter;
+mod streamed_window;
 pub(super) mod whole;
 
 use datafusion::logical_expr::LogicalPlan;
@@ -24,7 +26,8 @@ pub(super) use self::held_join::HeldJoin;
 pub(super) use self::join_index::any_null;
 pub(super) use self::order::{Order, Slice};
 pub(super) use self::pipeline::Pipeline;
-pub(super) use self::rows::Rows;
+pub(super) use self::rows::{Rows, page_of, rows_of};
+pub(super) use self::streamed_window::StreamedWindow;
 use super::error::Result;
 
 /// Takes rows, a batch at a time.

@@ -27,8 +27,7 @@ impl Order {
         Order::new(&keys.iter().cloned().chain(columns).collect::<Vec<_>>(), schema)
     }
 
-    /// The first `most` of `rows`, in order.
-    pub(in crate::sql) fn first(&self, rows: &Rows, most: usize) -> Result<Rows> {
+    pub(in crate::sql) fn keys(&self, rows: &Rows) -> Result<Vec<SortColumn>> {
         let (mut keys, mut bits) = (Vec::new(), Vec::new());
         for (key, options) in &self.0 {
             let values = key.evaluate(rows)?;
@@ -36,7 +35,12 @@ impl Order {
             bits.extend(values.data_type().is_floating().then(|| SortColumn { values: values.clone(), options: None }));
             keys.push(SortColumn { values: comparable(values), options: Some(*options) });
         }
-        let comparator = LexicographicalComparator::try_new(&[keys, bits].concat())?;
+        Ok([keys, bits].concat())
+    }
+
+    /// The first `most` of `rows`, in order.
+    pub(in crate::sql) fn first(&self, rows: &Rows, most: usize) -> Result<Rows> {
+        let comparator = LexicographicalComparator::try_new(&self.keys(rows)?)?;
         let compare = |a: &u32, b: &u32| comparator.compare(*a as usize, *b as usize).then(a.cmp(b));
 
         let mut indices: Vec<u32> = (0..rows.count as u32).collect();

@@ -14,7 +14,12 @@ use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use datafusion::common::DFSchema;
 
+use crate::Page;
+
 type Result<T> = std::result::Result<T, ArrowError>;
+
+/// The name of a column that the query cannot see.
+const CARRIED: &str = "carried";
 
 /// A batch whose schema is known from its place in the plan.
 #[derive(Clone, Debug)]
@@ -66,6 +71,12 @@ impl Rows {
         let (start, count) = (start.min(self.count), count.min(self.count.saturating_sub(start)));
         let slice = |columns: &[ArrayRef]| columns.iter().map(|column| column.slice(start, count)).collect();
         Rows { columns: slice(&self.columns), carried: slice(&self.carried), count }
+    }
+
+    /// The same rows, in slices that are neither empty nor much over `bytes`.
+    pub(in crate::sql) fn pieces(&self, bytes: usize) -> impl Iterator<Item = Rows> {
+        let step = self.count.div_ceil(self.bytes() / bytes + 1).max(1);
+        (0..self.count).step_by(step).map(move |start| self.slice(start, step))
     }
 
     /// The same, with no dictionaries.
@@ -120,4 +131,18 @@ pub(super) fn decode(column: &ArrayRef) -> Result<ArrayRef> {
         Some(dictionary) => take(dictionary.values(), dictionary.keys(), None),
         None => Ok(column.clone()),
     }
+}
+
+/// A page of decoded `rows`, whose `hashes` already rise.
+pub(in crate::sql) fn page_of(hashes: Vec<u32>, rows: Rows) -> Result<Page> {
+    let mut columns = vec![("hash", Arc::new(UInt32Array::from(hashes)) as ArrayRef, false)];
+    columns.extend(rows.columns.into_iter().map(|column| ("", column, true)));
+    columns.extend(rows.carried.into_iter().map(|column| (CARRIED, column, true)));
+    Ok(Page::new(RecordBatch::try_from_iter_with_nullable(columns)?))
+}
+
+pub(in crate::sql) fn rows_of(page: &Page) -> Rows {
+    let visible = page.batch().schema_ref().fields().iter().filter(|field| field.name() != CARRIED).count();
+    let (columns, carried) = page.batch().columns().split_at(visible);
+    Rows { columns: columns[1..].to_vec(), carried: carried.to_vec(), count: page.rows() }
 }

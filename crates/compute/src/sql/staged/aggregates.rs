@@ -8,14 +8,16 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, ident};
 
 use super::layout::{Outlet, Source};
-use super::lists::counted_values;
+use super::lists::{counted_values, ranked_values};
 use super::planner::{Planner, Stream};
 use crate::sql::error::Result;
 
 impl Planner {
     pub(super) fn aggregate(&mut self, node: &Aggregate, input: Stream) -> Result<Stream> {
         let (node, input) = without_subqueries(node.clone(), input)?;
-        if self.has_long_lists && counted_values(&node).iter().any(Option::is_some) {
+        let has_lists =
+            || counted_values(&node).iter().any(Option::is_some) || ranked_values(&node).iter().any(Option::is_some);
+        if self.has_long_lists && has_lists() {
             return self.aggregate_in_parts(node, input);
         }
         self.group(node, input)

@@ -16,17 +16,17 @@ use serde::{Deserialize, Serialize};
 
 use super::estimated::{decode, encode};
 use super::layout::{Arrival, Ending};
-use super::placement::rows_of;
 use super::stage::most_bytes_of_one;
 use crate::output::{Output, Part, PartWriter};
 use crate::sql::error::Result;
 use crate::sql::finisher::Shown;
 use crate::sql::json;
-use crate::sql::operators::{Rows, too_many_rows, whole};
+use crate::sql::operators::{Rows, rows_of, too_many_rows, whole};
+use crate::sql::overflow::Overflow;
 use crate::sql::program::{Destination, destination, exact};
 use crate::sql::reducer::Listing;
 use crate::sql::shortlist::{ROWS_IN_AN_ESTIMATE, Shortlist};
-use crate::{Finished, Pages, Reach};
+use crate::{Finished, Pages, Reach, Shelf};
 
 /// What one partition adds to an answer.
 #[derive(Serialize, Deserialize)]
@@ -39,6 +39,7 @@ struct Yield {
 pub(super) struct Answerer {
     ending: Ending,
     shortlist: Shortlist,
+    overflow: Option<Overflow>,
     most_bytes: usize,
     columns: Vec<Column>,
     destination: Destination,
@@ -52,9 +53,11 @@ impl Answerer {
         plan: &Plan,
         columns: Vec<Column>,
         no_interval: BTreeMap<String, String>,
+        shelf: &Shelf,
     ) -> Result<Answerer> {
         Ok(Answerer {
             shortlist: Shortlist::before(&ending.operators, &ending.schema)?,
+            overflow: Overflow::before(&ending.operators, &ending.schema, plan.reducers, shelf)?,
             ending,
             most_bytes: most_bytes_of_one(plan.reducers),
             columns,
@@ -77,6 +80,12 @@ impl Answerer {
             let row_count = yields.iter().map(|it| it.listing.offered as u64).sum();
             return Ok(Finished::written(row_count, yields.into_iter().filter_map(|it| it.part).collect()));
         }
+        if let Some(overflow) = &self.overflow
+            && let listings = yields.iter().map(|it| &it.listing).collect()
+            && let Some(finished) = overflow.finish(listings, &self.columns, &self.destination)?
+        {
+            return Ok(finished);
+        }
         let shown = self.merge(&yields, reach.complete)?;
         if reach.complete {
             return exact(&self.columns, &shown, &self.destination);
@@ -96,6 +105,10 @@ impl Answerer {
             let rows = whole::collect(&self.ending.schema, |sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
             let shown = rows.slice(0, if exact { usize::MAX } else { ROWS_IN_AN_ESTIMATE });
             return Ok(Yield { listing: Listing::new(rows.count, Some(shown).filter(|it| it.count > 0))?, part: None });
+        }
+        if let Some(overflow) = self.overflow.as_ref().filter(|_| exact) {
+            let listing = overflow.list(|sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
+            return Ok(Yield { listing, part: None });
         }
         let mut best = self.shortlist.start(exact);
         for page in pages {

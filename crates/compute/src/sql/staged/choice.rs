@@ -6,13 +6,12 @@
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_model::Options;
 
-use super::lists::{VALUE, counted_values};
+use super::lists::{VALUE, counted_values, ranked_values};
 use super::planner::shared_partition_keys;
 use crate::Page;
 use crate::sql::distinct::may_have_long_lists;
 use crate::sql::error::Result;
 use crate::sql::glimpse::Glimpse;
-use crate::sql::operators::whole::MOST_ROWS;
 use crate::sql::operators::{Grouping, Operator, Pipeline, Sink};
 use crate::sql::route::Route;
 use crate::sql::shape::{Shape, whole_routes};
@@ -21,6 +20,9 @@ const SMALL_ROWS: u64 = 4_000_000;
 
 /// Values that recur only in nearby blocks are overcounted several times, so this is generous.
 const LONGEST_LIST: u64 = 50_000_000;
+
+/// A percentile's list also has counts, and grows for longer, since its values are seldom ids.
+const LONGEST_RANKED_LIST: u64 = 8_000_000;
 
 /// A table that would take more than this on every node is not small, however few its rows.
 const SMALL_BYTES: u64 = 256 << 20;
@@ -47,12 +49,12 @@ impl Smallness {
         rows <= self.rows_in_stages() && rows * row_bytes(route) <= SMALL_BYTES
     }
 
-    /// One stage shuffles far less, and refreshes far sooner, so a query puts up with much more to stay in one.
+    /// Here only the blocks that are needed count, and rows that are aggregated at once take no room.
     fn holds_in_one_stage(self, route: &Route) -> bool {
         let rows = route.rows_in(route.needed_blocks());
         let mut barriers = route.operators.iter().filter(|it| it.plan.inputs().len() > 1 || !it.is_row_wise());
         let is_held = !barriers.next().is_some_and(Operator::is_aggregate);
-        rows <= self.0.unwrap_or(MOST_ROWS) && !(is_held && rows * row_bytes(route) > SMALL_BYTES)
+        rows <= self.rows_in_stages() && !(is_held && rows * row_bytes(route) > SMALL_BYTES)
     }
 }
 
@@ -93,14 +95,18 @@ pub(super) fn may_burden_coordinator(shape: &Shape, options: &Options) -> Result
     Ok(does_more_than_merge && !shape.is_limited()?)
 }
 
-/// Whether a typical group of the first aggregate would have more distinct values to count than one node should hold.
+/// Whether a typical group of the first aggregate would have more distinct values to count or rank than one node should hold.
 pub(super) fn has_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     let Some(node) = Shape::of(plan).and_then(|shape| shape.grouping) else { return Ok(false) };
     let is_suspect = |value: &Expr| {
         let by_index = |route: &Route| may_have_long_lists(route, &node.group_expr, value);
         options.small_rows.is_some() || Route::all_in(&node.input).iter().any(by_index)
     };
-    if !counted_values(&node).iter().flatten().any(is_suspect) {
+    let lists = |node: &Aggregate| {
+        let counted = counted_values(node).into_iter().flatten().map(|value| (value, LONGEST_LIST));
+        counted.chain(ranked_values(node).into_iter().flatten().map(|(value, _)| (value, LONGEST_RANKED_LIST)))
+    };
+    if !lists(&node).any(|(value, _)| is_suspect(&value)) {
         return Ok(false);
     }
     let Some(glimpse) = Glimpse::of(plan)? else { return Ok(false) };
@@ -109,9 +115,9 @@ pub(super) fn has_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bo
         let keys = node.group_expr.iter().cloned().chain([extra.alias(VALUE)]).collect();
         count_groups(&glimpse, &Aggregate::try_new(node.input.clone(), keys, Vec::new())?, |page| Ok(page.clone()))
     };
-    let most = options.small_rows.unwrap_or(LONGEST_LIST).saturating_mul(groups_by(lit(0))?);
-    for value in counted_values(node).into_iter().flatten() {
-        if groups_by(value)? > most {
+    let groups = groups_by(lit(0))?;
+    for (value, longest) in lists(node) {
+        if groups_by(value)? > options.small_rows.unwrap_or(longest).saturating_mul(groups) {
             return Ok(true);
         }
     }

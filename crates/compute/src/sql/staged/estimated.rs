@@ -12,14 +12,13 @@ use firstlight_model::{Failure, Input, Plan, StageId};
 
 use super::inlet;
 use super::layout::Summit;
-use super::placement::rows_of;
 use crate::sql::error::{Error, Result};
-use crate::sql::operators::{Grouping, Operator, Rows};
+use crate::sql::operators::{Grouping, Operator, Rows, rows_of};
 use crate::sql::program::Answers;
 use crate::sql::reducer::Listing;
 use crate::sql::route::Route;
 use crate::sql::shape::Shape;
-use crate::{Finished, HashRange, Pages, Reach, Stage, Task};
+use crate::{Finished, HashRange, Pages, Reach, Shelf, Stage, Task};
 
 /// The last stage, which hands on the aggregate's state, and what `reduce` and `finish` then make of it.
 pub(super) struct Estimated {
@@ -27,6 +26,7 @@ pub(super) struct Estimated {
     plan: Plan,
     columns: Vec<Column>,
     grouping: Grouping,
+    shelf: Shelf,
     /// It has to wait for the values of the subqueries above the aggregate.
     prepared: OnceLock<Prepared>,
 }
@@ -38,9 +38,16 @@ struct Prepared {
 }
 
 impl Estimated {
-    pub(super) fn new(summit: Summit, plan: &Plan, columns: Vec<Column>) -> Result<Arc<Estimated>> {
+    pub(super) fn new(summit: Summit, plan: &Plan, columns: Vec<Column>, shelf: &Shelf) -> Result<Arc<Estimated>> {
         let grouping = Grouping::new(&summit.node, plan.observed_ranks > 0)?;
-        Ok(Arc::new(Estimated { summit, plan: plan.clone(), columns, grouping, prepared: OnceLock::new() }))
+        Ok(Arc::new(Estimated {
+            summit,
+            plan: plan.clone(),
+            columns,
+            grouping,
+            shelf: shelf.clone(),
+            prepared: OnceLock::new(),
+        }))
     }
 
     pub(super) fn reduce(&self, state: Pages<'_>, reach: &Reach) -> Result<Bytes> {
@@ -69,7 +76,7 @@ impl Estimated {
             operators.push(Operator { plan: inlet::fill_from(plan, rows)?, side: *side });
         }
         let shape = Shape::along(Route { operators, ..route.clone() });
-        let answers = Answers::new(&shape, &self.plan, self.columns.clone())?;
+        let answers = Answers::new(&shape, &self.plan, self.columns.clone(), &self.shelf)?;
         Ok(self.prepared.get_or_init(|| Prepared { answers, inlets }))
     }
 

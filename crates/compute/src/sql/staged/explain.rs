@@ -61,6 +61,7 @@ fn of_branch(branch: &Branch) -> Vec<String> {
         Source::SomeGroups(input, _) => vec![format!("  Sample the groups of {}", name(input))],
         Source::Join([left, right], join) => vec![format!("  {} and {}: {}", name(left), name(right), join.display())],
         Source::Window(input, window) => vec![format!("  {}: {}", name(input), window.display())],
+        Source::Ranks(ranks) => vec![format!("  Sort {}, and pick its percentiles", name(&ranks.input))],
         Source::Sorted { ranged, .. } => vec![format!("  Sort {}", name(ranged))],
     };
     lines.extend(branch.operators.iter().flat_map(step));

@@ -12,12 +12,11 @@ use datafusion::common::{DFSchema, DFSchemaRef};
 use datafusion::logical_expr::{LogicalPlan, TableScanBuilder, TableSource};
 use firstlight_model::{Input, StageId};
 
-use super::placement::rows_of;
 use super::stage::Run;
 use crate::HashRange;
 use crate::sql::error::Result;
 use crate::sql::operators::whole::{self, Held};
-use crate::sql::operators::{Order, Rows};
+use crate::sql::operators::{Order, Rows, rows_of};
 
 struct Inlet(StageId);
 

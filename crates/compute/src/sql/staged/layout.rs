@@ -8,6 +8,7 @@ use datafusion::logical_expr::{Aggregate, LogicalPlan, SortExpr};
 use firstlight_model::{Input, StageId, Wiring};
 
 use super::inlet;
+use super::ranks::Ranks;
 use crate::sql::error::Result;
 use crate::sql::operators::{Operator, Order};
 use crate::sql::route::Route;
@@ -78,6 +79,7 @@ pub(super) enum Source {
     Join([Input; 2], LogicalPlan),
     /// The rows have been shuffled by their `PARTITION BY`.
     Window(Input, LogicalPlan),
+    Ranks(Ranks),
     /// Distinct rows with their counts, and the same by [`Outlet::Range`]. Only an exact answer needs the latter.
     Sorted {
         counted: (Input, Aggregate),
@@ -175,6 +177,7 @@ impl Step {
                     inputs.push(*input);
                     plans.push(plan);
                 }
+                Source::Ranks(ranks) => inputs.push(ranks.input),
                 Source::Sorted { counted, ranged, .. } => inputs.extend([counted.0, *ranged]),
             }
         }

@@ -26,6 +26,7 @@ mod placement;
 mod planner;
 mod program;
 mod pushdown;
+mod ranks;
 mod sources;
 mod stage;
 mod top;

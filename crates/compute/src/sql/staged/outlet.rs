@@ -9,12 +9,12 @@ use firstlight_model::BlockId;
 
 use super::inlet;
 use super::layout::{NullKeys, Outlet};
-use super::placement::{Placement, page_of, scatter};
+use super::placement::{Placement, scatter};
 use super::stage::Run;
 use crate::Page;
 use crate::aggregate::hash_keys;
 use crate::sql::error::{Error, Result};
-use crate::sql::operators::{Expression, Grouping, Order, Rows, any_null, whole};
+use crate::sql::operators::{Expression, Grouping, Order, Rows, any_null, page_of, whole};
 
 /// An [`Outlet`], ready for rows.
 pub(super) enum Paging {
@@ -62,7 +62,7 @@ impl Paging {
             Paging::GroupByBlock(grouping) => group_by_block(grouping, &rows),
             Paging::Keep => scatter(&rows, |row| Some(placement.anywhere(row))),
             Paging::Range(order, boundaries) => range(rows, order, boundaries),
-            Paging::InOrder | Paging::Group(_) => page_of(vec![0; rows.count], rows),
+            Paging::InOrder | Paging::Group(_) => Ok(page_of(vec![0; rows.count], rows)?),
         };
         page.map(Some)
     }
@@ -107,5 +107,5 @@ fn range(rows: Rows, order: &Order, boundaries: &Rows) -> Result<Page> {
             false => passed += 1,
         }
     }
-    page_of(hashes, sorted.filter(is_row.as_boolean())?)
+    Ok(page_of(hashes, sorted.filter(is_row.as_boolean())?)?)
 }

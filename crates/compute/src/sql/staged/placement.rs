@@ -4,17 +4,12 @@
 //! bucket a row falls is *salt*, which depends on the order of arrival and means nothing. So no key, however hot, makes a
 //! page that cannot be split, and a row's partition is still the same in every attempt.
 
-use std::sync::Arc;
-
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::array::UInt32Array;
 use firstlight_model::{Partition, mix};
 
 use crate::sql::error::Result;
-use crate::sql::operators::Rows;
+use crate::sql::operators::{Rows, page_of};
 use crate::{HashRange, Page};
-
-/// The name of a column that the query cannot see.
-const CARRIED: &str = "carried";
 
 const HASHES_IN_A_BUCKET: u64 = 1 << 12;
 
@@ -61,19 +56,5 @@ pub(super) fn scatter(rows: &Rows, hash: impl Fn(usize) -> Option<u32>) -> Resul
     let mut placed: Vec<u64> = placed.collect();
     placed.sort_unstable();
     let rows = rows.take(&UInt32Array::from_iter_values(placed.iter().map(|&both| both as u32)))?;
-    page_of(placed.iter().map(|both| (both >> 32) as u32).collect(), rows)
-}
-
-/// A page of decoded `rows`, whose `hashes` already rise.
-pub(super) fn page_of(hashes: Vec<u32>, rows: Rows) -> Result<Page> {
-    let mut columns = vec![("hash", Arc::new(UInt32Array::from(hashes)) as ArrayRef, false)];
-    columns.extend(rows.columns.into_iter().map(|column| ("", column, true)));
-    columns.extend(rows.carried.into_iter().map(|column| (CARRIED, column, true)));
-    Ok(Page::new(RecordBatch::try_from_iter_with_nullable(columns)?))
-}
-
-pub(super) fn rows_of(page: &Page) -> Rows {
-    let visible = page.batch().schema_ref().fields().iter().filter(|field| field.name() != CARRIED).count();
-    let (columns, carried) = page.batch().columns().split_at(visible);
-    Rows { columns: columns[1..].to_vec(), carried: carried.to_vec(), count: page.rows() }
+    Ok(page_of(placed.iter().map(|both| (both >> 32) as u32).collect(), rows)?)
 }

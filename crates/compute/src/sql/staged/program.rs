@@ -14,19 +14,19 @@ use super::chain::{self, Chain, Link};
 use super::estimated::Estimated;
 use super::layout::{Branch, Conclusion, Outlet};
 use super::outlet::{Paging, group};
-use super::placement::{Placement, page_of};
+use super::placement::Placement;
 use super::stage::SqlStage;
 use super::top::lay_out;
 use crate::sql::error::{Error, Result};
 use crate::sql::language::Query;
 use crate::sql::lineage::Lineage;
-use crate::sql::operators::{Operator, Rows};
+use crate::sql::operators::{Operator, Rows, page_of};
 use crate::sql::route::Route;
-use crate::{Finished, HashRange, Mapped, Page, Pages, Program, Reach, Stage};
+use crate::{Finished, HashRange, Mapped, Page, Pages, Program, Reach, Shelf, Stage};
 
 const SO_FAR: &str = "Nothing is scaled up through the stages that lead to this, so it is the value so far.";
 
-pub(in crate::sql) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
+pub(in crate::sql) fn load(query: Query, plan: &Plan, shelf: &Shelf) -> Result<Arc<dyn Program>> {
     let (layout, sampled) = lay_out(&query.plan, &plan.options)?;
     if layout.wiring()? != plan.wiring {
         return Err(Error::refusal(
@@ -39,10 +39,10 @@ pub(in crate::sql) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>
     let concluder = match layout.conclusion {
         Conclusion::Rows(ending) => {
             let no_interval = sampled.map(|route| unscaled(&route, &query.columns)).unwrap_or_default();
-            Concluder::Rows(Box::new(Answerer::new(ending, plan, query.columns.clone(), no_interval)?))
+            Concluder::Rows(Box::new(Answerer::new(ending, plan, query.columns.clone(), no_interval, shelf)?))
         }
         Conclusion::Groups(summit) => {
-            let estimated = Estimated::new(summit, plan, query.columns.clone())?;
+            let estimated = Estimated::new(summit, plan, query.columns.clone(), shelf)?;
             stages.push(estimated.clone());
             Concluder::Groups(estimated)
         }

@@ -1,7 +1,7 @@
 //! Reads a stage's inputs as rows, a little at a time.
 //!
-//! Invariant: a source holds one block, one page or one *window* of hashes at a time. Only a single partition of a window
-//! function can make that larger, since it has to be whole.
+//! Invariant: a source holds one block, one page or one *window* of hashes at a time. Only a partition of a window function
+//! that cannot be [streamed](StreamedWindow) can make that larger.
 
 use arrow::array::{AsArray, UInt32Array};
 use arrow::datatypes::Int64Type;
@@ -10,12 +10,12 @@ use firstlight_model::Input;
 
 use super::inlet;
 use super::layout::{Branch, Ranking, Source};
-use super::placement::{bucket_of, rows_of};
+use super::placement::bucket_of;
 use super::stage::Run;
 use crate::aggregate::hash_keys;
 use crate::sql::error::{Error, Result};
 use crate::sql::operators::whole::{self, MOST_BYTES};
-use crate::sql::operators::{Grouping, HeldJoin, Order, Rows, Sink};
+use crate::sql::operators::{Grouping, HeldJoin, Order, Rows, Sink, StreamedWindow, rows_of};
 use crate::{HashRange, Page, Pages};
 
 /// Each window reopens a join's other side, which favours large ones. Every thread holds one, outside the node's budget.
@@ -32,7 +32,6 @@ pub(super) type Portions<'a> = Box<dyn Iterator<Item = Result<Portion<'a>>> + Se
 
 /// All of one partition's rows from the source of `branch`.
 pub(super) fn open<'a>(branch: &Branch, run: &Run) -> Result<Portions<'a>> {
-    let share = run.share();
     Ok(match &branch.source {
         Source::Scan { .. } => Box::new(branch.route().into_iter().flat_map({
             let (first, step) = (run.task.partition as usize, run.task.partitions as usize);
@@ -56,11 +55,10 @@ pub(super) fn open<'a>(branch: &Branch, run: &Run) -> Result<Portions<'a>> {
             }))
         }
         Source::Join(sides, node) => join(*sides, &inlet::fill(node, Some(run))?, run)?,
-        Source::Window(input, node) => {
-            let node = inlet::fill(node, Some(run))?;
-            let order = Order::canonical(&[], node.inputs()[0].schema())?;
-            let windows = Windows::new(*input, run, move |hash| bucket_of(hash, share).end)?;
-            as_they_are(windows.map(move |window| whole::apply(&node, vec![order.first(&window?.rows, usize::MAX)?])))
+        Source::Window(input, node) => window_functions(*input, inlet::fill(node, Some(run))?, run)?,
+        Source::Ranks(ranks) => {
+            let (sorted, ranks) = (ranks.sort(run)?, ranks.clone());
+            Box::new(std::iter::once(portion(move |sink| ranks.pick(&sorted, sink))))
         }
         Source::Sorted { counted: (input, node), .. } if run.is_early() => copies(groups(*input, node, run)?),
         Source::Sorted { ranged, ranking, .. } => copies(sorted(*ranged, ranking, run)?),
@@ -104,6 +102,20 @@ fn join<'a>(sides: [Input; 2], node: &LogicalPlan, run: &Run) -> Result<Portions
         }));
     }
     Ok(Box::new(passes.into_iter().flatten()))
+}
+
+fn window_functions<'a>(input: Input, node: LogicalPlan, run: &Run) -> Result<Portions<'a>> {
+    let (order, share) = (Order::canonical(&[], node.inputs()[0].schema())?, run.share());
+    let Some(first) = run.read(input)?.next().transpose()? else { return Ok(Box::new(std::iter::empty())) };
+    let Some(streamed) = StreamedWindow::new(&node, &rows_of(&first))? else {
+        let windows = Windows::new(input, run, move |hash| bucket_of(hash, share).end)?;
+        let apply = move |window: Result<Window>| whole::apply(&node, vec![order.first(&window?.rows, usize::MAX)?]);
+        return Ok(as_they_are(windows.map(apply)));
+    };
+    let mut sorter = streamed.sorter(order, &run.task.space);
+    run.read(input)?.try_for_each(|page| sorter.push(rows_of(&page?)))?;
+    sorter.finish(&*run.task.pause)?;
+    Ok(Box::new(std::iter::once(portion(move |sink| streamed.run(sorter, sink)))))
 }
 
 fn sorted(input: Input, ranking: &Ranking, run: &Run) -> Result<impl Iterator<Item = Result<Rows>> + Send + use<>> {

@@ -16,14 +16,17 @@ use arrow::array::{
 use chrono::DateTime;
 use firstlight_model::api::TableDefinition;
 use firstlight_model::{Cut, Options, Plan, mix};
+use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::Table;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::runtime::Runtime;
 
 use super::{Request, Tables};
-use crate::{Finished, HashRange, Page, Program, Reach, Result};
+use crate::runs::{Limits, Space};
+use crate::{Finished, HashRange, Page, Program, Reach, Result, Shelf};
 
 const BLOCKS: u32 = 240;
 const ROWS_IN_A_BLOCK: u64 = 100;
@@ -75,6 +78,7 @@ fn depots_batch() -> RecordBatch {
 struct Warehouse {
     _folder: TempDir,
     tables: Tables,
+    shelf: Shelf,
 }
 
 impl Warehouse {
@@ -94,7 +98,15 @@ impl Warehouse {
             let definition = TableDefinition { path: path.to_str().unwrap().to_owned(), ..Default::default() };
             ((*name).to_owned(), Arc::new(Table::index(&definition).unwrap()))
         };
-        Warehouse { tables: BATCHES.iter().map(store).collect(), _folder: folder }
+        static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
+        let limits = Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 };
+        let shelf = Shelf {
+            space: Space::new(&folder.path().join("spills"), limits).unwrap(),
+            store: SharedStore::open(folder.path().join("store").to_str().unwrap()).unwrap(),
+            prefix: "shelf".to_owned(),
+            runtime: RUNTIME.handle().clone(),
+        };
+        Warehouse { tables: BATCHES.iter().map(store).collect(), shelf, _folder: folder }
     }
 
     fn plan(&self, sql: &str, options: Options) -> Result<Plan> {
@@ -104,7 +116,8 @@ impl Warehouse {
     /// Like a node, this knows only the tables that the plan pins.
     fn load(&self, plan: &Plan) -> Result<Arc<dyn Program>> {
         let pinned = plan.sampled.iter().chain(&plan.whole);
-        super::load(plan, &pinned.map(|table| (table.name.clone(), self.tables[&table.name].clone())).collect())
+        let tables = pinned.map(|table| (table.name.clone(), self.tables[&table.name].clone())).collect();
+        super::load(plan, &tables, &self.shelf)
     }
 
     /// The answer once the first `chunks` of the planned order are in.
