@@ -12,6 +12,7 @@ pub mod sql;
 mod stage;
 pub mod windows;
 
+pub use firstlight_storage::tables::Fetch;
 pub use page::{HashRange, Page};
 pub use program::{Finished, Mapped, Pages, Precision, Program, Reach, Result};
 pub use shelf::Shelf;

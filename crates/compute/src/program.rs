@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use firstlight_model::api::{Column, Counters};
 use firstlight_model::{Chunk, Cut, Failure, WindowId};
+use firstlight_storage::tables::Fetch;
 use serde_json::value::RawValue;
 
 use crate::output::Part;
@@ -27,6 +28,12 @@ pub type Pages<'a> = Box<dyn Iterator<Item = Result<Page>> + Send + 'a>;
 pub trait Program: Send + Sync {
     /// The columns of the answer.
     fn columns(&self) -> Vec<Column>;
+
+    /// What would bring a chunk's input near, if `map` would otherwise wait for it. It must not block, and must be `None`
+    /// for all of a job's chunks or for none.
+    fn fetch(&self, _chunk: &Chunk) -> Option<Fetch> {
+        None
+    }
 
     /// Reads one chunk, and combines it.
     fn map(&self, chunk: &Chunk) -> Result<Mapped>;

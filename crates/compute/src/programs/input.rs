@@ -13,7 +13,7 @@ use firstlight_model::api::BlockReceipt;
 use firstlight_model::{Chunk, Failure, Source};
 use firstlight_storage::tables::{Format, Table};
 
-use crate::{Mapped, Page, Result};
+use crate::{Fetch, Mapped, Page, Result};
 
 /// Reads the chunks of one job.
 pub struct Reader {
@@ -41,6 +41,11 @@ impl Reader {
             table.schema().index_of(column).map_err(unknown)
         };
         Ok(Reader { columns: columns.iter().map(find).collect::<Result<_>>()?, table })
+    }
+
+    /// What a program that reads with this gives for [`Program::fetch`](crate::Program::fetch).
+    pub fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
+        self.table.fetch(chunk.block, &self.columns)
     }
 
     /// Starts to read a chunk.

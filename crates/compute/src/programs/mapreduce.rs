@@ -17,7 +17,7 @@ use super::{Batches, Files, Reader, Setup, chain};
 use crate::output::Output;
 use crate::runs::Space;
 use crate::windows::PaneProgram;
-use crate::{Finished, Mapped, Page, Pages, Program, Reach, Result, Stage};
+use crate::{Fetch, Finished, Mapped, Page, Pages, Program, Reach, Result, Stage};
 
 pub(super) struct MapReduce {
     setup: Setup,
@@ -64,6 +64,10 @@ impl MapReduce {
 impl Program for MapReduce {
     fn columns(&self) -> Vec<Column> {
         answer::columns()
+    }
+
+    fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
+self.setup.input.fetch(chunk)
     }
 
     fn map(&self, chunk: &Chunk) -> Result<Mapped> {

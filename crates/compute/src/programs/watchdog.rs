@@ -19,7 +19,7 @@ use firstlight_model::{Chunk, Failure};
 
 use super::{Factory, Host, Setup};
 use crate::runs::Space;
-use crate::{Finished, Mapped, Page, Pages, Program, Reach, Result};
+use crate::{Fetch, Finished, Mapped, Page, Pages, Program, Reach, Result};
 
 const TRIES: u32 = 3;
 
@@ -73,6 +73,10 @@ impl Watched {
 impl Program for Watched {
     fn columns(&self) -> Vec<Column> {
         self.columns.clone()
+    }
+
+    fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
+self.program.fetch(chunk)
     }
 
     fn map(&self, chunk: &Chunk) -> Result<Mapped> {

@@ -11,7 +11,7 @@ use super::operators::{Grouping, Pipeline, Sink};
 use super::shape::Shape;
 use super::shortlist::Shortlist;
 use super::sieve::{Mesh, Sieve};
-use crate::{Mapped, Page};
+use crate::{Fetch, Mapped, Page};
 
 pub(super) struct Mapper {
     table: Arc<Table>,
@@ -41,6 +41,10 @@ impl Mapper {
             grouping,
             observed_ranks: plan.observed_ranks,
         })
+    }
+
+    pub(super) fn fetch(&self, block: BlockId) -> Option<Fetch> {
+        self.table.fetch(block, &self.sieve.mesh_for(block).columns)
     }
 
     pub(super) fn map(&self, chunk: &Chunk) -> Result<Mapped> {

@@ -21,7 +21,7 @@ use super::reducer::{Listing, Reducer, Share};
 use super::shape::Shape;
 use crate::estimate::Estimator;
 use crate::output::{Output, PartWriter};
-use crate::{Finished, Mapped, Page, Pages, Program, Reach, Shelf};
+use crate::{Fetch, Finished, Mapped, Page, Pages, Program, Reach, Shelf};
 
 const NOTHING_YET: &str = "no row has qualified yet";
 
@@ -47,6 +47,10 @@ struct Sampled {
 impl Program for Sampled {
     fn columns(&self) -> Vec<Column> {
         self.answers.columns.clone()
+    }
+
+    fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
+self.mapper.fetch(chunk.block)
     }
 
     fn map(&self, chunk: &Chunk) -> crate::Result<Mapped> {

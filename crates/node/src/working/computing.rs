@@ -31,7 +31,8 @@ impl Backlog for Working {
         };
         let Some(assignment) = self.step(next).flatten() else { return self.relay.lend() };
         let program = Courteous { program, working: self.clone() };
-        let output = catch_unwind(AssertUnwindSafe(|| map(&assignment, &program)));
+        let fetched = self.arrivals.take(assignment.chunk.block);
+        let output = catch_unwind(AssertUnwindSafe(|| fetched.and_then(|()| map(&assignment, &program))));
         self.context.metrics.chunks_mapped.inc();
         self.step(|worker, _| {
             worker.on_mapped(assignment.parcel, output.unwrap_or_else(|panic| Err(crashed(&*panic))))

@@ -7,6 +7,7 @@ mod checkpoints;
 mod computing;
 mod courtesy;
 mod leaving;
+mod fetching;
 mod pages;
 mod pulling;
 mod rebuilding;
@@ -30,6 +31,8 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use self::checkpoints::Chain;
+use self::fetching::Arrivals;
+pub(crate) use self::fetching::Intake;
 pub(crate) use self::pulling::serve_pull;
 use self::relay::Relay;
 use self::sending::Outlets;
@@ -84,6 +87,7 @@ pub(crate) struct Working {
     express_outlets: Outlets,
     chains: Mutex<BTreeMap<Home, Chain>>,
     relay: Relay,
+    arrivals: Arrivals,
     stage_ended: Notify,
     loading: AtomicBool,
     began: Time,
@@ -125,6 +129,7 @@ impl Working {
             express_outlets: outlets(),
             chains: Mutex::default(),
             relay: Relay::new(context.pool.threads()),
+            arrivals: Arrivals::default(),
             stage_ended: Notify::new(),
             loading: AtomicBool::new(false),
             began: context.now(),
@@ -178,18 +183,18 @@ impl Working {
     }
 
     fn may_map(self: &Arc<Self>, worker: &mut Worker<Data>, urgency: Urgency) -> bool {
-        if self.job.loaded_program().is_none() {
+        let Some(program) = self.job.loaded_program() else {
             if !self.loading.swap(true, Relaxed) {
                 self.spawn(self.clone().load());
             }
             return false;
-        }
+        };
         let held_bytes = || worker.uncommitted().map(|pile| pile.snapshot().bytes()).sum::<u64>();
         if urgency != Urgency::Rerun && !self.context.space.has_room_to_map() && held_bytes() > HARMLESS_BYTES {
             worker.on_no_room();
             return false;
         }
-        true
+        self.fetch_ahead(worker, &**program, urgency)
     }
 
     fn perform(self: &Arc<Self>, action: WorkerAction<Data>) {

@@ -104,6 +104,13 @@ impl<D: Clone> Mapper<D> {
         })
     }
 
+    pub(super) fn upcoming(&self, orders: &Orders, count: usize) -> impl Iterator<Item = Chunk> {
+        let next = self.foremost(orders.horizon).and_then(|(_, cursor)| cursor.unstarted.front());
+        let queues = self.cursors.values().map(|cursor| &cursor.unstarted).filter(|queue| !queue.is_empty());
+        let share = count.div_ceil(queues.clone().count().max(1));
+        next.into_iter().chain(queues.flat_map(move |queue| queue.iter().take(share))).copied()
+    }
+
     pub(super) fn next_chunk(&mut self, orders: &Orders, open: impl FnOnce(bool) -> D) -> Option<Assignment<D>> {
         let pace = match orders.horizon {
             _ if self.terms.blocking || self.terms.continuous.is_some() => Pace::OnRequest,

@@ -264,6 +264,11 @@ impl<D: Clone> Worker<D> {
         self.mapper.urgency(&self.orders)
     }
 
+    /// Its next chunk, and then about `count` that it expects to start soon.
+    pub fn upcoming(&self, count: usize) -> impl Iterator<Item = Chunk> {
+        self.mapper.upcoming(&self.orders, count)
+    }
+
     /// Its next chunk. `open` makes the empty data of a new parcel, and is told whether that is for a rerun.
     pub fn next_chunk(&mut self, open: impl FnOnce(bool) -> D) -> Option<Assignment<D>> {
         self.lacks_room = false;

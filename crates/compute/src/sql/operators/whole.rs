@@ -71,7 +71,7 @@ fn stream(plan: &LogicalPlan, sink: Sink<'_>) -> Result<()> {
         let read = |block| {
             route.table.read(block, &route.columns)?.batches.into_iter().try_for_each(|batch| sink(batch.into()))
         };
-        return route.needed_blocks().into_iter().try_for_each(read);
+        return route.table.reading_ahead(route.needed_blocks(), &route.columns).try_for_each(read);
     }
     match source {
         LogicalPlan::TableScan(scan) if let Some(Held(rows)) = (&*scan.source as &dyn Any).downcast_ref() => {

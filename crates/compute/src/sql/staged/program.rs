@@ -22,7 +22,7 @@ use crate::sql::language::Query;
 use crate::sql::lineage::Lineage;
 use crate::sql::operators::{Operator, Rows, page_of};
 use crate::sql::route::Route;
-use crate::{Finished, HashRange, Mapped, Page, Pages, Program, Reach, Shelf, Stage};
+use crate::{Fetch, Finished, HashRange, Mapped, Page, Pages, Program, Reach, Shelf, Stage};
 
 const SO_FAR: &str = "Nothing is scaled up through the stages that lead to this, so it is the value so far.";
 
@@ -142,6 +142,11 @@ impl Staged {
 impl Program for Staged {
     fn columns(&self) -> Vec<Column> {
         self.columns.clone()
+    }
+
+    fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
+let Route { table, columns, .. } = &self.mapper.as_ref()?.route;
+table.fetch(chunk.block, columns)
     }
 
     fn map(&self, chunk: &Chunk) -> crate::Result<Mapped> {

@@ -1,0 +1,102 @@
+//! Fetches the blocks of a job's next chunks from an object store, so that no compute thread waits for one.
+//!
+//! Invariant: chunks still start in the planned order. Until its next block is here, a job simply has no chunk to
+//! offer, and the threads work for others.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use firstlight_compute::Program;
+use firstlight_model::{BlockId, Failure};
+use firstlight_protocol::{Urgency, Worker};
+use firstlight_storage::tables::Fetch;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::{Data, Working};
+
+/// A block takes a round trip or two to come, and a thread maps about this many in that time.
+const BLOCKS_FOR_A_THREAD: usize = 24;
+const BLOCKS_MIN: usize = 64;
+const BLOCKS_MAX: usize = 256;
+
+/// Most jobs are stopped early, so all the nodes together fetch only this far into the planned order at first, and
+/// later only so many times as far as they have mapped.
+const FIRST_RANKS: u32 = 512;
+const GROWTH: u32 = 3;
+
+/// Bounds the blocks that are on their way to a node. Settled jobs cannot take the room of those that are not.
+pub(crate) struct Intake {
+    blocks_ahead: usize,
+    urgent: Semaphore,
+    settled: Semaphore,
+}
+
+impl Intake {
+    pub(crate) fn new(threads: usize) -> Intake {
+        let blocks_ahead = (BLOCKS_FOR_A_THREAD * threads).clamp(BLOCKS_MIN, BLOCKS_MAX);
+        Intake { blocks_ahead, urgent: Semaphore::new(2 * blocks_ahead), settled: Semaphore::new(blocks_ahead) }
+    }
+}
+
+/// One job's blocks that have been asked for, and not yet mapped.
+#[derive(Default)]
+pub(super) struct Arrivals {
+    /// `None` while it is on its way.
+    blocks: Mutex<HashMap<BlockId, Option<Result<(), Failure>>>>,
+    /// Only its holder queues for the node's intake, so jobs take turns there.
+    turn: tokio::sync::Mutex<()>,
+    is_needless: AtomicBool,
+}
+
+impl Arrivals {
+    /// How the fetching went, of a block whose chunk is starting.
+    pub(super) fn take(&self, block: BlockId) -> Result<(), Failure> {
+        self.blocks.lock().remove(&block).flatten().unwrap_or(Ok(()))
+    }
+}
+
+impl Working {
+    /// Asks for the blocks that the worker will want soon, and says whether the first of them has come.
+    pub(super) fn fetch_ahead(self: &Arc<Self>, worker: &Worker<Data>, program: &dyn Program, urgency: Urgency) -> bool {
+        if self.arrivals.is_needless.load(Relaxed) {
+            return true;
+        }
+        let mut upcoming = worker.upcoming(self.context.intake.blocks_ahead).peekable();
+        let Some(&next) = upcoming.peek() else { return true };
+        let last_rank = FIRST_RANKS.max(next.rank.saturating_mul(GROWTH));
+        let (mut blocks, mut wanted) = (self.arrivals.blocks.lock(), Vec::new());
+        for chunk in upcoming.filter(|chunk| chunk.rank <= last_rank) {
+            if blocks.contains_key(&chunk.block) {
+                continue;
+            }
+            let Some(fetch) = program.fetch(&chunk) else {
+                self.arrivals.is_needless.store(true, Relaxed);
+                return true;
+            };
+            blocks.insert(chunk.block, None);
+            wanted.push((chunk.block, fetch));
+        }
+        if !wanted.is_empty() {
+            self.spawn(self.clone().bring(wanted, urgency));
+        }
+        blocks[&next.block].is_some()
+    }
+
+    async fn bring(self: Arc<Self>, wanted: Vec<(BlockId, Fetch)>, urgency: Urgency) {
+        let intake = &self.context.intake;
+        let room = if urgency == Urgency::Settled { &intake.settled } else { &intake.urgent };
+        let bring_one = |(block, fetch): (BlockId, Fetch)| {
+            let this = &self;
+            async move {
+                let turn = this.arrivals.turn.lock().await;
+                let _room = room.acquire().await;
+                drop(turn);
+                let outcome = fetch.await;
+                this.step(|_, _| this.arrivals.blocks.lock().insert(block, Some(outcome)));
+            }
+        };
+        futures::future::join_all(Vec::from_iter(wanted.into_iter().map(bring_one))).await;
+    }
+}
