@@ -39,6 +39,9 @@ pub struct Chunk {
 pub struct Scan {
     seed: u64,
     maps: u32,
+    /// The deal that the table's first block is in, and how many blocks of that deal would come before it.
+    first_deal: u32,
+    lead: u32,
     needed: Vec<Needed>,
     /// The size of the table, if the order is the table's. Otherwise it is an order of the needed blocks alone.
     table_blocks: Option<u32>,
@@ -64,13 +67,28 @@ impl Scan {
                 _ => ranges.push(Needed { blocks: block..block + 1, position }),
             }
         }
-        Scan { seed, maps: maps.max(1), needed: ranges, table_blocks: None, hastened: Vec::new() }
+        Scan {
+            seed,
+            maps: maps.max(1),
+            first_deal: 0,
+            lead: 0,
+            needed: ranges,
+            table_blocks: None,
+            hastened: Vec::new(),
+        }
     }
 
     /// How many maps suit a cluster and a table. Another number would give every block another map, and so leave every
     /// cache cold. So it changes only when the cluster has doubled or halved.
     pub fn maps_for(nodes: u32, table_blocks: u32) -> u32 {
         (MAPS_FOR_A_NODE_MIN * nodes.max(8)).next_power_of_two().min(table_blocks)
+    }
+
+    /// The same scan, with the table's blocks dealt as if they were numbered from `first_number`. A table that loses its
+    /// oldest files numbers the rest as before, and so they keep their maps.
+    pub fn numbered_from(self, first_number: i64) -> Scan {
+        let maps = i64::from(self.maps);
+        Scan { first_deal: first_number.div_euclid(maps) as u32, lead: first_number.rem_euclid(maps) as u32, ..self }
     }
 
     /// The same scan in the order of its whole table, which has this many blocks, if that is cheap to follow.
@@ -135,8 +153,9 @@ impl Scan {
         };
         let mut ranked = Vec::new();
         for Needed { blocks, .. } in &self.needed {
-            for deal in blocks.start / self.maps..=(blocks.end - 1) / self.maps {
-                let block = deal * self.maps + (map + self.maps - self.first_served(deal)) % self.maps;
+            for deal in (blocks.start + self.lead) / self.maps..=(blocks.end - 1 + self.lead) / self.maps {
+                let place = deal * self.maps + (map + self.maps - self.first_served(deal)) % self.maps;
+                let block = place.wrapping_sub(self.lead);
                 if blocks.contains(&block) {
                     ranked.push((actual_rank(self.rank_of(block)), block));
                 }
@@ -166,7 +185,7 @@ impl Scan {
         let mut whole_deals = 0;
         for Needed { blocks, .. } in &self.needed {
             // Any `maps` blocks that make up whole deals give one to each map, so only the ragged ends are walked.
-            let first_whole = blocks.start.next_multiple_of(self.maps).min(blocks.end);
+            let first_whole = ((blocks.start + self.lead).next_multiple_of(self.maps) - self.lead).min(blocks.end);
             let deals = (blocks.end - first_whole) / self.maps;
             whole_deals += deals;
             for block in (blocks.start..first_whole).chain(first_whole + deals * self.maps..blocks.end) {
@@ -212,12 +231,13 @@ impl Scan {
     }
 
     fn map_of(&self, block: BlockId) -> MapId {
-        (block % self.maps + self.first_served(block / self.maps)) % self.maps
+        let place = block + self.lead;
+        (place % self.maps + self.first_served(place / self.maps)) % self.maps
     }
 
     /// The map that gets the first block of a deal. It varies, or a map might always get the short last block of a file.
     fn first_served(&self, deal: u32) -> MapId {
-        (mix(0, u64::from(deal)) % u64::from(self.maps)) as MapId
+        (mix(0, u64::from(deal.wrapping_add(self.first_deal))) % u64::from(self.maps)) as MapId
     }
 }
 
@@ -231,6 +251,7 @@ mod tests {
             let keeps = |block: &u32| !mix(seed, u64::from(block / (1 + seed as u32 % 40))).is_multiple_of(3);
             let needed: Vec<BlockId> = (0..seed as u32).filter(keeps).collect();
             let scan = Scan::new(seed, 1 + seed as u32 % 13, needed.iter().copied());
+            let scan = scan.numbered_from(seed as i64 * 7 % 101 - 50);
             let scan = if seed % 3 == 0 { scan } else { scan.in_order_of_table(seed as u32) };
             let mut hastened = Vec::from_iter(scan.in_order().filter(|it| mix(seed, it.rank.into()) % 8 < seed % 2));
             hastened.reverse();
@@ -253,6 +274,15 @@ mod tests {
         let (mut month, week) = (blocks(0..900), blocks(600..810));
         month.retain(|block| week.contains(block));
         assert_eq!(month, week);
+    }
+
+    #[test]
+    fn a_block_keeps_its_map_when_blocks_before_it_come_and_go() {
+        let before = Scan::new(1, 7, 0..100);
+        for dropped in [-30, -1, 5, 14, 33] {
+            let after = Scan::new(2, 7, 0..150).numbered_from(dropped);
+            assert!((33..100).all(|block| before.map_of(block) == after.map_of((i64::from(block) - dropped) as u32)));
+        }
     }
 
     #[test]

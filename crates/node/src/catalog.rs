@@ -71,7 +71,10 @@ impl Catalog {
         if self.of_stream(&name).await?.is_some() {
             return Err(Failure::Permanent(format!("{name} is a stream's table: choose another name")));
         }
-        let table = off_the_runtime(move || Table::index(&definition)).await?;
+        // An index that is lost, or of an older release, is just why a table may be added again.
+        let former = self.latest(vec![name.clone()]).await.unwrap_or_default().into_values().next();
+        let index = move || former.map_or_else(|| Table::index(&definition), |former| former.refresh(&definition));
+        let table = off_the_runtime(index).await?;
         let entry = Entry { version: table.version(), summary: table.summary(&name) };
         self.keep(table).await?;
 

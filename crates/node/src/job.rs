@@ -37,7 +37,8 @@ impl Job {
                 Work::Sql(_) => {
                     let (space, store) = (context.space.clone(), context.records.store().clone());
                     let shelf = Shelf { space, store, prefix: shelf_prefix(self.id), runtime: Handle::current() };
-                    context.pool.run(Lane::Of(self.id), async move { sql::load(&plan, &tables, &shelf) }).await
+                    let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
+                    context.pool.run_reading(Lane::Of(self.id), may_wait, move || sql::load(&plan, &tables, &shelf)).await
                 }
                 Work::Program(program) => hosting::load(context, self, program, tables).await,
             }

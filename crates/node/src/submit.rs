@@ -176,7 +176,8 @@ async fn with_tables<T: Send + 'static>(
     let (names, request) =
         context.pool.run(Lane::Quick, async move { Ok((sql::sources(&request.sql)?.0, request)) }).await?;
     let tables = context.catalog.latest(names).await?;
-    context.pool.run(Lane::Quick, async move { planner(&request, &tables) }).await
+    let may_wait = tables.values().any(|table| table.is_remote());
+    context.pool.run_reading(Lane::Quick, may_wait, move || planner(&request, &tables)).await
 }
 
 fn check(options: &Options) -> Result<(), Failure> {

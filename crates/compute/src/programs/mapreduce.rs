@@ -67,7 +67,7 @@ impl Program for MapReduce {
     }
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
-self.setup.input.fetch(chunk)
+        self.setup.input.fetch(chunk)
     }
 
     fn map(&self, chunk: &Chunk) -> Result<Mapped> {

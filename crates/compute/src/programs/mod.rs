@@ -122,7 +122,7 @@ impl Registry {
             sampled: Some(PinnedTable { name: program.input.name().to_owned(), version: table.version() }),
             whole: Vec::new(),
             weight: blocks.clone().map(|block| table.weight(block)).sum(),
-            scan: Scan::new(options.seed.unwrap_or_default(), maps, blocks),
+            scan: Scan::new(options.seed.unwrap_or_default(), maps, blocks).numbered_from(table.first_number()),
             reducers: options.reducers.unwrap_or(wanted.min(*threads)).max(1),
             wiring,
             observed_ranks: 0,

@@ -76,7 +76,7 @@ impl Program for Watched {
     }
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
-self.program.fetch(chunk)
+        self.program.fetch(chunk)
     }
 
     fn map(&self, chunk: &Chunk) -> Result<Mapped> {

@@ -50,7 +50,7 @@ impl Program for Sampled {
     }
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
-self.mapper.fetch(chunk.block)
+        self.mapper.fetch(chunk.block)
     }
 
     fn map(&self, chunk: &Chunk) -> crate::Result<Mapped> {

@@ -110,7 +110,9 @@ pub(super) fn outline(
 pub(super) fn set_scan(plan: &mut Plan, request: &Request, route: &Route, needed: Vec<BlockId>) {
     let maps = request.options.maps.unwrap_or(Scan::maps_for(request.nodes, route.table.block_count()));
     plan.weight = route.weight_of(needed.iter().copied());
-    plan.scan = Scan::new(plan.scan.seed(), maps, needed).in_order_of_table(route.table.block_count());
+    plan.scan = Scan::new(plan.scan.seed(), maps, needed)
+        .numbered_from(route.table.first_number())
+        .in_order_of_table(route.table.block_count());
 }
 
 /// Sees how much the state grows from a quarter of the pilot's rows to all of them, and supposes that it goes on so.

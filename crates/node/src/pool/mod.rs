@@ -101,6 +101,23 @@ impl Pool {
         outcome.await.unwrap_or_else(|panic| Err(crashed(&*panic)))
     }
 
+    /// Runs an errand that reads tables. If it may wait for an object store, it gets a thread of its own.
+    pub(crate) async fn run_reading<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        may_wait: bool,
+        errand: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        if !may_wait {
+            return self.run(lane, async move { errand() }).await;
+        }
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let work = move || sender.send(std::panic::catch_unwind(AssertUnwindSafe(errand))).is_ok();
+        let thread = std::thread::Builder::new().name("reading".to_owned()).stack_size(STACK_BYTES).spawn(work);
+        thread.map_err(|error| Failure::Transient(format!("cannot start a thread: {error}")))?;
+        receiver.await.expect("the thread always answers").unwrap_or_else(|panic| Err(crashed(&*panic)))
+    }
+
     pub(crate) fn enrol(&self, job: JobId, plan: &Plan, backlog: Arc<dyn Backlog>) {
         let mut state = self.0.state.lock();
         state.turns.enrol(job, plan.user.clone(), plan.submitted);

@@ -53,13 +53,20 @@ pub(super) struct Arrivals {
 impl Arrivals {
     /// How the fetching went, of a block whose chunk is starting.
     pub(super) fn take(&self, block: BlockId) -> Result<(), Failure> {
-        self.blocks.lock().remove(&block).flatten().unwrap_or(Ok(()))
+        let mut blocks = self.blocks.lock();
+        // A failure ends the shift. If its chunks come back, the store may be back too.
+        blocks.remove(&block).flatten().unwrap_or(Ok(())).inspect_err(|_| blocks.clear())
     }
 }
 
 impl Working {
     /// Asks for the blocks that the worker will want soon, and says whether the first of them has come.
-    pub(super) fn fetch_ahead(self: &Arc<Self>, worker: &Worker<Data>, program: &dyn Program, urgency: Urgency) -> bool {
+    pub(super) fn fetch_ahead(
+        self: &Arc<Self>,
+        worker: &Worker<Data>,
+        program: &dyn Program,
+        urgency: Urgency,
+    ) -> bool {
         if self.arrivals.is_needless.load(Relaxed) {
             return true;
         }
@@ -94,7 +101,7 @@ impl Working {
                 let _room = room.acquire().await;
                 drop(turn);
                 let outcome = fetch.await;
-                this.step(|_, _| this.arrivals.blocks.lock().insert(block, Some(outcome)));
+                this.step(|_, _| this.arrivals.blocks.lock().get_mut(&block).map(|slot| *slot = Some(outcome)));
             }
         };
         futures::future::join_all(Vec::from_iter(wanted.into_iter().map(bring_one))).await;

@@ -6,8 +6,8 @@
 mod checkpoints;
 mod computing;
 mod courtesy;
-mod leaving;
 mod fetching;
+mod leaving;
 mod pages;
 mod pulling;
 mod rebuilding;

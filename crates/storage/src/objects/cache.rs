@@ -44,15 +44,19 @@ pub(super) struct Claim<'a> {
 impl DiskCache {
     /// A cache of at most this size in `folder`. What is already there is taken in on another thread.
     pub fn open(folder: &Path, most_bytes: u64) -> Arc<DiskCache> {
+        let cache = DiskCache::unaware(folder, most_bytes);
+        let adopter = cache.clone();
+        std::thread::spawn(move || adopter.adopt());
+        cache
+    }
+
+    fn unaware(folder: &Path, most_bytes: u64) -> Arc<DiskCache> {
         let mut options = OptionsBuilder::new();
         options.shards(1).hot_allocation(PROVEN_SHARE).weight_capacity(most_bytes);
         options.estimated_items_capacity((most_bytes / USUAL_FILE_BYTES) as usize + 1);
         let (folder, options) = (Arc::<Path>::from(folder), options.build().expect("the options are complete"));
         let sizes = Cache::with_options(options, OnDisk, DefaultHashBuilder::default(), Deleting(folder.clone()));
-        let cache = Arc::new(DiskCache { folder, sizes, read_bytes: 0.into(), fetched_bytes: 0.into() });
-        let adopter = cache.clone();
-        std::thread::spawn(move || adopter.adopt());
-        cache
+        Arc::new(DiskCache { folder, sizes, read_bytes: 0.into(), fetched_bytes: 0.into() })
     }
 
     /// How much of the disk it takes.
@@ -174,5 +178,52 @@ impl Lifecycle<Key, u64> for Deleting {
 
     fn end_request(&self, evicted: Vec<Key>) {
         evicted.into_iter().for_each(|key| delete(&self.0, key));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn keep(cache: &Arc<DiskCache>, key: Key, bytes: Vec<u8>) {
+        cache.fill(cache.claim(key).await.unwrap(), bytes.into()).await;
+    }
+
+    fn bytes_on_disk(folder: &Path) -> u64 {
+        let files = WalkDir::new(folder).into_iter().flatten().filter(|found| found.file_type().is_file());
+        files.filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum()
+    }
+
+    #[tokio::test]
+    async fn a_file_that_is_torn_rotten_or_misplaced_is_a_miss_and_can_be_filled_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let (cache, key, other) = (DiskCache::unaware(folder.path(), 1 << 20), 7 << 64, 8 << 64);
+        keep(&cache, other, vec![2; 100]).await;
+        let path = path_of(folder.path(), key);
+        let misplaced = fs::read(path_of(folder.path(), other)).unwrap();
+        for damage in 0..4 {
+            keep(&cache, key, vec![1; 100]).await;
+            assert_eq!(cache.read(key).unwrap(), vec![1; 100]);
+            let whole = fs::read(&path).unwrap();
+            let damaged = [&whole[..50], &[], &[&[0], &whole[1..]].concat(), &misplaced][damage].to_vec();
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(cache.read(key), None);
+        }
+    }
+
+    #[tokio::test]
+    async fn it_stays_within_its_bound_even_if_that_is_lowered_across_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let cache = DiskCache::unaware(folder.path(), 1 << 20);
+        for key in 0..200 {
+            keep(&cache, key << 64 | key, vec![key as u8; 30_000]).await;
+            assert!(bytes_on_disk(folder.path()) <= 1 << 20);
+        }
+        assert!(bytes_on_disk(folder.path()) > 1 << 19);
+
+        let cache = DiskCache::unaware(folder.path(), 1 << 18);
+        cache.adopt();
+        assert!(bytes_on_disk(folder.path()) <= 1 << 18);
+        assert!((0..200).any(|key| cache.read(key << 64 | key).is_some_and(|bytes| bytes == vec![key as u8; 30_000])));
     }
 }

@@ -15,6 +15,7 @@ use rayon::prelude::*;
 use super::files::{FileEntry, Folder};
 use super::index::{Block, Index, Layout};
 use super::names::{Compression, Suffix};
+use super::refresh::{Former, Heritage, Unchanged};
 use super::{ColumnStatistics, Format, parquet, parse_schema, partitions, text};
 
 /// How large a block is made, where there is a choice.
@@ -38,6 +39,13 @@ pub struct Listing<'a> {
     /// The columns that folders name.
     pub partitions: &'a [Field],
     pub sizes: BlockSizes,
+    pub former: Option<&'a Former<'a>>,
+}
+
+impl Listing<'_> {
+    pub fn unchanged(&self, entry: &FileEntry) -> Option<Unchanged<'_>> {
+        self.former?.find(entry)
+    }
 }
 
 /// What a format finds.
@@ -47,6 +55,8 @@ pub struct Survey {
     pub files: Vec<FileSurvey>,
     /// Empty unless the files are text.
     pub dialects: text::Dialects,
+    /// See [`Heritage::shapes`].
+    pub shapes: Vec<u32>,
 }
 
 /// What a format finds in one file.
@@ -55,23 +65,48 @@ pub struct FileSurvey {
     /// Rows or bytes.
     pub blocks: Vec<Range<u64>>,
     /// By name, the columns that the file holds itself, in the types that it holds them in.
-    pub columns: HashMap<String, ColumnStatistics>,
+    /// Files may share these, since a few arrays for each would take gigabytes in a large table.
+    pub columns: Arc<HashMap<String, ColumnStatistics>>,
+    /// Where this file's blocks start in them.
+    pub first_block: usize,
 }
 
-/// Without a `format`, the files' names tell it.
-pub fn index(definition: &TableDefinition, format: Option<Format>, sizes: BlockSizes) -> Result<Index, Failure> {
-    let path = &definition.path;
+impl FileSurvey {
+    pub fn new(blocks: Vec<Range<u64>>, columns: HashMap<String, ColumnStatistics>) -> FileSurvey {
+        FileSurvey { blocks, columns: Arc::new(columns), first_block: 0 }
+    }
+
+    fn is_followed_by(&self, next: &FileSurvey) -> bool {
+        Arc::ptr_eq(&self.columns, &next.columns) && self.first_block + self.blocks.len() == next.first_block
+    }
+}
+
+/// Without a `format`, the files' names tell it. A `former` index must be of the same definition.
+pub fn index(
+    former: Option<&Index>,
+    definition: &TableDefinition,
+    format: Option<Format>,
+    sizes: BlockSizes,
+) -> Result<Index, Failure> {
+    let (path, former) = (&definition.path, former.map(Former::new));
     let declared = definition.schema.as_deref().map(parse_schema).transpose()?;
     let (folder, listed) = Folder::list(path)?;
     let (format, files) = match format {
         Some(format) => (format, listed),
-        None => choose_files(path, &folder, listed)?,
+        None => choose_files(path, &folder, listed, former.as_ref())?,
     };
+    let former = former.filter(|former| former.index.layout.format == format);
     let partitions = if format == Format::Lines { Vec::new() } else { partitions::columns(&files) };
 
-    let listing =
-        Listing { folder: &folder, files: &files, declared: declared.as_ref(), partitions: &partitions, sizes };
-    let Survey { mut fields, files: surveys, dialects } = match format {
+    let listing = Listing {
+        folder: &folder,
+        files: &files,
+        declared: declared.as_ref(),
+        partitions: &partitions,
+        sizes,
+        former: former.as_ref(),
+    };
+    let Survey { mut fields, files: surveys, dialects, shapes } = match format {
         Format::Parquet => parquet::survey(&listing)?,
         Format::Csv | Format::JsonLines => text::survey(&listing, format)?,
         Format::Lines => text::lines::survey(&listing)?,
@@ -95,14 +130,15 @@ pub fn index(definition: &TableDefinition, format: Option<Format>, sizes: BlockS
         return Err(Failure::Permanent(format!("{path} has too many blocks: add its folders as separate tables")));
     }
     let statistics = in_parallel(&fields, |field| gather_statistics(field, format, &files, &surveys))?;
-    let layout = Layout { definition: definition.clone(), format, folder, files, dialects, blocks };
+    let heritage = Heritage { shapes, first_number: former.map_or(0, |former| former.first_number(&files, &blocks)) };
+    let layout = Layout { definition: definition.clone(), format, folder, files, dialects, blocks, heritage };
     Ok(Index { layout, schema: Arc::new(Schema::new(fields)), statistics })
 }
 
 pub fn without_rows(schema: Schema) -> Index {
     let statistics = schema.fields().iter().map(|field| ColumnStatistics::unknown(field.data_type(), 0)).collect();
-    let (definition, folder, files, dialects, blocks) = Default::default();
-    let layout = Layout { definition, format: Format::Parquet, folder, files, dialects, blocks };
+    let (definition, folder, files, dialects, blocks, heritage) = Default::default();
+    let layout = Layout { definition, format: Format::Parquet, folder, files, dialects, blocks, heritage };
     Index { layout, schema: Arc::new(schema), statistics }
 }
 
@@ -115,8 +151,16 @@ pub fn in_parallel<Item: Sync, Output: Send>(
 }
 
 /// Keeps the files that hold data. Notes and checksums may lie among them, but data that cannot be read may not.
-fn choose_files(path: &str, folder: &Folder, listed: Vec<FileEntry>) -> Result<(Format, Vec<FileEntry>), Failure> {
-    let formats = in_parallel(&listed, |file| format_of(folder, file))?;
+fn choose_files(
+    path: &str,
+    folder: &Folder,
+    listed: Vec<FileEntry>,
+    former: Option<&Former>,
+) -> Result<(Format, Vec<FileEntry>), Failure> {
+    let formats = in_parallel(&listed, |file| match former.filter(|former| former.find(file).is_some()) {
+        Some(former) => Ok(Some(former.index.layout.format)),
+        None => format_of(folder, file),
+    })?;
     let Some((first, format)) = listed.iter().zip(&formats).find_map(|(file, format)| Some((file, (*format)?))) else {
         return match listed.iter().find(|file| file.size_bytes > 0) {
             None => Ok((Format::Parquet, Vec::new())),
@@ -166,14 +210,17 @@ fn gather_statistics(
     surveys: &[FileSurvey],
 ) -> Result<ColumnStatistics, Failure> {
     let failure = |error: ArrowError| Failure::Permanent(format!("cannot index the column {}: {error}", field.name()));
-    let mut parts = Vec::new();
-    for (file, survey) in files.iter().zip(surveys) {
-        let rows = survey.blocks.iter().map(|block| (format == Format::Parquet).then_some(block.end - block.start));
-        let part = match survey.columns.get(field.name()) {
-            Some(statistics) => statistics.cast(field.data_type()),
-            None => ColumnStatistics::constant(&partitions::constant(&file.path, field)?, rows),
-        };
-        parts.push(part.map_err(failure)?);
+    let (mut parts, mut files) = (Vec::new(), files.iter());
+    for run in surveys.chunk_by(FileSurvey::is_followed_by) {
+        let held = run[0].columns.get(field.name());
+        if let Some(statistics) = held {
+            let blocks = run.iter().map(|survey| survey.blocks.len()).sum();
+            parts.push(statistics.slice(run[0].first_block, blocks).cast(field.data_type()).map_err(failure)?);
+        }
+        for (survey, file) in run.iter().zip(&mut files).filter(|_| held.is_none()) {
+            let rows = survey.blocks.iter().map(|block| (format == Format::Parquet).then_some(block.end - block.start));
+            parts.push(ColumnStatistics::constant(&partitions::constant(&file.path, field)?, rows).map_err(failure)?);
+        }
     }
     ColumnStatistics::concat(field.data_type(), &parts).map_err(failure)
 }

@@ -17,11 +17,12 @@ use firstlight_model::api::TableDefinition;
 use serde::{Deserialize, Serialize};
 
 use super::files::{FileEntry, Folder};
+use super::refresh::Heritage;
 use super::text::Dialects;
 use super::{ColumnStatistics, Format};
 
 const MAGIC: &[u8] = b"FLTABLE";
-const ENCODING_VERSION: u8 = 2;
+const ENCODING_VERSION: u8 = 3;
 
 pub struct Index {
     pub layout: Layout,
@@ -40,6 +41,7 @@ pub struct Layout {
     /// Empty unless the files are text.
     pub dialects: Dialects,
     pub blocks: Vec<Block>,
+    pub heritage: Heritage,
 }
 
 /// Rows of a Parquet file, all in one row group; or bytes of a text file, all of whole records.

@@ -17,6 +17,7 @@ mod join;
 mod names;
 mod parquet;
 mod partitions;
+mod refresh;
 mod remote;
 mod statistics;
 #[cfg(test)]
@@ -76,6 +77,12 @@ impl Table {
         Table::index_with(definition, None, BlockSizes::USUAL)
     }
 
+    /// Like [`Table::index`], but surveys only the files that are new or changed, if the definition is the same.
+    pub fn refresh(&self, definition: &TableDefinition) -> Result<Table, Failure> {
+        let former = (self.definition() == definition).then_some(&self.index);
+        Table::index_after(former, definition, None, BlockSizes::USUAL)
+    }
+
     /// Indexes the files at or below `path` as plain text. The table has one `Binary` column, `line`.
     pub fn index_lines(path: &str) -> Result<Table, Failure> {
         let definition = TableDefinition { path: path.to_owned(), ..TableDefinition::default() };
@@ -88,13 +95,22 @@ impl Table {
     }
 
     fn index_with(definition: &TableDefinition, format: Option<Format>, sizes: BlockSizes) -> Result<Table, Failure> {
+        Table::index_after(None, definition, format, sizes)
+    }
+
+    fn index_after(
+        former: Option<&Index>,
+        definition: &TableDefinition,
+        format: Option<Format>,
+        sizes: BlockSizes,
+    ) -> Result<Table, Failure> {
         // Even the node that builds an index uses the decoded copy, so that all nodes hold just the same.
         // Threads of its own, which end with it: idle ones would keep the memory that they had used.
         // In a store they mostly wait, so there are many. Zero means one for each core.
         let count = if definition.path.contains("://") { STORE_THREADS } else { 0 };
         let threads = rayon::ThreadPoolBuilder::new().num_threads(count).build();
         let threads = threads.map_err(|error| Failure::Transient(format!("cannot start threads to index: {error}")))?;
-        Table::from_bytes(&threads.install(|| build::index(definition, format, sizes))?.encode()?)
+        Table::from_bytes(&threads.install(|| build::index(former, definition, format, sizes))?.encode()?)
     }
 
     /// The index, for storing and for sending to other nodes.
@@ -166,6 +182,12 @@ impl Table {
     /// Blocks are numbered from zero up to this.
     pub fn block_count(&self) -> u32 {
         self.index.layout.blocks.len() as u32
+    }
+
+    /// Blocks are dealt to maps as if they were numbered from this. A refresh chooses it so that most keep their numbers,
+    /// and so stay on the nodes that have them cached, when files before them come or go.
+    pub fn first_number(&self) -> i64 {
+        self.index.layout.heritage.first_number
     }
 
     /// The block's rows, for Parquet; its bytes as stored, for text.

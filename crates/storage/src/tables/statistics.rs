@@ -68,6 +68,12 @@ impl ColumnStatistics {
         )
     }
 
+    pub(super) fn slice(&self, first_block: usize, blocks: usize) -> Self {
+        let [min, max, low, high] =
+            [&self.min, &self.max, &self.rough[0], &self.rough[1]].map(|bounds| bounds.slice(first_block, blocks));
+        ColumnStatistics { min, max, null_counts: self.null_counts.slice(first_block, blocks), rough: [low, high] }
+    }
+
     pub(super) fn concat(data_type: &DataType, parts: &[Self]) -> Result<Self, ArrowError> {
         if parts.is_empty() {
             return Ok(Self::unknown(data_type, 0));

@@ -145,8 +145,8 @@ impl Program for Staged {
     }
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
-let Route { table, columns, .. } = &self.mapper.as_ref()?.route;
-table.fetch(chunk.block, columns)
+        let Route { table, columns, .. } = &self.mapper.as_ref()?.route;
+        table.fetch(chunk.block, columns)
     }
 
     fn map(&self, chunk: &Chunk) -> crate::Result<Mapped> {

@@ -37,7 +37,7 @@ pub(super) fn open<'a>(branch: &Branch, run: &Run) -> Result<Portions<'a>> {
             let (first, step) = (run.task.partition as usize, run.task.partitions as usize);
             move |route| {
                 let blocks = route.needed_blocks().into_iter().skip(first).step_by(step).collect();
-route.table.reading_ahead(blocks, &route.columns).map(move |block| {
+                route.table.reading_ahead(blocks, &route.columns).map(move |block| {
                     let batches = route.table.read(block, &route.columns)?.batches;
                     portion(|sink| batches.into_iter().try_for_each(|batch| sink(batch.into())))
                 })

@@ -1,10 +1,12 @@
 //! Surveys Parquet files from their footers alone, and finds one schema that holds them all.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::compute::can_cast_types;
 use arrow::datatypes::{DataType, Field, Fields, Schema};
+use arrow::error::ArrowError;
 use firstlight_model::Failure;
 use parquet::basic::PageType;
 use parquet::errors::ParquetError;
@@ -13,40 +15,111 @@ use parquet::file::metadata::ParquetMetaData;
 use super::{bounds, footer, guarded, uuids};
 use crate::tables::ColumnStatistics;
 use crate::tables::build::{FileSurvey, Listing, Survey, in_parallel};
-use crate::tables::files::OpenFile;
+use crate::tables::files::{FileEntry, OpenFile};
 use crate::tables::text::Dialects;
 use crate::tables::types::{sql_type_name, widen};
 
+/// The most files whose statistics are held apart.
+const BATCH_FILES_MAX: usize = 64;
+
+/// A file's columns, and the rest.
+type Surveyed = (Fields, FileSurvey);
+
 pub fn survey(listing: &Listing) -> Result<Survey, Failure> {
-    let surveyed = in_parallel(listing.files, |entry| {
-        let file = listing.folder.open(entry)?;
-        if file.size_bytes() == 0 {
-            return Ok((Fields::empty(), FileSurvey::default()));
-        }
-        guarded(&file, || survey_file(&file, listing.sizes.parquet_rows))
-    })?;
-    let (schemas, files): (Vec<Fields>, Vec<FileSurvey>) = surveyed.into_iter().unzip();
+    let known = recall_shapes(listing)?;
+    let recall = |entry: &FileEntry| {
+        let unchanged = listing.unchanged(entry)?;
+        let (schema, shared) = known.get(listing.former?.index.layout.heritage.shapes.get(unchanged.file as usize)?)?;
+        let (blocks, first_block) = (unchanged.blocks(), unchanged.first_block);
+        Some((schema.clone(), FileSurvey { blocks, columns: shared.columns.clone(), first_block }))
+    };
+    let recalled = in_parallel(listing.files, |entry| Ok(recall(entry)))?;
+    let new =
+        Vec::from_iter(listing.files.iter().zip(&recalled).filter(|(_, it)| it.is_none()).map(|(entry, _)| entry));
+    let batch_files = (new.len() / rayon::current_num_threads() / 4).clamp(1, BATCH_FILES_MAX);
+    let batches = in_parallel(&Vec::from_iter(new.chunks(batch_files)), |batch| survey_batch(listing, batch))?;
+    let mut surveyed = batches.into_iter().flatten();
+    let (schemas, files): (Vec<Fields>, Vec<FileSurvey>) =
+        recalled.into_iter().filter_map(|recalled| recalled.or_else(|| surveyed.next())).unzip();
+
     let fields = match listing.declared {
         Some(declared) => check_declared(declared, listing, &schemas)?,
         None => unify(listing, &schemas)?,
     };
-    Ok(Survey { fields, files, dialects: Dialects::default() })
+    // Former statistics are in the former types.
+    let was_otherwise = |field: &Field| {
+        let former = listing.former.and_then(|former| former.index.schema.field_with_name(field.name()).ok());
+        former.is_some_and(|former| former.data_type() != field.data_type())
+    };
+    if !known.is_empty() && fields.iter().any(was_otherwise) {
+        return survey(&Listing { former: None, ..*listing });
+    }
+    let mut numbers = HashMap::new();
+    let shapes = schemas.iter().map(|schema| {
+        let next = numbers.len() as u32;
+        *numbers.entry(schema).or_insert(next)
+    });
+    Ok(Survey { fields, files, dialects: Dialects::default(), shapes: shapes.collect() })
 }
 
-fn survey_file(file: &OpenFile, block_rows: u64) -> Result<(Fields, FileSurvey), ParquetError> {
+/// For each shape that an unchanged file has, its columns, and their statistics in all the former blocks.
+fn recall_shapes(listing: &Listing) -> Result<HashMap<u32, Surveyed>, Failure> {
+    let Some(former) = listing.former.map(|former| former.index) else { return Ok(HashMap::new()) };
+    let shape_of = |entry| former.layout.heritage.shapes.get(listing.unchanged(entry)?.file as usize).copied();
+    let examples: BTreeMap<u32, _> = listing.files.iter().filter_map(|entry| Some((shape_of(entry)?, entry))).collect();
+    let recalled = in_parallel(&Vec::from_iter(examples), |&(shape, entry)| {
+        let (schema, _) = survey_entry(listing, entry)?;
+        let held =
+            former.schema.fields().iter().zip(&former.statistics).filter(|(it, _)| schema.find(it.name()).is_some());
+        let columns = held.map(|(field, statistics)| (field.name().clone(), statistics.clone())).collect();
+        Ok((shape, (schema, FileSurvey::new(Vec::new(), columns))))
+    })?;
+    Ok(recalled.into_iter().collect())
+}
+
+/// Neighbours that have the same columns come to share their schema and their statistics.
+fn survey_batch(listing: &Listing, entries: &[&FileEntry]) -> Result<Vec<Surveyed>, Failure> {
+    let mut surveyed = entries.iter().map(|entry| survey_entry(listing, entry)).collect::<Result<Vec<_>, _>>()?;
+    for alike in surveyed.chunk_by_mut(|a, b| a.0 == b.0) {
+        let schema = alike[0].0.clone();
+        let joined = schema.iter().map(|field| {
+            let parts = alike.iter().map(|(_, file)| file.columns[field.name()].cast(field.data_type()));
+            let parts = parts.collect::<Result<Vec<_>, _>>()?;
+            Ok((field.name().clone(), ColumnStatistics::concat(field.data_type(), &parts)?))
+        });
+        let joined = joined.collect::<Result<_, ArrowError>>();
+        let columns = Arc::new(joined.map_err(|error| Failure::Permanent(format!("cannot index a column: {error}")))?);
+        let mut first_block = 0;
+        for (its_schema, file) in alike {
+            (*its_schema, file.columns, file.first_block) = (schema.clone(), Arc::clone(&columns), first_block);
+            first_block += file.blocks.len();
+        }
+    }
+    Ok(surveyed)
+}
+
+fn survey_entry(listing: &Listing, entry: &FileEntry) -> Result<Surveyed, Failure> {
+    let file = listing.folder.open(entry)?;
+    if file.size_bytes() == 0 {
+        return Ok(Surveyed::default());
+    }
+    guarded(&file, || survey_file(&file, listing.sizes.parquet_rows))
+}
+
+fn survey_file(file: &OpenFile, block_rows: u64) -> Result<Surveyed, ParquetError> {
     let mut footer = footer::for_survey(file, false)?;
     if footer.metadata().row_groups().iter().any(|group| group.num_rows() as u64 >= 2 * block_rows) {
         footer = footer::for_survey(file, true)?;
     }
     let metadata = footer.metadata();
-    let mut survey = FileSurvey::default();
+    let (mut blocks, mut columns) = (Vec::new(), HashMap::new());
     let mut groups_of_blocks = Vec::new();
     let mut first_row = 0;
     for group in 0..metadata.num_row_groups() {
         let rows = metadata.row_group_num_rows(group)? as u64;
         for block in split(first_row..first_row + rows, (rows / block_rows).min(affordable_parts(metadata, group))) {
             groups_of_blocks.push((metadata.row_group(group), block.end - block.start));
-            survey.blocks.push(block);
+            blocks.push(block);
         }
         first_row += rows;
     }
@@ -59,14 +132,14 @@ fn survey_file(file: &OpenFile, block_rows: u64) -> Result<(Fields, FileSurvey),
         let data_type = if uuids::is_uuid(column) { &DataType::Utf8 } else { field.data_type() };
         let statistics = match leaf.filter(|_| data_type == field.data_type()) {
             Some(leaf) => bounds::statistics(metadata, field, leaf, &groups_of_blocks)?,
-            None => ColumnStatistics::unknown(data_type, survey.blocks.len()),
+            None => ColumnStatistics::unknown(data_type, blocks.len()),
         };
         fields.push(Field::new(field.name(), data_type.clone(), true));
-        if survey.columns.insert(field.name().clone(), statistics).is_some() {
+        if columns.insert(field.name().clone(), statistics).is_some() {
             return Err(ParquetError::General(format!("it has two columns called {}", field.name())));
         }
     }
-    Ok((fields.into(), survey))
+    Ok((fields.into(), FileSurvey::new(blocks, columns)))
 }
 
 fn split(rows: Range<u64>, parts: u64) -> impl Iterator<Item = Range<u64>> {

@@ -2,6 +2,7 @@
 
 mod folders;
 mod parquet;
+mod refreshing;
 mod splitting;
 mod text;
 

@@ -29,7 +29,12 @@ pub fn survey(listing: &Listing) -> Result<Survey, Failure> {
     let total_bytes: u64 = listing.files.iter().map(|file| file.size_bytes).sum();
     let block_bytes = (total_bytes / BLOCKS_WANTED).max(BLOCK_BYTES_MIN).min(listing.sizes.text_bytes);
     let files = in_parallel(listing.files, |entry| survey_file(listing, entry, block_bytes))?;
-    Ok(Survey { fields: vec![Field::new(COLUMN, DataType::Binary, true)], files, dialects: Dialects::default() })
+    Ok(Survey {
+        fields: vec![Field::new(COLUMN, DataType::Binary, true)],
+        files,
+        dialects: Dialects::default(),
+        shapes: Vec::new(),
+    })
 }
 
 fn survey_file(listing: &Listing, entry: &FileEntry, block_bytes: u64) -> Result<FileSurvey, Failure> {
@@ -43,7 +48,7 @@ fn survey_file(listing: &Listing, entry: &FileEntry, block_bytes: u64) -> Result
         _ => split(&file, None, block_bytes).map_err(|error| file.failure(error))?,
     };
     let columns = [(COLUMN.to_owned(), ColumnStatistics::unknown(&DataType::Null, blocks.len()))].into();
-    Ok(FileSurvey { blocks, columns })
+    Ok(FileSurvey::new(blocks, columns))
 }
 
 pub fn open(file: &OpenFile, block: Block) -> Result<Box<dyn Decoder>, Failure> {

@@ -47,22 +47,27 @@ pub fn survey(listing: &Listing, format: Format) -> Result<Survey, Failure> {
         }
         let unknown = ColumnStatistics::unknown(&DataType::Null, blocks.len());
         let columns = dialect.columns.iter().map(|name| (name.clone(), unknown.clone())).collect();
-        surveys.push(FileSurvey { blocks, columns });
+        surveys.push(FileSurvey::new(blocks, columns));
         dialects.push(dialect);
     }
-    Ok(Survey { fields, files: surveys, dialects: dialects.into_iter().collect() })
+    Ok(Survey { fields, files: surveys, dialects: dialects.into_iter().collect(), shapes: Vec::new() })
 }
 
 fn survey_file(listing: &Listing, format: Format, entry: &FileEntry) -> Result<(Dialect, Vec<Range<u64>>), Failure> {
     if entry.size_bytes == 0 {
         return Ok(Default::default());
     }
-    let file = listing.folder.open(entry)?;
+    let (file, unchanged) = (listing.folder.open(entry)?, listing.unchanged(entry));
+    let former_dialect =
+        listing.former.zip(unchanged.as_ref()).map(|(former, it)| former.index.layout.dialects.of(it.file));
     let dialect = match format {
+        // A file with no header of its own may have been lent one.
+        Format::Csv if let Some(dialect) = former_dialect.filter(|it| it.header_bytes > 0) => dialect.clone(),
         Format::Csv => csv_dialect(&file, &entry.path, listing.declared)?,
         _ => Dialect::default(),
     };
     let blocks = match Suffix::of(&entry.path).compression {
+        _ if let Some(unchanged) = unchanged => unchanged.blocks(),
         Some(_) => std::iter::once(0..entry.size_bytes).collect(),
         None => split(&file, dialect.delimiter, listing.sizes.text_bytes).map_err(|error| file.failure(error))?,
     };

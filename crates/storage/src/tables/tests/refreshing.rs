@@ -1,0 +1,94 @@
+//! A refresh must find what indexing afresh would, without reading the files that it knows.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use arrow::array::Float64Array;
+
+use super::*;
+
+fn described(table: &Table) -> Vec<String> {
+    let blocks = (0..table.block_count()).map(|block| format!("{:?}", table.receipt(block)));
+    let statistics = (0..table.schema().fields().len()).flat_map(|column| statistics(table, column));
+    [columns(table)].into_iter().chain(blocks).chain(statistics).chain(rows(table)).collect()
+}
+
+#[track_caller]
+fn refreshed(site: &Site, former: &Table) -> Table {
+    let table = former.refresh(&site.definition).unwrap();
+    assert_eq!(described(&table), described(&site.index()));
+    table
+}
+
+/// Spoils a file in a way that its listing does not show.
+fn spoil(path: &Path) {
+    let before = fs::metadata(path).unwrap();
+    fs::write(path, vec![b'"'; before.len() as usize]).unwrap();
+    File::options().write(true).open(path).unwrap().set_modified(before.modified().unwrap()).unwrap();
+}
+
+fn write_day(site: &Site, day: i64) -> PathBuf {
+    site.write_parquet(&format!("day={day}/a.parquet"), vec![("n", integers(day * 10..day * 10 + 3))])
+}
+
+#[test]
+fn files_and_columns_may_come_and_go_and_change_their_types() {
+    let site = Site::new();
+    let days = Vec::from_iter((1..300).map(|day| write_day(&site, day)));
+    let table = site.index();
+    assert_eq!(refreshed(&site, &table).version(), table.version());
+
+    fs::remove_file(&days[7]).unwrap();
+    site.write_parquet("day=3/a.parquet", vec![("n", integers([-5]))]);
+    let wider = site.write_parquet("day=4/b.parquet", vec![("extra", integers([1])), ("n", integers([2]))]);
+    let table = refreshed(&site, &table);
+
+    site.write_parquet("day=late/a.parquet", vec![("n", integers([0]))]);
+    let table = refreshed(&site, &table);
+    let floats = site.write_parquet("day=5/b.parquet", vec![("n", Arc::new(Float64Array::from(vec![0.5])))]);
+    let table = refreshed(&site, &table);
+
+    [wider, floats].into_iter().try_for_each(fs::remove_file).unwrap();
+    assert_eq!(columns(&refreshed(&site, &table)), "n BIGINT, day VARCHAR");
+}
+
+#[test]
+fn only_new_files_are_read_and_one_of_each_shape() {
+    let site = Site::new();
+    let days = Vec::from_iter((1..=9).map(|day| write_day(&site, day)));
+    let table = site.index();
+    days[..8].iter().for_each(|day| spoil(day));
+    write_day(&site, 10);
+
+    assert!(site.try_index().is_err());
+    let table = table.refresh(&site.definition).unwrap();
+    assert_eq!(statistics(&table, 0)[..], Vec::from_iter((1..=10).map(|day| format!("{day}0..{day}2/0"))));
+}
+
+#[test]
+fn text_is_refreshed_too_and_a_lent_header_is_taken_back() {
+    let site = Site::new();
+    let first = site.write("1.csv", "id,word\n1,a\n");
+    site.write("2.csv", "2,b\n3,c\n");
+    let table = site.index();
+    site.write("3.csv", "id,word\n4,d\n");
+    let table = refreshed(&site, &table);
+
+    fs::remove_file(first).unwrap();
+    site.write("3.csv", "key,text\n4,dd\n");
+    refreshed(&site, &table);
+}
+
+#[test]
+fn blocks_keep_their_numbers_as_a_window_of_files_rolls_on() {
+    let site = Site::new();
+    let days = Vec::from_iter((10..20).map(|day| write_day(&site, day)));
+    let table = site.index();
+    days[..3].iter().try_for_each(fs::remove_file).unwrap();
+    write_day(&site, 20);
+    let table = refreshed(&site, &table);
+    assert_eq!(table.first_number(), 3);
+
+    (1..6).for_each(|day| drop(write_day(&site, day)));
+    assert_eq!(refreshed(&site, &table).first_number(), -2);
+}

@@ -1,0 +1,98 @@
+"""A proxy in front of an HTTP server, that delays, fails, stalls and cuts its requests."""
+
+import asyncio
+import random
+import re
+import threading
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+
+REQUEST = re.compile(rb"(GET|HEAD|PUT|POST|DELETE) /\S* HTTP/1\.1\r\n")
+BUSY = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+
+
+@dataclass
+class Weather:
+    """Change its fields at any time."""
+
+    port: int = 0
+    delay_s: float = 0
+    """Before every request."""
+    chances: dict[str, float] = field(default_factory=dict)
+    """Of each fate: `fail` with 503, `stall` for ever, or be `cut` in the middle of the reply."""
+    strikes: re.Pattern = re.compile(b"")
+    """The requests that can meet one, by how they start."""
+    fates: Counter = field(default_factory=Counter)
+    requests: Counter = field(default_factory=Counter)
+    """By their first line."""
+    dice: random.Random = field(default_factory=lambda: random.Random(1))
+
+    def count(self, start: str) -> int:
+        return sum(count for line, count in list(self.requests.items()) if line.startswith(start))
+
+    def draw(self, request: bytes) -> str:
+        self.requests[request.partition(b"\r")[0].decode()] += 1
+        chances = self.chances if self.strikes.match(request) else {}
+        [fate] = self.dice.choices([*chances, "pass"], [*chances.values(), 1 - sum(chances.values())])
+        self.fates[fate] += 1
+        return fate
+
+    async def serve(self, server_port: int, client: asyncio.StreamReader, to_client: asyncio.StreamWriter) -> None:
+        server, to_server = await asyncio.open_connection("127.0.0.1", server_port, limit=1 << 20)
+        fate = "pass"
+
+        async def ask() -> None:
+            nonlocal fate
+            while piece := await client.read(1 << 20):
+                if REQUEST.match(piece):
+                    fate = self.draw(piece)
+                    await asyncio.sleep(self.delay_s)
+                if fate == "fail":
+                    return to_client.write(BUSY)
+                if fate != "stall":
+                    to_server.write(piece)
+                    await to_server.drain()
+
+        async def answer() -> None:
+            while piece := await server.read(1 << 20):
+                if fate == "cut":
+                    return to_client.write(piece[:-1])
+                to_client.write(piece)
+                await to_client.drain()
+
+        directions = [asyncio.create_task(ask()), asyncio.create_task(answer())]
+        try:
+            await asyncio.wait(directions, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            to_server.close()
+            to_client.close()
+            for direction in directions:
+                direction.cancel()
+            await asyncio.gather(*directions, return_exceptions=True)
+
+
+@contextmanager
+def weather_before(server_port: int) -> Iterator[Weather]:
+    weather, is_up, stop = Weather(), threading.Event(), threading.Event()
+
+    async def serve(client, to_client) -> None:
+        with suppress(OSError, asyncio.CancelledError):
+            await weather.serve(server_port, client, to_client)
+
+    async def run() -> None:
+        listener = await asyncio.start_server(serve, "127.0.0.1", 0, backlog=4096)
+        weather.port = listener.sockets[0].getsockname()[1]
+        is_up.set()
+        await asyncio.to_thread(stop.wait)
+        listener.close()
+
+    thread = threading.Thread(target=asyncio.run, args=[run()])
+    thread.start()
+    is_up.wait()
+    try:
+        yield weather
+    finally:
+        stop.set()
+        thread.join()
