@@ -93,7 +93,9 @@ def running_s3(folder: Path) -> Iterator[S3]:
     sign = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -subj /CN=store"
     sign += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:false"
     subprocess.run([*sign.split(), "-keyout", key, "-out", certificate], check=True, capture_output=True)
-    server = start(WEED, folder, "127.0.0.1", ports | {"s3.key.file": key, "s3.cert.file": certificate})
+    server = start(
+        WEED, folder, "127.0.0.1", ports | {"master.peers": "none", "s3.key.file": key, "s3.cert.file": certificate}
+    )
     s3 = S3(ports["s3.port"], ports["s3.port.https"], certificate)
 
     def takes_writes() -> bool:

@@ -29,9 +29,6 @@ class Weather:
     """By their first line."""
     dice: random.Random = field(default_factory=lambda: random.Random(1))
 
-    def count(self, start: str) -> int:
-        return sum(count for line, count in list(self.requests.items()) if line.startswith(start))
-
     def draw(self, request: bytes) -> str:
         self.requests[request.partition(b"\r")[0].decode()] += 1
         chances = self.chances if self.strikes.match(request) else {}
