@@ -18,7 +18,7 @@ impl Table {
         let thread = rayon::ThreadPoolBuilder::new().num_threads(1).build();
         let thread = thread.map_err(|error| Failure::Transient(format!("cannot start a thread to index: {error}")))?;
         Table::from_bytes(
-            &thread.install(|| build::index(&definition, Some(Format::Parquet), BlockSizes::USUAL))?.encode()?,
+            &thread.install(|| build::index(None, &definition, Some(Format::Parquet), BlockSizes::USUAL))?.encode()?,
         )
     }
 
@@ -47,6 +47,7 @@ impl Table {
             files,
             dialects: Default::default(),
             blocks,
+            heritage: Default::default(),
         };
         let index = Index { layout, schema: first.schema.clone(), statistics };
         let encoded = recipe.map_or_else(|| index.encode().map(Bytes::from), Ok)?;
