@@ -32,7 +32,7 @@ use crate::pool::Pool;
 use crate::records::{Records, persistently};
 use crate::suspicion::{self, Suspicion};
 use crate::versions::{self, BUILD};
-use crate::working::{Intake, Workers};
+use crate::working::{Inflow, Workers};
 use crate::{Settings, api, collection, draining, perimeter, router, sequencing};
 
 /// A running node.
@@ -59,7 +59,7 @@ pub(crate) struct Context {
     pub(crate) records: Records,
     pub(crate) exchange: Exchange,
     pub(crate) pool: Pool,
-    pub(crate) intake: Intake,
+    pub(crate) inflow: Inflow,
     pub(crate) space: Space,
     pub(crate) places: Places,
     pub(crate) hosting: Hosting,
@@ -133,7 +133,7 @@ impl Node {
             records: Records::open(meta, store).await?,
             exchange,
             pool: Pool::start(limits.threads).context("cannot start the compute threads")?,
-            intake: Intake::new(limits.threads),
+            inflow: Inflow::new(limits.threads),
             space,
             places,
             hosting,

@@ -27,16 +27,16 @@ const FIRST_RANKS: u32 = 512;
 const GROWTH: u32 = 3;
 
 /// Bounds the blocks that are on their way to a node. Settled jobs cannot take the room of those that are not.
-pub(crate) struct Intake {
+pub(crate) struct Inflow {
     blocks_ahead: usize,
     urgent: Semaphore,
     settled: Semaphore,
 }
 
-impl Intake {
-    pub(crate) fn new(threads: usize) -> Intake {
+impl Inflow {
+    pub(crate) fn new(threads: usize) -> Inflow {
         let blocks_ahead = (BLOCKS_FOR_A_THREAD * threads).clamp(BLOCKS_MIN, BLOCKS_MAX);
-        Intake { blocks_ahead, urgent: Semaphore::new(2 * blocks_ahead), settled: Semaphore::new(blocks_ahead) }
+        Inflow { blocks_ahead, urgent: Semaphore::new(2 * blocks_ahead), settled: Semaphore::new(blocks_ahead) }
     }
 }
 
@@ -45,7 +45,7 @@ impl Intake {
 pub(super) struct Arrivals {
     /// `None` while it is on its way.
     blocks: Mutex<HashMap<BlockId, Option<Result<(), Failure>>>>,
-    /// Only its holder queues for the node's intake, so jobs take turns there.
+    /// Only its holder queues for the node's inflow, so jobs take turns there.
     turn: tokio::sync::Mutex<()>,
     is_needless: AtomicBool,
 }
@@ -70,7 +70,7 @@ impl Working {
         if self.arrivals.is_needless.load(Relaxed) {
             return true;
         }
-        let mut upcoming = worker.upcoming(self.context.intake.blocks_ahead).peekable();
+        let mut upcoming = worker.upcoming(self.context.inflow.blocks_ahead).peekable();
         let Some(&next) = upcoming.peek() else { return true };
         let last_rank = FIRST_RANKS.max(next.rank.saturating_mul(GROWTH));
         let (mut blocks, mut wanted) = (self.arrivals.blocks.lock(), Vec::new());
@@ -92,8 +92,8 @@ impl Working {
     }
 
     async fn bring(self: Arc<Self>, wanted: Vec<(BlockId, Fetch)>, urgency: Urgency) {
-        let intake = &self.context.intake;
-        let room = if urgency == Urgency::Settled { &intake.settled } else { &intake.urgent };
+        let inflow = &self.context.inflow;
+        let room = if urgency == Urgency::Settled { &inflow.settled } else { &inflow.urgent };
         let bring_one = |(block, fetch): (BlockId, Fetch)| {
             let this = &self;
             async move {

@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::checkpoints::Chain;
 use self::fetching::Arrivals;
-pub(crate) use self::fetching::Intake;
+pub(crate) use self::fetching::Inflow;
 pub(crate) use self::pulling::serve_pull;
 use self::relay::Relay;
 use self::sending::Outlets;
