@@ -38,7 +38,10 @@ impl Job {
                     let (space, store) = (context.space.clone(), context.records.store().clone());
                     let shelf = Shelf { space, store, prefix: shelf_prefix(self.id), runtime: Handle::current() };
                     let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
-                    context.pool.run_reading(Lane::Of(self.id), may_wait, move || sql::load(&plan, &tables, &shelf)).await
+                    context
+                        .pool
+                        .run_reading(Lane::Of(self.id), may_wait, move || sql::load(&plan, &tables, &shelf))
+                        .await
                 }
                 Work::Program(program) => hosting::load(context, self, program, tables).await,
             }

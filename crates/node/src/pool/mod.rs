@@ -112,7 +112,11 @@ impl Pool {
             return self.run(lane, async move { errand() }).await;
         }
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        let work = move || sender.send(std::panic::catch_unwind(AssertUnwindSafe(errand))).is_ok();
+        let runtime = tokio::runtime::Handle::current();
+        let work = move || {
+            let _entered = runtime.enter();
+            sender.send(std::panic::catch_unwind(AssertUnwindSafe(errand))).is_ok()
+        };
         let thread = std::thread::Builder::new().name("reading".to_owned()).stack_size(STACK_BYTES).spawn(work);
         thread.map_err(|error| Failure::Transient(format!("cannot start a thread: {error}")))?;
         receiver.await.expect("the thread always answers").unwrap_or_else(|panic| Err(crashed(&*panic)))
