@@ -11,7 +11,7 @@ if __name__ == "__main__":
         print(answer.coverage, answer.pairs[:3])
 """
 
-from firstlight.cluster import Answer, Cluster, FirstlightError, Table
+from firstlight.cluster import Answer, Cluster, FirstlightError, Table, Window, Windows
 from firstlight.job import Job, batches, count
 
-__all__ = ["Answer", "Cluster", "FirstlightError", "Job", "Table", "batches", "count"]
+__all__ = ["Answer", "Cluster", "FirstlightError", "Job", "Table", "Window", "Windows", "batches", "count"]

@@ -11,8 +11,9 @@ import ssl
 import sys
 import time
 import uuid
-from collections.abc import Generator, Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Generator, Iterable, Iterator, Sequence
+from dataclasses import asdict, dataclass
+from datetime import datetime
 from http.client import HTTPException, HTTPResponse
 from pathlib import Path
 from typing import Any
@@ -40,6 +41,28 @@ class Table:
 
     name: str
     columns: Sequence[str] | None = None
+
+
+@dataclass(frozen=True)
+class Windows:
+    """A stream's windows, as a job's input: each `size` long, such as "1m". With a `slide`, they overlap."""
+
+    stream: str
+    size: str
+    slide: str | None = None
+    columns: Sequence[str] | None = None
+
+
+@dataclass(frozen=True)
+class Window:
+    """A job's result over one window. It is final."""
+
+    job: str
+    seq: int
+    start: datetime
+    end: datetime
+    pairs: list[Pair]
+    counters: dict[str, dict[str, int]]
 
 
 @dataclass(frozen=True)
@@ -99,37 +122,58 @@ class Cluster:
         put in the functions' working folder, from which they can be imported too. `python` is the nodes' interpreter:
         by default this one, if they have it, and else `python3`. `options` are those of `docs/api.md`.
         """
-        sent = job.files() | {Path(path).name: Path(path).read_bytes() for path in files}
-        body = options | {
-            "program": _program(job, input, python, timeout),
-            "files": {name: base64.b64encode(content).decode() for name, content in sent.items()},
-            "output": output and os.path.abspath(output),
-        }
-        with self._send("POST", "/v1/jobs", SUBMIT_S, json.dumps(body).encode()) as reply:
-            name = json.load(reply)["job"]
+        options["output"] = output and os.path.abspath(output)
+        name = self._submit(job, _program(job, input, python, timeout), files, options)
         try:
-            yield from self._follow(name)
+            yield from map(_answer, self._follow(name))
         except (GeneratorExit, KeyboardInterrupt):
-            self._send("DELETE", f"/v1/jobs/{name}", SUBMIT_S).close()
+            self.cancel(name)
             raise
+
+    def windows(
+        self,
+        job: Job,
+        input: Windows,
+        *,
+        files: Iterable[Place] = (),
+        python: str | None = None,
+        timeout: str = "2m",
+        **options: Any,
+    ) -> Iterator[Window]:
+        """Starts a job that runs over each window until it is cancelled, whether or not anyone reads these.
+
+        The arguments are those of `answers`. Among the `options` are `name` and `since`.
+        """
+        return map(_window, self._follow(self._submit(job, _program(job, input, python, timeout), files, options)))
+
+    def cancel(self, job: str) -> None:
+        """Stops the job that has this id or name."""
+        self._send("DELETE", f"/v1/jobs/{job}", SUBMIT_S).close()
 
     def log(self, job: str) -> str:
         """What a job's functions have printed."""
         with self._send("GET", f"/v1/jobs/{job}/log", SUBMIT_S) as reply:
             return reply.read().decode(errors="replace")
 
-    def _follow(self, job: str) -> Generator[Answer, None, None]:
+    def _submit(self, job: Job, program: dict[str, Any], files: Iterable[Place], options: dict[str, Any]) -> str:
+        sent = job.files() | {Path(path).name: Path(path).read_bytes() for path in files}
+        encoded = {name: base64.b64encode(content).decode() for name, content in sent.items()}
+        body = json.dumps(options | {"program": program, "files": encoded})
+        with self._send("POST", "/v1/jobs", SUBMIT_S, body.encode()) as reply:
+            return json.load(reply)["job"]
+
+    def _follow(self, job: str) -> Generator[dict[str, Any], None, None]:
         seq = 0
         while True:
             for event in self._events(job, seq):
                 if event["type"] in ("error", "stopped"):
                     raise FirstlightError(event.get("message", f"job {job} was cancelled"))
                 if event["type"] == "final":
-                    yield _answer(event)
+                    yield event
                     return
-                if event["type"] == "estimate" and event["seq"] > seq:
+                if event["type"] in ("estimate", "window") and event["seq"] > seq:
                     seq = event["seq"]
-                    yield _answer(event)
+                    yield event
             self._pass_over_node()
 
     def _events(self, job: str, after: int) -> Generator[dict[str, Any], None, None]:
@@ -160,9 +204,11 @@ class Cluster:
         time.sleep(0.05)
 
 
-def _program(job: Job, input: Place | Table, python: str | None, timeout: str) -> dict[str, Any]:
+def _program(job: Job, input: Place | Table | Windows, python: str | None, timeout: str) -> dict[str, Any]:
     if isinstance(input, Table):
         source, kind = {"table": {"name": input.name, "columns": input.columns}}, "table"
+    elif isinstance(input, Windows):
+        source, kind = {"windows": asdict(input)}, "table"
     else:
         source, kind = {"lines": os.path.abspath(input)}, "lines"
     interpreter = shlex.quote(python) if python else f'"$(command -v {shlex.quote(sys.executable)} || echo python3)"'
@@ -183,9 +229,17 @@ def _program(job: Job, input: Place | Table, python: str | None, timeout: str) -
 
 
 def _answer(event: dict[str, Any]) -> Answer:
-    pairs = [(decode_key(row["key"]), json.loads(row["value"])) for row in event["rows"]]
     exact = event["type"] == "final"
-    return Answer(event["job"], exact, event["coverage"], pairs, event["row_count"], event.get("counters", {}))
+    return Answer(event["job"], exact, event["coverage"], _pairs(event), event["row_count"], event.get("counters", {}))
+
+
+def _window(event: dict[str, Any]) -> Window:
+    start, end = (datetime.fromisoformat(event[edge].replace("Z", "+00:00")) for edge in ("start", "end"))
+    return Window(event["job"], event["seq"], start, end, _pairs(event), event.get("counters", {}))
+
+
+def _pairs(event: dict[str, Any]) -> list[Pair]:
+    return [(decode_key(row["key"]), json.loads(row["value"])) for row in event["rows"]]
 
 
 def _message(refusal: HTTPError) -> str:

@@ -54,3 +54,7 @@ def sum_of_batch(batch):
 
     key, value = batch.schema.names
     return pa.table(batch).group_by(key).aggregate([(value, "sum")])
+
+
+def depot_of(scan):
+    yield scan["depot"], 1

@@ -23,14 +23,15 @@ fn row(job: &JobSummary) -> Vec<Cell> {
     let submitted = job.submitted.with_timezone(&Local);
     let time_format = if submitted.date_naive() == Local::now().date_naive() { "%T" } else { "%F %T" };
     let code = job.sql.lines().filter(|line| !line.trim_start().starts_with("--")).flat_map(str::split_whitespace);
+    let name = job.name.as_ref().map(|name| format!("{name}:"));
     vec![
         Cell::text(&job.job),
         Cell::text(&job.state),
-        Cell::Number(percent(job.coverage)),
+        Cell::Number(job.windows.map_or_else(|| percent(job.coverage), |windows| counted(windows, "window"))),
         Cell::text(submitted.format(time_format).to_string()),
         Cell::text(&job.user),
         Cell::text(job.coordinator.as_deref().unwrap_or("-")),
-        Cell::text(code.collect::<Vec<_>>().join(" ")).clipped(200),
+        Cell::text(name.as_deref().into_iter().chain(code).collect::<Vec<_>>().join(" ")).clipped(200),
     ]
 }
 

@@ -44,6 +44,7 @@ enum Command {
     #[command(after_help = "Examples:
   firstlight sql --table scans=data/scans \"SELECT depot, count(*) FROM scans GROUP BY depot\"
   firstlight sql --cluster http://127.0.0.1:7401 --until-error 2% \"SELECT avg(charge) FROM scans\"
+  firstlight sql --name busy \"SELECT depot, count(*) FROM TUMBLE(scans, scan_time, INTERVAL '1 minute') GROUP BY depot\"
   firstlight sql --format csv - < report.sql > report.csv")]
     Sql {
         /// How to print the answers
@@ -67,8 +68,11 @@ enum Command {
     Explain(Query),
     /// Attach to a job, and show what `sql` would. Ctrl-C leaves it running
     Watch {
-        /// Its id, from `firstlight jobs`
+        /// Its id or its name, from `firstlight jobs`
         job: String,
+        /// Leave out the windows up to the one with this number
+        #[arg(long, value_name = "SEQ", default_value_t = 0)]
+        after: u64,
         #[command(flatten)]
         remote: Remote,
         /// How to print the answers
@@ -103,7 +107,7 @@ enum Command {
     },
     /// Stop a job at its last estimate
     Cancel {
-        /// Its id, from `firstlight jobs`
+        /// Its id or its name, from `firstlight jobs`
         job: String,
         #[command(flatten)]
         remote: Remote,
@@ -142,7 +146,7 @@ impl Command {
             Command::Sql { format, query } => return query.run(format).await,
             Command::Mapreduce { format, job } => return job.run(format).await,
             Command::Explain(query) => return query.explain().await,
-            Command::Watch { job, remote, format } => return query::watch(&job, &remote, format).await,
+            Command::Watch { job, after, remote, format } => return query::watch(&job, after, &remote, format).await,
             Command::Generate(dataset) => return dataset.run(),
             Command::Demo { rows } => return demo::run(rows).await,
             Command::Jobs(remote) => jobs::list(&remote).await?,

@@ -13,15 +13,24 @@ use crate::catalog::absolute;
 use crate::connect::Remote;
 use crate::node;
 use crate::output::Format;
-use crate::query::{OnInterrupt, STOP_HINT, Tuning, follow};
+use crate::query::{Continuous, OnInterrupt, STOP_HINT, Tuning, follow};
 use crate::signals::Signals;
 
 /// Commands, what they read, and where the result goes.
 #[derive(clap::Args)]
 pub struct MapReduce {
     /// A text file, or a folder that is read at any depth. Files may be compressed with gzip or zstd
-    #[arg(long, value_name = "PATH", value_parser = absolute)]
-    input: String,
+    #[arg(long, value_name = "PATH", value_parser = absolute, required_unless_present = "stream")]
+    input: Option<String>,
+    /// Instead of an input, run for ever over each window of this stream. The mapper reads its records as JSON lines
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["input", "output"], requires = "window")]
+    stream: Option<String>,
+    /// How long each window is
+    #[arg(long, value_name = "SPAN", value_parser = humantime::parse_duration, requires = "stream")]
+    window: Option<Duration>,
+    /// How often one starts, if they overlap
+    #[arg(long, value_name = "SPAN", value_parser = humantime::parse_duration, requires = "window")]
+    slide: Option<Duration>,
     /// Reads lines of the input, and writes lines of a key, a tab and a value
     #[arg(long, value_name = "CMD")]
     mapper: String,
@@ -49,6 +58,8 @@ pub struct MapReduce {
     #[arg(long, value_name = "PERIOD", default_value = "1s", value_parser = humantime::parse_duration)]
     every: Duration,
     #[command(flatten)]
+    continuous: Continuous,
+    #[command(flatten)]
     tuning: Tuning,
 }
 
@@ -63,7 +74,7 @@ impl MapReduce {
         let (files, signals) = (self.files()?, Signals::listen()?);
         let run = async |client: &Client| {
             let options = Options { every: self.every, output: self.output.clone(), ..self.tuning.options() };
-            let events = client.submit_program(self.program(), &files, options);
+            let events = client.submit_program(self.program(), &files, self.continuous.added_to(options));
             follow(events, format.view(STOP_HINT).as_mut(), &signals, OnInterrupt::Cancel(client)).await
         };
         if !self.is_local() {
@@ -89,7 +100,11 @@ impl MapReduce {
             resident: false,
             files: None,
         };
-        UserProgram { input: Source::Lines(self.input.clone()), code: Code::Commands(commands) }
+        let input = match self.stream.clone().zip(self.window) {
+            Some((stream, size)) => Source::Windows { stream, columns: None, size, slide: self.slide },
+            None => Source::Lines(self.input.clone().unwrap_or_default()),
+        };
+        UserProgram { input, code: Code::Commands(commands) }
     }
 
     fn files(&self) -> Result<Files> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use firstlight_client::{Client, Events, Kind};
-use firstlight_model::{Options, OutputFormat, Share};
+use firstlight_model::{Options, OutputFormat, Share, Since};
 use futures::TryStreamExt;
 use futures::future::{Fuse, FutureExt, try_join_all};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
@@ -45,6 +45,8 @@ pub struct Query {
     #[arg(long, value_name = "FORMAT", default_value = "parquet", requires = "output")]
     output_format: OutputFormat,
     #[command(flatten)]
+    continuous: Continuous,
+    #[command(flatten)]
     tables: LocalTables,
     #[command(flatten)]
     tuning: Tuning,
@@ -62,6 +64,25 @@ struct LocalTables {
     /// Count and skip text records that cannot be parsed, instead of failing
     #[arg(long, requires = "table")]
     skip_bad_records: bool,
+}
+
+/// What a job that never ends may be told.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Over a stream's windows")]
+pub struct Continuous {
+    /// What to call the job, and the table of its windows. If the same one already runs under that name, follow it
+    #[arg(long)]
+    name: Option<String>,
+    /// Start in the past: how long ago, a time in UTC, or `start` [default: with the windows that are still open]
+    #[arg(long, value_name = "WHEN")]
+    since: Option<Since>,
+}
+
+impl Continuous {
+    /// `options`, with these.
+    pub fn added_to(&self, options: Options) -> Options {
+        Options { name: self.name.clone(), since: self.since, ..options }
+    }
 }
 
 /// Overrides for the planner.
@@ -151,7 +172,9 @@ impl Query {
 
     fn options(&self) -> Options {
         let Query { every, until_error, output_format, .. } = *self;
-        Options { every, until_error, output: self.output.clone(), output_format, ..self.tuning.options() }
+        let options =
+            Options { every, until_error, output: self.output.clone(), output_format, ..self.tuning.options() };
+        self.continuous.added_to(options)
     }
 }
 
@@ -179,13 +202,9 @@ impl LocalTables {
 }
 
 /// Follows a job that is already there. Ctrl-C leaves it running.
-pub async fn watch(job: &str, remote: &Remote, format: Format) -> Result<ExitCode> {
-    let (events, signals) = (remote.client()?.watch(job), Signals::listen()?);
-    let code = follow(events, format.view("Ctrl-C detaches").as_mut(), &signals, OnInterrupt::Detach).await?;
-    if signals.is_interrupted() {
-        output::note(format!("The job goes on. To stop it: firstlight cancel {job}"));
-    }
-    Ok(code)
+pub async fn watch(job: &str, after: u64, remote: &Remote, format: Format) -> Result<ExitCode> {
+    let (events, signals) = (remote.client()?.watch_after(job, after), Signals::listen()?);
+    follow(events, format.view("Ctrl-C detaches").as_mut(), &signals, OnInterrupt::Detach).await
 }
 
 /// What Ctrl-C does to the job that is being followed.
@@ -196,12 +215,12 @@ pub enum OnInterrupt<'a> {
     Detach,
 }
 
-/// Shows a job's events until it ends.
+/// Shows a job's events until it ends. A continuous job outlives its client, so Ctrl-C never stops one.
 pub async fn follow(
     mut events: Events,
     view: &mut dyn View,
     signals: &Signals,
-    on_interrupt: OnInterrupt<'_>,
+    mut on_interrupt: OnInterrupt<'_>,
 ) -> Result<ExitCode> {
     let mut ticks = interval_at(Instant::now() + TICK, TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -217,6 +236,9 @@ pub async fn follow(
                     if line.kind() == Kind::Started {
                         uncancelled_job = line.job().map(String::from);
                     }
+                    if line.is_continuous_start() {
+                        on_interrupt = OnInterrupt::Detach;
+                    }
                     is_exact = line.kind() == Kind::Final;
                     view.show(&line)?;
                 }
@@ -224,12 +246,12 @@ pub async fn follow(
                 Ok(None) => return Ok(ExitCode::SUCCESS),
                 Err(error) => break Err(error.into()),
             },
-            () = &mut interrupt => match on_interrupt {
-                OnInterrupt::Cancel(_) => view.stopping(),
-                OnInterrupt::Detach => break Ok(INTERRUPTED.into()),
-            },
+            () = &mut interrupt => view.stopping(),
             Err(error) = &mut cancel => break Err(error),
             _ = ticks.tick() => view.tick()?,
+        }
+        if signals.is_interrupted() && matches!(on_interrupt, OnInterrupt::Detach) {
+            break Ok(INTERRUPTED.into());
         }
         if let OnInterrupt::Cancel(client) = on_interrupt
             && let Some(job) = uncancelled_job.take_if(|_| signals.is_interrupted())
@@ -239,5 +261,8 @@ pub async fn follow(
         }
     };
     view.leave()?;
+    if let Some(job) = uncancelled_job.filter(|_| signals.is_interrupted()) {
+        output::note(format!("The job goes on. To stop it: firstlight cancel {job}"));
+    }
     outcome
 }

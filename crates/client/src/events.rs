@@ -38,8 +38,8 @@ pub(crate) enum Target {
     },
 }
 
-pub(crate) fn follow(client: Client, target: Target) -> Events {
-    let follower = Follower { client, target, floor: Floor::default(), connection: None, outage: None };
+pub(crate) fn follow(client: Client, target: Target, after: u64) -> Events {
+    let follower = Follower { client, target, floor: Floor::after(after), connection: None, outage: None };
     let lines = stream::try_unfold(Some(follower), |follower| async {
         let Some(mut follower) = follower else { return Ok(None) };
         let line = follower.next().await?;
@@ -99,7 +99,7 @@ impl Follower {
         match (line.kind(), line.job()) {
             (Kind::Started, Some(job)) => self.target = Target::Known { job: job.into() },
             // A new answer says well enough that the outage is over.
-            (Kind::Estimate, _) => self.outage = None,
+            (Kind::Estimate | Kind::Window | Kind::Provisional, _) => self.outage = None,
             // The node's news replaces the client's, which must not then say that all is well.
             (Kind::Status, _) => self.outage.iter_mut().for_each(|outage| outage.announced = false),
             _ => {}
@@ -129,7 +129,7 @@ impl Follower {
             }
             Target::Known { job } => {
                 let request = Request::new(Method::GET, &["jobs", job, "events"]);
-                (request.query(format!("after={}", self.floor.seq().unwrap_or(0))), Patience::BRIEF)
+                (request.query(format!("after={}", self.floor.seq())), Patience::BRIEF)
             }
         };
         if let Some(outage) = &self.outage {

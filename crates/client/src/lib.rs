@@ -95,12 +95,17 @@ impl Client {
 
     fn start(&self, submission: Submission) -> Events {
         let key = format!("{:032x}", rand::random::<u128>());
-        events::follow(self.clone(), Target::New { submission: Box::new(submission), key })
+        events::follow(self.clone(), Target::New { submission: Box::new(submission), key }, 0)
     }
 
-    /// Follows a job from its latest answer on.
+    /// Follows a job from its latest answer on, or a continuous one from its first window.
     pub fn watch(&self, job: &str) -> Events {
-        events::follow(self.clone(), Target::Known { job: job.into() })
+        self.watch_after(job, 0)
+    }
+
+    /// The same, leaving out the answers or windows up to this `seq`.
+    pub fn watch_after(&self, job: &str, seq: u64) -> Events {
+        events::follow(self.clone(), Target::Known { job: job.into() }, seq)
     }
 
     /// Stops a job. Those who follow it get its last estimate.

@@ -24,6 +24,10 @@ pub enum Kind {
     Final,
     /// The estimate at which the job was stopped. It is the last event.
     Stopped,
+    /// A published window of a continuous job.
+    Window,
+    /// Its open windows, so far.
+    Provisional,
     /// News that is not an answer.
     Status,
     /// The job failed. The stream of events gives this as [`crate::Error::Failed`].
@@ -40,6 +44,7 @@ pub(crate) struct Head {
     pub(crate) kind: Kind,
     pub(crate) job: Option<String>,
     pub(crate) message: Option<String>,
+    stream: Option<String>,
     #[serde(default)]
     pub(crate) seq: u64,
     #[serde(default)]
@@ -55,6 +60,11 @@ impl Line {
     /// The job that it names, if it names one.
     pub fn job(&self) -> Option<&str> {
         self.head.job.as_deref()
+    }
+
+    /// Whether it is the `started` of a job that never ends.
+    pub fn is_continuous_start(&self) -> bool {
+        self.head.stream.is_some()
     }
 
     /// Its text, with no line break. [`firstlight_model::api`] has the types to parse it into.

@@ -58,6 +58,10 @@ pub enum Event<Rows> {
     Final(Answer<Rows>),
     /// The last estimate, after a cancel or once the error is small enough. It ends the stream.
     Stopped(Answer<Rows>),
+    /// A window of a continuous job, exact and final.
+    Window(Window<Rows>),
+    /// Its windows that are still open, as far as they have been read.
+    Provisional(Provisional<Rows>),
     /// News that is not an answer.
     Status {
         /// `recovering`, or `running` once that is over.
@@ -81,6 +85,9 @@ pub struct Started {
     pub coordinator: String,
     /// The columns of its rows.
     pub columns: Vec<Column>,
+    /// The stream that it reads, if it is continuous.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<String>,
     /// Its chunks, if a receipt was asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<PlanReceipt>,
@@ -129,6 +136,56 @@ pub struct Answer<Rows> {
     pub counters: Counters,
     /// What the job has cost so far.
     pub stats: Stats,
+}
+
+/// A published window. Every reader gets the same bytes, for ever.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Window<Rows> {
+    /// The job's id.
+    pub job: String,
+    /// Its number: from one, with no gaps, in the order of time. A window that holds no record is not published.
+    pub seq: u64,
+    /// The first moment in it.
+    pub start: DateTime<Utc>,
+    /// The first moment after it.
+    pub end: DateTime<Utc>,
+    /// How many rows it has.
+    pub row_count: u64,
+    /// All of them.
+    pub rows: Rows,
+    /// What a user's program has counted in it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub counters: Counters,
+}
+
+/// A continuous job's early answer. It has no `seq`: it replaces the last one, and is never asked for again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Provisional<Rows> {
+    /// The job's id.
+    pub job: String,
+    /// The `seq` of the last window before these.
+    pub published: u64,
+    /// By partition, the offset in the log that it reaches. It holds every record before that, and no other.
+    pub offsets: Vec<u64>,
+    /// How many of the stream's records before those offsets were on time.
+    pub records: u64,
+    /// The least of the partitions' watermarks there, once all have one.
+    pub watermark: Option<DateTime<Utc>>,
+    /// The oldest few open windows that hold records.
+    pub windows: Vec<OpenWindow<Rows>>,
+}
+
+/// The result so far of a window that can still change. Nothing in it is scaled up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenWindow<Rows> {
+    /// The first moment in it.
+    pub start: DateTime<Utc>,
+    /// The first moment after it.
+    pub end: DateTime<Utc>,
+    /// How many rows it has so far.
+    pub row_count: u64,
+    /// The first 10,000 of them.
+    pub rows: Rows,
 }
 
 /// Totals, by group and then by name.
@@ -198,6 +255,10 @@ pub struct JobSummary {
     pub coverage: f64,
     /// The name of the node that coordinates it, while it runs.
     pub coordinator: Option<String>,
+    /// Its name, if it is continuous and was given one.
+    pub name: Option<String>,
+    /// How many windows it has published, if it is continuous.
+    pub windows: Option<u64>,
     /// Its query, or a summary of its program.
     pub sql: String,
 }

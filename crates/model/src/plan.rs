@@ -7,7 +7,7 @@ use std::time::Duration;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
-use crate::{Continuous, Scan, UserProgram, Wiring};
+use crate::{Continuous, Scan, Since, UserProgram, Wiring};
 
 /// Fixes what every chunk of a job yields. Membership decides only *where* a chunk runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,6 +107,10 @@ pub struct Options {
     pub output: Option<String>,
     /// How rows are written there.
     pub output_format: OutputFormat,
+    /// What a continuous job is called. The name serves as its id, and as the table of its windows.
+    pub name: Option<String>,
+    /// Where a continuous job starts. Without this, it starts with the windows that are still open.
+    pub since: Option<Since>,
 }
 
 impl Default for Options {
@@ -122,6 +126,8 @@ impl Default for Options {
             receipt: false,
             output: None,
             output_format: OutputFormat::Parquet,
+            name: None,
+            since: None,
         }
     }
 }

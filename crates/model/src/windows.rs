@@ -5,7 +5,11 @@
 //! windows hold it.
 
 use std::ops::Range;
+use std::str::FromStr;
+use std::time::Duration;
 
+use chrono::{DateTime, Utc};
+use humantime_serde::re::humantime;
 use serde::{Deserialize, Serialize};
 
 use crate::Cut;
@@ -110,6 +114,50 @@ pub struct Milestone {
     pub first_open: WindowId,
     /// Whether the log is known to go on past it, so that the job is catching up.
     pub is_behind: bool,
+}
+
+/// A moment in the past, for a continuous job to start from. Its first window is the first that ends after this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Since {
+    /// `start`: as far back as the stream's history goes.
+    Start,
+    /// `2h`: this long before the submit.
+    Ago(Duration),
+    /// `2027-01-04T12:00:00Z`
+    Time(DateTime<Utc>),
+}
+
+impl FromStr for Since {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let time = || text.parse().or_else(|_| humantime::parse_rfc3339_weak(text).map(Into::into)).map(Since::Time);
+        match text {
+            "start" => Ok(Since::Start),
+            _ => humantime::parse_duration(text).map(Since::Ago).or_else(|_| time()).map_err(|_| {
+                format!("{text:?} is not a moment: write start, or how long ago like 2h, or 2027-01-04T12:00:00Z")
+            }),
+        }
+    }
+}
+
+impl TryFrom<String> for Since {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Since> for String {
+    fn from(since: Since) -> String {
+        match since {
+            Since::Start => "start".to_owned(),
+            Since::Ago(span) => humantime::format_duration(span).to_string(),
+            Since::Time(time) => time.to_rfc3339(),
+        }
+    }
 }
 
 #[cfg(test)]

@@ -112,6 +112,15 @@ impl Catalog {
         self.keep(off_the_runtime(move || Table::index_lines(&path)).await?).await
     }
 
+    /// The same for Parquet files that are in one folder, and have one schema.
+    pub(crate) async fn files(&self, paths: Vec<String>) -> Result<Arc<Table>, Failure> {
+        let index = move || {
+            let parts = paths.into_iter().map(|path| Table::index_file(path).map(Arc::new));
+            Table::join(&parts.collect::<Result<Vec<_>, _>>()?, None)
+        };
+        self.keep(off_the_runtime(index).await?).await
+    }
+
     pub(crate) async fn list(&self) -> Result<Vec<TableSummary>, Failure> {
         let listing = self.meta.list(PREFIX).await?;
         let summaries = listing.values().map(|entry| Ok(decode::<Entry>(&entry.value)?.summary));
@@ -194,7 +203,7 @@ fn checked(name: &str) -> Result<String, Failure> {
     is_plain(name).then(|| name.to_lowercase()).ok_or_else(refusal)
 }
 
-fn is_plain(name: &str) -> bool {
+pub(crate) fn is_plain(name: &str) -> bool {
     let starts_well = name.starts_with(|first: char| first.is_ascii_alphabetic() || first == '_');
     starts_well
         && name.len() <= NAME_BYTES_MAX

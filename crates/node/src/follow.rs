@@ -3,18 +3,24 @@
 //! Every estimate passes the stream's [`Floor`] (rule 6). The last event is either passed on from the coordinator that
 //! has just stored it, or read from where the ledger says that it is.
 //!
+//! A continuous job's news only says how many windows are published. They are read from the store, each in its turn, so
+//! a client misses none however slow it is.
+//!
 //! `sim/src/clients.rs` models these steps and times, to hold them to the longest wait for a refresh. Change both.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_model::{Failure, JobId, NodeId};
-use firstlight_protocol::{Ending, Floor, Ledger};
+use firstlight_protocol::{Ending, Floor, Ledger, Published};
+use futures::TryStreamExt;
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::continuous::windows_after;
 use crate::coordinating::{Subscription, error_line, recovery_line, started_line};
 use crate::exchange::Call;
 use crate::job::Job;
@@ -37,7 +43,7 @@ const UNREACHED_MAX: Duration = Duration::from_millis(3500);
 pub(crate) enum Start {
     /// At the job's birth, on this node.
     Birth(Subscription),
-    /// After this answer, or later if the ledger is.
+    /// After this window; or after this answer, or later if the ledger is.
     After(u64, Box<Ledger>),
 }
 
@@ -47,7 +53,7 @@ pub(crate) enum Start {
 pub(crate) fn follow(context: Arc<Context>, job: Arc<Job>, start: Start) -> mpsc::Receiver<Bytes> {
     let (lines, receiver) = mpsc::channel(1);
     context.clone().spawn(async move {
-        let follower = Follower { context, job, lines: lines.clone(), floor: Floor::new(0, 0), lost: None };
+        let follower = Follower { context, job, lines: lines.clone(), floor: Floor::new(0, 0), windows: 0, lost: None };
         tokio::select! {
             () = lines.closed() => {}
             outcome = follower.run(start) => match outcome {
@@ -91,6 +97,8 @@ struct Follower {
     job: Arc<Job>,
     lines: mpsc::Sender<Bytes>,
     floor: Floor,
+    /// The number of the last window that the client has.
+    windows: u64,
     lost: Option<Lost>,
 }
 
@@ -121,12 +129,16 @@ impl Follower {
                 self.on_feed_lost(1, self.context.id).await?
             }
             Start::After(after, ledger) => {
-                self.floor = Floor::new(after, ledger.commit.seq);
+                self.floor = Floor::new(if ledger.course.is_some() { 0 } else { after }, ledger.commit.seq);
+                self.windows = after;
                 self.introduce(ledger.coordinator).await?;
                 *ledger
             }
         };
         loop {
+            if let Some(course) = &ledger.course {
+                self.catch_up(&course.published).await?;
+            }
             if ledger.ending.is_some() {
                 output::settle(&self.job.plan, &ledger).await?;
             }
@@ -207,6 +219,16 @@ impl Follower {
             self.lost.take_if(|_| news.is_some());
             match news {
                 None => return Ok(None),
+                // Windows may have been published along with the ending, and the ledger has both.
+                Some(News::Ending(_)) if self.job.plan.continuous.is_some() => return Ok(None),
+                Some(News::Windows { published, seq, provisional }) => {
+                    self.catch_up(&published).await?;
+                    if let Some(line) = provisional.filter(|_| published.count() == self.windows)
+                        && self.floor.admit(seq)
+                    {
+                        self.send(line).await;
+                    }
+                }
                 Some(News::Ending(line)) => return Ok(Some(line)),
                 Some(News::Status(line)) => self.send(line).await,
                 Some(News::Estimate { seq, line }) => {
@@ -216,6 +238,16 @@ impl Follower {
                 }
             }
         }
+    }
+
+    async fn catch_up(&mut self, published: &Published) -> Result<(), Failure> {
+        let context = self.context.clone();
+        let mut windows = pin!(windows_after(&context, self.job.id, published, self.windows));
+        while let Some(line) = windows.try_next().await? {
+            self.send(line).await;
+            self.windows += 1;
+        }
+        Ok(())
     }
 
     async fn send(&self, line: Bytes) {

@@ -20,12 +20,15 @@ use firstlight_compute::Program;
 use firstlight_compute::programs::{Files, Host, Reader, Registry, Setup};
 use firstlight_compute::runs::Space;
 use firstlight_compute::sql::{Request, Tables};
+use firstlight_compute::windows::PaneProgram;
 use firstlight_model::{Code, Commands, Failure, JobId, Plan, Source, UserProgram, Work};
 use firstlight_storage::shared::SharedStore;
+use firstlight_storage::tables::Table;
 use futures::{Stream, StreamExt};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use crate::continuous::Wanted;
 use crate::copies;
 use crate::job::Job;
 use crate::node::Context;
@@ -67,14 +70,17 @@ pub(crate) async fn plan(
     mut program: UserProgram,
     files: BTreeMap<String, String>,
     request: Request,
+    wanted: Option<&Wanted>,
 ) -> Result<Plan, Failure> {
     if let Code::Commands(commands) = &mut program.code {
         check_text(commands)?;
         commands.files = store_files(context.records.store(), files).await?;
     }
-    let table = match &program.input {
-        Source::Lines(path) => context.catalog.lines(path.clone()).await?,
-        Source::Table { name, .. } | Source::Windows { stream: name, .. } => {
+    let table = match (&program.input, wanted) {
+        (_, Some(wanted)) => Arc::new(Table::without_rows((**wanted.stream.schema()).clone())?),
+        (Source::Lines(path), None) => context.catalog.lines(path.clone()).await?,
+        (input, None) => {
+            let name = input.name().to_owned();
             let unknown = || Failure::Permanent(format!("there is no table {name}; `firstlight table add` adds one"));
             context.catalog.latest(vec![name.clone()]).await?.into_values().next().ok_or_else(unknown)?
         }
@@ -89,6 +95,29 @@ pub(crate) async fn load(
     program: &UserProgram,
     tables: Tables,
 ) -> Result<Arc<dyn Program>, Failure> {
+    let no_input = || Failure::Permanent("the job's plan has no input; submit it again".to_owned());
+    let (files, setup) = prepare(context, job, program, tables.into_values().next().ok_or_else(no_input)?).await?;
+    let (registry, program) = (context.hosting.registry.clone(), program.clone());
+    context.hosting.pool.run(Lane::Quick, async move { registry.load(&program, &files, setup) }).await
+}
+
+/// The same for a continuous job, whose stream has the columns of `table`.
+pub(crate) async fn load_per_window(
+    context: &Context,
+    job: &Job,
+    program: &UserProgram,
+    table: Arc<Table>,
+) -> Result<Arc<dyn PaneProgram>, Failure> {
+    let (files, setup) = prepare(context, job, program, table).await?;
+    Registry::load_per_window(program, &files, setup)
+}
+
+async fn prepare(
+    context: &Context,
+    job: &Job,
+    program: &UserProgram,
+    table: Arc<Table>,
+) -> Result<(Files, Setup), Failure> {
     let store = context.records.store();
     let files = match &program.code {
         Code::Commands(Commands { files: Some(digest), .. }) => {
@@ -108,11 +137,7 @@ pub(crate) async fn load(
         runtime: Handle::current(),
         logged_bytes: AtomicUsize::new(0),
     });
-    let no_input = || Failure::Permanent("the job's plan has no input; submit it again".to_owned());
-    let input = Reader::new(tables.into_values().next().ok_or_else(no_input)?, &program.input)?;
-    let (registry, program) = (context.hosting.registry.clone(), program.clone());
-    let setup = Setup { plan: job.plan.clone(), input, host };
-    context.hosting.pool.run(Lane::Quick, async move { registry.load(&program, &files, setup) }).await
+    Ok((files, Setup { plan: job.plan.clone(), input: Reader::new(table, &program.input)?, host }))
 }
 
 /// A job's log so far, the oldest entry first.

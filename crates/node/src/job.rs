@@ -12,11 +12,11 @@ use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 
-use crate::hosting;
 use crate::membership::Members;
 use crate::node::Context;
 use crate::pool::{Lane, Pool};
 use crate::records::shelf_prefix;
+use crate::{continuous, hosting};
 
 pub(crate) struct Job {
     pub(crate) id: JobId,
@@ -33,6 +33,9 @@ impl Job {
         let load = async || {
             let plan = self.plan.clone();
             let tables = context.catalog.pinned(plan.sampled.iter().chain(&plan.whole).cloned().collect()).await?;
+            if let Some(continuous) = &self.plan.continuous {
+                return continuous::load(context, self, continuous, tables).await;
+            }
             match &self.plan.work {
                 Work::Sql(_) => {
                     let (space, store) = (context.space.clone(), context.records.store().clone());
@@ -74,9 +77,13 @@ pub(crate) fn reach_of(commit: &Commit) -> Reach {
     Reach { cut: commit.cut.clone(), weight: commit.tally.weight, complete: commit.complete, windows }
 }
 
-/// The share of the planned input that a cut holds.
+/// The share of the planned input that a cut holds. A continuous job plans none.
 pub(crate) fn coverage(plan: &Plan, commit: &Commit) -> f64 {
-    if commit.complete { 1.0 } else { commit.tally.weight as f64 / plan.weight as f64 }
+    match (commit.complete, plan.weight) {
+        (true, _) => 1.0,
+        (false, 0) => 0.0,
+        (false, weight) => commit.tally.weight as f64 / weight as f64,
+    }
 }
 
 pub(crate) fn summary(job: JobId, plan: &Plan, ledger: &Ledger, members: &Members) -> JobSummary {
@@ -87,6 +94,8 @@ pub(crate) fn summary(job: JobId, plan: &Plan, ledger: &Ledger, members: &Member
         state: state_of(ledger).to_owned(),
         coverage: coverage(plan, &ledger.commit),
         coordinator: ledger.ending.is_none().then(|| members.name_of(ledger.coordinator)),
+        name: plan.options.name.clone(),
+        windows: ledger.course.as_ref().map(|course| course.published.count()),
         sql: plan.work.to_string(),
     }
 }

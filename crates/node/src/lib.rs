@@ -10,6 +10,7 @@
 //! | `coordinating` | drives the coordinators of the jobs that this node has taken |
 //! | `working` | drives this node's worker in every job: maps, sends, reduces, rebuilds |
 //! | `ingest`, `sequencing`, `clock` | log streams' records, decide their chunks, and write their tables |
+//! | `continuous` | starts continuous jobs, finds their next chunks, and saves and reads their windows |
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
 //! | `output` | commits the files that a job writes |
 //! | `pool` | the compute threads, and whose turn it is |
@@ -26,6 +27,7 @@ mod api;
 mod catalog;
 mod clock;
 mod collection;
+mod continuous;
 mod coordinating;
 mod copies;
 mod draining;

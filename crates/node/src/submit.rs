@@ -7,8 +7,10 @@ use chrono::Utc;
 use firstlight_compute::sql::{self, Request, Tables};
 use firstlight_model::api::Submission;
 use firstlight_model::{Failure, JobId, Options, Plan, mix};
+use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep};
 
+use crate::continuous::{self, Wanted};
 use crate::coordinating::{Claim, Subscription};
 use crate::job::Job;
 use crate::node::Context;
@@ -47,7 +49,7 @@ pub(crate) async fn submit(
     let _submitting = context.submitting.clone();
     let id = key.map_or_else(|| JobId(rand::random()), |key| id_for(user, key));
     let request = digest_of(user, &submission);
-    let plan = match plan(context, user, submission).await {
+    let plan = match plan(context, id, user, submission).await {
         Ok(plan) => Arc::new(plan),
         // An earlier try of this very submit may have made its output, or been planned before a file was lost.
         Err(refusal) if key.is_some() => {
@@ -57,7 +59,13 @@ pub(crate) async fn submit(
         }
         Err(refusal) => return Err(refusal),
     };
-    output::prepare(&context.records, id, &plan).await?;
+    match continuous::claim_name(context, id, &plan).await.transpose() {
+        None => output::prepare(&context.records, id, &plan).await?,
+        Some(taken) => {
+            continuous::release(context, id, &plan).await?;
+            return taken.map(|(id, plan)| Accepted { job: context.jobs.share(id, Arc::new(plan)), news: None });
+        }
+    }
 
     let claim = Claim::new(context, id);
     let (created, ()) =
@@ -83,7 +91,7 @@ pub(crate) async fn submit(
 pub(crate) async fn explain(context: &Context, user: &str, submission: Submission) -> Result<String, Failure> {
     let sql =
         submission.sql.ok_or_else(|| Failure::Permanent("only a query can be explained; give `sql`".to_owned()))?;
-    with_tables(context, request(context, user, sql, submission.options)?, sql::explain).await
+    with_tables(context, request(context, user, sql, submission.options)?, sql::explain).await.map(|(text, _)| text)
 }
 
 /// Returns once the job's end is stored. The job must exist.
@@ -129,20 +137,27 @@ fn repeated(
     Ok(Accepted { job: context.jobs.share(id, Arc::new(plan)), news: None })
 }
 
-async fn plan(context: &Context, user: &str, mut submission: Submission) -> Result<Plan, Failure> {
+async fn plan(context: &Context, job: JobId, user: &str, mut submission: Submission) -> Result<Plan, Failure> {
     if let Some(target) = &mut submission.options.output {
         let (places, wanted) = (context.places.clone(), target.clone());
         let admitted = tokio::task::spawn_blocking(move || places.admit(&wanted)).await;
         *target = admitted.map_err(|error| Failure::Transient(error.to_string()))??;
     }
-    match submission {
+    let (plan, wanted) = match submission {
         Submission { sql: Some(sql), program: None, options, .. } => {
-            with_tables(context, request(context, user, sql, options)?, sql::plan).await
+            with_tables(context, request(context, user, sql, options)?, sql::plan).await?
         }
         Submission { sql: None, program: Some(program), files, options } => {
-            hosting::plan(context, program, files, request(context, user, String::new(), options)?).await
+            let request = request(context, user, String::new(), options)?;
+            let wanted = Wanted::by_program(context, &program.input).await?;
+            (hosting::plan(context, program, files, request, wanted.as_ref()).await?, wanted)
         }
-        _ => Err(Failure::Permanent("give either `sql` or `program`; docs/api.md has the shapes".to_owned())),
+        _ => return Err(Failure::Permanent("give either `sql` or `program`; docs/api.md has the shapes".to_owned())),
+    };
+    match wanted {
+        Some(wanted) => wanted.complete(context, job, plan).await,
+        None if plan.options.name.is_none() && plan.options.since.is_none() => Ok(plan),
+        None => Err(Failure::Permanent("only a job over a stream's windows takes a name or since".to_owned())),
     }
 }
 
@@ -167,17 +182,22 @@ fn choose_seed(context: &Context) -> u64 {
     seed >> 32
 }
 
-/// Hands the planner a query, with the latest versions of the tables that it names.
+/// Hands the planner a query, with the latest versions of the tables that it names. Also gives its windows, if any.
 async fn with_tables<T: Send + 'static>(
     context: &Context,
     request: Request,
     planner: fn(&Request, &Tables) -> Result<T, Failure>,
-) -> Result<T, Failure> {
-    let (names, request) =
-        context.pool.run(Lane::Quick, async move { Ok((sql::sources(&request.sql)?.0, request)) }).await?;
-    let tables = context.catalog.latest(names).await?;
+) -> Result<(T, Option<Wanted>), Failure> {
+    let ((names, call), request) =
+        context.pool.run(Lane::Quick, async move { Ok((sql::sources(&request.sql)?, request)) }).await?;
+    let mut tables = context.catalog.latest(names.clone()).await?;
+    continuous::add_tables(context, &names, &mut tables).await?;
+    let wanted = OptionFuture::from(call.map(|call| Wanted::by_query(context, call))).await.transpose()?;
+    if let Some(wanted) = &wanted {
+        tables.insert(sql::WINDOWED.to_owned(), sql::table_of_a_window(wanted.stream.schema())?);
+    }
     let may_wait = tables.values().any(|table| table.is_remote());
-    context.pool.run_reading(Lane::Quick, may_wait, move || planner(&request, &tables)).await
+    Ok((context.pool.run_reading(Lane::Quick, may_wait, move || planner(&request, &tables)).await?, wanted))
 }
 
 fn check(options: &Options) -> Result<(), Failure> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_model::{Failure, JobId, Label, NodeId, Partition, Plan};
-use firstlight_protocol::{Home, Orders, Pull, Report, ShiftId, Slice};
+use firstlight_protocol::{Home, Orders, Published, Pull, Report, ShiftId, Slice};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +50,16 @@ pub(crate) const ACKNOWLEDGEMENT: Bytes = Bytes::from_static(b"held");
 /// An event for clients, already written as a line of JSON.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum News {
-    Estimate { seq: u64, line: Bytes },
+    Estimate {
+        seq: u64,
+        line: Bytes,
+    },
+    /// All that a continuous job has published, and its early answer at cut `seq`.
+    Windows {
+        published: Published,
+        seq: u64,
+        provisional: Option<Bytes>,
+    },
     Status(Bytes),
     Ending(Bytes),
 }

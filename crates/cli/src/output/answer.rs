@@ -34,6 +34,22 @@ pub fn columns(started: &Line) -> Result<Vec<Column>> {
     Ok(serde_json::from_str::<Started>(started.json())?.columns)
 }
 
+/// The values of a row.
+pub fn values(row: &RawValue, columns: &[Column]) -> Result<Vec<Value>> {
+    let fields: Fields = serde_json::from_str(row.get())?;
+    columns.iter().map(|column| Value::parse(fields.get(&column.name).copied(), column)).collect()
+}
+
+impl From<Value> for Cell {
+    fn from(value: Value) -> Cell {
+        match value {
+            Value::Null => Cell::Null,
+            Value::Text(text) => Cell::text(text),
+            Value::Number(digits) => Cell::Number(digits),
+        }
+    }
+}
+
 impl Answer {
     /// Reads an `estimate`, `final` or `stopped` event.
     pub fn parse(line: &Line) -> Result<Answer> {
@@ -42,8 +58,7 @@ impl Answer {
 
     /// One row's values, with all their digits.
     pub fn values(&self, row: usize, columns: &[Column]) -> Result<Vec<Value>> {
-        let fields: Fields = serde_json::from_str(self.event.rows[row].get())?;
-        columns.iter().map(|column| Value::parse(fields.get(&column.name).copied(), column)).collect()
+        values(&self.event.rows[row], columns)
     }
 
     /// The first `limit` rows, for people to read.
@@ -59,11 +74,7 @@ impl Answer {
     }
 
     fn cell(&self, value: Value, column: &Column, interval: Option<&RawValue>) -> Cell {
-        let digits = match value {
-            Value::Null => return Cell::Null,
-            Value::Text(text) => return Cell::text(text),
-            Value::Number(digits) => digits,
-        };
+        let Value::Number(digits) = value else { return value.into() };
         let is_estimated = !self.is_exact && (interval.is_some() || self.event.no_interval.contains_key(&column.name));
         let Some(value) = digits.parse::<f64>().ok().filter(|_| is_estimated) else { return Cell::Number(digits) };
         let is_integer = !digits.contains(['.', 'e', 'E']);

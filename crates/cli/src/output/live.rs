@@ -180,7 +180,7 @@ impl View for Live {
                     self.trouble = (state != "running").then(|| format!("{state}: {}", message.replace('\n', " ")));
                 }
             }
-            Kind::Error | Kind::Unknown => {}
+            Kind::Window | Kind::Provisional | Kind::Error | Kind::Unknown => {}
         }
         self.tick()
     }

@@ -9,6 +9,7 @@ mod pace;
 mod piped;
 mod screen;
 mod table;
+mod windows;
 
 use std::io::{self, IsTerminal, Write};
 
@@ -19,13 +20,14 @@ pub use self::figures::{grouped, percent, seconds};
 pub use self::live::Live;
 pub use self::screen::{Screen, bar};
 pub use self::table::{Cell, Table};
+use self::windows::Windows;
 
 /// How to print a job's answers.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
-    /// On a terminal, refreshes in place. Otherwise just the last answer, as plain text
+    /// On a terminal, refreshes in place. Otherwise just the last answer, or each window, as plain text
     Table,
-    /// Just the last answer, with a header
+    /// Just the last answer, or every window's rows, with a header
     Csv,
     /// Every event as it comes, one JSON object a line
     Jsonl,
@@ -35,9 +37,9 @@ impl Format {
     /// What prints in this format to standard output. `hint` says what Ctrl-C will do.
     pub fn view(self, hint: &'static str) -> Box<dyn View> {
         match self {
-            Format::Table if io::stdout().is_terminal() => Box::new(Live::new(hint)),
-            Format::Table => Box::new(piped::LastAnswer::new(piped::print_table)),
-            Format::Csv => Box::new(piped::LastAnswer::new(piped::print_csv)),
+            Format::Table if io::stdout().is_terminal() => Box::new(Windows::or(Live::new(hint), self)),
+            Format::Table => Box::new(Windows::or(piped::LastAnswer::new(piped::print_table), self)),
+            Format::Csv => Box::new(Windows::or(piped::LastAnswer::new(piped::print_csv), self)),
             Format::Jsonl => Box::new(piped::JsonLines),
         }
     }

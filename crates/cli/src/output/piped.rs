@@ -65,7 +65,7 @@ pub fn print_csv(answer: &Answer, columns: &[Column]) -> Result<()> {
     Ok(())
 }
 
-fn csv_record(values: impl IntoIterator<Item = Value>) -> String {
+pub fn csv_record(values: impl IntoIterator<Item = Value>) -> String {
     let fields = values.into_iter().map(|value| match value {
         Value::Null => String::new(),
         Value::Text(text) if text.is_empty() || text.contains(['"', ',', '\n', '\r']) => {

@@ -10,34 +10,30 @@
 //! ```
 
 mod panes;
+mod records;
+mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
+use arrow::datatypes::TimestampMicrosecondType;
 use bytes::Bytes;
 use firstlight_model::api::Column;
-use firstlight_model::{Chunk, ChunkId, Failure, Label, Pane, WindowId, Windowing};
+use firstlight_model::{Chunk, Failure, Label, Pane, WindowId, Windowing};
+use firstlight_storage::streams::Stream;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 
 pub use self::panes::forget_before;
+use self::records::Records;
+pub use self::table::TableFile;
 use crate::runs::{Purpose, Run, RunWriter, Snapshot, Space};
 use crate::{Finished, HashRange, Mapped, Page, Pages, Program, Reach, Result};
 
 /// An early answer shows this many of the open windows, from the oldest.
 const OPEN_WINDOWS_SHOWN: usize = 4;
-
-/// A stream's records, as its stored decisions fix them.
-pub trait Records: Send + Sync {
-    /// The place of the column of event times.
-    fn time_column(&self) -> usize;
-
-    /// These columns of the chunk's records that are on time: the same on every node, every time, or a failure.
-    fn read(&self, chunk: ChunkId, columns: &[usize]) -> Result<Vec<RecordBatch>>;
-}
 
 /// A program that can be given its input, rather than read a table's blocks.
 pub trait PaneProgram: Program {
@@ -62,7 +58,7 @@ pub struct Answers {
 /// A continuous job's code.
 pub struct Windowed {
     inner: Arc<dyn PaneProgram>,
-    records: Arc<dyn Records>,
+    records: Records,
     windowing: Windowing,
     space: Space,
 }
@@ -75,9 +71,15 @@ struct Share {
 }
 
 impl Windowed {
-    /// Runs `inner` over each window of `records`.
-    pub fn new(inner: Arc<dyn PaneProgram>, records: Arc<dyn Records>, windowing: Windowing, space: Space) -> Windowed {
-        Windowed { inner, records, windowing, space }
+    /// Runs `inner` over each window of `stream`, whose decisions are fetched on `runtime`.
+    pub fn new(
+        inner: Arc<dyn PaneProgram>,
+        stream: Arc<Stream>,
+        runtime: Handle,
+        windowing: Windowing,
+        space: Space,
+    ) -> Windowed {
+        Windowed { inner, records: Records { stream, runtime }, windowing, space }
     }
 
     /// Splits the state in one pass, into runs that can spill.
@@ -105,13 +107,11 @@ impl Program for Windowed {
     }
 
     fn map(&self, chunk: &Chunk) -> Result<Mapped> {
-        let mut columns = self.inner.input_columns();
-        columns.push(self.records.time_column());
+        let columns = self.inner.input_columns();
         let (mut weight, mut by_pane) = (0, BTreeMap::<Pane, Vec<RecordBatch>>::new());
         for mut batch in self.records.read(chunk.id, &columns)? {
             weight += batch.num_rows() as u64;
-            let times = batch.remove_column(columns.len() - 1);
-            let times = cast(&times, &DataType::Timestamp(TimeUnit::Microsecond, None)).map_err(panes::failure)?;
+            let times = batch.remove_column(columns.len());
             let times = times.as_primitive::<TimestampMicrosecondType>().values();
             for (pane, part) in panes::group(&batch, times, |time| self.windowing.pane_at(time))? {
                 by_pane.entry(pane).or_default().push(part);

@@ -21,10 +21,10 @@ use super::load::check_room;
 use super::refusal::{Refused, parse};
 use crate::access::Caller;
 use crate::follow::{Start, current_ledger, follow};
-use crate::hosting;
 use crate::job::{Job, summary};
 use crate::node::Context;
 use crate::submit::{self, Accepted};
+use crate::{continuous, hosting};
 
 /// While there is no event, a space is sent this often. JSON ignores it, and a client can tell that the node is not frozen.
 const KEEPALIVE: Duration = Duration::from_millis(500);
@@ -124,7 +124,10 @@ pub(super) async fn find(context: &Context, id: &str) -> Result<Arc<Job>, Refuse
             format!("there is no job {id}, or it has been collected; `firstlight jobs` lists them"),
         )
     };
-    let id: JobId = id.parse().map_err(|_| unknown())?;
+    let id: JobId = match id.parse().ok().filter(|_| id.len() == 16) {
+        Some(id) => id,
+        None => continuous::named(context, id).await?.ok_or_else(unknown)?,
+    };
     let plan = context.records.plan(id).await?.ok_or_else(unknown)?;
     Ok(context.jobs.share(id, Arc::new(plan)))
 }

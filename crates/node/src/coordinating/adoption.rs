@@ -19,7 +19,7 @@ use crate::exchange::Trouble;
 use crate::job::summary;
 use crate::node::Context;
 use crate::records::{Hint, Stored};
-use crate::{output, suspicion, versions};
+use crate::{continuous, output, suspicion, versions};
 
 const PERIOD: Duration = Duration::from_millis(500);
 const SWEEP_PERIOD: Duration = Duration::from_secs(5);
@@ -141,6 +141,7 @@ async fn clear_up(context: &Context, job: JobId, ended: &Ledger, hint: Version) 
         if let Err(failure @ Failure::Transient(_)) = output::settle(&plan, ended).await {
             return Err(failure);
         }
+        continuous::release(context, job, &plan).await?;
         records.note_end(job, summary(job, &plan, ended, &membership.members())).await?;
     }
     records.tidy(job, hint).await

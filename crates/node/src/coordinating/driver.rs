@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_compute::Precision;
-use firstlight_model::Failure;
 use firstlight_model::api::Event;
+use firstlight_model::{Failure, Milestone};
 use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ending, Ledger, Verdict};
 use firstlight_storage::meta::Version;
 use firstlight_storage::output::Part;
@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use super::events::{self, Answer};
 use super::timing::Waits;
 use super::{Claim, Input};
+use crate::continuous::{Reaped, Steward};
 use crate::exchange::Trouble;
 use crate::job::{Job, reach_of, state_of};
 use crate::node::Context;
@@ -45,6 +46,9 @@ struct Driver {
     /// The job's last event, once the ledger that ends it is stored.
     last_line: Option<Bytes>,
     waits: Waits,
+    /// For a continuous job: who does its errands, and its last early answer with the number of that cut.
+    steward: Option<Arc<Steward>>,
+    provisional: (u64, Option<Bytes>),
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
 }
 
@@ -52,6 +56,8 @@ enum Reply {
     Stored { version: Version, last_line: Option<Bytes> },
     Deposed,
     Finished(Box<Result<Made, Failure>>),
+    Scouted(Result<Milestone, Failure>),
+    Harvested(u64, Result<Reaped, Failure>),
 }
 
 /// What came of finishing a cut.
@@ -90,6 +96,8 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
     let mut driver = Driver {
         context: context.clone(),
         claim,
+        steward: Steward::new(&context, &job),
+        provisional: (0, None),
         job,
         coordinator,
         version,
@@ -166,6 +174,11 @@ impl Driver {
                 (self.version, self.last_line) = (Some(version), last_line);
                 self.coordinator.on_stored();
             }
+            Reply::Scouted(outcome) => self.coordinator.on_scouted(outcome),
+            Reply::Harvested(seq, outcome) => self.coordinator.on_harvested(outcome.map(|reaped| {
+                self.provisional = (seq, reaped.provisional);
+                reaped.harvest
+            })),
             Reply::Finished(outcome) => {
                 let verdict = outcome.map(|Made { answer, elsewhere, verdict }| {
                     self.answer = answer.or(self.answer.take());
@@ -201,10 +214,21 @@ impl Driver {
                 let finishing = finish(context.clone(), job.clone(), commit, yields);
                 self.replies.push(finishing.map(|outcome| Reply::Finished(Box::new(outcome))).boxed());
             }
-            CoordinatorAction::Harvest { .. } | CoordinatorAction::Scout { .. } => {
-                unreachable!("no plan is continuous")
+            CoordinatorAction::Harvest { commit, yields, first_seq } => {
+                let (seq, epoch) = (commit.seq, self.coordinator.ledger().epoch);
+                let harvesting =
+                    self.steward.clone().map(|steward| steward.harvest(commit, yields, (first_seq, epoch)));
+                self.replies.extend(harvesting.map(|it| it.map(move |outcome| Reply::Harvested(seq, outcome)).boxed()));
+            }
+            CoordinatorAction::Scout { from, rest } => {
+                let scouting = self.steward.clone().map(|steward| steward.scout(from, rest));
+                self.replies.extend(scouting.map(|it| it.map(Reply::Scouted).boxed()));
             }
             CoordinatorAction::Show => {
+                if let Some(course) = &self.coordinator.ledger().course {
+                    let (seq, provisional) = self.provisional.clone();
+                    self.claim.publish(News::Windows { published: course.published.clone(), seq, provisional });
+                }
                 if let Some(answer) = &mut self.answer {
                     answer.stats = self.coordinator.ledger().stats();
                     context.metrics.estimates.inc();

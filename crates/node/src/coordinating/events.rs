@@ -15,11 +15,11 @@ use crate::node::Context;
 use crate::pool::Lane;
 
 /// Rows are written as JSON once, and shared from then on.
-type Rows = Arc<RawValue>;
+pub(crate) type Rows = Arc<RawValue>;
 
 pub(super) type Answer = api::Answer<Rows>;
 
-pub(super) fn line(event: &Event<Rows>) -> Bytes {
+pub(crate) fn line(event: &Event<Rows>) -> Bytes {
     let mut line = serde_json::to_vec(event).expect("an event is plain data");
     line.push(b'\n');
     line.into()
@@ -27,7 +27,8 @@ pub(super) fn line(event: &Event<Rows>) -> Bytes {
 
 pub(crate) async fn started_line(context: &Context, job: &Job, coordinator: String) -> Result<Bytes, Failure> {
     let columns = job.program(context).await?.columns();
-    let mut started = Started { job: job.id.to_string(), coordinator, columns, plan: None };
+    let stream = job.plan.continuous.as_ref().map(|continuous| continuous.name.clone());
+    let mut started = Started { job: job.id.to_string(), coordinator, columns, stream, plan: None };
     let Some(sampled) = job.plan.sampled.as_ref().filter(|_| job.plan.options.receipt) else {
         return Ok(line(&Event::Started(started)));
     };
@@ -59,7 +60,7 @@ pub(super) fn answer(job: &Job, commit: &Commit, finished: Finished) -> Answer {
 
 /// The event that ends the job, if `ledger` does. `answer` is the last one made.
 pub(super) fn last_line(job: &Job, ledger: &Ledger, answer: Option<Answer>) -> Option<Bytes> {
-    let answer = || Answer { stats: ledger.stats(), ..answer.unwrap_or_else(|| no_answer(job)) };
+    let answer = || Answer { stats: ledger.stats(), ..answer.unwrap_or_else(|| no_answer(job, ledger)) };
     Some(match ledger.ending.as_ref()? {
         Ending::Finished => line(&Event::Final(answer())),
         Ending::Stopped => line(&Event::Stopped(answer())),
@@ -79,11 +80,11 @@ pub(crate) fn recovery_line(recovering: bool) -> Bytes {
     line(&Event::Status { state: state.to_owned(), message: message.to_owned() })
 }
 
-/// What a job that is stopped before its first estimate has to show.
-fn no_answer(job: &Job) -> Answer {
+/// What a job that is stopped before its first estimate has to show, and a continuous one after its last window.
+fn no_answer(job: &Job, ledger: &Ledger) -> Answer {
     Answer {
         job: job.id.to_string(),
-        seq: 0,
+        seq: ledger.course.as_ref().map_or(0, |course| course.published.count()),
         coverage: 0.0,
         row_count: 0,
         rows: serde_json::value::to_raw_value(&[(); 0]).expect("an empty list is JSON").into(),

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{broadcast, mpsc};
 
 pub(crate) use self::adoption::{adopt_orphans, sweep_leftovers, take_over};
-pub(crate) use self::events::{error_line, recovery_line, started_line};
+pub(crate) use self::events::{Rows, error_line, line, recovery_line, started_line};
 use crate::exchange::Call;
 use crate::job::Job;
 use crate::node::Context;
@@ -126,7 +126,9 @@ impl Claim {
         let mut handles = self.context.coordinations.0.lock();
         let Some(handle) = handles.get_mut(&self.job) else { return };
         match news {
-            News::Estimate { .. } => (handle.latest_estimate, handle.latest_status) = (Some(news.clone()), None),
+            News::Estimate { .. } | News::Windows { .. } => {
+                (handle.latest_estimate, handle.latest_status) = (Some(news.clone()), None)
+            }
             News::Status(_) => handle.latest_status = Some(news.clone()),
             News::Ending(_) => {}
         }

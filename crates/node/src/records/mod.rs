@@ -7,6 +7,7 @@
 //! | metadata | `running/JOB` | who coordinates it | as a hint, so that orphans are found without reading ledgers |
 //! | metadata | `ended/JOB` | what listings say of it | before its hint is deleted |
 //! | metadata | `outputs/RANDOM` | a plan that has an output | before its hidden folder is made |
+//! | metadata | `names/NAME` | which continuous job is called that | before its plan, unless a running job has it |
 //! | shared | `results/JOB/EPOCH` | the last event | before the ledger that ends the job, which makes it the result |
 //! | shared | `checkpoints/JOB/PARTITION/SEQ` | a label and its state | by any reducer, unfenced: a label cannot go stale |
 //! | shared | `checkpoints/JOB/shelf/NAME` | rows of a large exact answer | by its reducers, and by its coordinator |
@@ -104,6 +105,20 @@ impl Records {
 
     pub(crate) async fn ledger(&self, job: JobId) -> Result<Option<Stored<Ledger>>, Failure> {
         self.get(&format!("ledgers/{job}")).await
+    }
+
+    pub(crate) async fn name<T: DeserializeOwned>(&self, name: &str) -> Result<Option<Stored<T>>, Failure> {
+        self.get(&format!("names/{name}")).await
+    }
+
+    /// Says whether the name was still as it had been read.
+    pub(crate) async fn replace_name(
+        &self,
+        name: &str,
+        previous: Option<Version>,
+        holder: &impl Serialize,
+    ) -> Result<bool, Failure> {
+        Ok(self.meta.put_if(&format!("names/{name}"), previous, encode(holder)).await? != Put::Conflict)
     }
 
     /// The jobs that have begun, and have not been cleared up after.

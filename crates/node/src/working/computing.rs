@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use firstlight_compute::runs::{Pile, Purpose, Snapshot};
+use firstlight_compute::runs::{Pile, Purpose, Run, Snapshot};
+use firstlight_compute::windows::forget_before;
 use firstlight_compute::{HashRange, Mapped, Program};
 use firstlight_model::{Failure, Label};
 use firstlight_protocol::{Assignment, Commit, Home, Output, Tally, Worker};
@@ -63,6 +64,11 @@ impl Working {
         let state = Arc::new(Pile::new(&self.context.space, Purpose::Reducing));
         // The old state comes first and has by far the longest label, which each later piece would have to rewrite.
         pieces.into_iter().rev().try_for_each(|piece| state.absorb(&piece.snapshot()))?;
+        if let Some(closing) = &commit.closing {
+            // What the base adds to open windows is nothing, which is what a rebuilt partition was given for it.
+            let nothing = Run::write(&self.context.space, Purpose::Reducing, [])?;
+            state.add(&closing.base.cut.label().minus(&state.label()), nothing)?;
+        }
         let lane = self.lane_for(snapshot_of(&state, &commit.cut.label())?.bytes());
         let lane = if self.job.plan.work.is_foreign() { Lane::Of(self.job.id) } else { lane };
         if self.job.terms.runs_stages_at(&commit) {
@@ -70,7 +76,21 @@ impl Working {
         }
         let (program, answers) = (self.program().await?, self.job.answers_at(&commit));
 
+        let (space, continuous) = (self.context.space.clone(), self.job.plan.continuous.as_ref());
+        let first_pane = continuous
+            .zip(commit.closing.as_ref())
+            .map(|(it, closing)| it.windowing.panes_of(closing.closed.start).start);
+
         let errand = async move {
+            if let Some(first_pane) = first_pane {
+                let pages = state.snapshot().read(HashRange::ALL, &program);
+                let run = Run::write(&space, Purpose::Reducing, pages.map(|page| forget_before(first_pane, page?)))?;
+                let (bytes, rest) = (
+                    program.reduce(run.read(HashRange::ALL), &reach_of(&commit))?,
+                    Pile::new(&space, Purpose::Reducing),
+                );
+                return rest.add(&state.label(), run).map(|()| (Arc::new(rest), bytes));
+            }
             if !answers {
                 return state.compact(&program).map(|()| (state.clone(), Bytes::new()));
             }

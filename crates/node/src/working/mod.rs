@@ -179,7 +179,9 @@ impl Working {
         // A user's code may block for minutes. Only work in the background gives way meanwhile.
         let urgency = if self.job.plan.work.is_foreign() { Urgency::Settled } else { next.unwrap_or(otherwise) };
         let Terms { blocking, every, .. } = *self.job.terms;
-        Demand { urgency, has_chunk, is_overdue: !blocking && since_cut > every + LATENESS }
+        // A continuous job that keeps up has little to do, and its windows cannot wait. With a backlog it takes its turn.
+        let is_overdue = worker.orders().is_live || !blocking && since_cut > every + LATENESS;
+        Demand { urgency, has_chunk, is_overdue }
     }
 
     fn may_map(self: &Arc<Self>, worker: &mut Worker<Data>, urgency: Urgency) -> bool {

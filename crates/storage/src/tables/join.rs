@@ -13,7 +13,7 @@ use super::{ColumnStatistics, Format, Table};
 
 impl Table {
     /// Indexes one Parquet file.
-    pub(crate) fn index_file(path: String) -> Result<Table, Failure> {
+    pub fn index_file(path: String) -> Result<Table, Failure> {
         let definition = TableDefinition { path, ..TableDefinition::default() };
         let thread = rayon::ThreadPoolBuilder::new().num_threads(1).build();
         let thread = thread.map_err(|error| Failure::Transient(format!("cannot start a thread to index: {error}")))?;
@@ -25,7 +25,7 @@ impl Table {
     /// One table with the blocks of all the `parts`, in order. They are Parquet, in one folder, and have one schema.
     ///
     /// If there are bytes from which the parts can be found again, those stand for the index, which is not encoded.
-    pub(crate) fn join(parts: &[Arc<Table>], recipe: Option<Bytes>) -> Result<Table, Failure> {
+    pub fn join(parts: &[Arc<Table>], recipe: Option<Bytes>) -> Result<Table, Failure> {
         let first = &parts[0].index;
         let (mut files, mut blocks) = (Vec::new(), Vec::new());
         for Layout { files: its_files, blocks: its_blocks, .. } in parts.iter().map(|part| &part.index.layout) {

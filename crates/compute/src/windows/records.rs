@@ -1,0 +1,45 @@
+//! A chunk of a stream, as windows see it: only its records that are on time.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, StringArray};
+use arrow::compute::filter_record_batch;
+use arrow::compute::kernels::cmp::eq;
+use firstlight_model::stream::Timing;
+use firstlight_model::{ChunkId, Failure};
+use firstlight_storage::streams::Stream;
+use tokio::runtime::Handle;
+
+use super::panes::failure;
+use crate::Result;
+
+pub(super) struct Records {
+    pub(super) stream: Arc<Stream>,
+    pub(super) runtime: Handle,
+}
+
+impl Records {
+    /// These columns, and last the event time: the same rows on every node, every time, or a failure.
+    pub(super) fn read(&self, ChunkId { map, seq }: ChunkId, columns: &[usize]) -> Result<Vec<RecordBatch>> {
+        let Records { stream, runtime } = self;
+        let decision = runtime.block_on(stream.decisions(map, seq.into()..u64::from(seq) + 1))?.pop();
+        let unseen = || Failure::Transient(format!("chunk {seq} of partition {map} cannot be seen from this node yet"));
+        let decision = decision.ok_or_else(unseen)?;
+        let (from, to) = (decision.from.tally, decision.to.tally);
+        if from.on_time == to.on_time {
+            return Ok(Vec::new());
+        }
+        let timing = (to.on_time - from.on_time < to.rows() - from.rows()).then(|| stream.schema().fields().len() - 1);
+        let wanted = [columns, &[stream.time_column()]].concat();
+        let mut read: Vec<usize> = wanted.iter().copied().chain(timing).collect();
+        read.sort_unstable();
+        read.dedup();
+        let places: Vec<usize> = wanted.iter().map(|column| read.partition_point(|other| other < column)).collect();
+        let on_time = StringArray::new_scalar(Timing::NAMES[Timing::OnTime as usize]);
+        let sift = |batch: RecordBatch| match timing {
+            Some(_) => filter_record_batch(&batch.project(&places)?, &eq(batch.column(read.len() - 1), &on_time)?),
+            None => batch.project(&places),
+        };
+        stream.read(map, &decision, &read)?.into_iter().map(sift).collect::<Result<_, _>>().map_err(failure)
+    }
+}

@@ -1,0 +1,121 @@
+//! Windows in the shared store.
+//!
+//! | Key | Holds | Written |
+//! | --- | --- | --- |
+//! | `windows/JOB/events/SEQ-EPOCH` | a window's event | by that epoch's coordinator, before the ledger that publishes it |
+//! | `windows/JOB/table/FIRST-LAST-RANDOM.parquet` | published windows' rows | by the first query that needs them |
+//!
+//! Invariant: an event is read only under the epoch that a stored ledger names for it. Every reader, live or late, is
+//! served from here, so all get the same bytes. The table's files are derived from those, and need no fence.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use firstlight_compute::sql::Tables;
+use firstlight_compute::windows::TableFile;
+use firstlight_model::api::Column;
+use firstlight_model::{Failure, JobId, Plan};
+use firstlight_protocol::Published;
+use firstlight_storage::tables::Table;
+use futures::{Stream, StreamExt, TryStreamExt};
+
+use super::named;
+use crate::node::Context;
+use crate::pool::Lane;
+
+const READS_AT_ONCE: usize = 8;
+
+/// How many windows a file of the table holds. A table is as many of each size as fit, so few files are ever new.
+const WINDOWS_IN_A_FILE: [u64; 3] = [256, 16, 1];
+
+pub(super) async fn save(context: &Context, job: JobId, (seq, epoch): (u64, u32), line: Bytes) -> Result<(), Failure> {
+    context.records.store().put(&event_key(job, seq, epoch), line).await
+}
+
+/// The events of the published windows after the first `seen`, in order.
+pub(crate) fn windows_after<'a>(
+    context: &'a Context,
+    job: JobId,
+    published: &'a Published,
+    seen: u64,
+) -> impl Stream<Item = Result<Bytes, Failure>> + 'a {
+    let keys = (seen.saturating_add(1)..=published.count()).filter_map(|seq| Some((seq, published.author(seq)?)));
+    let read = move |(seq, epoch)| async move {
+        let gone =
+            || Failure::Permanent(format!("window {seq} of job {job} is gone from the shared store; restore it"));
+        context.records.store().get(&event_key(job, seq, epoch)).await?.ok_or_else(gone)
+    };
+    futures::stream::iter(keys).map(read).buffered(READS_AT_ONCE)
+}
+
+/// Adds a table of the windows published so far for each of `names` that is a continuous job's, and no other table's.
+pub(crate) async fn add_tables(context: &Context, names: &[String], tables: &mut Tables) -> Result<(), Failure> {
+    for name in names.iter().filter(|name| !tables.contains_key(*name)).cloned().collect::<Vec<_>>() {
+        let job = match name.strip_prefix("windows_").and_then(|id| id.parse().ok()) {
+            Some(job) => Some(job),
+            None => named(context, &name).await?,
+        };
+        if let Some(job) = job
+            && let Some(table) = table_of(context, job, &name).await?
+        {
+            tables.insert(name, table);
+        }
+    }
+    Ok(())
+}
+
+async fn table_of(context: &Context, id: JobId, name: &str) -> Result<Option<Arc<Table>>, Failure> {
+    let (plan, ledger) = tokio::try_join!(context.records.plan(id), context.records.ledger(id))?;
+    // A program may have read what analysts cannot, so its windows are theirs only if its author named it.
+    let is_open = |plan: &Plan| {
+        !plan.work.is_foreign() || plan.options.name.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(name))
+    };
+    let Some(plan) = plan.filter(|plan| plan.continuous.is_some() && is_open(plan)) else { return Ok(None) };
+    let published = ledger.and_then(|ledger| ledger.value.course).map(|course| course.published).unwrap_or_default();
+    let columns = context.jobs.share(id, Arc::new(plan)).program(context).await?.columns();
+
+    let store = context.records.store();
+    let (stored, mut paths) = (store.list(&format!("windows/{id}/table")).await?, Vec::new());
+    for seqs in files_for(published.count()) {
+        let prefix = format!("windows/{id}/table/{}-{}-", seqs.start(), seqs.end());
+        let mut key = stored.get(stored.partition_point(|key| *key < prefix)).cloned().unwrap_or_default();
+        if !key.starts_with(&prefix) {
+            // A job pins its files by their times of change, so two writers must not make the same one.
+            key = format!("{prefix}{:08x}.parquet", rand::random::<u32>());
+            store.put_file(&key, file_of(context, id, &published, seqs, &columns).await?).await?;
+        }
+        paths.push(store.location_of(&key));
+    }
+    context.catalog.files(paths).await.map(Some)
+}
+
+async fn file_of(
+    context: &Context,
+    job: JobId,
+    published: &Published,
+    seqs: RangeInclusive<u64>,
+    columns: &[Column],
+) -> Result<Bytes, Failure> {
+    let events = windows_after(context, job, published, seqs.start() - 1).take(seqs.count());
+    let add = |mut file: TableFile, event: Bytes| {
+        context.pool.run(Lane::Quick, async move { file.add(&event).map(|()| file) })
+    };
+    events.try_fold(TableFile::new(columns)?, add).await?.finish()
+}
+
+/// The windows in each file of a table of `count`. With none, one empty file gives the columns.
+fn files_for(count: u64) -> Vec<RangeInclusive<u64>> {
+    let (mut files, mut done) = (Vec::new(), 0);
+    for size in WINDOWS_IN_A_FILE {
+        while done + size <= count {
+            files.push(done + 1..=done + size);
+            done += size;
+        }
+    }
+    if files.is_empty() { vec![done + 1..=done] } else { files }
+}
+
+fn event_key(job: JobId, seq: u64, epoch: u32) -> String {
+    format!("windows/{job}/events/{seq:012}-{epoch}")
+}

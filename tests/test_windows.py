@@ -1,0 +1,234 @@
+"""Continuous queries: every window equals DuckDB's over what was sent, whatever dies meanwhile."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from firstlight import Cluster, Job, Windows
+from functions import depot_of, total
+from harness.cluster import running_cluster
+from harness.oracle import Oracle
+from harness.processes import kill, wait_until
+from harness.tables import Table
+from harness.terminal import CTRL_C, Terminal
+from harness.windows import Follower, Sender, bounds_of
+from harness.words import EXAMPLES
+
+TUMBLE = "TUMBLE({stream}, scan_time, INTERVAL '1 second')"
+HOP = "HOP({stream}, scan_time, INTERVAL '1 second', INTERVAL '2500 milliseconds')"
+BY_DEPOT = """SELECT window_start, depot, count(*) AS n, sum(charge) AS paid, avg(weight) AS weight, max(id) AS last
+    FROM {windows} GROUP BY window_start, depot"""
+QUERIES = [
+    BY_DEPOT,
+    "SELECT count(*) AS n, count(DISTINCT depot) AS depots, median(weight) AS middle FROM {windows}",
+    "SELECT window_end, depot, count(*) AS n FROM {windows} GROUP BY ALL HAVING count(*) > 40",
+    "SELECT depot, sum(charge) AS paid FROM {windows} GROUP BY depot ORDER BY paid DESC, depot LIMIT 3",
+    """SELECT window_start, depot, count(*) AS n FROM {windows} GROUP BY window_start, depot
+        QUALIFY row_number() OVER (PARTITION BY window_start ORDER BY count(*) DESC, depot) <= 2""",
+    """SELECT s.window_start, region, count(*) AS n FROM {windows} AS s JOIN regions USING (depot)
+        GROUP BY ROLLUP (s.window_start, region)""",
+    "SELECT window_start, window_end, id, charge FROM {windows}",
+]
+
+
+def write_regions(path: Path, regions: int) -> dict[str, Table]:
+    path.write_text("depot,region\n" + "".join(f"D{depot:02},R{depot % regions}\n" for depot in range(20)))
+    return {"regions": Table(path, schema="depot VARCHAR, region VARCHAR")}
+
+
+def wait_for_windows(follower: Follower, more: int) -> None:
+    wanted = len(follower.lines) + more
+    wait_until(lambda: len(follower.lines) >= wanted or follower.ending, f"{wanted} windows are published")
+    assert follower.ending is None
+
+
+def test_many_queries_share_a_stream_and_each_window_equals_duckdbs(cluster, load, tmp_path):
+    oracle, sender = load(write_regions(tmp_path / "regions.csv", 3)), Sender(cluster)
+    queries = [
+        (sql.format(windows=windows.format(stream=sender.stream)), size_s)
+        for sql in QUERIES
+        for windows, size_s in [(TUMBLE, 1), (HOP, 2.5)]
+    ]
+    followers = [Follower(cluster, cluster.api.submit(sql, every="200ms")) for sql, _ in queries]
+    with sender.sending():
+        wait_for_windows(followers[0], 2)
+        # The running queries have pinned the table as it was.
+        cluster.add_tables(write_regions(tmp_path / "other.csv", 5))
+        wait_for_windows(followers[0], 2)
+    judge = sender.judge(oracle)
+    for (sql, size_s), follower in zip(queries, followers, strict=True):
+        judge.check(sql, 1, size_s, follower)
+
+    # An open window only grows into the final one, and is never shown once that has been.
+    final = {(it["start"], row["depot"]): row["n"] for it in map(json.loads, followers[0].lines) for row in it["rows"]}
+    early = [(event, window) for event in followers[0].provisional for window in event["windows"]]
+    shortfalls = [final[it["start"], row["depot"]] - row["n"] for _, it in early for row in it["rows"]]
+    assert min(shortfalls) >= 0
+    assert max(shortfalls) > 0
+    starts = [json.loads(line)["start"] for line in followers[0].lines]
+    assert all("seq" not in event and starts.index(window["start"]) >= event["seen"] for event, window in early)
+    reaches = [event["offsets"] for event in followers[0].provisional]
+    assert all(list(offsets) == sorted(offsets) for offsets in zip(*reaches, strict=True))
+
+
+def test_windows_are_read_again_by_name_from_the_past_and_as_a_table(cluster):
+    sender = Sender(cluster)
+    sql, name = BY_DEPOT.format(windows=TUMBLE.format(stream=sender.stream)), f"by_depot_{sender.stream}"
+    job = cluster.api.submit(sql, name=name)
+    assert cluster.sql(f"SELECT count(*) AS n FROM {name}")[-1]["rows"] == [{"n": 0}]
+    assert cluster.api.submit(sql, name=name) == job
+    assert "is running" in cluster.fail("sql", sql.replace("max(id)", "min(id)"), name=name)
+    first = Follower(cluster, name)
+    with sender.sending():
+        wait_for_windows(first, 3)
+        joined_late = Follower(cluster, cluster.api.submit(sql))
+        wait_for_windows(joined_late, 1)
+    judge = sender.judge(Oracle({}))
+    judge.check(sql, 1, 1, first)
+    judge.check(sql, 1, 1, Follower(cluster, cluster.api.submit(sql, since="start", reducers=5)))
+
+    # One that starts later has fewer windows, and its first is whole.
+    windows = [json.loads(line) for line in first.lines]
+    from_a_time = Follower(cluster, cluster.api.submit(sql, since=windows[2]["start"]))
+    for follower, skipped in [(joined_late, range(3, len(windows))), (from_a_time, [2])]:
+        rows = [window["rows"] for window in follower.until(bounds_of(windows[-1])[1])]
+        assert any(rows == [window["rows"] for window in windows[skip:]] for skip in skipped)
+
+    rows = [row | {"window_seq": it["seq"], "window_end": it["end"]} for it in windows for row in it["rows"]]
+    in_table = cluster.sql(f"FROM {name} ORDER BY window_seq, depot")[-1]["rows"]
+    assert in_table == sorted(rows, key=lambda row: (row["window_seq"], row["depot"]))
+
+    assert f"{len(windows)} windows" in cluster.run("jobs")
+    cluster.run("cancel", name)
+    again = cluster.run("watch", name, after=1, format="jsonl").encode().splitlines()
+    assert [line.strip() for line in again[1:-1]] == first.lines[1:]
+    assert json.loads(again[-1])["type"] == "stopped"
+    assert len(cluster.run("watch", name, format="csv").splitlines()) == 1 + len(rows)
+
+
+@pytest.mark.parametrize("store", ["embedded", "etcd"])
+def test_windows_are_right_and_final_through_kills_a_freeze_and_a_restart_of_all(firstlight, tmp_path, store):
+    with running_cluster(firstlight, tmp_path, store, nodes=4, threads=2, memory="1GiB") as cluster:
+        sender = Sender(cluster)
+        queries = [(BY_DEPOT.format(windows=it.format(stream=sender.stream)), s) for it, s in [(TUMBLE, 1), (HOP, 2.5)]]
+        jobs = [cluster.api.submit(sql, every="300ms") for sql, _ in queries]
+        followers = [Follower(cluster, job) for job in jobs]
+
+        def coordinator():
+            name = next(it["coordinator"] for it in cluster.api.json("GET", "/v1/jobs") if it["job"] == jobs[0])
+            return next(node for node in cluster.nodes if node.id == name)
+
+        with sender.sending():
+            wait_for_windows(followers[0], 2)
+            frozen = coordinator()
+            os.kill(frozen.pid, signal.SIGSTOP)
+            try:
+                wait_for_windows(followers[0], 3)
+            finally:
+                os.kill(frozen.pid, signal.SIGCONT)
+            for victims in (lambda: [coordinator()], lambda: cluster.nodes[1:3], lambda: cluster.nodes):
+                wait_for_windows(followers[0], 2)
+                for node in (doomed := victims()):
+                    kill(node.pid)
+                if len(doomed) < len(cluster.nodes):
+                    wait_for_windows(followers[0], 2)
+                cluster.up()
+            wait_for_windows(followers[0], 2)
+        judge = sender.judge(Oracle({}))
+        for (sql, size_s), job, follower in zip(queries, jobs, followers, strict=True):
+            judge.check(sql, 1, size_s, follower)
+            reread = Follower(cluster, job)
+            reread.until(judge.windows(1, size_s)[-1][1])
+            assert reread.lines == follower.lines
+            cluster.api.cancel(job)
+
+
+def test_users_programs_run_over_windows(programs_cluster):
+    cluster, sender = programs_cluster, Sender(programs_cluster)
+    commands = {
+        "mapper": r"""sed 's/.*"depot":"\([^"]*\)".*/\1/'""",
+        "reducer": "uniq -c | awk '{print $2 \"\\t\" $1}'",
+    }
+    options = {"stream": sender.stream, "window": "2s", "slide": "1s", "format": "jsonl", "cluster": cluster.urls}
+    with cluster.firstlight.start("mapreduce", **commands, **options) as command:
+        job = json.loads(command.stdout.readline())["job"]
+        command.kill()
+    in_python = Cluster(cluster.folder).windows(Job(depot_of, total), Windows(sender.stream, "1s", columns=["depot"]))
+    follower = Follower(cluster, job)
+    with sender.sending():
+        wait_for_windows(follower, 3)
+    judge = sender.judge(Oracle({}))
+    sql = f"SELECT depot AS key, count(*)::VARCHAR AS value FROM {HOP.format(stream='it')} GROUP BY depot"
+    judge.check(sql, 1, 2, follower)
+    for bounds, window in zip(judge.windows(1, 1), in_python, strict=False):
+        assert (window.start, window.end) == bounds
+        assert dict(window.pairs) == {row["key"]: int(row["value"]) for row in judge.result(sql, *bounds).rows}
+    for name in (job, window.job):
+        cluster.api.cancel(name)
+
+
+def test_a_terminal_marks_the_open_window_and_ctrl_c_leaves_the_query_running(programs_cluster):
+    cluster, sender = programs_cluster, Sender(programs_cluster)
+    sql = f"SELECT count(*) AS scans FROM {TUMBLE.format(stream=sender.stream)}"
+    with (
+        sender.sending(),
+        Terminal(cluster.firstlight, "sql", sql, cluster=cluster.urls, name=sender.stream + "_n") as it,
+    ):
+        it.wait_for(lambda text: "Window 2 ·" in text and "PROVISIONAL" in text)
+        it.press(CTRL_C)
+        it.finish()
+    assert "The job goes on" in it.text
+    assert "PROVISIONAL" not in it.text
+    (job,) = (job for job in cluster.api.json("GET", "/v1/jobs") if job["name"] == sender.stream + "_n")
+    assert job["state"] == "running"
+    follower = Follower(cluster, job["job"])
+    cluster.run("stream", "drop", sender.stream)
+    assert "dropped" in wait_until(lambda: follower.ending, "the query ends")["message"]
+
+
+def test_what_cannot_run_over_windows_is_refused_with_a_reason(programs_cluster):
+    stream = Sender(programs_cluster).stream
+    tumble, hop = TUMBLE.format(stream=stream), HOP.format(stream=stream)
+    refusals = {
+        f"FROM {TUMBLE.format(stream='nothing')}": "no stream named nothing",
+        f"FROM {tumble.replace('scan_time', 'id')}": "Only scan_time has a watermark",
+        f"FROM {tumble.replace('second', 'month')}": "fixed length",
+        f"FROM TUMBLE({stream}, scan_time)": "Write TUMBLE(",
+        f"FROM {hop.replace('1 second', '1 minute')}": "slide first",
+        f"SELECT count(*) FROM {hop} WHERE scan_time > window_start + INTERVAL '1 second'": "only be grouped by",
+        f"SELECT count(*) FROM {tumble} a JOIN {tumble} b USING (id)": "only once",
+    }
+    for sql, reason in refusals.items():
+        assert reason in programs_cluster.fail("sql", sql)
+    assert "no end" in programs_cluster.fail("sql", f"FROM {tumble}", blocking=True)
+    assert "only a job over a stream" in programs_cluster.fail("sql", "SELECT 1", name="one")
+    assert "Continuous" in programs_cluster.run("explain", f"SELECT count(*) FROM {tumble}")
+
+
+def test_the_monitoring_example_flags_the_node_that_stands_out(firstlight, tmp_path):
+    example = EXAMPLES / "monitoring"
+    hog = [sys.executable, "-c", "held = b'x' * (1 << 30); print(flush=True); input()"]
+    with (
+        running_cluster(firstlight, tmp_path, nodes=3, threads=1, memory="1GiB") as cluster,
+        subprocess.Popen(hog, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as swollen,
+    ):
+        swollen.stdout.readline()
+        described = json.loads((cluster.folder / "cluster.json").read_text())
+        described["nodes"].append(described["nodes"][0] | {"id": "swollen", "pid": swollen.pid})
+        (tmp_path / "cluster.json").write_text(json.dumps(described))
+        environment = cluster.firstlight.environment() | {"PATH": f"{firstlight.path.parent}:{os.environ['PATH']}"}
+        command = [example / "run", tmp_path, "--format", "jsonl"]
+        with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, start_new_session=True) as run:
+            try:
+                windows = (event for event in map(json.loads, run.stdout) if event["type"] == "window")
+                flagged = next(
+                    rows for it in windows if (rows := [r for r in it["rows"] if r["metric"] == "memory_mib"])
+                )
+            finally:
+                os.killpg(run.pid, signal.SIGKILL)
+    assert [row["node"] for row in flagged] == ["swollen"]
