@@ -83,6 +83,6 @@ python-tools:
 	@scripts/install-python
 
 test-tools:
-	@scripts/install-packages etcd=etcd-server ip=iproute2 nft=nftables faketime=faketime openssl=openssl openssl=openssl
+	@scripts/install-packages etcd=etcd-server ip=iproute2 nft=nftables faketime=faketime openssl=openssl systemd-analyze=systemd
 	@scripts/install-s3
 	@scripts/install-hdfs

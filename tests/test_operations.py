@@ -1,8 +1,12 @@
 """What operators see: metrics, logs, probes and listings."""
 
 import json
+import re
 import signal
+import subprocess
+import tomllib
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
@@ -12,6 +16,8 @@ from harness.api import Api, RefusedError
 from harness.cluster import Cluster, running_cluster
 from harness.etcd import running_etcd
 from harness.processes import wait_until
+
+DEPLOY = Path(__file__).resolve().parents[1] / "deploy"
 
 
 @pytest.fixture(scope="module")
@@ -89,3 +95,19 @@ def test_a_node_that_has_lost_etcd_is_healthy_but_not_ready(firstlight, tmp_path
         assert anyone.text("GET", "/healthz") == "ok\n"
         etcd.members[0].process.send_signal(signal.SIGCONT)
         wait_until(is_ready, "it is ready again")
+
+
+def test_the_alerts_name_only_metrics_that_nodes_have(own_cluster):
+    named = set(re.findall(r"firstlight_\w+", (DEPLOY / "alerts.yml").read_text()))
+    assert named <= {sample.split("{")[0] for sample in own_cluster.api.metrics()}
+
+
+def test_systemd_accepts_the_unit_and_the_node_its_options(firstlight, tmp_path):
+    text = (DEPLOY / "firstlight.service").read_text()
+    unit = tmp_path / "firstlight.service"
+    unit.write_text(text.replace("/usr/local/bin/firstlight", str(firstlight.path)))
+    verdict = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
+    assert (verdict.returncode, [line for line in verdict.stderr.splitlines() if unit.name in line]) == (0, [])
+
+    options = {*re.findall(r" --([\w-]+)", text), *tomllib.loads((DEPLOY / "node.toml").read_text())}
+    assert options <= set(re.findall(r"--([\w-]+)", firstlight.run("node", "--help")))

@@ -74,12 +74,14 @@ class Cluster:
 
 
 @contextmanager
-def running_cluster(firstlight: Firstlight, folder: Path, store: str = "embedded", **options) -> Iterator[Cluster]:
-    """A cluster on one of `STORES`, which is stopped afterwards."""
+def running_cluster(
+    firstlight: Firstlight, folder: Path, store: str = "embedded", shared_store=None, **options
+) -> Iterator[Cluster]:
+    """A cluster on one of `STORES`, which is stopped afterwards. `shared_store` is for `--store`."""
     with ExitStack() as stack:
         if store == "etcd":
             options["etcd"] = stack.enter_context(running_etcd(folder / "etcd")).endpoints
-        cluster = Cluster(firstlight, folder / "cluster", **options)
+        cluster = Cluster(firstlight, folder / "cluster", store=shared_store, **options)
         try:
             cluster.up()
             yield cluster

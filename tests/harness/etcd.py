@@ -41,9 +41,9 @@ class Etcd:
 
 
 @contextmanager
-def running_etcd(folder: Path, size: int = 1) -> Iterator[Etcd]:
+def running_etcd(folder: Path, size: int = 1, host: str = "127.0.0.1") -> Iterator[Etcd]:
     folder.mkdir(parents=True, exist_ok=True)
-    urls = [f"http://127.0.0.1:{port}" for port in free_ports(2 * size)]
+    urls = [f"http://{host}:{port}" for port in free_ports(2 * size)]
     client_urls, peer_urls = urls[:size], urls[size:]
     peers = ",".join(f"etcd{index}={url}" for index, url in enumerate(peer_urls))
     members = []

@@ -121,7 +121,7 @@ enum Command {
     /// Make, list and revoke the tokens of a cluster's users
     #[command(subcommand)]
     Token(token::Command),
-    /// Start, end and look at a cluster on this machine
+    /// Start, end and look at a cluster, on this machine or on Ray
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Run one node. SIGTERM drains it, and Ctrl-C stops it at once. It logs to standard error, at the level in FIRSTLIGHT_LOG

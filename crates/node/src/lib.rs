@@ -61,3 +61,4 @@ pub use firstlight_compute::programs::Registry;
 pub use node::Node;
 pub use settings::Settings;
 pub use tls::{Tls, certify};
+pub use versions::BUILD;

@@ -18,7 +18,7 @@ use crate::records::persistently;
 use crate::wire::{decode, encode};
 
 /// A digest of the sources, the libraries' versions, the compiler and the kind of machine.
-pub(crate) const BUILD: &str = env!("FIRSTLIGHT_BUILD");
+pub const BUILD: &str = env!("FIRSTLIGHT_BUILD");
 
 /// Raise this in any release that changes the shape of a stored record, such as a plan, a ledger or a catalog's entry.
 const FORMAT: u32 = 1;

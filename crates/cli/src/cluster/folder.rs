@@ -85,25 +85,28 @@ impl Folder {
         is_held.then(|| std::io::read_to_string(file).ok()?.trim().parse().ok())?
     }
 
-    /// Starts a dead node, as a process that outlives this one and that the terminal's Ctrl-C does not reach.
-    pub fn spawn(&self, member: &Member, token: &str, options: &[String]) -> Result<Child> {
-        let spawn = || -> Result<Child> {
+    /// Starts a dead node.
+    pub fn spawn(&self, member: &Member, options: &[String]) -> Result<Child> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["node", "--name", &member.id, "--listen", &member.address()?.to_string()]);
+        command.arg("--dir").arg(&member.dir).args(options);
+        self.detach(&member.id, command)
+    }
+
+    /// Starts a process that outlives this one, and that the terminal's Ctrl-C does not reach.
+    pub fn detach(&self, id: &str, mut command: Command) -> Result<Child> {
+        let mut spawn = || -> Result<Child> {
             // A new file, so that a lock on the old one can never be taken for this life's.
             let mut pid_file = tempfile::NamedTempFile::new_in(self.root.join("run"))?;
             pid_file.as_file().lock()?;
-            let log = File::options().create(true).append(true).open(self.log_path(&member.id))?;
-            let mut command = Command::new(std::env::current_exe()?);
-            command.args(["node", "--name", &member.id, "--listen", &member.address()?.to_string()]);
-            command.arg("--secrets").arg(self.secrets());
-            command.arg("--dir").arg(&member.dir).arg("--cluster-dir").arg(self.root.join("shared")).args(options);
-            command.arg(format!("--token-digest={}", firstlight_node::digest_of(token.as_bytes())));
+            let log = File::options().create(true).append(true).open(self.log_path(id))?;
             command.env_remove("FIRSTLIGHT_TOKEN").process_group(0);
             let child = command.stdin(pid_file.as_file().try_clone()?).stdout(log.try_clone()?).stderr(log).spawn()?;
             writeln!(pid_file, "{}", child.id())?;
-            pid_file.persist(self.pid_path(&member.id))?;
+            pid_file.persist(self.pid_path(id))?;
             Ok(child)
         };
-        spawn().with_context(|| format!("could not start {}", member.id))
+        spawn().with_context(|| format!("could not start {id}"))
     }
 
     /// Ends every live node, and waits until they are gone. Returns how many there were.

@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 use super::folder::SECRETS;
 use crate::catalog::absolute;
 
-const FILE_NAME: &str = "cluster.json";
+pub const FILE_NAME: &str = "cluster.json";
 
-/// One cluster on this machine.
+/// One cluster, on this machine or on Ray.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     /// The administrator's token.
@@ -33,7 +33,7 @@ pub struct Manifest {
 }
 
 /// One node, dead or alive.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Member {
     pub id: String,
     /// Its process when it was last started.
@@ -41,11 +41,17 @@ pub struct Member {
     /// Its own folder, which may be lost at any time.
     pub dir: PathBuf,
     pub url: String,
+    /// Ray's id for its machine, which `pid` and `dir` are then on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub machine: Option<String>,
 }
 
 /// What every node is started with. An option that is left out keeps the value that it had the last time.
 #[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
 pub struct Shared {
+    /// Put one node on each machine of this Ray cluster, given as HOST:PORT or `auto`. DIR is made on each machine
+    #[arg(long, value_name = "ADDRESS", conflicts_with = "nodes")]
+    pub ray: Option<String>,
     /// Keep the metadata in this etcd, given as URLs with commas between [default: embedded, in DIR]
     #[arg(long, value_name = "ENDPOINTS")]
     pub etcd: Option<String>,
@@ -138,6 +144,15 @@ impl Member {
 }
 
 impl Shared {
+    /// Whether nodes on different machines could form a cluster with these settings.
+    pub fn is_networked(&self) -> bool {
+        self.etcd.is_some() && self.store.is_some() && (self.tls || self.allows_plain_text())
+    }
+
+    pub fn allows_plain_text(&self) -> bool {
+        self.node_options.iter().any(|option| option == "--allow-plain-text")
+    }
+
     /// These settings, with whatever `given` gives in their place.
     pub fn updated(self, given: Shared) -> Result<Shared> {
         let moved = |old: &Option<String>, new: &Option<String>| new.is_some() && new != old;
@@ -153,7 +168,12 @@ impl Shared {
             "this cluster's URLs are http://, for good. For one with TLS, use another --dir"
         );
         let newer = |old: Vec<String>, new: Vec<String>| if new.is_empty() { old } else { new };
+        ensure!(
+            self.ray.is_some() || given.ray.is_none(),
+            "this cluster is not on Ray. For one that is, use another --dir"
+        );
         Ok(Shared {
+            ray: given.ray.or(self.ray),
             etcd: given.etcd.or(self.etcd),
             store: self.store,
             tls: self.tls,

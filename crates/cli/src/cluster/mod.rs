@@ -1,13 +1,14 @@
-//! `firstlight cluster`: a cluster of real processes on this machine, kept in one folder.
+//! `firstlight cluster`: a cluster of real processes on this machine or on Ray, kept in one folder.
 
 mod folder;
 mod manifest;
+mod ray;
 mod up;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 
 pub use firstlight_node::new_token;
@@ -28,7 +29,8 @@ pub enum Command {
     /// Start nodes on free ports, and leave them running. Run it again to restart those that have died
     #[command(after_help = "Examples:
   firstlight cluster up --nodes 4 --dir cluster
-  firstlight cluster up --nodes 8 --dir cluster --etcd http://127.0.0.1:2379 --memory 2GiB")]
+  firstlight cluster up --nodes 8 --dir cluster --etcd http://127.0.0.1:2379 --memory 2GiB
+  firstlight cluster up --ray auto --dir /var/lib/firstlight --etcd https://etcd:2379 --store s3://bucket/firstlight")]
     Up {
         /// How many nodes [default: as many as before]
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
@@ -50,6 +52,12 @@ pub enum Command {
         /// The folder. It gets ca.pem, which clients are to trust, and ca.key, which only nodes may have
         dir: PathBuf,
     },
+    /// Follow Ray's machines. `up --ray` starts this
+    #[command(hide = true)]
+    Keep {
+        #[arg(long)]
+        dir: PathBuf,
+    },
     /// Show the nodes
     Status {
         /// The cluster's folder. With it, dead and frozen nodes are shown too
@@ -65,12 +73,23 @@ impl Command {
         match self {
             Command::Up { nodes, dir, settings } => {
                 let folder = Folder::create(&dir)?;
-                report(&up(&folder, nodes, settings).await?, &folder)
+                let was_on_ray = Manifest::exists(&dir) && Manifest::read(&dir)?.settings.ray.is_some();
+                if settings.ray.is_none() && !was_on_ray {
+                    return report(&up(&folder, nodes, settings).await?, &folder);
+                }
+                ensure!(nodes.is_none(), "this cluster has a node on each of Ray's machines; leave out --nodes");
+                report(&ray::up(&folder, settings).await?, &folder)
             }
             Command::Down { dir } => {
-                let (folder, _) = Folder::open(&dir)?;
+                let (folder, manifest) = Folder::open(&dir)?;
                 let _lock = folder.lock()?;
-                output::print([format!("Ended {}.", counted(folder.end_nodes()? as u64, "node"))])
+                let ended =
+                    if manifest.settings.ray.is_some() { ray::down(&folder).await? } else { folder.end_nodes()? };
+                output::print([format!("Ended {}.", counted(ended as u64, "node"))])
+            }
+            Command::Keep { dir } => {
+                let (folder, manifest) = Folder::open(&dir)?;
+                ray::keep(&folder, manifest).await
             }
             Command::Certify { dir } => {
                 let authority = std::path::absolute(firstlight_node::certify(&dir)?)?.display().to_string();
@@ -99,12 +118,16 @@ fn report(report: &up::Report, folder: &Folder) -> Result<()> {
 async fn status_of_processes(dir: &Path) -> Result<()> {
     let (folder, manifest) = Folder::open(dir)?;
     machine::raise_open_file_limit()?;
+    if manifest.settings.ray.is_some() && folder.live_pid(ray::KEEPER).is_none() {
+        output::note("Machines that join Ray get no node just now. Run `firstlight cluster up` again.");
+    }
     let client = manifest.client()?;
     let rows = manifest.nodes.iter().map(async |member| {
-        let pid = folder.live_pid(&member.id);
+        let is_here = member.machine.is_none();
+        let pid = if is_here { folder.live_pid(&member.id) } else { Some(member.pid) };
         let (state, summary) = match pid {
             None => ("dead", None),
-            Some(pid) if machine::is_frozen(pid) => ("frozen", None),
+            Some(pid) if is_here && machine::is_frozen(pid) => ("frozen", None),
             Some(_) => {
                 let seen = tokio::time::timeout(STATUS_TIMEOUT, client.nodes_seen_by(&member.url)).await;
                 let summary = seen.into_iter().flatten().flatten().find(|node| node.id == member.id);

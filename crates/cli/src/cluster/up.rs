@@ -54,7 +54,7 @@ pub async fn up(folder: &Folder, count: Option<u32>, given: Shared) -> Result<Re
     let settled = manifest.nodes.len();
     resize(&mut manifest, folder, count)?;
 
-    let options = node_options(&manifest)?;
+    let options = node_options(folder, &manifest)?;
     let mut launch = Launch { folder, manifest, options, settled, children: HashMap::new(), began: Instant::now() };
     match launch.run().await {
         Ok(silent) => Ok(Report { started: launch.children.len(), manifest: launch.manifest, silent }),
@@ -78,7 +78,7 @@ fn resize(manifest: &mut Manifest, folder: &Folder, count: Option<u32>) -> Resul
     manifest.nodes.truncate(count);
     for index in manifest.nodes.len()..count {
         let id = format!("node{index}");
-        manifest.nodes.push(Member { pid: 0, dir: folder.node_dir(&id), url: free_url(manifest)?, id });
+        manifest.nodes.push(Member { pid: 0, dir: folder.node_dir(&id), url: free_url(manifest)?, id, machine: None });
     }
     Ok(())
 }
@@ -92,13 +92,21 @@ fn free_url(manifest: &Manifest) -> Result<String> {
     urls.find(|url| members.iter().all(|member| member.url != *url)).context("found no free port for a node")
 }
 
-fn node_options(manifest: &Manifest) -> Result<Vec<String>> {
+fn node_options(folder: &Folder, manifest: &Manifest) -> Result<Vec<String>> {
     let (settings, nodes) = (&manifest.settings, manifest.nodes.len() as u32);
     let threads = settings.threads.unwrap_or(machine::cores().div_ceil(nodes));
     let share_of_memory = ByteSize::mib(machine::memory_for_nodes()?.as_u64() / u64::from(nodes) / bytesize::MIB);
+    let memory = settings.memory.unwrap_or(share_of_memory.as_u64());
+    Ok([vec![format!("--threads={threads}"), format!("--memory={memory}")], common_options(folder, manifest)].concat())
+}
+
+/// The options that are the same on any machine. None is a secret.
+pub(super) fn common_options(folder: &Folder, manifest: &Manifest) -> Vec<String> {
+    let settings = &manifest.settings;
     let options = [
-        ("threads", Some(threads.to_string())),
-        ("memory", Some(settings.memory.unwrap_or(share_of_memory.as_u64()).to_string())),
+        ("cluster-dir", Some(folder.path().join("shared").display().to_string())),
+        ("secrets", Some(folder.secrets().display().to_string())),
+        ("token-digest", Some(firstlight_node::digest_of(manifest.token.as_bytes()).to_string())),
         ("disk", settings.disk.map(|bytes| bytes.to_string())),
         ("retention", settings.retention.clone()),
         ("etcd", settings.etcd.clone()),
@@ -109,7 +117,7 @@ fn node_options(manifest: &Manifest) -> Result<Vec<String>> {
     let options = options.into_iter().filter_map(|(name, value)| Some(format!("--{name}={}", value?)));
     let places = settings.allow_output.iter().map(|place| format!("--allow-output={place}"));
     let tls = settings.tls.then(|| "--tls".to_owned());
-    Ok(options.chain(tls).chain(places).chain(settings.node_options.iter().cloned()).collect())
+    options.chain(tls).chain(places).chain(settings.node_options.iter().cloned()).collect()
 }
 
 struct Launch<'a> {
@@ -135,7 +143,7 @@ impl Launch<'_> {
             let is_frozen =
                 |member: &&Member| !self.children.contains_key(&member.id) && machine::is_frozen(member.pid);
             let awake: Vec<&Member> = self.manifest.nodes.iter().filter(|member| !is_frozen(member)).collect();
-            let mut sights = self.sights(&awake).await?;
+            let mut sights = sights(&self.manifest, &awake).await?;
             let mut awaited: HashSet<&str> = awake.iter().map(|member| member.id.as_str()).collect();
             if self.began.elapsed() > OLD_NODE_TIMEOUT {
                 awaited.retain(|id| self.children.contains_key(*id) || is_seen_by_all(id, &sights));
@@ -179,25 +187,28 @@ impl Launch<'_> {
             bail!("{} ended as it started ({}). {}", member.id, child.wait()?, self.folder.last_words(&member.id));
         }
         let member = &self.manifest.nodes[index];
-        let child = self.folder.spawn(member, &self.manifest.token, &self.options)?;
+        let child = self.folder.spawn(member, &self.options)?;
         let pid = child.id();
         self.children.insert(member.id.clone(), child);
         Ok(Some(pid))
     }
+}
 
-    /// What each of these nodes sees, if it answers. Only this cluster's nodes accept its token.
-    async fn sights(&self, members: &[&Member]) -> Result<HashMap<String, Sight>> {
-        let client = self.manifest.client()?;
-        let sights = members.iter().map(async |member| {
-            let seen = tokio::time::timeout(REPLY_TIMEOUT, client.nodes_seen_by(&member.url)).await.ok()?.ok()?;
-            Some((member.id.clone(), seen.into_iter().map(|node| (node.id, node.incarnation)).collect()))
-        });
-        Ok(join_all(sights).await.into_iter().flatten().collect())
+/// What each of these nodes sees, if it answers. Only this cluster's nodes accept its token.
+pub(super) async fn sights(manifest: &Manifest, members: &[&Member]) -> Result<HashMap<String, Sight>> {
+    if members.is_empty() {
+        return Ok(HashMap::new());
     }
+    let client = manifest.client()?;
+    let sights = members.iter().map(async |member| {
+        let seen = tokio::time::timeout(REPLY_TIMEOUT, client.nodes_seen_by(&member.url)).await.ok()?.ok()?;
+        Some((member.id.clone(), seen.into_iter().map(|node| (node.id, node.incarnation)).collect()))
+    });
+    Ok(join_all(sights).await.into_iter().flatten().collect())
 }
 
 /// Whether a node answers, and every node that answers sees this life of it, not one whose lease has yet to run out.
-fn is_seen_by_all(id: &str, sights: &HashMap<String, Sight>) -> bool {
+pub(super) fn is_seen_by_all(id: &str, sights: &HashMap<String, Sight>) -> bool {
     let incarnation = sights.get(id).and_then(|own| own.get(id));
     incarnation.is_some() && sights.values().all(|sight| sight.get(id) == incarnation)
 }

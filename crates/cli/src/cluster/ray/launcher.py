@@ -1,0 +1,259 @@
+"""Keeps one node on each machine of a Ray cluster. It travels inside the `firstlight` binary, which runs it.
+
+Invariant: no node is a descendant of any Ray process. A raylet that has lost its head for a minute exits, and ends its
+workers and their children. So a node runs in a session of its own, under a shell loop that restarts it, and Ray's part
+is only to say which machines there are, to reserve their resources, and to carry files to them.
+
+Secrets go only into the arguments of an actor's methods, which travel from worker to worker. A constructor's arguments
+and a runtime environment would be kept at the head, and the dashboard shows the latter.
+
+It reads one line of JSON, `Brief` in `ray/launcher.rs`, and writes a `Survey` on each line.
+"""
+
+import contextlib
+import fcntl
+import itertools
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+try:
+    import ray
+    from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+except ImportError:
+    sys.exit(f"{sys.executable} has no Ray. Run `pip install ray`, or name another Python in FIRSTLIGHT_PYTHON")
+
+CONNECT_TIMEOUT_S = 30
+STOP_TIMEOUT_S = 10
+PERIOD_S = 1
+PORTS = range(10_000, 32_000)
+
+# The rest is for the page cache and for Ray's own workers.
+MEMORY_SHARE = 0.9
+
+# Ray's reasons for the end of a machine, other than that it fell silent: `ray stop`, and the autoscaler's two.
+DISMISSALS = {1, 3, 4}
+
+# $0 is the file for the node's pid. A node that exits with 0 has drained, or was told to stop.
+SUPERVISOR = """until sh -c 'echo $$ >"$0"; exec "$@"' "$0" "$@"; do sleep 1; done"""
+
+
+class Post:
+    """An actor on one machine. It holds the reservation, and uses the same folder there as the cluster has at home."""
+
+    def __init__(self, folder: str, address: str):
+        self.folder, self.address, self.name = Path(folder), address, None
+
+    def tend(self, brief: dict, budget: list[str], parcel: list) -> dict:
+        """Starts the node unless it runs, and describes it. The binary is in a list, so it is fetched only at need."""
+        self.take_name()
+        host = self.address if brief["is_networked"] else "127.0.0.1"
+        host = f"[{host}]" if ":" in host else host
+        if life := self.lock(self.run_file("life")):
+            with life:
+                self.start(brief, budget, self.install(brief, parcel), host, life)
+        with self.log.open("rb") as log:
+            log.seek(max(0, self.log.stat().st_size - 1000))
+            last_words = log.read().decode(errors="replace")
+        url = f"{'https' if brief['tls'] else 'http'}://{host}:{self.run_file('port').read_text()}"
+        member = {"id": self.name, "pid": self.pid() or 0, "dir": str(self.folder / "nodes" / self.name), "url": url}
+        return {"member": member, "last_words": last_words}
+
+    def stop(self) -> None:
+        self.take_name()
+        for how in (signal.SIGINT, signal.SIGKILL):
+            if self.is_running():
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(int(self.run_file("group").read_text()), how)
+            deadline = time.monotonic() + STOP_TIMEOUT_S / 2
+            while self.is_running() and time.monotonic() < deadline:
+                time.sleep(0.02)
+        is_home = (self.folder / "cluster.json").exists()
+        for shipped in [*self.folder.glob("bin/*"), *([] if is_home else self.folder.glob("secrets/*"))]:
+            shipped.unlink(missing_ok=True)
+
+    def take_name(self) -> None:
+        """A node is named for its address, which outlives Ray's ids. Raylets that share an address are numbered."""
+        if self.name:
+            return
+        self.folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if self.folder.stat().st_uid != os.getuid():
+            raise PermissionError(f"{self.folder} belongs to another user than Ray's; choose another --dir")
+        for part in ("bin", "logs", "nodes", "run", "secrets"):
+            (self.folder / part).mkdir(mode=0o700, exist_ok=True)
+        for name in itertools.chain([self.address], (f"{self.address}-{number}" for number in itertools.count(2))):
+            if claim := self.lock(self.folder / "run" / f"{name}.post"):
+                self.name, self.claim, self.log = name, claim, self.folder / "logs" / f"{name}.log"
+                return
+
+    def install(self, brief: dict, parcel: list) -> Path:
+        for name, text in brief["secrets"].items():
+            write_whole(self.folder / "secrets" / name, bytes(text), 0o600)
+        binary = self.folder / "bin" / f"firstlight-{brief['build']}"
+        if not binary.exists():
+            write_whole(binary, ray.get(parcel[0]), 0o700)
+        return binary
+
+    def start(self, brief: dict, budget: list[str], binary: Path, host: str, life) -> None:
+        """The lock on `life` passes to the node and its supervisor, and lasts until both are gone."""
+        port = self.run_file("port")
+        if not port.exists():
+            ports = random.sample(PORTS, len(PORTS))
+            port.write_text(str(next(it for it in ports if can_listen(host.strip("[]"), it))))
+        command = [binary, "node", "--name", self.name, "--dir", self.folder / "nodes" / self.name]
+        command += ["--listen", f"{host}:{port.read_text()}", "--exchange-listen", f"{host}:0", *budget]
+        variables = {name: value for name, value in os.environ.items() if not name.startswith("RAY_")}
+        self.run_file("node").unlink(missing_ok=True)
+        # Ray makes its workers the first to be slowed or killed, and a node would inherit that.
+        with contextlib.suppress(OSError):
+            Path("/proc/self/oom_score_adj").write_text("0")
+        with contextlib.suppress(OSError):
+            os.setpriority(os.PRIO_PROCESS, 0, 0)
+        with self.log.open("ab") as log:
+            # This process exits at once, and so leaves the supervisor with no parent of Ray's.
+            detach = "import subprocess, sys; subprocess.Popen(sys.argv[1:])"
+            supervised = ["sh", "-c", SUPERVISOR, self.run_file("node"), *command, *brief["options"]]
+            parent = subprocess.Popen(
+                [sys.executable, "-c", detach, *supervised],
+                stdin=life,
+                stdout=log,
+                stderr=log,
+                cwd="/",
+                env=variables | brief["variables"],
+                start_new_session=True,
+            )
+        self.run_file("group").write_text(str(parent.pid))
+        parent.wait()
+
+    def pid(self) -> int | None:
+        with contextlib.suppress(OSError, ValueError):
+            return int(self.run_file("node").read_text())
+
+    def is_running(self) -> bool:
+        return not self.lock(self.run_file("life"))
+
+    def run_file(self, kind: str) -> Path:
+        return self.folder / "run" / f"{self.name}.{kind}"
+
+    @staticmethod
+    def lock(path: Path):
+        file = path.open("a+b")
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return file.close()
+        return file
+
+
+def write_whole(path: Path, contents: bytes, mode: int) -> None:
+    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:
+        draft.write(contents)
+        os.fchmod(draft.fileno(), mode)
+    os.replace(draft.name, path)
+
+
+def can_listen(host: str, port: int) -> bool:
+    try:
+        socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
+    except OSError:
+        return False
+    return True
+
+
+def machines() -> dict[str, dict]:
+    """A head that offers no cores is not meant to work."""
+    return {it["NodeID"]: it for it in ray.nodes() if it["Alive"] and it["Resources"].get("CPU", 0) >= 1}
+
+
+def is_elsewhere(machine: dict) -> bool:
+    return not can_listen(machine["NodeManagerAddress"], 0)
+
+
+def open_post(brief: dict, machine: dict):
+    """The actor on a machine, which is made if there is none; and the options that keep its node within its share."""
+    threads = brief["threads"] or int(machine["Resources"]["CPU"])
+    memory = brief["memory"] or int(machine["Resources"]["memory"] * MEMORY_SHARE)
+    if threads > machine["Resources"]["CPU"] or memory > machine["Resources"]["memory"]:
+        raise ValueError("Ray offers less there than --threads and --memory ask for")
+    if not brief["is_networked"] and is_elsewhere(machine):
+        raise ValueError("this cluster was made for one machine. For more, give a new --dir, --etcd, --store and --tls")
+    actor = ray.remote(Post).options(
+        name=f"{brief['cluster']}-{machine['NodeID']}",
+        get_if_exists=True,
+        lifetime="detached",
+        max_restarts=-1,
+        num_cpus=threads,
+        memory=memory,
+        scheduling_strategy=NodeAffinitySchedulingStrategy(machine["NodeID"], soft=False),
+    )
+    return actor.remote(brief["folder"], machine["NodeManagerAddress"]), [f"--threads={threads}", f"--memory={memory}"]
+
+
+def keep(brief: dict, tell) -> None:
+    """No machine is waited for, so one that is frozen or full holds up no other."""
+    parcel = [ray.put(Path(brief["binary"]).read_bytes())]
+    posts, calls, states = {}, {}, {}
+    while True:
+        alive = machines()
+        for key, machine in alive.items():
+            address = machine["NodeManagerAddress"]
+            states.setdefault(key, {"waiting": f"{address} has yet to free the cores and memory for a node"})
+            try:
+                if key in calls and ray.wait([calls[key]], timeout=0)[0]:
+                    states[key] = {"posted": ray.get(calls.pop(key))}
+                if key not in calls:
+                    post, budget = posts[key] = posts.get(key) or open_post(brief, machine)
+                    calls[key] = post.tend.remote(brief, budget, parcel)
+            except (ValueError, ray.exceptions.RayError) as error:
+                posts.pop(key, None)
+                states[key] = {"refused": f"{address}: {getattr(error, 'cause', error)}"}
+        dismissed = [it["NodeID"] for it in ray.nodes() if not it["Alive"] and it["DeathReason"] in DISMISSALS]
+        tell({"machines": {key: states[key] for key in alive}, "dismissed": dismissed})
+        time.sleep(PERIOD_S)
+
+
+def stop(brief: dict) -> None:
+    names = [name for name in ray.util.list_named_actors() if name.startswith(brief["cluster"])]
+    posts = [ray.get_actor(name) for name in names]
+    ray.wait([post.stop.remote() for post in posts], num_returns=len(posts), timeout=STOP_TIMEOUT_S + 2)
+    for post in posts:
+        ray.kill(post)
+
+
+def give_up(why: str | None) -> None:
+    print(why or "", file=sys.stderr, flush=True)
+    os._exit(1)
+
+
+def main() -> None:
+    brief = json.loads(sys.stdin.readline())
+    # Ray prints to standard output too.
+    surveys = os.fdopen(os.dup(1), "w")
+    os.dup2(2, 1)
+    threading.Thread(target=lambda: give_up(os.read(0, 1).decode()), daemon=True).start()
+
+    impatience = threading.Timer(CONNECT_TIMEOUT_S, give_up, [f"Ray does not answer at {brief['address']}"])
+    impatience.daemon = True
+    impatience.start()
+    ray.init(brief["address"], namespace="firstlight", log_to_driver=False, logging_level="ERROR")
+    impatience.cancel()
+
+    def tell(survey: dict) -> None:
+        print(json.dumps(survey), file=surveys, flush=True)
+
+    if brief["errand"] == "keep":
+        keep(brief, tell)
+    elif brief["errand"] == "stop":
+        stop(brief)
+    tell({"spans_machines": any(map(is_elsewhere, machines().values()))})
+
+
+main()
