@@ -47,7 +47,12 @@ def test_each_role_may_do_just_what_it_should(cluster, endless_tables, tmp_path)
     program = {"program": {"input": {"lines": str(tmp_path / "lines")}, "code": {"commands": {"steps": steps}}}}
     query_job, program_job = cluster.api.submit("SELECT 1"), cluster.api.json("POST", "/v1/jobs", program)["job"]
     spare = cluster.api.json("POST", "/v1/tokens", {"user": "spare", "role": "analyst"})["id"]
+    stream = {"schema": "at TIMESTAMP", "time": "at", "lateness": "1s", "partitions": 1}
+    cluster.api.json("PUT", "/v1/streams/pings", stream)
     expected = [
+        (["ingest", "administrator"], "POST", "/v1/streams/pings/records", {"at": "2027-01-04T12:00:00Z"}),
+        (ROLES[1:], "GET", "/v1/streams/pings"),
+        (ROLES[3:], "PUT", "/v1/streams/pings", stream),
         (ROLES, "GET", "/v1/nodes"),
         (ROLES, "GET", "/metrics"),
         (ROLES[1:], "GET", "/v1/jobs"),

@@ -57,6 +57,8 @@ def test_off_loopback_a_node_uses_tls_unless_it_is_told_not_to(firstlight, tmp_p
     firstlight = firstlight.with_variables(FIRSTLIGHT_TOKEN="first")
     assert "--allow-plain-text" in firstlight.fail("node", config=settings)
     assert "https://" in firstlight.fail("node", config=settings, etcd="http://192.0.2.1:2379")
+    on_loopback = {"config": settings, "listen": f"127.0.0.1:{port}"}
+    assert "security.protocol" in firstlight.fail("node", kafka="192.0.2.1:9092", **on_loopback)
 
     with node(firstlight, port, config=settings, allow_plain_text=True, name="overridden"):
         assert Api(f"http://127.0.0.1:{port}", "first").json("GET", "/v1/nodes")[0]["id"] == "overridden"

@@ -4,6 +4,7 @@
 //! as an attacker would. `FUZZ_TRIALS` runs more of them.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, ListArray, RecordBatch, StringArray, UInt32Array};
@@ -12,14 +13,18 @@ use arrow::datatypes::{DataType, Int64Type};
 use bytes::Bytes;
 use firstlight_compute::{Page, runs};
 use firstlight_model::api::Submission;
-use firstlight_model::{Options, Plan, Work};
+use firstlight_model::stream::Position;
+use firstlight_model::{Failure, Options, Plan, Work};
 use firstlight_protocol::Ledger;
+use firstlight_storage::meta::MetaStore;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::spill::SpillFolder;
+use firstlight_storage::streams::{self, ChunkBuilder, Logs, Stream, Streams};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde::de::DeserializeOwned;
+use serde_json::json;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::wire::{Message, News, Request, decode, encode};
@@ -89,6 +94,47 @@ fn submits() {
     let program = r#"{"program": {"input": {"lines": "/in"}, "code": {"commands": {"timeout": "99999years",
         "steps": [{"mapper": "cat", "reducer": "cat"}]}}}, "files": {"a": "YQ=="}}"#;
     fuzz(100_000, vec![query.into(), program.into()], |bytes| serde_json::from_slice::<Submission>(&bytes).is_ok());
+}
+
+const RECORDS: &str = r#"{"at": "2027-01-04T12:00:00.5+01:00", "n": -7, "kg": 1.5e3, "due": 12.34, "to": "\u00e9\n"}
+{"at": "2027-01-04 12:00:00", "ok": true, "on": "2027-01-04", "due": "1e2", "other": [{"a": [[null]]}]}"#;
+
+async fn new_stream(folder: &Path) -> Arc<Stream> {
+    let meta = MetaStore::embedded(folder.join("metadata")).unwrap();
+    let store = SharedStore::open(folder.join("store").to_str().unwrap()).unwrap();
+    let schema = r#"at TIMESTAMP, n INTEGER, kg DOUBLE, due DECIMAL(9, 2), "to" VARCHAR, ok BOOLEAN, "on" DATE"#;
+    let definition = serde_json::from_value(json!({"schema": schema, "time": "at", "lateness": "1s"})).unwrap();
+    Streams::new(meta, store, Some(Logs::embedded(&folder.join("log"))), 0).create("fuzzed", definition).await.unwrap()
+}
+
+fn sequence(stream: &Stream, payload: &[u8]) -> Result<(), Failure> {
+    let mut chunk = ChunkBuilder::new(stream);
+    chunk.push(&streams::Message { offset: 0, stamp: None, payload })?;
+    chunk.finish(Position::start(0), 0).map(drop)
+}
+
+/// Whatever is taken in must also be fit to sequence, or one record would stop its partition for good.
+#[tokio::test]
+async fn ingested_records() {
+    let folder = tempfile::tempdir().unwrap();
+    let stream = new_stream(folder.path()).await;
+    let nested = format!(r#"{{"at": "2027-01-04", "to": {}1{}}}"#, "[".repeat(20_000), "]".repeat(20_000));
+    let accepts = |lines: Vec<u8>| {
+        let batch = stream.parse(b"key", 0, &lines).unwrap();
+        sequence(&stream, &batch.message).unwrap();
+        batch.reply.rejected.is_empty()
+    };
+    accepts(nested.into());
+    fuzz(50_000, vec![RECORDS.into()], accepts);
+}
+
+#[tokio::test]
+async fn logged_batches() {
+    let folder = tempfile::tempdir().unwrap();
+    let stream = new_stream(folder.path()).await;
+    let batch = stream.parse(b"key", 0, format!("{RECORDS}\n").repeat(20).as_bytes()).unwrap();
+    assert_eq!(batch.reply.accepted, 40);
+    fuzz(50_000, vec![batch.message.into()], |payload| sequence(&stream, &payload).is_ok());
 }
 
 /// The state that is sent, spilled and checkpointed.

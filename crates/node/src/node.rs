@@ -231,9 +231,7 @@ fn open_logs(settings: &Settings) -> anyhow::Result<Option<Logs>> {
         let dir = settings.cluster_dir.as_ref().filter(|_| settings.exchange_listen.ip().is_loopback());
         return Ok(dir.map(|dir| Logs::embedded(&dir.join("log"))));
     }
-    let read = |path| std::fs::read_to_string(path).context("cannot read the file that --kafka-properties names");
-    let properties = settings.kafka_properties.as_ref().map(read).transpose()?;
-    Ok(Some(Logs::kafka(&settings.kafka, &properties.unwrap_or_default())?))
+    perimeter::open_kafka(settings).map(Some)
 }
 
 /// A listener, and the `host:port` at which others reach it.

@@ -9,13 +9,14 @@ use std::os::unix::fs::PermissionsExt;
 use anyhow::{Context as _, Result, bail};
 use firstlight_storage::meta::{EtcdCredentials, MetaStore};
 use firstlight_storage::secrets;
+use firstlight_storage::streams::Logs;
 
 use crate::Settings;
 use crate::tls::Tls;
 
 const OR_ALLOW_IT: &str = "or, if no one else can use this network, give --allow-plain-text";
 
-/// Keeps jobs away from the secrets' folder and the embedded metadata, which must exist by now if it is used.
+/// Keeps jobs away from the secrets' folder, Kafka's properties and the embedded metadata, which must exist by now if it is used.
 pub(crate) fn protect_secrets(settings: &Settings) -> Result<()> {
     let metadata = settings.cluster_dir.as_ref().filter(|_| settings.etcd.is_empty()).map(|dir| dir.join("metadata"));
     if let Some(folder) = &metadata {
@@ -23,7 +24,7 @@ pub(crate) fn protect_secrets(settings: &Settings) -> Result<()> {
         let closed = std::fs::set_permissions(folder, Permissions::from_mode(0o700));
         closed.with_context(|| format!("cannot make {} private", folder.display()))?;
     }
-    for place in metadata.into_iter().chain(settings.secrets.clone()) {
+    for place in metadata.into_iter().chain(settings.secrets.clone()).chain(settings.kafka_properties.clone()) {
         secrets::protect(&place).with_context(|| format!("cannot use {}", place.display()))?;
     }
     Ok(())
@@ -51,6 +52,21 @@ pub(crate) fn open_etcd(settings: &Settings) -> Result<MetaStore> {
             bail!("etcd at {endpoint} is not on loopback, and so needs TLS. Give its https:// URL; {OR_ALLOW_IT}")
         }
         _ => Ok(meta),
+    }
+}
+
+pub(crate) fn open_kafka(settings: &Settings) -> Result<Logs> {
+    let read = |path| std::fs::read_to_string(path).context("cannot read the file that --kafka-properties names");
+    let properties = settings.kafka_properties.as_ref().map(read).transpose()?.unwrap_or_default();
+    let mut pairs = properties.lines().filter_map(|line| line.split_once('='));
+    let protocol = pairs.rfind(|(name, _)| name.trim() == "security.protocol");
+    let has_tls = protocol.is_some_and(|(_, value)| value.trim().to_lowercase().ends_with("ssl"));
+    match settings.kafka.iter().find(|broker| is_exposed(broker)) {
+        Some(broker) if !has_tls && !settings.allow_plain_text => bail!(
+            "Kafka at {broker} is not on loopback, and so needs TLS. \
+             Set security.protocol to ssl or sasl_ssl in --kafka-properties; {OR_ALLOW_IT}"
+        ),
+        _ => Ok(Logs::kafka(&settings.kafka, &properties)?),
     }
 }
 

@@ -16,11 +16,12 @@ use arrow::array::{Array, ArrayData, ArrayRef, AsArray, BufferSpec, RecordBatch,
 use arrow::buffer::{Buffer, MutableBuffer};
 use arrow::datatypes::UInt32Type;
 use arrow::error::ArrowError;
+use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamEncoder};
-use arrow::ipc::{MetadataVersion, root_as_message};
 use bytes::{Buf, Bytes};
 use firstlight_model::Failure;
+use firstlight_storage::ipc::{LZ4_MAX_RATIO, lengths_are_possible};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::planes;
@@ -29,8 +30,6 @@ use crate::{Page, Result};
 
 const CHECKSUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = CHECKSUM_BYTES + 2 * size_of::<u32>();
-
-const LZ4_MAX_RATIO: usize = 255;
 
 /// What the widest of Arrow's values need, so that none is copied when it is decoded.
 const ALIGNMENT_BYTES: usize = 16;
@@ -70,24 +69,11 @@ pub fn decode(mut bytes: Bytes) -> Result<Page> {
     let mut stream = MutableBuffer::from_len_zeroed(stream_bytes);
     planes::unpack(&packed, &mut stream).ok_or_else(|| damaged("its lengths do not add up"))?;
 
-    check_lengths(&stream).ok_or_else(|| damaged("it claims to be longer than it is"))?;
+    if !lengths_are_possible(&stream) {
+        return Err(damaged("it claims to be longer than it is"));
+    }
     let batch = StreamDecoder::new().decode(&mut stream.into()).map_err(damaged)?;
     batch.filter(has_rising_hashes).map(Page::new).ok_or_else(|| damaged("it holds no batch with rising hashes"))
-}
-
-/// Arrow takes room for whatever length a message claims, or a compressed buffer, of which we write none.
-fn check_lengths(mut stream: &[u8]) -> Option<()> {
-    while !stream.is_empty() {
-        stream = stream.strip_prefix(&[0xff; 4])?;
-        let length = stream.try_get_u32_le().ok()? as usize;
-        let message = root_as_message(stream.split_off(..length)?).ok()?;
-        stream.split_off(..usize::try_from(message.bodyLength()).ok()?)?;
-        let batch = message.header_as_record_batch().or_else(|| message.header_as_dictionary_batch()?.data());
-        if batch.is_some_and(|batch| batch.compression().is_some()) {
-            return None;
-        }
-    }
-    Some(())
 }
 
 /// The stream, as its successive buffers, each with the width of its values.

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::log::MESSAGE_BYTES_MAX;
 use super::{Message, Stream, encode};
+use crate::ipc::lengths_are_possible;
 use crate::tables::JsonColumns;
 
 const VERSION: u8 = 1;
@@ -98,6 +99,9 @@ impl Logged {
             return Err(unknown());
         };
         let (rejected, rest) = postcard::take_from_bytes(message).map_err(|_| unknown())?;
+        if !lengths_are_possible(rest) {
+            return Err(unknown());
+        }
         Ok(Logged { arrival, rejected, rows: StreamReader::try_new(rest, None)?.next().ok_or_else(unknown)?? })
     }
 }

@@ -1,0 +1,41 @@
+//! Checks an Arrow IPC stream before Arrow reads it, since Arrow takes room for whatever length a stream claims.
+
+use arrow::ipc::{CompressionType, RecordBatch, root_as_message};
+use bytes::Buf;
+
+/// The most that LZ4 can expand its input.
+pub const LZ4_MAX_RATIO: usize = 255;
+
+const CONTINUATION: [u8; 4] = [0xff; 4];
+
+/// Whether every length in `stream` is one that its bytes could stand for.
+pub fn lengths_are_possible(stream: &[u8]) -> bool {
+    check_messages(stream).is_some()
+}
+
+fn check_messages(mut stream: &[u8]) -> Option<()> {
+    while !stream.is_empty() {
+        stream = stream.strip_prefix(&CONTINUATION)?;
+        let length = stream.try_get_u32_le().ok()? as usize;
+        if length == 0 {
+            break;
+        }
+        let message = root_as_message(stream.split_off(..length)?).ok()?;
+        let body = stream.split_off(..usize::try_from(message.bodyLength()).ok()?)?;
+        if let Some(batch) = message.header_as_record_batch().or_else(|| message.header_as_dictionary_batch()?.data()) {
+            check_compression(batch, body)?;
+        }
+    }
+    Some(())
+}
+
+fn check_compression(batch: RecordBatch, body: &[u8]) -> Option<()> {
+    let Some(compression) = batch.compression() else { return Some(()) };
+    let mut spare_bytes = (compression.codec() == CompressionType::LZ4_FRAME).then(|| LZ4_MAX_RATIO * body.len())?;
+    for buffer in batch.buffers()?.iter().filter(|buffer| buffer.length() != 0) {
+        // A negative length marks a buffer that was left as it was.
+        let claimed_bytes = body.get(usize::try_from(buffer.offset()).ok()?..)?.try_get_i64_le().ok()?;
+        spare_bytes = spare_bytes.checked_sub(usize::try_from(claimed_bytes).unwrap_or(0))?;
+    }
+    Some(())
+}
