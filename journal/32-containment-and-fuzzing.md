@@ -26,15 +26,15 @@ file is replaced, which is why `cluster.json` is a link into a folder. It is sti
 ## Decoders
 
 Every decoder already checked a checksum before it believed a length, and I expected fuzzing to find nothing. That holds
-for damage, but not for a sender who makes the checksum good again. Doing so found four faults, each in its first 1,100
-trials:
+for damage, but not for a sender who makes the checksum good again. Doing so found five faults:
 
 | Decoder | Seed | What a few kilobytes did | Now |
 | --- | --- | --- | --- |
 | a page's header | 16 | allocated 4.3 GB | lengths are bounded by what LZ4 and the planes can expand to |
 | a stored object's frame | 16 | panicked: capacity overflow | no frame is longer than its object |
 | the first piece of a call's message | 126 | allocated 1.07 GB | 2 MiB on trust, and more as bytes arrive |
-| Arrow's messages within a page | 1,017 | allocated 67 MB | their lengths are checked first |
+| Arrow's messages within a page | 1,017 | allocated 67 MB | their lengths are checked first, in logged batches too |
+| a batch in a stream's log | 6,686 | panicked: it had too few columns | they are compared with the stream's |
 
 A constant column used to pack to nothing, so a page's expansion had no bound. One plane is now always written, for LZ4
 to remove. After the fixes, 5 million trials each of pages, frames and submits passed. I had also wrapped Arrow in

@@ -137,6 +137,9 @@ impl ChunkBuilder<'_> {
             return Ok(());
         }
         let Logged { arrival, rejected, rows } = Logged::read(payload)?;
+        if rows.schema_ref() != &self.stream.declared {
+            return Err(ArrowError::SchemaError("its columns are not the stream's".to_owned()));
+        }
         for (rejection, record) in rejected {
             self.bytes += record.len() + rejection.why.len();
             self.rejected.push(Rejected { arrival, offset, line: rejection.line, record, why: rejection.why });
