@@ -58,7 +58,7 @@ fn coded_columns_equal_what_was_written_however_their_pages_are_laid_out() {
     const ROWS: u64 = 9_000;
     // Runs of one value, scattered values, and NULLs both ways.
     let numbers = |distinct: u64, nulls: bool| {
-        let number = move |row: u64| mix(distinct, if row / 700 % 2 == 0 { row / 50 } else { row });
+        let number = move |row: u64| mix(distinct, if (row / 700).is_multiple_of(2) { row / 50 } else { row });
         let is_null = move |row: u64| nulls && (number(row) % 11 == 0 || (2_000..3_500).contains(&row));
         Int32Array::from_iter((0..ROWS).map(|row| (!is_null(row)).then(|| (number(row) % distinct) as i32 - 1)))
     };
