@@ -50,12 +50,16 @@ impl Side {
     }
 }
 
-/// One version of a stream's table.
+/// One version of a stream's table. It can be loaded for as long as the stream exists, even once its files are gone.
 #[derive(Serialize, Deserialize)]
 pub struct Recipe {
     stream: StreamId,
     side: Side,
-    parts: Vec<String>,
+    /// The parts that are indexes.
+    indexes: Vec<String>,
+    /// The parts that are files, and one index of them all.
+    files: Vec<String>,
+    index_of_files: Bytes,
 }
 
 impl Recipe {
@@ -69,22 +73,23 @@ impl Recipe {
         self.stream
     }
 
-    /// The keys of the objects that must not be deleted while a job pins this version.
+    /// The keys of the files that could be merged away, and must not be deleted while a job pins this version.
     pub fn keys(&self) -> impl Iterator<Item = String> {
-        self.parts.iter().map(|name| self.side.key(self.stream, name))
-    }
-
-    /// What [`Table::to_bytes`] gives for this version.
-    pub fn to_bytes(&self) -> Bytes {
-        [RECIPE_MAGIC, &encode(self)].concat().into()
+        self.files.iter().map(|name| self.side.key(self.stream, name))
     }
 }
 
 impl Streams {
     /// Joins a recipe's parts.
     pub async fn table(&self, recipe: &Recipe) -> Result<Table, Failure> {
-        let (parts, bytes) = (self.stores.parts(recipe.keys().collect()).await?, recipe.to_bytes());
-        off_the_runtime(move || Table::join(&parts, Some(bytes))).await
+        let keys = recipe.indexes.iter().map(|name| recipe.side.key(recipe.stream, name));
+        let (mut parts, files) = (self.stores.parts(keys.collect()).await?, recipe.index_of_files.clone());
+        let bytes = [RECIPE_MAGIC, &encode(recipe)].concat().into();
+        off_the_runtime(move || {
+            parts.push(Arc::new(Table::from_bytes(&files)?));
+            Table::join(&parts, Some(bytes))
+        })
+        .await
     }
 }
 
@@ -95,7 +100,7 @@ impl Stores {
 
     async fn part(&self, key: String) -> Result<Arc<Table>, Failure> {
         let load = async {
-            if key.ends_with(".parquet") {
+            if is_file(&key) {
                 let location = self.store.location_of(&key);
                 return off_the_runtime(move || Table::index_file(location)).await.map(Arc::new);
             }
@@ -111,8 +116,12 @@ impl Stream {
     /// One of its tables, as it is now.
     pub async fn recipe(&self, side: Side) -> Result<Recipe, Failure> {
         let manifests = self.manifests().await?;
-        let parts = manifests.iter().flat_map(|manifest| &manifest.parts[side as usize]).map(|part| part.name.clone());
-        Ok(Recipe { stream: self.id(), side, parts: [FIRST_FILE.to_owned()].into_iter().chain(parts).collect() })
+        let names = manifests.iter().flat_map(|manifest| &manifest.parts[side as usize]).map(|part| part.name.clone());
+        let (files, indexes): (Vec<_>, _) =
+            [FIRST_FILE.to_owned()].into_iter().chain(names).partition(|name| is_file(name));
+        let parts = self.stores.parts(files.iter().map(|name| side.key(self.id(), name)).collect()).await?;
+        let index_of_files = off_the_runtime(move || Table::join(&parts, None)).await?.to_bytes();
+        Ok(Recipe { stream: self.id(), side, indexes, files, index_of_files })
     }
 
     /// By partition, how far the tables have got.
@@ -178,6 +187,10 @@ impl Stream {
 
 pub(super) fn manifests_prefix(id: StreamId) -> String {
     format!("manifests/{id}/")
+}
+
+fn is_file(part: &str) -> bool {
+    part.ends_with(".parquet")
 }
 
 /// Of pieces laid end to end, those that hold some of `rows`, each with which of its own those are.

@@ -158,9 +158,9 @@ impl TableWriter {
             stream.stores.runtime.block_on(stream.stores.store.put(&key, index))?;
             part
         };
-        // A full file lives on in the index that takes its place.
+        // A full file lives on in the index that takes its place. Indexes are tiny, and stay for old recipes' sake.
         let old = self.manifest.parts[side as usize].splice(range.clone(), [new]);
-        let unused = old.filter(|part| !(part.is_full && part.level == 0));
+        let unused = old.filter(|part| !part.is_full);
         self.manifest.retired.extend(unused.map(|part| (side, part.name, now)));
         self.store_manifest()
     }

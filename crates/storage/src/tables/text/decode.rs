@@ -3,11 +3,11 @@
 use arrow::array::ArrayRef;
 use firstlight_model::Failure;
 
-use super::Dialect;
 use super::column::Column;
 use super::csv::CsvParser;
 use super::json::for_each_member;
 use super::records::{Record, Records};
+use super::{Dialect, plain};
 use crate::tables::batches::{BATCH_ROWS, Decoder};
 use crate::tables::files::OpenFile;
 use crate::tables::index::{Block, Index};
@@ -118,10 +118,9 @@ fn push_csv(
 
 /// If a key is repeated, its last value counts.
 pub fn push_json(record: &[u8], names: &[String], columns: &mut [Option<Column>], row: usize) -> Result<(), String> {
-    let mut pushed = Ok(());
     // Records mostly have their keys in the order of the columns.
     let mut likely = 0;
-    for_each_member(record, |key, value| {
+    let mut take = |pushed: &mut Result<(), String>, key: &str, text: Option<&str>| {
         let found = names.get(likely).is_some_and(|name| name == key).then_some(likely);
         let Some(position) = found.or_else(|| position_of(names, key)) else { return };
         likely = position + 1;
@@ -129,9 +128,14 @@ pub fn push_json(record: &[u8], names: &[String], columns: &mut [Option<Column>]
             if column.len() > row {
                 column.resize(row);
             }
-            pushed = push(column, key, value.as_ref().map(|value| value.text.as_ref()));
+            *pushed = push(column, key, text);
         }
-    })?;
+    };
+    let mut pushed = Ok(());
+    let is_plain = |record| plain::for_each_member(record, |key, text| take(&mut pushed, key, text)).is_some();
+    if !str::from_utf8(record).is_ok_and(is_plain) {
+        for_each_member(record, |key, value| take(&mut pushed, key, value.as_ref().map(|value| value.text.as_ref())))?;
+    }
     pushed
 }
 

@@ -15,6 +15,7 @@ mod header;
 mod json;
 pub mod lines;
 mod loose;
+mod plain;
 mod records;
 mod split;
 mod survey;
