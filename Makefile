@@ -86,3 +86,4 @@ test-tools:
 	@scripts/install-packages etcd=etcd-server ip=iproute2 nft=nftables faketime=faketime openssl=openssl systemd-analyze=systemd
 	@scripts/install-s3
 	@scripts/install-hdfs
+	@scripts/install-kafka

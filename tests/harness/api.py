@@ -44,7 +44,7 @@ class Api:
         if self.token is not None:
             headers["Authorization"] = f"Bearer {self.token}"
         with closing(self.connect()) as connection:
-            connection.request(method, path, None if body is None else json.dumps(body).encode(), headers)
+            connection.request(method, path, body if isinstance(body, bytes | None) else json.dumps(body), headers)
             with connection.getresponse() as reply:
                 if reply.status >= 300:
                     raise RefusedError(reply.status, reply.read().decode())

@@ -52,6 +52,10 @@ pub(crate) async fn append(
         let batch =
             tokio::task::spawn_blocking(move || parsed.parse(&key, arrival, &lines)).await.map_err(stopped)??;
         drop(parser);
+        // Nothing would ever read it.
+        if let Some(why) = stream.head(batch.partition).await?.and_then(|(head, _)| head.halted) {
+            return Err(Failure::Permanent(why));
+        }
         stream.log(batch.partition).append(batch.message).await?;
         drop(room);
         context.metrics.streams.count_ingested(stream.name(), &batch.reply);
