@@ -154,7 +154,7 @@ impl Node {
         context.spawn(collection::collect_garbage(context.clone(), settings.retention));
         context.spawn(api::serve(context.clone(), clients, tls));
         context.spawn(sequencing::take_turns(context.clone(), stream_listings));
-        context.spawn(sequencing::clear_away_dropped(context.clone()));
+        context.spawn(sequencing::sweep(context.clone()));
         tracing::info!(name = context.name, %id, url, build = BUILD, threads = limits.threads, "the node is up");
         Ok(Node { context, url, lease, notice: None })
     }

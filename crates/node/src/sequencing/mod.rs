@@ -6,16 +6,17 @@
 mod deciding;
 mod metrics;
 mod status;
+mod sweeping;
 mod tabling;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
 use firstlight_model::stream::StreamId;
 use firstlight_storage::meta::Snapshot;
-use firstlight_storage::streams::{Recipe, Stream};
+use firstlight_storage::streams::Stream;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -23,16 +24,11 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub(crate) use self::metrics::StreamMetrics;
 pub(crate) use self::status::status_of;
+pub(crate) use self::sweeping::sweep;
 use crate::node::Context;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const COMPLAINT_PERIOD: Duration = Duration::from_secs(10);
-
-/// How often a node looks for streams to let go of, and one of them for streams to clear away.
-const SWEEP_PERIOD: Duration = Duration::from_secs(5);
-
-/// How long what is left of a dropped stream stays, for those who have not heard, and for a creation under way.
-const CONDEMNED_FOR: Duration = Duration::from_secs(45);
 
 /// This node's turn at one partition: what its two threads share.
 struct Post {
@@ -126,38 +122,4 @@ fn take_up(context: &Arc<Context>, stream: Arc<Stream>, partition: u32) -> DropG
     post.run("sequencer", deciding::decide);
     post.run("table writer", tabling::write);
     over.drop_guard()
-}
-
-/// One node deletes what is left of dropped streams.
-pub(crate) async fn clear_away_dropped(context: Arc<Context>) {
-    let mut seen = HashMap::<StreamId, Instant>::new();
-    loop {
-        tokio::time::sleep(SWEEP_PERIOD).await;
-        let sweep = async {
-            let is_mine = context.membership.members().ids().first() == Some(&context.id);
-            let condemned = if is_mine { context.streams.condemned().await? } else { Vec::new() };
-            seen = condemned.into_iter().map(|id| (id, seen.get(&id).copied().unwrap_or_else(Instant::now))).collect();
-            for (&id, _) in seen.iter().filter(|(_, since)| since.elapsed() > CONDEMNED_FOR) {
-                if pinned_parts(&context, id).await?.is_empty() {
-                    context.streams.clear_away(id).await?;
-                }
-            }
-            Ok::<(), Failure>(())
-        };
-        if let Err(failure) = sweep.await {
-            tracing::warn!(%failure, "cannot clear away dropped streams; will try again");
-        }
-    }
-}
-
-/// The keys of the parts of a stream's tables that running jobs read.
-async fn pinned_parts(context: &Context, stream: StreamId) -> Result<HashSet<String>, Failure> {
-    let mut keys = HashSet::new();
-    for plan in context.records.running_plans().await? {
-        for pin in plan.sampled.iter().chain(&plan.whole) {
-            let recipe = context.catalog.recipe(pin.version).await?;
-            keys.extend(recipe.iter().filter(|recipe| recipe.stream() == stream).flat_map(Recipe::keys));
-        }
-    }
-    Ok(keys)
 }

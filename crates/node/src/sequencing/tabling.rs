@@ -7,7 +7,8 @@ use firstlight_model::Failure;
 use firstlight_model::stream::Decision;
 use firstlight_storage::streams::{Replay, TableWriter};
 
-use super::{Post, pinned_parts};
+use super::Post;
+use super::sweeping::pinned_parts;
 
 /// How soon fresh records can be queried.
 const COMMIT_PERIOD: Duration = Duration::from_secs(2);

@@ -14,7 +14,7 @@ use firstlight_model::stream::{Decision, Head, PAGE_DECISIONS, Position, StreamI
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::{Rows, Stream, decode, encode, fenced_put};
+use super::{Replay, Rows, Stream, decode, encode, fenced_put};
 use crate::meta::Version;
 
 /// How often a node asks after a partition that it maps but does not sequence.
@@ -38,6 +38,8 @@ pub(super) struct Following {
     page: Mutex<Vec<Decision>>,
     stored_here: Mutex<Option<Instant>>,
     is_polled: AtomicBool,
+    /// For the queries that map the partition here while it is sequenced elsewhere.
+    pub(super) replay: Mutex<Replay>,
 }
 
 impl Default for Following {
@@ -47,6 +49,7 @@ impl Default for Following {
             page: Mutex::default(),
             stored_here: Mutex::default(),
             is_polled: AtomicBool::new(false),
+            replay: Mutex::default(),
         }
     }
 }
@@ -179,6 +182,9 @@ impl Stream {
                 following.is_polled.store(false, SeqCst);
                 // A receiver that was made just now may have seen the flag still set.
                 if following.progress.is_closed() || following.is_polled.swap(true, SeqCst) {
+                    // Closing a reader blocks.
+                    let replay = following.replay.try_lock().map(|mut replay| std::mem::take(&mut *replay));
+                    tokio::task::spawn_blocking(move || drop(replay));
                     return;
                 }
             }

@@ -66,9 +66,7 @@ impl Recent {
     }
 
     pub(super) fn keep_chunk(&self, stream: StreamId, partition: u32, seq: u64, rows: Arc<Rows>) {
-        self.queue.lock().retain(|key| {
-            !matches!(*key, Key::Chunk(id, at, old) if (id, at) == (stream, partition) && old + CHUNKS_PER_PARTITION < seq)
-        });
+        self.forget_before(stream, partition, seq.saturating_sub(CHUNKS_PER_PARTITION));
         let bytes = rows.bytes;
         self.keep(Key::Chunk(stream, partition, seq), Held::Chunk(rows), bytes);
     }
@@ -87,6 +85,12 @@ impl Recent {
         let bytes = batches.iter().map(RecordBatch::get_array_memory_size).sum::<usize>().max(1 << 16);
         self.keep(key, Held::Block(batches.clone()), bytes);
         Ok(batches)
+    }
+
+    pub(super) fn forget_before(&self, stream: StreamId, partition: u32, seq: u64) {
+        let is_old =
+            |key: &Key| matches!(*key, Key::Chunk(id, at, old) if (id, at) == (stream, partition) && old < seq);
+        self.queue.lock().retain(|key| !is_old(key));
     }
 
     pub(super) fn forget(&self, stream: StreamId) {

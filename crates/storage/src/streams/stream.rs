@@ -116,7 +116,8 @@ impl Stream {
         if let Some(batches) = self.read_from_table(partition, rows.clone(), columns)? {
             return Ok(batches);
         }
-        match self.rows(partition, decision, &mut Replay::default()) {
+        let replayed = self.rows(partition, decision, &mut self.following[partition as usize].replay.lock());
+        match replayed {
             Ok(replayed) => replayed.project(columns),
             // The chunk may have reached the table, and been trimmed, just now.
             Err(failure) => self.read_from_table(partition, rows, columns)?.ok_or(failure),

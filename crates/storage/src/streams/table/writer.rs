@@ -9,14 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stream::{Decision, Micros, Position, micros};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
-use parquet::basic::Compression;
+use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::schema::types::ColumnPath;
 
 use super::Side;
 use super::manifest::{FULL_BYTES, Manifest, Merge, Part, merged, next_merge};
@@ -28,10 +29,13 @@ use crate::tables::Table;
 const ROW_GROUP_ROWS: usize = 128 << 10;
 
 /// A column with more distinct values than fit in this is stored plain.
-const DICTIONARY_BYTES: usize = 128 << 10;
+const DICTIONARY_BYTES: usize = 64 << 10;
 
 /// How long a retired part is kept for a job that is being planned, and so cannot yet be seen to pin it.
 const GRACE: Duration = Duration::from_secs(90);
+
+/// So many chunks stay in memory though they are in the table, for queries that are just behind.
+const CHUNKS_HELD: u64 = 4;
 
 /// The one writer of a partition's manifest.
 pub struct TableWriter {
@@ -108,6 +112,8 @@ impl TableWriter {
         }
         self.manifest.position = self.position;
         self.store_manifest()?;
+        let held_from = self.position.seq.saturating_sub(CHUNKS_HELD);
+        self.stream.stores.recent.forget_before(self.stream.id(), self.partition, held_from);
         for side in Side::BOTH {
             while let Some(merge) = next_merge(&self.manifest.parts[side as usize]) {
                 self.merge(side, merge, now)?;
@@ -192,11 +198,18 @@ pub(super) struct Draft {
 
 impl Draft {
     pub(super) fn new(schema: &SchemaRef) -> Result<Draft, Failure> {
-        let properties = WriterProperties::builder()
+        let mut properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
             .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
             .set_dictionary_page_size_limit(DICTIONARY_BYTES)
             .set_statistics_enabled(EnabledStatistics::Chunk);
+        // Times in a log are nearly in order and seldom repeat, so differences are smaller and quicker than a dictionary.
+        for time in schema.fields().iter().filter(|field| matches!(field.data_type(), DataType::Timestamp(..))) {
+            let column = ColumnPath::new(vec![time.name().clone()]);
+            properties = properties
+                .set_column_dictionary_enabled(column.clone(), false)
+                .set_column_encoding(column, Encoding::DELTA_BINARY_PACKED);
+        }
         let options = ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
         let writer = ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options).map_err(unwritable)?;
         Ok(Draft { writer, rows: 0 })

@@ -9,7 +9,7 @@ use arrow::compute::cast;
 use arrow::compute::kernels::cast_utils::{Parser, parse_decimal, string_to_datetime};
 use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Time64MicrosecondType};
 use arrow::error::ArrowError;
-use chrono::Utc;
+use chrono::{NaiveDate, Utc};
 
 pub struct Column {
     data_type: DataType,
@@ -121,14 +121,52 @@ pub fn parse_integer(data_type: &DataType, text: &str) -> Option<i64> {
         DataType::UInt32 => text.parse::<u32>().ok().map(i64::from),
         DataType::Date32 => Date32Type::parse(text).map(i64::from),
         DataType::Time64(_) if text.contains(':') => Time64MicrosecondType::parse(text),
-        DataType::Timestamp(..) => string_to_datetime(&Utc, text).ok().map(|time| time.timestamp_micros()),
+        DataType::Timestamp(..) => usual_timestamp(text.as_bytes())
+            .or_else(|| string_to_datetime(&Utc, text).ok().map(|time| time.timestamp_micros())),
         _ => None,
     }
+}
+
+/// `2027-01-04T10:00:00.123Z` and the like, which the library reads in three times as long.
+fn usual_timestamp(text: &[u8]) -> Option<i64> {
+    let number = |digits: &[u8]| {
+        digits.iter().try_fold(0, |sum, digit| digit.is_ascii_digit().then(|| sum * 10 + u32::from(digit - b'0')))
+    };
+    let (whole, fraction) = text.strip_suffix(b"Z").unwrap_or(text).split_first_chunk::<19>()?;
+    let [_, _, _, _, b'-', _, _, b'-', _, _, b'T' | b' ', _, _, b':', _, _, b':', _, _] = whole else { return None };
+    let micros = match fraction {
+        [] => 0,
+        [b'.', digits @ ..] if (1..=6).contains(&digits.len()) => number(digits)? * 10u32.pow(6 - digits.len() as u32),
+        _ => return None,
+    };
+    let field = |at: usize| number(&whole[at..at + 2]);
+    let date = NaiveDate::from_ymd_opt(number(&whole[..4])? as i32, field(5)?, field(8)?)?;
+    Some(date.and_hms_micro_opt(field(11)?, field(14)?, field(17)?, micros)?.and_utc().timestamp_micros())
 }
 
 fn parse_float(data_type: &DataType, text: &str) -> Option<f64> {
     match data_type {
         DataType::Float32 => text.parse::<f32>().ok().map(f64::from),
         _ => text.parse().ok(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_usual_timestamps_are_read_as_the_library_reads_them() {
+        let mut accepted = 0;
+        for text in ["2024-02-29T23:59:59.123456Z", "1969-12-31 00:00:00.5", "0001-01-01T10:20:30"] {
+            for (at, letter) in (0..text.len()).flat_map(|at| "0123679:.-+TZ x".chars().map(move |letter| (at, letter)))
+            {
+                let text = format!("{}{letter}{}", &text[..at], &text[at + 1..]);
+                let Some(micros) = usual_timestamp(text.as_bytes()) else { continue };
+                assert_eq!(string_to_datetime(&Utc, &text).unwrap().timestamp_micros(), micros, "{text}");
+                accepted += 1;
+            }
+        }
+        assert!(accepted > 200);
     }
 }
