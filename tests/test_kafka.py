@@ -14,16 +14,16 @@ from harness.kafka import PASSWORD, USER, Kafka, running_kafka
 from harness.processes import kill, wait_until
 from harness.streams import Sent, assert_tables_hold, scan, settle, status, wait_for_watermark, watermark_s
 
+SASL = f"security.protocol=SASL_PLAINTEXT\nsasl.mechanism=PLAIN\nsasl.username={USER}\n"
+
 
 def test_streams_in_kafka(firstlight, tmp_path):
-    secrets = tmp_path / "cluster" / "secrets"
-    secrets.mkdir(parents=True)
-    (secrets / "kafka.properties").write_text(
-        f"security.protocol=SASL_PLAINTEXT\nsasl.mechanism=PLAIN\nsasl.username={USER}\nsasl.password={PASSWORD}\n"
-    )
+    properties = tmp_path / "kafka.properties"
+    properties.write_text(f"{SASL}sasl.password={PASSWORD}\n")
     with running_kafka(tmp_path / "kafka") as kafka:
         brokers = ",".join(broker.address_with_password for broker in kafka.brokers)
-        with running_cluster(firstlight, tmp_path, nodes=3, threads=2, memory="512MiB", kafka=brokers) as cluster:
+        options = {"nodes": 3, "threads": 2, "memory": "512MiB", "kafka": brokers, "kafka_properties": properties}
+        with running_cluster(firstlight, tmp_path, **options) as cluster:
             an_existing_topic_is_read_as_its_transactions_say(cluster, kafka)
             offsets_that_expire_unread_stop_the_stream(cluster, kafka)
             records_count_once_while_brokers_and_nodes_fail(cluster, kafka)
@@ -104,5 +104,11 @@ def records_count_once_while_brokers_and_nodes_fail(cluster: Cluster, kafka: Kaf
             broker.kill()
         for broker in kafka.brokers:
             broker.start()
+        wait_for_watermark(cluster.api, "scans")
+
+        # A member that no broker lets in must not hold up its partition.
+        kill(cluster.nodes[2].pid)
+        cluster.options["kafka_properties"].write_text(f"{SASL}sasl.password=wrong\n")
+        cluster.up()
         wait_for_watermark(cluster.api, "scans")
     assert_tables_hold(cluster, "scans", sent)

@@ -49,6 +49,10 @@ async fn take_over(post: &Post) -> Result<(Sequencer, Version), Failure> {
         }
         None => (Head::start(context.id, 0), None),
     };
+    if head.sequencer != context.id && context.membership.members().ids().contains(&head.sequencer) {
+        // The other may be standing in because this node cannot reach the log.
+        stream.log(*partition).bounds().await?;
+    }
     let head = Head { sequencer: context.id, ..head };
     let version = stream.store_head(*partition, version, &head, None).await?;
     let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);

@@ -5,6 +5,7 @@
 
 mod deciding;
 mod metrics;
+mod standby;
 mod status;
 mod sweeping;
 mod tabling;
@@ -37,6 +38,8 @@ struct Post {
     partition: u32,
     runtime: Handle,
     over: CancellationToken,
+    /// Whether it only stands in for the node that the partition falls to. It then gives way at the first failure.
+    is_standby: bool,
     /// How many chunks the table writer has taken.
     taken: watch::Sender<u64>,
     /// Set by the table writer, if the log has lost what was decided.
@@ -53,6 +56,9 @@ impl Post {
             while let Err(failure) = work(&post)
                 && !post.over.is_cancelled()
             {
+                if post.is_standby {
+                    return post.over.cancel();
+                }
                 if complained.is_none_or(|complained| complained.elapsed() > COMPLAINT_PERIOD) {
                     complained = Some(Instant::now());
                     tracing::warn!(stream = post.stream.name(), post.partition, %failure, "the {role} starts again");
@@ -80,7 +86,7 @@ impl Drop for Post {
 
 /// Takes up and lays down partitions, as streams and members come and go.
 pub(crate) async fn take_turns(context: Arc<Context>, mut listings: watch::Receiver<Snapshot>) {
-    let (mut members, mut posts) = (context.membership.changes(), HashMap::<(StreamId, u32), DropGuard>::new());
+    let (mut members, mut posts) = (context.membership.changes(), HashMap::<(StreamId, u32, bool), DropGuard>::new());
     loop {
         let (nodes, listing) = (members.borrow_and_update().ids(), listings.borrow_and_update().clone());
         let streams = context.streams.in_listing(&listing).unwrap_or_else(|failure| {
@@ -89,10 +95,14 @@ pub(crate) async fn take_turns(context: Arc<Context>, mut listings: watch::Recei
         });
         let mut held = std::mem::take(&mut posts);
         for stream in streams {
-            let places = (0..).zip(stream.id().place(stream.partitions(), &nodes));
-            for (partition, _) in places.filter(|&(_, node)| node == context.id) {
-                let key = (stream.id(), partition);
-                posts.insert(key, held.remove(&key).unwrap_or_else(|| take_up(&context, stream.clone(), partition)));
+            for (partition, node) in (0..).zip(stream.id().place(stream.partitions(), &nodes)) {
+                let next = nodes.iter().cycle().skip_while(|&&other| other != node).nth(1);
+                if node == context.id || next == Some(&context.id) {
+                    let is_standby = node != context.id;
+                    let start = || if is_standby { standby::stand_by } else { hold }(&context, &stream, partition);
+                    let key = (stream.id(), partition, is_standby);
+                    posts.insert(key, held.remove(&key).unwrap_or_else(start));
+                }
             }
         }
         drop(held);
@@ -108,18 +118,23 @@ pub(crate) async fn take_turns(context: Arc<Context>, mut listings: watch::Recei
     }
 }
 
-fn take_up(context: &Arc<Context>, stream: Arc<Stream>, partition: u32) -> DropGuard {
+fn hold(context: &Arc<Context>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
     let over = context.stopping.child_token();
+    take_up(context, stream, partition, over.clone(), false);
+    over.drop_guard()
+}
+
+fn take_up(context: &Arc<Context>, stream: &Arc<Stream>, partition: u32, over: CancellationToken, is_standby: bool) {
     let post = Arc::new(Post {
         context: context.clone(),
-        stream,
+        stream: stream.clone(),
         partition,
         runtime: Handle::current(),
-        over: over.clone(),
+        over,
+        is_standby,
         taken: watch::Sender::new(0),
         loss: Mutex::default(),
     });
     post.run("sequencer", deciding::decide);
     post.run("table writer", tabling::write);
-    over.drop_guard()
 }

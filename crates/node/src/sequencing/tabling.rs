@@ -23,6 +23,10 @@ const LOOK_PERIOD: Duration = Duration::from_millis(250);
 pub(super) fn write(post: &Post) -> Result<(), Failure> {
     let Post { context, stream, partition, .. } = post;
     let now = || post.wait(context.cluster_time());
+    // The manifest follows the head, or a sequencer that stands in could not keep it.
+    while post.wait(stream.head(*partition))?.is_none_or(|(head, _)| head.sequencer != context.id) {
+        std::thread::sleep(LOOK_PERIOD);
+    }
     let mut writer = TableWriter::claim(stream.clone(), *partition, now()?)?;
     let (mut progress, mut replay) = (stream.watch(*partition), Replay::default());
     let (mut committed, mut tidied, mut period) = (Instant::now(), Instant::now(), COMMIT_PERIOD);

@@ -21,6 +21,8 @@ mod pins;
 mod recent;
 mod stream;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -1,0 +1,44 @@
+//! A node can keep its lease and still be unable to sequence: it may be cut off from the brokers, or its disk may hang.
+//! So the next node watches each partition, and stands in once decisions stop. It gives way as soon as it is fenced.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use firstlight_model::Failure;
+use firstlight_storage::streams::Stream;
+use tokio_util::sync::DropGuard;
+
+use super::take_up;
+use crate::node::Context;
+
+/// Even a silent partition has a decision about twice a second.
+const STALL: Duration = Duration::from_secs(4);
+
+pub(super) fn stand_by(context: &Arc<Context>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
+    let (node, stream, over) = (context.clone(), stream.clone(), context.stopping.child_token());
+    let guard = over.clone().drop_guard();
+    context.spawn(async move {
+        while let Some(is_stalled) = over.run_until_cancelled(is_stalled(&stream, partition)).await {
+            if is_stalled == Ok(true) {
+                tracing::info!(stream = stream.name(), partition, "standing in for a sequencer that has stalled");
+                let turn = over.child_token();
+                take_up(&node, &stream, partition, turn.clone(), true);
+                turn.cancelled().await;
+            }
+        }
+    });
+    guard
+}
+
+/// Whether nothing is stored for a while, though the partition has begun or has records, and its log can be reached.
+async fn is_stalled(stream: &Stream, partition: u32) -> Result<bool, Failure> {
+    let before = stream.head(partition).await;
+    tokio::time::sleep(STALL).await;
+    let position = before?.map(|(head, _)| head.position);
+    let head = stream.head(partition).await?.map(|(head, _)| head);
+    if head.as_ref().map(|head| head.position) != position || head.is_some_and(|head| head.halted.is_some()) {
+        return Ok(false);
+    }
+    let (first, end) = stream.log(partition).bounds().await?;
+    Ok(position.is_some_and(|position| position.seq > 0) || end > first)
+}

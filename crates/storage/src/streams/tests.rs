@@ -1,0 +1,173 @@
+//! One partition, driven by hand, so that the time can be whatever a test needs.
+
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
+use arrow::util::pretty::pretty_format_batches;
+use firstlight_model::stream::{Decision, Head, Micros, PAGE_DECISIONS, Position};
+use firstlight_model::{JobId, NodeId};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use super::*;
+use crate::tables::Table;
+
+const SECOND: Micros = 1_000_000;
+const YEAR: Micros = 365 * 86_400 * SECOND;
+const COLUMNS: [usize; 4] = [3, 0, 2, 1];
+
+struct Rig {
+    dir: TempDir,
+    runtime: Runtime,
+    streams: Streams,
+    stream: Arc<Stream>,
+    head: Head,
+    version: Option<Version>,
+    decisions: Vec<Decision>,
+}
+
+/// As another node would see them, with nothing in memory.
+async fn open(dir: &TempDir) -> Streams {
+    let meta = MetaStore::embedded(dir.path().join("meta")).unwrap();
+    let store = SharedStore::open(&dir.path().join("store").to_string_lossy()).unwrap();
+    Streams::new(meta, store, Some(Logs::embedded(&dir.path().join("log"))), 64 << 20)
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let (dir, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+        let streams = runtime.block_on(open(&dir));
+        let definition = r#"{"schema": "at TIMESTAMP, depot VARCHAR, charge DECIMAL(12,2)", "time": "at",
+                             "lateness": "1s", "partitions": 1}"#;
+        let stream = runtime.block_on(streams.create("s", serde_json::from_str(definition).unwrap())).unwrap();
+        let head = Head::start(NodeId { seat: 0, incarnation: 0 }, 0);
+        Rig { dir, runtime, streams, stream, head, version: None, decisions: Vec::new() }
+    }
+
+    /// Chunk `seq` has a record at that second, one from the start of time, and a line that is no record.
+    fn decide(&mut self) -> Decision {
+        let from = self.head.position;
+        let (clock, seq) = (from.seq as Micros * SECOND, from.seq);
+        let line = |second: u64| {
+            format!(
+                r#"{{"at":"1970-01-01T00:{:02}:{:02}","depot":"D{seq}","charge":{seq}.5}}"#,
+                second / 60,
+                second % 60
+            )
+        };
+        let batch = self.stream.parse(b"", clock, format!("{}\nbad\n{}", line(seq), line(0)).as_bytes()).unwrap();
+        self.runtime.block_on(self.stream.log(0).append(batch.message)).unwrap();
+
+        let (mut builder, mut reader) =
+            (ChunkBuilder::new(&self.stream), self.stream.log(0).reader(from.offset).unwrap());
+        let deadline = Instant::now() + Duration::from_secs(60);
+        let offset = reader.read(deadline, u64::MAX, &mut |message| builder.push(&message).map(|()| false)).unwrap();
+        let (rows, judged) = builder.finish(from, clock).unwrap();
+        let to = Position { seq: seq + 1, offset, ..judged };
+        let decision = Decision { from, to, times: rows.times, clock, duplicates: Vec::new(), keys: Vec::new() };
+        self.decisions.push(decision.clone());
+        let page = self.decisions[(seq - seq % PAGE_DECISIONS) as usize..].to_vec();
+        self.head = Head { position: to, page, keys_from: to.seq, ..self.head.clone() };
+        let storing = self.stream.store_head(0, self.version, &self.head, Some(rows));
+        self.version = Some(self.runtime.block_on(storing).unwrap());
+        decision
+    }
+
+    fn add(&self, writer: &mut TableWriter, decision: &Decision) {
+        writer.add(decision, &self.stream.rows(0, decision, &mut Replay::default()).unwrap()).unwrap();
+    }
+
+    fn elsewhere(&self) -> Arc<Stream> {
+        self.runtime.block_on(async { open(&self.dir).await.get(self.stream.id()).await }).unwrap()
+    }
+
+    fn recipe(&self) -> Recipe {
+        self.runtime.block_on(self.stream.recipe(Side::Records)).unwrap()
+    }
+
+    fn count_rows(&self, recipe: &Recipe) -> Result<usize, Failure> {
+        let table: Table = self.runtime.block_on(self.streams.table(recipe))?;
+        let rows = |block| Ok(table.read(block, &[0])?.batches.iter().map(|batch| batch.num_rows()).sum::<usize>());
+        (0..table.block_count()).map(rows).sum()
+    }
+}
+
+fn shown(stream: &Stream, decision: &Decision) -> String {
+    pretty_format_batches(&stream.read(0, decision, &COLUMNS).unwrap()).unwrap().to_string()
+}
+
+#[test]
+fn a_chunk_reads_the_same_from_memory_from_the_log_and_from_the_table() {
+    let mut rig = Rig::new();
+    let mut writer = TableWriter::claim(rig.stream.clone(), 0, 0).unwrap();
+    let mut first_reads = Vec::new();
+    for _ in 0..40 {
+        let decision = rig.decide();
+        first_reads.push(shown(&rig.stream, &decision));
+        assert_eq!(first_reads.last(), Some(&shown(&rig.elsewhere(), &decision)));
+        rig.add(&mut writer, &decision);
+        if !decision.from.seq.is_multiple_of(3) || decision.to.seq == 40 {
+            writer.commit(0).unwrap();
+        }
+    }
+    assert!(first_reads[39].contains("late") && first_reads[39].contains("on_time"));
+    writer.collect(YEAR, &HashSet::new()).unwrap();
+    rig.runtime.block_on(rig.stream.log(0).trim(writer.committed().offset)).unwrap();
+
+    let elsewhere = rig.elsewhere();
+    for (seq, first_read) in (0..).zip(first_reads) {
+        let decision = rig.runtime.block_on(elsewhere.decisions(0, seq..u64::MAX)).unwrap().remove(0);
+        assert_eq!(shown(&elsewhere, &decision), first_read);
+    }
+}
+
+#[test]
+fn a_deposed_writer_adds_nothing() {
+    let mut rig = Rig::new();
+    let decision = rig.decide();
+    let mut writers = [(); 2].map(|()| TableWriter::claim(rig.stream.clone(), 0, 0).unwrap());
+    writers.iter_mut().for_each(|writer| rig.add(writer, &decision));
+    assert!(writers[1].commit(0).is_ok() && writers[0].commit(0).is_err());
+    writers[1].collect(YEAR, &HashSet::new()).unwrap();
+    assert_eq!(rig.count_rows(&rig.recipe()), Ok(2));
+    let folder = rig.dir.path().join(format!("store/streams/{}/table", rig.stream.id()));
+    assert_eq!(std::fs::read_dir(folder).unwrap().count(), 2, "the deposed writer's file was left");
+}
+
+#[test]
+fn a_file_that_was_merged_away_stays_while_it_is_fresh_or_pinned() {
+    let mut rig = Rig::new();
+    let mut writer = TableWriter::claim(rig.stream.clone(), 0, 0).unwrap();
+    let mut versions = Vec::new();
+    for _ in 0..8 {
+        let decision = rig.decide();
+        rig.add(&mut writer, &decision);
+        writer.commit(0).unwrap();
+        versions.push(rig.recipe());
+    }
+    writer.collect(SECOND, &HashSet::new()).unwrap();
+    assert_eq!(rig.count_rows(&versions[6]), Ok(14));
+    writer.collect(YEAR, &versions[2].keys().collect()).unwrap();
+    assert_eq!((rig.count_rows(&versions[2]), rig.count_rows(&versions[7])), (Ok(6), Ok(16)));
+    assert!(rig.count_rows(&versions[3]).is_err());
+}
+
+#[test]
+fn old_decisions_are_forgotten_only_behind_every_pin() {
+    let mut rig = Rig::new();
+    (0..100).for_each(|_| drop(rig.decide()));
+    let (stream, job) = (&rig.stream, JobId(1));
+    rig.runtime.block_on(async {
+        let start = stream.pin_from(job, 40 * SECOND).await.unwrap();
+        assert_eq!((start.positions[0].seq, start.complete_from), (40, 40 * SECOND));
+        stream.pin(job, &[40]).await.unwrap();
+        stream.forget(0, 100, YEAR).await.unwrap();
+        let elsewhere = open(&rig.dir).await.get(stream.id()).await.unwrap();
+        assert!(elsewhere.decisions(0, 0..1).await.is_err() && elsewhere.decisions(0, 40..41).await.is_ok());
+
+        stream.unpin(job).await.unwrap();
+        stream.forget(0, 100, YEAR).await.unwrap();
+        assert!(stream.pin(job, &[40]).await.is_err());
+        assert_eq!(stream.pin_from(job, 0).await.unwrap().complete_from, 95 * SECOND + 1);
+    });
+}
