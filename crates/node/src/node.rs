@@ -147,6 +147,9 @@ impl Node {
             draining: CancellationToken::new(),
             stopping: CancellationToken::new(),
         });
+        if settings.has_room_for_a_courier() {
+            context.pool.start_courier().context("cannot start the compute threads")?;
+        }
         context.spawn(router::route(context.clone(), incoming));
         context.spawn(suspicion::keep_watch(context.clone()));
         context.spawn(coordinating::adopt_orphans(context.clone()));

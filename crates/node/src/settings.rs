@@ -162,6 +162,11 @@ impl Settings {
         Limits { memory_bytes, disk_bytes: self.disk.as_u64(), threads: threads as usize }
     }
 
+    /// Whether a merge may run beside every thread's chunk. A small node has no memory to spare for that.
+    pub(crate) fn has_room_for_a_courier(&self) -> bool {
+        self.memory >= ByteSize::mib(512)
+    }
+
     /// How much of the memory may hold decoded columns, while state does not need it. A small node has none to spare.
     pub(crate) fn decoded_bytes(&self) -> u64 {
         self.memory.as_u64().saturating_sub(ByteSize::gib(1).as_u64()) / 3

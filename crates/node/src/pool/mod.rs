@@ -4,6 +4,7 @@
 //! job, or one step of an *errand*: any other computation, as a future, so that it can wait for the network between
 //! steps without holding a thread either.
 
+mod courier;
 mod turns;
 
 use std::any::Any;
@@ -47,20 +48,35 @@ struct Shared {
     threads: usize,
     state: Mutex<State>,
     work_arrived: Condvar,
+    errand_arrived: Condvar,
 }
 
 struct State {
     turns: Turns<Runnable>,
     backlogs: HashMap<JobId, Arc<dyn Backlog>>,
     idle_threads: usize,
+    /// When a thread last began a turn.
+    last_turn: Instant,
+    wants_courier: bool,
     stopped: bool,
 }
 
 impl Pool {
     pub(crate) fn start(threads: usize) -> std::io::Result<Pool> {
-        let state =
-            State { turns: Turns::new(threads as u32), backlogs: HashMap::new(), idle_threads: 0, stopped: false };
-        let pool = Pool(Arc::new(Shared { threads, state: Mutex::new(state), work_arrived: Condvar::new() }));
+        let state = State {
+            turns: Turns::new(threads as u32),
+            backlogs: HashMap::new(),
+            idle_threads: 0,
+            last_turn: Instant::now(),
+            wants_courier: false,
+            stopped: false,
+        };
+        let pool = Pool(Arc::new(Shared {
+            threads,
+            state: Mutex::new(state),
+            work_arrived: Condvar::new(),
+            errand_arrived: Condvar::new(),
+        }));
         for number in 0..threads {
             let (pool, runtime) = (pool.clone(), Handle::current());
             std::thread::Builder::new().name(format!("compute-{number}")).stack_size(STACK_BYTES).spawn(move || {
@@ -93,8 +109,14 @@ impl Pool {
     ) -> Result<T, Failure> {
         let shared = self.0.clone();
         let schedule = move |step| {
-            shared.state.lock().turns.push(lane, step);
-            shared.work_arrived.notify_one();
+            let wants_courier = {
+                let mut state = shared.state.lock();
+                state.turns.push(lane, step);
+                state.wants_courier
+            };
+            if !shared.work_arrived.notify_one() && wants_courier {
+                shared.errand_arrived.notify_one();
+            }
         };
         let (first_step, outcome) = async_task::spawn(AssertUnwindSafe(errand).catch_unwind(), schedule);
         first_step.schedule();
@@ -158,6 +180,7 @@ impl Pool {
     fn work(&self) {
         let mut state = self.0.state.lock();
         while !state.stopped {
+            state.last_turn = Instant::now();
             match state.turns.next() {
                 Some(turn) => take(turn, &mut state),
                 None => {

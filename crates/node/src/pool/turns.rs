@@ -136,6 +136,20 @@ impl<E> Turns<E> {
         Some(Turn::Job { job, errand: self.jobs.get_mut(&job)?.errands.pop_front(), background: false })
     }
 
+    /// The errand that matters most, passing over all chunks. It is not to give way, or it would come to run one.
+    pub(super) fn next_errand(&mut self) -> Option<Turn<E>> {
+        if let Some(errand) = self.quick.pop_front() {
+            return Some(Turn::Quick(errand));
+        }
+        let place = |standing: &Standing<E>| {
+            let place = self.foreground_place(standing);
+            (place.is_none(), place, !standing.demand.is_overdue, standing.background_time)
+        };
+        let waiting = self.jobs.iter().filter(|(_, standing)| !standing.errands.is_empty());
+        let (_, job) = waiting.map(|(&job, standing)| (place(standing), job)).min()?;
+        Some(Turn::Job { job, errand: self.jobs.get_mut(&job)?.errands.pop_front(), background: false })
+    }
+
     /// Accounts for a job's turn.
     pub(super) fn charge(&mut self, job: JobId, background: bool, took: Duration) {
         if !background && self.background_has_work() {
@@ -249,6 +263,16 @@ mod tests {
     fn a_job_that_stays_rough_loses_its_head_start() {
         let counts = shares(&[("ann", Urgency::Settled), ("bob", ROUGH)], 20_000);
         assert!(counts[0] > 9_000, "{counts:?}");
+    }
+
+    #[test]
+    fn the_courier_is_given_errands_in_their_jobs_order_and_never_a_chunk() {
+        let mut turns = busy_with(&[("ann", Urgency::Settled), ("bob", ROUGH), ("cy", ROUGH)]);
+        turns.push(Lane::Of(JobId(0)), "ann's merge");
+        turns.push(Lane::Of(JobId(2)), "cy's merge");
+        assert!(matches!(turns.next_errand(), Some(Turn::Job { errand: Some("cy's merge"), .. })));
+        assert!(matches!(turns.next_errand(), Some(Turn::Job { errand: Some("ann's merge"), .. })));
+        assert!(turns.next_errand().is_none());
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::num::Wrapping;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use bytes::Bytes;
 use firstlight_compute::runs::{Pile, Purpose, Run, Snapshot};
@@ -33,7 +34,9 @@ impl Backlog for Working {
         let Some(assignment) = self.step(next).flatten() else { return self.relay.lend() };
         let program = Courteous { program, working: self.clone() };
         let fetched = self.arrivals.take(assignment.chunk.block);
+        let began = Instant::now();
         let output = catch_unwind(AssertUnwindSafe(|| fetched.and_then(|()| map(&assignment, &program))));
+        self.relay.on_chunk(began.elapsed());
         self.context.metrics.chunks_mapped.inc();
         self.step(|worker, _| {
             worker.on_mapped(assignment.parcel, output.unwrap_or_else(|panic| Err(crashed(&*panic))))

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
@@ -30,7 +30,8 @@ pub(super) struct Relay {
     /// Each run that has begun holds memory, so no more begin than could compute at once.
     places: Arc<Semaphore>,
     waiting: Mutex<VecDeque<Sender<Baton>>>,
-    went_last: AtomicBool,
+    /// How many legs stages may run before the next chunk.
+    legs_owed: AtomicU32,
 }
 
 /// Dropping it lets the pool's thread go on.
@@ -41,20 +42,20 @@ struct Baton {
 
 impl Relay {
     pub(super) fn new(threads: usize) -> Relay {
-        Relay {
-            places: Arc::new(Semaphore::new(threads)),
-            waiting: Mutex::default(),
-            went_last: AtomicBool::new(false),
-        }
+        Relay { places: Arc::new(Semaphore::new(threads)), waiting: Mutex::default(), legs_owed: AtomicU32::new(1) }
     }
 
     pub(super) fn is_waiting(&self) -> bool {
         !self.waiting.lock().is_empty()
     }
 
-    /// Whether a stage should go before the job's next chunk. They alternate, so that neither holds the other up.
+    /// Whether a stage should go before the job's next chunk. They get equal time, so that neither holds the other up.
     pub(super) fn goes_first(&self) -> bool {
-        self.is_waiting() && !self.went_last.fetch_not(Relaxed)
+        self.is_waiting() && self.legs_owed.fetch_update(Relaxed, Relaxed, |legs| legs.checked_sub(1)).is_ok()
+    }
+
+    pub(super) fn on_chunk(&self, took: Duration) {
+        self.legs_owed.fetch_max((took.div_duration_f32(LEG) as u32).max(1), Relaxed);
     }
 
     /// Lends the calling thread's turn to the stage that has waited longest, if any does.
