@@ -70,6 +70,16 @@ def stop_the_job(record: Record) -> None:
     record.jobs[0]["state"] = "stopped"
 
 
+WRITTEN = {"_SUCCESS": "", "part-00000.jsonl": '{"n": 4, "total": 15.0}\n'}
+
+
+def give_an_output(record: Record, *sightings: tuple[float, dict | None]) -> Record:
+    record.requests[0].options["output"] = "out"
+    record.requests[0].sightings += sightings
+    event(record, 3, 2)["rows"] = []
+    return record
+
+
 DOCTORINGS: dict[str, tuple[str, Callable[[Record], object]]] = {
     "a final lacks a chunk": ("answers_are_right", lambda it: event(it, 3, 2)["rows"][0].update(total=7.0)),
     "an estimate has a chunk twice": (
@@ -106,6 +116,13 @@ DOCTORINGS: dict[str, tuple[str, Callable[[Record], object]]] = {
     "a job stops unasked": ("ends_as_it_should", stop_the_job),
     "an error hides its cause": ("ends_as_it_should", lambda it: setattr(it.requests[1].exchanges[0], "trouble", "no")),
     "a float depends on the faults": ("same_bits", add_a_job_one_bit_off),
+    "an output lacks a chunk": (
+        "answers_are_right",
+        lambda it: give_an_output(it, (5.0, WRITTEN | {"part-00000.jsonl": '{"n": 4, "total": 7.0}'})),
+    ),
+    "an output shows in part": ("whole_output", lambda it: give_an_output(it, (4.0, {"_SUCCESS": ""}), (5.0, WRITTEN))),
+    "an output comes late": ("whole_output", lambda it: give_an_output(it, (4.4, None), (5.0, WRITTEN))),
+    "a failed job leaves an output": ("whole_output", lambda it: fail_the_job(give_an_output(it, (5.0, WRITTEN)))),
     "a spill is left": ("nothing_is_left", lambda it: it.leftovers.append("a has 7.spill")),
     "a job runs on": ("nothing_hangs_or_crashes", lambda it: it.jobs[1].update(state="running")),
     "a fault comes after the end": ("faults_struck", lambda it: setattr(it.faults[0], "struck", 8.0)),
@@ -124,6 +141,7 @@ def test_a_right_record_passes_also_once_saved(oracle, tmp_path):
     verdict = judge(Record.load(tmp_path / "record.json.gz"), oracle)
     assert verdict.problems == {}
     assert verdict.counts["estimates recomputed"] == 3
+    assert judge(give_an_output(right_record(), (1.0, None), (5.0, WRITTEN)), oracle).problems == {}
 
 
 @pytest.mark.parametrize("doctoring", DOCTORINGS)

@@ -5,6 +5,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
 
 from chaos.record import Exchange, Fault, Record, Request
 from harness import promises
@@ -27,7 +28,14 @@ def judge(record: Record, oracle: Oracle) -> Verdict:
     problems, counts = defaultdict(list), _count(record)
     for request in record.requests:
         name = f"{request.key} (job {request.job}, {request.question})"
-        for check in (never_backward, readers_floor, one_history, one_job_for_each_key, ends_as_it_should):
+        for check in (
+            never_backward,
+            readers_floor,
+            one_history,
+            one_job_for_each_key,
+            ends_as_it_should,
+            whole_output,
+        ):
             problems[check.__name__] += [f"{name}: {problem}" for problem in check(request, record)]
         verdict = answers_are_right(request, oracle)
         problems["answers_are_right"] += [f"{name}: {problem}" for problem in verdict.problems]
@@ -43,7 +51,10 @@ def answers_are_right(request: Request, oracle: Oracle) -> promises.Verdict:
     if request.cause or not started or not ending or ending["type"] == "error":
         return promises.Verdict([], 0)
     estimates = {event["seq"]: event for _, event in request.timeline() if event["type"] == "estimate"}
-    history = [started, *(estimates[seq] for seq in sorted(estimates)), ending]
+    if "plan" in started:
+        # A program's input is named by its path.
+        started = started | {"plan": started["plan"] | {"table": Path(started["plan"]["table"]).name}}
+    history = [started, *(estimates[seq] for seq in sorted(estimates)), _with_rows(ending, request)]
     return promises.check_job(history, request.plain_sql, oracle, recompute_at_most=len(history))
 
 
@@ -129,12 +140,24 @@ def ends_as_it_should(request: Request, record: Record) -> Iterator[str]:
             yield f"a client got `{ending['type']}`, but the cluster lists it as {job['state']}"
 
 
+def whole_output(request: Request, _: Record) -> Iterator[str]:
+    """An output appears all at once, before anyone is told `final`, and never changes. No other ending leaves one."""
+    told = min((at for at, event in request.timeline() if event["type"] == "final"), default=None)
+    found = [files for _, files in request.sightings if files is not None]
+    if found and told is None:
+        yield "it has an output, but did not finish"
+    if any("_SUCCESS" not in files or files != found[0] for files in found):
+        yield f"its output was seen in part, or changed: {[sorted(files) for files in found]}"
+    if told is not None and any(at > told and files is None for at, files in request.sightings):
+        yield "its output was not there after a client was told `final`"
+
+
 def same_bits(record: Record) -> Iterator[str]:
     """A query's exact answer is the same to the last bit of its floats, whatever befell the job."""
     versions = defaultdict(set)
     for request in record.requests:
         if final := request.latest("final"):
-            versions[request.plain_sql].add(frozenset(map(_spelling, final["rows"])))
+            versions[request.plain_sql].add(frozenset(map(_spelling, _with_rows(final, request)["rows"])))
     yield from (f"{len(found)} exact answers to: {sql}" for sql, found in versions.items() if len(found) > 1)
 
 
@@ -177,6 +200,16 @@ def jobs_struck_by(fault: Fault, record: Record) -> list[Request]:
     return [it for it in record.requests if it.exchanges and it.exchanges[0].sent < fault.struck and was_running(it)]
 
 
+def _with_rows(ending: Event, request: Request) -> Event:
+    """The ending as it would be had its rows not gone to an output: SQL's as JSON lines, a program's as pairs."""
+    if "output" not in request.options or ending["type"] != "final":
+        return ending
+    files = next((files for _, files in request.sightings if files), {})
+    lines = [(name, line) for name in sorted(files) if name.startswith("part-") for line in files[name].splitlines()]
+    pair = lambda line: dict(zip(("key", "value"), line.split("\t"), strict=False))  # noqa: E731
+    return ending | {"rows": [json.loads(line) if name.endswith(".jsonl") else pair(line) for name, line in lines]}
+
+
 def _had_effect(fault: Fault) -> bool:
     return all(fault.effects.values())
 
@@ -202,6 +235,7 @@ def _count(record: Record) -> Counter:
     for request in record.requests:
         events = [event for _, event in request.timeline()]
         counts.update({"requests sent": len(request.exchanges), "answers received": len(answers(events))})
+        counts["outputs read"] += any(files for _, files in request.sightings)
         coordinators = {event["coordinator"] for event in events if event["type"] == "started"}
         counts["jobs that changed coordinator"] += len(coordinators) > 1
         for last in answers(events)[-1:]:

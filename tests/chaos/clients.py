@@ -34,11 +34,11 @@ class Client:
 
     def run_command(self, question: Question, **options) -> Request:
         """Runs `firstlight sql`, which is told of only some of the nodes."""
-        request, sql = self._begin(question, options)
+        request, work = self._begin(question, options)
         urls = ",".join(self.random.sample(self.rig.urls, k=len(self.rig.urls) - 1))
         exchange = Exchange(self.name, "command", None, now())
         request.exchanges.append(exchange)
-        with self.rig.firstlight.start("sql", sql, cluster=urls, format="jsonl", **request.options) as command:
+        with self.rig.firstlight.start("sql", work["sql"], cluster=urls, format="jsonl", **request.options) as command:
             for event in map(parse_event, command.stdout):
                 exchange.job = exchange.job or event.get("job")
                 exchange.events.append((now(), event))
@@ -47,12 +47,12 @@ class Client:
         return request
 
     def run_over_http(self, question: Question, may_cancel: bool = True, **options) -> Request:
-        request, sql = self._begin(question, options)
+        request, work = self._begin(question, options)
         refused = False
         while not request.job and not refused:
             with ThreadPoolExecutor() as pool:
                 nodes = self.random.sample(self.rig.nodes, k=2)
-                tries = list(pool.map(lambda node: self._submit(request, sql, node), nodes))
+                tries = list(pool.map(lambda node: self._submit(request, work, node), nodes))
             refused = any(it.status and 400 <= it.status < 500 for it in tries)
 
         wants_cancel = may_cancel and self.random.random() < CANCELLED_SHARE
@@ -67,7 +67,7 @@ class Client:
                 if wants_cancel and estimate["coverage"] > cancel_at:
                     wants_cancel = self._cancel(request).status != 200
         # A retry may come at any time, even after the end.
-        self._submit(request, sql, self.random.choice(self.rig.nodes))
+        self._submit(request, work, self.random.choice(self.rig.nodes))
         return request
 
     def look_in(self) -> None:
@@ -79,15 +79,26 @@ class Client:
             self._follow(self.random.choice(chosen), None, 1)
         time.sleep(2 * RETRY_PAUSE_S)
 
-    def _begin(self, question: Question, options: dict) -> tuple[Request, str]:
+    def look_at_outputs(self) -> None:
+        """As a program would that waits for a folder to appear, and knows nothing of jobs."""
+        for request in (it for it in self.record.requests[-60:] if "output" in it.options and not it.has_ended):
+            request.look_at_output(only_for_news=True)
+        time.sleep(RETRY_PAUSE_S / 5)
+
+    def _begin(self, question: Question, options: dict) -> tuple[Request, dict]:
         key = f"{self.name}-{next(self._numbers)}"
+        options = options | ({"output": str(self.rig.outputs / key)} if question.writes else {})
         request = Request(key, question.name, question.plain_sql, question.options | options, question.cause)
         self.record.requests.append(request)
-        return request, f"{question.sql(self.drag)} -- {key}"
+        if not question.steps:
+            return request, {"sql": f"{question.sql(self.drag)} -- {key}"}
+        *steps, last = question.steps
+        code = {"commands": {"steps": [*steps, last | {"reducer": f"{last['reducer']} # -- {key}"}]}}
+        return request, {"program": {"input": {"lines": str(self.rig.lines)}, "code": code}}
 
-    def _submit(self, request: Request, sql: str, node: Node) -> Exchange:
+    def _submit(self, request: Request, work: dict, node: Node) -> Exchange:
         with self._exchange(request, "submit", node) as exchange:
-            reply = node.api.text("POST", "/v1/jobs", {"sql": sql, **request.options}, {"Idempotency-Key": request.key})
+            reply = node.api.text("POST", "/v1/jobs", work | request.options, {"Idempotency-Key": request.key})
             exchange.job, exchange.status = json.loads(reply)["job"], 200
         return exchange
 
@@ -99,6 +110,8 @@ class Client:
             for event in node.api.watch(request.job, after):
                 exchange.events.append((now(), event))
                 exchange.status = 200
+                if event["type"] in ENDINGS:
+                    request.look_at_output()
                 estimates -= event["type"] == "estimate"
                 if estimates == 0:
                     break

@@ -8,10 +8,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from harness import data
-from harness.tables import Tables
+from harness.tables import Table, Tables
 
 ROWS = 600_000
 BLOCK_ROWS = 2_000
+LINES, LINE_FILES = 60_000, 120
 LOST_FILE = "part-00002.parquet"
 
 
@@ -23,6 +24,10 @@ class Question:
     options: dict = field(default_factory=dict)
     cause: str | None = None
     """If it cannot succeed: a pattern that its error must match."""
+    steps: tuple[dict, ...] = ()
+    """If it is a user's program over the table `lines`: its commands. The SQL then says what they should give."""
+    writes: bool = False
+    """Whether its exact answer goes to an output."""
 
     @property
     def plain_sql(self) -> str:
@@ -52,6 +57,29 @@ QUESTIONS = (
     Question("blocking", BY_CUSTOMER, {"reducers": 5, "blocking": True}),
     Question("until tight", BY_DEPOT, {"until_error": "2%"}),
 )
+
+PAID = """SELECT tier, count(*) AS n, sum(id) AS ids, sum(kg) AS kg
+    FROM parcels JOIN payers ON id % 20011 = payer {} GROUP BY tier"""
+RANKED = """SELECT place % 7 AS turn, count(*) AS parcels, sum(id) AS ids
+    FROM (SELECT id, rank() OVER (PARTITION BY depot ORDER BY kg, id) AS place FROM parcels {}) GROUP BY 1"""
+SORTED = """SELECT id % 3001 AS batch, count(*) AS parcels, sum(id)::BIGINT AS ids
+    FROM parcels {} GROUP BY 1 ORDER BY ids DESC, batch"""
+TOTALS = "SELECT batch::VARCHAR AS key, sum(grams)::VARCHAR AS value FROM lines GROUP BY 1"
+TOTALS_OF_TOTALS = """SELECT (total % 10)::VARCHAR AS key, sum(total)::VARCHAR AS value
+    FROM (SELECT sum(grams) AS total FROM lines GROUP BY batch) GROUP BY 1"""
+
+ADD_UP = r"""awk -F '\t' '{ sum[$1] += $2 } END { for (key in sum) printf "%s\t%d\n", key, sum[key] }'"""
+BY_BATCH = {"mapper": r"""sleep 0.1; awk -F , 'NR > 1 { print $1 "\t" $2 }'""", "combiner": ADD_UP, "reducer": ADD_UP}
+BY_LAST_DIGIT = {"mapper": r"""awk '{ print $2 % 10 "\t" $2 }'""", "reducer": ADD_UP}
+
+IN_STAGES = {"reducers": 5, "small_rows": 1000}
+PIPELINES = (
+    Question("a join of two large tables", PAID, IN_STAGES),
+    Question("a chain of programs", TOTALS_OF_TOTALS, {"reducers": 5}, steps=(BY_BATCH, BY_LAST_DIGIT)),
+    Question("a sort into an output", SORTED, IN_STAGES | {"output_format": "jsonl"}, writes=True),
+    Question("a window", RANKED, IN_STAGES),
+    Question("a program with an output", TOTALS, {"reducers": 5}, steps=(BY_BATCH,), writes=True),
+)
 DOOMED = (
     Question("one bad row", BAD_CAST, cause="(?i)cast.*oops"),
     Question("a lost file", "SELECT lane, sum(kg) AS kg FROM damaged {} GROUP BY lane", cause=LOST_FILE),
@@ -69,7 +97,13 @@ def write_tables(folder: Path) -> Tables:
         FROM range({ROWS}) AS r(i)
     """)
     depots = data.select("SELECT 'D' || i AS code, 'R' || i % 7 AS region FROM range(100, 130) AS r(i)")
+    payers = data.select("SELECT i AS payer, i % 5 AS tier FROM range(20000) AS r(i)")
+    lines = data.select(f"SELECT i % 211 AS batch, floor(1000 * unit(i, 5))::INT AS grams FROM range({LINES}) AS r(i)")
+    for index, start in enumerate(range(0, LINES, LINES // LINE_FILES)):
+        data.write_text(folder / "lines" / f"{index}.csv", data.as_csv(lines.slice(start, LINES // LINE_FILES)))
     return {
+        "payers": data.write_parquet(folder / "payers.parquet", payers, BLOCK_ROWS),
+        "lines": Table(folder / "lines", "batch BIGINT, grams BIGINT"),
         "parcels": data.write_parquet_folder(folder / "parcels", parcels, BLOCK_ROWS),
         "depots": data.write_parquet(folder / "depots.parquet", depots, BLOCK_ROWS),
         "damaged": data.write_parquet_folder(folder / "damaged", parcels.slice(0, ROWS // 10), BLOCK_ROWS),

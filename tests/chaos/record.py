@@ -15,6 +15,9 @@ from harness.events import ENDINGS, Event
 
 now = time.monotonic
 
+Files = dict[str, str]
+"""The text of a folder's files, by name."""
+
 
 @dataclass
 class Exchange:
@@ -45,6 +48,16 @@ class Request:
     options: dict
     cause: str | None = None
     exchanges: list[Exchange] = field(default_factory=list)
+    sightings: list[tuple[float, Files | None]] = field(default_factory=list)
+    """If it has an output: what was there, each time that this had changed or a client had heard of the job's end.
+    The time is from before the look."""
+
+    def look_at_output(self, only_for_news: bool = False) -> None:
+        if "output" in self.options:
+            at, folder = now(), Path(self.options["output"])
+            files = {file.name: file.read_text() for file in folder.iterdir()} if folder.exists() else None
+            if not (only_for_news and self.sightings and self.sightings[-1][1] == files):
+                self.sightings.append((at, files))
 
     def timeline(self) -> list[tuple[float, Event]]:
         return sorted((timed for it in list(self.exchanges) for timed in list(it.events)), key=lambda timed: timed[0])

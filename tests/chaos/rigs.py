@@ -55,6 +55,10 @@ class Rig(ABC):
     firstlight: Firstlight
     nodes: list[Node]
     store: Path
+    lines: Path
+    """What users' programs read."""
+    outputs: Path
+    """Where jobs may write."""
 
     @abstractmethod
     def start_the_dead(self) -> None: ...

@@ -17,6 +17,7 @@ from chaos.record import Record
 from chaos.rigs import EmbeddedRig, NetworkedRig, Rig
 from harness.binary import Firstlight
 from harness.processes import wait_until
+from harness.words import processes_in
 
 RIGS = {"etcd": NetworkedRig, "embedded": EmbeddedRig}
 # So small that every large-state job spills.
@@ -43,7 +44,10 @@ class Run:
         self.seed, self.drag, self.record = seed, drag, Record()
         tables = load.write_tables(folder / "tables")
         firstlight = Firstlight().with_variables(FIRSTLIGHT_LOG=os.environ.get("FIRSTLIGHT_LOG", "info"))
-        self.rig: Rig = RIGS[store](firstlight, folder, threads=1, **options)
+        outputs = folder / "outputs"
+        outputs.mkdir()
+        self.rig: Rig = RIGS[store](firstlight, folder, threads=1, allow_output=outputs, **options)
+        self.rig.lines, self.rig.outputs = tables["lines"].path, outputs
         for name, table in tables.items():
             self.rig.firstlight.run("table", "add", name, table.path, cluster=self.rig.urls[0])
         self.tables = load.damage(tables)
@@ -91,6 +95,8 @@ class Run:
             with suppress(AssertionError):
                 wait_until(lambda: not self._held(), "the nodes hold nothing")
             self.record.leftovers = self._held()
+        for request in self.record.requests:
+            request.look_at_output()
         self.record.jobs = self.rig.nodes[0].api.json("GET", "/v1/jobs")
         logs = "".join(node.log.read_text() for node in self.rig.nodes)
         self.record.mishaps += [line for line in logs.splitlines() if re.search("panicked|is a bug", line)]
@@ -101,7 +107,9 @@ class Run:
 
     def _held(self) -> list[str]:
         held = [f"the store has checkpoints of {it.name}" for it in (self.rig.store / "checkpoints").glob("*")]
+        held += [f"beside the outputs lies {it.name}" for it in self.rig.outputs.glob(".*")]
         for node in self.rig.nodes:
+            held += [f"{node.name} has the process {pid}" for pid in processes_in(node.dir / "programs")]
             held += [f"{node.name} has {name} {n}" for name, n in node.api.metrics().items() if n and HELD.match(name)]
             held += [f"{node.name} has {spill.name}" for spill in node.dir.rglob("*.spill")]
         return held
@@ -123,12 +131,20 @@ def _any_request(client: Client) -> None:
     client.run_over_http(question, **options)
 
 
+def _next_pipeline(client: Client) -> None:
+    """In turn, so that a short run has each."""
+    asked = sum(request.key.startswith(f"{client.name}-") for request in list(client.record.requests))
+    client.run_over_http(load.PIPELINES[asked % len(load.PIPELINES)], every="200ms", receipt=True)
+
+
 # The first two see to it that there is always a job with a lone reducer, and one with a reducer on every node.
 MIXED_LOAD: dict[str, Activity] = {
     "small": lambda client: client.run_over_http(load.SMALL_STATE, every="200ms", receipt=True),
     "large": lambda client: client.run_command(load.LARGE_STATE, every="200ms", receipt=True),
     "command": _any_command,
     "hopper": _any_request,
+    "builder": _next_pipeline,
+    "porter": Client.look_at_outputs,
     "onlooker1": Client.look_in,
     "onlooker2": Client.look_in,
 }
