@@ -168,8 +168,10 @@ impl Input {
     fn take_below(&mut self, end: u64, pieces: &mut Vec<Page>) -> Result<()> {
         while let Some(head) = self.head.take_if(|head| hashes_of(head).start < end) {
             if hashes_of(&head).end > end {
-                pieces.push(head.within(HashRange { end, ..HashRange::ALL }));
-                self.head = Some(head.within(HashRange { start: end, ..HashRange::ALL }));
+                // The piece is short and about to be read, so a scan beats a search that misses the cache at each step.
+                let below = head.hashes().iter().take_while(|&&hash| u64::from(hash) < end).count();
+                pieces.push(Page::new(head.batch().slice(0, below)));
+                self.head = Some(Page::new(head.batch().slice(below, head.rows() - below)));
             } else {
                 pieces.push(head);
                 if self.reader.upcoming().is_some_and(|page| page.hashes.start < end) {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, PrimitiveArray};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, PrimitiveArray};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{ArrowNativeTypeOp, DataType, Int32Type, Int64Type};
 
 use super::{Input, Rows};
@@ -11,6 +11,8 @@ use crate::Result;
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::binary_of_values;
 use crate::aggregate::column::for_each_null;
+
+const PACKED_BYTES: usize = size_of::<i128>();
 
 pub(super) fn accumulate(input: &Input, greatest: bool, rows: &Rows) -> Result<ArrayRef> {
     let column = input.column(rows)?.ordered();
@@ -24,6 +26,9 @@ pub(super) fn merge(columns: &[&ArrayRef], greatest: bool, alignment: &Alignment
     match columns[0].data_type() {
         DataType::Int32 => Ok(merge_words::<Int32Type>(columns, greatest, alignment)),
         DataType::Int64 => Ok(merge_words::<Int64Type>(columns, greatest, alignment)),
+        _ if columns.iter().all(|column| is_short(column.as_binary())) => {
+            merge_short_strings(columns, greatest, alignment)
+        }
         _ => merge_strings(columns, greatest, alignment),
     }
 }
@@ -35,16 +40,43 @@ where
     let mut extremes = Extremes::new(alignment.groups(), greatest);
     for (column, targets) in alignment.targets_of(columns) {
         let words = column.as_primitive::<T>().values();
-        if column.null_count() == 0 {
-            extremes.offer(targets, words);
-        } else {
-            let mut routes = targets.to_vec();
-            for_each_null(column.nulls(), |row| routes[row] = alignment.groups() as u32);
-            extremes.offer(&routes, words);
-        }
+        extremes.offer_valid(targets, words, column.nulls());
     }
     let (words, nulls) = extremes.finish();
     Arc::new(PrimitiveArray::<T>::new(words.into(), nulls))
+}
+
+fn is_short(strings: &BinaryArray) -> bool {
+    strings.value_offsets().windows(2).fold(0, |longest, span| longest.max(span[1] - span[0])) < PACKED_BYTES as i32
+}
+
+/// Most strings that are compared are codes and names. As numbers, they take no call and no branch to compare or copy.
+fn merge_short_strings(columns: &[&ArrayRef], greatest: bool, alignment: &Alignment) -> Result<ArrayRef> {
+    let (mut extremes, mut words) = (Extremes::new(alignment.groups(), greatest), Vec::new());
+    for (column, targets) in alignment.targets_of(columns) {
+        let strings = column.as_binary::<i32>();
+        let pack = |span: &[i32]| packed(&strings.value_data()[span[0] as usize..], (span[1] - span[0]) as u32);
+        words.clear();
+        words.extend(strings.value_offsets().windows(2).map(pack));
+        extremes.offer_valid(targets, &words, column.nulls());
+    }
+    let (words, nulls) = extremes.finish();
+    let length = |word: &i128| usize::from(*word as u8);
+    let offsets = OffsetBuffer::<i32>::from_lengths(words.iter().map(length));
+    let total = offsets[words.len()] as usize;
+    let mut bytes = vec![0; total + PACKED_BYTES];
+    for (word, &start) in words.iter().zip(offsets.iter()) {
+        bytes[start as usize..][..PACKED_BYTES].copy_from_slice(&(word ^ i128::MIN).to_be_bytes());
+    }
+    bytes.truncate(total);
+    Ok(Arc::new(BinaryArray::new(offsets, bytes.into(), nulls)))
+}
+
+/// The first `length` of `bytes`, then zeros, and last that length: a number that is ordered as the string is.
+fn packed(bytes: &[u8], length: u32) -> i128 {
+    let padded = || std::array::from_fn(|place| bytes.get(place).copied().unwrap_or(0));
+    let head = u128::from_be_bytes(bytes.first_chunk().copied().unwrap_or_else(padded));
+    (head & !(u128::MAX >> (8 * length)) | u128::from(length)) as i128 ^ i128::MIN
 }
 
 fn merge_strings(columns: &[&ArrayRef], greatest: bool, alignment: &Alignment) -> Result<ArrayRef> {
@@ -80,6 +112,15 @@ impl<T: ArrowNativeTypeOp + Ord> Extremes<T> {
             *extreme = if greatest { word.max(*extreme) } else { word.min(*extreme) };
             seen[group as usize] = true;
         }
+    }
+
+    fn offer_valid(&mut self, targets: &[u32], words: &[T], nulls: Option<&NullBuffer>) {
+        if nulls.is_none_or(|nulls| nulls.null_count() == 0) {
+            return self.offer(targets, words);
+        }
+        let (mut routes, bin) = (targets.to_vec(), self.words.len() as u32 - 1);
+        for_each_null(nulls, |row| routes[row] = bin);
+        self.offer(&routes, words);
     }
 
     fn finish(mut self) -> (Vec<T>, Option<NullBuffer>) {
