@@ -51,7 +51,7 @@ fn blocks_are_skipped_by_their_statistics_and_maps_stay_put() {
         ("LIMIT 101", 2),
     ] {
         let plan = warehouse.plan(&format!("SELECT id FROM scans {ending}"), Options::default()).unwrap();
-        assert_eq!((plan.scan.len(), plan.scan.maps()), (blocks, 30), "{ending}");
+        assert_eq!((plan.scan.len(), plan.scan.maps()), (blocks, 64), "{ending}");
         assert_eq!(plan.weight, u64::from(blocks) * ROWS_IN_A_BLOCK);
         let receipt = plan_receipt(&plan, &warehouse.tables["scans"]);
         assert_eq!((receipt.maps.concat().len() as u32, receipt.skipped.len() as u32), (blocks, BLOCKS - blocks));
@@ -108,7 +108,7 @@ fn an_explanation_says_what_runs_where() {
     let sql = "SELECT region, count(*) AS n FROM scans JOIN depots USING (depot) WHERE id < 200 GROUP BY 1 ORDER BY n";
     let text = explain(&request(sql, Options::default()), &Warehouse::new().tables).unwrap();
     let parts =
-        ["scans, 2 of its 240 blocks", "every node: depots", "Maps (30)", "Join", "Reducers", "Coordinator", "Sort"];
+        ["scans, 2 of its 240 blocks", "every node: depots", "Maps (64)", "Join", "Reducers", "Coordinator", "Sort"];
     let places = parts.map(|part| text.find(part));
     assert!(places[0].is_some() && places.is_sorted(), "{text}");
 }
