@@ -4,6 +4,7 @@ import json
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from harness.oracle import Oracle
 # What a client is told of a job's end, by what the cluster's list says.
 STATES = {"final": "finished", "stopped": "stopped", "error": "failed"}
 STRUCK_SHARE = 0.9
+JUDGES = 4
 
 
 @dataclass(frozen=True)
@@ -26,7 +28,10 @@ class Verdict:
 
 def judge(record: Record, oracle: Oracle) -> Verdict:
     problems, counts = defaultdict(list), _count(record)
-    for request in record.requests:
+    # Recomputing is most of a short run's time after its last fault, and one small query cannot keep many cores busy.
+    with ThreadPoolExecutor(JUDGES) as judges:
+        verdicts = list(judges.map(lambda request: answers_are_right(request, oracle.twin()), record.requests))
+    for request, verdict in zip(record.requests, verdicts, strict=True):
         name = f"{request.key} (job {request.job}, {request.question})"
         for check in (
             never_backward,
@@ -37,7 +42,6 @@ def judge(record: Record, oracle: Oracle) -> Verdict:
             whole_output,
         ):
             problems[check.__name__] += [f"{name}: {problem}" for problem in check(request, record)]
-        verdict = answers_are_right(request, oracle)
         problems["answers_are_right"] += [f"{name}: {problem}" for problem in verdict.problems]
         counts["estimates recomputed"] += verdict.recomputed
     for check in (same_bits, nothing_is_left, nothing_hangs_or_crashes, faults_struck):

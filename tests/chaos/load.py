@@ -12,7 +12,7 @@ from harness.tables import Table, Tables
 
 ROWS = 600_000
 BLOCK_ROWS = 2_000
-LINES, LINE_FILES = 60_000, 120
+LINES, LINE_FILES = 60_000, 50
 LOST_FILE = "part-00002.parquet"
 
 
@@ -69,7 +69,7 @@ TOTALS_OF_TOTALS = """SELECT (total % 10)::VARCHAR AS key, sum(total)::VARCHAR A
     FROM (SELECT sum(grams) AS total FROM lines GROUP BY batch) GROUP BY 1"""
 
 ADD_UP = r"""awk -F '\t' '{ sum[$1] += $2 } END { for (key in sum) printf "%s\t%d\n", key, sum[key] }'"""
-BY_BATCH = {"mapper": r"""sleep 0.1; awk -F , 'NR > 1 { print $1 "\t" $2 }'""", "combiner": ADD_UP, "reducer": ADD_UP}
+BY_BATCH = {"mapper": r"""sleep 0.2; awk -F , 'NR > 1 { print $1 "\t" $2 }'""", "combiner": ADD_UP, "reducer": ADD_UP}
 BY_LAST_DIGIT = {"mapper": r"""awk '{ print $2 % 10 "\t" $2 }'""", "reducer": ADD_UP}
 
 IN_STAGES = {"reducers": 5, "small_rows": 1000}

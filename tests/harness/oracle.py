@@ -1,5 +1,6 @@
 """DuckDB, as the judge of what an answer should have been: over a whole table, or over some of its blocks."""
 
+import copy
 import re
 import tempfile
 from collections import defaultdict
@@ -15,6 +16,7 @@ from harness.compare import Result
 from harness.tables import COMPRESSIONS, Table, Tables, read_text
 
 STRETCH_ROWS = 1024
+SETTINGS = "SET TimeZone = 'UTC'; SET enable_progress_bar = false"
 
 Block = dict[str, str | int]
 """As in a receipt: `file` with `first_row` and `rows`, or for text with `start` and `end`."""
@@ -31,10 +33,16 @@ class Oracle:
     def __init__(self, tables: Tables, threads: int | None = None):
         self.tables = tables
         self.db = duckdb.connect(config={"threads": threads} if threads else {})
-        self.db.execute("SET TimeZone = 'UTC'; SET enable_progress_bar = false")
+        self.db.execute(SETTINGS)
         for name, table in tables.items():
             self.db.execute(f"CREATE VIEW {name} AS FROM {_reader(table, table.files())}")
         self._results: dict[str, Result] = {}
+
+    def twin(self) -> "Oracle":
+        """The same oracle, for another thread."""
+        twin = copy.copy(self)
+        twin.db = self.db.cursor().execute(SETTINGS)
+        return twin
 
     def compute(self, sql: str) -> Result:
         """The query's result, worked out afresh."""
