@@ -10,6 +10,7 @@ mod blame;
 mod bounds;
 mod catalog;
 mod copies;
+mod correlation;
 mod floats;
 mod functions;
 mod macros;
@@ -79,7 +80,7 @@ impl Query {
             spellings.entry(name).or_insert(spelled);
         }
 
-        let plan = copies::number(aliases::plan(statement, &catalog)?)?;
+        let plan = correlation::into_joins(copies::number(aliases::plan(statement, &catalog)?)?)?;
         SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)

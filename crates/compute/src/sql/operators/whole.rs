@@ -124,7 +124,7 @@ pub(in crate::sql) fn settle_subqueries(plan: LogicalPlan) -> Result<LogicalPlan
             .map(|value| Transformed::yes(Expr::Literal(value, None)))
             .map_err(DataFusionError::from),
         Expr::ScalarSubquery(_) => {
-            let why = "A subquery that is used as a value can be correlated only by `=` on its own columns; use a join";
+            let why = "This subquery cannot be correlated: make it one aggregate, with the correlation in its WHERE, or use a join";
             Err(Error::refusal(why).into())
         }
         other => Ok(Transformed::no(other)),

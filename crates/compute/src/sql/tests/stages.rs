@@ -37,6 +37,7 @@ const QUERIES: &[&str] = &[
     "SELECT sum(kg / (SELECT max(kg) FROM scans)), avg(kg / (SELECT max(kg) FROM scans WHERE id > 9)) FROM scans",
     "SELECT depot, count(*) FROM scans WHERE kg > (SELECT avg(kg) FROM scans) GROUP BY 1",
     "SELECT count(*) FROM scans a WHERE kg > (SELECT avg(kg) FROM scans b WHERE b.charge = a.charge)",
+    "SELECT count(*) FROM scans a WHERE kg > (SELECT avg(kg) FROM scans b WHERE b.charge = a.charge AND b.id < a.id)",
     "SELECT id FROM scans ORDER BY abs(id - (SELECT avg(id) FROM scans)), id LIMIT 3",
     "SELECT depot, (SELECT count(*) FROM scans WHERE id % 2 = 2) FROM depots ORDER BY 1 DESC",
     "WITH t AS (SELECT charge, count(*) AS n FROM scans GROUP BY 1) SELECT * FROM t WHERE n = (SELECT max(n) FROM t)",
