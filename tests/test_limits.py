@@ -237,6 +237,16 @@ def test_an_exact_answer_larger_than_the_memory_is_sent_within_it(start, oracle,
     wait_until_freed(cluster)
 
 
+def test_a_large_answer_survives_its_coordinator_once_rows_are_shelved(start, oracle):
+    cluster = start(nodes=3)
+    sql = "SELECT id, grams FROM wide WHERE lane = 0 ORDER BY grams DESC, id"
+    job = cluster.api.submit(sql, reducers=3, blocking=True)
+    wait_until(lambda: any(cluster.folder.glob(f"shared/store/checkpoints/{job}/shelf/*")), "rows are shelved")
+    kill(cluster.nodes[0].pid)
+    assert final(list(cluster.nodes[1].api.watch(job)))["rows"] == oracle.compute(sql).rows
+    wait_until(lambda: not any(cluster.folder.glob("shared/store/checkpoints/*/shelf/*")), "the shelf is cleared")
+
+
 # Half of the rows have one key, and a quarter have none.
 SKEWED = f"(SELECT id, {padded(100)} AS name, grams, if(id % 2 = 0, 7, if(id % 4 = 1, id, NULL)) AS k FROM wide)"
 HOT_KEYS = {

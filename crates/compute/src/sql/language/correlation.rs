@@ -26,7 +26,7 @@ pub(super) fn into_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
             return Ok(Transformed::no(node));
         };
         let (outer, schema, names) = (input.clone(), node.schema().clone(), NamePreserver::new(&node));
-        let mut input = LogicalPlanBuilder::from(outer.clone());
+        let (mut input, made_before) = (LogicalPlanBuilder::from(outer.clone()), made);
         let mut replace = |expr: Expr| {
             let Expr::ScalarSubquery(subquery) = &expr else { return Ok(Transformed::no(expr)) };
             let Some(correlated) = Correlated::new(subquery, &outer, made) else { return Ok(Transformed::no(expr)) };
@@ -34,14 +34,15 @@ pub(super) fn into_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
             input = input.clone().join_on(correlated.answers(&outer)?, JoinType::Left, correlated.matches())?;
             Ok(Transformed::yes(ident(correlated.name)))
         };
-        let node = node.map_expressions(|expr| {
+        let expressions = node.expressions().into_iter().map(|expr| {
             let name = names.save(&expr);
-            Ok(expr.transform_up(&mut replace)?.update_data(|expr| name.restore(expr)))
-        })?;
-        if !node.transformed {
-            return Ok(node);
+            Ok(name.restore(expr.transform_up(&mut replace)?.data))
+        });
+        let expressions = expressions.collect::<Result<_>>()?;
+        if made == made_before {
+            return Ok(Transformed::no(node));
         }
-        let node = node.data.with_new_exprs(node.data.expressions(), vec![input.build()?])?;
+        let node = node.with_new_exprs(expressions, vec![input.build()?])?;
         Ok(Transformed::yes(match node {
             LogicalPlan::Filter(_) => LogicalPlan::Projection(Projection::new_from_schema(Arc::new(node), schema)),
             projection => projection,
