@@ -45,5 +45,8 @@ of 20 million rows: a median of 1.23 CPU-seconds against 1.09, over 7 alternatin
 A plain cap on connections lets anyone without a token take them all. So strangers have a share of their own, in which
 the oldest makes way. Each other limit gives one user half, since 80 analysts may well share one token.
 
+With 300 submits at once, on a machine whose load was near 200, etcd missed its 2 s deadline and one got a 503. Storing
+a plan is now tried three times. A client must still be ready for a 503.
+
 **A wrong guess.** I first gave bodies a limit on silence. Its wrapper hides a body's length, by which ingest reserves
 its memory: each small batch would have reserved the largest. A deadline keeps the length, and also stops a trickle.

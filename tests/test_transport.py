@@ -16,8 +16,9 @@ import pytest
 from harness import endless
 from harness.api import Api
 from harness.cluster import Cluster, running_cluster
-from harness.events import final
-from harness.processes import free_ports, wait_until
+from harness.endless import next_estimate
+from harness.events import final, parse_event
+from harness.processes import free_ports, kill, wait_until
 
 ROOT = Path(__file__).resolve().parents[1]
 CAPTURED = {"capture_output": True, "text": True}
@@ -42,6 +43,23 @@ def test_clients_trust_the_authority_that_they_are_given_and_no_other(firstlight
             assert outcome in subprocess.run([sys.executable, "-c", script], env=environment, **CAPTURED).stderr
 
 
+def test_under_tls_a_job_and_its_client_outlive_their_node_which_then_rejoins(firstlight, tmp_path, endless_tables):
+    with running_cluster(firstlight, tmp_path, nodes=3, threads=1, memory="1GiB", tls=True) as cluster:
+        cluster.add_tables(endless_tables)
+        exact = final(cluster.sql(endless.QUICK_SQL))["rows"]
+        with cluster.firstlight.start("sql", endless.SQL, cluster=cluster.urls, format="jsonl") as client:
+            events = map(parse_event, client.stdout)
+            job = next_estimate(events)["job"]
+            kill(cluster.nodes[0].pid)
+            latest = next_estimate(cluster.nodes[1].api.watch(job))["seq"]
+            while next_estimate(events)["seq"] <= latest:
+                pass
+            cluster.up()
+            cluster.api.cancel(job)
+            assert list(events)[-1]["type"] == "stopped"
+        assert final(cluster.api.run(endless.QUICK_SQL))["rows"] == exact
+
+
 def test_off_loopback_a_node_uses_tls_unless_it_is_told_not_to(firstlight, tmp_path):
     port, exchange_port = free_ports(2)
     settings = tmp_path / "node.toml"
@@ -61,18 +79,23 @@ def test_off_loopback_a_node_uses_tls_unless_it_is_told_not_to(firstlight, tmp_p
     assert "security.protocol" in firstlight.fail("node", kafka="192.0.2.1:9092", **on_loopback)
 
     with node(firstlight, port, config=settings, allow_plain_text=True, name="overridden"):
-        assert Api(f"http://127.0.0.1:{port}", "first").json("GET", "/v1/nodes")[0]["id"] == "overridden"
+        assert "overridden" in urls_by_name(Api(f"http://127.0.0.1:{port}", "first"))
 
     firstlight.run("cluster", "certify", tmp_path / "secrets")
     trust = ssl.create_default_context(cafile=tmp_path / "secrets/ca.pem")
     trust.verify_flags |= ssl.VERIFY_X509_STRICT
     with node(firstlight, port, config=settings, secrets=tmp_path / "secrets"):
-        [member] = Api(f"https://127.0.0.1:{port}", "first", trust=trust).json("GET", "/v1/nodes")
-        assert (member["id"], member["url"]) == ("from-the-file", f"https://127.0.0.1:{port}")
+        api = Api(f"https://127.0.0.1:{port}", "first", trust=trust)
+        assert urls_by_name(api)["from-the-file"] == api.url
         with pytest.raises(ssl.SSLError, match="CERTIFICATE_REQUIRED"):
             trust.wrap_socket(socket.create_connection(("127.0.0.1", exchange_port)), server_hostname="127.0.0.1").recv(
                 1
             )
+
+
+def urls_by_name(api: Api) -> dict[str, str]:
+    """Nodes that have ended may still hold their leases."""
+    return {member["id"]: member["url"] for member in api.json("GET", "/v1/nodes")}
 
 
 @contextmanager

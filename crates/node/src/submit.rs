@@ -27,6 +27,9 @@ const EVERY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long busy nodes keep to one seed. An unlucky sample then misleads no one for long.
 const SHARED_SEED_LIFE: Duration = Duration::from_secs(300);
 
+/// A rush of submits can make the metadata store miss a deadline. That is a reason to wait, not to refuse.
+const STORE_TRIES: u32 = 3;
+
 /// How long a cancel waits to see that it has taken effect. It outlasts a change of coordinator.
 const CANCEL_WAIT: Duration = Duration::from_secs(10);
 
@@ -68,8 +71,7 @@ pub(crate) async fn submit(
     }
 
     let claim = Claim::new(context, id);
-    let (created, ()) =
-        tokio::try_join!(context.records.create_plan(id, &plan, request), context.records.hint(id, None, context.id))?;
+    let created = store(context, id, &plan, request).await?;
     if !created {
         let vanished = || Failure::Transient(format!("job {id} was collected just now; submit it again"));
         let stored = context.records.plan_and_request(id).await?.ok_or_else(vanished)?;
@@ -108,6 +110,17 @@ pub(crate) async fn cancel(context: &Context, job: JobId) -> Result<(), Failure>
         pause = (pause * 2).min(Duration::from_millis(200));
     }
     Err(Failure::Transient(format!("job {job} is recovering, and has not stopped yet; cancel it again")))
+}
+
+/// Says whether this was what created the job. A try that seemed to fail may have, and then it is as any repeat.
+async fn store(context: &Context, id: JobId, plan: &Plan, request: RequestDigest) -> Result<bool, Failure> {
+    let (records, mut tries) = (&context.records, 1);
+    loop {
+        match tokio::try_join!(records.create_plan(id, plan, request), records.hint(id, None, context.id)) {
+            Err(Failure::Transient(_)) if tries < STORE_TRIES => tries += 1,
+            outcome => return outcome.map(|(created, ())| created),
+        }
+    }
 }
 
 /// A key is its user's alone: no one else can find, or take, the job that it names.
