@@ -5,6 +5,7 @@ import os
 import shutil
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from statistics import median
@@ -61,21 +62,30 @@ def latency(firstlight: Firstlight, scratch: Path, options: argparse.Namespace) 
 
 
 def files(firstlight: Firstlight, scratch: Path, options: argparse.Namespace) -> None:
-    """Two tables of like files, one block in each. The larger is hard links to the smaller's, in order of time."""
+    """Two tables of like files, one block in each, in order of time."""
     tables = prepare_tables(firstlight, scratch, options)
     scans = pq.read_table(tables["scans"].path)
-    rows, copies = len(scans) // FEW_FILES, options.files // FEW_FILES
-    for number in range(FEW_FILES):
-        file = write_parquet(scratch / "few" / f"{number}.parquet", scans.slice(number * rows, rows), rows).path
-        (scratch / "many" / str(number)).mkdir(parents=True)
-        for copy in range(copies):
-            os.link(file, scratch / "many" / str(number) / f"{copy}.parquet")
+    file_rows = len(scans) // (options.files if options.tiny else FEW_FILES)
+
+    def write(table: str, number: int, first_row: int) -> Path:
+        path = scratch / table / str(number // 1000) / f"{number}.parquet"
+        return write_parquet(path, scans.slice(first_row, file_rows), file_rows).path
+
+    few = [write("few", number, number * (len(scans) // FEW_FILES)) for number in range(FEW_FILES)]
+    if options.tiny:
+        with ThreadPoolExecutor(8) as threads:
+            list(threads.map(lambda number: write("many", number, number * file_rows), range(options.files)))
+    else:
+        # Hard links. Blocks that straddle midnight are then a thousand times as common as in a real log.
+        (scratch / "many").mkdir()
+        for number in range(options.files):
+            os.link(few[number * FEW_FILES // options.files], scratch / "many" / f"{number}.parquet")
 
     with running_cluster(firstlight, scratch, nodes=options.nodes, threads=2, memory="1GiB") as cluster:
         cluster.add_tables({"depots": tables["depots"]})
         for name in ("few", "many"):
             print(f"Indexed {name} in {timed_add(cluster, name, scratch):.2f} s", end="; ")
-            shutil.copy(file, scratch / name / "new.parquet")
+            shutil.copy(few[-1], scratch / name / "new.parquet")
             print(f"refreshed it, with one more file, in {timed_add(cluster, name, scratch):.2f} s")
         print(f"A node's peak memory: {max(peak_memory_bytes(node.pid) for node in cluster.nodes) >> 20} MiB")
         time.sleep(1)
@@ -116,6 +126,7 @@ def main() -> None:
     add("--runs", type=int, default=9, help="how often each measurement is made (default: 9)")
     add("--delay-ms", type=float, default=30, help="the store's latency (default: 30)")
     add("--files", type=int, default=200_000, help="in the larger table (default: 200,000)")
+    add("--tiny", action="store_true", help="files of about 120 rows that all differ, in place of links to full blocks")
     options = parser.parse_args()
     SCRATCH.mkdir(exist_ok=True)
     for measure, rows in ((latency, 100_000_000), (files, FEW_FILES * 122_880)):

@@ -179,6 +179,16 @@ impl Scan {
         chunks
     }
 
+    /// Those of them that are among the first so many `ranks`. The cost does not grow with the scan.
+    pub fn first_chunks_in(&self, label: &Label, ranks: u32) -> Vec<Chunk> {
+        let spans = label.spans();
+        let is_named = |&Chunk { id, .. }: &Chunk| {
+            let earlier = &spans[..spans.partition_point(|span| (span.map, span.start) <= (id.map, id.seq))];
+            earlier.last().is_some_and(|span| span.map == id.map && id.seq < span.end)
+        };
+        self.in_order().take(ranks as usize).filter(is_named).collect()
+    }
+
     /// The last cut, which holds every chunk.
     pub fn end(&self) -> Cut {
         let mut lengths = vec![0; self.maps as usize];
@@ -261,6 +271,9 @@ mod tests {
             assert!(chunks.iter().zip(&hastened).all(|(chunk, hastened)| chunk.block == hastened.block));
             assert_eq!(scan.chunks_in(&scan.end().label()), chunks);
             assert_eq!(scan.end().label(), chunks.iter().map(|chunk| chunk.id).collect());
+            let some = Vec::from_iter(chunks.iter().copied().filter(|it| mix(1, it.block.into()) % 3 > 0));
+            let first = scan.first_chunks_in(&some.iter().map(|chunk| chunk.id).collect(), 40);
+            assert_eq!(first, some[..some.partition_point(|chunk| chunk.rank < 40)]);
             let mut blocks: Vec<BlockId> = chunks.iter().map(|chunk| chunk.block).collect();
             blocks.sort_unstable();
             assert_eq!(blocks, needed);

@@ -16,15 +16,20 @@ use firstlight_storage::streams::{Recipe, Side, Stream, Streams};
 use firstlight_storage::tables::{DecodedColumns, Table};
 use futures::future::try_join_all;
 use quick_cache::sync::Cache;
+use quick_cache::{Options, OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 
 use crate::copies;
+use crate::records::persistently;
 use crate::wire::{decode, encode};
 
 const PREFIX: &str = "tables/";
 pub(crate) const INDEXES: &str = "indexes";
 const REJECTED: &str = "_rejected";
 const CACHED_INDEXES: usize = 256;
+const CACHED_INDEX_BYTES: u64 = 512 << 20;
+/// A smaller index is decoded in a few milliseconds.
+const PRELOADED_BLOCKS: u64 = 10_000;
 const NAME_BYTES_MAX: usize = 63;
 
 #[derive(Serialize, Deserialize)]
@@ -37,7 +42,7 @@ pub(crate) struct Catalog {
     meta: MetaStore,
     store: SharedStore,
     streams: Arc<Streams>,
-    indexes: Cache<TableVersion, Arc<Table>>,
+    indexes: Cache<TableVersion, Arc<Table>, IndexSize>,
     decoded: Arc<DecodedColumns>,
     pub(crate) cache: Arc<DiskCache>,
 }
@@ -54,7 +59,7 @@ impl Catalog {
             meta,
             store,
             streams,
-            indexes: Cache::new(CACHED_INDEXES),
+            indexes: Cache::with_options(cache_options(), IndexSize, Default::default(), Default::default()),
             decoded: Arc::new(DecodedColumns::new(decoded_bytes)),
             cache,
         }
@@ -134,6 +139,28 @@ impl Catalog {
         Ok(summaries)
     }
 
+    /// Loads each large index as soon as its table is added, so that no query waits for that.
+    pub(crate) async fn preload(&self) {
+        let Ok(mut listings) = persistently(|| self.meta.watch(PREFIX)).await else { return };
+        let mut seen = Vec::new();
+        loop {
+            let listing = listings.borrow_and_update().clone();
+            let entries = listing.values().filter_map(|entry| decode::<Entry>(&entry.value).ok());
+            let large = entries.filter(|entry| entry.summary.blocks >= PRELOADED_BLOCKS);
+            let pins =
+                Vec::from_iter(large.map(|entry| PinnedTable { name: entry.summary.name, version: entry.version }));
+            for pin in pins.iter().filter(|pin| !seen.contains(*pin)) {
+                if let Err(failure) = self.pinned(vec![pin.clone()]).await {
+                    tracing::warn!(table = pin.name, %failure, "cannot load an index ahead of its use");
+                }
+            }
+            seen = pins;
+            if listings.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
     /// The names of the indexes that the catalog points at.
     pub(crate) async fn indexes_in_use(&self) -> Result<Vec<String>, Failure> {
         let entries = self.meta.list(PREFIX).await?;
@@ -208,6 +235,22 @@ pub(crate) fn is_plain(name: &str) -> bool {
     starts_well
         && name.len() <= NAME_BYTES_MAX
         && name.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '_')
+}
+
+fn cache_options() -> Options {
+    let mut options = OptionsBuilder::new();
+    options.shards(1).estimated_items_capacity(CACHED_INDEXES).weight_capacity(CACHED_INDEX_BYTES);
+    options.build().expect("the options are complete")
+}
+
+#[derive(Clone)]
+struct IndexSize;
+
+impl Weighter<TableVersion, Arc<Table>> for IndexSize {
+    /// However large an index is, it is kept: loading it for every job would cost more.
+    fn weight(&self, _: &TableVersion, table: &Arc<Table>) -> u64 {
+        table.memory_bytes().clamp(CACHED_INDEX_BYTES / CACHED_INDEXES as u64, CACHED_INDEX_BYTES / 3)
+    }
 }
 
 pub(crate) fn index_name(version: TableVersion) -> String {

@@ -155,6 +155,8 @@ impl Node {
         context.spawn(coordinating::adopt_orphans(context.clone()));
         context.spawn(coordinating::sweep_leftovers(context.clone()));
         context.spawn(collection::collect_garbage(context.clone(), settings.retention));
+        let preloader = context.clone();
+        context.spawn(async move { preloader.catalog.preload().await });
         context.spawn(api::serve(context.clone(), clients, tls));
         context.spawn(sequencing::take_turns(context.clone(), stream_listings));
         context.spawn(sequencing::sweep(context.clone()));

@@ -6,6 +6,9 @@ use firstlight_model::{Chunk, Continuous, Label, Plan, Scan, Wiring};
 
 use crate::Commit;
 
+/// Nearly every estimate is good long before this many chunks are in.
+const FIRST_RANKS: u32 = 2048;
+
 /// A reading of a clock that never goes back. Only differences between readings on one node are used.
 pub type Time = Duration;
 
@@ -50,6 +53,18 @@ impl Terms {
             return self.scan.chunks_in(label);
         }
         label.chunks().map(|id| Chunk { id, rank: id.seq, block: 0 }).collect()
+    }
+
+    /// The first few of those, if they are many, and the label of the rest. Putting them all in order takes time in
+    /// proportion to the table, which a first estimate should not wait for.
+    pub(crate) fn first_chunks_in(&self, label: &Label) -> (Vec<Chunk>, Label) {
+        let is_long = self.continuous.is_none() && label.len() > u64::from(FIRST_RANKS);
+        let first = if is_long { self.scan.first_chunks_in(label, FIRST_RANKS) } else { Vec::new() };
+        if first.is_empty() {
+            return (self.chunks_in(label), Label::default());
+        }
+        let rest = label.minus(&first.iter().map(|chunk| chunk.id).collect());
+        (first, rest)
     }
 
     /// Whether the yields at this cut come from stages. A blocking job runs them only at its last.

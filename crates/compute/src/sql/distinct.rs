@@ -60,7 +60,7 @@ pub(super) fn may_have_long_lists(route: &Route, keys: &[Expr], value: &Expr) ->
     let range = |expr: &Expr| statistics(expr).and_then(|statistics| range_of(&statistics.min, &statistics.max));
 
     let is_number = statistics(value).is_some_and(|statistics| statistics.min.data_type().is_primitive());
-    let values = route.rows_in(0..route.table.block_count()).min(range(value).unwrap_or(u64::MAX));
+    let values = route.table_rows().min(range(value).unwrap_or(u64::MAX));
     values > if is_number { LONGEST_LIST_OF_NUMBERS } else { LONGEST_LIST_OF_TEXT }
         && keys.iter().all(|key| range(key).is_none_or(|range| range <= WIDEST_CATEGORY))
 }

@@ -35,7 +35,7 @@ impl Mapper {
         let pipeline = Pipeline::feeding(Sieve::operators_after(&shape.route), live)?;
         Ok(Mapper {
             table: shape.route.table.clone(),
-            sieve: Sieve::new(&shape.route, &pipeline.inputs)?,
+            sieve: Sieve::new(&shape.route, &plan.scan, &pipeline.inputs)?,
             pipeline,
             limit,
             grouping,

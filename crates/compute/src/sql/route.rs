@@ -112,7 +112,15 @@ impl Route {
 
     /// About how many rows `blocks` hold.
     pub(super) fn rows_in(&self, blocks: impl IntoIterator<Item = BlockId>) -> u64 {
-        self.weight_of(blocks) / if self.is_weighed_in_rows() { 1 } else { BYTES_IN_A_TEXT_ROW }
+        self.rows_weighing(self.weight_of(blocks))
+    }
+
+    pub(super) fn table_rows(&self) -> u64 {
+        self.rows_weighing(self.table.total_weight())
+    }
+
+    fn rows_weighing(&self, weight: u64) -> u64 {
+        weight / if self.is_weighed_in_rows() { 1 } else { BYTES_IN_A_TEXT_ROW }
     }
 
     pub(super) fn is_weighed_in_rows(&self) -> bool {

@@ -31,7 +31,7 @@ impl Shape {
     /// Samples the largest table that can be, if any can.
     pub(super) fn of(plan: &LogicalPlan) -> Option<Shape> {
         let routes = Route::all_in(plan).into_iter().filter(can_be_sampled);
-        routes.min_by_key(|route| Reverse(route.rows_in(0..route.table.block_count()))).map(Shape::along)
+        routes.min_by_key(|route| Reverse(route.table_rows())).map(Shape::along)
     }
 
     pub(super) fn along(route: Route) -> Shape {

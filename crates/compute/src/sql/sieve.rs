@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, NullArray, RecordBatch};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use firstlight_model::BlockId;
+use firstlight_model::{BlockId, Scan};
 
 use super::error::Result;
 use super::operators::{Expression, Operator, Rows};
@@ -40,12 +40,13 @@ impl Sieve {
     }
 
     /// `live` marks the scan's columns that those operators read.
-    pub(super) fn new(route: &Route, live: &[bool]) -> Result<Sieve> {
-        let (conditions, needed) = (conditions_of(route), route.needed_blocks());
+    pub(super) fn new(route: &Route, scan: &Scan, live: &[bool]) -> Result<Sieve> {
+        let conditions = conditions_of(route);
         let (mut doubtful, mut foregone) = (Vec::new(), vec![true; route.table.block_count() as usize]);
         for &condition in &conditions {
-            let mostly =
-                |met: &Vec<bool>| 2 * needed.iter().filter(|&&block| met[block as usize]).count() > needed.len();
+            let mostly = |met: &Vec<bool>| {
+                2 * scan.needed().flatten().filter(|&block| met[block as usize]).count() > scan.len() as usize
+            };
             match route.surely_meets(condition).filter(mostly) {
                 Some(met) => foregone.iter_mut().zip(met).for_each(|(foregone, met)| *foregone &= met),
                 None => doubtful.push(condition),

@@ -21,10 +21,11 @@ const BLOCKS_FOR_A_THREAD: usize = 24;
 const BLOCKS_MIN: usize = 64;
 const BLOCKS_MAX: usize = 256;
 
-/// Most jobs are stopped early, so all the nodes together fetch only this far into the planned order at first, and
-/// later only so many times as far as they have mapped.
-const FIRST_RANKS: u32 = 512;
-const GROWTH: u32 = 3;
+/// Most jobs are stopped early, and a busy store answers the first blocks later the more it is asked for. So all
+/// the nodes together fetch only this far into the planned order at first, and later
+/// only so many times as far as they have mapped.
+const FIRST_RANKS: u32 = 128;
+const GROWTH: u32 = 4;
 
 /// Bounds the blocks that are on their way to a node. Settled jobs cannot take the room of those that are not.
 pub(crate) struct Inflow {

@@ -37,6 +37,8 @@ struct Cursor<D> {
     /// For a rerun, the only homes that need it.
     refill: Option<Vec<Home>>,
     unstarted: VecDeque<Chunk>,
+    /// Unstarted chunks that come after those, and are put in order only once those have run out.
+    deferred: Label,
     /// Uncommitted parcels, oldest first. Only the last can be open.
     parcels: VecDeque<Parcel<D>>,
     next_index: u32,
@@ -87,7 +89,7 @@ impl<D: Clone> Mapper<D> {
     pub(super) fn make_room(&mut self) {
         for cursor in self.cursors.values_mut().filter(|cursor| cursor.refill.is_none()) {
             if cursor.raced && !cursor.unstarted.is_empty() {
-                (cursor.unstarted, cursor.parcels) = Default::default();
+                (cursor.unstarted, cursor.deferred, cursor.parcels) = Default::default();
             }
             cursor.close();
         }
@@ -120,6 +122,9 @@ impl<D: Clone> Mapper<D> {
         let (shift, _) = self.foremost(orders.horizon)?;
         let cursor = self.cursors.get_mut(&shift)?;
         let chunk = cursor.unstarted.pop_front()?;
+        if cursor.unstarted.is_empty() {
+            cursor.unstarted = self.terms.chunks_in(&std::mem::take(&mut cursor.deferred)).into();
+        }
         let rerun = cursor.refill.is_some();
 
         if cursor.open_chunks().is_none() {
@@ -200,7 +205,9 @@ impl<D: Clone> Mapper<D> {
         };
         let report = |(&id, cursor): (&ShiftId, &Cursor<D>)| ShiftReport {
             id,
-            unmapped: cursor.unstarted.len() as u32 + cursor.parcels.iter().map(Parcel::running).sum::<u32>(),
+            unmapped: cursor.unstarted.len() as u32
+                + cursor.deferred.len() as u32
+                + cursor.parcels.iter().map(Parcel::running).sum::<u32>(),
             unsent: cursor.open_chunks().unwrap_or(0),
             offers: cursor.parcels.iter().map_while(offer).collect(),
         };
@@ -250,12 +257,14 @@ fn distinct(homes: impl Iterator<Item = Home>) -> Vec<Home> {
 
 impl<D: Clone> Cursor<D> {
     fn new(terms: &Terms, shift: &Shift) -> Self {
+        let (unstarted, deferred) = terms.first_chunks_in(&shift.todo);
         Cursor {
             refill: match &shift.duty {
                 Duty::Advance { .. } => None,
                 Duty::Refill(homes) => Some(homes.clone()),
             },
-            unstarted: terms.chunks_in(&shift.todo).into(),
+            unstarted: unstarted.into(),
+            deferred,
             parcels: VecDeque::new(),
             next_index: shift.committed_parcels,
             close_wanted: false,

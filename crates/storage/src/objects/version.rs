@@ -28,7 +28,7 @@ static UNDER_WAY: Semaphore = Semaphore::const_new(64 << 10);
 const LEAST_REQUEST_KIB: u64 = 128;
 
 /// What was last heard of each version that is in use: when, and whether it was gone.
-static NEWS: LazyLock<Cache<Key, (Instant, Option<Failure>)>> = LazyLock::new(|| Cache::new(1 << 14));
+static NEWS: LazyLock<Cache<Key, (Instant, bool)>> = LazyLock::new(|| Cache::new(1 << 14));
 const NEWS_LIFE: Duration = Duration::from_secs(5);
 /// Each check holds one for a second, which bounds the requests that a warm scan makes.
 static CHECKS: Semaphore = Semaphore::const_new(16);
@@ -111,16 +111,19 @@ impl Version {
         Ok(fetched)
     }
 
-    /// Fails if the store is known to have lost this version. It never waits: reads from a warm cache are right in any
-    /// case, and this is only so that a table which needs adding again does not go unnoticed.
+    /// Fails if the store is known to have lost this version, and blocks only to confirm that. Reads from a warm cache are
+    /// right in any case: this is so that a table which needs adding again does not go unnoticed.
     pub fn check(&self) -> Result<(), Failure> {
         let news = NEWS.get(&self.key);
-        let (is_fresh, failure) = news.map_or((false, None), |(at, failure)| (at.elapsed() < NEWS_LIFE, failure));
-        if !is_fresh
+        if news.is_some_and(|(_, is_gone)| is_gone) {
+            let this = self.clone();
+            return wait(async move { this.compare(this.address.head().await?.as_ref()) });
+        }
+        if news.is_none_or(|(at, _)| at.elapsed() > NEWS_LIFE)
             && self.cache.is_some()
             && let Ok(permit) = CHECKS.try_acquire()
         {
-            NEWS.insert(self.key, (Instant::now(), failure.clone()));
+            NEWS.insert(self.key, (Instant::now(), false));
             let this = self.clone();
             drop(start(async move {
                 let outcome = this.compare(this.address.head().await?.as_ref());
@@ -129,7 +132,7 @@ impl Version {
                 outcome
             }));
         }
-        failure.map_or(Ok(()), Err)
+        Ok(())
     }
 
     async fn get(&self, range: Range<u64>) -> Result<Bytes, Failure> {
@@ -178,7 +181,7 @@ impl Version {
             Some(_) => Some(Failure::Permanent(format!("{address} has changed since its table was added: {again}"))),
             None => Some(Failure::Permanent(format!("cannot read {address}, which is gone: restore it, or {again}"))),
         };
-        NEWS.insert(self.key, (Instant::now(), failure.clone()));
+        NEWS.insert(self.key, (Instant::now(), failure.is_some()));
         failure.map_or(Ok(()), Err)
     }
 

@@ -128,7 +128,9 @@ impl Folder {
         };
         let identity = FileIdentity { path, size_bytes, stamp };
         let file = OpenFile(Arc::new(Opened { source, identity, read_failure: OnceLock::new() }));
-        file.check_unchanged()?;
+        if file.remote().is_none() {
+            file.check_unchanged()?;
+        }
         Ok(file)
     }
 }

@@ -52,6 +52,14 @@ impl Table {
         let index = Index { layout, schema: first.schema.clone(), statistics };
         let encoded = recipe.map_or_else(|| index.encode().map(Bytes::from), Ok)?;
         let row_counts = index.layout.blocks.iter().map(|block| block.weight).collect();
-        Ok(Table { index, version: TableVersion(xxh3_128(&encoded)), encoded, row_counts, decoded: None, cache: None })
+        Ok(Table {
+            index,
+            version: TableVersion(xxh3_128(&encoded)),
+            encoded,
+            row_counts,
+            total_weight: Default::default(),
+            decoded: None,
+            cache: None,
+        })
     }
 }

@@ -27,7 +27,7 @@ mod types;
 
 use std::fmt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{RecordBatch, UInt64Array};
 use arrow::datatypes::{Schema, SchemaRef};
@@ -58,6 +58,7 @@ pub struct Table {
     encoded: Bytes,
     version: TableVersion,
     row_counts: UInt64Array,
+    total_weight: OnceLock<u64>,
     decoded: Option<Arc<DecodedColumns>>,
     cache: Option<Arc<DiskCache>>,
 }
@@ -130,6 +131,7 @@ impl Table {
             encoded: Bytes::copy_from_slice(bytes),
             version: TableVersion(xxh3_128(bytes)),
             row_counts,
+            total_weight: OnceLock::new(),
             decoded: None,
             cache: None,
         })
@@ -191,8 +193,22 @@ impl Table {
     }
 
     /// The block's rows, for Parquet; its bytes as stored, for text.
+    #[inline]
     pub fn weight(&self, block: BlockId) -> u64 {
         self.index.layout.blocks[block as usize].weight
+    }
+
+    /// The sum of all the blocks' weights.
+    pub fn total_weight(&self) -> u64 {
+        *self.total_weight.get_or_init(|| self.index.layout.blocks.iter().map(|block| block.weight).sum())
+    }
+
+    /// About how much memory the index takes.
+    pub fn memory_bytes(&self) -> u64 {
+        let Index { layout, statistics, .. } = &self.index;
+        let files = layout.files.iter().map(|file| size_of_val(file) + file.path.len());
+        let columns = statistics.iter().map(|column| 3 * column.min.to_data().get_slice_memory_size().unwrap_or(0));
+        (self.encoded.len() + size_of_val(&layout.blocks[..]) + files.chain(columns).sum::<usize>()) as u64
     }
 
     /// Where the block is. If the table is one file, `file` is that file's name.

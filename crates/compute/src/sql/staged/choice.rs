@@ -45,7 +45,7 @@ impl Smallness {
 
     /// Whether a query that has stages anyway reads this table whole.
     pub(super) fn holds_in_stages(self, route: &Route) -> bool {
-        let rows = route.rows_in(0..route.table.block_count());
+        let rows = route.table_rows();
         rows <= self.rows_in_stages() && rows * row_bytes(route) <= SMALL_BYTES
     }
 

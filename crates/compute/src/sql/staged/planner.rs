@@ -85,7 +85,7 @@ impl Planner {
                 return Ok(Flow::Small(plan.clone()));
             }
             let source = Source::Scan { scan: plan.clone(), sampled: sampled.is_some() };
-            return Ok(Flow::Large(Stream::new(source, plan.schema(), route.rows_in(0..route.table.block_count()))));
+            return Ok(Flow::Large(Stream::new(source, plan.schema(), route.table_rows())));
         }
         if let Some([0, further @ ..]) = sampled
             && let Some(moved) = pushdown::off_the_route(plan, further)

@@ -19,7 +19,7 @@ use crate::sql::shape::{Shape, whole_routes};
 /// The layout of `plan`, and the route of the table that it samples.
 pub(super) fn lay_out(plan: &LogicalPlan, options: &Options) -> Result<(Layout, Option<Route>)> {
     let (smallness, has_long_lists) = (Smallness::of(options), has_long_lists(plan, options)?);
-    let rows = |route: &Route| route.rows_in(0..route.table.block_count());
+    let rows = |route: &Route| route.table_rows();
     // Of two scans of one table, the one whose rows add to the answer is better than one whose rows are looked for.
     let is_looked_in = |route: &Route| {
         route.operators.iter().any(|operator| matches!(operator.plan, LogicalPlan::Join(_)) && !operator.is_row_wise())
