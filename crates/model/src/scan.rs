@@ -271,7 +271,7 @@ mod tests {
             assert!(chunks.iter().zip(&hastened).all(|(chunk, hastened)| chunk.block == hastened.block));
             assert_eq!(scan.chunks_in(&scan.end().label()), chunks);
             assert_eq!(scan.end().label(), chunks.iter().map(|chunk| chunk.id).collect());
-            let some = Vec::from_iter(chunks.iter().copied().filter(|it| mix(1, it.block.into()) % 3 > 0));
+            let some = Vec::from_iter(chunks.iter().copied().filter(|it| !mix(1, it.block.into()).is_multiple_of(3)));
             let first = scan.first_chunks_in(&some.iter().map(|chunk| chunk.id).collect(), 40);
             assert_eq!(first, some[..some.partition_point(|chunk| chunk.rank < 40)]);
             let mut blocks: Vec<BlockId> = chunks.iter().map(|chunk| chunk.block).collect();

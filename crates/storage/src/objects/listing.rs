@@ -4,6 +4,7 @@
 use firstlight_model::Failure;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
+use object_store::path::Path;
 
 use super::{Address, found, wait};
 
@@ -45,26 +46,24 @@ impl Address {
 
     /// Deletes every object below this address.
     pub(crate) async fn clear(&self) -> Result<(), Failure> {
-        let keys: Vec<_> = self.list().await?.into_iter().map(|object| object.location).collect();
-        let mut batches = vec![keys];
-        if self.has_folders() {
-            // Only an empty folder can be deleted, so the deepest go first.
-            let depth = self.key.parts().count();
-            let parents = |keys: &Vec<object_store::path::Path>, depth| {
-                let deeper = keys.iter().filter(|key| key.parts().count() > depth);
-                let parents: std::collections::BTreeSet<_> =
-                    deeper.map(|key| key.parts().take(depth).collect()).collect();
-                Vec::from_iter(parents)
-            };
-            let deepest = batches[0].iter().map(|key| key.parts().count()).max().unwrap_or(0);
-            let folders: Vec<_> = (depth + 1..deepest).rev().map(|depth| parents(&batches[0], depth)).collect();
-            batches.extend(folders.into_iter().chain([vec![self.key.clone()]]));
-        }
-        for keys in batches {
-            let mut deleted = self.store().delete_stream(stream::iter(keys).map(Ok).boxed());
-            while let Some(outcome) = deleted.next().await {
-                found(outcome).map_err(|error| self.failure("delete", error))?;
+        let objects = if self.has_folders() {
+            // Only an empty folder can be deleted, and a listing of objects does not show those.
+            let level = self.persistently(|| self.store().list_with_delimiter(Some(&self.key))).await?;
+            for folder in level.common_prefixes {
+                Box::pin(self.at(folder).clear()).await?;
             }
+            level.objects
+        } else {
+            self.list().await?
+        };
+        self.delete_all(objects.into_iter().map(|object| object.location).collect()).await?;
+        self.delete_all(Vec::from_iter(self.has_folders().then(|| self.key.clone()))).await
+    }
+
+    async fn delete_all(&self, keys: Vec<Path>) -> Result<(), Failure> {
+        let mut deleted = self.store().delete_stream(stream::iter(keys).map(Ok).boxed());
+        while let Some(outcome) = deleted.next().await {
+            found(outcome).map_err(|error| self.failure("delete", error))?;
         }
         Ok(())
     }

@@ -103,9 +103,7 @@ impl InStore {
     }
 
     async fn holds(&self, folder: &Address) -> Result<bool, Failure> {
-        let claim = folder.join(CLAIM)?;
-        let unsettled = || Failure::Transient(format!("{claim} is being written"));
-        Ok(get(&claim).await?.ok_or_else(unsettled)? == self.staging.to_string())
+        Ok(get(&folder.join(CLAIM)?).await?.is_some_and(|claim| claim == self.staging.to_string()))
     }
 
     fn taken(&self) -> Failure {

@@ -38,6 +38,13 @@ impl Places {
                 false => format!("--allow-output lets jobs write only below {}", places.join(" and ")),
             })
         };
+        // Parsing an address makes a client for its store, which is kept. A request must not cause that at will.
+        let store_of = |place: &str| Some(place.split_once("://")?.1.split('/').next()?.to_owned());
+        let is_known =
+            |store: String| self.0.iter().any(|place| store_of(&place.to_string_lossy()).as_ref() == Some(&store));
+        if !target.starts_with('/') && store_of(target).is_some_and(|store| !is_known(store)) {
+            return Err(elsewhere());
+        }
         if let Some(address) = Address::parse(target)? {
             let mut places = self.0.iter().filter_map(|place| Address::parse(place.to_str()?).ok()?);
             if !places.any(|place| address.is_below(&place)) {
