@@ -51,7 +51,7 @@ are blocking calls from compute threads, and a fetch must be sure that its bytes
 ## Placement
 
 Checked, and found wanting twice. The number of maps followed the number of nodes, so one node's death gave every block
-another map; it is now a power of two (journal 35). And a block's map follows its number, so dropping a log's oldest
+another map; it is now a power of two. And a block's map follows its number, so dropping a log's oldest
 files moved every block. A refresh now numbers the blocks so that the most keep their numbers. Files that are added in
 the middle of a table still move the smaller side.
 
