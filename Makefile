@@ -12,7 +12,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
 .PHONY: help build demo test lint format test-rust break-rules test-binary chaos fuzz bench rush bench-limits bench-faults
-.PHONY: analysts bench-outage bench-stores tpch rust-tools python-tools test-tools
+.PHONY: analysts bench-ingest bench-outage bench-stores tpch rust-tools python-tools test-tools
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
@@ -71,6 +71,9 @@ bench-outage: build python-tools ## Time the wait for a good estimate while a no
 
 bench-stores: build python-tools test-tools ## Time a slow store, cold and warm, and a table of 200,000 files (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.stores $(DATA_OPTIONS) $(ARGS)
+
+bench-ingest: build python-tools test-tools ## Time records into a stream through three Kafka brokers (ARGS=drain, or sustain)
+	PYTHONPATH=tests $(PYTHON) -m bench.ingest $(ARGS)
 
 tpch: build python-tools ## Check TPC-H at scale 10 against DuckDB, then again with a node killed in each query (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.tpch $(ARGS)
