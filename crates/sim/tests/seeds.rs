@@ -31,6 +31,13 @@ fn so_does_every_continuous_seed() {
 }
 
 #[test]
+fn continuous_seeds_that_once_found_a_bug_pass() {
+    for seed in [165, 706, 8_479, 22_473, 25_543, 36_597].map(|seed| FIRST_CONTINUOUS_SEED + seed) {
+        assert_eq!(Scenario::random(seed).run().violation, None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in [0, FIRST_STAGED_SEED, FIRST_CONTINUOUS_SEED].into_iter().flat_map(|first| first..first + 100) {
         let [first, second] = [(); 2].map(|()| {

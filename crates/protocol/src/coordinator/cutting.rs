@@ -230,6 +230,12 @@ impl Coordinator {
         // What is left overlapping the cut lost a race.
         let cut = commit.cut.clone();
         let continues_cut = |shift: &Shift| shift.todo.spans().iter().all(|span| span.start == cut.prefix(span.map));
+        for shift in self.ledger.shifts.iter().filter(|_| self.terms.continuous.is_some()) {
+            // The next milestone's chunks would go to the same straggler, and wait for another race.
+            if matches!(shift.duty, Duty::Advance { raced: true, .. }) && !continues_cut(shift) {
+                self.peers.shun(now, shift.node);
+            }
+        }
         self.withdraw(|shift| {
             !matches!(shift.duty, Duty::Refill(_)) && (shift.todo.is_empty() || !continues_cut(shift))
         });

@@ -32,6 +32,8 @@ pub(super) struct Reducer<D> {
     digest: Digest,
     /// The folded state, as pieces that the next evaluation will merge.
     folded: Vec<D>,
+    /// In a continuous job, those that were folded since the last evaluation, with their labels.
+    unmerged: Vec<Piece<D>>,
     /// Slices that are past the cut.
     tentative: BTreeMap<ParcelId, Piece<D>>,
     /// Pieces that were fetched for a rebuild.
@@ -81,6 +83,7 @@ impl<D: Clone> Reducer<D> {
             label: Label::default(),
             digest: Digest::default(),
             folded: Vec::new(),
+            unmerged: Vec::new(),
             tentative: BTreeMap::new(),
             found: Vec::new(),
             seq: 0,
@@ -206,6 +209,7 @@ impl<D: Clone> Reducer<D> {
             _ if self.missing.is_empty() => {
                 let was_rebuilding = self.report().is_some();
                 self.phase = Phase::Evaluating;
+                self.unmerged.clear();
                 let pieces = std::mem::take(&mut self.folded);
                 actions.push(WorkerAction::Evaluate { home: self.home, commit: commit.clone(), pieces });
                 was_rebuilding
@@ -231,7 +235,8 @@ impl<D: Clone> Reducer<D> {
         }
     }
 
-    /// Takes the base as a piece. State that has only part of it is dropped, since digests cannot be split.
+    /// Takes the base as a piece. State that has only part of it is dropped, since digests cannot be split. What lies
+    /// past the base is folded again, for a refill is delivered only once.
     fn reach_base(&mut self, base: &Base, commit: &Commit) {
         let label = base.cut.label();
         if self.label.covers(&label) {
@@ -241,11 +246,13 @@ impl<D: Clone> Reducer<D> {
             Ok(joined) => (joined, self.digest + base.digest),
             Err(_) => {
                 self.folded.clear();
+                self.found = std::mem::take(&mut self.unmerged);
                 (label, base.digest)
             }
         };
         self.missing = commit.cut.label().minus(&self.label);
         self.saving.start_over();
+        self.fold_what_fits(commit);
     }
 
     fn fold_what_fits(&mut self, commit: &Commit) {
@@ -256,23 +263,24 @@ impl<D: Clone> Reducer<D> {
         // The parcels that the cut names go first: part of an abandoned attempt could otherwise get in their way.
         let mut tentative = std::mem::take(&mut self.tentative);
         let named = commit.parcels.iter().filter_map(|parcel| tentative.get(parcel));
-        self.fold(found.iter().chain(named).chain(tentative.values()));
+        self.fold(found.iter().chain(named).chain(tentative.values()), commit.closing.is_some());
         tentative.retain(|_, piece| self.label.intersection(&piece.label).is_empty());
         self.tentative = tentative;
     }
 
     /// Takes each piece that is wholly missing. The labels are rewritten once, as a cut may add a thousand pieces.
-    fn fold<'a>(&mut self, pieces: impl Iterator<Item = &'a Piece<D>>)
+    fn fold<'a>(&mut self, pieces: impl Iterator<Item = &'a Piece<D>>, is_continuous: bool)
     where
         D: 'a,
     {
         let (digest_before, folded_before) = (self.digest, self.folded.len());
         let mut taken = BTreeSet::<Span>::new();
-        for Piece { label, digest, data } in pieces {
+        for piece @ Piece { label, digest, data } in pieces {
             if self.missing.covers(label) && !label.spans().iter().any(|span| overlaps(&taken, span)) {
                 taken.extend(label.spans());
                 self.digest += digest;
                 self.folded.push(data.clone());
+                self.unmerged.extend(is_continuous.then(|| piece.clone()));
             }
         }
         if !taken.is_empty() {
