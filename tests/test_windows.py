@@ -12,21 +12,21 @@ import pytest
 from firstlight import Cluster, Job, Windows
 from functions import depot_of, total
 from harness.cluster import running_cluster
-from harness.oracle import Oracle
 from harness.processes import kill, wait_until
+from harness.streams import sending
 from harness.tables import Table
 from harness.terminal import CTRL_C, Terminal
-from harness.windows import Follower, Sender, bounds_of
+from harness.windows import LATENESS_S, Follower, Judge, bounds_of, new_stream
 from harness.words import EXAMPLES
 
 TUMBLE = "TUMBLE({stream}, scan_time, INTERVAL '1 second')"
 HOP = "HOP({stream}, scan_time, INTERVAL '1 second', INTERVAL '2500 milliseconds')"
-BY_DEPOT = """SELECT window_start, depot, count(*) AS n, sum(charge) AS paid, avg(weight) AS weight, max(id) AS last
+BY_DEPOT = """SELECT window_start, depot, count(*) AS n, sum(charge) AS paid, avg(id / 7) AS mean, max(id) AS last
     FROM {windows} GROUP BY window_start, depot"""
 QUERIES = [
     BY_DEPOT,
-    "SELECT count(*) AS n, count(DISTINCT depot) AS depots, median(weight) AS middle FROM {windows}",
-    "SELECT window_end, depot, count(*) AS n FROM {windows} GROUP BY ALL HAVING count(*) > 40",
+    "SELECT count(*) AS n, count(DISTINCT depot) AS depots, median(id / 7) AS middle FROM {windows}",
+    "SELECT window_end, depot, count(*) AS n FROM {windows} GROUP BY ALL HAVING count(*) % 2 = 0",
     "SELECT depot, sum(charge) AS paid FROM {windows} GROUP BY depot ORDER BY paid DESC, depot LIMIT 3",
     """SELECT window_start, depot, count(*) AS n FROM {windows} GROUP BY window_start, depot
         QUALIFY row_number() OVER (PARTITION BY window_start ORDER BY count(*) DESC, depot) <= 2""",
@@ -37,7 +37,7 @@ QUERIES = [
 
 
 def write_regions(path: Path, regions: int) -> dict[str, Table]:
-    path.write_text("depot,region\n" + "".join(f"D{depot:02},R{depot % regions}\n" for depot in range(20)))
+    path.write_text("depot,region\n" + "".join(f"D{depot},R{depot % regions}\n" for depot in range(7)))
     return {"regions": Table(path, schema="depot VARCHAR, region VARCHAR")}
 
 
@@ -48,19 +48,19 @@ def wait_for_windows(follower: Follower, more: int) -> None:
 
 
 def test_many_queries_share_a_stream_and_each_window_equals_duckdbs(cluster, load, tmp_path):
-    oracle, sender = load(write_regions(tmp_path / "regions.csv", 3)), Sender(cluster)
+    oracle, stream = load(write_regions(tmp_path / "regions.csv", 3)), new_stream(cluster)
     queries = [
-        (sql.format(windows=windows.format(stream=sender.stream)), size_s)
+        (sql.format(windows=windows.format(stream=stream)), size_s)
         for sql in QUERIES
         for windows, size_s in [(TUMBLE, 1), (HOP, 2.5)]
     ]
     followers = [Follower(cluster, cluster.api.submit(sql, every="200ms")) for sql, _ in queries]
-    with sender.sending():
+    with sending(cluster, stream, LATENESS_S) as sent:
         wait_for_windows(followers[0], 2)
         # The running queries have pinned the table as it was.
         cluster.add_tables(write_regions(tmp_path / "other.csv", 5))
         wait_for_windows(followers[0], 2)
-    judge = sender.judge(oracle)
+    judge = Judge(cluster, stream, sent, oracle)
     for (sql, size_s), follower in zip(queries, followers, strict=True):
         judge.check(sql, 1, size_s, follower)
 
@@ -77,18 +77,18 @@ def test_many_queries_share_a_stream_and_each_window_equals_duckdbs(cluster, loa
 
 
 def test_windows_are_read_again_by_name_from_the_past_and_as_a_table(cluster):
-    sender = Sender(cluster)
-    sql, name = BY_DEPOT.format(windows=TUMBLE.format(stream=sender.stream)), f"by_depot_{sender.stream}"
+    stream = new_stream(cluster)
+    sql, name = BY_DEPOT.format(windows=TUMBLE.format(stream=stream)), f"by_depot_{stream}"
     job = cluster.api.submit(sql, name=name)
     assert cluster.sql(f"SELECT count(*) AS n FROM {name}")[-1]["rows"] == [{"n": 0}]
     assert cluster.api.submit(sql, name=name) == job
     assert "is running" in cluster.fail("sql", sql.replace("max(id)", "min(id)"), name=name)
     first = Follower(cluster, name)
-    with sender.sending():
+    with sending(cluster, stream, LATENESS_S) as sent:
         wait_for_windows(first, 3)
         joined_late = Follower(cluster, cluster.api.submit(sql))
         wait_for_windows(joined_late, 1)
-    judge = sender.judge(Oracle({}))
+    judge = Judge(cluster, stream, sent)
     judge.check(sql, 1, 1, first)
     judge.check(sql, 1, 1, Follower(cluster, cluster.api.submit(sql, since="start", reducers=5)))
 
@@ -114,8 +114,8 @@ def test_windows_are_read_again_by_name_from_the_past_and_as_a_table(cluster):
 @pytest.mark.parametrize("store", ["embedded", "etcd"])
 def test_windows_are_right_and_final_through_kills_a_freeze_and_a_restart_of_all(firstlight, tmp_path, store):
     with running_cluster(firstlight, tmp_path, store, nodes=4, threads=2, memory="1GiB") as cluster:
-        sender = Sender(cluster)
-        queries = [(BY_DEPOT.format(windows=it.format(stream=sender.stream)), s) for it, s in [(TUMBLE, 1), (HOP, 2.5)]]
+        stream = new_stream(cluster)
+        queries = [(BY_DEPOT.format(windows=it.format(stream=stream)), s) for it, s in [(TUMBLE, 1), (HOP, 2.5)]]
         jobs = [cluster.api.submit(sql, every="300ms") for sql, _ in queries]
         followers = [Follower(cluster, job) for job in jobs]
 
@@ -123,7 +123,7 @@ def test_windows_are_right_and_final_through_kills_a_freeze_and_a_restart_of_all
             name = next(it["coordinator"] for it in cluster.api.json("GET", "/v1/jobs") if it["job"] == jobs[0])
             return next(node for node in cluster.nodes if node.id == name)
 
-        with sender.sending():
+        with sending(cluster, stream, LATENESS_S) as sent:
             wait_for_windows(followers[0], 2)
             frozen = coordinator()
             os.kill(frozen.pid, signal.SIGSTOP)
@@ -139,7 +139,7 @@ def test_windows_are_right_and_final_through_kills_a_freeze_and_a_restart_of_all
                     wait_for_windows(followers[0], 2)
                 cluster.up()
             wait_for_windows(followers[0], 2)
-        judge = sender.judge(Oracle({}))
+        judge = Judge(cluster, stream, sent)
         for (sql, size_s), job, follower in zip(queries, jobs, followers, strict=True):
             judge.check(sql, 1, size_s, follower)
             reread = Follower(cluster, job)
@@ -149,20 +149,20 @@ def test_windows_are_right_and_final_through_kills_a_freeze_and_a_restart_of_all
 
 
 def test_users_programs_run_over_windows(programs_cluster):
-    cluster, sender = programs_cluster, Sender(programs_cluster)
+    cluster, stream = programs_cluster, new_stream(programs_cluster)
     commands = {
         "mapper": r"""sed 's/.*"depot":"\([^"]*\)".*/\1/'""",
         "reducer": "uniq -c | awk '{print $2 \"\\t\" $1}'",
     }
-    options = {"stream": sender.stream, "window": "2s", "slide": "1s", "format": "jsonl", "cluster": cluster.urls}
+    options = {"stream": stream, "window": "2s", "slide": "1s", "format": "jsonl", "cluster": cluster.urls}
     with cluster.firstlight.start("mapreduce", **commands, **options) as command:
         job = json.loads(command.stdout.readline())["job"]
         command.kill()
-    in_python = Cluster(cluster.folder).windows(Job(depot_of, total), Windows(sender.stream, "1s", columns=["depot"]))
+    in_python = Cluster(cluster.folder).windows(Job(depot_of, total), Windows(stream, "1s", columns=["depot"]))
     follower = Follower(cluster, job)
-    with sender.sending():
+    with sending(cluster, stream, LATENESS_S) as sent:
         wait_for_windows(follower, 3)
-    judge = sender.judge(Oracle({}))
+    judge = Judge(cluster, stream, sent)
     sql = f"SELECT depot AS key, count(*)::VARCHAR AS value FROM {HOP.format(stream='it')} GROUP BY depot"
     judge.check(sql, 1, 2, follower)
     for bounds, window in zip(judge.windows(1, 1), in_python, strict=False):
@@ -173,26 +173,26 @@ def test_users_programs_run_over_windows(programs_cluster):
 
 
 def test_a_terminal_marks_the_open_window_and_ctrl_c_leaves_the_query_running(programs_cluster):
-    cluster, sender = programs_cluster, Sender(programs_cluster)
-    sql = f"SELECT count(*) AS scans FROM {TUMBLE.format(stream=sender.stream)}"
+    cluster, stream = programs_cluster, new_stream(programs_cluster)
+    sql = f"SELECT count(*) AS scans FROM {TUMBLE.format(stream=stream)}"
     with (
-        sender.sending(),
-        Terminal(cluster.firstlight, "sql", sql, cluster=cluster.urls, name=sender.stream + "_n") as it,
+        sending(cluster, stream, LATENESS_S),
+        Terminal(cluster.firstlight, "sql", sql, cluster=cluster.urls, name=stream + "_n") as it,
     ):
         it.wait_for(lambda text: "Window 2 ·" in text and "PROVISIONAL" in text)
         it.press(CTRL_C)
         it.finish()
     assert "The job goes on" in it.text
     assert "PROVISIONAL" not in it.text
-    (job,) = (job for job in cluster.api.json("GET", "/v1/jobs") if job["name"] == sender.stream + "_n")
+    (job,) = (job for job in cluster.api.json("GET", "/v1/jobs") if job["name"] == stream + "_n")
     assert job["state"] == "running"
     follower = Follower(cluster, job["job"])
-    cluster.run("stream", "drop", sender.stream)
+    cluster.run("stream", "drop", stream)
     assert "dropped" in wait_until(lambda: follower.ending, "the query ends")["message"]
 
 
 def test_what_cannot_run_over_windows_is_refused_with_a_reason(programs_cluster):
-    stream = Sender(programs_cluster).stream
+    stream = new_stream(programs_cluster)
     tumble, hop = TUMBLE.format(stream=stream), HOP.format(stream=stream)
     refusals = {
         f"FROM {TUMBLE.format(stream='nothing')}": "no stream named nothing",

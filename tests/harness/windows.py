@@ -1,109 +1,49 @@
-"""Sends made-up scans to a stream, follows its windows, and judges them by DuckDB over the sender's own record."""
+"""Follows a continuous job's windows, and judges them by DuckDB over the senders' own record."""
 
 import json
-import random
 import re
 import threading
 import time
 import uuid
-from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import suppress
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from http.client import HTTPException
-from itertools import count, cycle
+from itertools import cycle
 
 import pyarrow as pa
 
-from harness.api import Api, RefusedError, lines_of
+from harness import streams
+from harness.api import RefusedError, lines_of
 from harness.cluster import Cluster
 from harness.compare import Result
 from harness.events import Event
 from harness.oracle import Oracle
 from harness.processes import wait_until
 
-SCHEMA = "id BIGINT, scan_time TIMESTAMP, depot VARCHAR, weight DOUBLE, charge DECIMAL(12,2)"
 LATENESS_S = 2
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 WINDOW_CALL = re.compile(r"(TUMBLE|HOP)\(\w+, scan_time, [^)]*\)")
 MISHAPS = (OSError, HTTPException, RefusedError)
 
 
-def apis(cluster: Cluster) -> Iterator[Api]:
-    """Each node in turn, for ever. A restarted node keeps its URL."""
-    return cycle([replace(node.api, silence_s=3) for node in cluster.nodes])
-
-
-class Sender:
-    """Creates a stream, and sends it batches that are out of order, with some records late and some from the future."""
-
-    def __init__(self, cluster: Cluster, partitions: int = 3):
-        self.cluster, self.stream, self.sent = cluster, f"scans_{uuid.uuid4().hex[:8]}", []
-        self._dice, self._ids, self._apis = random.Random(1), count(), apis(cluster)
-        options = {"schema": SCHEMA, "time": "scan_time", "lateness": f"{LATENESS_S}s", "partitions": partitions}
-        cluster.run("stream", "create", self.stream, **options)
-
-    @contextmanager
-    def sending(self) -> Iterator[None]:
-        stop = threading.Event()
-
-        def go_on() -> None:
-            while not stop.wait(0.03):
-                self.send([self._scan() for _ in range(40)])
-
-        thread = threading.Thread(target=go_on, daemon=True)
-        thread.start()
-        try:
-            yield
-        finally:
-            stop.set()
-        thread.join()
-
-    def send(self, scans: list[dict]) -> None:
-        body, key = "\n".join(json.dumps(scan, default=str) for scan in scans), uuid.uuid4().hex
-
-        def is_acknowledged() -> bool:
-            api = next(self._apis)
-            with suppress(*MISHAPS), closing(api.connect()) as connection:
-                headers = {"Authorization": f"Bearer {api.token}", "Idempotency-Key": key}
-                connection.request("POST", f"/v1/streams/{self.stream}/records", body, headers)
-                return connection.getresponse().status == 200
-            return False
-
-        wait_until(is_acknowledged, "a batch is acknowledged")
-        self.sent += scans
-
-    def judge(self, oracle: Oracle) -> "Judge":
-        """Call it once the sending is over. The stream's table says only which records it did not count as on time."""
-
-        def table() -> list[dict]:
-            return self.cluster.sql(f"SELECT id, _timing FROM {self.stream}")[-1]["rows"]
-
-        rows = wait_until(lambda: len(rows := table()) >= len(self.sent) and rows, "every record is in the table")
-        assert sorted(row["id"] for row in rows) == [scan["id"] for scan in self.sent]
-        on_time = {row["id"] for row in rows if row["_timing"] == "on_time"}
-        assert 0 < len(on_time) < len(rows)
-        return Judge(oracle, [scan for scan in self.sent if scan["id"] in on_time])
-
-    def _scan(self) -> dict:
-        dice = self._dice
-        skew_s = dice.choices([dice.uniform(-1, 0), -600, 3600], [98, 1, 1])[0]
-        return {
-            "id": next(self._ids),
-            "scan_time": datetime.fromtimestamp(time.time() + skew_s, UTC).replace(tzinfo=None),
-            "depot": f"D{int(dice.paretovariate(1)) % 20:02}",
-            "weight": dice.choice([None, round(dice.uniform(0, 30), 3)]),
-            "charge": f"{dice.randrange(10_000) / 100:.2f}",
-        }
+def new_stream(cluster: Cluster) -> str:
+    name = f"scans_{uuid.uuid4().hex[:8]}"
+    streams.create(cluster, name, f"{LATENESS_S}s", partitions=3)
+    return name
 
 
 class Judge:
-    def __init__(self, oracle: Oracle, on_time: list[dict]):
-        self.oracle, self.times = oracle, sorted(scan["scan_time"].replace(tzinfo=UTC) for scan in on_time)
-        oracle.db.register("sent", pa.Table.from_pylist(on_time))
-        oracle.db.execute(
-            "CREATE OR REPLACE TABLE on_time AS SELECT * REPLACE (charge::DECIMAL(12,2) AS charge) FROM sent"
-        )
+    """Made once the sending is over. The stream's table says only which records it marked as late or future."""
+
+    def __init__(self, cluster: Cluster, stream: str, sent: streams.Sent, oracle: Oracle | None = None):
+        streams.assert_tables_hold(cluster, stream, sent)
+        marked = {row["id"] for row in streams.rows(cluster, f"SELECT id FROM {stream} WHERE _timing <> 'on_time'")}
+        on_time = [scan for scan in sent.scans if scan["id"] not in marked]
+        assert marked
+        self.oracle, self.times = oracle or Oracle({}), [datetime.fromisoformat(scan["scan_time"]) for scan in on_time]
+        self.oracle.db.register("texts", pa.Table.from_pylist(on_time))
+        self.oracle.db.execute(f"CREATE TABLE on_time ({streams.SCHEMA}); INSERT INTO on_time FROM texts")
 
     def windows(self, slide_s: float, size_s: float) -> list[tuple[datetime, datetime]]:
         """The bounds of every window that holds a record."""
@@ -131,11 +71,13 @@ class Judge:
 class Follower:
     """Follows a continuous job through whichever node answers. It believes whatever it is sent."""
 
-    def __init__(self, cluster: Cluster, job: str, after: int = 0):
+    def __init__(self, cluster: Cluster, job: str):
         self.lines: list[bytes] = []
+        self.arrivals_s: list[float] = []
         self.provisional: list[Event] = []
         self.ending: Event | None = None
-        self._job, self._after, self._apis = job, after, apis(cluster)
+        self._job = job
+        self._apis = cycle([replace(node.api, silence_s=3) for node in cluster.nodes])
         threading.Thread(target=self._follow, daemon=True).start()
 
     def until(self, end: datetime) -> list[Event]:
@@ -148,14 +90,15 @@ class Follower:
 
     def _follow(self) -> None:
         while self.ending is None:
-            path = f"/v1/jobs/{self._job}/events?after={self._after + len(self.lines)}"
+            path = f"/v1/jobs/{self._job}/events?after={len(self.lines)}"
             with suppress(*MISHAPS, AssertionError), next(self._apis).open("GET", path) as reply:
                 for line in lines_of(reply):
                     match event := json.loads(line):
                         case {"type": "window"}:
+                            self.arrivals_s.append(time.time())
                             self.lines.append(line.strip())
                         case {"type": "provisional"}:
-                            self.provisional.append(event | {"seen": self._after + len(self.lines)})
+                            self.provisional.append(event | {"seen": len(self.lines)})
                         case {"type": "stopped" | "error"}:
                             self.ending = event
             time.sleep(0.1)

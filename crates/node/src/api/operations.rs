@@ -108,7 +108,7 @@ pub(super) async fn progress(
 }
 
 fn maps(plan: &Plan, ledger: &Ledger, members: &Members) -> Vec<MapProgress> {
-    let end = plan.scan.end();
+    let end = ledger.course.as_ref().map_or_else(|| plan.scan.end(), |course| course.milestone.end.clone());
     let counts = end.prefixes().iter().zip(ledger.commit.cut.prefixes());
     let mut maps: Vec<_> = counts.map(|(&chunks, &committed)| MapProgress { chunks, committed, node: None }).collect();
     for shift in ledger.shifts.iter().filter(|shift| matches!(shift.duty, Duty::Advance { .. })) {

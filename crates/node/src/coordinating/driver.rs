@@ -175,10 +175,14 @@ impl Driver {
                 self.coordinator.on_stored();
             }
             Reply::Scouted(outcome) => self.coordinator.on_scouted(outcome),
-            Reply::Harvested(seq, outcome) => self.coordinator.on_harvested(outcome.map(|reaped| {
-                self.provisional = (seq, reaped.provisional);
-                reaped.harvest
-            })),
+            Reply::Harvested(seq, outcome) => {
+                self.expect_refresh();
+                self.coordinator.on_harvested(outcome.map(|Reaped { harvest, provisional }| {
+                    self.context.metrics.windows_saved.inc_by(harvest.saved);
+                    self.provisional = (seq, provisional);
+                    harvest
+                }));
+            }
             Reply::Finished(outcome) => {
                 let verdict = outcome.map(|Made { answer, elsewhere, verdict }| {
                     self.answer = answer.or(self.answer.take());
