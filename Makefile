@@ -12,7 +12,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
 .PHONY: help build demo test lint format test-rust break-rules test-binary chaos fuzz bench rush bench-limits bench-faults
-.PHONY: analysts bench-ingest bench-outage bench-stores bench-windows tpch rust-tools python-tools test-tools
+.PHONY: analysts bench-ingest bench-leaving bench-outage bench-stores bench-windows tpch rust-tools python-tools test-tools
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
@@ -71,6 +71,9 @@ bench-outage: build python-tools ## Time the wait for a good estimate while a no
 
 bench-windows: build python-tools test-tools ## Time a continuous query's windows, calm or through a kill (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.windows $(ARGS)
+
+bench-leaving: build python-tools ## Time the refreshes of a long job while a node drains (options as for bench)
+	PYTHONPATH=tests $(PYTHON) -m bench.leaving $(DATA_OPTIONS) $(ARGS)
 
 bench-stores: build python-tools test-tools ## Time a slow store, cold and warm, and a table of 200,000 files (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.stores $(DATA_OPTIONS) $(ARGS)

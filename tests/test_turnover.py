@@ -2,7 +2,9 @@
 
 import os
 import signal
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
 import pytest
@@ -11,10 +13,11 @@ from harness import endless
 from harness.api import Api
 from harness.binary import Firstlight
 from harness.cluster import STORES, Cluster, running_cluster
-from harness.events import estimates, parse_event, parse_events
+from harness.events import estimates, final, parse_event, parse_events
 from harness.oracle import Oracle
 from harness.processes import is_running, wait_until
 from harness.promises import assert_promises_kept
+from harness.workload import LATE_BY_DEPOT
 
 
 @pytest.fixture(params=STORES)
@@ -58,6 +61,36 @@ def test_nodes_drain_one_after_another_and_the_job_never_recovers(own_cluster, e
     assert events[-1]["type"] == "stopped"
     assert events[-1]["stats"]["partitions_rebuilt"] >= 2
     assert_promises_kept(events, endless.QUICK_SQL, Oracle(endless_tables, threads=2))
+
+
+def test_every_answer_is_exact_while_each_node_in_turn_drains_and_returns(
+    firstlight, reference, reference_oracle, tmp_path
+):
+    with running_cluster(firstlight, tmp_path, nodes=3, threads=1, memory="1GiB") as cluster:
+        cluster.add_tables(reference)
+        is_over, sql = threading.Event(), LATE_BY_DEPOT.sql
+
+        def ask(reducers: int) -> list:
+            jobs = []
+            while not is_over.is_set():
+                jobs.append(cluster.sql(sql, reducers=reducers, every="50ms"))
+            return jobs
+
+        with ThreadPoolExecutor() as analysts:
+            asking = analysts.map(ask, [1, 2, 3, 4])
+            try:
+                for at in [0, 1, 2] * 2:
+                    node = cluster.nodes[at]
+                    wait_until(lambda node=node: node.api.metrics()["firstlight_jobs_working"], "it has work")
+                    os.kill(node.pid, signal.SIGTERM)
+                    wait_until(lambda node=node: not is_running(node.pid), "it has exited")
+                    cluster.up()
+            finally:
+                is_over.set()
+            jobs = [job for jobs in asking for job in jobs]
+    assert any(final(events)["stats"]["partitions_rebuilt"] for events in jobs)
+    for events in jobs:
+        assert_promises_kept(events, sql, reference_oracle)
 
 
 def test_a_client_of_the_draining_node_carries_on_elsewhere(own_cluster):

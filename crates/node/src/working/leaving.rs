@@ -12,7 +12,7 @@ use super::Working;
 const POLL: Duration = Duration::from_millis(20);
 
 /// The longest to stay for the sake of kept runs. A job that refreshes seldom would give no sign that it is done with them.
-const LINGERING_MAX: Duration = Duration::from_secs(5);
+const LINGERING_MAX: Duration = Duration::from_secs(20);
 
 impl Working {
     /// Checkpoints each reducer here at its next whole cut, however large, so that its next home maps nothing again.

@@ -83,7 +83,7 @@ impl Peers {
     }
 
     pub(super) fn hears_one_leaving(&self, now: Time) -> bool {
-        self.leaving.iter().any(|&node| !self.is_overdue(now, node))
+        self.leaving.iter().filter_map(|node| self.peers.get(node)).any(|peer| !peer.is_silent(now))
     }
 
     /// A node that speaks but does not hear is as useless as a silent one, so it is heard only as far as it obeys.
