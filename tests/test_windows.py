@@ -12,7 +12,7 @@ import pytest
 from firstlight import Cluster, Job, Windows
 from functions import depot_of, total
 from harness.cluster import running_cluster
-from harness.processes import kill, wait_until
+from harness.processes import is_running, kill, wait_until
 from harness.streams import sending
 from harness.tables import Table
 from harness.terminal import CTRL_C, Terminal
@@ -146,6 +146,27 @@ def test_windows_are_right_and_final_through_kills_a_freeze_and_a_restart_of_all
             reread.until(judge.windows(1, size_s)[-1][1])
             assert reread.lines == follower.lines
             cluster.api.cancel(job)
+
+
+def test_windows_outlast_the_draining_of_every_node_and_are_never_collected(firstlight, tmp_path):
+    with running_cluster(firstlight, tmp_path, nodes=3, threads=2, memory="1GiB", retention="4s") as cluster:
+        stream = new_stream(cluster)
+        sql = BY_DEPOT.format(windows=HOP.format(stream=stream))
+        follower = Follower(cluster, job := cluster.api.submit(sql, every="300ms", reducers=3))
+        with sending(cluster, stream, LATENESS_S) as sent:
+            for at in range(3):
+                wait_for_windows(follower, 2)
+                cluster.run("drain", cluster.nodes[at].id)
+                wait_until(lambda at=at: not is_running(cluster.nodes[at].pid), "it has exited")
+                cluster.up()
+            wait_for_windows(follower, 2)
+        Judge(cluster, stream, sent).check(sql, 1, 2.5, follower)
+        cluster.api.cancel(job)
+
+        cluster.sql("SELECT 1")
+        wait_until(lambda: [it["job"] for it in cluster.api.json("GET", "/v1/jobs")] == [job], "all else is collected")
+        again = cluster.run("watch", job, after=1, format="jsonl").encode().splitlines()
+        assert [line.strip() for line in again[1 : len(follower.lines)]] == follower.lines[1:]
 
 
 def test_users_programs_run_over_windows(programs_cluster):
