@@ -10,7 +10,7 @@ use std::sync::Arc;
 use firstlight_compute::HashRange;
 use firstlight_compute::runs::{Pile, Purpose, Snapshot};
 use firstlight_model::{Failure, Label, Partition};
-use firstlight_protocol::{Digest, Home, Piece};
+use firstlight_protocol::{Digest, Home, Piece, Time};
 use futures::StreamExt;
 
 use super::computing::snapshot_of;
@@ -28,6 +28,18 @@ const REQUEST_BYTES: u64 = 256 << 10;
 const LINKS_MAX: u32 = 32;
 const LINKS_READ_AT_ONCE: usize = 8;
 const FIRST_LINK: &str = "-00";
+
+/// What each of a job's homes here may have written by now.
+pub(super) struct Allowance {
+    bytes: u64,
+    until: Time,
+}
+
+impl Allowance {
+    pub(super) fn new(now: Time) -> Allowance {
+        Allowance { bytes: 0, until: now }
+    }
+}
 
 /// What one home has written.
 #[derive(Clone, Copy, Default)]
@@ -132,8 +144,12 @@ impl Working {
     fn allowance_bytes(&self) -> u64 {
         let threads: u32 = self.context.membership.members().iter().map(|member| member.threads).sum();
         let sharers = self.context.workers.count().max(1) as f64 * f64::from(self.job.plan.reducers);
-        let thread_seconds = (self.context.now() - self.began).as_secs_f64() * f64::from(threads) / sharers;
-        (thread_seconds * BYTES_FOR_A_THREAD_SECOND) as u64
+        // It is earned as time passes, or the last jobs of a rush would take all the others' time for their own.
+        let Allowance { bytes, until } = &mut *self.allowance.lock();
+        let now = self.context.now();
+        let thread_seconds = (now - std::mem::replace(until, now)).as_secs_f64() * f64::from(threads) / sharers;
+        *bytes += (thread_seconds * BYTES_FOR_A_THREAD_SECOND) as u64;
+        *bytes
     }
 
     async fn write_link(

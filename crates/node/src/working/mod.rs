@@ -30,7 +30,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use self::checkpoints::Chain;
+use self::checkpoints::{Allowance, Chain};
 use self::fetching::Arrivals;
 pub(crate) use self::fetching::Inflow;
 pub(crate) use self::pulling::serve_pull;
@@ -90,7 +90,7 @@ pub(crate) struct Working {
     arrivals: Arrivals,
     stage_ended: Notify,
     loading: AtomicBool,
-    began: Time,
+    allowance: Mutex<Allowance>,
     ended: CancellationToken,
 }
 
@@ -132,7 +132,7 @@ impl Working {
             arrivals: Arrivals::default(),
             stage_ended: Notify::new(),
             loading: AtomicBool::new(false),
-            began: context.now(),
+            allowance: Mutex::new(Allowance::new(context.now())),
             ended: CancellationToken::new(),
             job,
         });
