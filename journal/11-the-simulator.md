@@ -39,6 +39,9 @@ nothing for up to 21 s. Such a node now asks through another, and then ends the 
 zombies that heard of none. The first fix for 8 judged pace from reports milliseconds apart. And 150,000 seeds were not
 enough: 4, 5 and 6 took a million.
 
+The seeds of 3 to 6 were kept as a test, but a seed tells another story once anything changes. Each is now a story by hand
+(`regressions.rs`), and each was seen to fail with its fix taken out.
+
 ## Checks that were changed after they failed
 
 Someone who had written none of this reviewed each change, and asked whether the new check was as strict as the old.

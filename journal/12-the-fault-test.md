@@ -112,7 +112,7 @@ Twenty clusters side by side, seeds 1 to 20, on two cores each. No answer was wr
 5. A retried submit was refused although its first try had started a job, because it was planned again and its pilot met
    a lost file. A refusal now first looks for the job.
 6. That left two tries sent at once. The cause was that a pilot's failure refused the submit at all. It no longer does.
-7. **Not fixed.** With one node running a twentieth of the time, a job with large state and *one* reducer showed nothing
+7. **Fixed in [21](21-the-wait-around-a-fault.md).** With one node running a twentieth of the time, a job with large state and *one* reducer showed nothing
    for 120 s. We believe that reducer was on the slow node: slowness is judged against other reducers, and there were
    none. That the same seed passed later shows only that the timing differed.
 8. The short form once found a job still "coordinated" after all had ended. The metric counted jobs being cleared up after.
@@ -122,7 +122,13 @@ running and then end. Those are not findings.
 
 The nemesis now strikes a kind again if every blow of it found no job or no packet. A second reader found the first
 version of that looser, since it also forgave a pause that cost no lease and let repeats count toward the share that
-landed. Both were mended as that reader asked; the mended version has not been read by another.
+landed. Both were mended as that reader asked; a third reader then found it sound, but for two things.
+
+- A pause that was meant for the midst of another fault was struck again *alone*, which met the check with no doubled fault.
+  It is now struck again in the midst of one.
+- A doubled pause missed because no lease runs out while etcd has no quorum, and a new leader renews them all. That was
+  rightly not taken for bad aim, so it was never struck again. It now lasts until its lease has gone, and each one must
+  lose it, unless etcd has no quorum. Before, one in a run was enough.
 
 `make bench-faults`, before and after the change to checkpoints in [15](15-recovery.md), the worst over all kinds:
 
@@ -132,6 +138,6 @@ landed. Both were mended as that reader asked; the mended version has not been r
 | After, three runs | 5.4, 5.8, 9.8 | 7.9, 7.0, **11.9** |
 | After, only several or all nodes killed, four times each | **11.1** | **14.5** |
 
-So the limit of 10 s is still missed when several of five nodes go at once, and the aim of 5 s often is. A checkpoint
+So the limit of 10 s was still missed when several of five nodes go at once, and the aim of 5 s often is. A checkpoint
 is of the whole state, and so is rare when that is large. Writing each slice to the shared store as it arrives, already
-encoded, would leave nothing to map again.
+encoded, would leave nothing to map again. [21](21-the-wait-around-a-fault.md) says what was done.

@@ -60,8 +60,9 @@ home's story is **looser** than the limit of 10 s, as below.
 
 - A partition that is slow over its part of a table pulls nothing that would excuse it, and looks like a slow node. It is
   moved once, and then has sixteen times the patience. We had guessed that comparing input sizes would cover all skew.
-- A slow home holds up a refresh for 10.9 s, which is over the limit of 10 s. Its story prints that, and does not demand it.
-- A slow node is found only against a majority of like runs, so never with two partitions.
+- A slow home holds up a refresh for 10.9 s, which is over the limit of 10 s. Its story demands 11 s.
+- A slow node is found only against a majority of like runs, so never with two partitions. Both are now
+  true only of a node that [cannot tell that it is slow](21-the-wait-around-a-fault.md).
 - Every stage's output is held until the next cut, for a home that may move, and cannot be evicted. A job needs room for
   all of its stages at once.
 - The protocol does not compare a stage's attempts. SQL's agree, and a chain of users' programs checks its own

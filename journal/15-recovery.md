@@ -74,3 +74,7 @@ Someone who had not written `tests/test_limits.py` reviewed what was changed in 
   the job, so it would pass with no checkpoints. And it trusts `chunks_rerun`, which leaves out races. With eight nodes on four
   shared cores, three runs reported 492, 257 and 659 of 8,000 chunks, while the nodes' own counters showed 492, 1,007 and
   **1,880** mapped twice, against a bound of about 1,130. A run with no death reported 0 and mapped 382 twice. This is not fixed.
+
+Since then `chunks_rerun` counts the losers of races, and a story holds it to the simulator's own count. The test bounds
+what the nodes' counters show. Another story demands that a death costs little more than a second of its node's work,
+and fails if checkpoints are 5 s apart. [21](21-the-wait-around-a-fault.md) replaced the rule for checkpoints.

@@ -67,7 +67,7 @@ Someone who had not written them reviewed what was changed after it failed.
   up the other nodes' chunks, which reruns inflate. In one run that node mapped just 4 of its 120. The reviewer tried also demanding
   under 60 by the node's own count, and the frozen case then failed one run in seven. That failure's message was not kept, but both
   jobs had finished, and in seven more runs a thawed node went on to map up to 62 chunks of a job that had ended. So the count
-  says nothing once the node is let go, and the test stays as it was.
+  says nothing once the node is let go, and the test stayed as it was. It now reads that count while the node is still slowed.
 - **`slowed()` is sound:** a late stop lengthens the pause, so a node is at least as slow as asked. But at a hundredfold, a stop
   that is 20 ms late makes a pause of 2 s, and then the test is of a frozen node. The simulator holds the merely slow one.
 
