@@ -15,7 +15,10 @@ use crate::Result;
 
 /// Below this many rows, clearing the radix sort's counters costs more than comparing.
 const MIN_RADIX_ROWS: usize = 1024;
-const RADIX_BITS: usize = 11;
+const RADIX_BITS: u32 = 11;
+
+/// Merging costs more with each page, and the radix sort does not.
+const MOST_PAGES_TO_MERGE: usize = 3;
 
 /// How *sources*, the input rows numbered end to end, make up the groups of one page.
 pub(super) struct Alignment {
@@ -31,19 +34,20 @@ impl Alignment {
     /// Aligns rows that are in no order.
     pub fn of_rows(hashes: &[u32], keys: &[ArrayRef]) -> Result<Alignment> {
         let mut entries = entries([hashes].into_iter())?;
-        if entries.len() < MIN_RADIX_ROWS {
-            entries.sort_unstable();
-        } else {
-            radix_sort(&mut entries);
-        }
+        sort(&mut entries, 0, u32::MAX);
         Alignment::of_sorted(&entries, keys)
     }
 
     /// Aligns the rows of several pages, given each page's hashes and all their keys end to end.
     pub fn of_pages<'a>(hashes: impl Iterator<Item = &'a [u32]> + Clone, keys: &[ArrayRef]) -> Result<Alignment> {
-        let mut entries = entries(hashes)?;
-        // The stable sort finds the sorted stretches, and merges them without branches, the shortest first.
-        entries.sort();
+        let mut entries = entries(hashes.clone())?;
+        if hashes.clone().count() <= MOST_PAGES_TO_MERGE {
+            // The stable sort finds the sorted stretches, and merges them without branches, the shortest first.
+            entries.sort();
+        } else {
+            let least = hashes.clone().filter_map(<[u32]>::first).min().map_or(0, |&hash| hash);
+            sort(&mut entries, least, hashes.filter_map(<[u32]>::last).max().map_or(0, |&hash| hash));
+        }
         Alignment::of_sorted(&entries, keys)
     }
 
@@ -83,6 +87,11 @@ impl Alignment {
         self.starts.windows(2).map(|span| &self.order[span[0] as usize..span[1] as usize])
     }
 
+    /// How many sources each group has.
+    pub fn sizes(&self) -> Vec<i64> {
+        self.starts.windows(2).map(|span| (span[1] - span[0]).into()).collect()
+    }
+
     /// Each source's group.
     pub fn targets(&self) -> &[u32] {
         &self.targets
@@ -117,21 +126,37 @@ fn hash_of(entry: u64) -> u32 {
     (entry >> 32) as u32
 }
 
-fn radix_sort(entries: &mut Vec<u64>) {
-    let digit = |entry: u64, pass: usize| (hash_of(entry) as usize >> (pass * RADIX_BITS)) % (1 << RADIX_BITS);
-    let mut places = [[0u32; 1 << RADIX_BITS]; 32usize.div_ceil(RADIX_BITS)];
-    for &entry in entries.iter() {
-        places.iter_mut().enumerate().for_each(|(pass, counts)| counts[digit(entry, pass)] += 1);
+/// Hashes are spread evenly from `least` to `greatest`, so two digits of their top bits put all but a few in order.
+fn sort(entries: &mut [u64], least: u32, greatest: u32) {
+    if entries.len() < MIN_RADIX_ROWS {
+        return entries.sort_unstable();
     }
-    let mut sorted = vec![0; entries.len()];
-    for (pass, places) in places.iter_mut().enumerate() {
+    let shift = (u32::BITS - (greatest - least).leading_zeros()).saturating_sub(2 * RADIX_BITS);
+    let top = |entry: u64| (hash_of(entry) - least) >> shift;
+    let digit = |entry: u64, pass: u32| (top(entry) >> (pass * RADIX_BITS)) as usize % (1 << RADIX_BITS);
+    let mut places = [[0u32; 1 << RADIX_BITS]; 2];
+    for &entry in entries.iter() {
+        places.iter_mut().zip(0..).for_each(|(counts, pass)| counts[digit(entry, pass)] += 1);
+    }
+    let mut scatter = |pass: u32, from: &[u64], to: &mut [u64]| {
+        let places = &mut places[pass as usize];
         places.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
-        for &entry in entries.iter() {
+        for &entry in from {
             let place = &mut places[digit(entry, pass)];
-            sorted[*place as usize] = entry;
+            to[*place as usize] = entry;
             *place += 1;
         }
-        std::mem::swap(entries, &mut sorted);
+    };
+    let mut halfway = vec![0; entries.len()];
+    scatter(0, entries, &mut halfway);
+    scatter(1, &halfway, entries);
+
+    let mut start = 0;
+    while let Some(found) = entries[start..].windows(2).position(|pair| pair[0] > pair[1]) {
+        let (place, alike) = (start + found, top(entries[start + found]));
+        let first = (0..place).rfind(|&it| top(entries[it]) != alike).map_or(0, |before| before + 1);
+        start = (place..entries.len()).find(|&it| top(entries[it]) != alike).unwrap_or(entries.len());
+        entries[first..start].sort_unstable();
     }
 }
 

@@ -105,6 +105,11 @@ impl Column {
         self.words.iter().map(|&code| digests.get(code as usize).copied().unwrap_or(0)).collect()
     }
 
+    /// Every row, in its stored form.
+    pub fn all(&self) -> Result<ArrayRef> {
+        self.store(self.for_rows(self.words.clone()), self.nulls.clone())
+    }
+
     /// Some of the rows, in their stored form.
     pub fn take(&self, rows: &[u32]) -> Result<ArrayRef> {
         let valid = |nulls: &NullBuffer| rows.iter().map(|&row| nulls.is_valid(row as usize)).collect();

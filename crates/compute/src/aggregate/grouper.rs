@@ -77,9 +77,14 @@ impl<'a> Grouper<'a> {
         let keys = keys.map(|(encoding, batches)| Column::of_entries(encoding, batches)).collect::<Result<Vec<_>>>()?;
         let groups = Groups::among(&keys, self.rows);
 
-        let keys = keys.iter().map(|key| key.take(&groups.members)).collect::<Result<Vec<_>>>()?;
-        let alignment = Alignment::of_rows(&hash::of_keys(&keys, groups.members.len()), &keys)?;
-        let (group_of_row, sizes) = groups.placed(alignment.targets());
+        let stored = |key: &Column| groups.as_ref().map_or_else(|| key.all(), |groups| key.take(&groups.members));
+        let keys = keys.iter().map(stored).collect::<Result<Vec<_>>>()?;
+        let count = groups.as_ref().map_or(self.rows, |groups| groups.members.len());
+        let alignment = Alignment::of_rows(&hash::of_keys(&keys, count), &keys)?;
+        let (group_of_row, sizes) = match groups {
+            Some(groups) => groups.placed(alignment.targets()),
+            None => (alignment.targets().to_vec(), alignment.sizes()),
+        };
 
         let rows = Rows::new(group_of_row, sizes, &self.arguments, &self.filters);
         let mut columns = arrange_keys(&alignment, &keys)?;

@@ -3,11 +3,17 @@
 //! Invariant: after each key, two rows have the same code exactly when they agree on the keys so far. Keys are packed
 //! into one code like the digits of a number, so however many there are, a row usually costs one look-up: in a plain
 //! array when there are few possible codes, and otherwise in a hash table of integers.
+//!
+//! That is worth doing only while the groups are few. A page has to be sorted anyway, and when most rows are groups of
+//! their own, it is quicker to let that sort find them.
 
 use super::column::{Column, for_each_null};
 
 /// An array with this many slots for each row is still quicker than hashing.
-const DIRECT_SLOTS_PER_ROW: u64 = 1;
+const DIRECT_SLOTS_PER_ROW: u64 = 2;
+
+/// Hashing is given up at this many groups. Up to there its table stays in the processor's nearer caches.
+const MOST_HASHED: usize = 1 << 12;
 
 /// Codes stay below this, which leaves room for NULL's.
 const MOST_CODES: u64 = u32::MAX as u64;
@@ -22,16 +28,15 @@ pub(super) struct Groups {
 }
 
 impl Groups {
-    pub fn among(keys: &[Column], rows: usize) -> Groups {
-        let Some(mut codes) = keys.iter().map(Codes::of).reduce(Codes::pack) else {
-            return Groups {
-                codes: Codes { codes: vec![0; rows], span: 1 },
-                members: vec![0],
-                sizes: vec![rows as u32],
-            };
+    /// `None` if there turn out to be too many.
+    pub fn among(keys: &[Column], rows: usize) -> Option<Groups> {
+        let Some((first, others)) = keys.split_first() else {
+            let codes = Codes { codes: vec![0; rows], span: 1 };
+            return Some(Groups { codes, members: vec![0], sizes: vec![rows as u32] });
         };
+        let mut codes = others.iter().try_fold(Codes::of(first)?, |codes, key| codes.pack(Codes::of(key)?))?;
         if codes.span > DIRECT_SLOTS_PER_ROW * rows as u64 {
-            codes = Codes::by_hashing(codes.codes.iter().map(|&code| code.into()));
+            codes = Codes::by_hashing(codes.codes.iter().map(|&code| code.into()), MOST_HASHED)?;
         }
         let mut slots = vec![(0, 0); codes.span as usize];
         for (&code, row) in codes.codes.iter().zip(0..) {
@@ -39,7 +44,7 @@ impl Groups {
             (*member, *size) = (row, *size + 1);
         }
         let (members, sizes) = slots.into_iter().filter(|&(_, size)| size > 0).unzip();
-        Groups { codes, members, sizes }
+        Some(Groups { codes, members, sizes })
     }
 
     /// Given each group's place, each row's group's place, and how many rows each place has.
@@ -62,55 +67,58 @@ struct Codes {
 }
 
 impl Codes {
-    fn of(key: &Column) -> Codes {
+    fn of(key: &Column) -> Option<Codes> {
         let (least, greatest) = key.bounds();
         let (entries, range) = (&key.words, greatest.abs_diff(least));
         // A dictionary's entries are far fewer than the rows, so it is they that are hashed.
-        let widest = if key.is_coded() { entries.len() as u64 } else { MOST_CODES - 1 };
+        let (widest, most) =
+            if key.is_coded() { (entries.len() as u64, entries.len()) } else { (MOST_CODES - 1, MOST_HASHED) };
         let Codes { codes, mut span } = match range < widest {
             true => {
                 Codes { codes: entries.iter().map(|word| word.wrapping_sub(least) as u32).collect(), span: range + 1 }
             }
-            false => Codes::by_hashing(entries.iter().map(|&word| word as u64)),
+            false => Codes::by_hashing(entries.iter().map(|&word| word as u64), most)?,
         };
         let mut codes = key.for_rows(codes);
         for_each_null(key.nulls.as_ref(), |row| codes[row] = span as u32);
         span += u64::from(key.nulls.is_some());
-        Codes { codes, span }
+        Some(Codes { codes, span })
     }
 
-    fn pack(mut self, next: Codes) -> Codes {
+    fn pack(mut self, next: Codes) -> Option<Codes> {
         let span = self.span * next.span;
         if span > MOST_CODES {
             let pairs = self.codes.iter().zip(&next.codes);
-            return Codes::by_hashing(pairs.map(|(&code, &digit)| u64::from(code) << 32 | u64::from(digit)));
+            return Codes::by_hashing(
+                pairs.map(|(&code, &digit)| u64::from(code) << 32 | u64::from(digit)),
+                MOST_HASHED,
+            );
         }
         self.codes.iter_mut().zip(&next.codes).for_each(|(code, digit)| *code = *code * next.span as u32 + digit);
-        Codes { span, ..self }
+        Some(Codes { span, ..self })
     }
 
-    /// Numbers the distinct words in order of appearance.
-    fn by_hashing(words: impl ExactSizeIterator<Item = u64>) -> Codes {
+    /// Numbers the distinct words in order of appearance, unless there are more than `most`.
+    fn by_hashing(words: impl ExactSizeIterator<Item = u64>, most: usize) -> Option<Codes> {
         // A slot holds one more than its word's number, so that a fresh table is all zeros.
-        let mut slots = vec![0u32; (2 * words.len()).next_power_of_two()];
+        let mut slots = vec![0u32; (4 * most.min(words.len())).next_power_of_two()];
         let mask = slots.len() - 1;
-        let mut distinct = Vec::with_capacity(words.len());
-        let codes = words.map(|word| {
+        let (mut codes, mut distinct) = (vec![0; words.len()], Vec::new());
+        for (code, word) in codes.iter_mut().zip(words) {
             let mut place = scatter(word) & mask;
-            loop {
-                let slot = &mut slots[place];
-                if *slot == 0 {
-                    distinct.push(word);
-                    *slot = distinct.len() as u32;
-                    return *slot - 1;
-                }
-                if distinct[*slot as usize - 1] == word {
-                    return *slot - 1;
-                }
+            while slots[place] != 0 && distinct[slots[place] as usize - 1] != word {
                 place = (place + 1) & mask;
             }
-        });
-        Codes { codes: codes.collect(), span: distinct.len() as u64 }
+            if slots[place] == 0 {
+                if distinct.len() == most {
+                    return None;
+                }
+                distinct.push(word);
+                slots[place] = distinct.len() as u32;
+            }
+            *code = slots[place] - 1;
+        }
+        Some(Codes { codes, span: distinct.len() as u64 })
     }
 }
 

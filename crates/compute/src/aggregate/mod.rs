@@ -45,6 +45,7 @@ pub use self::grouper::Grouper;
 use self::layout::Layout;
 pub use self::measures::{Formula, Measure, Observation, Observations};
 pub(crate) use self::percentile::Percentile;
+use self::state::State;
 use crate::{Page, Result};
 
 /// A `GROUP BY` and its aggregate calls: how to make, merge and read their state.
@@ -104,8 +105,19 @@ impl Aggregation {
         let alignment = Alignment::of_pages(pages.iter().map(|page| page.hashes()), &keys)?;
 
         let mut columns = arrange_keys(&alignment, &keys)?;
-        for state in &self.layout.states {
-            columns.push(state.merge(&column(columns.len()), &alignment)?);
+        let first_state = columns.len();
+        for (place, state) in (first_state..).zip(&self.layout.states) {
+            // A count of values that are never NULL is the count of rows: one buffer, which need not become two.
+            let is_twin = |&other: &usize| {
+                let shares =
+                    |page: &&Page| page.batch().column(other).to_data().ptr_eq(&page.batch().column(place).to_data());
+                matches!((state, &self.layout.states[other - first_state]), (State::Count(_), State::Count(_)))
+                    && pages.iter().all(shares)
+            };
+            columns.push(match (first_state..place).find(is_twin) {
+                Some(twin) => columns[twin].clone(),
+                None => state.merge(&column(place), &alignment)?,
+            });
         }
         if self.observable {
             columns.push(measures::merge_observations(&column(columns.len()), &alignment, self.measures().len())?);

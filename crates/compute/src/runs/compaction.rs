@@ -1,7 +1,7 @@
 //! Which of a pile's runs are worth merging now. The choice affects only cost, never the result.
 //!
-//! There are two reasons to merge. One is that the runs would shrink to a third: such a merge removes two of every
-//! three rows that it reads, so all of them together read each added row 1.5 times at most. The other is that there
+//! There are two reasons to merge. One is that the runs would shrink to half: such a merge removes one of every
+//! two rows that it reads, so all of them together read each added row twice at most. The other is that there
 //! are too many runs of one size to read at once. State that combining cannot shrink is merged only for that reason.
 
 use std::ops::Range;
@@ -12,7 +12,7 @@ use super::run::{Run, SAMPLED_HASHES};
 use crate::HashRange;
 
 /// By how much a merge must shrink its runs, and so the most that a pile holds in relation to its combined state.
-const WORTHWHILE_SHRINKAGE: u64 = 3;
+const WORTHWHILE_SHRINKAGE: u64 = 2;
 
 /// Runs that together fill less than a page wait until they are this many, to share a merge's fixed costs.
 const SMALL_RUNS_PER_MERGE: usize = 8;
