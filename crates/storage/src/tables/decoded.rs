@@ -6,7 +6,7 @@
 //! A column is kept only once it has been asked for several times. Memory that a process has never touched can cost
 //! more than decoding into memory that it has, and a scan or two would never earn that back.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use arrow::array::ArrayRef;
 use firstlight_model::{BlockId, TableVersion};
@@ -20,6 +20,9 @@ const USUAL_COLUMN_BYTES: u64 = 1 << 18;
 /// A column is kept when it is decoded for this time.
 const READS_TO_KEEP: u8 = 3;
 
+/// The same while analysts wait for a usable estimate. They would pay for the memory, and later jobs would gain.
+const READS_TO_KEEP_IN_A_HURRY: u8 = 12;
+
 /// The cache is resized in this many steps, so that most calls to do so cost nothing.
 const STEPS: u64 = 16;
 
@@ -31,6 +34,7 @@ pub struct DecodedColumns {
     columns: Cache<Key, Lookup, Size>,
     most_bytes: u64,
     given_up_bytes: AtomicU64,
+    is_hurried: AtomicBool,
 }
 
 /// What the cache knows of a column.
@@ -47,7 +51,7 @@ impl DecodedColumns {
     /// An empty cache of this size.
     pub fn new(most_bytes: u64) -> DecodedColumns {
         let columns = Cache::with_weighter((most_bytes / USUAL_COLUMN_BYTES) as usize + 1, most_bytes, Size);
-        DecodedColumns { columns, most_bytes, given_up_bytes: AtomicU64::new(0) }
+        DecodedColumns { columns, most_bytes, given_up_bytes: AtomicU64::new(0), is_hurried: AtomicBool::new(false) }
     }
 
     /// Shrinks, or grows again, for jobs' state of this size. State would have to be spilled, where these are only
@@ -60,14 +64,20 @@ impl DecodedColumns {
         }
     }
 
+    /// Says whether some job on this node still lacks a usable estimate.
+    pub fn set_hurried(&self, is_hurried: bool) {
+        self.is_hurried.store(is_hurried, Relaxed);
+    }
+
     /// How much it holds.
     pub fn bytes(&self) -> u64 {
         self.columns.weight()
     }
 
     pub(super) fn look_up(&self, key: Key) -> Lookup {
+        let enough = if self.is_hurried.load(Relaxed) { READS_TO_KEEP_IN_A_HURRY } else { READS_TO_KEEP };
         let found = match self.columns.get(&key).unwrap_or(Lookup::Asked(0)) {
-            Lookup::Asked(times) if times + 1 < READS_TO_KEEP => Lookup::Asked(times + 1),
+            Lookup::Asked(times) if times + 1 < enough => Lookup::Asked(times + 1),
             Lookup::Asked(_) | Lookup::Wanted => return Lookup::Wanted,
             held => return held,
         };
@@ -106,6 +116,8 @@ mod tests {
         assert!(matches!(cache.look_up(key), Lookup::Asked(1)));
         assert!(matches!(cache.look_up(key), Lookup::Asked(2)));
         assert!(matches!(cache.look_up(key), Lookup::Wanted));
+        cache.set_hurried(true);
+        assert!(matches!(cache.look_up(key), Lookup::Asked(3)));
         cache.keep(key, Arc::new(Int64Array::from_value(1, 8192)));
         assert!(matches!(cache.look_up((TableVersion(2), 7, 0)), Lookup::Asked(1)));
 

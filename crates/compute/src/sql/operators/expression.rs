@@ -153,20 +153,29 @@ pub(super) fn spread<K: ArrowDictionaryKeyType>(coded: &DictionaryArray<K>) -> R
 
 /// For each code, its bit.
 fn gather_bits<Code: ArrowNativeType>(bits: &BooleanBuffer, codes: &[Code]) -> BooleanBuffer {
-    match bits.count_set_bits() {
-        0 => return BooleanBuffer::new_unset(codes.len()),
-        all if all == bits.len() => return BooleanBuffer::new_set(codes.len()),
-        _ => {}
+    let mut chosen = bits.set_indices();
+    match (chosen.next().and_then(Code::from_usize), chosen.next()) {
+        (None, _) => BooleanBuffer::new_unset(codes.len()),
+        _ if bits.count_set_bits() == bits.len() => BooleanBuffer::new_set(codes.len()),
+        (Some(only), None) => pack(codes, |code| u8::from(code == only)),
+        _ => {
+            let table: Vec<u8> = bits.iter().map(u8::from).collect();
+            pack(codes, |code| table.get(code.as_usize()).copied().unwrap_or(0))
+        }
     }
-    // With a place for every 16-bit code, the loop has no test of bounds.
-    let mut table = vec![0u8; bits.len().max(1 << 16)];
-    bits.set_indices().for_each(|code| table[code] = 1);
-    assert!(table.len() >= 1 << 16);
-    let bit = |code: Code| table.get(code.as_usize()).copied().unwrap_or(0);
-    let pack = |codes: &[Code]| codes.iter().rev().fold(0, |byte, &code| 2 * byte + bit(code));
-    let (eights, rest) = codes.as_chunks::<8>();
-    let bytes: Vec<u8> = eights.iter().map(|eight| pack(eight)).chain([pack(rest)]).collect();
-    BooleanBuffer::new(bytes.into(), 0, codes.len())
+}
+
+/// Makes a byte for each code, which the compiler can do many at a time, and gathers eight into bits by multiplying.
+fn pack<Code: Copy + Default>(codes: &[Code], bit: impl Fn(Code) -> u8) -> BooleanBuffer {
+    let word = |codes: &[Code; 64]| {
+        let bytes: [u8; 64] = std::array::from_fn(|row| bit(codes[row]));
+        let eights = bytes.as_chunks::<8>().0.iter().map(|&eight| u64::from_le_bytes(eight));
+        eights.rfold(0, |word, eight| word << 8 | eight.wrapping_mul(0x0102_0408_1020_4080) >> 56)
+    };
+    let (whole, rest) = codes.as_chunks::<64>();
+    let last = std::array::from_fn(|row| rest.get(row).copied().unwrap_or_default());
+    let words: Vec<u64> = whole.iter().chain([&last]).map(word).collect();
+    BooleanBuffer::new(words.into(), 0, codes.len())
 }
 
 impl PhysicalExpr for OfOneColumn {
