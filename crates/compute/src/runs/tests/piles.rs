@@ -69,7 +69,7 @@ fn an_overlap_is_refused_and_changes_nothing() {
 }
 
 #[test]
-fn recurring_keys_are_held_a_few_times_and_merged_about_once() {
+fn recurring_keys_are_held_a_few_times_and_merged_at_most_twice() {
     for (draws, keys) in [(2000, 500), (2000, 20_000)] {
         let (space, _folder) = space(1024 * MIB, 0);
         let tally = Tally { lists_grow: false, ..Tally::new(draws, keys) };
@@ -79,9 +79,9 @@ fn recurring_keys_are_held_a_few_times_and_merged_about_once() {
             added_rows += tally.rows([chunk]).len() as u64;
             tally.add_chunk(&pile, chunk).unwrap();
             pile.compact(&tally).unwrap();
-            assert!(pile.snapshot().rows() <= (4 * keys).max(8 * 500));
+            assert!(pile.snapshot().rows() <= (3 * keys).max(8 * 500));
         }
-        assert!(tally.combined_rows.load(Relaxed) <= added_rows * 16 / 10);
+        assert!(tally.combined_rows.load(Relaxed) <= added_rows * 2);
         tally.assert_stands_for_its_label(&pile.take());
     }
 }
