@@ -75,12 +75,7 @@ impl InStore {
             return Ok(());
         }
         let folder = if self.target.has_folders() { self.staging.join("whole")? } else { self.target.clone() };
-        let claim = folder.join(CLAIM)?;
-        match claim.store().put_opts(claim.key(), self.staging.to_string().into(), PutMode::Create.into()).await {
-            Err(Error::AlreadyExists { .. }) if self.holds(&folder).await? => {}
-            Err(Error::AlreadyExists { .. }) => return Err(self.taken()),
-            outcome => drop(outcome.map_err(|error| claim.failure("write", error))?),
-        }
+        self.claim(&folder).await?;
         let moves = parts.iter().enumerate().map(|(number, part)| Ok((part.draft.clone(), part.name(number))));
         stream::iter(Vec::from_iter(moves))
             .try_for_each_concurrent(MOVES_AT_ONCE, |(draft, name): (String, String)| {
@@ -88,7 +83,7 @@ impl InStore {
                 async move { bring(&self.staging.join(&draft)?, &folder.join(&name)?).await }
             })
             .await?;
-        put(&folder.join(SUCCESS)?, Vec::new()).await?;
+        self.mark(&folder.join(SUCCESS)?, Vec::new()).await?;
         match self.target.has_folders() {
             true => match folder.store().rename_if_not_exists(folder.key(), self.target.key()).await {
                 Err(Error::AlreadyExists { .. }) => Err(self.taken()),
@@ -96,6 +91,29 @@ impl InStore {
             },
             false => Ok(()),
         }
+    }
+
+    async fn claim(&self, folder: &Address) -> Result<(), Failure> {
+        let (claim, owner) = (folder.join(CLAIM)?, self.staging.to_string());
+        if folder.has_folders() {
+            // This folder is the job's own, and it is the rename that only one job can win.
+            return self.mark(&claim, owner.into()).await;
+        }
+        match claim.store().put_opts(claim.key(), owner.into(), PutMode::Create.into()).await {
+            Err(Error::AlreadyExists { .. }) if self.holds(folder).await? => Ok(()),
+            Err(Error::AlreadyExists { .. }) => Err(self.taken()),
+            outcome => outcome.map(drop).map_err(|error| claim.failure("write", error)),
+        }
+    }
+
+    /// HDFS's client writes a temporary file beside its object. One that raced or died would leave that in the output.
+    async fn mark(&self, marker: &Address, bytes: Vec<u8>) -> Result<(), Failure> {
+        if !marker.has_folders() {
+            return put(marker, bytes).await;
+        }
+        let draft = self.staging.join(&format!("marker-{:032x}", rand::random::<u128>()))?;
+        put(&draft, bytes).await?;
+        bring(&draft, marker).await
     }
 
     async fn is_published(&self) -> Result<bool, Failure> {
