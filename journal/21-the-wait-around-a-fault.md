@@ -20,9 +20,9 @@ or deleted, once it would cost twice the state to read. Small state is always on
 and new links safe. The budget is now for all that a home has written, and is divided among the node's jobs; before,
 each of 80 jobs took the whole cluster's time for its own. Writing never goes ahead of another job.
 
-**What it costs.** `make rush` on 200 million rows, six rushes beside the same six from a build that writes no checkpoints
-at all. The p99 wait was 4.0 to 8.2 s with them and 3.6 to 9.1 s without, and was longer in three pairs of the six. CPU time,
-taken against DuckDB's in the same run, was 2 to 24% more, and 10% on average. The budget had meant that to be 2%. One
+**What it costs.** `make rush` on 200 million rows, eight rushes beside the same eight from a build that writes no checkpoints
+at all. The p99 wait was 4.0 to 10.4 s with them and 3.6 to 10.3 s without, and was longer in four pairs of the eight. CPU time,
+taken against DuckDB's in the same run, was from 7% less to 24% more, and 8% more on average. The budget had meant that to be 2%. One
 reason is that it divided a job's whole age by the number of jobs still running, so the last of a rush got far too much.
 It is now earned as time passes. That has not been measured.
 
@@ -105,7 +105,7 @@ thread each, so the courier also gives them a core that was spare.
 With one reducer of twenty frozen or slowed, the others mapped at 1.41 and 1.98 times their clean pace. That job lasts 5 s
 and its clean run came first, so this shows only that mapping does not stall.
 
-After 1 to 3, `make chaos` struck 441 faults on eight clusters, with doubled ones among them, and every promise held. Its nodes are too small
+After 1 to 3, `make chaos` struck 625 faults on twelve clusters, with doubled ones among them, and every promise held. Its nodes are too small
 to have a courier. Of a million seeds, 700,000 plain and 200,000 with stages passed. Of 100,000 continuous ones, six made no
 progress in time. In five a reducer dropped a refill on reaching its base. In seed 2000008479 a mapper that cannot reach a
 home loses a race at every milestone, and is never blamed.
