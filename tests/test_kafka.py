@@ -6,7 +6,7 @@ import signal
 import time
 
 from confluent_kafka import TopicPartition
-from confluent_kafka.admin import ConfigResource
+from confluent_kafka.admin import ConfigResource, NewPartitions
 
 from harness import streams
 from harness.cluster import Cluster, running_cluster
@@ -78,6 +78,8 @@ def offsets_that_expire_unread_stop_the_stream(cluster: Cluster, kafka: Kafka) -
         deleting.result()
     cluster.up()
     wait_until(lambda: "lost offset" in status(cluster, "theirs")["warnings"][-1], "the stream has stopped")
+    admin.create_partitions([NewPartitions("theirs", 3)])["theirs"].result()
+    wait_until(lambda: "only 2 are read" in str(status(cluster, "theirs")["warnings"]), "the new partition is noticed")
     cluster.run("stream", "drop", "theirs")
 
 

@@ -20,10 +20,11 @@ pub(crate) async fn status_of(context: &Context, stream: &Stream) -> Result<Stre
     let (tabled, heads) = (stream.tabled().await?, stream.heads().await?);
     let ends =
         (0..stream.partitions()).map(|partition| tokio::time::timeout(LOG_PATIENCE, stream.log(partition).bounds()));
-    let (ends, members) = (join_all(ends).await, context.membership.members());
+    let (ends, mut warnings) = tokio::join!(join_all(ends), stream.warnings());
+    let members = context.membership.members();
     let all = |tally: Tally| tally.rows() + tally.rejected;
 
-    let (mut partitions, mut warnings) = (Vec::new(), stream.warnings().to_vec());
+    let mut partitions = Vec::new();
     for ((head, tabled), end) in heads.into_iter().zip(tabled).zip(ends) {
         let position = head.as_ref().map_or(Position::start(0), |head| head.position);
         partitions.push(PartitionStatus {

@@ -15,6 +15,8 @@ use crate::tables::parse_schema;
 /// How long the log may show nothing of a chunk that was decided, before the read is left to be tried again.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+const INSPECTION_PATIENCE: Duration = Duration::from_millis(700);
+
 /// A reader of the log and its offset, kept from one chunk to the next.
 #[derive(Default)]
 pub struct Replay(Option<(Box<dyn Reader>, u64)>);
@@ -27,6 +29,7 @@ pub struct Stream {
     pub(super) declared: SchemaRef,
     schema: SchemaRef,
     time_column: usize,
+    keeper: Logs,
     logs: Vec<Arc<dyn Log>>,
     pub(super) following: Vec<Following>,
 }
@@ -49,6 +52,7 @@ impl Stream {
             declared: Arc::new(declared),
             schema: Arc::new(schema),
             time_column,
+            keeper: logs.clone(),
             logs: partitions.clone().map(|partition| logs.backend().partition(&entry.topic(), partition)).collect(),
             following: partitions.map(|_| Following::default()).collect(),
             entry,
@@ -76,9 +80,21 @@ impl Stream {
         self.definition().into()
     }
 
-    /// The ways in which its log could lose records, as they were when it was created.
-    pub fn warnings(&self) -> &[String] {
-        &self.entry.warnings
+    /// The ways in which its log could lose records. Another's topic may change, so Kafka is asked if it answers soon.
+    pub async fn warnings(&self) -> Vec<String> {
+        if let Some(topic) = &self.definition().topic
+            && let Ok(Ok(mut found)) =
+                tokio::time::timeout(INSPECTION_PATIENCE, self.keeper.backend().inspect(topic)).await
+        {
+            found.warnings.extend((found.partitions > self.partitions()).then(|| {
+                let (now, read) = (found.partitions, self.partitions());
+                format!(
+                    "the topic {topic} has grown to {now} partitions, and only {read} are read: create a new stream"
+                )
+            }));
+            return found.warnings;
+        }
+        self.entry.warnings.clone()
     }
 
     /// Partitions are numbered from zero up to this.
