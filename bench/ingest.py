@@ -1,10 +1,12 @@
 """Times records on their way into a stream and its table, through three Kafka brokers on this machine.
 
-drain:   a backlog of plain JSON messages in an existing topic, in records per CPU-second of the nodes.
+drain:   a backlog of plain JSON messages in an existing topic, into the table and a query's windows, in records per
+         CPU-second of the nodes. The time includes the 5 s of silence that close the last window.
 sustain: batches by HTTP at a fixed rate: how soon they are acknowledged, the watermark's delay, and the memory.
 """
 
 import argparse
+import json
 import tempfile
 import time
 import uuid
@@ -20,13 +22,16 @@ from harness.api import RefusedError
 from harness.binary import RELEASE_BUILD, Firstlight
 from harness.cluster import STORES, Cluster, running_cluster
 from harness.kafka import Kafka, running_kafka
-from harness.processes import memory_bytes
+from harness.processes import memory_bytes, wait_until
 from harness.streams import settle, watermark_s
+from harness.windows import Follower
 
 SCHEMA = """scan_time TIMESTAMP, shipment_id BIGINT, event VARCHAR, depot VARCHAR, customer_id INTEGER, service VARCHAR,
             promised_time TIMESTAMP, weight_kg DOUBLE, charge DECIMAL(12,2), scanner_id INTEGER"""
 LATENESS_S = 10
 BATCH = 2000
+QUERY = """SELECT window_start, depot, count(*) AS n, avg((scan_time > promised_time)::INT) AS late, sum(charge) AS paid
+    FROM {} GROUP BY window_start, depot"""
 
 
 def sample_scans(firstlight: Firstlight, folder: Path) -> list[bytes]:
@@ -38,6 +43,10 @@ def sample_scans(firstlight: Firstlight, folder: Path) -> list[bytes]:
 
 def opening(at_s: float) -> bytes:
     return f'{{"scan_time":"{datetime.fromtimestamp(at_s, UTC):%FT%T.%f}Z",'.encode()
+
+
+def counted(follower: Follower) -> int:
+    return sum(row["n"] for line in list(follower.lines) for row in json.loads(line)["rows"])
 
 
 def drain(cluster: Cluster, kafka: Kafka, scans: list[bytes], options) -> None:
@@ -54,7 +63,11 @@ def drain(cluster: Cluster, kafka: Kafka, scans: list[bytes], options) -> None:
         began = time.monotonic()
         with metered([node.pid for node in cluster.nodes]) as usage:
             cluster.run("stream", "create", f"s{run}", schema=SCHEMA, time="scan_time", lateness="10s", topic="backlog")
+            sql = QUERY.format(f"TUMBLE(s{run}, scan_time, INTERVAL '1 minute')")
+            follower = Follower(cluster, job := cluster.api.submit(sql, since="start"))
             settle(cluster, f"s{run}", options.records)
+            wait_until(lambda follower=follower: counted(follower) == options.records, "the windows add up")
+        cluster.api.cancel(job)
         rate, memory_mib = options.records / usage.cpu_s, usage.peak_memory_bytes >> 20
         print(f"{rate:,.0f} records per CPU-second, in {time.monotonic() - began:.1f} s and {memory_mib:,} MiB")
         cluster.run("stream", "drop", f"s{run}")

@@ -1,4 +1,4 @@
-"""Times a continuous query on one machine, with the embedded log.
+"""Times a continuous query on one machine, with the embedded log or three Kafka brokers.
 
 live:    scans at a fixed rate: how long after its end and the lateness each window is shown, and the nodes' memory.
 replay:  queries that start from the past, on what was just sent, in records per CPU-second of the nodes.
@@ -10,23 +10,21 @@ import tempfile
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from datetime import datetime
 from itertools import count
 from pathlib import Path
 
 import numpy as np
 
-from bench.ingest import BATCH, LATENESS_S, SCHEMA, opening, sample_scans
+from bench.ingest import BATCH, LATENESS_S, QUERY, SCHEMA, counted, opening, sample_scans
 from bench.meter import metered
 from harness.binary import RELEASE_BUILD, Firstlight
 from harness.cluster import STORES, Cluster, running_cluster
+from harness.kafka import running_kafka
 from harness.processes import kill, memory_bytes, wait_until
 from harness.streams import settle
 from harness.windows import MISHAPS, Follower, bounds_of
-
-QUERY = """SELECT window_start, depot, count(*) AS n, avg((scan_time > promised_time)::INT) AS late, sum(charge) AS paid
-    FROM {} GROUP BY window_start, depot"""
 
 
 def send_for(cluster: Cluster, scans: list[bytes], options) -> None:
@@ -44,10 +42,6 @@ def send_for(cluster: Cluster, scans: list[bytes], options) -> None:
 
     with ThreadPoolExecutor(64) as threads:
         list(threads.map(send, range(options.rate * options.seconds // BATCH)))
-
-
-def counted(follower: Follower) -> int:
-    return sum(row["n"] for line in list(follower.lines) for row in json.loads(line)["rows"])
 
 
 def live(cluster: Cluster, scans: list[bytes], sql: str, options) -> Follower:
@@ -96,12 +90,14 @@ def main() -> None:
     add("--window", type=int, default=1, help="its length in seconds (default: 1, for many samples)")
     add("--queries", type=int, default=1, help="how many copies share the stream (default: 1)")
     add("--kill", action="store_true", help="kill the coordinator's node halfway")
+    add("--kafka", action="store_true", help="keep the log in three brokers")
     options = parser.parse_args()
     firstlight = Firstlight(options.binary)
-    with (
-        tempfile.TemporaryDirectory() as scratch,
-        running_cluster(firstlight, Path(scratch), options.store, nodes=4, threads=4, memory="4GiB") as cluster,
-    ):
+    with tempfile.TemporaryDirectory() as scratch, ExitStack() as stack:
+        nodes = {"nodes": 4, "threads": 4, "memory": "4GiB"}
+        if options.kafka:
+            nodes["kafka"] = stack.enter_context(running_kafka(Path(scratch, "kafka"), "2g", warms_up=True)).addresses
+        cluster = stack.enter_context(running_cluster(firstlight, Path(scratch), options.store, **nodes))
         scans = sample_scans(firstlight, Path(scratch, "sample"))
         cluster.run(
             "stream", "create", "scans", schema=SCHEMA, time="scan_time", lateness=f"{LATENESS_S}s", partitions=8

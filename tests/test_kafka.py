@@ -13,6 +13,7 @@ from harness.cluster import Cluster, running_cluster
 from harness.kafka import PASSWORD, USER, Kafka, running_kafka
 from harness.processes import kill, wait_until
 from harness.streams import Sent, assert_tables_hold, scan, settle, status, wait_for_watermark, watermark_s
+from harness.windows import Follower, Judge
 
 SASL = f"security.protocol=SASL_PLAINTEXT\nsasl.mechanism=PLAIN\nsasl.username={USER}\n"
 
@@ -94,6 +95,8 @@ def records_count_once_while_brokers_and_nodes_fail(cluster: Cluster, kafka: Kaf
     safe = {"min.insync.replicas": "2", "flush.messages": "1", "unclean.leader.election.enable": "false"}
     assert {key: settings[key].value for key in safe} == safe
 
+    sql = streams.BY_DEPOT.format("TUMBLE(scans, scan_time, INTERVAL '1 second')")
+    follower = Follower(cluster, cluster.api.submit(sql))
     with streams.sending(cluster, "scans", lateness_s=2) as sent:
         wait_for_watermark(cluster.api, "scans")
         os.kill(kafka.brokers[0].process.pid, signal.SIGSTOP)
@@ -113,4 +116,4 @@ def records_count_once_while_brokers_and_nodes_fail(cluster: Cluster, kafka: Kaf
         cluster.options["kafka_properties"].write_text(f"{SASL}sasl.password=wrong\n")
         cluster.up()
         wait_for_watermark(cluster.api, "scans")
-    assert_tables_hold(cluster, "scans", sent)
+    Judge(cluster, "scans", sent).check(sql, 1, 1, follower)

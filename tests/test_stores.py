@@ -12,7 +12,7 @@ from pathlib import Path
 import pyarrow.parquet as pq
 import pytest
 
-from harness import data, words
+from harness import data, streams, words
 from harness.binary import Firstlight
 from harness.cluster import Cluster
 from harness.events import final
@@ -162,6 +162,13 @@ def check_generate(firstlight: Firstlight, store, home: str, folder: Path) -> No
     assert store.read(f"{home}/whole/scans/part-00000.parquet") == (folder / "scans/part-00000.parquet").read_bytes()
 
 
+def check_stream(cluster: Cluster) -> None:
+    streams.create(cluster, "live", partitions=2)
+    with streams.sending(cluster, "live", lateness_s=2) as sent:
+        streams.wait_for_watermark(cluster.api, "live")
+    streams.assert_tables_hold(cluster, "live", sent)
+
+
 @pytest.mark.parametrize("kind", ["s3", "hdfs"])
 def test_all_that_a_store_holds(kind, firstlight, reference, reference_oracle, text, tmp_path):
     """One test, so that one server does for it all."""
@@ -175,6 +182,7 @@ def test_all_that_a_store_holds(kind, firstlight, reference, reference_oracle, t
             check_formats(cluster, store, home, tmp_path / "formats")
             check_output(cluster, store, home, text)
             check_changes_are_noticed(cluster, store, home)
+            check_stream(cluster)
         check_generate(firstlight, store, home, tmp_path / "generated")
 
 
