@@ -29,7 +29,8 @@ TPC-H at scale 10, four nodes on a quiet machine of 8 cores. Seconds, the worse 
 | 1 million | 0.3 | 2.9 | 9.0 | 0.1 | 4.7 | 0.2 |
 
 `make tpch` there afterwards: all 22 equalled DuckDB's, in 0.3 to 12.5 s undisturbed and 1.4 to 19.7 s with a node killed.
-DuckDB took 0.1 to 1.0 s, so the joins of large tables are still up to 16 times slower than it.
+DuckDB took 0.1 to 1.0 s, so the joins of large tables are still up to 16 times slower than it. A second
+round, on a later build, was equal too, and took up to 13.9 and 20.6 s.
 
 ## Users' programs
 
@@ -45,6 +46,12 @@ DuckDB took 0.1 to 1.0 s, so the joins of large tables are still up to 16 times 
 A further client runs stages, programs and outputs, so the others' load is as it was. Its first run failed: `rank() % 7` came as a
 decimal, because DataFusion's ranks are unsigned. We fixed that in the engine, and the next run on each store held. Its
 programs' input was later cut into 50 files, not 120, since the oracle took 0.3 s for each of their answers.
+
+A later run failed too: a node was killed within a submit, and its empty hidden folder would have stayed for an hour. Once a retry
+has stored another plan, the next sweep now removes it. No run has been made since that fix.
+
+On four quiet cores the short form, on the embedded store, took 118 s with these jobs and 126 s without: answers are now
+recomputed four at a time.
 
 ## `transit_by_service`
 

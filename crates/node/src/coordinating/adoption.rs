@@ -78,11 +78,22 @@ pub(crate) async fn sweep_leftovers(context: Arc<Context>) {
     loop {
         sleep(SWEEP_PERIOD).await;
         if context.is_first_member()
-            && let Err(failure) = context.records.sweep().await
+            && let Err(failure) = sweep(&context).await
         {
-            tracing::warn!(%failure, "cannot delete ended jobs' checkpoints; will try again");
+            tracing::warn!(%failure, "cannot delete what jobs have left behind; will try again");
         }
     }
+}
+
+async fn sweep(Context { records, .. }: &Context) -> Result<(), Failure> {
+    records.sweep().await?;
+    // A node that died in a submit left a hidden folder. Once a retry has stored another plan, that needs no grace.
+    for (_, Stored { value: (job, plan), .. }) in records.output_intents().await? {
+        if records.plan(job).await?.is_some_and(|stored| stored.submitted != plan.submitted) {
+            output::remove_drafts(&plan).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> Result<(), Failure> {
