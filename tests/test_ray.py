@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import endless
-from harness.cluster import Cluster, running_cluster
+from harness.cluster import Cluster, Node, running_cluster
 from harness.events import final, parse_event
 from harness.processes import is_running, kill, wait_until
 from harness.promises import assert_promises_kept
@@ -19,6 +19,7 @@ from harness.ray import Ray, running_ray
 from harness.workload import LATE_BY_DEPOT
 
 HOSTS = ["127.0.0.3", "127.0.0.4", "127.0.0.5"]
+TCP_LISTEN = "0A"
 SECRET = "a-key-that-only-nodes-may-see"
 
 # The main job, slowed by a condition that is always true, so that it is still running when a node is killed.
@@ -34,6 +35,20 @@ def pids(cluster: Cluster) -> dict[str, int]:
 def ready(cluster: Cluster) -> set[str]:
     lines = cluster.firstlight.run("cluster", "status", dir=cluster.folder).splitlines()
     return {line.split()[0] for line in lines if " ready " in line}
+
+
+def cut_the_power(cluster: Cluster, node: Node) -> None:
+    """The node and its supervisor end, and the files that were carried to it keep only their names."""
+    for file in [*cluster.folder.glob("bin/*"), *cluster.folder.glob("run/*port")]:
+        file.unlink()
+        file.touch(0o700)
+    os.killpg(os.getpgid(node.pid), signal.SIGKILL)
+
+
+def listened_ports(pid: int) -> set[int]:
+    own = {os.path.realpath(link).rsplit("/", 1)[1] for link in Path(f"/proc/{pid}/fd").iterdir()}
+    sockets = map(str.split, Path("/proc/net/tcp").read_text().splitlines()[1:])
+    return {int(it[1].split(":")[1], 16) for it in sockets if it[3] == TCP_LISTEN and f"socket:[{it[9]}]" in own}
 
 
 def assert_ray_has_no_secret(ray: Ray, cluster: Cluster) -> None:
@@ -105,15 +120,21 @@ def test_nodes_follow_rays_machines_and_outlive_its_head(
     assert not is_running(before[HOSTS[1]])
 
 
-def test_down_gives_ray_its_cores_back_and_bad_settings_leave_nothing(firstlight, tmp_path):
+def test_a_node_outlives_a_power_cut_and_down_or_bad_settings_leave_nothing(firstlight, tmp_path):
     with running_ray(HOSTS[0]) as ray:
         firstlight = firstlight.with_variables(FIRSTLIGHT_PYTHON=sys.executable, **ray.variables)
         refusal = firstlight.fail(
             "cluster", "up", "--ray", ray.address, "--dir", tmp_path / "cluster", "--", "--no-such"
         )
         assert "--no-such" in refusal
-        with running_cluster(firstlight, tmp_path, ray=ray.address) as cluster:
+        with running_cluster(firstlight, tmp_path, ray=ray.address, ports="7400-7499") as cluster:
+            (first,) = cluster.nodes
+            cut_the_power(cluster, first)
+            wait_until(lambda: pids(cluster)[first.id] not in (0, first.pid) and ready(cluster), "it is started again")
+            cluster.look_up()
             (node,) = cluster.nodes
+            assert node.api.url == first.api.url
+            assert set() < listened_ports(node.pid) < set(range(7400, 7500))
             assert final(cluster.sql("SELECT 1 AS one"))["rows"] == [{"one": 1}]
             cluster.up()
             assert cluster.nodes == [node]

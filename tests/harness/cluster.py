@@ -34,6 +34,10 @@ class Cluster:
     def up(self) -> None:
         """Starts the nodes, or those of them that are dead."""
         self.firstlight.run("cluster", "up", dir=self.folder, **self.options)
+        self.look_up()
+
+    def look_up(self) -> None:
+        """Learns the nodes and the token of a cluster that is up."""
         described = json.loads((self.folder / "cluster.json").read_text())
         token = described["token"]
         trust = ssl.create_default_context(cafile=described["ca"]) if "ca" in described else None

@@ -6,6 +6,7 @@
 use std::fs;
 use std::io::Write;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
@@ -52,6 +53,9 @@ pub struct Shared {
     /// Put one node on each machine of this Ray cluster, given as HOST:PORT or `auto`. DIR is made on each machine
     #[arg(long, value_name = "ADDRESS", conflicts_with = "nodes")]
     pub ray: Option<String>,
+    /// On Ray, the ports that nodes may listen on, which a firewall must let through [default: 10000-31999]
+    #[arg(long, value_name = "FIRST-LAST", requires = "ray", value_parser = ports)]
+    pub ports: Option<RangeInclusive<u16>>,
     /// Keep the metadata in this etcd, given as URLs with commas between [default: embedded, in DIR]
     #[arg(long, value_name = "ENDPOINTS")]
     pub etcd: Option<String>,
@@ -90,6 +94,11 @@ pub struct Shared {
 
 fn bytes(size: &str) -> Result<u64, String> {
     size.parse::<ByteSize>().map(|size| size.as_u64())
+}
+
+fn ports(range: &str) -> Result<RangeInclusive<u16>, &'static str> {
+    let ports = range.split_once('-').and_then(|(first, last)| Some(first.parse().ok()?..=last.parse().ok()?));
+    ports.filter(|ports| ports.len() > 1 && *ports.start() > 0).ok_or("give a range of ports, such as 7400-7499")
 }
 
 impl Manifest {
@@ -174,6 +183,7 @@ impl Shared {
         );
         Ok(Shared {
             ray: given.ray.or(self.ray),
+            ports: given.ports.or(self.ports),
             etcd: given.etcd.or(self.etcd),
             store: self.store,
             tls: self.tls,

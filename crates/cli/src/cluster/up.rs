@@ -4,7 +4,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::net::{Ipv4Addr, TcpListener};
-use std::ops::Range;
+use std::ops::RangeInclusive;
 use std::process::Child;
 use std::time::{Duration, Instant};
 
@@ -17,7 +17,7 @@ use super::manifest::{Manifest, Member, Shared};
 use crate::machine;
 
 /// Below the ports that the kernel lends to outgoing connections. One of those could take a dead node's port.
-const PORTS: Range<u16> = 10_000..32_000;
+pub(super) const PORTS: RangeInclusive<u16> = 10_000..=31_999;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);

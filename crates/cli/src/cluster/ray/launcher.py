@@ -34,7 +34,6 @@ except ImportError:
 CONNECT_TIMEOUT_S = 30
 STOP_TIMEOUT_S = 10
 PERIOD_S = 1
-PORTS = range(10_000, 32_000)
 
 # The rest is for the page cache and for Ray's own workers.
 MEMORY_SHARE = 0.9
@@ -95,21 +94,18 @@ class Post:
                 return
 
     def install(self, brief: dict, parcel: list) -> Path:
+        """Nothing that is there is trusted: after a loss of power, a file may have its name and not its bytes."""
         for name, text in brief["secrets"].items():
             write_whole(self.folder / "secrets" / name, bytes(text), 0o600)
         binary = self.folder / "bin" / f"firstlight-{brief['build']}"
-        if not binary.exists():
-            write_whole(binary, ray.get(parcel[0]), 0o700)
+        write_whole(binary, ray.get(parcel[0]), 0o700)
         return binary
 
     def start(self, brief: dict, budget: list[str], binary: Path, host: str, life) -> None:
         """The lock on `life` passes to the node and its supervisor, and lasts until both are gone."""
-        port = self.run_file("port")
-        if not port.exists():
-            ports = random.sample(PORTS, len(PORTS))
-            port.write_text(str(next(it for it in ports if can_listen(host.strip("[]"), it))))
         command = [binary, "node", "--name", self.name, "--dir", self.folder / "nodes" / self.name]
-        command += ["--listen", f"{host}:{port.read_text()}", "--exchange-listen", f"{host}:0", *budget]
+        command += ["--listen", self.choose_address("port", brief, host), *budget]
+        command += ["--exchange-listen", self.choose_address("exchange-port", brief, host)]
         variables = {name: value for name, value in os.environ.items() if not name.startswith("RAY_")}
         self.run_file("node").unlink(missing_ok=True)
         # Ray makes its workers the first to be slowed or killed, and a node would inherit that.
@@ -132,6 +128,18 @@ class Post:
             )
         self.run_file("group").write_text(str(parent.pid))
         parent.wait()
+
+    def choose_address(self, kind: str, brief: dict, host: str) -> str:
+        """A port is kept for good. It is drawn the same way each time, so it is likely to outlive its file too."""
+        file, ports = self.run_file(kind), range(brief["ports"]["start"], brief["ports"]["end"] + 1)
+        if not (file.exists() and file.read_text().isdigit() and int(file.read_text()) in ports):
+            taken = {other.read_text() for other in file.parent.glob("*port")}
+            drawn = random.Random(f"{brief['cluster']} {self.name} {kind}").sample(ports, len(ports))
+            port = next((it for it in drawn if str(it) not in taken and can_listen(host.strip("[]"), it)), None)
+            if port is None:
+                raise ValueError(f"too few of the ports {ports[0]} to {ports[-1]} are free; give other --ports")
+            file.write_text(str(port))
+        return f"{host}:{file.read_text()}"
 
     def pid(self) -> int | None:
         with contextlib.suppress(OSError, ValueError):

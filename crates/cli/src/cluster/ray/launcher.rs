@@ -1,6 +1,7 @@
 //! Runs `launcher.py`, which is all that knows Ray. Its instructions go through a pipe, since they hold secrets.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::{env, fs};
@@ -12,7 +13,7 @@ use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 use crate::cluster::folder::Folder;
 use crate::cluster::manifest::{self, Manifest, Member};
-use crate::cluster::up::common_options;
+use crate::cluster::up::{PORTS, common_options};
 
 /// Nodes get those of this process's variables that start so. A machine's own are there too.
 const CARRIED: [&str; 3] = ["AWS_", "HADOOP_", "FIRSTLIGHT_LOG"];
@@ -42,6 +43,7 @@ struct Brief {
     build: &'static str,
     is_networked: bool,
     tls: bool,
+    ports: RangeInclusive<u16>,
     threads: Option<u32>,
     memory: Option<u64>,
     options: Vec<String>,
@@ -126,6 +128,7 @@ impl Brief {
             build: firstlight_node::BUILD,
             is_networked: settings.is_networked(),
             tls: settings.tls,
+            ports: settings.ports.clone().unwrap_or(PORTS),
             threads: settings.threads,
             memory: settings.memory,
             options,
