@@ -12,7 +12,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
 .PHONY: help build demo test lint format test-rust break-rules test-binary chaos fuzz bench rush bench-limits bench-faults
-.PHONY: analysts bench-ingest bench-leaving bench-outage bench-stores bench-windows tpch rust-tools python-tools test-tools
+.PHONY: analysts bench-ingest bench-leaving bench-outage bench-stores bench-windows tpch rust-tools python-tools test-tools web web-tools
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
@@ -20,21 +20,26 @@ help: ## List these targets
 build: rust-tools ## Build target/release/firstlight
 	cargo build --release --locked
 
-demo: build ## Generate data, start four nodes, watch the main job, and clean up
-	$(FIRSTLIGHT) demo
+demo: build ## Generate data, start four nodes, watch the main job, and clean up (STAY=1 keeps the web page up)
+	$(FIRSTLIGHT) demo $(if $(STAY),--stay)
 
 test: lint test-rust break-rules test-binary ## Run formatting, lints and every test
 
-lint: rust-tools python-tools ## Check formatting and lints
+lint: rust-tools python-tools web-tools ## Check formatting and lints
 	cargo fmt --all --check
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
+	npm --prefix web run --silent check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 
-format: rust-tools python-tools ## Format the sources
+format: rust-tools python-tools web-tools ## Format the sources
 	cargo fmt --all
 	.venv/bin/ruff check --select I --fix
 	.venv/bin/ruff format
+	npm --prefix web run --silent format
+
+web: web-tools ## Bundle web/src into web/dist, which the binary holds
+	npm --prefix web run --silent build
 
 test-rust: rust-tools test-tools ## Run the crates' own tests
 	cargo test --release --locked --workspace
@@ -91,7 +96,11 @@ rust-tools:
 python-tools:
 	@scripts/install-python
 
+web-tools:
+	@scripts/install-web
+
 test-tools:
+	@scripts/install-packages chromium=chromium
 	@scripts/install-packages etcd=etcd-server ip=iproute2 nft=nftables faketime=faketime openssl=openssl systemd-analyze=systemd
 	@scripts/install-s3
 	@scripts/install-hdfs

@@ -137,6 +137,9 @@ enum Command {
         /// How many scans [default: what suits the machine]
         #[arg(long, value_name = "N")]
         rows: Option<u64>,
+        /// Then keep the nodes and their web page running, with a live stream and a continuous query, until Ctrl-C
+        #[arg(long)]
+        stay: bool,
     },
 }
 
@@ -148,7 +151,7 @@ impl Command {
             Command::Explain(query) => return query.explain().await,
             Command::Watch { job, after, remote, format } => return query::watch(&job, after, &remote, format).await,
             Command::Generate(dataset) => return dataset.run(),
-            Command::Demo { rows } => return demo::run(rows).await,
+            Command::Demo { rows, stay } => return demo::run(rows, stay).await,
             Command::Jobs(remote) => jobs::list(&remote).await?,
             Command::Progress { job, remote } => jobs::progress(&job, &remote).await?,
             Command::Nodes(remote) => nodes::list(&remote).await?,

@@ -49,7 +49,7 @@ impl FromStr for Role {
     }
 }
 
-/// The body of `POST /v1/tokens`.
+/// The body of `POST /v1/tokens`, and the reply to `GET /v1/me`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Grant {

@@ -5,6 +5,7 @@ mod guard;
 mod jobs;
 mod load;
 mod operations;
+mod page;
 mod refusal;
 mod streams;
 mod tokens;
@@ -48,6 +49,7 @@ pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener, tls: Tls
         .route("/v1/streams/{name}/records", post(streams::ingest))
         .route("/v1/nodes", get(operations::nodes))
         .route("/v1/nodes/{name}/drain", post(operations::drain))
+        .route("/v1/me", get(tokens::holder))
         .route("/v1/tokens", post(tokens::create).get(tokens::list))
         .route("/v1/tokens/{id}", delete(tokens::revoke))
         .route("/metrics", get(report_metrics))
@@ -55,6 +57,8 @@ pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener, tls: Tls
         .layer(middleware::from_fn_with_state(context.clone(), guard::admit))
         .route("/healthz", get(operations::health))
         .route("/readyz", get(operations::readiness))
+        .merge(page::routes())
+        .layer(middleware::from_fn(page::allow_other_origins))
         .layer(RequestBodyDeadlineLayer::new(BODY_DEADLINE))
         .with_state(context.clone());
     connections::accept(&context, listener, tls, routes).await;

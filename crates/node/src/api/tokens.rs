@@ -1,13 +1,19 @@
 //! Requests about tokens.
 
-use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use bytes::Bytes;
-use firstlight_model::access::{NewToken, TokenSummary};
+use firstlight_model::access::{Grant, NewToken, TokenSummary};
 
 use super::Node;
 use super::refusal::{Refused, parse};
+use crate::access::Caller;
+
+/// Whose token the request carries, and what it allows.
+pub(super) async fn holder(Extension(caller): Extension<Caller>) -> Json<Grant> {
+    Json(Grant { user: caller.user, role: caller.role })
+}
 
 pub(super) async fn create(State(context): Node, body: Bytes) -> Result<Json<NewToken>, Refused> {
     Ok(Json(context.access.create(parse(&body)?).await?))

@@ -1,5 +1,7 @@
 //! `firstlight demo`: the main job, from nothing to its exact answer, leaving nothing behind.
 
+mod live;
+
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -8,7 +10,7 @@ use console::style;
 use firstlight_client::Client;
 use firstlight_model::Options;
 
-use crate::cluster::{self, Folder, Shared};
+use crate::cluster::{self, Folder, Manifest, Shared};
 use crate::generate::{Dataset, Share};
 use crate::output::{self, Live, counted, seconds};
 use crate::query::{self, OnInterrupt};
@@ -33,29 +35,35 @@ SELECT depot,
 FROM scans WHERE event = 'delivered'
 GROUP BY depot ORDER BY depot";
 
-/// Runs the demo on `rows` scans, or on as many as suit the machine.
-pub async fn run(rows: Option<u64>) -> Result<ExitCode> {
+/// Runs the demo on `rows` scans, or on as many as suit the machine. To `stay` is to go on until Ctrl-C.
+pub async fn run(rows: Option<u64>, stay: bool) -> Result<ExitCode> {
     let signals = Signals::listen()?;
     let prepared = signals.unless_interrupted(prepare(rows, &signals)).await;
-    let Some(client) = prepared.filter(|_| !signals.is_interrupted()).transpose()? else {
+    let Some(manifest) = prepared.filter(|_| !signals.is_interrupted()).transpose()? else {
         return Ok(INTERRUPTED.into());
     };
+    let client = manifest.client()?;
     step(3, "Asking how often each depot delivers late:\n")?;
     output::print(QUERY.lines().map(|line| style(line).cyan().to_string()).chain([String::new()]))?;
     let events = client.submit(QUERY, Options { every: REFRESH, ..Options::default() });
     let mut view = Live::new(query::STOP_HINT).with_history();
     let code = query::follow(events, &mut view, &signals, OnInterrupt::Cancel(&client)).await?;
+    if stay {
+        signals.unless_interrupted(go_live(&client, &manifest)).await.transpose()?;
+    }
     drop(signals);
     output::print([
         "",
-        "The nodes and the data are gone again. To ask your own questions:",
+        "The nodes and the data are gone again. To keep them, and watch answers converge in a browser:",
+        "  make demo STAY=1        (or: firstlight demo --stay)",
+        "To ask your own questions in a terminal:",
         "  firstlight generate --rows 100000000 --out data",
         "  firstlight sql --table scans=data/scans \"SELECT avg(charge) FROM scans\"",
     ])?;
     Ok(code)
 }
 
-async fn prepare(rows: Option<u64>, signals: &Signals) -> Result<Client> {
+async fn prepare(rows: Option<u64>, signals: &Signals) -> Result<Manifest> {
     let scratch = signals.temporary_folder()?;
     let suited = (u64::from(machine::cores()) * ROWS_PER_CORE).clamp(*ROWS.start(), *ROWS.end());
     let affordable = (machine::memory_for_nodes()?.as_u64() / MEMORY_BYTES_PER_ROW).next_multiple_of(1_000_000);
@@ -71,11 +79,27 @@ async fn prepare(rows: Option<u64>, signals: &Signals) -> Result<Client> {
     let doomed = folder.clone();
     signals.at_exit(move || doomed.end_nodes().map_or_else(|error| output::note(format!("{error:#}")), drop));
     let settings = Shared { threads: Some(1), ..Shared::default() };
-    let client = cluster::up(&folder, Some(NODES), settings).await?.manifest.client()?;
-    let table = catalog::definition(&dataset.out.join("scans").to_string_lossy(), None, false)?;
-    client.add_table("scans", &table).await?;
+    let manifest = cluster::up(&folder, Some(NODES), settings).await?.manifest;
+    let client = manifest.client()?;
+    for name in ["scans", "depots"] {
+        client.add_table(name, &catalog::definition(&dataset.out.join(name).to_string_lossy(), None, false)?).await?;
+    }
     step(2, &format!("Started {NODES} nodes, with one core each, in {}.", seconds(began.elapsed())))?;
-    Ok(client)
+    output::print([format!("   Each serves the web page: {}", sign_in_link(&manifest))])?;
+    Ok(manifest)
+}
+
+async fn go_live(client: &Client, manifest: &Manifest) -> Result<()> {
+    live::start(client).await?;
+    output::print([""])?;
+    step(4, "Scans are now arriving in a stream, and a continuous query counts them. Open the page:\n")?;
+    output::print([&format!("   {}", sign_in_link(manifest)), "", "Ctrl-C stops the nodes, and deletes the data."])?;
+    live::send_for_ever(client).await
+}
+
+/// A browser sends no fragment to a server, and the page takes this one out of its address at once.
+fn sign_in_link(manifest: &Manifest) -> String {
+    style(format!("{}/#token={}", manifest.nodes[0].url, manifest.token)).underlined().to_string()
 }
 
 fn step(number: u32, text: &str) -> Result<()> {

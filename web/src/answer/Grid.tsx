@@ -1,0 +1,139 @@
+// A sortable table that draws only the rows in view.
+//
+// Invariant: a value that can still change is never shown bare. It has a margin, or a question mark for one.
+
+import { useRef, useState } from "preact/hooks";
+import type { Column } from "../api/types";
+import { counted, grouped, roughly, withMargin } from "../figures";
+import { isInteger, isNumeric, label, type Line, type Sheet, type Sort } from "./sheet";
+
+const ROW_PX = 30;
+/** The box is as tall as the window has room for, up to this. */
+const ROWS_IN_VIEW = 28;
+const SPARE_ROWS = 8;
+/** Browsers cannot lay out a taller box. */
+const ROWS_MAX = 500_000;
+
+interface Props {
+  sheet: Sheet;
+  sort: Sort;
+  onSort(sort: Sort): void;
+  /** The place of the row that the charts follow. */
+  chosen?: number;
+  onChoose?(place: number): void;
+}
+
+export function Grid({ sheet: { columns, lines, unsettled }, sort, onSort, chosen, onChoose }: Props) {
+  const [scrolledPx, setScrolledPx] = useState(0);
+  const box = useRef<HTMLDivElement>(null);
+  const count = Math.min(lines.length, ROWS_MAX);
+  const first = Math.max(0, Math.min(Math.floor(scrolledPx / ROW_PX), count - ROWS_IN_VIEW) - SPARE_ROWS);
+  const shown = lines.slice(first, Math.min(first + ROWS_IN_VIEW + 2 * SPARE_ROWS, count));
+
+  function onKeyDown(event: KeyboardEvent) {
+    const page = Math.floor(box.current!.clientHeight / ROW_PX) - 1;
+    const steps = {
+      ArrowDown: 1,
+      ArrowUp: -1,
+      PageDown: page,
+      PageUp: -page,
+      End: count,
+      Home: -count,
+    };
+    const step = steps[event.key as keyof typeof steps];
+    if (!step || !onChoose) return;
+    event.preventDefault();
+    const place = Math.max(0, Math.min((chosen ?? 0) + step, count - 1));
+    const lowest = (place + 2) * ROW_PX - box.current!.clientHeight;
+    box.current!.scrollTop = Math.max(lowest, Math.min(box.current!.scrollTop, place * ROW_PX));
+    onChoose(place);
+  }
+
+  /** Up, then down, then as the query had it. */
+  function heading(column: Column) {
+    const order = sort?.column !== column.name ? "none" : sort.isDescending ? "descending" : "ascending";
+    const next = order === "descending" ? null : { column: column.name, isDescending: order === "ascending" };
+    return (
+      <th
+        aria-sort={order}
+        class={`${isNumeric(column) ? "number" : ""} ${unsettled.has(column.name) ? "with-margin" : ""}`}
+      >
+        <button title={column.type} onClick={() => onSort(next)}>
+          {column.name}
+        </button>
+      </th>
+    );
+  }
+
+  return (
+    <>
+      <div
+        class="grid"
+        ref={box}
+        tabIndex={0}
+        role="region"
+        aria-label="Rows"
+        style={{ "--row": `${ROW_PX}px`, "--rows": ROWS_IN_VIEW }}
+        onKeyDown={onKeyDown}
+        onScroll={(event) => setScrolledPx(event.currentTarget.scrollTop)}
+      >
+        <table aria-rowcount={count + 1}>
+          <thead>
+            <tr aria-rowindex={1}>{columns.map(heading)}</tr>
+          </thead>
+          <tbody>
+            <tr aria-hidden style={{ height: `${first * ROW_PX}px` }} />
+            {shown.map((line, offset) => (
+              <tr
+                key={first + offset}
+                aria-rowindex={first + offset + 2}
+                aria-current={first + offset === chosen}
+                onClick={() => onChoose?.(first + offset)}
+              >
+                {columns.map((column) => (
+                  <Cell line={line} column={column} isUnsettled={unsettled.has(column.name)} />
+                ))}
+              </tr>
+            ))}
+            <tr aria-hidden style={{ height: `${(count - first - shown.length) * ROW_PX}px` }} />
+          </tbody>
+        </table>
+      </div>
+      {count < lines.length && (
+        <p class="notes">The table stops at {counted(count, "row")}. The CSV file has them all.</p>
+      )}
+    </>
+  );
+}
+
+function Cell({ line, column, isUnsettled }: { line: Line; column: Column; isUnsettled: boolean }) {
+  const value = line.row[column.name] ?? null;
+  const kind = isNumeric(column) ? "number" : "";
+  // Integers are as often years or ids as amounts, and those read badly with commas.
+  const isAmount = kind && !/(^|_)(id|year)$/i.test(column.name);
+  const plain = value !== null && isAmount ? grouped(value as string) : label(value);
+  if (!isUnsettled)
+    return (
+      <td class={`${kind} ${value === null ? "null" : ""}`} title={plain}>
+        {plain}
+      </td>
+    );
+  if (!line.intervals)
+    return (
+      <td class={`${kind} unsettled`}>
+        {plain} <span class="margin">so far</span>
+      </td>
+    );
+  const interval = line.intervals[column.name];
+  const [figure, margin] = interval
+    ? withMargin(Number(value), [Number(interval[0]), Number(interval[1])], isInteger(column))
+    : [typeof value === "number" && !isInteger(column) ? roughly(value) : plain, "?"];
+  const title = interval
+    ? `95% interval: ${interval.map((end) => roughly(Number(end))).join(" to ")}`
+    : "No interval: see below";
+  return (
+    <td class={`${kind} unsettled`} title={title}>
+      {figure} <span class="margin">± {margin}</span>
+    </td>
+  );
+}

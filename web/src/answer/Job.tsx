@@ -1,0 +1,152 @@
+// One job's card. Its head says, before anything else, whether what is below is exact.
+
+import { useEffect, useState } from "preact/hooks";
+import { node } from "../api/cluster";
+import { counted, duration, percent } from "../figures";
+import { Empty, Meter } from "../parts";
+import type { Watch } from "../watch";
+import { Execution } from "./Execution";
+import { Result } from "./Result";
+import { Windows } from "./Windows";
+
+export function Job({ watch, showsExecution }: { watch: Watch; showsExecution: boolean }) {
+  const [started, answer, error] = [watch.started.value, watch.answer.value, watch.error.value];
+  const failure = error && (
+    <div class="failure" role="alert">
+      <h2>
+        {started
+          ? "The job failed"
+          : typeof watch.asked === "string"
+            ? "That job cannot be shown"
+            : "That query cannot run"}
+      </h2>
+      <pre>{error}</pre>
+    </div>
+  );
+  if (!started) return <section class="card">{failure || <Empty title="Starting…" />}</section>;
+  const { job, columns, stream } = started;
+  const { kind } = standing(watch);
+  return (
+    <section class={`card job ${kind}`} aria-label="Answer">
+      <Head watch={watch} job={job} />
+      {watch.recovery.value && watch.isRunning && (
+        <p class="notice" role="status">
+          {watch.recovery}
+        </p>
+      )}
+      {failure}
+      <nav class="tabs" aria-label="Views of the job">
+        <a href={`#/jobs/${job}`} aria-current={!showsExecution}>
+          {stream ? "Windows" : "Answer"}
+        </a>
+        <a href={`#/jobs/${job}/execution`} aria-current={showsExecution}>
+          Execution
+        </a>
+        <span class="quiet">
+          {watch.owner} · <code>{job}</code>
+        </span>
+      </nav>
+      {showsExecution ? (
+        <Execution watch={watch} job={job} />
+      ) : stream ? (
+        <Windows watch={watch} stream={stream} columns={columns} />
+      ) : answer ? (
+        <Result watch={watch} answer={answer} columns={columns} />
+      ) : (
+        !error && (
+          <Empty title="Reading the first blocks…">
+            A query that has no early answers shows its rows when it ends.
+          </Empty>
+        )
+      )}
+    </section>
+  );
+}
+
+/** `kind` sets the card's colours. Nothing but a final answer is ever `exact`. */
+function standing(watch: Watch) {
+  const [answer, stream] = [watch.answer.value, watch.started.value!.stream];
+  const read = `${percent(answer?.coverage ?? 0)} read`;
+  if (stream) {
+    const published = `${counted(watch.windows.value.at(-1)?.seq ?? 0, "window")} published`;
+    return {
+      kind: "continuous",
+      word: watch.isRunning ? "Live" : "Ended",
+      figure: published,
+      detail: `from ${stream}${watch.isRunning ? "; it goes on after you leave" : ""}`,
+    };
+  }
+  const took = watch.tookMs === undefined ? "" : ` in ${duration(watch.tookMs)}`;
+  if (answer?.type === "final")
+    return { kind: "exact", word: "Exact", figure: read + took, detail: "every record counted once" };
+  if (!answer && watch.error.value) return { kind: "failed", word: "Failed", figure: "", detail: "" };
+  if (!watch.isRunning)
+    return { kind: "estimate", word: "Estimate", figure: read, detail: "stopped: this is not the exact answer" };
+  const left = watch.msLeft;
+  return {
+    kind: "estimate",
+    word: "Estimate",
+    figure: read,
+    detail: left ? `exact in about ${duration(Math.ceil(left / 1000) * 1000).replace(".0", "")}` : "still reading",
+  };
+}
+
+function Head({ watch, job }: { watch: Watch; job: string }) {
+  const [, setNow] = useState(0);
+  const [link, setLink] = useState<{ url: string; isCopied: boolean } | null>(null);
+  const { kind, word, figure, detail } = standing(watch);
+  const isContinuous = kind === "continuous";
+  useEffect(() => {
+    document.title = `${word} · ${figure} · Firstlight`;
+    return () => void (document.title = "Firstlight");
+  }, [word, figure]);
+  useEffect(() => {
+    const countdown = watch.isRunning ? setInterval(() => setNow(Date.now()), 1_000) : undefined;
+    return () => clearInterval(countdown);
+  }, [watch.isRunning]);
+
+  /** The link is made from the job's id alone, so it cannot hold a token. Over plain HTTP there may be no clipboard. */
+  async function share() {
+    const url = `${node.value}/#/jobs/${job}`;
+    watch.isPrivate = false;
+    setLink({
+      url,
+      isCopied:
+        (await navigator.clipboard?.writeText(url).then(
+          () => true,
+          () => false,
+        )) ?? false,
+    });
+  }
+
+  function stop() {
+    if (!isContinuous || confirm("Stop this continuous query for everyone? It cannot be resumed.")) void watch.stop();
+  }
+
+  return (
+    <header>
+      <div class="toolbar">
+        <strong class={`badge large ${kind}`} role="status">
+          {word}
+        </strong>
+        <span class="coverage">{figure}</span>
+        <span class="quiet grow">{detail}</span>
+        {watch.isRunning && watch.mayStop && (
+          <button onClick={stop} disabled={watch.isStopping.value}>
+            {watch.isStopping.value ? "Stopping…" : isContinuous ? "Stop" : "Stop and keep"}
+          </button>
+        )}
+        <button onClick={share}>Share</button>
+      </div>
+      {link && (
+        <label class="toolbar link">
+          <input readOnly aria-label="Link" value={link.url} onFocus={(event) => event.currentTarget.select()} />
+          <span class="quiet" role="status">
+            {link.isCopied ? "Copied." : "Copy this."} Whoever opens it signs in with their own token.
+          </span>
+        </label>
+      )}
+      {!isContinuous && <Meter share={watch.answer.value?.coverage ?? 0} label="Coverage" />}
+    </header>
+  );
+}

@@ -1,0 +1,109 @@
+// A batch job's newest answer: its charts, its rows, and what a reader must know about them.
+
+import { useMemo, useState } from "preact/hooks";
+import type { Answer, Column, Row } from "../api/types";
+import { counted, grouped, percent } from "../figures";
+import { Empty, Measures } from "../parts";
+import type { Watch } from "../watch";
+import { Bars, Convergence, lineLike } from "./charts";
+import { Grid } from "./Grid";
+import { download, estimatedIn, nameOf, roles, type Sort, sorted, toCsv } from "./sheet";
+
+export function Result({ watch, answer, columns }: { watch: Watch; answer: Answer; columns: Column[] }) {
+  const [sort, setSort] = useState<Sort>(null);
+  const [picked, setPicked] = useState<{ row: Row; place: number } | null>(null);
+  const [wanted, setWanted] = useState("");
+  const [history, isExact] = [watch.history.value, answer.type === "final"];
+  const sheet = useMemo(() => {
+    const lines = answer.rows.map((row, place) => ({ row, intervals: answer.intervals?.[place] ?? {} }));
+    return { columns, lines: sorted(lines, columns, sort), unsettled: estimatedIn(answer) };
+  }, [answer, sort]);
+  const { keys, measures } = useMemo(
+    () => roles(columns, estimatedIn(history.findLast(({ type }) => type !== "final") ?? answer)),
+    [answer],
+  );
+
+  if (answer.output)
+    return <Empty title={`${counted(answer.row_count, "row")} written`}>They are in {answer.output}.</Empty>;
+  if (sheet.lines.length === 0) {
+    if (isExact) return <Empty title="No rows">The query ran to its end, and nothing matched.</Empty>;
+    return (
+      <Empty title="No rows so far">
+        Nothing in the {percent(answer.coverage)} that was read has matched. The rest still might.
+      </Empty>
+    );
+  }
+
+  // A row that was picked is followed as it moves, from one refresh or order to the next.
+  const same =
+    picked && (sheet.lines[picked.place]?.row === picked.row ? picked.row : lineLike(picked.row, keys, answer).row);
+  const chosen = same ? sheet.lines.findIndex(({ row }) => row === same) : 0;
+  const bounded = measures.findLast(({ name }) => history.some(({ intervals }) => intervals?.[0]?.[name]));
+  const measure = (measures.find(({ name }) => name === wanted) ?? bounded ?? measures.at(-1))?.name;
+  const drawn = { lines: sheet.lines, chosen, keys, history, isExact };
+
+  function save() {
+    const kind = isExact ? "exact" : `estimate-${percent(answer.coverage).replace(/[<%]/g, "")}-percent`;
+    download(`${watch.started.value!.job}-${kind}.csv`, toCsv(sheet, isExact ? undefined : answer.coverage));
+  }
+
+  return (
+    <>
+      {measure && (
+        <div class="figures">
+          <figure>
+            <figcaption>
+              <Measures measures={measures} chosen={measure} onChoose={setWanted} />
+              {!isExact && sheet.lines.some(({ intervals }) => intervals?.[measure]) && (
+                <span class="legend">
+                  <i class="whisker" /> 95% interval <i class="ghost" /> at first
+                </span>
+              )}
+            </figcaption>
+            <Bars {...drawn} measure={measure} />
+          </figure>
+          <figure>
+            <figcaption>
+              <h3>Convergence</h3>
+              <span class="legend">
+                {[nameOf(sheet.lines[chosen]!.row, keys), measure].filter(Boolean).join(" · ")}
+              </span>
+            </figcaption>
+            <Convergence {...drawn} measure={measure} />
+          </figure>
+        </div>
+      )}
+      <Grid
+        sheet={sheet}
+        sort={sort}
+        onSort={setSort}
+        chosen={chosen}
+        onChoose={(place) => setPicked({ row: sheet.lines[place]!.row, place })}
+      />
+      <footer>
+        <ul class="notes">
+          {notes(answer).map((note) => (
+            <li>{note}</li>
+          ))}
+        </ul>
+        <button onClick={save}>Download CSV</button>
+      </footer>
+    </>
+  );
+}
+
+function notes({ type, rows, row_count, no_interval, skipped_records }: Answer) {
+  const count =
+    rows.length < row_count
+      ? `The first ${grouped(rows.length)} of ${counted(row_count, "row")}`
+      : counted(row_count, "row");
+  const skipped = skipped_records ? [`${counted(skipped_records, "bad record")} skipped.`] : [];
+  if (type === "final") return [`${count}.`, ...skipped];
+  const reasons = Object.entries(no_interval ?? {}).map(([column, why]) => `± ? in ${column}: ${why}`);
+  const partial = rows.length < row_count ? "; only those are sorted and saved" : "";
+  return [
+    `${count} so far${partial}. ± is a 95% interval: it misses the exact value about one time in twenty.`,
+    ...reasons,
+    ...skipped,
+  ];
+}

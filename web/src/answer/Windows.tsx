@@ -1,0 +1,197 @@
+// A continuous job's windows over time, with how far behind it is and what came too late.
+//
+// Invariant: a window that is still open is drawn hollow and marked "so far". A published one never changes.
+
+import * as Plot from "@observablehq/plot";
+import { useMemo, useState } from "preact/hooks";
+import type { Column, Stream, TimeWindow } from "../api/types";
+import { usePolled } from "../api/usePolled";
+import { AMOUNTS, Chart } from "../Chart";
+import { counted, duration, grouped } from "../figures";
+import { Empty, Measures, Stat } from "../parts";
+import type { Watch } from "../watch";
+import { Grid } from "./Grid";
+import { download, label, nameOf, roles, type Sort, sorted, toCsv } from "./sheet";
+
+const SERIES_MAX = 6;
+
+export function Windows({ watch, stream, columns }: { watch: Watch; stream: string; columns: Column[] }) {
+  const [sort, setSort] = useState<Sort>(null);
+  const [wanted, setWanted] = useState("");
+  const [start, setStart] = useState("");
+  const [published, open] = [watch.windows.value, watch.isRunning ? watch.openWindows.value : []];
+  const windows = [...published, ...open];
+  const { keys, measures } = roles(
+    columns.filter(({ name }) => !/^window_(start|end)$/.test(name)),
+    new Set(),
+  );
+  const measure = (measures.find(({ name }) => name === wanted) ?? measures[0])?.name;
+  const shown = windows.find((window) => window.start === start) ?? published.at(-1) ?? open[0];
+  const lines = useMemo(
+    () =>
+      sorted(
+        (shown?.rows ?? []).map((row) => ({ row })),
+        columns,
+        sort,
+      ),
+    [shown, sort],
+  );
+  const unsettled = new Set(shown?.seq ? [] : measures.map(({ name }) => name));
+
+  function save() {
+    const bounds = ["window_start", "window_end"].filter((name) => !columns.some((column) => column.name === name));
+    const lines = published.flatMap(({ start, end, rows }) =>
+      rows.map((row) => ({ row: { window_start: start, window_end: end, ...row } })),
+    );
+    const all = [...bounds.map((name) => ({ name, type: "TIMESTAMP" })), ...columns];
+    download(`${watch.started.value!.job}-windows.csv`, toCsv({ columns: all, lines, unsettled: new Set() }));
+  }
+
+  return (
+    <>
+      <Intake watch={watch} name={stream} />
+      {!shown ? (
+        <Empty title="No windows yet">The first appears as soon as a record arrives in {stream}.</Empty>
+      ) : (
+        <>
+          {measure && (
+            <Series windows={windows} keys={keys} measure={measure} shown={shown}>
+              <Measures measures={measures} chosen={measure} onChoose={setWanted} />
+            </Series>
+          )}
+          <div class="toolbar">
+            <select aria-label="Window" value={start} onChange={(event) => setStart(event.currentTarget.value)}>
+              <option value="">The latest window</option>
+              {windows.toReversed().map(({ start, seq }) => (
+                <option key={start} value={start}>
+                  {label(start)}
+                  {seq ? "" : " (open)"}
+                </option>
+              ))}
+            </select>
+            <span class={`badge ${shown.seq ? "exact" : "estimate"}`}>{shown.seq ? "Final" : "Still open"}</span>
+            <span class="quiet">
+              {label(shown.start)} to {label(shown.end)} UTC
+            </span>
+          </div>
+          <Grid sheet={{ columns, lines, unsettled }} sort={sort} onSort={setSort} />
+          <footer>
+            <p class="notes">
+              {counted(shown.row_count, "row")}. The CSV file has the last {counted(published.length, "final window")}.
+            </p>
+            <button onClick={save}>Download CSV</button>
+          </footer>
+        </>
+      )}
+    </>
+  );
+}
+
+function Intake({ watch, name }: { watch: Watch; name: string }) {
+  const { data: stream, error } = usePolled<Stream>(`streams/${encodeURIComponent(name)}`, 1_000);
+  // An idle stream's watermark stands still once nothing waits for it, and that is no lag.
+  const reach = watch.reach.value;
+  const backlog = stream?.partitions.reduce((sum, { lag_messages }) => sum + (lag_messages ?? NaN), 0);
+  const isIdle =
+    stream && backlog === 0 && (reach?.records ?? 0) >= stream.records.on_time && watch.openWindows.value.length === 0;
+  const lag = isIdle ? "None" : reach?.watermark && duration(Math.max(0, Date.now() - Date.parse(reach.watermark)));
+  const count = (records?: number) => (records === undefined || Number.isNaN(records) ? "–" : grouped(records));
+  return (
+    <>
+      {(error ? [error] : (stream?.warnings ?? [])).map((warning) => (
+        <p class="notice">{warning}</p>
+      ))}
+      <dl class="stats">
+        <Stat name="Lag" note={isIdle ? "no record is waiting" : "behind your clock"}>
+          {(watch.isRunning && lag) || "–"}
+        </Stat>
+        <Stat name="Backlog" note="messages in the log">
+          {count(backlog)}
+        </Stat>
+        <Stat name="On time" note="in the whole stream">
+          {count(stream?.records.on_time)}
+        </Stat>
+        <Stat name="Late" note="kept, but in no window">
+          {count(stream?.records.late)}
+        </Stat>
+        <Stat name="Future" note="dated too far ahead">
+          {count(stream?.records.future)}
+        </Stat>
+        <Stat name="Rejected" note="could not be parsed">
+          {count(stream?.records.rejected)}
+        </Stat>
+      </dl>
+    </>
+  );
+}
+
+type SeriesProps = {
+  windows: TimeWindow[];
+  keys: Column[];
+  measure: string;
+  shown: TimeWindow;
+  children: preact.ComponentChild;
+};
+
+/** A line for each of the groups that are largest in the window that is shown. */
+function Series({ windows, keys, measure, shown, children }: SeriesProps) {
+  const size = (row: TimeWindow["rows"][0]) => Math.abs(Number(row[measure])) || 0;
+  const largest = shown.rows.toSorted((a, b) => size(b) - size(a)).slice(0, SERIES_MAX);
+  const names = [...new Set(largest.map((row) => nameOf(row, keys)))].sort();
+  const colour = (name: string) => `var(--series-${names.indexOf(name) + 1})`;
+  const points = windows.flatMap(({ start, seq, rows }) =>
+    rows.flatMap((row) => {
+      const name = nameOf(row, keys);
+      return names.includes(name)
+        ? { time: new Date(start), value: Number(row[measure] ?? NaN), name, colour: colour(name), seq }
+        : [];
+    }),
+  );
+  const [final, at] = [points.filter(({ seq }) => seq), { x: "time", y: "value" }];
+  const options = (width: number): Plot.PlotOptions => ({
+    marginBottom: 26,
+    marginRight: 28,
+    x: {
+      type: "utc",
+      label: null,
+      ticks: width / 150,
+      tickSize: 0,
+      tickPadding: 8,
+      inset: 10,
+      tickFormat: clock(windows),
+    },
+    y: { ...AMOUNTS, zero: true },
+    color: { type: "identity" },
+    marks: [
+      Plot.ruleX([new Date(shown.start)], { stroke: "var(--ghost)", strokeWidth: 12, strokeOpacity: 0.4 }),
+      Plot.lineY(final, { ...at, z: "name", stroke: "colour", strokeWidth: 2 }),
+      Plot.dot(final, { ...at, r: 2.5, fill: "colour", title: ({ name, value }) => `${name}: ${value}` }),
+      Plot.dot(
+        points.filter(({ seq }) => !seq),
+        { ...at, r: 3.5, stroke: "colour", fill: "var(--card)" },
+      ),
+    ],
+  });
+  return (
+    <figure>
+      <figcaption>
+        {children}
+        <span class="legend">
+          {names.filter(Boolean).map((name) => (
+            <>
+              <i class="dot" style={{ background: colour(name) }} /> {name}{" "}
+            </>
+          ))}
+          {shown.rows.length > SERIES_MAX && `(the largest of ${grouped(shown.rows.length)}) `}
+          <i class="dot hollow" /> still open
+        </span>
+      </figcaption>
+      <Chart label={`${measure}, by window`} options={options} />
+    </figure>
+  );
+}
+
+function clock(windows: TimeWindow[]) {
+  const spansDays = Date.parse(windows.at(-1)!.end) - Date.parse(windows[0]!.start) > 86_400_000;
+  return spansDays ? "%b %-d %H:%M" : "%H:%M:%S";
+}

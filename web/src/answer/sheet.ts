@@ -1,0 +1,90 @@
+// An answer's rows as the table, the charts and the CSV file all see them.
+//
+// Invariant: a value becomes a float only to be drawn or rounded. What is shown as exact, sorted or saved has every digit.
+
+import type { Answer, Column, Intervals, Row, Value } from "../api/types";
+
+export type Line = { row: Row; intervals?: Intervals };
+export type Sort = { column: string; isDescending: boolean } | null;
+
+export interface Sheet {
+  columns: Column[];
+  lines: Line[];
+  /** The columns whose values are still to change. It is empty for an exact answer. */
+  unsettled: Set<string>;
+}
+
+export const isInteger = (column: Column) => /^U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?( UNSIGNED)?$/i.test(column.type);
+export const isNumeric = (column: Column) =>
+  isInteger(column) || /^(DECIMAL|DOUBLE|FLOAT|REAL)[^[]*$/i.test(column.type);
+
+export const text = (value: Value | undefined) =>
+  typeof value === "object" && value ? JSON.stringify(value) : String(value ?? "");
+
+/** Timestamps, which are all in UTC, lose the letters that only a parser wants. */
+export const label = (value: Value | undefined) =>
+  text(value ?? "NULL").replace(/^(\d{4}-\d\d-\d\d)T([\d:.]+)Z$/, "$1 $2");
+
+/** The columns that an answer estimates, as opposed to those that say which group a row is. */
+export function estimatedIn({ type, intervals, no_interval }: Answer) {
+  const names = new Set(Object.keys(no_interval ?? {}));
+  for (const ofRow of intervals ?? []) for (const name in ofRow) names.add(name);
+  return type === "final" ? new Set<string>() : names;
+}
+
+/** Which columns name a row, and which can be drawn. With no estimate to go by, the types must do. */
+export function roles(columns: Column[], estimated: Set<string>) {
+  const numeric = columns.filter(isNumeric);
+  const guessed = numeric.length === columns.length && columns.length > 1 ? numeric.slice(1) : numeric;
+  const measures = estimated.size > 0 ? numeric.filter(({ name }) => estimated.has(name)) : guessed;
+  return { measures, keys: columns.filter((column) => !measures.includes(column) && !estimated.has(column.name)) };
+}
+
+export const nameOf = (row: Row, keys: Column[]) => keys.map(({ name }) => label(row[name])).join(" · ");
+
+/** NULLs come last either way. */
+export function sorted(lines: Line[], columns: Column[], sort: Sort) {
+  const column = columns.find(({ name }) => name === sort?.column);
+  if (!column) return lines;
+  const [compare, sign] = [isNumeric(column) ? compareNumbers : compareTexts, sort!.isDescending ? -1 : 1];
+  return lines.toSorted((one, other) => {
+    const [a, b] = [one.row[column.name] ?? null, other.row[column.name] ?? null];
+    return a === null || b === null ? Number(a === null) - Number(b === null) : sign * compare(a, b);
+  });
+}
+
+function compareNumbers(a: Value, b: Value) {
+  const difference = Number(a) - Number(b);
+  if (Number.isNaN(difference)) return Number(a === "NaN") - Number(b === "NaN");
+  if (difference !== 0 || typeof a !== "string" || typeof b !== "string") return difference;
+  // Floats cannot tell these apart. One column's decimals all have the same scale.
+  return Number(BigInt(a.replace(".", "")) - BigInt(b.replace(".", "")));
+}
+
+function compareTexts(a: Value, b: Value) {
+  const [one, other] = [label(a), label(b)];
+  return one < other ? -1 : Number(one > other);
+}
+
+/** An estimate says so in the file too: it gains the ends of each interval, and its `coverage` in every row. */
+export function toCsv({ columns, lines, unsettled }: Sheet, coverage?: number) {
+  const fields = columns.flatMap(({ name }): [string, (line: Line) => Value | undefined][] => {
+    if (coverage === undefined || !unsettled.has(name)) return [[name, ({ row }) => row[name]]];
+    return [
+      [`${name}_estimate`, ({ row }) => row[name]],
+      [`${name}_low`, ({ intervals }) => intervals?.[name]?.[0]],
+      [`${name}_high`, ({ intervals }) => intervals?.[name]?.[1]],
+    ];
+  });
+  if (coverage !== undefined) fields.push(["coverage", () => coverage]);
+  const quoted = (value: Value | undefined) =>
+    value === "" || /[",\r\n]/.test(text(value)) ? `"${text(value).replaceAll('"', '""')}"` : text(value);
+  const records = [fields.map(([name]) => name), ...lines.map((line) => fields.map(([, of]) => of(line)))];
+  return records.map((record) => record.map(quoted).join(",") + "\r\n").join("");
+}
+
+export function download(name: string, csv: string) {
+  const href = URL.createObjectURL(new Blob([csv], { type: "text/csv" }));
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}

@@ -1,0 +1,128 @@
+// Requests to the cluster, through whichever node answers.
+//
+// Invariant: the token goes only to the page's own origin, and to addresses that a node has listed as members. Every
+// request is safe to repeat, so it is tried at one node after another until it succeeds, is refused, or is abandoned.
+
+import { signal } from "@preact/signals";
+import type { Holder, Member } from "./types";
+
+const FIRST_PATIENCE_MS = 3_000;
+/** Planning a query can take a while, so each try waits longer than the last. */
+const LONGEST_PATIENCE_MS = 60_000;
+const RETRY_PAUSE_MS = 400;
+const MEMBERS_PERIOD_MS = 10_000;
+
+/** A reply that asking again would not change. */
+export class Refusal extends Error {}
+
+export const holder = signal<Holder | null>(null);
+export const signedOutBecause = signal("");
+export const members = signal<Member[]>([]);
+/** The origin that requests now go to. */
+export const node = signal(location.origin);
+/** Why requests are failing, once moving to other nodes has not helped. */
+export const outage = signal("");
+
+let token = "";
+let session = new AbortController();
+const origins = new Set([location.origin]);
+
+export const storedToken = () => sessionStorage.getItem("token") ?? localStorage.getItem("token");
+
+/** If the token is no good, `signedOutBecause` says why. Unless it is to be remembered, it lasts as long as the tab. */
+export async function signIn(candidate: string, remember = false) {
+  session.abort();
+  session = new AbortController();
+  holder.value = null;
+  const { signal } = session;
+  try {
+    if (!/^[!-~]+$/.test(candidate)) throw new Refusal("That is not a token: it has spaces or unusual characters.");
+    token = candidate;
+    const [who] = await Promise.all([get<Holder>("me", signal), learnMembers(signal)]);
+    if (who.role === "ingest")
+      throw new Refusal("That token can only send records. Ask for one with the analyst role.");
+    (remember ? localStorage : sessionStorage).setItem("token", token);
+    holder.value = who;
+    void repeat(MEMBERS_PERIOD_MS, signal, () => learnMembers(signal));
+  } catch (error) {
+    if (!signal.aborted) signOut((error as Error).message);
+  }
+}
+
+export function signOut(because = "") {
+  session.abort();
+  sessionStorage.clear();
+  localStorage.removeItem("token");
+  token = outage.value = "";
+  signedOutBecause.value = because;
+  holder.value = null;
+}
+
+async function learnMembers(signal: AbortSignal) {
+  const listed = (members.value = await get<Member[]>("nodes", signal));
+  if (listed.length === 0) return;
+  origins.clear();
+  // Each page starts the list somewhere else, so that a dead node's visitors spread over the others.
+  const start = Math.floor(Math.random() * listed.length);
+  const urls = [...listed.slice(start), ...listed.slice(0, start)].map((member) => member.url);
+  for (const url of [location.origin, node.value, ...urls]) origins.add(new URL(url).origin);
+}
+
+/** Sends later requests elsewhere, unless another request has already seen to that. */
+export function moveOnFrom(failed: string) {
+  const ring = [...origins];
+  if (node.value === failed) node.value = ring[(ring.indexOf(failed) + 1) % ring.length]!;
+}
+
+/** Asks until some node gives a success, and `read` has taken from it what must come in good time. */
+export async function send<T>(
+  path: string,
+  request: RequestInit & { signal: AbortSignal },
+  read: (response: Response) => Promise<T>,
+): Promise<T> {
+  const wanted = AbortSignal.any([request.signal, session.signal]);
+  const headers = { ...request.headers, Authorization: `Bearer ${token}` };
+  for (let tries = 0; ; tries++) {
+    const [origin, overdue] = [node.value, new AbortController()];
+    const timer = setTimeout(() => overdue.abort(), Math.min(FIRST_PATIENCE_MS * 1.5 ** tries, LONGEST_PATIENCE_MS));
+    let trouble = "No node answers";
+    try {
+      const signal = AbortSignal.any([wanted, overdue.signal]);
+      const response = await fetch(`${origin}/v1/${path}`, { ...request, headers, signal, cache: "no-store" });
+      if (response.ok) {
+        const result = await read(response);
+        outage.value = "";
+        return result;
+      }
+      if (response.status === 401) signOut("That token is wrong, or has been revoked.");
+      const { message } = await response.json();
+      if (response.status !== 429 && response.status < 502) throw new Refusal(message);
+      trouble = message;
+    } catch (error) {
+      if (error instanceof Refusal || wanted.aborted) throw error;
+    } finally {
+      clearTimeout(timer);
+    }
+    moveOnFrom(origin);
+    if (tries >= Math.min(origins.size, 4)) {
+      outage.value = trouble;
+      await pause(RETRY_PAUSE_MS);
+    }
+  }
+}
+
+export const get = <T>(path: string, signal: AbortSignal) => send<T>(path, { signal }, (response) => response.json());
+
+export const pause = (ms = RETRY_PAUSE_MS) => new Promise((wake) => setTimeout(wake, ms));
+
+/** Does `step` now and after each pause, until it returns false. A tab that nobody is looking at asks for nothing. */
+export async function repeat(periodMs: number, signal: AbortSignal, step: () => Promise<boolean | void>) {
+  try {
+    for (let isFirst = true; !signal.aborted; isFirst = false) {
+      if ((isFirst || !document.hidden) && (await step()) === false) return;
+      await pause(periodMs);
+    }
+  } catch (error) {
+    if (error instanceof Refusal) throw error;
+  }
+}

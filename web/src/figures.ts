@@ -1,0 +1,57 @@
+// Numbers as people read them, by the same rules as the command line's.
+//
+// Invariant: no figure claims more than is known. An estimate has no digit finer than its margin, an exact value keeps
+// every digit, and only the whole is ever 100%.
+
+/** Digits, with commas between their thousands. They never pass through a float. */
+export const grouped = (digits: string | number) =>
+  String(digits).replace(/^-?\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, ","));
+
+export const counted = (count: number, noun: string) => `${grouped(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+export const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
+
+/** Orders names that end in numbers as people count. */
+export const byName = new Intl.Collator("en", { numeric: true }).compare;
+
+/** An estimate and its margin, both rounded to the margin's second digit. The margin reaches the interval's far end. */
+export function withMargin(value: number, [low, high]: [number, number], isInteger: boolean): [string, string] {
+  const margin = Math.max(value - low, high - value);
+  if (!(margin > 0 && Number.isFinite(margin))) return [roughly(value), margin === 0 ? "0" : "?"];
+  const place = Math.max(Math.floor(Math.log10(margin)) - 1, isInteger ? 0 : -Infinity);
+  // The allowance keeps a margin of 0.0024, which no float holds exactly, from being rounded up to 0.0025.
+  return [inUnits(Math.round(value / 10 ** place), place), inUnits(Math.ceil(margin / 10 ** place - 1e-6) || 1, place)];
+}
+
+/** An estimate that has no margin, to four digits or to its units. */
+export function roughly(value: number) {
+  if (Number.isInteger(value) || !Number.isFinite(value)) return grouped(value);
+  const place = Math.min(Math.floor(Math.log10(Math.abs(value))) - 3, 0);
+  return inUnits(Math.round(value / 10 ** place), place);
+}
+
+function inUnits(units: number, place: number) {
+  if (place < -12 || place > 15) return `${units}e${place}`;
+  return grouped(place < 0 ? (units * 10 ** place).toFixed(-place) : units === 0 ? 0 : units + "0".repeat(place));
+}
+
+/** A share, rounded down. */
+export function percent(share: number) {
+  if (share > 0 && share < 0.0001) return "<0.01%";
+  const decimals = share <= 0 || share >= 0.1 ? 0 : share >= 0.01 ? 1 : 2;
+  return `${(Math.floor(share * 100 * 10 ** decimals + 1e-11) / 10 ** decimals).toFixed(decimals)}%`;
+}
+
+export function duration(ms: number) {
+  const seconds = Math.floor(ms / 1000);
+  if (seconds < 10) return `${(ms / 1000).toFixed(seconds < 1 ? 2 : 1)} s`;
+  if (seconds < 60) return `${seconds} s`;
+  if (seconds < 3600) return `${Math.floor(seconds / 60)} min ${seconds % 60} s`;
+  return `${Math.floor(seconds / 3600)} h ${Math.floor((seconds % 3600) / 60)} min`;
+}
+
+export function bytes(count: number) {
+  const power = Math.min(Math.floor(Math.log2(count || 1) / 10), 4);
+  const size = count / 1024 ** power;
+  return `${size.toFixed(power > 0 && size < 10 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}

@@ -1,0 +1,188 @@
+// The main page: the catalog, the editor, and the job that is being watched.
+
+import type { EditorView } from "@codemirror/view";
+import { signal } from "@preact/signals";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { Job } from "../answer/Job";
+import { isNumeric } from "../answer/sheet";
+import type { Stream, Submission, Table } from "../api/types";
+import { usePolled } from "../api/usePolled";
+import { type Catalog, createEditor } from "../editor";
+import { bytes, compact } from "../figures";
+import { Empty } from "../parts";
+import { Watch } from "../watch";
+
+/** Often enough to look like motion. Nodes slow down by themselves for an answer that is costly to make. */
+const REFRESH = "250ms";
+const CATALOG_PERIOD_MS = 15_000;
+
+/** It outlives this page, so that a look at the cluster loses none of a job's history. */
+export const watched = signal<Watch | null>(null);
+
+export function watch(asked: string | Submission | null) {
+  if (asked && typeof asked === "object") watched.peek()?.supersede();
+  else watched.peek()?.leave();
+  watched.value = asked === null ? null : new Watch(asked);
+}
+
+export function QueryPage({ job, showsExecution }: { job?: string; showsExecution: boolean }) {
+  const [host, editor, catalog] = [useRef<HTMLDivElement>(null), useRef<EditorView>(null), useRef<Catalog>([])];
+  const [untilError, setUntilError] = useState("");
+  const streams = usePolled<Stream[]>("streams", CATALOG_PERIOD_MS).data ?? [];
+  const listed = usePolled<Table[]>("tables", CATALOG_PERIOD_MS).data;
+  const tables = listed?.filter(({ name }) => !streams.some((stream) => stream.name === name));
+  catalog.current = [...(tables ?? []), ...streams];
+  const current = watched.value;
+  const [startedJob, sql] = [current?.started.value?.job, current?.sql.value];
+
+  const write = (insert: string) =>
+    editor.current!.dispatch({ changes: { from: 0, to: editor.current!.state.doc.length, insert } });
+
+  function run() {
+    const sql = editor.current!.state.doc.toString().trim();
+    if (!sql) return editor.current!.focus();
+    location.hash = "/";
+    watch({ sql, every: REFRESH, until_error: untilError || undefined });
+  }
+
+  useLayoutEffect(() => {
+    const onChange = (sql: string) => sessionStorage.setItem("draft", sql);
+    editor.current = createEditor(host.current!, sessionStorage.getItem("draft") ?? "", {
+      catalog: () => catalog.current,
+      onChange,
+    });
+    editor.current.focus();
+    return () => editor.current!.destroy();
+  }, []);
+  useLayoutEffect(() => {
+    function onKeyDown(event: KeyboardEvent) {
+      if (!event.ctrlKey && !event.metaKey) return;
+      if (event.key === "Enter") run();
+      if (event.key === "." && current?.isRunning && current.mayStop && startedJob && !current.started.value!.stream)
+        void current.stop();
+    }
+    addEventListener("keydown", onKeyDown);
+    return () => removeEventListener("keydown", onKeyDown);
+  });
+  // The address names the job that is watched, and the other way round.
+  useEffect(() => {
+    if (job && job !== startedJob && job !== current?.asked) watch(job);
+  }, [job]);
+  useEffect(() => {
+    if (!job && startedJob) location.replace(`#/jobs/${startedJob}`);
+  }, [job, startedJob]);
+  useEffect(() => {
+    if (sql && typeof current?.asked === "string") write(sql);
+  }, [sql]);
+
+  function insert(name: string) {
+    editor.current!.dispatch(editor.current!.state.replaceSelection(name));
+    editor.current!.focus();
+  }
+
+  return (
+    <div class="workbench">
+      <main>
+        <section class="card editor">
+          <div ref={host} />
+          <div class="toolbar">
+            <button class="primary" onClick={run}>
+              Run <kbd>{/Mac/.test(navigator.userAgent) ? "⌘" : "Ctrl"} ↵</kbd>
+            </button>
+            <select
+              aria-label="When to stop"
+              value={untilError}
+              onChange={(event) => setUntilError(event.currentTarget.value)}
+            >
+              <option value="">until exact</option>
+              {["10%", "5%", "2%", "1%"].map((error) => (
+                <option value={error}>until within ±{error}</option>
+              ))}
+            </select>
+          </div>
+        </section>
+        {current ? (
+          <Job key={current} watch={current} showsExecution={showsExecution} />
+        ) : (
+          tables && <Welcome tables={tables} streams={streams} onPick={(sql) => (write(sql), run())} />
+        )}
+      </main>
+      <aside aria-label="Catalog">
+        {tables && tables.length > 0 && <h2>Tables</h2>}
+        {tables?.map((table) => (
+          <Entry
+            key={table.name}
+            {...table}
+            isOpen={tables.length <= 3 && !table.name.endsWith("_rejected")}
+            size={table.rows === null ? bytes(table.bytes) : `${compact(table.rows)} rows`}
+            onPick={insert}
+          />
+        ))}
+        {streams.length > 0 && <h2>Streams</h2>}
+        {streams.map((stream) => (
+          <Entry key={stream.name} {...stream} isOpen={streams.length <= 1} size="live" onPick={insert} />
+        ))}
+      </aside>
+    </div>
+  );
+}
+
+function Entry({
+  name,
+  columns,
+  size,
+  isOpen,
+  onPick,
+}: Catalog[0] & { size: string; isOpen: boolean; onPick(name: string): void }) {
+  return (
+    <details open={useRef(isOpen).current}>
+      <summary>
+        <b>{name}</b> <span class="quiet">{size}</span>
+      </summary>
+      {columns.map((column) => (
+        <button onClick={() => onPick(column.name)}>
+          <span>{column.name}</span> <span class="quiet">{column.type.toLowerCase()}</span>
+        </button>
+      ))}
+    </details>
+  );
+}
+
+/** First queries, made from the catalog so that they run. */
+function Welcome({ tables, streams, onPick }: { tables: Table[]; streams: Stream[]; onPick(sql: string): void }) {
+  const quoted = (name: string) => (/^[a-z_][a-z\d_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`);
+  const largest = tables.toSorted((a, b) => b.bytes - a.bytes)[0];
+  const keys = largest?.columns.filter(({ type }) => type === "VARCHAR").slice(0, 2) ?? [];
+  const amount = largest?.columns.findLast((column) => isNumeric(column) && !/id$/i.test(column.name));
+  const mean = amount ? `, avg(${quoted(amount.name)}) AS mean` : "";
+  const examples = [
+    ...keys.map(
+      ({ name }) => `SELECT ${quoted(name)}, count(*) AS n${mean}\nFROM ${quoted(largest!.name)} GROUP BY 1 ORDER BY 1`,
+    ),
+    ...streams
+      .slice(0, 1)
+      .map(
+        ({ name, definition }) =>
+          `SELECT window_start, count(*) AS n\nFROM TUMBLE(${name}, ${quoted(definition.time)}, INTERVAL '5 seconds') GROUP BY 1`,
+      ),
+  ];
+  if (tables.length + streams.length === 0) {
+    return (
+      <Empty title="There are no tables yet">
+        An administrator adds one with <code>firstlight table add NAME PATH</code>.
+      </Empty>
+    );
+  }
+  return (
+    <div class="welcome">
+      <Empty title="Ask a question">
+        You get an estimate at once, and watch it tighten into the exact answer. Stop when it is good enough.
+      </Empty>
+      {examples.map((sql) => (
+        <button onClick={() => onPick(sql)}>
+          <pre>{sql}</pre>
+        </button>
+      ))}
+    </div>
+  );
+}

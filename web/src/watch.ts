@@ -1,0 +1,141 @@
+// What the page knows of one job: its newest answer, a few earlier ones, or its latest windows.
+//
+// Invariant: memory is bounded however long the job runs.
+
+import { batch, signal } from "@preact/signals";
+import { get, holder, send } from "./api/cluster";
+import { follow, type Target } from "./api/events";
+import type { Answer, JobEvent, Progress, Started, Submission, TimeWindow } from "./api/types";
+
+const HISTORY_MAX = 48;
+const WINDOWS_MAX = 90;
+const KEPT_ROWS_MAX = 200_000;
+/** Long enough to even out the refreshes, and short enough to notice other jobs coming and going. */
+const PACE_MEMORY_MS = 20_000;
+
+export class Watch {
+  readonly started = signal<Started | null>(null);
+  readonly sql = signal("");
+  readonly owner = signal("");
+  readonly answer = signal<Answer | null>(null);
+  /** The first and the newest answer, and some between. */
+  readonly history = signal<Answer[]>([]);
+  readonly windows = signal<TimeWindow[]>([]);
+  readonly openWindows = signal<TimeWindow[]>([]);
+  /** How far a continuous job has read: the stream's on-time records, and the moment up to which it has them all. */
+  readonly reach = signal<{ records: number; watermark: string | null } | null>(null);
+  readonly recovery = signal("");
+  readonly error = signal("");
+  readonly isStopping = signal(false);
+  /** Whether nobody else is likely to want it: it was asked for here, and its link was not copied. */
+  isPrivate = false;
+  /** How long it took, if it was asked for here. */
+  tookMs?: number;
+  private readonly began = performance.now();
+  private isSuperseded = false;
+  private pace: { at: number; coverage: number }[] = [];
+  private readonly following = new AbortController();
+
+  /** `asked` is a job's id or name, or a new query. */
+  constructor(readonly asked: string | Submission) {
+    this.run().catch((error) => {
+      if (!this.following.signal.aborted) this.error.value = error.message;
+    });
+  }
+
+  get isRunning() {
+    return !this.error.value && (this.answer.value?.type ?? "estimate") === "estimate";
+  }
+
+  get mayStop() {
+    return holder.value?.role === "administrator" || holder.value?.user === this.owner.value;
+  }
+
+  /** Nothing until two estimates have been seen, nor once the job is overdue. */
+  get msLeft() {
+    const [first, last] = [this.pace[0], this.pace.at(-1)];
+    if (!first || !last || first === last) return undefined;
+    const left = ((1 - last.coverage) * (last.at - first.at)) / (last.coverage - first.coverage);
+    const sinceLast = performance.now() - last.at;
+    return left > sinceLast ? left - sinceLast : undefined;
+  }
+
+  /** Cancels the job. Its last estimate then arrives like any other event. */
+  async stop() {
+    this.isStopping.value = true;
+    const request = { method: "DELETE", signal: new AbortController().signal };
+    await send(`jobs/${this.started.value!.job}`, request, (response) => response.json()).catch((refusal) => {
+      this.recovery.value = `It could not be stopped: ${refusal.message}`;
+      this.isStopping.value = false;
+    });
+  }
+
+  /** Stops following. The job goes on. */
+  leave() {
+    this.following.abort();
+  }
+
+  /** Another query has taken its place. If nobody else would want it, it is stopped as soon as it has an id. */
+  supersede() {
+    this.isSuperseded = true;
+    if (this.isPrivate && !this.started.value) return;
+    if (this.isPrivate && this.isRunning && !this.started.value!.stream) void this.stop();
+    this.leave();
+  }
+
+  private async run() {
+    const { asked, following } = this;
+    let target: Target;
+    if (typeof asked === "string") {
+      const job = await get<Progress>(`jobs/${encodeURIComponent(asked)}`, following.signal);
+      [this.sql.value, this.owner.value] = [job.sql, job.user];
+      target = { job: job.job, after: Math.max(0, (job.windows ?? 0) - WINDOWS_MAX) };
+    } else {
+      [this.sql.value, this.owner.value] = [asked.sql, holder.value!.user];
+      this.isPrivate = true;
+      target = { submission: asked };
+    }
+    for await (const event of follow(target, following.signal)) batch(() => this.take(event));
+  }
+
+  private take(event: JobEvent) {
+    if (event.type === "started") {
+      this.started.value = event;
+      if (this.isSuperseded) this.supersede();
+    } else if (event.type === "status") {
+      this.recovery.value = event.state === "recovering" ? `Recovering: ${event.message}` : "";
+    } else if (event.type === "window") {
+      const windows = [...this.windows.value, event];
+      while (isTooMany(windows, WINDOWS_MAX)) windows.shift();
+      this.windows.value = windows;
+      this.openWindows.value = this.openWindows.value.filter(
+        (open) => Date.parse(open.start) > Date.parse(event.start),
+      );
+      this.recovery.value = "";
+    } else if (event.type === "provisional") {
+      [this.openWindows.value, this.reach.value] = [event.windows, event];
+    } else if (event.type !== "error") {
+      this.takeAnswer(event);
+    }
+  }
+
+  private takeAnswer(answer: Answer) {
+    const at = performance.now();
+    this.pace = this.pace.filter((sample, place) => at - sample.at < PACE_MEMORY_MS || place === this.pace.length - 1);
+    this.pace.push({ at, coverage: answer.coverage });
+    const history = [...this.history.value.filter((earlier) => earlier.coverage < answer.coverage), answer];
+    // The answer that goes is the one whose neighbours are closest, by ratio: the early ones differ most.
+    while (history.length > 8 && isTooMany(history.slice(0, -1), HISTORY_MAX)) {
+      const gaps = history.slice(2).map((next, place) => next.coverage / history[place]!.coverage);
+      history.splice(gaps.indexOf(Math.min(...gaps)) + 1, 1);
+    }
+    [this.answer.value, this.history.value, this.recovery.value] = [answer, history, ""];
+    if (typeof this.asked !== "string") this.tookMs = at - this.began;
+  }
+}
+
+function isTooMany(kept: { rows: unknown[] }[], countMax: number) {
+  return (
+    kept.length > countMax || (kept.length > 2 && kept.reduce((rows, one) => rows + one.rows.length, 0) > KEPT_ROWS_MAX)
+  );
+}
