@@ -24,6 +24,9 @@ const LEAD_CHUNKS: u64 = 2;
 /// A table writer that is stuck slows the sequencer, but does not stop it.
 const LEAD_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A reader that gets nothing for this long, though the log has more, may be asking a leader that has been replaced.
+const READER_PATIENCE: Duration = Duration::from_secs(2);
+
 const PAGES_AT_ONCE: usize = 32;
 
 /// Takes the partition over, and decides its chunks until this node's turn is over.
@@ -33,7 +36,7 @@ pub(super) fn decide(post: &Post) -> Result<(), Failure> {
         return Ok(());
     }
     let reader = post.stream.log(post.partition).reader(sequencer.head().position.offset)?;
-    let mut driver = Driver { post, sequencer, version, reader, probing: None };
+    let mut driver = Driver { post, sequencer, version, reader, probing: None, starved: None };
     loop {
         driver.decide_one()?;
         driver.probe_if_silent()?;
@@ -68,6 +71,8 @@ struct Driver<'a> {
     reader: Box<dyn Reader>,
     /// A probe that the log has not yet answered.
     probing: Option<(Probe, oneshot::Receiver<Result<u64, Failure>>)>,
+    /// The offset at which the reader stood when the log confirmed that it has more, and since when.
+    starved: Option<(u64, Instant)>,
 }
 
 impl Driver<'_> {
@@ -88,10 +93,16 @@ impl Driver<'_> {
             match answer.try_recv() {
                 Err(TryRecvError::Empty) => {}
                 answered => {
-                    answered.into_iter().flatten().for_each(|end| sequencer.on_confirmed(*probe, end));
+                    if let Ok(Ok(end)) = answered {
+                        sequencer.on_confirmed(*probe, end);
+                        self.starved = (end > offset).then(|| (offset, Instant::now()));
+                    }
                     self.probing = None;
                 }
             }
+        }
+        if self.starved.is_some_and(|(at, since)| at == offset && since.elapsed() > READER_PATIENCE) {
+            (self.reader, self.starved) = (stream.log(*partition).reader(offset)?, Some((offset, Instant::now())));
         }
 
         let clock = post.wait(context.cluster_time())?;

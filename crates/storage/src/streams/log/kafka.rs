@@ -2,10 +2,13 @@
 //!
 //! Our own topics have three replicas, and acknowledge only what two have synced to disk. They never elect a leader
 //! that is behind, and delete nothing until we trim them.
+//!
+//! A broker that is cut off from the others goes on saying that it leads, and a client of the library goes on asking
+//! the broker that it used last. Only a new client asks another, so clients that fail are replaced.
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,6 +23,7 @@ use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 
 use super::kafka_reader::KafkaReader;
 use super::{Backend, Inspection, Log, MESSAGE_BYTES_MAX, Reader, Topic};
+use crate::objects;
 
 /// The longest that a call waits for the brokers.
 const DEADLINE: Duration = Duration::from_secs(5);
@@ -51,7 +55,7 @@ pub(super) struct Kafka {
     config: ClientConfig,
     brokers: String,
     /// Made when they are first needed: each has threads, and most nodes of a large cluster never use them.
-    clients: Arc<Mutex<Option<Clients>>>,
+    clients: Arc<Mutex<Option<(Clients, Instant)>>>,
 }
 
 impl Kafka {
@@ -81,7 +85,7 @@ impl Kafka {
 
     fn clients(&self) -> Result<Clients, Failure> {
         let mut clients = self.clients.lock();
-        if let Some(clients) = &*clients {
+        if let Some((clients, _)) = &*clients {
             return Ok(clients.clone());
         }
         let mut producing = self.config.clone();
@@ -91,10 +95,18 @@ impl Kafka {
         // The end of a partition is to include open transactions: while there is one, the partition is not idle.
         let admin = self.config.clone().set("isolation.level", "read_uncommitted").create();
         let made = (producing.create().map_err(unusable)?, Arc::new(admin.map_err(unusable)?));
-        Ok(clients.insert(made).clone())
+        Ok(clients.insert((made, Instant::now())).0.clone())
     }
 
+    /// Says so, and has the next call made by new clients, unless these are new.
     fn failed(&self, verb: &str, topic: &str, why: impl Display) -> Failure {
+        if let Some(retired) = self.clients.lock().take_if(|(_, made)| made.elapsed() > DEADLINE) {
+            // Closing them blocks, so it must not fall to one of the calls that are still under way.
+            drop(objects::start(async {
+                tokio::time::sleep(DEADLINE * 3).await;
+                objects::blocking(|| Ok(retired).map(drop)).await
+            }));
+        }
         Failure::Transient(format!(
             "cannot {verb} the topic {topic} in Kafka at {}: {why}; if this lasts, check the brokers and credentials",
             self.brokers
@@ -182,6 +194,7 @@ impl Backend for Kafka {
     }
 }
 
+#[derive(Clone)]
 struct Partition {
     kafka: Kafka,
     topic: Topic,
@@ -227,7 +240,8 @@ impl Log for Partition {
     }
 
     fn reader(&self, offset: u64) -> Result<Box<dyn Reader>, Failure> {
-        let reader = KafkaReader::open(self.kafka.config.clone(), &self.topic.name, self.number, offset);
+        let reader =
+            KafkaReader::open(self.kafka.config.clone(), &self.topic.name, self.number, offset, Arc::new(self.clone()));
         Ok(Box::new(reader.map_err(|error| self.kafka.failed("read", &self.topic.name, error))?))
     }
 }

@@ -1,6 +1,7 @@
 //! Reads one partition of a Kafka topic. It shows only committed transactions, and stores no offsets in Kafka: the
 //! decisions are the only record of how far a stream has got.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
@@ -9,7 +10,8 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use rdkafka::{ClientConfig, Message as _, Offset, TopicPartitionList};
 
-use super::{Message, Reader, Visitor, lost};
+use super::{Log, Message, Reader, Visitor, lost};
+use crate::objects;
 
 /// Reading the clock for every message would cost a twentieth of the time.
 const MESSAGES_PER_LOOK_AT_THE_CLOCK: u32 = 64;
@@ -32,6 +34,7 @@ const SETTINGS: [(&str, &str); 12] = [
 
 pub(super) struct KafkaReader {
     consumer: BaseConsumer,
+    log: Arc<dyn Log>,
     place: String,
     next: u64,
     /// A message that came before it was wanted.
@@ -39,7 +42,13 @@ pub(super) struct KafkaReader {
 }
 
 impl KafkaReader {
-    pub(super) fn open(mut config: ClientConfig, topic: &str, partition: i32, offset: u64) -> Result<Self, KafkaError> {
+    pub(super) fn open(
+        mut config: ClientConfig,
+        topic: &str,
+        partition: i32,
+        offset: u64,
+        log: Arc<dyn Log>,
+    ) -> Result<Self, KafkaError> {
         config.extend(SETTINGS.map(|(key, value)| (key.to_owned(), value.to_owned())));
         if config.get("group.id").is_none() {
             config.set("group.id", "firstlight");
@@ -50,6 +59,7 @@ impl KafkaReader {
         consumer.assign(&start)?;
         Ok(KafkaReader {
             consumer,
+            log,
             place: format!("partition {partition} of the topic {topic}"),
             next: offset,
             ahead: None,
@@ -78,7 +88,7 @@ impl Reader for KafkaReader {
             left = deadline.saturating_duration_since(Instant::now());
             for turn in 0..MESSAGES_PER_LOOK_AT_THE_CLOCK {
                 let polled = self.consumer.poll(if turn == 0 { left } else { Duration::ZERO });
-                let Some(message) = sort_out(polled, &self.place, self.next)? else { break };
+                let Some(message) = sort_out(polled, &self.log, &self.place, self.next)? else { break };
                 if message.offset() as u64 >= end {
                     self.ahead = Some(message.detach());
                     break;
@@ -101,6 +111,7 @@ fn shown(message: &impl rdkafka::Message) -> Message<'_> {
 
 fn sort_out<'a>(
     polled: Option<Result<BorrowedMessage<'a>, KafkaError>>,
+    log: &Arc<dyn Log>,
     place: &str,
     next: u64,
 ) -> Result<Option<BorrowedMessage<'a>>, Failure> {
@@ -109,10 +120,24 @@ fn sort_out<'a>(
         Ok(Some(message)) if (message.offset() as u64) < next => Err(lost(place, next, "the log was written anew")),
         Ok(message) => Ok(message),
         Err(KafkaError::MessageConsumption(AutoOffsetReset | OffsetOutOfRange)) => {
-            Err(lost(place, next, "it has expired, or the log was cut short"))
+            objects::wait(confirm_loss(log.clone(), place.to_owned(), next))
+                .and(Err(Failure::Transient(format!("a broker that no longer leads {place} was asked for it"))))
         }
         // The library dials again by itself, and the partition may be on another broker anyway.
         Err(KafkaError::MessageConsumption(BrokerTransportFailure | OperationTimedOut)) => Ok(None),
         Err(error) => Err(Failure::Transient(format!("cannot read {place}: {error}"))),
     }
+}
+
+/// Fails for good if the log has indeed lost `offset`. A leader that has been replaced, and does not know it, also
+/// says that it has no such offset. It is never wrong about what has expired.
+async fn confirm_loss(log: Arc<dyn Log>, place: String, offset: u64) -> Result<(), Failure> {
+    let (first, end) = log.bounds().await?;
+    if first > offset {
+        return Err(lost(&place, offset, "it has expired"));
+    }
+    if end < offset && log.confirm_end().await? <= offset {
+        return Err(lost(&place, offset, "the log was cut short"));
+    }
+    Ok(())
 }
