@@ -1,6 +1,8 @@
 """A job's output appears whole or not at all, and only where the cluster allows."""
 
+import fcntl
 import os
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -8,6 +10,7 @@ import pytest
 
 from harness.cluster import Cluster, running_cluster
 from harness.events import final
+from harness.processes import trap, wait_until
 
 QUERY = "SELECT n % 7 AS k, count(*) AS n, min(word) AS word, sum(n / 4) AS total FROM t GROUP BY k ORDER BY k"
 
@@ -50,6 +53,20 @@ def test_a_job_that_fails_leaves_nothing(writer, home):
     target = home / "allowed" / "failed" / "out"
     writer.fail("sql", "SELECT n % 7, min(CAST(word AS INT)) FROM t GROUP BY 1", output=target)
     assert not list(target.parent.glob("*"))
+
+
+def test_a_node_that_dies_in_a_submit_leaves_nothing_once_the_retry_has_won(firstlight, home, tmp_path):
+    place = tmp_path.resolve() / "allowed"
+    place.mkdir()
+    with running_cluster(firstlight, tmp_path, nodes=2, threads=2, allow_output=place) as cluster:
+        cluster.run("table", "add", "t", home / "t.csv")
+        (doomed, survivor), submit = cluster.nodes, {"idempotency_key": "once", "output": str(place / "out")}
+        with trap(place, fcntl.DN_CREATE, doomed.pid, signal.SIGKILL), pytest.raises(ConnectionError):
+            doomed.api.submit(QUERY, **submit)
+        (left,) = os.listdir(place)
+        assert left.startswith(".")
+        assert final(list(survivor.api.watch(survivor.api.submit(QUERY, **submit))))["row_count"] == 7
+        wait_until(lambda: os.listdir(place) == ["out"], "the dead submit's hidden folder is gone")
 
 
 def test_a_query_with_no_cluster_writes_wherever_its_user_may(firstlight, home, tmp_path):

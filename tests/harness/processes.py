@@ -1,12 +1,13 @@
 """Watches processes that are not our children, such as the nodes that `cluster up` leaves running. Linux only."""
 
+import fcntl
 import os
 import resource
 import signal
 import socket
 import time
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 PATIENCE_S = 120
@@ -39,10 +40,27 @@ def is_running(pid: int) -> bool:
         return False
 
 
+def is_stopped(pid: int) -> bool:
+    return _stat(pid)[0] == "T"
+
+
 def kill(pid: int) -> None:
     with suppress(ProcessLookupError):
         os.kill(pid, signal.SIGKILL)
     wait_until(lambda: not is_running(pid), f"process {pid} is gone")
+
+
+@contextmanager
+def trap(folder: Path, change: int, pid: int, number: signal.Signals) -> Iterator[None]:
+    """Has the kernel signal a process in the very instant of the next such change (a `fcntl.DN_*`) in a folder."""
+    watched = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.fcntl(watched, fcntl.F_SETOWN, pid)
+        fcntl.fcntl(watched, fcntl.F_SETSIG, number)
+        fcntl.fcntl(watched, fcntl.F_NOTIFY, change)
+        yield
+    finally:
+        os.close(watched)
 
 
 def cpu_s(pid: int) -> float:
