@@ -50,8 +50,10 @@ break-rules: rust-tools ## Break each of the six rules in turn, and show which c
 test-binary: build python-tools test-tools ## Test the binary from outside, against DuckDB (ARGS="-k text" picks tests)
 	$(PYTHON) -m pytest --numprocesses $(WORKERS) $(ARGS)
 
-chaos: build python-tools test-tools ## Strike real clusters with 500 faults under load, and check every promise (ARGS=--help)
+chaos: build python-tools test-tools ## Strike real clusters with 800 faults under load, streams too, and check every promise (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m chaos --faults 500 --clusters $(CLUSTERS) $(ARGS)
+	PYTHONPATH=tests $(PYTHON) -m chaos --stream --faults 200 --clusters $$((($(CLUSTERS) + 1) / 2)) $(ARGS)
+	PYTHONPATH=tests $(PYTHON) -m chaos --stream --store embedded --faults 100 --clusters $(CLUSTERS) $(ARGS)
 
 fuzz: build python-tools ## Hold more random queries against DuckDB (ARGS="--first 500 --seeds 100", or --help)
 	PYTHONPATH=tests $(PYTHON) -m fuzz $(ARGS)

@@ -5,7 +5,8 @@ from collections.abc import Callable
 import pytest
 
 from chaos.checks import judge
-from chaos.record import Exchange, Fault, Record, Request
+from chaos.flow import TUMBLE
+from chaos.record import Batch, Exchange, Fault, Flow, Query, Record, Request
 from harness import data
 from harness.oracle import Oracle
 
@@ -32,6 +33,39 @@ def follow(client: str, sent: float, events: list[dict], after: int | None = Non
     return Exchange(client, "follow", "a", sent, after, events=timed, status=200, closed=sent + 1)
 
 
+def window(seq: int, kind: str = "window") -> dict:
+    """The first holds scan 1, and the second scans 2 and 3."""
+    bounds = {"start": f"1970-01-01T00:00:0{seq - 1}Z", "end": f"1970-01-01T00:00:0{seq}Z"}
+    if kind == "provisional":
+        return {"type": kind, "windows": [bounds | {"rows": [{"n": 1}]}]}
+    return {"type": kind, "seq": seq, "rows": [{"n": seq}], "digest": f"bytes of {seq}"} | bounds
+
+
+def right_flow() -> Flow:
+    """Its clock shows the date less 1.5 s."""
+
+    def send(at: float, accepted: int, *rejected: int) -> Exchange:
+        reply = {"accepted": accepted, "rejected": [{"line": line} for line in rejected]}
+        return Exchange("sam", "send", "a", at, events=[(at + 0.1, reply)], status=200, closed=at + 0.1)
+
+    lost = Exchange("sam", "send", "b", 0.0, status=503, closed=0.1)
+    batches = [
+        Batch("k1", [(1, 0.5), (2, 1.25), (3, 1.5)], [], [lost, send(0.2, 3)]),
+        Batch("k4", [(4, 1.75), (5, 900.0)], ["bad"], [send(3.0, 2, 3)]),
+    ]
+    readings = [
+        follow("ann", 1.5, [started("a"), window(1), window(2, "provisional")], after=0),
+        follow("ann", 3.0, [started("b"), window(2)], after=1),
+        follow("bob", 6.0, [started("b"), window(1), window(2), {"type": "stopped"}], after=0),
+    ]
+    timings = {1: "on_time", 2: "on_time", 3: "on_time", 4: "late", 5: "future"}
+    table = [[n, at_s, f"D{n}", str(n / 4), timings[n]] for batch in batches for n, at_s in batch.scans]
+    censuses = [{"type": "final", "rows": [{"n": n, "ids": n}]} for n in (3, 5)]
+    query = Query("tumbling", f"SELECT count(*) AS n FROM {TUMBLE}", 1, "w", readings)
+    tally = {"on_time": 3, "late": 1, "future": 1, "rejected": 1}
+    return Flow(1.5, batches, [query], censuses, 5.0, table, ["bad"], tally)
+
+
 def right_record() -> Record:
     exchanges = [
         Exchange("ann", "submit", "a", 0.0, job="j", status=200, closed=0.1),
@@ -44,6 +78,7 @@ def right_record() -> Record:
         [Request("ann-0", "sum", SQL, {}, None, exchanges), Request("cy-0", "doomed", SQL, {}, "x.parquet", [doomed])],
         [Fault("kill_coordinator", 2.0, 2.5, ["a"], {"packets": 1})],
         [{"job": "j", "sql": "… -- ann-0", "state": "finished"}, {"job": "d", "sql": "… -- cy-0", "state": "failed"}],
+        flow=right_flow(),
     )
 
 
@@ -78,6 +113,27 @@ def give_an_output(record: Record, *sightings: tuple[float, dict | None]) -> Rec
     record.requests[0].sightings += sightings
     event(record, 3, 2)["rows"] = []
     return record
+
+
+def reading(record: Record, exchange: int) -> Exchange:
+    return record.flow.queries[0].exchanges[exchange]
+
+
+def read(record: Record, exchange: int, index: int) -> dict:
+    return reading(record, exchange).events[index][1]
+
+
+def mark(record: Record, number: int, timing: str) -> None:
+    record.flow.table[number - 1][-1] = timing
+
+
+def miscount_a_window(record: Record, n: int) -> None:
+    for exchange, index in ((1, 1), (2, 2)):
+        read(record, exchange, index)["rows"] = [{"n": n}]
+
+
+def leave_out_the_last_window(record: Record) -> None:
+    del reading(record, 1).events[1], reading(record, 2).events[2]
 
 
 DOCTORINGS: dict[str, tuple[str, Callable[[Record], object]]] = {
@@ -127,6 +183,43 @@ DOCTORINGS: dict[str, tuple[str, Callable[[Record], object]]] = {
     "a job runs on": ("nothing_hangs_or_crashes", lambda it: it.jobs[1].update(state="running")),
     "a fault comes after the end": ("faults_struck", lambda it: setattr(it.faults[0], "struck", 8.0)),
     "a partition drops nothing": ("faults_struck", lambda it: it.faults[0].effects.update(packets=0)),
+    "an acknowledged record is lost": ("each_record_once", lambda it: it.flow.batches[1].scans.append((6, 1.0))),
+    "a resent record is there twice": ("each_record_once", lambda it: it.flow.batches[0].scans.pop()),
+    "a record is changed": ("each_record_once", lambda it: it.flow.table[0].__setitem__(2, "D0")),
+    "a bad line is dropped": ("each_record_once", lambda it: it.flow.batches[1].bad.append("worse")),
+    "a stream's counts are off": ("each_record_once", lambda it: it.flow.tally.update(late=0)),
+    "a merge doubles rows for a while": ("each_record_once", lambda it: it.flow.censuses[1]["rows"][0].update(n=8)),
+    "a merge hides rows for a while": ("each_record_once", lambda it: it.flow.censuses.reverse()),
+    "a merge fails a query": ("each_record_once", lambda it: it.flow.censuses.append({"type": "error"})),
+    "a fault refuses a batch": (
+        "replies_are_right",
+        lambda it: setattr(it.flow.batches[0].exchanges[0], "status", 404),
+    ),
+    "a reply miscounts": (
+        "replies_are_right",
+        lambda it: it.flow.batches[0].exchanges[1].events[0][1].update(accepted=0),
+    ),
+    "a timely record is late": ("timings_are_fair", lambda it: mark(it, 3, "late")),
+    "a timely record is future": ("timings_are_fair", lambda it: mark(it, 3, "future")),
+    "a future record is on time": ("timings_are_fair", lambda it: mark(it, 5, "on_time")),
+    "a window lacks a record": ("windows_are_right", lambda it: miscount_a_window(it, 1)),
+    "a window holds a late record": ("windows_are_right", lambda it: miscount_a_window(it, 3)),
+    "a window is left out": ("windows_are_right", leave_out_the_last_window),
+    "an open window has too much": (
+        "windows_are_right",
+        lambda it: read(it, 0, 2)["windows"][0]["rows"][0].update(n=3),
+    ),
+    "a reread gives other bytes": ("windows_are_final", lambda it: read(it, 2, 1).update(digest="others")),
+    "a reader misses a window": ("windows_come_in_order", lambda it: reading(it, 2).events.pop(1)),
+    "a reader misses the last window": ("windows_come_in_order", lambda it: reading(it, 2).events.pop(2)),
+    "a reader gets a window again": ("windows_come_in_order", lambda it: setattr(reading(it, 1), "after", 2)),
+    "a final window opens again": ("windows_come_in_order", lambda it: read(it, 0, 2).update(window(1, "provisional"))),
+    "a fast clock closes a window": ("no_window_is_early", lambda it: setattr(it.flow, "origin_s", 1.0)),
+    "a fault ends a query": ("outlives_faults", lambda it: setattr(it.flow, "cancelled", 9.0)),
+    "a query is forgotten": ("outlives_faults", lambda it: setattr(reading(it, 1), "status", 404)),
+    "a fault comes after the last window": ("faults_struck_queries", lambda it: setattr(it.faults[0], "struck", 3.5)),
+    "no batch is sent again": ("faults_struck_queries", lambda it: it.flow.batches[0].exchanges.pop(0)),
+    "a window has one reader": ("faults_struck_queries", lambda it: setattr(reading(it, 2), "client", "ann")),
 }
 
 

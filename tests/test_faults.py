@@ -9,10 +9,30 @@ import pytest
 
 from harness.cluster import STORES
 
+pytestmark = pytest.mark.usefixtures("firstlight")
 
-@pytest.mark.parametrize("store", STORES)
-@pytest.mark.usefixtures("firstlight")
-def test_every_promise_holds_under_every_kind_of_fault(store, tmp_path):
-    command = [sys.executable, "-m", "chaos", "--store", store, "--folder", tmp_path]
+# Of the kinds that are aimed at a stream, in shares that run side by side. `make chaos` has them all.
+ROLES = ["ingest_node", "sequencer", "window_reducer", "window_publisher"]
+AT_A_STREAM = {
+    "kills": ("embedded", [*(f"kill_{role}" for role in [*ROLES, "window_mapper"]), "kill_all"]),
+    "pauses": ("embedded", [*(f"pause_{role}" for role in ROLES), "kill_coordinator"]),
+    "partitions": ("etcd", [*(f"partition_{role}" for role in [*ROLES, "sequencer_from_brokers"]), "kill_coordinator"]),
+    "brokers": ("etcd", ["kill_broker", "pause_broker", "kill_all_brokers", "restart_beside_a_deposed_broker"]),
+}
+
+
+def assert_every_promise_holds(store: str, folder: Path, *arguments: str) -> None:
+    command = [sys.executable, "-m", "chaos", "--store", store, "--folder", folder, *arguments]
     done = subprocess.run(command, env=os.environ | {"PYTHONPATH": str(Path(__file__).parent)})
     assert done.returncode == 0, "the captured output says which promise broke"
+
+
+@pytest.mark.parametrize("store", STORES)
+def test_every_promise_holds_under_every_kind_of_fault(store, tmp_path):
+    assert_every_promise_holds(store, tmp_path)
+
+
+@pytest.mark.parametrize("share", AT_A_STREAM)
+def test_every_promise_holds_while_a_stream_is_struck(share, tmp_path):
+    store, kinds = AT_A_STREAM[share]
+    assert_every_promise_holds(store, tmp_path, "--stream", "--kinds", *kinds)

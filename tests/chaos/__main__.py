@@ -7,10 +7,12 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter
+from contextlib import nullcontext
 from pathlib import Path
 
 from chaos import checks, sandbox
 from chaos.faults import KINDS
+from chaos.rigs import NO_REPLY
 from chaos.run import MIXED_LOAD, RIGS, SMALL_MEMORY, Run
 from harness.oracle import Oracle
 
@@ -20,10 +22,16 @@ SHOWN_PROBLEMS = 10
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m chaos", description=__doc__)
     parser.add_argument("--store", choices=RIGS, default="etcd")
+    parser.add_argument("--stream", action="store_true", help="add senders and continuous queries; with etcd, Kafka")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=0, help="at least so many in all (default: each kind once)")
     parser.add_argument("--kinds", nargs="+", choices=KINDS, metavar="KIND", help=f"only these of: {', '.join(KINDS)}")
-    parser.add_argument("--clusters", type=int, default=1, help="side by side, with the next seeds, on two cores each")
+    parser.add_argument(
+        "--clusters",
+        type=int,
+        default=1,
+        help="side by side, with the next seeds, on two cores each, or four with Kafka",
+    )
     parser.add_argument("--folder", type=Path, help="for the record and the logs (default: kept only on failure)")
     arguments = parser.parse_args()
     if arguments.folder and arguments.clusters == 1:
@@ -35,11 +43,13 @@ def main() -> int:
 def run_many(arguments: argparse.Namespace) -> int:
     folder = arguments.folder or Path(tempfile.mkdtemp(prefix="firstlight-chaos-"))
     cores, runs = sorted(os.sched_getaffinity(0)), []
+    width = 4 if arguments.stream and arguments.store == "etcd" else 2
     for index in range(arguments.clusters):
         seed, faults = arguments.seed + index, -(-arguments.faults // arguments.clusters)
-        pair = ",".join(str(cores[(2 * index + offset) % len(cores)]) for offset in (0, 1))
-        command = ["taskset", "--cpu-list", pair, sys.executable, "-m", "chaos", "--store", arguments.store]
+        share = ",".join(str(cores[(width * index + offset) % len(cores)]) for offset in range(width))
+        command = ["taskset", "--cpu-list", share, sys.executable, "-m", "chaos", "--store", arguments.store]
         command += ["--seed", str(seed), "--faults", str(faults), "--folder", folder / f"seed{seed}"]
+        command += ["--stream"] * arguments.stream
         runs.append(subprocess.Popen(command + (["--kinds", *arguments.kinds] if arguments.kinds else [])))
     failed = [run for run in runs if run.wait() != 0]
     if not failed and not arguments.folder:
@@ -51,17 +61,17 @@ def run_one(arguments: argparse.Namespace) -> int:
     folder, has_hosts = arguments.folder.resolve(), arguments.store == "etcd"
     # A blow aimed at a commit must not wait long for the clients' threads.
     sys.setswitchinterval(0.0005)
-    run = Run(folder, arguments.store, arguments.seed, memory=SMALL_MEMORY)
+    run = Run(folder, arguments.store, arguments.seed, has_stream=arguments.stream, memory=SMALL_MEMORY)
     kinds = [KINDS[name] for name in arguments.kinds] if arguments.kinds else run.kinds()
     try:
-        with run.under_load(MIXED_LOAD):
+        with run.with_a_stream() if arguments.stream else nullcontext(), run.under_load(MIXED_LOAD):
             run.nemesis.rage(kinds, arguments.faults, may_double=has_hosts)
         if has_hosts and not arguments.kinds:
             run.ask_in_vain([node.dir for node in run.rig.nodes])
         if arguments.faults and not arguments.kinds:
             run.ask_in_vain([run.rig.store])
         run.take_stock()
-    except AssertionError as error:
+    except (AssertionError, *NO_REPLY) as error:
         run.record.mishaps.append(str(error))
         run.take_stock()
     finally:

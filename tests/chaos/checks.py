@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from chaos import flow_checks
 from chaos.record import Exchange, Fault, Record, Request
 from harness import promises
 from harness.events import ENDINGS, Event, answers
@@ -46,6 +47,9 @@ def judge(record: Record, oracle: Oracle) -> Verdict:
         counts["estimates recomputed"] += verdict.recomputed
     for check in (same_bits, nothing_is_left, nothing_hangs_or_crashes, faults_struck):
         problems[check.__name__] += check(record)
+    if record.flow:
+        problems |= flow_checks.problems_of(record)
+        counts.update(flow_checks.count(record.flow))
     return Verdict({check: found for check, found in problems.items() if found}, counts)
 
 
@@ -220,7 +224,7 @@ def _had_effect(fault: Fault) -> bool:
 
 def _no_node_was_up(fault: Fault, command: Exchange) -> bool:
     """The command gives up on a cluster that it has never reached, as it should if its URLs are wrong."""
-    is_wide = fault.kind in ("kill_all", "kill_several")
+    is_wide = fault.kind in ("kill_all", "kill_several", "restart_beside_a_deposed_broker")
     return is_wide and fault.struck - 1 < command.sent < fault.healed and "no node" in (command.trouble or "")
 
 

@@ -14,7 +14,7 @@ from random import Random
 from threading import Event as Flag
 
 from chaos.load import Question
-from chaos.record import Exchange, Record, Request, now
+from chaos.record import Batch, Exchange, Query, Record, Request, now
 from chaos.rigs import NO_REPLY, Node, Rig
 from harness.api import RefusedError
 from harness.events import ENDINGS, parse_event
@@ -97,7 +97,7 @@ class Client:
         return request, {"program": {"input": {"lines": str(self.rig.lines)}, "code": code}}
 
     def _submit(self, request: Request, work: dict, node: Node) -> Exchange:
-        with self._exchange(request, "submit", node) as exchange:
+        with self.exchange(request, "submit", node) as exchange:
             reply = node.api.text("POST", "/v1/jobs", work | request.options, {"Idempotency-Key": request.key})
             exchange.job, exchange.status = json.loads(reply)["job"], 200
         return exchange
@@ -105,7 +105,7 @@ class Client:
     def _follow(self, request: Request, after: int | None, estimates: int) -> Exchange:
         """Reads from some node, and hangs up after so many estimates."""
         node = self.random.choice(self.rig.nodes)
-        with self._exchange(request, "follow", node) as exchange:
+        with self.exchange(request, "follow", node) as exchange:
             exchange.after = after
             for event in node.api.watch(request.job, after):
                 exchange.events.append((now(), event))
@@ -119,13 +119,13 @@ class Client:
 
     def _cancel(self, request: Request) -> Exchange:
         node = self.random.choice(self.rig.nodes)
-        with self._exchange(request, "cancel", node) as exchange:
+        with self.exchange(request, "cancel", node) as exchange:
             node.api.cancel(request.job)
             exchange.status = 200
         return exchange
 
     @contextmanager
-    def _exchange(self, request: Request, verb: str, node: Node) -> Iterator[Exchange]:
+    def exchange(self, request: Request | Batch | Query, verb: str, node: Node) -> Iterator[Exchange]:
         exchange = Exchange(self.name, verb, node.name, now())
         request.exchanges.append(exchange)
         try:

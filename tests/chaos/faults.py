@@ -33,7 +33,7 @@ class Kind:
     lasts_s: float
     needs: frozenset[str]
     """`hosts`: a network, and a disk and clock for each node. `root`. `spills`: less memory than state.
-    `second`: it takes no aim, and is only for the midst of another fault."""
+    `stream`: senders and continuous queries. `second`: it takes no aim, and is only for the midst of another fault."""
     stops_everything: bool
     """Whether no job can go on until it has healed."""
 
@@ -41,10 +41,12 @@ class Kind:
 KINDS: dict[str, Kind] = {}
 
 
-def kind(lasts_s: float, needs: str = "", stops_everything: bool = False):
+def kind(lasts_s: float, needs: str = "", stops_everything: bool = False, name: str | None = None):
     def register(strike: Callable[[Strike], Iterator[None]]):
-        name = strike.__name__
-        KINDS[name] = Kind(name, contextmanager(strike), lasts_s, frozenset(needs.split()), stops_everything)
+        made = Kind(
+            name or strike.__name__, contextmanager(strike), lasts_s, frozenset(needs.split()), stops_everything
+        )
+        KINDS[made.name] = made
         return strike
 
     return register
@@ -55,54 +57,54 @@ def kind(lasts_s: float, needs: str = "", stops_everything: bool = False):
 
 @kind(BRIEF_S)
 def kill_mapper(it: Strike):
-    yield from _dead(it, [it.mapper()])
+    yield from dead(it, [it.mapper()])
 
 
 @kind(BRIEF_S)
 def kill_reducer(it: Strike):
-    yield from _dead(it, [it.reducer()])
+    yield from dead(it, [it.reducer()])
 
 
 @kind(PAST_LEASE_S)
 def kill_coordinator(it: Strike):
-    yield from _dead(it, [it.coordinator()])
+    yield from dead(it, [it.coordinator()])
 
 
 @kind(BRIEF_S)
 def kill_clients_node(it: Strike):
-    yield from _dead(it, [it.clients_node()])
+    yield from dead(it, [it.clients_node()])
 
 
 @kind(BRIEF_S)
 def kill_several(it: Strike):
-    yield from _dead(it, it.with_others(it.coordinator(), it.random.randint(1, len(it.rig.nodes) - 2)))
+    yield from dead(it, it.with_others(it.coordinator(), it.random.randint(1, len(it.rig.nodes) - 2)))
 
 
 @kind(BRIEF_S, stops_everything=True)
 def kill_all(it: Strike):
     wait_until(lambda: running(it.record), "a job is running")
-    yield from _dead(it, it.rig.nodes)
+    yield from dead(it, it.rig.nodes)
 
 
 @kind(BRIEF_S)
 def kill_during_recovery(it: Strike):
     first = it.reducer()
-    for _ in _dead(it, [first]):
-        yield from _dead(it, [it.coordinator_of_a_recovery(first)])
+    for _ in dead(it, [first]):
+        yield from dead(it, [it.coordinator_of_a_recovery(first)])
 
 
 @kind(BRIEF_S)
 def kill_at_final_commit(it: Strike):
     with it.frozen_at_final_commit() as coordinator:
-        yield from _dead(it, [coordinator])
+        yield from dead(it, [coordinator])
 
 
 @kind(BRIEF_S, "second")
 def kill_any(it: Strike):
-    yield from _dead(it, [it.random.choice(it.rig.nodes)])
+    yield from dead(it, [it.random.choice(it.rig.nodes)])
 
 
-def _dead(it: Strike, nodes: list[Node]) -> Iterator[None]:
+def dead(it: Strike, nodes: list[Node]) -> Iterator[None]:
     """Each comes back with its folder as it left it, as it was in an earlier life, or empty."""
     it.hit(nodes)
     it.rig.kill(nodes)
@@ -125,18 +127,18 @@ def _dead(it: Strike, nodes: list[Node]) -> Iterator[None]:
 
 @kind(PAST_LEASE_S)
 def pause_reducer(it: Strike):
-    yield from _frozen(it, it.reducer())
+    yield from frozen(it, it.reducer())
 
 
 @kind(PAST_LEASE_S)
 def pause_coordinator(it: Strike):
-    yield from _frozen(it, it.coordinator())
+    yield from frozen(it, it.coordinator())
 
 
 @kind(PAST_LEASE_S)
 def pause_at_final_commit(it: Strike):
     with it.frozen_at_final_commit() as coordinator:
-        yield from _frozen(it, coordinator)
+        yield from frozen(it, coordinator)
 
 
 @kind(PAST_LEASE_S, "second")
@@ -165,7 +167,7 @@ def slow_node(it: Strike):
     yield from _repeating(stutter, 0.02)
 
 
-def _frozen(it: Strike, node: Node) -> Iterator[None]:
+def frozen(it: Strike, node: Node) -> Iterator[None]:
     it.hit([node])
     node.signal(signal.SIGSTOP)
     yield
@@ -184,40 +186,40 @@ def _has_lost_its_lease(it: Strike, node: Node) -> bool:
 @kind(PAST_LEASE_S, "hosts")
 def partition_minority(it: Strike):
     nodes = it.with_others(it.coordinator(), it.random.randint(0, 1))
-    yield from _ruled(it, nodes, sever(_addresses(nodes), _other_nodes(it, nodes) + _etcd(it)))
+    yield from ruled(it, nodes, sever(addresses(nodes), _other_nodes(it, nodes) + _etcd(it)))
 
 
 @kind(PAST_LEASE_S, "hosts")
 def partition_one_way(it: Strike):
     nodes = [it.random.choice([it.coordinator, it.reducer])()]
-    sides = [_addresses(nodes), _other_nodes(it, nodes)]
+    sides = [addresses(nodes), _other_nodes(it, nodes)]
     it.random.shuffle(sides)
     # Losing one direction stalls a connection both ways. Sparing those that the other side opened is another fault.
-    yield from _ruled(it, nodes, [drop(*sides, only=it.random.choice(["", f"tcp dport {EXCHANGE_PORT}"]))])
+    yield from ruled(it, nodes, [drop(*sides, only=it.random.choice(["", f"tcp dport {EXCHANGE_PORT}"]))])
 
 
 @kind(PAST_LEASE_S, "hosts")
 def partition_from_nodes(it: Strike):
     nodes = it.with_others(it.coordinator(), it.random.randint(0, 1))
-    yield from _ruled(it, nodes, sever(_addresses(nodes), _other_nodes(it, nodes)))
+    yield from ruled(it, nodes, sever(addresses(nodes), _other_nodes(it, nodes)))
 
 
 @kind(3.0, "hosts")
 def partition_one_pair(it: Strike):
     nodes = it.with_others(it.reducer(), 1)
-    yield from _ruled(it, nodes, sever(_addresses(nodes[:1]), _addresses(nodes[1:])))
+    yield from ruled(it, nodes, sever(addresses(nodes[:1]), addresses(nodes[1:])))
 
 
 @kind(PAST_LEASE_S, "hosts")
 def partition_from_etcd(it: Strike):
     nodes = [it.coordinator()]
-    yield from _ruled(it, nodes, sever(_addresses(nodes), _etcd(it)))
+    yield from ruled(it, nodes, sever(addresses(nodes), _etcd(it)))
 
 
 @kind(3.0, "hosts")
 def partition_from_clients(it: Strike):
     nodes = [it.clients_node()]
-    yield from _ruled(it, nodes, [drop(_addresses(nodes), [CLIENTS_ADDRESS])])
+    yield from ruled(it, nodes, [drop(addresses(nodes), [CLIENTS_ADDRESS])])
 
 
 @kind(2.0, "hosts root")
@@ -225,21 +227,21 @@ def flip_bits_on_the_wire(it: Strike):
     """Near the start of a packet are headers and reports; further in, pages."""
     near, far = it.random.randrange(32, 64), it.random.randrange(400, 1400)
     it.coordinator()
-    yield from _ruled(it, it.rig.nodes, [sandbox.flip(EXCHANGE_PORT, near, 50), sandbox.flip(EXCHANGE_PORT, far, 10)])
+    yield from ruled(it, it.rig.nodes, [sandbox.flip(EXCHANGE_PORT, near, 50), sandbox.flip(EXCHANGE_PORT, far, 10)])
 
 
-def _ruled(it: Strike, nodes: list[Node], rules: list[str]) -> Iterator[None]:
+def ruled(it: Strike, nodes: list[Node], rules: list[str]) -> Iterator[None]:
     it.hit(nodes)
     with it.rig.network.ruled_by(rules, it.fault.effects):
         yield
 
 
-def _addresses(nodes: list[Node]) -> list[str]:
+def addresses(nodes: list[Node]) -> list[str]:
     return [node.host.address for node in nodes]
 
 
 def _other_nodes(it: Strike, nodes: list[Node]) -> list[str]:
-    return _addresses([node for node in it.rig.nodes if node not in nodes])
+    return addresses([node for node in it.rig.nodes if node not in nodes])
 
 
 def _etcd(it: Strike) -> list[str]:
@@ -259,7 +261,7 @@ def partition_etcd_leader(it: Strike):
     """Nodes still reach it, and for a while it believes that it leads."""
     leader = it.rig.etcd.leader().address
     it.coordinator()
-    yield from _ruled(it, [], sever([leader], [address for address in _etcd(it) if address != leader]))
+    yield from ruled(it, [], sever([leader], [address for address in _etcd(it) if address != leader]))
 
 
 @kind(PAST_LEASE_S, "hosts", stops_everything=True)
@@ -337,7 +339,7 @@ def flip_bits_in_checkpoints(it: Strike):
     checkpoints = it.rig.store / "checkpoints"
     victim = it.coordinator_with_checkpoints(checkpoints)
     for _ in _rotting(it, lambda: checkpoints.glob("*/*/*")):
-        yield from _dead(it, [victim])
+        yield from dead(it, [victim])
 
 
 def full(disks: list[Path]) -> Iterator[None]:

@@ -9,20 +9,31 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
-from itertools import cycle
+from itertools import cycle, product
 from pathlib import Path
 from random import Random
 
 from chaos.aim import Strike, running
 from chaos.checks import was_aimed_badly
 from chaos.faults import KINDS, Kind
+from chaos.flow import LATENESS_S
 from chaos.record import Fault, Record, Request, now
 from chaos.rigs import Rig
 from harness.processes import wait_until
+from harness.windows import bounds_of
 
 # After every kind has struck alone, this share of the faults that spare processes have a crash or a pause in the midst.
 DOUBLED_SHARE = 0.5
-DOUBLED = ("partition_", "flip_bits_on", "flip_bits_in_spills", "fill_shared", "kill_etcd", "jump_")
+DOUBLED = (
+    "partition_",
+    "flip_bits_on",
+    "flip_bits_in_spills",
+    "fill_shared",
+    "kill_etcd",
+    "jump_",
+    "kill_broker",
+    "pause_broker",
+)
 SECOND_KINDS = ("kill_any", "pause_any")
 # An answer that comes sooner than this after a blow may have been on its way already.
 NOTICE_S = 2.0
@@ -38,6 +49,7 @@ class Nemesis:
 
     def rage(self, kinds: list[Kind], faults: int, may_double: bool) -> None:
         """Goes through `kinds` in shuffled rounds: once at least, and until so many faults have struck."""
+        self._demand_windows(now(), "before any fault")
         is_first_round = True
         while is_first_round or len(self.record.faults) < faults:
             for kind in self.random.sample(kinds, len(kinds)):
@@ -92,6 +104,7 @@ class Nemesis:
                 lambda it=request, by=owner: _hears(by, it, after=fault.struck + NOTICE_S),
                 f"{owner} hears of job {request.job} ({request.question}) during {fault.kind} of {fault.victims}",
             )
+        self._demand_windows(fault.struck + NOTICE_S, f"during {fault.kind} of {fault.victims}")
 
     def _demand_progress(self, fault: Fault) -> None:
         """A blocking job shows no progress but its end, so it is given until the next fault has healed."""
@@ -102,6 +115,18 @@ class Nemesis:
             wait_until(
                 lambda it=request: it.has_ended or max(it.refreshes(), default=0) > fault.healed,
                 f"job {request.job} ({request.question}) goes on after {fault.kind}",
+            )
+        self._demand_windows(fault.healed, f"after {fault.kind} of {fault.victims}")
+
+    def _demand_windows(self, after: float, when: str) -> None:
+        """Each query's command, and its follower, must get a window that could not have closed before then."""
+        flow = self.record.flow
+        for query, reader in product(flow.queries if flow else [], ("watcher", "follower")):
+            wait_until(
+                lambda it=query, by=f"{query.name}-{reader}": (
+                    by in it.latest and bounds_of(it.latest[by])[1].timestamp() + LATENESS_S > flow.date_s(after)
+                ),
+                f"the {reader} of {query.name} (job {query.job}) gets a new window {when}",
             )
 
 

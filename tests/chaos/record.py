@@ -24,7 +24,7 @@ class Exchange:
     """One HTTP request, or one run of the command, which may make many."""
 
     client: str
-    verb: Literal["submit", "follow", "cancel", "command"]
+    verb: Literal["submit", "follow", "cancel", "command", "send"]
     node: str | None
     sent: float
     after: int | None = None
@@ -60,7 +60,7 @@ class Request:
                 self.sightings.append((at, files))
 
     def timeline(self) -> list[tuple[float, Event]]:
-        return sorted((timed for it in list(self.exchanges) for timed in list(it.events)), key=lambda timed: timed[0])
+        return _in_order(self.exchanges)
 
     def latest(self, *types: str) -> Event | None:
         return next((event for _, event in reversed(self.timeline()) if event["type"] in types), None)
@@ -83,6 +83,58 @@ class Request:
             if event["type"] == "estimate" and event["coverage"] > most:
                 times, most = [*times, at], event["coverage"]
         return times
+
+
+@dataclass
+class Batch:
+    """Records that are sent together, under one key, however often."""
+
+    key: str
+    scans: list[tuple[int, float]]
+    """Each one's id and date, which settle the rest of it."""
+    bad: list[str]
+    """Lines that are no records. They come last."""
+    exchanges: list[Exchange] = field(default_factory=list)
+
+    @property
+    def acknowledged(self) -> float | None:
+        return min((at for it in self.exchanges for at, _ in it.events), default=None)
+
+
+@dataclass
+class Query:
+    """A continuous query. Each window among its events has been given a `digest` of its bytes."""
+
+    name: str
+    sql: str
+    size_s: float
+    job: str | None = None
+    exchanges: list[Exchange] = field(default_factory=list)
+    latest: dict[str, Event] = field(default_factory=dict)
+    """The last window that each reader got."""
+
+    def timeline(self) -> list[tuple[float, Event]]:
+        return _in_order(self.exchanges)
+
+
+@dataclass
+class Flow:
+    """All that went into a stream, and came out."""
+
+    origin_s: float = field(default_factory=lambda: time.time() - now())
+    batches: list[Batch] = field(default_factory=list)
+    queries: list[Query] = field(default_factory=list)
+    censuses: list[Event] = field(default_factory=list)
+    """How each count of the stream's table ended, one after another."""
+    cancelled: float | None = None
+    table: list[list] = field(default_factory=list)
+    """At the end: each row's id, date, depot, charge and timing."""
+    rejected: list[str] = field(default_factory=list)
+    tally: dict[str, int] = field(default_factory=dict)
+    """The stream's own counts, at the end."""
+
+    def date_s(self, at: float) -> float:
+        return self.origin_s + at
 
 
 @dataclass
@@ -109,6 +161,7 @@ class Record:
     """Waits that never ended, and nodes that panicked or ended by themselves."""
     noticed: dict[str, int] = field(default_factory=dict)
     """For each sort of damage, how often the nodes' logs tell of it."""
+    flow: Flow | None = None
 
     def save(self, file: Path) -> None:
         with gzip.open(file, "wt", compresslevel=1) as output:
@@ -117,5 +170,15 @@ class Record:
     @staticmethod
     def load(file: Path) -> "Record":
         saved = json.loads(gzip.decompress(file.read_bytes()))
-        requests = [Request(**it | {"exchanges": [Exchange(**e) for e in it["exchanges"]]}) for it in saved["requests"]]
-        return Record(**saved | {"requests": requests, "faults": [Fault(**it) for it in saved["faults"]]})
+
+        def revive(kind: type, saved: list[dict]) -> list:
+            return [kind(**it | {"exchanges": [Exchange(**each) for each in it["exchanges"]]}) for it in saved]
+
+        if flow := saved["flow"]:
+            flow = Flow(**flow | {"batches": revive(Batch, flow["batches"]), "queries": revive(Query, flow["queries"])})
+        faults = [Fault(**it) for it in saved["faults"]]
+        return Record(**saved | {"requests": revive(Request, saved["requests"]), "faults": faults, "flow": flow})
+
+
+def _in_order(exchanges: list[Exchange]) -> list[tuple[float, Event]]:
+    return sorted((timed for it in list(exchanges) for timed in list(it.events)), key=lambda timed: timed[0])

@@ -1,5 +1,6 @@
 """The clusters that are struck: hosts on a network with a three-member etcd, or one machine with the embedded store."""
 
+import atexit
 import json
 import os
 import secrets
@@ -7,7 +8,7 @@ import signal
 import subprocess
 import sysconfig
 from abc import ABC, abstractmethod
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from http.client import HTTPException
 from pathlib import Path
@@ -18,6 +19,7 @@ from harness import processes
 from harness.api import Api, RefusedError
 from harness.binary import Firstlight
 from harness.cluster import Cluster
+from harness.kafka import Kafka, running_kafka
 
 NODES = 5
 CLIENT_PORT, EXCHANGE_PORT = 7401, 7402
@@ -59,6 +61,7 @@ class Rig(ABC):
     """What users' programs read."""
     outputs: Path
     """Where jobs may write."""
+    kafka: Kafka | None = None
 
     @abstractmethod
     def start_the_dead(self) -> None: ...
@@ -82,6 +85,11 @@ class Rig(ABC):
             node.pid = None
 
     def wait_until_whole(self) -> None:
+        self.wait_for_nodes()
+        if self.kafka:
+            processes.wait_until(self.kafka.is_whole, "every broker has caught up")
+
+    def wait_for_nodes(self) -> None:
         def is_whole() -> bool:
             for node in self.nodes:
                 assert processes.is_running(node.pid), f"{node.name} ended by itself: see {node.log}"
@@ -92,9 +100,9 @@ class Rig(ABC):
 
 
 class EmbeddedRig(Rig):
-    """What `firstlight cluster up` starts. `options` are that command's."""
+    """What `firstlight cluster up` starts, which always has a log. `options` are that command's."""
 
-    def __init__(self, firstlight: Firstlight, folder: Path, **options):
+    def __init__(self, firstlight: Firstlight, folder: Path, _has_log: bool, **options):
         self.store = sandbox.mount_disk(folder / "store", DISK_MIB)
         self.cluster = Cluster(firstlight, folder / "cluster", nodes=NODES, store=self.store, **options)
         self.cluster.up()
@@ -117,12 +125,17 @@ class EmbeddedRig(Rig):
 class NetworkedRig(Rig):
     """Each node has a host, a disk and a calendar of its own. `options` are those of `firstlight node`."""
 
-    def __init__(self, firstlight: Firstlight, folder: Path, **options):
+    def __init__(self, firstlight: Firstlight, folder: Path, has_log: bool, **options):
         assert FAKETIME.exists(), f"there is no {FAKETIME}: install libfaketime"
         token = secrets.token_hex(16)
         self.firstlight, self.options = firstlight.with_variables(FIRSTLIGHT_TOKEN=token), options
         self.network = Network()
         self.etcd = Etcd(self.network, folder)
+        if has_log:
+            held, hosts = ExitStack(), [self.network.add_host(f"broker{index}") for index in range(3)]
+            self.kafka = held.enter_context(running_kafka(folder / "kafka", hosts=hosts))
+            atexit.register(held.close)
+            self.options |= {"kafka": self.kafka.addresses}
         self.store = sandbox.mount_disk(folder / "store", DISK_MIB)
         self.nodes = []
         for name in (f"node{index}" for index in range(NODES)):

@@ -6,14 +6,17 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from random import Random
 
-from chaos import faults, load, sandbox
+from confluent_kafka.admin import OffsetSpec
+
+from chaos import faults, flow, flow_faults, load, sandbox  # noqa: F401 (flow_faults adds its kinds)
 from chaos.clients import Client
 from chaos.faults import KINDS, Kind
 from chaos.nemesis import Nemesis
-from chaos.record import Record
+from chaos.record import Flow, Query, Record, now
 from chaos.rigs import EmbeddedRig, NetworkedRig, Rig
 from harness.binary import Firstlight
 from harness.processes import wait_until
@@ -23,6 +26,7 @@ RIGS = {"etcd": NetworkedRig, "embedded": EmbeddedRig}
 # So small that every large-state job spills.
 SMALL_MEMORY = "48MiB"
 DRAG = 8
+SENDERS = 3
 RECEIPT_SHARE = 0.85
 DOOMED_SHARE = 0.1
 HELD = re.compile(r"firstlight_(jobs_working|jobs_coordinated|state_bytes)")
@@ -40,13 +44,13 @@ Activity = Callable[[Client], object]
 class Run:
     """`options` are the nodes'."""
 
-    def __init__(self, folder: Path, store: str, seed: int, drag: int = DRAG, **options):
+    def __init__(self, folder: Path, store: str, seed: int, drag: int = DRAG, has_stream: bool = False, **options):
         self.seed, self.drag, self.record = seed, drag, Record()
         tables = load.write_tables(folder / "tables")
         firstlight = Firstlight().with_variables(FIRSTLIGHT_LOG=os.environ.get("FIRSTLIGHT_LOG", "info"))
         outputs = folder / "outputs"
         outputs.mkdir()
-        self.rig: Rig = RIGS[store](firstlight, folder, threads=1, allow_output=outputs, **options)
+        self.rig: Rig = RIGS[store](firstlight, folder, has_stream, threads=1, allow_output=outputs, **options)
         self.rig.lines, self.rig.outputs = tables["lines"].path, outputs
         for name, table in tables.items():
             self.rig.firstlight.run("table", "add", name, table.path, cluster=self.rig.urls[0])
@@ -55,6 +59,9 @@ class Run:
         self.nemesis = Nemesis(self.rig, self.record, Random(f"{seed} nemesis"), attic)
         self.offers = {"hosts"} if store == "etcd" else set()
         self.offers |= ({"root"} if sandbox.is_root() else set()) | ({"spills"} if "memory" in options else set())
+        self.offers |= {"stream"} if has_stream else set()
+        self._logged: dict[tuple[str, int], int] = {}
+        """Where Kafka's partitions ended when the faults did. They must come to be trimmed that far."""
         threading.excepthook = lambda it: self.record.mishaps.append(f"{it.thread.name}: {it.exc_value!r}")
 
     def kinds(self) -> list[Kind]:
@@ -64,8 +71,8 @@ class Run:
         return Client(name, self.rig, self.record, Random(f"{self.seed} {name}"), self.drag)
 
     @contextmanager
-    def under_load(self, activities: dict[str, Activity]) -> Iterator[None]:
-        """Each client repeats its activity. At the end it finishes the one in hand."""
+    def under_load(self, activities: dict[str, Activity], release: Callable[[], None] = lambda: None) -> Iterator[None]:
+        """Each client repeats its activity. At the end it finishes the one in hand, with the help of `release`."""
         enough = threading.Event()
         threads = [
             threading.Thread(target=self.client(name).keep, args=(activity, enough), name=name, daemon=True)
@@ -77,7 +84,35 @@ class Run:
             yield
         finally:
             enough.set()
+        release()
         wait_until(lambda: not any(thread.is_alive() for thread in threads), "every client's job has ended")
+
+    @contextmanager
+    def with_a_stream(self) -> Iterator[None]:
+        """At the end the senders stop, silence must close the last windows, and all are read once more."""
+        flow.create_stream(self.rig)
+        queries = [Query(name, standing.sql, standing.size_s) for name, standing in flow.STANDING.items()]
+        self.record.flow, clerk = Flow(queries=queries), self.client("clerk")
+        for query in queries:
+            threading.Thread(target=flow.watch, args=(self.client(f"{query.name}-watcher"), query), daemon=True).start()
+        wait_until(lambda: all(query.job for query in queries), "the continuous queries have started")
+        readers = {f"{query.name}-follower": partial(flow.follow, query=query) for query in queries}
+        with self.under_load(readers | {"rereader": flow.reread, "census": flow.count_the_table}, self._cancel_queries):
+            with self.under_load({f"sender{index}": flow.send for index in range(SENDERS)}):
+                yield
+                self._logged = self.rig.kafka.offsets(OffsetSpec.latest()) if self.rig.kafka else {}
+            wait_until(lambda: flow.take_stock(clerk), "all that was sent is in the stream's tables")
+            last_s = max(at_s for _, at_s, *_, timing in self.record.flow.table if timing == "on_time")
+            for query in queries:
+                wait_until(lambda it=query: flow.has_shown(it, last_s), f"{query.name} shows its last window")
+        for query in queries:
+            wait_until(lambda it=query: it.exchanges[0].closed, f"the command that watches {query.name} ends")
+            wait_until(lambda it=query: not flow.read(clerk, it, 0, None).trouble, f"{query.name} is read again")
+
+    def _cancel_queries(self) -> None:
+        self.record.flow.cancelled = now()
+        for query in self.record.flow.queries:
+            self.rig.firstlight.run("cancel", query.job, cluster=",".join(self.rig.urls))
 
     def ask_in_vain(self, disks: list[Path]) -> None:
         """While these disks stay full, a job with large state cannot succeed. It must say what is full, and where."""
@@ -108,6 +143,9 @@ class Run:
     def _held(self) -> list[str]:
         held = [f"the store has checkpoints of {it.name}" for it in (self.rig.store / "checkpoints").glob("*")]
         held += [f"beside the outputs lies {it.name}" for it in self.rig.outputs.glob(".*")]
+        if self._logged:
+            firsts = self.rig.kafka.offsets(OffsetSpec.earliest())
+            held += [f"the log {it} is not trimmed" for it, end in self._logged.items() if firsts[it] < end]
         for node in self.rig.nodes:
             held += [f"{node.name} has the process {pid}" for pid in processes_in(node.dir / "programs")]
             held += [f"{node.name} has {name} {n}" for name, n in node.api.metrics().items() if n and HELD.match(name)]

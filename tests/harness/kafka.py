@@ -1,16 +1,16 @@
-"""Three real Kafka brokers on loopback, from the jars that `scripts/install-kafka` fetches."""
+"""Three real Kafka brokers, from the jars that `scripts/install-kafka` fetches."""
 
 import base64
 import subprocess
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from confluent_kafka import KafkaException, Producer
-from confluent_kafka.admin import AdminClient, NewTopic
+from confluent_kafka import KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, NewTopic, OffsetSpec
 
 from harness.processes import free_ports, wait_until
 
@@ -42,6 +42,10 @@ class Broker:
     address_with_password: str
     java: list[str]
     process: subprocess.Popen | None = None
+
+    @property
+    def host(self) -> str:
+        return self.address.split(":")[0]
 
     def start(self) -> None:
         self.process = self.run("kafka.Kafka", self.folder / "properties")
@@ -77,6 +81,13 @@ class Kafka:
         admin.create_topics([NewTopic(name, partitions, replicas)])[name].result()
         wait_until(self.is_whole, f"every broker has {name}")
 
+    def offsets(self, which: OffsetSpec) -> dict[tuple[str, int], int]:
+        """By topic and partition."""
+        admin = self.admin()
+        topics = admin.list_topics().topics
+        asked = {TopicPartition(name, number): which for name, it in topics.items() for number in it.partitions}
+        return {(it.topic, it.partition): found.result().offset for it, found in admin.list_offsets(asked).items()}
+
     def is_whole(self) -> bool:
         """Whether every broker is up, and has caught up."""
         for broker in self.brokers:
@@ -90,13 +101,17 @@ class Kafka:
 
 
 @contextmanager
-def running_kafka(folder: Path, heap: str = "512m", warms_up: bool = False) -> Iterator[Kafka]:
-    """`warms_up` is for benchmarks: the brokers then take longer to start, and get faster."""
+def running_kafka(folder: Path, heap: str = "512m", warms_up: bool = False, hosts: Sequence = ()) -> Iterator[Kafka]:
+    """`warms_up` is for benchmarks: the brokers then take longer to start, and get faster.
+
+    They are on loopback, unless there are three `hosts` of the fault test's network.
+    """
     assert JARS.exists(), "there is no Kafka to test with: run `scripts/install-kafka`"
-    ports = [f"127.0.0.1:{port}" for port in free_ports(9)]
+    ports = [f"{hosts[n % 3].address if hosts else '127.0.0.1'}:{port}" for n, port in enumerate(free_ports(9))]
     voters = ",".join(f"{number}@{address}" for number, address in enumerate(ports[6:]))
     java = ["java", f"-Xmx{heap}", *([] if warms_up else ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"])]
-    kafka = Kafka([Broker(folder / f"broker{n}", ports[n], ports[3 + n], java) for n in range(3)])
+    javas = [host.command(java) for host in hosts] or [java] * 3
+    kafka = Kafka([Broker(folder / f"broker{n}", ports[n], ports[3 + n], javas[n]) for n in range(3)])
     cluster = base64.b64encode(uuid.uuid4().bytes, b"AB").decode().rstrip("=")
 
     def prepare(number: int, broker: Broker) -> None:

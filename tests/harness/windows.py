@@ -17,7 +17,7 @@ from harness import streams
 from harness.api import RefusedError, lines_of
 from harness.cluster import Cluster
 from harness.compare import Result
-from harness.events import Event
+from harness.events import Event, Row
 from harness.oracle import Oracle
 from harness.processes import wait_until
 
@@ -33,14 +33,10 @@ def new_stream(cluster: Cluster) -> str:
     return name
 
 
-class Judge:
-    """Made once the sending is over. The stream's table says only which records it marked as late or future."""
+class Reckoner:
+    """Works out what the windows over some records should be."""
 
-    def __init__(self, cluster: Cluster, stream: str, sent: streams.Sent, oracle: Oracle | None = None):
-        streams.assert_tables_hold(cluster, stream, sent)
-        marked = {row["id"] for row in streams.rows(cluster, f"SELECT id FROM {stream} WHERE _timing <> 'on_time'")}
-        on_time = [scan for scan in sent.scans if scan["id"] not in marked]
-        assert marked
+    def __init__(self, on_time: list[Row], oracle: Oracle | None = None):
         self.oracle, self.times = oracle or Oracle({}), [datetime.fromisoformat(scan["scan_time"]) for scan in on_time]
         self.oracle.db.register("texts", pa.Table.from_pylist(on_time))
         self.oracle.db.execute(f"CREATE TABLE on_time ({streams.SCHEMA}); INSERT INTO on_time FROM texts")
@@ -56,6 +52,16 @@ class Judge:
         records = f"""(SELECT *, {first} AS window_start, {past} AS window_end FROM on_time
             WHERE scan_time >= {first} AND scan_time < {past})"""
         return self.oracle.compute(WINDOW_CALL.sub(records, sql))
+
+
+class Judge(Reckoner):
+    """Made once the sending is over. The stream's table says only which records it marked as late or future."""
+
+    def __init__(self, cluster: Cluster, stream: str, sent: streams.Sent, oracle: Oracle | None = None):
+        streams.assert_tables_hold(cluster, stream, sent)
+        marked = {row["id"] for row in streams.rows(cluster, f"SELECT id FROM {stream} WHERE _timing <> 'on_time'")}
+        assert marked
+        super().__init__([scan for scan in sent.scans if scan["id"] not in marked], oracle)
 
     def check(self, sql: str, slide_s: float, size_s: float, follower: "Follower") -> None:
         """Waits for all the windows. Silence must close the last, and none may be missing or extra."""
