@@ -37,8 +37,8 @@ the base once that window is published. One candidate in the ledger is enough, a
 
 **Whose bytes count.** A deposed coordinator may wake and save a window again, and a user's reducer may give other
 bytes. Making the store refuse that needs a conditional put, which not every store has. So the epoch is in the key, and
-the ledger lists the first window of each epoch that published any. That list grows by about five bytes a takeover,
-which with a line of costs for each life of a node is all that a ledger gains with age.
+the ledger lists the first window of each epoch that published any. That list grew with each takeover, and
+[has since left the ledger](55-half-an-hour-and-flink.md#what-grew-for-ever).
 
 **What is not solved.** A chunk's number is 32 bits: thirteen years at ten a second, and then the job stops and says so.
 Each cut rewrites a partition's open state, so very large state lengthens the time between provisional answers.

@@ -30,5 +30,5 @@ may yet be named. Writers now hold a lock on their own new file. The kernel lets
 **What it costs.** A node that first needs an index makes one more request, to list its copies. A submit with an output
 makes one more write. A query's submit makes none.
 
-**Not collected:** stopped continuous queries, whose windows are served ever after; the small record of each node's name;
+**Not collected:** the small record of each node's name;
 and, in the embedded store, the empty folder of a writer that died while creating a key.

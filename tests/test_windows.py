@@ -148,11 +148,11 @@ def test_windows_are_right_and_final_through_kills_a_freeze_and_a_restart_of_all
             cluster.api.cancel(job)
 
 
-def test_windows_outlast_the_draining_of_every_node_and_are_never_collected(firstlight, tmp_path):
+def test_windows_outlast_the_draining_of_every_node_and_are_collected_only_after_their_query(firstlight, tmp_path):
     with running_cluster(firstlight, tmp_path, nodes=3, threads=2, memory="1GiB", retention="4s") as cluster:
         stream = new_stream(cluster)
         sql = BY_DEPOT.format(windows=HOP.format(stream=stream))
-        follower = Follower(cluster, job := cluster.api.submit(sql, every="300ms", reducers=3))
+        follower = Follower(cluster, job := cluster.api.submit(sql, every="300ms", reducers=3, name="busy"))
         with sending(cluster, stream, LATENESS_S) as sent:
             for at in range(3):
                 wait_for_windows(follower, 2)
@@ -161,12 +161,19 @@ def test_windows_outlast_the_draining_of_every_node_and_are_never_collected(firs
                 cluster.up()
             wait_for_windows(follower, 2)
         Judge(cluster, stream, sent).check(sql, 1, 2.5, follower)
-        cluster.api.cancel(job)
 
-        cluster.sql("SELECT 1")
+        cluster.sql("SELECT count(*) FROM busy")
         wait_until(lambda: [it["job"] for it in cluster.api.json("GET", "/v1/jobs")] == [job], "all else is collected")
-        again = cluster.run("watch", job, after=1, format="jsonl").encode().splitlines()
-        assert [line.strip() for line in again[1 : len(follower.lines)]] == follower.lines[1:]
+        again = Follower(cluster, job)
+        again.until(bounds_of(json.loads(follower.lines[-1]))[1])
+        assert again.lines == follower.lines
+
+        windows = cluster.folder / "shared" / "store" / "windows" / job
+        assert len(list((windows / "debuts").iterdir())) > 1, "one coordinator published all the windows"
+        cluster.api.cancel(job)
+        wait_until(lambda: not windows.exists(), "the windows are collected")
+        assert "collected" in cluster.fail("watch", job)
+        assert "busy" in cluster.fail("sql", "SELECT count(*) FROM busy")
 
 
 def test_users_programs_run_over_windows(programs_cluster):

@@ -82,6 +82,7 @@ impl Pass<'_> {
                 metrics.jobs_collected.inc_by(records.collect(job, record.version).await?.into());
             }
         }
+        records.free_names().await?;
         for first_digit in 0..16 {
             for (job, record) in records.plans_starting_with(first_digit).await? {
                 match record.value {

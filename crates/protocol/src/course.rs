@@ -53,11 +53,26 @@ pub struct Base {
 ///
 /// A window is saved under its number *and* its coordinator's epoch, and this says whose copy counts. So a deposed
 /// coordinator, which may save whatever it likes, cannot replace a byte that anyone has seen.
+///
+/// Only the latest author is kept here, so a ledger does not grow with takeovers. Every coordinator leaves its [`Debut`]
+/// beside its windows, and those say who wrote the earlier ones.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Published {
     count: u64,
-    /// The first window that each epoch published.
-    authors: Vec<(u64, u32)>,
+    /// Of the last epoch that published any.
+    latest: Option<Debut>,
+}
+
+/// Where one coordinator's windows begin. It is stored before any of them is published.
+///
+/// It needs no fence, since it is true however late it lands: `epoch` took over when all before `seq` were published, so
+/// no earlier epoch published any from `seq` on. A window's author is thus the last epoch whose debut is not after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Debut {
+    /// The first window that it saved.
+    pub seq: u64,
+    /// The coordinator's.
+    pub epoch: u32,
 }
 
 /// What came of finishing a cut of a continuous job.
@@ -89,15 +104,22 @@ impl Published {
         self.count
     }
 
-    /// The epoch whose copy of window `seq` is the published one, if any is.
-    pub fn author(&self, seq: u64) -> Option<u32> {
-        let earlier = &self.authors[..self.authors.partition_point(|&(first, _)| first <= seq)];
-        earlier.last().filter(|_| seq <= self.count).map(|&(_, epoch)| epoch)
+    /// Whether [`Published::author`] needs the stored debuts for window `seq`. A reader that keeps up never does.
+    pub fn needs_debuts(&self, seq: u64) -> bool {
+        self.latest.is_some_and(|latest| seq < latest.seq)
+    }
+
+    /// The epoch whose copy of window `seq` is the published one, if any is. `debuts` are in order, and were listed
+    /// after this was stored.
+    pub fn author(&self, seq: u64, debuts: &[Debut]) -> Option<u32> {
+        let debuts = if self.needs_debuts(seq) { debuts } else { self.latest.as_slice() };
+        let earlier = &debuts[..debuts.partition_point(|debut| debut.seq <= seq)];
+        earlier.last().filter(|_| seq <= self.count).map(|debut| debut.epoch)
     }
 
     pub(crate) fn add(&mut self, windows: u64, epoch: u32) {
-        if windows > 0 && self.author(self.count) != Some(epoch) {
-            self.authors.push((self.count + 1, epoch));
+        if windows > 0 && self.latest.is_none_or(|latest| latest.epoch != epoch) {
+            self.latest = Some(Debut { seq: self.count + 1, epoch });
         }
         self.count += windows;
     }

@@ -44,6 +44,8 @@ pub struct Ledger {
     pub chunks_rerun: u64,
     /// What each node last reported having spent.
     pub costs: BTreeMap<NodeId, Costs>,
+    /// The sum for nodes that have left a continuous job, and are no longer listed.
+    pub costs_of_the_gone: Costs,
     /// How the job ended. No ledger follows one that has this.
     pub ending: Option<Ending>,
 }
@@ -70,6 +72,7 @@ impl Ledger {
             resigned: Vec::new(),
             chunks_rerun: 0,
             costs: BTreeMap::new(),
+            costs_of_the_gone: Costs::default(),
             ending: None,
         }
     }
@@ -92,7 +95,7 @@ impl Ledger {
 
     /// What the job has cost so far.
     pub fn stats(&self) -> Stats {
-        let sum = |cost: fn(&Costs) -> u64| self.costs.values().map(cost).sum();
+        let sum = |cost: fn(&Costs) -> u64| self.costs.values().chain([&self.costs_of_the_gone]).map(cost).sum();
         Stats {
             shuffle_bytes: sum(|costs| costs.shuffle_bytes),
             shuffle_rows: sum(|costs| costs.shuffle_rows),
@@ -216,6 +219,14 @@ pub struct Costs {
     pub shuffle_rows: u64,
     /// Requests made for kept runs.
     pub fetches: u64,
+}
+
+impl AddAssign for Costs {
+    fn add_assign(&mut self, other: Costs) {
+        self.shuffle_bytes += other.shuffle_bytes;
+        self.shuffle_rows += other.shuffle_rows;
+        self.fetches += other.fetches;
+    }
 }
 
 /// How a job ended.

@@ -43,7 +43,7 @@ mod terms;
 mod worker;
 
 pub use coordinator::{Coordinator, CoordinatorAction, Verdict, heir};
-pub use course::{Base, Closing, Course, Harvest, Published};
+pub use course::{Base, Closing, Course, Debut, Harvest, Published};
 pub use edition::{Edition, Lap, Portion, Progress, Pull, StageRun};
 pub use floor::Floor;
 pub use ledger::{Commit, Costs, Digest, Duty, Ending, Home, Ledger, ParcelId, Shift, ShiftId, Tally};

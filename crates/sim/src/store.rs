@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use firstlight_model::{ChunkId, Label, NodeId};
-use firstlight_protocol::{Digest, Home, Ledger, Time};
+use firstlight_protocol::{Debut, Digest, Home, Ledger, Time};
 
 use crate::checks::Answer;
 use crate::dice::millis;
@@ -36,6 +36,8 @@ pub(crate) struct Store {
     pub(crate) results: BTreeMap<u32, Option<Rc<Answer>>>,
     /// By number and epoch.
     pub(crate) windows: BTreeMap<(u64, u32), Saved>,
+    /// In order.
+    pub(crate) debuts: Vec<Debut>,
     /// For each home, its whole state at some cut, and then what it has gained since.
     pub(crate) checkpoints: BTreeMap<Home, Vec<Checkpoint>>,
 }

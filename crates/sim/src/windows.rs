@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use firstlight_model::stream::StreamId;
 use firstlight_model::{ChunkId, Continuous, Cut, MapId, Milestone, WindowId, Windowing, mix};
-use firstlight_protocol::{Commit, Harvest, Ledger, Published, Time};
+use firstlight_protocol::{Commit, Debut, Harvest, Ledger, Published, Time};
 
 use crate::checks::Answer;
 use crate::dice::{Dice, millis};
@@ -188,6 +188,10 @@ impl World {
             self.store.windows.insert((seq, epoch), Saved { window, records, epoch });
         }
         let saved = held.range(closed).count() as u64;
+        if saved > 0 && self.store.debuts.iter().all(|debut| debut.epoch != epoch) {
+            self.store.debuts.push(Debut { seq: first_seq, epoch });
+            self.store.debuts.sort_unstable();
+        }
         self.reach(|moment| matches!(moment, Moment::Publication(due) if u64::from(due) < first_seq + saved));
         Harvest { saved, last_held: held.last().copied() }
     }
@@ -237,7 +241,8 @@ impl World {
     }
 
     fn read_window(&mut self, published: &Published, seq: u64) -> Option<Saved> {
-        let saved = published.author(seq).and_then(|epoch| self.store.windows.get(&(seq, epoch))).cloned();
+        let author = published.author(seq, &self.store.debuts);
+        let saved = author.and_then(|epoch| self.store.windows.get(&(seq, epoch))).cloned();
         if saved.is_none() {
             self.violate(Check::FinalWindows, format!("window {seq} is published, and cannot be read"));
         }

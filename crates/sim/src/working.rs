@@ -205,7 +205,10 @@ impl World {
     fn deliver(&mut self, id: NodeId, slice: Slice, parcel: &Data) {
         let Slice { home, parcel: name, .. } = slice;
         let end = move |world: &mut World, delivery| {
-            world.tell_worker(id, |worker, now| worker.on_delivered(now, name, home, delivery));
+            world.tell_worker(id, |worker, now| {
+                worker.on_shuffled(0, 1);
+                worker.on_delivered(now, name, home, delivery);
+            });
         };
         if let Err(failure) = self.try_work(false) {
             return self.on(id, Duration::ZERO, move |world| end(world, Delivery::Unreadable(failure)));

@@ -3,9 +3,10 @@
 //! | Key | Holds | Written |
 //! | --- | --- | --- |
 //! | `windows/JOB/events/SEQ-EPOCH` | a window's event | by that epoch's coordinator, before the ledger that publishes it |
+//! | `windows/JOB/debuts/SEQ-EPOCH` | nothing: the key says where that epoch's windows begin | likewise, once |
 //! | `windows/JOB/table/FIRST-LAST-RANDOM.parquet` | published windows' rows | by the first query that needs them |
 //!
-//! Invariant: an event is read only under the epoch that a stored ledger names for it. Every reader, live or late, is
+//! Invariant: an event is read only under the epoch that published it. Every reader, live or late, is
 //! served from here, so all get the same bytes. The table's files are derived from those, and need no fence.
 
 use std::ops::RangeInclusive;
@@ -16,9 +17,9 @@ use firstlight_compute::sql::Tables;
 use firstlight_compute::windows::TableFile;
 use firstlight_model::api::Column;
 use firstlight_model::{Failure, JobId, Plan};
-use firstlight_protocol::Published;
+use firstlight_protocol::{Debut, Published};
 use firstlight_storage::tables::Table;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 
 use super::named;
 use crate::node::Context;
@@ -33,6 +34,21 @@ pub(super) async fn save(context: &Context, job: JobId, (seq, epoch): (u64, u32)
     context.records.store().put(&event_key(job, seq, epoch), line).await
 }
 
+pub(super) async fn save_debut(context: &Context, job: JobId, Debut { seq, epoch }: Debut) -> Result<(), Failure> {
+    context.records.store().put(&format!("windows/{job}/debuts/{seq}-{epoch}"), Bytes::new()).await
+}
+
+async fn debuts(context: &Context, job: JobId) -> Result<Vec<Debut>, Failure> {
+    let parse = |key: &String| {
+        let (seq, epoch) = key.rsplit('/').next()?.split_once('-')?;
+        Some(Debut { seq: seq.parse().ok()?, epoch: epoch.parse().ok()? })
+    };
+    let keys = context.records.store().list(&format!("windows/{job}/debuts")).await?;
+    let mut debuts: Vec<Debut> = keys.iter().filter_map(parse).collect();
+    debuts.sort_unstable();
+    Ok(debuts)
+}
+
 /// The events of the published windows after the first `seen`, in order.
 pub(crate) fn windows_after<'a>(
     context: &'a Context,
@@ -40,13 +56,17 @@ pub(crate) fn windows_after<'a>(
     published: &'a Published,
     seen: u64,
 ) -> impl Stream<Item = Result<Bytes, Failure>> + 'a {
-    let keys = (seen.saturating_add(1)..=published.count()).filter_map(|seq| Some((seq, published.author(seq)?)));
-    let read = move |(seq, epoch)| async move {
-        let gone =
-            || Failure::Permanent(format!("window {seq} of job {job} is gone from the shared store; restore it"));
-        context.records.store().get(&event_key(job, seq, epoch)).await?.ok_or_else(gone)
+    let read = move |(seq, author): (u64, Option<u32>)| async move {
+        let gone = || Failure::Permanent(format!("window {seq} of job {job} is gone from the shared store"));
+        context.records.store().get(&event_key(job, seq, author.ok_or_else(gone)?)).await?.ok_or_else(gone)
     };
-    futures::stream::iter(keys).map(read).buffered(READS_AT_ONCE)
+    let events = async move {
+        let first = seen.saturating_add(1);
+        let debuts = if published.needs_debuts(first) { debuts(context, job).await? } else { Vec::new() };
+        let authors = (first..=published.count()).map(move |seq| (seq, published.author(seq, &debuts)));
+        Ok(futures::stream::iter(authors).map(read).buffered(READS_AT_ONCE))
+    };
+    events.try_flatten_stream()
 }
 
 /// Adds a table of the windows published so far for each of `names` that is a continuous job's, and no other table's.

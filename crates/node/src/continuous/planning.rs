@@ -9,11 +9,11 @@ use firstlight_compute::sql::WindowCall;
 use firstlight_model::stream::{DAWN, micros};
 use firstlight_model::{Continuous, Failure, JobId, Milestone, Plan, Scan, Since, Source, Windowing};
 use firstlight_storage::streams::Stream;
-use serde::{Deserialize, Serialize};
 
 use super::steward::chunk_count;
 use crate::catalog::is_plain;
 use crate::node::Context;
+use crate::records::Holder;
 
 /// Each cut costs a slice from every mapping node to every reducer, so more are had only by asking.
 const REDUCERS_MAX: u32 = 8;
@@ -25,13 +25,6 @@ const CLAIM_LIFE: TimeDelta = TimeDelta::minutes(1);
 pub(crate) struct Wanted {
     pub(crate) stream: Arc<Stream>,
     windowing: Windowing,
-}
-
-/// Who has a name.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Holder {
-    job: JobId,
-    since: DateTime<Utc>,
 }
 
 impl Wanted {
@@ -95,7 +88,7 @@ impl Wanted {
 
 /// The job that last had this name.
 pub(crate) async fn named(context: &Context, name: &str) -> Result<Option<JobId>, Failure> {
-    let holder = if is_plain(name) { context.records.name::<Holder>(&name.to_lowercase()).await? } else { None };
+    let holder = if is_plain(name) { context.records.name(&name.to_lowercase()).await? } else { None };
     Ok(holder.map(|holder| holder.value.job))
 }
 
@@ -107,7 +100,7 @@ pub(crate) async fn claim_name(context: &Context, job: JobId, plan: &Plan) -> Re
         return Err(Failure::Permanent(format!("{name:?} cannot name a query: {rule}")));
     }
     let records = &context.records;
-    let stored = records.name::<Holder>(&name).await?;
+    let stored = records.name(&name).await?;
     let busy = || Failure::Transient(format!("another query is being given the name {name}; try again"));
     if let Some(Holder { job: holder, since }) = stored.as_ref().map(|stored| &stored.value) {
         let has_ended = records.ledger(*holder).await?.is_some_and(|ledger| ledger.value.ending.is_some());

@@ -10,7 +10,7 @@ use firstlight_compute::Finished;
 use firstlight_model::api::{Counters, Event, OpenWindow, Provisional, Window};
 use firstlight_model::stream::{DAWN, Decision, Position};
 use firstlight_model::{Continuous, Cut, Failure, Milestone, WindowId};
-use firstlight_protocol::{Commit, Harvest};
+use firstlight_protocol::{Commit, Debut, Harvest};
 use firstlight_storage::streams::{Progress, Stream};
 use futures::future::{select_all, try_join_all};
 use futures::{FutureExt, TryStreamExt};
@@ -48,6 +48,8 @@ pub(crate) struct Steward {
     /// The stream, and how far each partition has got. Holding these keeps the node following it.
     followed: OnceCell<(Arc<Stream>, Vec<watch::Receiver<Progress>>)>,
     pinned_at: Mutex<Instant>,
+    /// Set once this coordinator's debut is stored.
+    debuted: OnceCell<()>,
 }
 
 /// What came of one cut.
@@ -74,6 +76,7 @@ impl Steward {
             continuous,
             followed: OnceCell::new(),
             pinned_at: Instant::now().into(),
+            debuted: OnceCell::new(),
         }))
     }
 
@@ -112,6 +115,10 @@ impl Steward {
         let answers = self.until_done(finish).await?.windows;
         let harvest = Harvest { saved: answers.closed.len() as u64, last_held: answers.last_held };
 
+        if harvest.saved > 0 {
+            let save = || archive::save_debut(context, job.id, Debut { seq: first_seq, epoch });
+            self.debuted.get_or_try_init(|| self.until_done(save)).await?;
+        }
         // Each is made once, so a save that seemed to fail and lands late has the same bytes as the one that counted.
         let save = async |((window, finished), seq): ((WindowId, Finished), u64)| {
             let (OpenWindow { start, end, row_count, rows }, counters) = self.framed(window, finished);

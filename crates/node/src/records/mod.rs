@@ -54,6 +54,13 @@ pub(crate) struct Hint {
     pub(crate) written: DateTime<Utc>,
 }
 
+/// Who has a name.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Holder {
+    pub(crate) job: JobId,
+    pub(crate) since: DateTime<Utc>,
+}
+
 /// What holds a job's id.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PlanRecord {
@@ -107,7 +114,7 @@ impl Records {
         self.get(&format!("ledgers/{job}")).await
     }
 
-    pub(crate) async fn name<T: DeserializeOwned>(&self, name: &str) -> Result<Option<Stored<T>>, Failure> {
+    pub(crate) async fn name(&self, name: &str) -> Result<Option<Stored<Holder>>, Failure> {
         self.get(&format!("names/{name}")).await
     }
 
@@ -116,7 +123,7 @@ impl Records {
         &self,
         name: &str,
         previous: Option<Version>,
-        holder: &impl Serialize,
+        holder: &Holder,
     ) -> Result<bool, Failure> {
         Ok(self.meta.put_if(&format!("names/{name}"), previous, encode(holder)).await? != Put::Conflict)
     }

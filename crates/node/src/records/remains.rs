@@ -10,7 +10,7 @@ use firstlight_model::{Failure, JobId, Plan};
 use firstlight_storage::meta::{Put, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{PlanRecord, Records, Stored, by_job};
+use super::{Holder, PlanRecord, Records, Stored, by_job};
 use crate::hosting::log_prefix;
 use crate::wire::{decode, encode};
 
@@ -41,11 +41,7 @@ impl Records {
     /// Deletes an ended job, and leaves a tombstone. Says whether this call was the one that finished that.
     pub(crate) async fn collect(&self, job: JobId, ended: Version) -> Result<bool, Failure> {
         let key = format!("plans/{job}");
-        if let Some(Stored { value: PlanRecord::Made { plan, .. }, version }) = self.get(&key).await? {
-            // A published window is served from the store ever after, even once its query has been stopped.
-            if plan.continuous.is_some() {
-                return Ok(false);
-            }
+        if let Some(Stored { value: PlanRecord::Made { .. }, version }) = self.get(&key).await? {
             let has_ended = self.ledger(job).await?.is_some_and(|ledger| ledger.value.ending.is_some());
             let tombstone = encode(&PlanRecord::Tombstone(Utc::now()));
             if !has_ended || self.meta.put_if(&key, Some(version), tombstone).await? == Put::Conflict {
@@ -64,6 +60,9 @@ impl Records {
 
     async fn delete_remains(&self, job: JobId) -> Result<(), Failure> {
         self.store.delete_prefix(&format!("results/{job}")).await?;
+        // The events go before the debuts, without which a reader could take a deposed coordinator's copy.
+        self.store.delete_prefix(&format!("windows/{job}/events")).await?;
+        self.store.delete_prefix(&format!("windows/{job}")).await?;
         self.store.delete_prefix(&log_prefix(job)).await?;
         self.delete_checkpoints(job).await?;
         let key = format!("ledgers/{job}");
@@ -71,6 +70,17 @@ impl Records {
             Some(ledger) => self.meta.delete_if(&key, ledger.version).await.map(drop),
             None => Ok(()),
         }
+    }
+
+    /// Deletes the names of jobs that have been collected. One that is being claimed anew has another version.
+    pub(crate) async fn free_names(&self) -> Result<(), Failure> {
+        for (key, entry) in self.meta.list("names/").await? {
+            let Holder { job, .. } = decode(&entry.value)?;
+            if let Some(Stored { value: PlanRecord::Tombstone(_), .. }) = self.get(&format!("plans/{job}")).await? {
+                self.meta.delete_if(&key, entry.version).await?;
+            }
+        }
+        Ok(())
     }
 
     /// A job's plan. If it has none, it is made sure that it never will.

@@ -282,6 +282,7 @@ impl Coordinator {
             (self.storing, self.store_due) = (true, now + STORE_PERIOD);
             self.ledger.revision += 1;
             self.ledger.costs.extend(self.peers.reports().map(|(node, report)| (node, report.costs)));
+            self.forget_the_gone(now);
             actions.push(CoordinatorAction::Store(Box::new(self.ledger.clone())));
         }
         actions

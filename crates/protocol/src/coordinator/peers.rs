@@ -74,6 +74,17 @@ impl Peers {
         }
     }
 
+    /// Whether `node` has neither a lease nor a voice.
+    pub(super) fn is_gone(&self, now: Time, node: NodeId) -> bool {
+        node != self.me && self.peers.get(&node).is_none_or(|peer| !peer.is_member && peer.is_silent(now))
+    }
+
+    /// A stranger is trusted no more than one that is gone, so this changes no decision.
+    pub(super) fn forget_the_gone(&mut self, now: Time) {
+        let gone: Vec<NodeId> = self.peers.keys().copied().filter(|&node| self.is_gone(now, node)).collect();
+        gone.iter().for_each(|node| _ = self.peers.remove(node));
+    }
+
     pub(super) fn on_leaving(&mut self, leaving: &[NodeId]) {
         self.leaving = leaving.iter().copied().collect();
     }

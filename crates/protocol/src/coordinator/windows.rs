@@ -14,6 +14,9 @@ use crate::{Base, Commit, Ending, Harvest, Time};
 const REST_PER_EFFORT: u32 = 4;
 const REST_MAX: Duration = Duration::from_secs(5);
 
+/// So many nodes that are gone stay in the ledger by name. Some were only frozen, and will report all their costs again.
+const GONE_MAX: usize = 16;
+
 /// The search for the next milestone.
 pub(super) enum Scouting {
     Idle,
@@ -78,6 +81,17 @@ impl Coordinator {
             let forgotten = base.cut.label();
             self.ledger.shifts.retain(|shift| forgotten.intersection(&shift.todo).is_empty());
             closing.base = base;
+        }
+    }
+
+    /// A job that never ends outlives any number of nodes.
+    pub(super) fn forget_the_gone(&mut self, now: Time) {
+        let Coordinator { ledger, peers, .. } = self;
+        if ledger.course.is_some() && ledger.costs.keys().filter(|&&node| peers.is_gone(now, node)).count() > GONE_MAX {
+            for (_, costs) in ledger.costs.extract_if(.., |&node, _| peers.is_gone(now, node)) {
+                ledger.costs_of_the_gone += costs;
+            }
+            peers.forget_the_gone(now);
         }
     }
 

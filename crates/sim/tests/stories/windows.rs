@@ -48,6 +48,22 @@ fn a_window_is_under_fifteen_seconds_late_whichever_node_is_lost() {
 }
 
 #[test]
+fn a_ledger_does_not_grow_with_the_nodes_that_it_outlives() {
+    let crash = |nth: u32| Fault {
+        moment: Moment::Start,
+        delay: seconds(5 + 10 * u64::from(nth)),
+        victim: Victim::Coordinator,
+        harm: Harm::Crash,
+        lasts: seconds(5),
+    };
+    let stream = live(0).stream.map(|stream| Stream { lasts: seconds(520), ..stream });
+    let ledger = run_out(&Scenario { faults: (0..50).map(crash).collect(), stream, ..live(0) }).ledger.unwrap();
+    assert!(ledger.epoch > 50);
+    assert!(ledger.costs.len() <= 16 + live(0).nodes as usize, "{} nodes are listed", ledger.costs.len());
+    assert!(ledger.costs_of_the_gone.shuffle_rows > 0);
+}
+
+#[test]
 fn a_query_outlives_a_long_run_of_setbacks() {
     let hazards = Hazards { until: seconds(120), failure_percent: 100, ..Hazards::default() };
     run_out(&Scenario { hazards, ..live(0) });
