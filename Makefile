@@ -12,7 +12,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
 .PHONY: help build demo test lint format test-rust break-rules test-binary chaos fuzz bench rush bench-limits bench-faults
-.PHONY: analysts bench-ingest bench-leaving bench-outage bench-stores bench-windows tpch rust-tools python-tools test-tools web web-tools
+.PHONY: analysts bench-flink bench-leaving bench-outage bench-stores bench-windows tpch rust-tools python-tools test-tools web web-tools
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
@@ -76,8 +76,8 @@ bench-faults: build python-tools test-tools ## Time the longest wait for a refre
 bench-outage: build python-tools ## Time the wait for a good estimate while a node dies or freezes (options as for bench)
 	PYTHONPATH=tests $(PYTHON) -m bench.outage $(DATA_OPTIONS) $(ARGS)
 
-bench-windows: build python-tools test-tools ## Time a continuous query's windows, calm or through a kill (ARGS=--help)
-	PYTHONPATH=tests $(PYTHON) -m bench.windows $(ARGS)
+bench-windows: build python-tools test-tools ## Send 200,000 scans a second through Kafka for 30 minutes, and time the windows (ARGS=--help)
+	PYTHONPATH=tests $(PYTHON) -m bench.streams.live $(ARGS)
 
 bench-leaving: build python-tools ## Time the refreshes of a long job while a node drains (options as for bench)
 	PYTHONPATH=tests $(PYTHON) -m bench.leaving $(DATA_OPTIONS) $(ARGS)
@@ -85,8 +85,9 @@ bench-leaving: build python-tools ## Time the refreshes of a long job while a no
 bench-stores: build python-tools test-tools ## Time a slow store, cold and warm, and a table of 200,000 files (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.stores $(DATA_OPTIONS) $(ARGS)
 
-bench-ingest: build python-tools test-tools ## Time records into a stream through three Kafka brokers (ARGS=drain, or sustain)
-	PYTHONPATH=tests $(PYTHON) -m bench.ingest $(ARGS)
+bench-flink: build python-tools test-tools ## Drain a backlog in Kafka into windows, by turns with Flink (ARGS=--help)
+	@scripts/install-flink
+	PYTHONPATH=tests $(PYTHON) -m bench.streams.drain $(ARGS)
 
 tpch: build python-tools ## Check TPC-H at scale 10 against DuckDB, then again with a node killed in each query (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.tpch $(ARGS)
