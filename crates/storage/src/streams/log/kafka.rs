@@ -104,7 +104,8 @@ impl Kafka {
             // Closing them blocks, so it must not fall to one of the calls that are still under way.
             drop(objects::start(async {
                 tokio::time::sleep(DEADLINE * 3).await;
-                objects::blocking(|| Ok(retired).map(drop)).await
+                tokio::task::spawn_blocking(|| drop(retired));
+                Ok(())
             }));
         }
         Failure::Transient(format!(
