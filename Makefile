@@ -103,8 +103,9 @@ web-tools:
 	@scripts/install-web
 
 test-tools:
-	@scripts/install-packages chromium=chromium
+	@scripts/install-packages chromium=chromium psql=postgresql-client
 	@scripts/install-packages etcd=etcd-server ip=iproute2 nft=nftables faketime=faketime openssl=openssl systemd-analyze=systemd
 	@scripts/install-s3
 	@scripts/install-hdfs
 	@scripts/install-kafka
+	@scripts/install-jdbc

@@ -22,6 +22,7 @@ class Node:
     pid: int
     dir: Path
     api: Api
+    postgres: str
 
 
 class Cluster:
@@ -42,7 +43,8 @@ class Cluster:
         token = described["token"]
         trust = ssl.create_default_context(cafile=described["ca"]) if "ca" in described else None
         self.nodes = [
-            Node(n["id"], n["pid"], Path(n["dir"]), Api(n["url"], token, trust=trust)) for n in described["nodes"]
+            Node(n["id"], n["pid"], Path(n["dir"]), Api(n["url"], token, trust=trust), n["postgres"])
+            for n in described["nodes"]
         ]
         if trust:
             self.firstlight = self.firstlight.with_variables(FIRSTLIGHT_CA=described["ca"])

@@ -89,9 +89,11 @@ impl Node {
         versions::check(&meta).await?;
         perimeter::protect_secrets(&settings)?;
         let (clients, client_address) = listen(&settings, settings.listen, "--listen").await?;
+        let (analysts, postgres) = listen(&settings, settings.postgres_address(), "--postgres-listen").await?;
         let (peers, exchange_address) = listen(&settings, settings.exchange_listen, "--exchange-listen").await?;
         let exchange_address = resolve(&exchange_address, settings.exchange_listen).await?;
-        let tls = perimeter::tls(&settings, [settings.listen.ip(), exchange_address.ip()])?;
+        let tls =
+            perimeter::tls(&settings, [settings.listen.ip(), settings.postgres_address().ip(), exchange_address.ip()])?;
         let limits = settings.limits();
         let space = Space::new(&settings.dir.join("spills"), limits)?;
         let places = Places::open(&settings.allow_output)?;
@@ -157,10 +159,11 @@ impl Node {
         context.spawn(collection::collect_garbage(context.clone(), settings.retention));
         let preloader = context.clone();
         context.spawn(async move { preloader.catalog.preload().await });
+        context.spawn(api::postgres::serve(context.clone(), analysts, tls.clone()));
         context.spawn(api::serve(context.clone(), clients, tls));
         context.spawn(sequencing::take_turns(context.clone(), stream_listings));
         context.spawn(sequencing::sweep(context.clone()));
-        tracing::info!(name = context.name, %id, url, build = BUILD, threads = limits.threads, "the node is up");
+        tracing::info!(name = context.name, %id, url, postgres, build = BUILD, threads = limits.threads, "the node is up");
         Ok(Node { context, url, lease, notice: None })
     }
 

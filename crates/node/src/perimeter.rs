@@ -31,8 +31,10 @@ pub(crate) fn protect_secrets(settings: &Settings) -> Result<()> {
 }
 
 /// How to secure connections, for a node that clients and other nodes reach at these addresses.
-pub(crate) fn tls(settings: &Settings, addresses: [IpAddr; 2]) -> Result<Tls> {
-    let exposed = [settings.listen, settings.exchange_listen].into_iter().find(|address| !address.ip().is_loopback());
+pub(crate) fn tls(settings: &Settings, addresses: [IpAddr; 3]) -> Result<Tls> {
+    let exposed = [settings.listen, settings.postgres_address(), settings.exchange_listen]
+        .into_iter()
+        .find(|address| !address.ip().is_loopback());
     let reason = match exposed {
         _ if settings.tls => "--tls needs certificates".to_owned(),
         Some(address) if !settings.allow_plain_text => format!("{address} is not on loopback, and so needs TLS"),

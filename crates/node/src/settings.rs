@@ -33,6 +33,10 @@ pub struct Settings {
     #[arg(long, default_value = ANY_LOOPBACK_PORT)]
     pub listen: SocketAddr,
 
+    /// Where to serve PostgreSQL's clients. [default: a free port, at the address of --listen]
+    #[arg(long)]
+    pub postgres_listen: Option<SocketAddr>,
+
     /// Where to meet other nodes. Port 0 picks a free one.
     #[arg(long, default_value = ANY_LOOPBACK_PORT)]
     pub exchange_listen: SocketAddr,
@@ -126,6 +130,7 @@ impl Settings {
             cluster_dir: Some(cluster_dir),
             token_digest: Some(digest_of(token.as_bytes())),
             listen: any_loopback_port,
+            postgres_listen: None,
             exchange_listen: any_loopback_port,
             advertise: None,
             secrets: None,
@@ -143,6 +148,10 @@ impl Settings {
             retention: retention(DEFAULT_RETENTION).expect("the default is valid"),
             cache: DEFAULT_CACHE,
         }
+    }
+
+    pub(crate) fn postgres_address(&self) -> SocketAddr {
+        self.postgres_listen.unwrap_or(SocketAddr::new(self.listen.ip(), 0))
     }
 
     pub(crate) fn first_token_digest(&self) -> Option<blake3::Hash> {

@@ -1,11 +1,12 @@
 //! Turning a query or a program into a job, and stopping one.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::Utc;
 use firstlight_compute::sql::{self, Request, Tables};
-use firstlight_model::api::Submission;
+use firstlight_model::api::{Column, Submission};
 use firstlight_model::{Failure, JobId, Options, Plan, mix};
 use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep};
@@ -94,6 +95,26 @@ pub(crate) async fn explain(context: &Context, user: &str, submission: Submissio
     let sql =
         submission.sql.ok_or_else(|| Failure::Permanent("only a query can be explained; give `sql`".to_owned()))?;
     with_tables(context, request(context, user, sql, submission.options)?, sql::explain).await.map(|(text, _)| text)
+}
+
+/// The columns of a query that has an end. Nothing is run.
+pub(crate) async fn columns(context: &Context, user: &str, sql: String) -> Result<Vec<Column>, Failure> {
+    match with_tables(context, request(context, user, sql, Options::default())?, sql::columns).await? {
+        (columns, None) => Ok(columns),
+        (_, Some(_)) => Err(Failure::Permanent(
+            "Not supported here: a continuous query never ends. Start it with `firstlight sql --name NAME`, \
+             and its windows can be read from the table of that name"
+                .to_owned(),
+        )),
+    }
+}
+
+pub(crate) async fn parameter_types(
+    context: &Context,
+    user: &str,
+    sql: String,
+) -> Result<HashMap<String, String>, Failure> {
+    Ok(with_tables(context, request(context, user, sql, Options::default())?, sql::parameter_types).await?.0)
 }
 
 /// Returns once the job's end is stored. The job must exist.

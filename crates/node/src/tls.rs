@@ -94,8 +94,12 @@ impl Tls {
         }))))
     }
 
+    pub(crate) fn is_on(&self) -> bool {
+        self.0.is_some()
+    }
+
     pub(crate) fn scheme(&self) -> &'static str {
-        if self.0.is_some() { "https" } else { "http" }
+        if self.is_on() { "https" } else { "http" }
     }
 
     pub(crate) async fn accept_client(&self, socket: TcpStream) -> io::Result<Channel> {

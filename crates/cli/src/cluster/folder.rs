@@ -89,6 +89,7 @@ impl Folder {
     pub fn spawn(&self, member: &Member, options: &[String]) -> Result<Child> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["node", "--name", &member.id, "--listen", &member.address()?.to_string()]);
+        command.args(member.postgres_address().map(|address| format!("--postgres-listen={address}")));
         command.arg("--dir").arg(&member.dir).args(options);
         self.detach(&member.id, command)
     }

@@ -42,6 +42,9 @@ pub struct Member {
     /// Its own folder, which may be lost at any time.
     pub dir: PathBuf,
     pub url: String,
+    /// Where PostgreSQL's clients reach it, with the token as their password.
+    #[serde(default)]
+    pub postgres: String,
     /// Ray's id for its machine, which `pid` and `dir` are then on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<String>,
@@ -98,7 +101,7 @@ fn bytes(size: &str) -> Result<u64, String> {
 
 fn ports(range: &str) -> Result<RangeInclusive<u16>, &'static str> {
     let ports = range.split_once('-').and_then(|(first, last)| Some(first.parse().ok()?..=last.parse().ok()?));
-    ports.filter(|ports| ports.len() > 1 && *ports.start() > 0).ok_or("give a range of ports, such as 7400-7499")
+    ports.filter(|ports| ports.len() > 2 && *ports.start() > 0).ok_or("give a range of ports, such as 7400-7499")
 }
 
 impl Manifest {
@@ -149,6 +152,11 @@ impl Member {
         let address = self.url.trim_start_matches("http://").trim_start_matches("https://").parse();
         address
             .with_context(|| format!("{FILE_NAME} gives {} the URL {}, which cannot be listened at", self.id, self.url))
+    }
+
+    /// Where it listens for PostgreSQL's clients. A node from before it did so has no such place yet.
+    pub fn postgres_address(&self) -> Option<SocketAddr> {
+        self.postgres.split(['@', '/']).find_map(|part| part.parse().ok())
     }
 }
 

@@ -3,7 +3,7 @@
 //! Invariant: a node that has once served keeps its URL for good, and a node that is alive is never touched.
 
 use std::collections::{HashMap, HashSet};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
 use std::process::Child;
 use std::time::{Duration, Instant};
@@ -78,18 +78,33 @@ fn resize(manifest: &mut Manifest, folder: &Folder, count: Option<u32>) -> Resul
     manifest.nodes.truncate(count);
     for index in manifest.nodes.len()..count {
         let id = format!("node{index}");
-        manifest.nodes.push(Member { pid: 0, dir: folder.node_dir(&id), url: free_url(manifest)?, id, machine: None });
+        manifest.nodes.push(Member {
+            pid: 0,
+            dir: folder.node_dir(&id),
+            url: free_url(manifest)?,
+            postgres: String::new(),
+            id,
+            machine: None,
+        });
     }
     Ok(())
 }
 
-/// The URL of a port that is free just now. It is drawn at random, so that clusters seldom race for one.
-fn free_url(manifest: &Manifest) -> Result<String> {
-    let (members, scheme) = (&manifest.nodes, if manifest.settings.tls { "https" } else { "http" });
+/// An address that is free just now. It is drawn at random, so that clusters seldom race for one.
+fn free_address(manifest: &Manifest) -> Result<SocketAddr> {
+    let is_ours =
+        |it| manifest.nodes.iter().any(|node| [node.address().ok(), node.postgres_address()].contains(&Some(it)));
     let ports = std::iter::repeat_with(|| rand::random_range(PORTS)).take(PORTS.len());
-    let free = ports.filter(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
-    let mut urls = free.map(|port| format!("{scheme}://127.0.0.1:{port}"));
-    urls.find(|url| members.iter().all(|member| member.url != *url)).context("found no free port for a node")
+    let mut addresses = ports.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+    addresses.find(|&it| !is_ours(it) && TcpListener::bind(it).is_ok()).context("found no free port for a node")
+}
+
+fn free_url(manifest: &Manifest) -> Result<String> {
+    Ok(format!("{}://{}", if manifest.settings.tls { "https" } else { "http" }, free_address(manifest)?))
+}
+
+fn free_postgres_url(manifest: &Manifest) -> Result<String> {
+    Ok(format!("postgresql://admin@{}/firstlight", free_address(manifest)?))
 }
 
 fn node_options(folder: &Folder, manifest: &Manifest) -> Result<Vec<String>> {
@@ -175,12 +190,17 @@ impl Launch<'_> {
 
     /// Starts a dead node and returns its pid, unless it has to wait for its port.
     fn start(&mut self, index: usize) -> Result<Option<u32>> {
+        if self.manifest.nodes[index].postgres.is_empty() {
+            self.manifest.nodes[index].postgres = free_postgres_url(&self.manifest)?;
+        }
         let member = &self.manifest.nodes[index];
-        let port_is_taken = TcpListener::bind(member.address()?).is_err();
-        if port_is_taken && index >= self.settled {
+        let mut addresses = [member.address()?].into_iter().chain(member.postgres_address());
+        let taken = addresses.find(|&address| TcpListener::bind(address).is_err());
+        if taken.is_some() && index >= self.settled {
             self.manifest.nodes[index].url = free_url(&self.manifest)?;
-        } else if port_is_taken {
-            let (id, url) = (&member.id, &member.url);
+            self.manifest.nodes[index].postgres = free_postgres_url(&self.manifest)?;
+        } else if let Some(address) = taken {
+            let (id, url) = (&member.id, if address == member.address()? { &member.url } else { &member.postgres });
             ensure!(self.began.elapsed() < PORT_TIMEOUT, "{id} cannot restart: another program listens at {url}");
             return Ok(None);
         } else if let Some(child) = self.children.get_mut(&member.id) {

@@ -38,11 +38,13 @@ mod staged;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
-use firstlight_model::api::PlanReceipt;
+use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::dialect::Dialect;
+use firstlight_model::api::{Column, PlanReceipt};
 use firstlight_model::{BlockId, Failure, Options, Plan, Windowing, Work};
 use firstlight_storage::tables::Table;
 
@@ -77,6 +79,22 @@ pub struct Request {
 pub fn sources(sql: &str) -> Result<(Vec<String>, Option<WindowCall>)> {
     let syntax = Syntax::parse(sql).map_err(|error| error.pointing_into(sql))?;
     Ok((syntax.mentioned.into_keys().collect(), syntax.window_call))
+}
+
+/// The one query in a text of another dialect, held to the same limits as ours.
+pub fn parse(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
+    language::parse_query(dialect, sql).map_err(|error| error.pointing_into(sql))
+}
+
+/// The columns of a query's answer. No block is read.
+pub fn columns(request: &Request, tables: &Tables) -> Result<Vec<Column>> {
+    let query = Query::new(&request.sql, tables, request.submitted);
+    query.map(|query| query.columns).map_err(|error| error.pointing_into(&request.sql))
+}
+
+/// The SQL types of a query's parameters, such as `$1`, where they can be told.
+pub fn parameter_types(request: &Request, tables: &Tables) -> Result<HashMap<String, String>> {
+    language::parameter_types(&request.sql, tables).map_err(|error| error.pointing_into(&request.sql))
 }
 
 /// Plans a query. Leave a table that does not exist out of `tables`: the error then points at its name.

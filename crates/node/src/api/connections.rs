@@ -50,6 +50,15 @@ impl Connection {
 }
 
 pub(super) async fn accept(context: &Context, listener: TcpListener, tls: Tls, routes: Router) {
+    accept_with(context, listener, |socket, connection| serve(socket, tls.clone(), routes.clone(), connection)).await;
+}
+
+/// Has `serve` attend to each connection, in whatever protocol.
+pub(super) async fn accept_with<F: Future<Output = anyhow::Result<()>> + Send + 'static>(
+    context: &Context,
+    listener: TcpListener,
+    serve: impl Fn(TcpStream, Arc<Connection>) -> F,
+) {
     let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     let mut strangers = VecDeque::<Arc<Connection>>::new();
     while let Ok(place) = room.clone().acquire_owned().await {
@@ -69,7 +78,7 @@ pub(super) async fn accept(context: &Context, listener: TcpListener, tls: Tls, r
         }
         let connection = Arc::<Connection>::default();
         strangers.push_back(connection.clone());
-        let serving = serve(socket, tls.clone(), routes.clone(), connection.clone());
+        let serving = serve(socket, connection.clone());
         context.spawn(async move {
             if let Some(Err(error)) = connection.closed.run_until_cancelled(serving).await {
                 tracing::debug!(%error, "a client's connection broke");

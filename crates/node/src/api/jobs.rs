@@ -55,16 +55,24 @@ pub(super) async fn submit(
     if submission.program.is_some() {
         caller.require(Role::Programmer, "running a program")?;
     }
-    let turn = context.load.turn_to_submit().await;
-    let (theirs, all) = (context.jobs.running_for(&caller.user), context.records.running_count());
-    check_room("jobs running", &caller.user, theirs, all, context.max_jobs)?;
-    let accepted = submit::submit(&context, &caller.user, key, submission).await?;
-    drop(turn);
-    match accepted {
+    match start(&context, &caller, key, submission).await? {
         Accepted { job, .. } if !parameters.follow => Ok(Json(Submitted { job: job.id.to_string() }).into_response()),
         Accepted { job, news: Some(news) } => Ok(stream(context.clone(), job, Start::Birth(news))),
         Accepted { job, news: None } => attach(context.clone(), job, 0).await,
     }
+}
+
+/// Submits a job, if there is room for it.
+pub(super) async fn start(
+    context: &Arc<Context>,
+    caller: &Caller,
+    key: Option<&[u8]>,
+    submission: Submission,
+) -> Result<Accepted, Refused> {
+    let _turn = context.load.turn_to_submit().await;
+    let (theirs, all) = (context.jobs.running_for(&caller.user), context.records.running_count());
+    check_room("jobs running", &caller.user, theirs, all, context.max_jobs)?;
+    Ok(submit::submit(context, &caller.user, key, submission).await?)
 }
 
 pub(super) async fn events(

@@ -1,4 +1,4 @@
-//! The HTTP API, as `docs/api.md` lists it. `guard` says which role may use each route.
+//! The HTTP API, as `docs/api.md` lists it. `guard` says which role may use each route. [`postgres`] is the other way in.
 
 mod connections;
 mod guard;
@@ -6,6 +6,7 @@ mod jobs;
 mod load;
 mod operations;
 mod page;
+pub(crate) mod postgres;
 mod refusal;
 mod streams;
 mod tokens;

@@ -5,6 +5,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use firstlight_model::Failure;
 use firstlight_model::api::Refusal;
+use firstlight_postgres::code;
 use serde::de::DeserializeOwned;
 
 use crate::access::Forbidden;
@@ -32,6 +33,17 @@ impl From<Failure> for Refused {
 impl From<Forbidden> for Refused {
     fn from(forbidden: Forbidden) -> Refused {
         Refused::new(StatusCode::FORBIDDEN, forbidden.to_string())
+    }
+}
+
+impl From<Refused> for firstlight_postgres::Error {
+    fn from(Refused { status, message }: Refused) -> Self {
+        match status {
+            StatusCode::FORBIDDEN => Self::new(code::INSUFFICIENT_PRIVILEGE, message),
+            StatusCode::TOO_MANY_REQUESTS => Self::new(code::CONFIGURATION_LIMIT_EXCEEDED, message),
+            StatusCode::SERVICE_UNAVAILABLE => Failure::Transient(message).into(),
+            _ => Failure::Permanent(message).into(),
+        }
     }
 }
 

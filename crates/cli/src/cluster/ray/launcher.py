@@ -64,6 +64,7 @@ class Post:
             last_words = log.read().decode(errors="replace")
         url = f"{'https' if brief['tls'] else 'http'}://{host}:{self.run_file('port').read_text()}"
         member = {"id": self.name, "pid": self.pid() or 0, "dir": str(self.folder / "nodes" / self.name), "url": url}
+        member["postgres"] = f"postgresql://admin@{self.choose_address('postgres-port', brief, host)}/firstlight"
         return {"member": member, "last_words": last_words}
 
     def stop(self) -> None:
@@ -105,6 +106,7 @@ class Post:
         """The lock on `life` passes to the node and its supervisor, and lasts until both are gone."""
         command = [binary, "node", "--name", self.name, "--dir", self.folder / "nodes" / self.name]
         command += ["--listen", self.choose_address("port", brief, host), *budget]
+        command += ["--postgres-listen", self.choose_address("postgres-port", brief, host)]
         command += ["--exchange-listen", self.choose_address("exchange-port", brief, host)]
         variables = {name: value for name, value in os.environ.items() if not name.startswith("RAY_")}
         self.run_file("node").unlink(missing_ok=True)

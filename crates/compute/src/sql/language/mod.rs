@@ -19,7 +19,7 @@ mod syntax;
 mod using;
 mod windows;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::LazyLock;
 
 use chrono::{DateTime, SubsecRound, Utc};
@@ -36,7 +36,7 @@ use self::catalog::Catalog;
 pub(super) use self::catalog::{CONFIG, Source};
 pub(super) use self::floats::{comparable, unguarded};
 pub(super) use self::rewrite::rewrite_expressions;
-pub(super) use self::syntax::Syntax;
+pub(super) use self::syntax::{Syntax, parse_query};
 pub use self::windows::{WINDOWED, WindowCall};
 use super::error::Result;
 use super::{Tables, distinct};
@@ -100,6 +100,13 @@ impl Query {
         let columns = columns.map(|(name, field)| Column { name, sql_type: sql_type_name(field.data_type()) });
         Ok(Query { columns: columns.collect(), plan, mentioned: mentioned.into_keys().collect(), window_call })
     }
+}
+
+/// The SQL types of those parameters whose places in the query give them one, by their names.
+pub(super) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<String, String>> {
+    let Syntax { statement, mentioned, .. } = Syntax::parse(sql)?;
+    let types = aliases::plan(statement, &Catalog::new(&mentioned, tables)?)?.get_parameter_types()?;
+    Ok(types.into_iter().filter_map(|(name, data_type)| Some((name, sql_type_name(&data_type?)))).collect())
 }
 
 /// Renames repeats as DuckDB does in JSON: `a`, `a:1`, `a:2`.

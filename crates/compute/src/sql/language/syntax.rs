@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
     self, Distinct, Expr, Function, Ident, JoinOperator, Select, SelectItem, SetExpr, Spanned, TableFactor, Value,
     VisitMut, VisitorMut, WildcardAdditionalOptions,
 };
-use datafusion::sql::sqlparser::dialect::DuckDbDialect;
+use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Span, Tokenizer};
 
@@ -32,21 +32,25 @@ pub(in crate::sql) struct Syntax {
     pub window_call: Option<WindowCall>,
 }
 
+/// The one query in `sql`, unless it is too large to be planned safely.
+pub(in crate::sql) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
+    bounds::check_text(sql)?;
+    let tokens = Tokenizer::new(dialect, sql).tokenize_with_location().map_err(ParserError::from)?;
+    bounds::check_tokens(&tokens)?;
+    let statements = Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()?;
+    bounds::check_tree(&statements)?;
+    let mut statements = statements.into_iter();
+    match (statements.next(), statements.next()) {
+        (Some(ast::Statement::Query(query)), None) => Ok(query),
+        (None, _) => Err(Error::refusal("The query is empty; write a SELECT")),
+        (Some(_), None) => Err(Error::refusal(ONLY_QUERIES)),
+        (Some(_), Some(next)) => Err(Error::refusal_at(next.span(), "Send one statement at a time")),
+    }
+}
+
 impl Syntax {
     pub(in crate::sql) fn parse(sql: &str) -> Result<Syntax> {
-        bounds::check_text(sql)?;
-        let tokens = Tokenizer::new(&DuckDbDialect, sql).tokenize_with_location().map_err(ParserError::from)?;
-        bounds::check_tokens(&tokens)?;
-        let statements = Parser::new(&DuckDbDialect).with_tokens_with_locations(tokens).parse_statements()?;
-        bounds::check_tree(&statements)?;
-        let mut statements = statements.into_iter();
-        let mut query = match (statements.next(), statements.next()) {
-            (Some(ast::Statement::Query(query)), None) => query,
-            (None, _) => return Err(Error::refusal("The query is empty; write a SELECT")),
-            (Some(_), None) => return Err(Error::refusal(ONLY_QUERIES)),
-            (Some(_), Some(next)) => return Err(Error::refusal_at(next.span(), "Send one statement at a time")),
-        };
-
+        let mut query = parse_query(&DuckDbDialect, sql)?;
         let mut review = Review::default();
         if let ControlFlow::Break(error) = query.visit(&mut review) {
             return Err(error);

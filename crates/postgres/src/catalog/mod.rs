@@ -1,0 +1,144 @@
+//! `pg_catalog` and `information_schema`: what tools ask before they ask about data.
+//!
+//! Invariant: such a query sees only the list of tables and its own session, and has little memory and time.
+//!
+//! It is no job. DataFusion runs it whole, over a few [tables] made for the occasion, once it has been [rewritten](rewrite).
+
+mod rewrite;
+mod tables;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, AsArray, StringArray};
+use arrow::datatypes::{DataType, Int64Type};
+use arrow::json::ArrayWriter;
+use arrow::record_batch::RecordBatch;
+use datafusion::catalog::MemorySchemaProvider;
+use datafusion::common::DataFusionError;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
+use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
+use datafusion::sql::parser;
+use firstlight_compute::sql;
+use firstlight_model::api::TableSummary;
+use firstlight_storage::tables::sql_type_name;
+use serde_json::Value;
+use sqlparser::ast;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::tokenizer::Token;
+
+use crate::statement::is_word;
+use crate::{Error, Field, Result, Type, code};
+
+const MEMORY_BYTES_MAX: usize = 64 << 20;
+const TIME_MAX: Duration = Duration::from_secs(10);
+const ROWS_MAX: usize = 200_000;
+
+/// All that a query of the catalog can see.
+pub struct World {
+    /// The cluster's tables.
+    pub tables: Vec<TableSummary>,
+    /// Whose token the session has.
+    pub user: String,
+    /// The session's number.
+    pub session: i32,
+    /// Its settings.
+    pub settings: BTreeMap<String, String>,
+}
+
+/// Whether a statement names one of the catalog's tables or functions.
+pub(crate) fn is_asked(tokens: &[&Token]) -> bool {
+    tokens.iter().enumerate().any(|(place, token)| {
+        let Token::Word(word) = token else { return false };
+        let (name, next) = (word.value.to_lowercase(), tokens.get(place + 1));
+        let is_qualified = place >= 2 && is_word(tokens[place - 2], "pg_catalog");
+        match next {
+            Some(Token::Period) if name == "information_schema" => true,
+            Some(Token::LParen) => name.starts_with("pg_") || rewrite::is_function(&name),
+            _ if name.starts_with("pg_") => is_qualified || tables::is_known(&name),
+            _ => word.quote_style.is_none() && rewrite::BARE_FUNCTIONS.contains(&&*name),
+        }
+    })
+}
+
+/// The columns and rows of a query's answer. It blocks.
+pub fn answer(sql: &str, world: &World) -> Result<(Vec<Field>, Vec<Vec<Value>>)> {
+    let mut statement = ast::Statement::Query(sql::parse(&PostgreSqlDialect {}, sql)?);
+    let wanted = rewrite::rewrite(&mut statement, world)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
+    let runtime = runtime.map_err(|error| Error::new(code::INTERNAL_ERROR, error.to_string()))?;
+    let outcome = runtime.block_on(async { tokio::time::timeout(TIME_MAX, run(statement, &wanted, world)).await });
+    let outcome = outcome.map_err(|_| Error::new(code::QUERY_CANCELED, "this query of the catalog takes too long"))?;
+    let (fields, rows) = outcome.map_err(|error| {
+        let message = format!("{}; docs/postgres.md says what the catalog has", error.find_root().message());
+        Error::from_words(message, code::FEATURE_NOT_SUPPORTED)
+    })?;
+    if rows.len() > ROWS_MAX {
+        return Err(Error::new(code::CONFIGURATION_LIMIT_EXCEEDED, "this query of the catalog has too many rows"));
+    }
+    Ok((fields, rows))
+}
+
+async fn run(
+    statement: ast::Statement,
+    wanted: &[String],
+    world: &World,
+) -> Result<(Vec<Field>, Vec<Vec<Value>>), DataFusionError> {
+    let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
+    let limits = RuntimeEnvBuilder::new().with_memory_limit(MEMORY_BYTES_MAX, 1.0).with_disk_manager_builder(no_disk);
+    let mut config = SessionConfig::new().with_target_partitions(1);
+    config.options_mut().sql_parser.map_string_types_to_utf8view = false;
+    let context = SessionContext::new_with_config_rt(config, limits.build_arc()?);
+    if let Some(catalog) = context.catalog("datafusion") {
+        catalog.register_schema("information_schema", Arc::new(MemorySchemaProvider::new()))?;
+    }
+    for name in wanted {
+        context.register_batch(name.as_str(), tables::build(name, world)?)?;
+    }
+    let two_integers = vec![DataType::Int64, DataType::Int64];
+    context.register_udf(create_udf(
+        "format_type",
+        two_integers,
+        DataType::Utf8,
+        Volatility::Immutable,
+        Arc::new(format_type),
+    ));
+
+    let plan = context.state().statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
+    SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(&plan)?;
+    let frame = context.execute_logical_plan(plan).await?.limit(0, Some(ROWS_MAX + 1))?;
+    let fields = frame.schema().fields().iter().map(|field| Field {
+        // Names that repeat were padded, to be distinct.
+        name: field.name().trim_end().to_owned(),
+        of: Type::of(&sql_type_name(field.data_type())),
+    });
+    let fields = fields.collect();
+    let rows = frame.collect().await?.iter().map(rows_of).collect::<Result<Vec<_>, _>>()?;
+    Ok((fields, rows.concat()))
+}
+
+fn rows_of(batch: &RecordBatch) -> Result<Vec<Vec<Value>>, DataFusionError> {
+    let mut writer: ArrayWriter<_> = arrow::json::WriterBuilder::new()
+        .with_explicit_nulls(true)
+        .with_timestamp_format("%Y-%m-%dT%H:%M:%S%.fZ".to_owned())
+        .build(Vec::new());
+    let numbered = batch.columns().iter().enumerate().map(|(place, column)| (place.to_string(), column.clone()));
+    writer.write(&RecordBatch::try_from_iter(numbered)?)?;
+    writer.finish()?;
+    let rows: Vec<serde_json::Map<_, _>> =
+        serde_json::from_slice(&writer.into_inner()).map_err(|error| DataFusionError::External(error.into()))?;
+    Ok(rows.into_iter().map(|row| row.into_values().collect()).collect())
+}
+
+fn format_type(arguments: &[ColumnarValue]) -> Result<ColumnarValue, DataFusionError> {
+    let arguments = ColumnarValue::values_to_arrays(arguments)?;
+    let [oids, modifiers] = [0, 1].map(|place| arguments[place].as_primitive::<Int64Type>());
+    let names = oids.iter().zip(modifiers).map(|(oid, modifier)| {
+        let plain = Type::with_oid(oid?.try_into().ok()?)?;
+        Some(Type { modifier: modifier.map_or(plain.modifier, |it| it as i32), ..plain }.long_name())
+    });
+    Ok(ColumnarValue::Array(Arc::new(names.collect::<StringArray>()) as ArrayRef))
+}

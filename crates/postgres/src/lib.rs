@@ -1,0 +1,28 @@
+//! What PostgreSQL's clients say and expect, apart from the connection itself, which is the node's.
+//!
+//! A query is Firstlight's own SQL, and runs as any other job. Only what drivers add around it is PostgreSQL's.
+//!
+//! | Module | Role |
+//! | --- | --- |
+//! | `statement` | splits a message into statements, and puts values in place of their parameters |
+//! | `command`, `settings` | the statements that are about the session: transactions, `SET` and `SHOW` |
+//! | `types`, `parameters`, `values` | types and values, each way, as text and in binary |
+//! | `catalog` | answers queries about tables and columns |
+//! | `error` | SQLSTATEs |
+
+pub mod catalog;
+mod command;
+mod error;
+mod parameters;
+mod settings;
+mod statement;
+mod types;
+mod values;
+
+pub use command::Command;
+pub use error::{Error, Result, code};
+pub use parameters::literal;
+pub use settings::{Settings, Standing};
+pub use statement::{Bound, Kind, Statement};
+pub use types::{Field, Format, Type};
+pub use values::put_value;
