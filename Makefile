@@ -30,6 +30,7 @@ lint: rust-tools python-tools web-tools ## Check formatting and lints
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
 	npm --prefix web run --silent check
+	.venv/bin/mypy
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 
 format: rust-tools python-tools web-tools ## Format the sources

@@ -15,7 +15,7 @@ import functions
 from firstlight import Cluster, FirstlightError, Job, Table
 from harness import words
 from harness.api import Api, RefusedError
-from harness.binary import RELEASE_BUILD
+from harness.binary import RELEASE_BUILD, WITH_PACKAGE
 from harness.cluster import running_cluster
 from harness.events import final
 from harness.processes import kill, wait_until
@@ -34,7 +34,7 @@ def cluster(programs_cluster):
 
 
 def run_example(programs_cluster, script, *arguments) -> str:
-    variables = {"FIRSTLIGHT_CLUSTER": programs_cluster.urls, "PYTHONPATH": str(EXAMPLES.parent / "python")}
+    variables = {"FIRSTLIGHT_CLUSTER": programs_cluster.urls} | WITH_PACKAGE
     environment = programs_cluster.firstlight.environment() | variables
     return subprocess.check_output([sys.executable, EXAMPLES / script, *arguments], env=environment, text=True)
 

@@ -71,7 +71,7 @@ if __name__ == "__main__":
     source, picture = sys.argv[1:]
     top = partial(best, k=max(COLOURS))
     job = firstlight.Job(words, total, combine=total).then(firstlight.Job(candidate, top, combine=top))
-    answers = list(firstlight.Cluster().answers(job, source, every="100ms"))
+    answers = list(firstlight.connect().answers(job, source, every="100ms"))
 
     Path(picture).write_text(plot(answers))
     for _, (count, word) in answers[-1].pairs:

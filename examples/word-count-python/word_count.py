@@ -18,5 +18,5 @@ def total(word, counts):
 if __name__ == "__main__":
     source, output = sys.argv[1:]
     job = firstlight.Job(map=words, combine=total, reduce=total)
-    for answer in firstlight.Cluster().answers(job, source, output=output):
-        print(f"{answer.coverage:4.0%} read: {answer.counters['text']['lines']} lines, {answer.pair_count} words")
+    for answer in firstlight.connect().answers(job, source, output=output):
+        print(f"{answer.coverage:4.0%} read: {answer.counters['text']['lines']} lines, {answer.row_count} words")

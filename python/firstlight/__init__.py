@@ -1,17 +1,38 @@
-"""MapReduce jobs in Python, with early answers. `docs/programs.md` is the guide.
+"""SQL and MapReduce over big tables, with estimates at once that tighten until they are exact.
 
-def words(line):
-    return ((word, 1) for word in line.split())
+    db = firstlight.connect()
+    db.add_table("scans", "data/scans")
+    for answer in db.sql("SELECT depot, count(*) AS n FROM scans GROUP BY depot"):
+        print(answer.coverage, answer.to_pandas())
 
-def total(word, counts):
-    yield word, sum(counts)
-
-if __name__ == "__main__":
-    for answer in Cluster().answers(Job(words, total, combine=total), "books"):
-        print(answer.coverage, answer.pairs[:3])
+`docs/python.md` is the guide.
 """
 
-from firstlight.cluster import Answer, Cluster, FirstlightError, Table, Window, Windows
+from firstlight.answer import Answer, Column, Interval, Window
+from firstlight.cluster import Cluster, Options, TableSummary, connect
 from firstlight.job import Job, batches, count
+from firstlight.nodes import FirstlightError, UnavailableError
+from firstlight.program import Table, Windows
+from firstlight.query import Query
+from firstlight.records import Rejection, Sent
 
-__all__ = ["Answer", "Cluster", "FirstlightError", "Job", "Table", "Window", "Windows", "batches", "count"]
+__all__ = [
+    "Answer",
+    "Cluster",
+    "Column",
+    "FirstlightError",
+    "Interval",
+    "Job",
+    "Options",
+    "Query",
+    "Rejection",
+    "Sent",
+    "Table",
+    "TableSummary",
+    "UnavailableError",
+    "Window",
+    "Windows",
+    "batches",
+    "connect",
+    "count",
+]

@@ -8,6 +8,8 @@ from pathlib import Path
 from harness.events import Event, parse_events
 
 RELEASE_BUILD = Path(__file__).resolve().parents[2] / "target" / "release" / "firstlight"
+#: For the environment of a Python that is to import the package from the clone.
+WITH_PACKAGE = {"PYTHONPATH": str(RELEASE_BUILD.parents[2] / "python")}
 
 
 def flags(**options) -> list[str]:

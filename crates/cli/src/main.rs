@@ -127,6 +127,9 @@ enum Command {
     /// Run one node. SIGTERM drains it, and Ctrl-C stops it at once. It logs to standard error, at the level in FIRSTLIGHT_LOG
     #[command(args_override_self = true, arg = settings::file_option())]
     Node(firstlight_node::Settings),
+    /// Be the engine of the program that runs this: print how to reach it, and end when standard input does
+    #[command(hide = true)]
+    Embedded,
     /// Print the reference to a node's settings, in Markdown
     Settings,
     /// Write a month of made-up shipment scans, and their depots, as Parquet
@@ -164,6 +167,7 @@ impl Command {
             Command::Settings => output::print(settings::reference())?,
             Command::Cluster(command) => command.run().await?,
             Command::Node(settings) => node::serve(settings).await?,
+            Command::Embedded => node::serve_parent().await?,
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -173,6 +177,7 @@ impl Command {
         let compute_threads = match self {
             Command::Node(settings) => settings.threads.unwrap_or_else(machine::cores),
             Command::Sql { query, .. } | Command::Explain(query) if query.is_local() => machine::cores(),
+            Command::Embedded => machine::cores(),
             Command::Mapreduce { job, .. } if job.is_local() => machine::cores(),
             _ => return runtime::Builder::new_current_thread().enable_all().build(),
         };

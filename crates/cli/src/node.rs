@@ -1,15 +1,17 @@
 //! Running a node: as the whole process, or inside a command that has no cluster.
 
 use std::io::{self, IsTerminal};
+use std::path::Path;
 
 use anyhow::Result;
 use firstlight_client::Client;
 use firstlight_node::{Node, Settings};
+use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use crate::signals::Signals;
-use crate::{allocator, cluster, machine};
+use crate::{allocator, cluster, machine, output};
 
 /// Serves until it has drained, at SIGTERM or an operator's request; or until Ctrl-C.
 pub async fn serve(settings: Settings) -> Result<()> {
@@ -33,17 +35,34 @@ pub async fn serve(settings: Settings) -> Result<()> {
     Ok(())
 }
 
-/// Starts a node that has the whole machine, and that nothing outlives. It may write wherever its user may.
-pub async fn start_private(signals: &Signals) -> Result<(Node, Client)> {
-    prepare_process("off")?;
+/// Serves the program that started it, until that closes its standard input: as the kernel does, however it dies.
+pub async fn serve_parent() -> Result<()> {
+    let signals = Signals::listen()?;
     let (folder, token) = (signals.temporary_folder()?, cluster::new_token());
-    let mut settings = Settings::new("local".into(), folder.join("node"), folder.join("shared"), token.clone());
+    let node = start_in(&folder, &token).await?;
+    output::print([json!({"url": node.url(), "token": token, "folder": folder}).to_string()])?;
+    let parent_gone = tokio::task::spawn_blocking(|| io::copy(&mut io::stdin(), &mut io::sink()));
+    signals.unless_interrupted(parent_gone).await;
+    node.shutdown().await;
+    Ok(())
+}
+
+/// Starts a node that nothing outlives, for this command alone.
+pub async fn start_private(signals: &Signals) -> Result<(Node, Client)> {
+    let token = cluster::new_token();
+    let node = start_in(&signals.temporary_folder()?, &token).await?;
+    let client = Client::new([node.url()], &token)?;
+    Ok((node, client))
+}
+
+/// Starts a node that has the whole machine. It may write wherever its user may.
+async fn start_in(folder: &Path, token: &str) -> Result<Node> {
+    prepare_process("off")?;
+    let mut settings = Settings::new("local".into(), folder.join("node"), folder.join("shared"), token.into());
     settings.memory = machine::memory_for_nodes()?;
     settings.allow_output = vec!["/".into()];
     allocator::keep_within(settings.memory)?;
-    let node = Node::start(settings).await?;
-    let client = Client::new([node.url()], &token)?;
-    Ok((node, client))
+    Node::start(settings).await
 }
 
 fn prepare_process(default_log_level: &str) -> Result<()> {

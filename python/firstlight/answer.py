@@ -1,0 +1,134 @@
+"""Answers, and their rows as Python's values and as data frames.
+
+Invariant: an estimate says that it is one wherever it goes: in its attributes, when it is printed, and in a data frame,
+where its intervals come with it unless they are declined.
+"""
+
+from __future__ import annotations
+
+import json
+from datetime import datetime
+from functools import cached_property
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from firstlight import display
+from firstlight.job import Pair, decode_key
+from firstlight.nodes import Json
+
+# Nodes import this package to run a job's functions, and may have none of these.
+if TYPE_CHECKING:
+    import pandas as pd
+    import polars as pl
+    import pyarrow as pa
+
+
+class Column(NamedTuple):
+    """A name, and a type as SQL spells it."""
+
+    name: str
+    type: str
+
+
+class Interval(NamedTuple):
+    """Where the exact value lies, 19 times in 20."""
+
+    low: float
+    high: float
+
+
+class Answer:
+    """A job's result over the share of its input that `coverage` gives.
+
+    A query's sums and counts are scaled up to the whole table. A program's result is not: it is the result so far.
+    """
+
+    def __init__(self, columns: list[Column], event: Json) -> None:
+        self.job: str = event["job"]
+        self.seq: int = event["seq"]
+        self.columns = columns
+        #: Whether this is the job's result, and no estimate.
+        self.exact: bool = event["type"] in ("final", "window")
+        #: Whether this is the estimate at which the job was stopped.
+        self.stopped: bool = event["type"] == "stopped"
+        self.coverage: float = event.get("coverage", 1.0)
+        #: How many rows there are. An estimate holds only the first 10,000, and an answer with an `output` none.
+        self.row_count: int = event["row_count"]
+        #: By column, why some or all of its cells have no interval.
+        self.no_interval: dict[str, str] = event.get("no_interval", {})
+        #: Bad records that were left out, if the table allows that.
+        self.skipped_records: int = event.get("skipped_records", 0)
+        #: The folder that holds the rows, if they went there.
+        self.output: str | None = event.get("output")
+        #: What a program has counted, by group and then by name.
+        self.counters: dict[str, dict[str, int]] = event.get("counters", {})
+        #: The event as the node sent it: see `docs/api.md`.
+        self.event = event
+
+    @cached_property
+    def rows(self) -> list[dict[str, Any]]:
+        """Each row by column name, with decimals as `Decimal`, timestamps as `datetime`, and so on."""
+        return self.to_arrow(intervals=False).to_pylist()
+
+    @cached_property
+    def intervals(self) -> list[dict[str, Interval]]:
+        """For each row, its 95% intervals by column name. A cell with no honest one is left out, as are exact cells."""
+        sent = self.event.get("intervals") or [{}] * len(self.event["rows"])
+        return [{name: Interval(*ends) for name, ends in row.items()} for row in sent]
+
+    @cached_property
+    def estimated(self) -> list[str]:
+        """The columns that are estimates or values so far, and not keys."""
+        names = set() if self.exact else set(self.no_interval).union(*self.intervals)
+        return [column.name for column in self.columns if column.name in names]
+
+    @cached_property
+    def pairs(self) -> list[Pair]:
+        """A Python job's keys and values."""
+        return [(decode_key(row["key"]), json.loads(row["value"])) for row in self.event["rows"]]
+
+    def to_arrow(self, *, intervals: bool | None = None) -> pa.Table:
+        """The rows, in their columns' types. The schema's metadata has `exact` and `coverage`.
+
+        In an estimate, each estimated number `x` is followed by `x_low` and `x_high`: floats, and null where there is
+        no interval. `intervals=False` leaves those out. `intervals=True` gives them to every column of numbers, in an
+        exact answer too, so that all of a job's answers have the same columns.
+        """
+        from firstlight.arrow import table_of
+
+        return table_of(self, intervals)
+
+    def to_pandas(self, *, intervals: bool | None = None) -> pd.DataFrame:
+        """As `to_arrow`. Integers and booleans have pandas' nullable types. `attrs` has `exact` and `coverage`."""
+        import pandas as pd
+
+        table = self.to_arrow(intervals=intervals)
+        # NumPy's types would turn a column of integers into floats at its first null, and lose digits.
+        nullable: dict[str, Any] = {type_: pd.api.types.pandas_dtype(name) for type_, name in _NULLABLE.items()}
+        frame: pd.DataFrame = table.to_pandas(types_mapper=lambda type_: nullable.get(str(type_)))
+        frame.attrs.update(exact=self.exact, coverage=self.coverage)
+        return frame
+
+    def to_polars(self, *, intervals: bool | None = None) -> pl.DataFrame:
+        """As `to_arrow`."""
+        import polars as pl
+
+        return pl.DataFrame(self.to_arrow(intervals=intervals))
+
+    def __repr__(self) -> str:
+        return display.as_text(self)
+
+    def _repr_html_(self) -> str:
+        return display.as_html(self)
+
+
+class Window(Answer):
+    """A continuous job's result over the records from `start` until just before `end`. It is exact, and final."""
+
+    def __init__(self, columns: list[Column], event: Json) -> None:
+        super().__init__(columns, event)
+        self.start, self.end = datetime.fromisoformat(event["start"]), datetime.fromisoformat(event["end"])
+
+
+_NULLABLE = {"bool": "boolean"} | {
+    name.lower(): name for bits in (8, 16, 32, 64) for name in (f"Int{bits}", f"UInt{bits}")
+}

@@ -1,0 +1,163 @@
+"""Arrow tables: from an answer's JSON, and from a user's data frame.
+
+Invariant: no value loses a digit on its way to its column's type. `docs/sql.md` says how each is written in JSON.
+"""
+
+from __future__ import annotations
+
+import json
+import re
+from collections.abc import Callable
+from datetime import time
+from decimal import Decimal
+from functools import partial
+from itertools import accumulate
+from typing import TYPE_CHECKING, Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+if TYPE_CHECKING:
+    from firstlight.answer import Answer
+    from firstlight.records import Frame
+
+Decoder = Callable[[list[Any]], "pa.Array[Any]"]
+
+#: Blocks are the sample, so a frame is cut into about this many, within these sizes.
+BLOCKS, BLOCK_ROWS_MIN, BLOCK_ROWS_MAX = 512, 1024, 122_880
+
+_NANOS = {"day": 86_400 * 10**9, "hour": 3600 * 10**9, "min": 60 * 10**9, "sec": 10**9}
+
+
+def table_of(answer: Answer, intervals: bool | None) -> pa.Table:
+    """See `Answer.to_arrow`."""
+    rows, taken = answer.event["rows"], {column.name for column in answer.columns}
+    columns: dict[str, pa.Array[Any]] = {}
+    for name, sql_type in answer.columns:
+        # A map or a union is sent as text.
+        values = columns[name] = (_decoder(sql_type) or pa.array)([row[name] for row in rows])
+        is_number = pa.types.is_integer(values.type) or pa.types.is_floating(values.type)
+        is_wanted = name in answer.estimated if intervals is None else intervals
+        if not (is_wanted and (is_number or pa.types.is_decimal(values.type))):
+            continue
+        for end, label in enumerate((f"{name}_low", f"{name}_high")):
+            while label in taken:
+                label += "_"
+            taken.add(label)
+            ends = [row[name][end] if name in row else None for row in answer.intervals]
+            columns[label] = values.cast(pa.float64(), safe=False) if answer.exact else pa.array(ends, pa.float64())
+    return pa.table(columns, metadata={"exact": json.dumps(answer.exact), "coverage": str(answer.coverage)})
+
+
+def from_frame(frame: Frame) -> pa.Table:
+    if names := getattr(getattr(frame, "index", None), "names", None):
+        # A pandas index is data only if someone has named it.
+        return pa.Table.from_pandas(frame, preserve_index=any(names))  # type: ignore[arg-type]
+    return pa.RecordBatchReader.from_stream(frame).read_all()
+
+
+def write_parquet(frame: Frame, place: str) -> None:
+    table = from_frame(frame)
+    block_rows = min(max(len(table) // BLOCKS, BLOCK_ROWS_MIN), BLOCK_ROWS_MAX)
+    pq.write_table(table, place, row_group_size=block_rows, compression="zstd")
+
+
+def _decoder(sql_type: str) -> Decoder | None:
+    """What makes an array of a column's JSON values, if this is the name of a type."""
+    if sql_type.endswith("[]"):
+        items = _decoder(sql_type[:-2])
+        return partial(_lists, items) if items else None
+    if size := re.fullmatch(r"DECIMAL\((\d+),(-?\d+)\)", sql_type):
+        digits, scale = map(int, size.groups())
+        return _each(Decimal, pa.decimal128(digits, scale) if digits <= 38 else pa.decimal256(digits, scale))
+    if listed := re.fullmatch(r"STRUCT\((.+)\)", sql_type, re.DOTALL):
+        fields = _fields(listed[1])
+        return partial(_structs, fields) if fields else None
+    return _PLAIN.get(sql_type)
+
+
+def _fields(text: str) -> dict[str, Decoder] | None:
+    """Of `name TYPE, ...`. Names are not quoted, so each ends at the first space that a whole type follows."""
+    fields: dict[str, Decoder] = {}
+    pending = ""
+    for piece in text.split(", "):
+        pending += piece
+        splits = ((pending[: space.start()], _decoder(pending[space.end() :])) for space in re.finditer(" ", pending))
+        field = next(({name: decode} for name, decode in splits if decode and "STRUCT(" not in name), {})
+        fields, pending = fields | field, "" if field else f"{pending}, "
+    return None if pending else fields
+
+
+def _each(convert: Callable[[Any], Any], type_: pa.DataType) -> Decoder:
+    return lambda values: pa.array([None if value is None else convert(value) for value in values], type_)
+
+
+def _as_sent(type_: pa.DataType) -> Decoder:
+    return lambda values: pa.array(values, type_)
+
+
+def _lists(items: Decoder, values: list[Any]) -> pa.Array[Any]:
+    offsets = pa.array([0, *accumulate(len(value or ()) for value in values)], pa.int32())
+    flat = items([item for value in values for item in value or ()])
+    return pa.ListArray.from_arrays(offsets, flat, mask=_nulls(values))
+
+
+def _structs(fields: dict[str, Decoder], values: list[Any]) -> pa.Array[Any]:
+    members = [decode([value[name] if value else None for value in values]) for name, decode in fields.items()]
+    return pa.StructArray.from_arrays(members, list(fields), mask=_nulls(values))
+
+
+def _nulls(values: list[Any]) -> pa.BooleanArray:
+    return pa.array([value is None for value in values], pa.bool_())
+
+
+def _timestamps(zone: str | None, values: list[Any]) -> pa.Array[Any]:
+    """In microseconds, unless a value is finer."""
+    is_fine = any(value and len(value) > len("2026-12-01T08:30:00.123456Z") for value in values)
+    in_utc = pa.array(values, pa.string()).cast(pa.timestamp("ns" if is_fine else "us", "UTC"))
+    return in_utc.cast(pa.timestamp(in_utc.type.unit, zone))
+
+
+def _lengths_of_time(values: list[Any]) -> pa.Array[Any]:
+    """Durations, unless there are months or nanoseconds among them."""
+    lengths = [None if value is None else _months_and_nanos(value) for value in values]
+    if any(length and (length[0] or length[1] % 1000) for length in lengths):
+        calendar = [length and (length[0], *_days_and_rest(length[1])) for length in lengths]
+        return pa.array(calendar, pa.month_day_nano_interval())
+    return pa.array([length and length[1] // 1000 for length in lengths], pa.duration("us"))
+
+
+def _days_and_rest(nanos: int) -> tuple[int, int]:
+    days, rest = divmod(abs(nanos), _NANOS["day"])
+    return (days, rest) if nanos >= 0 else (-days, -rest)
+
+
+def _months_and_nanos(text: str) -> tuple[int, int]:
+    """Of `-2 days -03:04:05.6`, or of `1 years 2 mons 3 days 4 hours 5 mins 6.7 secs`."""
+    text = re.sub(r"(-?)(\d+):(\d+):([\d.]+)", r"\1\2 hours \1\3 mins \1\4 secs", text)
+    amounts = {unit: Decimal(amount) for amount, unit in re.findall(r"(-?[\d.]+) (year|mon|day|hour|min|sec)", text)}
+    months = 12 * amounts.pop("year", 0) + amounts.pop("mon", 0)
+    return int(months), sum(int(amount * _NANOS[unit]) for unit, amount in amounts.items())
+
+
+_PLAIN: dict[str, Decoder] = {
+    "NULL": _as_sent(pa.null()),
+    "BOOLEAN": _as_sent(pa.bool_()),
+    "TINYINT": _as_sent(pa.int8()),
+    "SMALLINT": _as_sent(pa.int16()),
+    "INTEGER": _as_sent(pa.int32()),
+    "BIGINT": _as_sent(pa.int64()),
+    "TINYINT UNSIGNED": _as_sent(pa.uint8()),
+    "SMALLINT UNSIGNED": _as_sent(pa.uint16()),
+    "INTEGER UNSIGNED": _as_sent(pa.uint32()),
+    "BIGINT UNSIGNED": _as_sent(pa.uint64()),
+    "REAL": _each(float, pa.float32()),
+    "DOUBLE": _each(float, pa.float64()),
+    "VARCHAR": _as_sent(pa.string()),
+    "BLOB": _each(bytes.fromhex, pa.binary()),
+    "DATE": lambda values: pa.array(values, pa.string()).cast(pa.date32()),
+    "TIME": _each(time.fromisoformat, pa.time64("us")),
+    "TIMESTAMP": partial(_timestamps, None),
+    "TIMESTAMP WITH TIME ZONE": partial(_timestamps, "UTC"),
+    "INTERVAL": _lengths_of_time,
+}

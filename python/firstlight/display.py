@@ -1,0 +1,141 @@
+"""Answers as people read them: as text, as HTML, and live in a notebook's cell.
+
+Invariant: nobody could take an estimate for an exact answer, even with no colour or with one cell copied out. It is
+headed ESTIMATE, each estimated value carries its margin or a question mark, and none has a digit finer than its margin.
+Only the whole is ever 100%.
+"""
+
+from __future__ import annotations
+
+import math
+from decimal import Decimal
+from html import escape
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from firstlight.answer import Answer, Interval
+
+ROWS_SHOWN = 20
+
+# White on either is legible, and so is each on a light or a dark page.
+AMBER, GREEN = "#b45309", "#15803d"
+
+
+class Cell:
+    """One output of a notebook's cell, which is replaced in place."""
+
+    def __init__(self) -> None:
+        from IPython.display import DisplayHandle
+
+        self._handle: Any = DisplayHandle()  # type: ignore[no-untyped-call]
+        self._is_shown = False
+
+    def show(self, answer: Answer | None, news: str) -> None:
+        text, html = (as_text(answer), as_html(answer)) if answer else ("", "")
+        if news:
+            text, html = f"{text}\n{news}".lstrip(), f"{html}<div><b>{escape(news)}</b></div>"
+        publish = self._handle.update if self._is_shown else self._handle.display
+        publish({"text/plain": text, "text/html": html}, raw=True)
+        self._is_shown = True
+
+
+def as_text(answer: Answer) -> str:
+    lines = [[column.name for column in answer.columns], *_cells(answer)]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    lines.insert(1, ["─" * width for width in widths])
+    pads = [str.rjust if _is_number(column.type) else str.ljust for column in answer.columns]
+    padded = ([pad(text, width) for pad, text, width in zip(pads, line, widths, strict=True)] for line in lines)
+    table = ["   ".join(line).rstrip() for line in padded]
+    return "\n".join([" · ".join(_heading(answer)), *table, *_notes(answer)])
+
+
+def as_html(answer: Answer) -> str:
+    colour, (word, progress) = GREEN if answer.exact else AMBER, _heading(answer)
+
+    def row(tag: str, cells: list[str]) -> str:
+        def cell(name: str, sql_type: str, text: str) -> str:
+            style = f"text-align:{'right' if _is_number(sql_type) else 'left'};white-space:nowrap"
+            if tag == "td" and name in answer.estimated:
+                style += f";font-style:italic;background:{AMBER}1f"
+            return f'<{tag} style="{style}">{escape(text)}</{tag}>'
+
+        return f"<tr>{''.join(cell(*column, text) for column, text in zip(answer.columns, cells, strict=True))}</tr>"
+
+    badge = f'<b style="background:{colour};color:#fff;padding:2px 8px;border-radius:3px">{word}</b>'
+    bar = f'<progress value="{answer.coverage}" style="accent-color:{colour};vertical-align:middle"></progress> '
+    head = row("th", [column.name for column in answer.columns])
+    body = "".join(row("td", cells) for cells in _cells(answer))
+    notes = "".join(f'<div style="font-size:90%;opacity:.75">{escape(note)}</div>' for note in _notes(answer))
+    frame = f"display:inline-block;padding:10px 12px;border:2px {'solid' if answer.exact else 'dashed'} {colour}"
+    # The classes keep a notebook from reading dollar signs as mathematics.
+    return (
+        f'<div class="tex2jax_ignore mathjax_ignore" style="{frame};border-radius:6px">'
+        f"<div>{badge} {'' if answer.exact else bar}{escape(progress)}</div>"
+        f'<table style="margin:8px 0;font-variant-numeric:tabular-nums"><thead>{head}</thead><tbody>{body}</tbody>'
+        f"</table>{notes}</div>"
+    )
+
+
+def _heading(answer: Answer) -> tuple[str, str]:
+    if answer.event["type"] == "window":
+        return "EXACT", f"window {answer.seq}, from {answer.event['start']} to {answer.event['end']}"
+    if answer.exact:
+        return "EXACT", "100% read"
+    return "ESTIMATE", f"{'stopped with ' if answer.stopped else ''}{_percent(answer.coverage)} read"
+
+
+def _notes(answer: Answer) -> list[str]:
+    shown, count = min(len(answer.event["rows"]), ROWS_SHOWN), answer.row_count
+    rows = f"{count:,} row{'s' * (count != 1)}{'' if answer.exact else ' so far'}"
+    notes = [f"{rows} in {answer.output}" if answer.output else rows if shown == count else f"{shown} of {rows}"]
+    if any(answer.intervals):
+        notes[0] += " · ± is a 95% interval"
+    if not answer.exact:
+        for reason in dict.fromkeys(answer.no_interval.values()):
+            names = ", ".join(name for name, why in answer.no_interval.items() if why == reason)
+            notes.append(f"± ? in {names}: {reason}")
+    if answer.skipped_records:
+        notes.append(f"Bad records skipped: {answer.skipped_records:,}")
+    return notes
+
+
+def _cells(answer: Answer) -> list[list[str]]:
+    def cell(value: Any, name: str, sql_type: str, interval: Interval | None) -> str:
+        if value is None:
+            return "NULL"
+        if name not in answer.estimated:
+            return str(value)
+        if not _is_number(sql_type) or not math.isfinite(float(value)):
+            return f"{value} ± ?"
+        return with_margin(value, interval)
+
+    return [
+        [cell(row[name], name, sql_type, intervals.get(name)) for name, sql_type in answer.columns]
+        for row, intervals in zip(answer.event["rows"][:ROWS_SHOWN], answer.intervals, strict=False)
+    ]
+
+
+def with_margin(value: int | float | str, interval: Interval | None) -> str:
+    """Both rounded to the margin's second digit, as the command shows them. It reaches the interval's far end."""
+    number = Decimal(str(value))
+    margin = max(float(number) - interval.low, interval.high - float(number)) if interval else math.inf
+    if not 0 < margin < math.inf:
+        decimals = max(3 - number.adjusted(), 0)
+        shown = f"{number:,.{decimals}f}" if isinstance(value, float) and margin else f"{number:,f}"
+        return f"{shown} ± {'?' if margin else 0}"
+    place = math.floor(math.log10(margin)) - 1
+    unit = Decimal(1).scaleb(max(place, 0) if isinstance(value, int) else place)
+    # The allowance keeps a margin of 0.0024, which no float holds exactly, from being rounded up to 0.0025.
+    margin_units = max(math.ceil(margin / float(unit) - 1e-6), 1)
+    return f"{round(number / unit) * unit:,f} ± {margin_units * unit:,f}"
+
+
+def _is_number(sql_type: str) -> bool:
+    kinds = ("TINYINT", "SMALLINT", "INTEGER", "BIGINT", "REAL", "DOUBLE", "DECIMAL")
+    return sql_type.startswith(kinds) and not sql_type.endswith("[]")
+
+
+def _percent(share: float) -> str:
+    """Rounded down."""
+    decimals = 0 if share >= 0.1 else 1 if share >= 0.01 else 2
+    return f"{min(math.floor(share * 100 * 10**decimals + 1e-11) / 10**decimals, 99):.{decimals}f}%"

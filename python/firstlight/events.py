@@ -1,0 +1,93 @@
+"""One job's events, as one stream over as many connections as it takes.
+
+Invariant: each estimate that passes has a higher `seq` and coverage than the last, the answer that ends the job never
+has less, and each window passes once, whichever nodes they came from. Reading may be interrupted, and taken up again.
+"""
+
+import time
+from collections.abc import Iterator
+
+from firstlight.nodes import PLANNING, RESTART, SILENCE_S, Json, Nodes, Reply, Request, UnavailableError, route
+
+
+class Events:
+    """`opening` is a submit, or a request for a job's events. `after` is the last window that is not wanted."""
+
+    def __init__(self, nodes: Nodes, opening: Request, after: int = 0) -> None:
+        self._nodes, self._opening = nodes, opening
+        self._seq, self._coverage = after, -1.0
+        self._reply: Reply | None = None
+        self._lines: Iterator[Json] = iter(())
+        self._job: str | None = None
+        self._connected_at = 0.0
+        self._failing_since: float | None = None
+        self.started = self._next()
+        self._job = self.started.get("job")
+
+    def __del__(self) -> None:
+        self.close()
+
+    def next(self) -> Json:
+        """The next answer, window, status or error."""
+        while not self._admit(event := self._next()):
+            pass
+        self._failing_since = None
+        return event
+
+    def close(self) -> None:
+        """Drops the connection. `next` would make another."""
+        if self._reply:
+            self._reply.close()
+        self._reply = None
+
+    def _admit(self, event: Json) -> bool:
+        match event["type"]:
+            case "status" | "error":
+                return True
+            case "window":
+                is_news = event["seq"] > self._seq
+            case "estimate":
+                is_news = event["seq"] > self._seq and event["coverage"] > self._coverage
+            case "final" | "stopped":
+                # A continuous job's last event counts cuts, and not windows.
+                is_news = "stream" in self.started or (
+                    event["seq"] >= self._seq and event["coverage"] >= self._coverage
+                )
+            case _:
+                return False
+        if is_news:
+            self._seq, self._coverage = event["seq"], event.get("coverage", self._coverage)
+        return bool(is_news)
+
+    def _next(self) -> Json:
+        while True:
+            reply = self._reply or self._connect()
+            if event := next(self._lines, None):
+                return event
+            self.close()
+            self._nodes.demote(reply.url)
+            self._note_loss(reply.url)
+
+    def _note_loss(self, url: str) -> None:
+        """Nodes that accept a connection, only to drop it, are not tried for ever."""
+        now = time.monotonic()
+        if self._failing_since is None or now - self._connected_at > 2 * SILENCE_S:
+            self._failing_since = now
+        elif now - self._failing_since > RESTART.total_s:
+            self._failing_since = None
+            raise UnavailableError(f"no node keeps a connection open for job {self._job}; the last was {url}")
+        else:
+            time.sleep(0.1)
+
+    def _connect(self) -> Reply:
+        self._nodes.learn_aside()
+        if self._job:
+            self._reply = self._nodes.send(events_of(self._job, self._seq), RESTART)
+        else:
+            self._reply = self._nodes.send(self._opening, PLANNING)
+        self._lines, self._connected_at = self._reply.events(), time.monotonic()
+        return self._reply
+
+
+def events_of(job: str, after: int) -> Request:
+    return Request("GET", f"{route('jobs', job, 'events')}?after={after}", follows=True)

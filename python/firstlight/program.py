@@ -1,0 +1,68 @@
+"""A Python job as a cluster takes it: its input, the commands that run its functions, and their files."""
+
+import base64
+import os
+import shlex
+import sys
+from collections.abc import Iterable, Sequence
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from firstlight.job import PACKAGE, Job
+from firstlight.nodes import Json, Place
+
+
+@dataclass(frozen=True)
+class Table:
+    """A table of the cluster's catalog, as a job's input. Naming only the columns that are needed saves time."""
+
+    name: str
+    columns: Sequence[str] | None = None
+
+
+@dataclass(frozen=True)
+class Windows:
+    """A stream's windows, as a job's input: each `size` long, such as "1m". With a `slide`, they overlap."""
+
+    stream: str
+    size: str
+    slide: str | None = None
+    columns: Sequence[str] | None = None
+
+
+def absolute(place: Place) -> str:
+    """A URL as it is, or a path from here: nodes have their own working folders."""
+    return os.fspath(place) if "://" in os.fspath(place) else os.path.abspath(os.path.expanduser(place))
+
+
+def submission(
+    job: Job, input: Place | Table | Windows, files: Iterable[Place], python: str | None, timeout: str
+) -> Json:
+    sent = job.files() | {Path(path).name: Path(path).read_bytes() for path in files}
+    encoded = {name: base64.b64encode(content).decode() for name, content in sent.items()}
+    return {"program": _program(job, input, python, timeout), "files": encoded}
+
+
+def _program(job: Job, input: Place | Table | Windows, python: str | None, timeout: str) -> Json:
+    source: Json
+    if isinstance(input, Table):
+        source, kind = {"table": {"name": input.name, "columns": input.columns}}, "table"
+    elif isinstance(input, Windows):
+        source, kind = {"windows": asdict(input)}, "table"
+    else:
+        source, kind = {"lines": absolute(input)}, "lines"
+    interpreter = shlex.quote(python) if python else f'"$(command -v {shlex.quote(sys.executable)} || echo python3)"'
+
+    def command(step: int, role: str) -> str:
+        return f"exec {interpreter} -m firstlight.worker {step} {role} {'pairs' if step or role != 'map' else kind}"
+
+    steps = [
+        {
+            "mapper": command(at, "map"),
+            "combiner": step.combine and command(at, "combine"),
+            "reducer": command(at, "reduce"),
+        }
+        for at, step in enumerate(job.steps())
+    ]
+    commands = {"steps": steps, "environment": {"PYTHONPATH": PACKAGE}, "timeout": timeout, "resident": True}
+    return {"input": source, "code": {"commands": commands}}

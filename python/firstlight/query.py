@@ -1,0 +1,161 @@
+"""A job as its client has it: answers to iterate over, to wait for, or to watch in a notebook.
+
+Invariant: no estimate is handed over as a job's result unless the caller asked to stop early. A job that was started
+here is stopped when its reader leaves or is interrupted, unless it is continuous: those outlive their clients.
+"""
+
+from __future__ import annotations
+
+import json
+import uuid
+from collections.abc import Generator, Iterator
+from contextlib import closing, suppress
+from dataclasses import replace
+from typing import TYPE_CHECKING, Self
+
+from firstlight import display
+from firstlight.answer import Answer, Column, Window
+from firstlight.events import Events, events_of
+from firstlight.nodes import BRIEF, PLANNING, FirstlightError, Json, Nodes, Request, route
+
+if TYPE_CHECKING:
+    import pandas as pd
+    import polars as pl
+    import pyarrow as pa
+
+
+class Query:
+    """A job that has started. One thread at a time may read it."""
+
+    def __init__(self, nodes: Nodes, events: Events, *, is_ours: bool, may_stop: bool) -> None:
+        if events.started["type"] == "error":
+            raise FirstlightError(events.started["message"])
+        #: Its id, by which anyone can watch or cancel it.
+        self.job: str = events.started["job"]
+        self.columns = [Column(column["name"], column["type"]) for column in events.started["columns"]]
+        #: Whether it reads a stream's windows, and so never ends by itself.
+        self.is_continuous = "stream" in events.started
+        #: The newest answer that has been read.
+        self.latest: Answer | None = None
+        self._nodes, self._events = nodes, events
+        self._is_ours, self._may_stop = is_ours and not self.is_continuous, may_stop or self.is_continuous
+        self._end: Json | None = None
+
+    @classmethod
+    def submit(cls, nodes: Nodes, submission: Json) -> Self:
+        """Starts one job, however many tries that takes."""
+        request = Request("POST", route("jobs"), json.dumps(submission).encode(), uuid.uuid4().hex)
+        try:
+            events = Events(nodes, replace(request, path=f"{request.path}?follow=true", follows=True))
+        except KeyboardInterrupt:
+            # The job may exist, unknown to us. Its key names it. One with a name may be someone else's.
+            with suppress(FirstlightError):
+                if "name" not in submission:
+                    cancel(nodes, nodes.fetch(request, BRIEF)["job"])
+            raise
+        return cls(nodes, events, is_ours=True, may_stop="until_error" in submission)
+
+    @classmethod
+    def attach(cls, nodes: Nodes, job: str, after: int) -> Self:
+        return cls(nodes, Events(nodes, events_of(job, after), after), is_ours=False, may_stop=True)
+
+    def __repr__(self) -> str:
+        return f"<Query {self.job}: iterate over it, or call {'.windows()' if self.is_continuous else '.exact()'}>"
+
+    def __iter__(self) -> Generator[Answer, None, None]:
+        """Estimates, each over more of the data, and last the answer that ends the job. Leaving early stops the job."""
+        with closing(self._news()) as news:
+            yield from (each for each in news if isinstance(each, Answer))
+
+    def windows(self) -> Iterator[Window]:
+        """Every window of a continuous job, once and in order, until it is cancelled. Leaving does not cancel it."""
+        if not self.is_continuous:
+            raise FirstlightError("only a query on TUMBLE or HOP of a stream has windows")
+        return (answer for answer in self if isinstance(answer, Window))
+
+    def wait(self) -> Answer:
+        """The answer that ends the job: the exact one, or the first that is within `until_error`."""
+        if self.is_continuous:
+            raise FirstlightError(f"job {self.job} is continuous, and goes on until it is stopped: read its .windows()")
+        for _ in self:
+            pass
+        assert self.latest is not None
+        return self.latest
+
+    def exact(self) -> Answer:
+        """The exact answer. If the job stopped short of that, this is an error."""
+        if not (answer := self.wait()).exact:
+            raise FirstlightError(f"job {self.job} stopped at an estimate, which .wait() gives")
+        return answer
+
+    def stop(self) -> Answer | None:
+        """Stops the job, and gives its last estimate: or its exact answer, if that came first, or its last window."""
+        self._cancel()
+        return self.latest if self.is_continuous else self.wait()
+
+    def to_arrow(self) -> pa.Table:
+        """Waits for the exact answer."""
+        return self.exact().to_arrow()
+
+    def to_pandas(self) -> pd.DataFrame:
+        """Waits for the exact answer."""
+        return self.exact().to_pandas()
+
+    def to_polars(self) -> pl.DataFrame:
+        """Waits for the exact answer."""
+        return self.exact().to_polars()
+
+    def show(self) -> None:
+        """In a notebook, shows each answer in place of the last. So does a cell that ends with this query."""
+        cell = display.Cell()
+        try:
+            with closing(self._news()) as news:
+                cell.show(self.latest, "" if self.latest else "Waiting for the first answer…")
+                for each in news:
+                    cell.show(self.latest, each if isinstance(each, str) else "")
+        except KeyboardInterrupt:
+            if self._is_ours:
+                cell.show(self.wait(), "")
+            else:
+                cell.show(self.latest, f"No longer updating. Job {self.job} goes on.")
+            raise
+        except FirstlightError as error:
+            cell.show(self.latest, f"No longer updating: {error}")
+            raise
+
+    _ipython_display_ = show
+
+    def _news(self) -> Generator[Answer | str, None, None]:
+        """Answers, and between them what the cluster has to say of a delay."""
+        try:
+            while self._end is None:
+                event = self._events.next()
+                if event["type"] == "status":
+                    yield "" if event["state"] == "running" else f"{event['state'].capitalize()}: {event['message']}"
+                elif event["type"] in ("estimate", "window"):
+                    self.latest = (Window if event["type"] == "window" else Answer)(self.columns, event)
+                    yield self.latest
+                else:
+                    self._end = event
+        except (GeneratorExit, KeyboardInterrupt):
+            if self._is_ours:
+                self._cancel()
+            raise
+        finally:
+            self._events.close()
+        if self._end["type"] == "error":
+            raise FirstlightError(self._end["message"])
+        if self._end["type"] == "stopped" and not self._may_stop:
+            raise FirstlightError(f"job {self.job} was cancelled by someone else. .latest has its last estimate")
+        if not self.is_continuous:
+            self.latest = Answer(self.columns, self._end)
+            yield self.latest
+
+    def _cancel(self) -> None:
+        if self._end is None:
+            self._may_stop = True
+            cancel(self._nodes, self.job)
+
+
+def cancel(nodes: Nodes, job: str) -> None:
+    nodes.send(Request("DELETE", route("jobs", job)), replace(PLANNING, unreachable_s=BRIEF.unreachable_s))
