@@ -138,7 +138,9 @@ impl Sequencer {
     pub fn probe(&mut self, clock: Micros, others: &[Head]) -> Option<Probe> {
         self.probed = clock;
         let heads = || others.iter().chain([&self.head]);
-        let greatest = heads().map(|head| head.position.greatest).max().filter(|&greatest| greatest > DAWN)?;
+        // One that follows the clock is given no other heads, and may have no records of its own.
+        let has_begun = |&greatest: &Micros| greatest > DAWN || self.follows_clock;
+        let greatest = heads().map(|head| head.position.greatest).max().filter(has_begun)?;
         let heard = heads().map(|head| head.heard).max()?;
         let since = *self.watching_since.get_or_insert(clock);
         let is_quiet = |heard: Micros| clock - heard.max(since) >= self.rules.idle;

@@ -207,6 +207,20 @@ fn a_partition_that_is_unreachable_or_backlogged_is_not_idle() {
 }
 
 #[test]
+fn a_partition_that_never_gets_a_record_keeps_following_the_clock() {
+    let mut busy = Head { heard: START, ..Head::start(ME, 0) };
+    busy.position.greatest = START;
+    let mut empty = Sequencer::resume(RULES, Head::start(ME, 0), [].iter());
+    for clock in (1..5).map(|seconds| START + seconds * SECOND) {
+        let others = Vec::from_iter(empty.needs_others().then(|| busy.clone()));
+        let probe = empty.probe(clock, &others).unwrap();
+        empty.on_confirmed(probe, 0);
+        empty.decide(0, empty.head().position, None, clock);
+        assert_eq!(empty.head().position.watermark, clock - RULES.lateness);
+    }
+}
+
+#[test]
 fn a_sender_of_old_records_may_pause_for_a_while() {
     let mut world = World::new(0);
     world.take_over();
