@@ -152,6 +152,10 @@ impl VisitorMut for Review {
                 }
                 _ => Ok(None),
             },
+            // DataFusion would put the sign in front of the interval's text, and so negate only its first part.
+            Expr::UnaryOp { op: op @ ast::UnaryOperator::Minus, expr } if matches!(**expr, Expr::Interval(_)) => {
+                Ok(Some(Expr::UnaryOp { op: *op, expr: Box::new(Expr::Nested(expr.clone())) }))
+            }
             _ => Ok(None),
         };
         // A macro may repeat its argument, which may be a macro.
