@@ -237,6 +237,22 @@ def test_ctrl_c_stops_the_job_and_spares_the_engine(firstlight, endless_tables, 
         assert process.stdout.read() == "True\n"
 
 
+def test_python_exits_with_a_loop_half_read(firstlight, programs_cluster, endless_tables):
+    script = f"""if True:
+        import firstlight, os
+        os.dup2(1, 2)
+        loops = []
+        for db in firstlight.connect({str(programs_cluster.folder)!r}), firstlight.connect():
+            db.add_table("endless", {str(endless_tables["endless"].path)!r})
+            loops.append(iter(db.sql({endless.SQL!r})))
+            print(next(loops[-1]).job)
+    """
+    with python(script, firstlight) as process:
+        on_the_cluster, _, *complaints = process.stdout.read().splitlines()
+        programs_cluster.api.cancel(on_the_cluster)
+        assert (complaints, process.wait()) == ([], 0)
+
+
 def test_the_engine_and_its_files_end_with_a_python_that_is_killed_though_its_fork_lives(firstlight):
     script = """if True:
         import firstlight, os, time

@@ -128,6 +128,10 @@ class Nodes:
     def __repr__(self) -> str:
         return ",".join(self._queue)
 
+    def has_ended(self) -> bool:
+        """A cluster may always come back. A local engine does not."""
+        return self.engine is not None and self.engine.has_ended()
+
     def learn(self) -> None:
         """Asks who the members are, so as to fail over to them."""
         members = [member["url"].rstrip("/") for member in self.fetch(Request("GET", route("nodes")), BRIEF)]
@@ -165,7 +169,7 @@ class Nodes:
         trouble, failures = "none replied", 0
         try:
             while time.monotonic() - began < patience.total_s:
-                if self.engine and self.engine.has_ended():
+                if self.has_ended():
                     raise FirstlightError("the local engine has ended. `connect()` starts another")
                 if url := next((url for url in self._queue if url not in tries.values()), None):
                     tries[self._start_try(url, request, patience)] = url

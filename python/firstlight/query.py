@@ -7,6 +7,7 @@ here is stopped when its reader leaves or is interrupted, unless it is continuou
 from __future__ import annotations
 
 import json
+import sys
 import uuid
 from collections.abc import Generator, Iterator
 from contextlib import closing, suppress
@@ -138,7 +139,8 @@ class Query:
                 else:
                     self._end = event
         except (GeneratorExit, KeyboardInterrupt):
-            if self._is_ours:
+            # No thread can start in a Python that is exiting. A job whose loop was never left then runs to its end.
+            if self._is_ours and not sys.is_finalizing():
                 self._cancel()
             raise
         finally:
@@ -152,7 +154,7 @@ class Query:
             yield self.latest
 
     def _cancel(self) -> None:
-        if self._end is None:
+        if self._end is None and not self._nodes.has_ended():
             self._may_stop = True
             cancel(self._nodes, self.job)
 
