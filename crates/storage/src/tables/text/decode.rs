@@ -110,9 +110,9 @@ fn push_csv(
     if fields.len() != columns.len() {
         return Err(format!("it has {} fields, not {}", fields.len(), columns.len()));
     }
-    fields.zip(names).zip(columns).try_for_each(|((text, name), column)| match column {
-        Some(column) => push(column, name, text),
-        None => Ok(()),
+    fields.zip(names).zip(columns).try_for_each(|((text, name), column)| {
+        let Some(column) = column else { return Ok(()) };
+        if column.push(text) { Ok(()) } else { Err(misfit(column, name, text)) }
     })
 }
 
@@ -128,7 +128,10 @@ pub fn push_json(record: &[u8], names: &[String], columns: &mut [Option<Column>]
             if column.len() > row {
                 column.resize(row);
             }
-            *pushed = push(column, key, text);
+            // Copying a result that was only just written stalls the processor, so a success is not copied.
+            if !column.push(text) {
+                *pushed = Err(misfit(column, key, text));
+            }
         }
     };
     let mut pushed = Ok(());
@@ -145,10 +148,8 @@ pub fn position_of(columns: &[String], name: &str) -> Option<usize> {
     exact.or_else(|| columns.iter().position(|column| column.eq_ignore_ascii_case(name)))
 }
 
-fn push(column: &mut Column, name: &str, text: Option<&str>) -> Result<(), String> {
-    if column.push(text) {
-        return Ok(());
-    }
+#[cold]
+fn misfit(column: &Column, name: &str, text: Option<&str>) -> String {
     let shown: String = text.unwrap_or_default().chars().take(SHOWN_CHARACTERS).collect();
-    Err(format!("{name} is {shown:?}, which is not of type {}", sql_type_name(column.data_type())))
+    format!("{name} is {shown:?}, which is not of type {}", sql_type_name(column.data_type()))
 }
