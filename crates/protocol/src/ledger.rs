@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Closing, Course, Terms};
 
+/// A home that has answered for so many cuts has shown that its partition is not too large for it.
+const LASTING_CUTS: u64 = 8;
+
 /// The stored state of a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
@@ -154,15 +157,31 @@ pub struct Home {
     pub node: NodeId,
     /// How many homes the partition had before this one.
     pub moves: u32,
-    /// How many of those it left because they held the job up, though they were heard from.
+    /// How many of those moves still earn it patience.
+    pub recent_moves: u32,
+    /// How many of these were from a node that held the job up, though it was heard from.
     pub slow_moves: u32,
+    /// The number of the cut at which it came here.
+    pub since: u64,
 }
 
 impl Home {
+    pub(crate) fn first(partition: Partition, node: NodeId) -> Home {
+        Home { partition, node, moves: 0, recent_moves: 0, slow_moves: 0, since: 0 }
+    }
+
+    /// The partition's next home. A continuous job sees moves without end, so there a home that lasted wipes the slate.
+    pub(crate) fn moved_to(self, node: NodeId, was_slow: bool, commit: &Commit) -> Home {
+        let has_lasted = commit.closing.is_some() && commit.seq >= self.since + LASTING_CUTS;
+        let (recent_moves, slow_moves) = if has_lasted { (0, 0) } else { (self.recent_moves, self.slow_moves) };
+        let (recent_moves, slow_moves) = (recent_moves + 1, slow_moves + u32::from(was_slow));
+        Home { node, moves: self.moves + 1, recent_moves, slow_moves, since: commit.seq, ..self }
+    }
+
     /// How many reasons there are to be patient with it. A new home has a rebuild to do, and a partition that was slow
     /// at its last one too is more likely large than unlucky.
     pub(crate) fn excuses(&self) -> u32 {
-        self.moves + self.slow_moves
+        self.recent_moves + self.slow_moves
     }
 }
 

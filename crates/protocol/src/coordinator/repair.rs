@@ -141,10 +141,8 @@ impl Coordinator {
     fn place_homes(&mut self, trusted: &[NodeId]) {
         let first = trusted.iter().position(|&node| node == self.me).unwrap_or(0);
         let nodes = trusted.iter().cycle().skip(first);
-        self.ledger.homes = (0..self.terms.reducers)
-            .zip(nodes)
-            .map(|(partition, &node)| Home { partition, node, moves: 0, slow_moves: 0 })
-            .collect();
+        self.ledger.homes =
+            (0..self.terms.reducers).zip(nodes).map(|(partition, &node)| Home::first(partition, node)).collect();
         self.changed = true;
     }
 
@@ -164,8 +162,7 @@ impl Coordinator {
                 .min_by_key(|(node, homes)| (self.peers.is_overdue(now, **node), **homes, **node != self.me));
             let (&node, homes) = lightest.expect("some node is always trusted");
             *homes += 1;
-            let slow_moves = home.slow_moves + u32::from(slow.contains(&home.node));
-            *home = Home { node, moves: home.moves + 1, slow_moves, ..*home };
+            *home = home.moved_to(node, slow.contains(&home.node), &self.ledger.commit);
         }
         (self.recovering, self.last_rebuilding, self.waiting_since, self.changed) = (true, now, now, true);
     }

@@ -68,3 +68,20 @@ fn a_query_outlives_a_long_run_of_setbacks() {
     let hazards = Hazards { until: seconds(120), failure_percent: 100, ..Hazards::default() };
     run_out(&Scenario { hazards, ..live(0) });
 }
+
+#[test]
+fn a_home_that_has_moved_often_over_the_years_is_waited_for_no_longer() {
+    let strike = |nth: u64, harm, lasts| Fault {
+        moment: Moment::Start,
+        delay: seconds(30 * nth),
+        victim: Victim::Homes(1..2),
+        harm,
+        lasts,
+    };
+    let restarts = (1..=6).map(|nth| strike(nth, Harm::Crash, seconds(5)));
+    let faults = restarts.chain([strike(7, Harm::SlowReducing, FOREVER)]).collect();
+    let stream = live(0).stream.map(|stream| Stream { lasts: seconds(300), ..stream });
+    let outcome = run_out(&Scenario { faults, stream, reduce_time: seconds(1) / 2, shows_slowdown: false, ..live(0) });
+    let longest_gap = outcome.published_at.windows(2).map(|pair| pair[1] - pair[0]).max();
+    assert!(longest_gap < Some(seconds(5 + 15)), "{longest_gap:?} between windows of five seconds");
+}
