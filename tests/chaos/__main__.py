@@ -16,8 +16,6 @@ from chaos.rigs import NO_REPLY
 from chaos.run import MIXED_LOAD, RIGS, SMALL_MEMORY, Run
 from harness.oracle import Oracle
 
-SHOWN_PROBLEMS = 10
-
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m chaos", description=__doc__)
@@ -79,12 +77,10 @@ def run_one(arguments: argparse.Namespace) -> int:
 
     verdict = checks.judge(run.record, Oracle(run.tables, threads=len(os.sched_getaffinity(0))))
     lines = [f"Seed {arguments.seed}, {arguments.store}: {'FAILED' if verdict.problems else 'every promise held'}"]
-    lines += ["  " + ", ".join(f"{count:,} {what}" for what, count in verdict.counts.items())]
     lines += ["  " + ", ".join(f"{n} {kind}" for kind, n in Counter(it.kind for it in run.record.faults).items())]
     if has_hosts and not sandbox.is_root():
         lines += ["  No bits were flipped on the wire: only root may rewrite packets."]
-    for check, problems in verdict.problems.items():
-        lines += [f"  {check}: {len(problems)} problems", *(f"    {it[:600]}" for it in problems[:SHOWN_PROBLEMS])]
+    lines += verdict.lines()
     if verdict.problems:
         lines += [f"  The record and the logs are in {folder}. FIRSTLIGHT_LOG=debug makes nodes say more."]
     print("\n".join(lines), flush=True)

@@ -18,6 +18,7 @@ from harness.oracle import Oracle
 STATES = {"final": "finished", "stopped": "stopped", "error": "failed"}
 STRUCK_SHARE = 0.9
 JUDGES = 4
+SHOWN_PROBLEMS = 10
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,12 @@ class Verdict:
     problems: dict[str, list[str]]
     """By the name of the check. One that found nothing is left out."""
     counts: Counter
+
+    def lines(self) -> Iterator[str]:
+        yield "  " + ", ".join(f"{count:,} {what}" for what, count in self.counts.items())
+        for check, problems in self.problems.items():
+            yield f"  {check}: {len(problems)} problems"
+            yield from (f"    {it[:600]}" for it in problems[:SHOWN_PROBLEMS])
 
 
 def judge(record: Record, oracle: Oracle) -> Verdict:
