@@ -101,7 +101,9 @@ fn bytes(size: &str) -> Result<u64, String> {
 
 fn ports(range: &str) -> Result<RangeInclusive<u16>, &'static str> {
     let ports = range.split_once('-').and_then(|(first, last)| Some(first.parse().ok()?..=last.parse().ok()?));
-    ports.filter(|ports| ports.len() > 2 && *ports.start() > 0).ok_or("give a range of ports, such as 7400-7499")
+    ports
+        .filter(|ports| ports.len() > 2 && *ports.start() > 0)
+        .ok_or("give a range of three ports or more, such as 7400-7499")
 }
 
 impl Manifest {
