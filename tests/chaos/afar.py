@@ -91,11 +91,13 @@ def longest_waits(record: Record) -> Iterator[str]:
     """A table, by fault. Refreshes and windows are as the command got them, which fails over by itself."""
     stream, watcher = record.flow, record.flow.queries[0].exchanges[0]
     refreshes = ([it.exchanges[0].sent, *it.refreshes()] for it in record.requests if it.key.startswith("main-"))
-    windows = ((bounds_of(event)[1], at) for at, event in watcher.events if event["type"] == "window")
+    ends = ((bounds_of(event)[1].timestamp(), at) for at, event in watcher.events if event["type"] == "window")
+    windows = ((end_s + flow.LATENESS_S - stream.origin_s, at) for end_s, at in ends)
     waits: dict[str, list[Wait]] = {
         "A refresh": [wait for times in refreshes for wait in pairwise(times)],
         "An acknowledgement": [(it.exchanges[0].sent, it.acknowledged) for it in stream.batches if it.acknowledged],
-        "A window": [(end.timestamp() + flow.LATENESS_S - stream.origin_s, at) for end, at in windows],
+        # A stream's very first records are on time however old they are.
+        "A window": [(due, at) for due, at in windows if due > watcher.sent],
     }
 
     def cause(began: float, ended: float) -> str:
