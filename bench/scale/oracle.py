@@ -13,7 +13,7 @@ from pathlib import Path
 import duckdb
 
 CALL = re.compile(r"\b(count|sum|avg|stddev_samp)\(([^()]*)\)( FILTER \([^()]*\))?")
-CLAUSES = re.compile(r"SELECT (.*?) (FROM .*?)(?: GROUP BY (.*?))?( ORDER BY .*)?")
+CLAUSES = re.compile(r"SELECT (.*?) (FROM scans.*?)(?: GROUP BY (.*?))?( ORDER BY .*)?")
 # The busiest customers and scanners have the lowest numbers. Should a top row lie beyond this, its check would fail.
 TOP_KEY_MAX = 6000
 
