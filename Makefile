@@ -13,6 +13,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 .NOTPARALLEL:
 .PHONY: help build demo test lint format test-rust break-rules test-binary chaos fuzz bench rush bench-limits bench-faults
 .PHONY: analysts bench-flink bench-leaving bench-outage bench-stores bench-windows tpch rust-tools python-tools test-tools web web-tools
+.PHONY: bench-crowd
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
@@ -70,6 +71,9 @@ analysts: build python-tools ## Time 80 analysts who think, ask, stop and rush, 
 
 bench-limits: build python-tools ## Measure memory, backpressure, recovery and combining (the same options; ARGS=memory)
 	PYTHONPATH=tests $(PYTHON) -m bench.limits $(DATA_OPTIONS) $(ARGS)
+
+bench-crowd: build python-tools test-tools ## Run 6,000 maps and 200 reducers on 200 nodes here, through a kill (ARGS=--help)
+	PYTHONPATH=tests $(PYTHON) -m bench.scale.crowd $(DATA_OPTIONS) $(ARGS)
 
 bench-faults: build python-tools test-tools ## Time the longest wait for a refresh around each kind of fault (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.faults $(ARGS)

@@ -18,7 +18,7 @@ from random import Random
 from threading import Event
 
 from bench.analysts import add_day_options, day_of, longest_gap_s, report, script
-from bench.driver import Ask, Conversation, play
+from bench.driver import Ask, Conversation, Played, play
 from bench.questions import questions
 from bench.scale.oracle import Merger
 from bench.scoring import Judge, print_table
@@ -102,7 +102,7 @@ def time_jobs(fleet: Fleet, names: list[str]) -> list[str]:
 
 def time_day(fleet: Fleet, options: argparse.Namespace) -> list[str]:
     """An exact answer takes a large share of the cluster for seconds, so those not reached in time are cancelled."""
-    day, truths = day_of(options), [fleet.truth(query) for query in fleet.queries[:QUESTIONS]]
+    day, truths = day_of(options), list(map(fleet.truth, fleet.queries))[:QUESTIONS]
     analysts, others = script(fleet.random, day, fleet.apis, lambda _: truths[0]), cycle(truths)
     for analyst, own in zip(analysts, cycle(truths), strict=False):
         for place, ask in enumerate(analyst.asks):
@@ -131,7 +131,22 @@ def time_day(fleet: Fleet, options: argparse.Namespace) -> list[str]:
             over.set()
     struck = sum(any(event.get("state") == "recovering" for event in it.recording.events) for it in played)
     print(f"{len(played)} asks, of which {struck} were told of a recovery")
+    if options.dump:
+        _dump(played, options.dump)
     return report(fleet.judge, day, played, [job for run in heavy for job in run.result()])
+
+
+def _dump(played: list[Played], file: Path) -> None:
+    with file.open("w") as out:
+        for it in sorted(played, key=lambda it: it.ask.at_s):
+            events, truth = it.recording.events, it.ask.truth
+            usable_s = it.recording.wait_s(truth.first_usable(events))
+            steps = [
+                f"{wait_s:.2f}:{event.get('state') or event.get('coordinator') or format(event['coverage'], '.2g')}"
+                for wait_s, event in zip(it.recording.waits_s, events, strict=True)
+                if event["type"] != "error"
+            ]
+            print(f"{usable_s:.2f} {it.ask.at_s:.1f} {truth.query.name} {truth.query.kind}", *steps, file=out)
 
 
 @contextmanager
@@ -157,6 +172,7 @@ def main() -> None:
     add("--grace", type=float, default=25, help="the seconds after the day at which all is cancelled (default: 25)")
     add("--habit", choices=["stops", "waits"], help="what every analyst does (default: a mix)")
     add("--own-seeds", action="store_true", help="each analyst insists on a sample of their own")
+    add("--dump", type=Path, help="a file for each ask's wait, when it was sent, and when each event came")
     options = parser.parse_args()
     if options.parts == ["questions"]:
         return print(json.dumps([query.sql for query in _queries(options.seed)], indent=1))

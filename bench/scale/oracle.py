@@ -70,7 +70,7 @@ class Merger:
     def run(self, sql: str) -> duckdb.DuckDBPyRelation:
         halves = Halves.of(sql)
         files = self._folder / "*" / f"{self._partials.index(halves.partial)}.parquet"
-        return duckdb.sql(f"WITH partials AS (FROM '{files}') {halves.merge}")
+        return duckdb.cursor().sql(f"WITH partials AS (FROM '{files}') {halves.merge}")
 
 
 def main() -> None:

@@ -59,7 +59,8 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
                 mimalloc::option_set(mi_option_purge_delay, if is_near { 0 } else { KEEP_FREED_MS });
             }
             let period = Duration::from_millis(spare_bytes / GROWTH_BYTES_PER_MS);
-            thread::sleep(period.clamp(LOOK_PERIOD_MIN, LOOK_PERIOD_MAX));
+            // Once it is near, nothing is kept, and there is no hurry to find that it has shrunk.
+            thread::sleep(if is_near { LOOK_PERIOD_MAX / 4 } else { period.clamp(LOOK_PERIOD_MIN, LOOK_PERIOD_MAX) });
         }
     };
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop).context("could not start a thread")

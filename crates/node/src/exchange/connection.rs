@@ -17,6 +17,7 @@ use super::frame::{HEADER_BYTES, Header, MAX_PIECE_BYTES};
 use super::link::Link;
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(250);
+const PING_AT_SILENT_HEARTBEATS: u32 = 2;
 const SUSPECT_SILENT_HEARTBEATS: u32 = 5;
 const MAX_SILENT_HEARTBEATS: u32 = 8;
 
@@ -71,7 +72,7 @@ async fn read_frames(
         while payload.len() < header.payload_bytes {
             if !payload.is_empty() {
                 // The peer's own pings are behind this long frame, so it needs ours to know that we are here.
-                link.doubt();
+                link.owe_a_ping();
             }
             let missing_bytes = (header.payload_bytes - payload.len()) as u64;
             if (&mut source).take(missing_bytes).read_buf(&mut payload).await? == 0 {
@@ -111,11 +112,13 @@ async fn beat(link: &Link, silent_heartbeats: &AtomicU32) -> io::Result<Infallib
             silent_heartbeats.store(0, Ordering::Relaxed);
         }
         tokio::time::sleep(HEARTBEAT_PERIOD).await;
-        if silent_heartbeats.fetch_add(1, Ordering::Relaxed) + 1 >= MAX_SILENT_HEARTBEATS {
+        let silent = silent_heartbeats.fetch_add(1, Ordering::Relaxed) + 1;
+        if silent >= MAX_SILENT_HEARTBEATS {
             let silence = HEARTBEAT_PERIOD * MAX_SILENT_HEARTBEATS;
             return Err(io::Error::new(ErrorKind::TimedOut, format!("it has been silent for {silence:?}")));
         }
-        if link.expects_answer() {
+        // Were every heartbeat a ping, a busy cluster's calls would stay open for longer, and so make it busier still.
+        if link.take_debt_of_a_ping() || silent == PING_AT_SILENT_HEARTBEATS {
             link.ping();
         }
     }

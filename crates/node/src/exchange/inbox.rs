@@ -89,7 +89,8 @@ impl Inbox {
         {
             return Poll::Ready(if finished { Ok(None) } else { Err(CutShort) });
         }
-        if call.wanted_messages == call.read_messages {
+        // A sender that has ended needs no credit. Its windows are freed when the receiver is dropped.
+        if call.wanted_messages == call.read_messages && call.finished.is_none() {
             call.wanted_messages += 1;
             outbox.push_control(Frame::Credit { call: id, wanted: call.wanted_messages });
         }

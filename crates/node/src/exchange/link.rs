@@ -38,8 +38,9 @@ struct State {
     outbox: Outbox,
     inbox: Inbox,
     opened_calls: u64,
-    /// Whether there is a reason, other than open calls, to check that the peer is there. A pong clears it.
+    /// Whether there is a reason, other than open calls, to check that the peer is there. Any frame clears it.
     in_doubt: bool,
+    owes_a_ping: bool,
     failure: Option<Failure>,
 }
 
@@ -157,9 +158,10 @@ impl Link {
     /// Acts on a frame from the peer. It never waits.
     pub(super) fn on_frame(self: &Arc<Self>, frame: Frame, arrivals: &mpsc::Sender<Incoming>) {
         let from = self.peer;
+        self.state.lock().in_doubt = false;
         match frame {
             Frame::Ping => self.with_state(|state| state.outbox.push_control(Frame::Pong)),
-            Frame::Pong => self.state.lock().in_doubt = false,
+            Frame::Pong => {}
             Frame::Message(bytes) => deliver(arrivals, Incoming::Message { from, bytes }),
             Frame::Open { call, job, header } => {
                 let call = call.at_other_end();
@@ -178,10 +180,20 @@ impl Link {
         }
     }
 
-    /// Starts heartbeats, until the peer answers one or the link breaks.
+    /// Starts heartbeats, until the peer says anything or the link breaks.
     pub(super) fn doubt(&self) {
         self.state.lock().in_doubt = true;
         self.may_expect_answer.notify_one();
+    }
+
+    /// The next heartbeat is to be a ping, whatever has been heard.
+    pub(super) fn owe_a_ping(&self) {
+        self.state.lock().owes_a_ping = true;
+        self.doubt();
+    }
+
+    pub(super) fn take_debt_of_a_ping(&self) -> bool {
+        std::mem::take(&mut self.state.lock().owes_a_ping)
     }
 
     pub(super) fn expects_answer(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Slices from mappers to reducers, and yields from reducers to the coordinator.
 
 use std::collections::HashMap;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,8 @@ use firstlight_compute::HashRange;
 use firstlight_compute::runs::Snapshot;
 use firstlight_model::{Failure, JobId, NodeId, Partition};
 use firstlight_protocol::{Delivery, Holdup, Home, ParcelId, Slice};
+use futures::FutureExt;
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
@@ -27,7 +30,11 @@ const ORDERS_WAIT: Duration = Duration::from_secs(1);
 /// A receiver that takes this long over one page is slow, and must not keep slices from the others.
 const STALL: Duration = Duration::from_millis(250);
 
-/// Bounds how many large slices are being merged and sent at once, for each holds memory.
+/// Slices that are smaller than a thread's outlet share it. One at a time, each would wait out some other job's chunk.
+const OUTLET_PARTS: u64 = 64;
+const PART_BYTES: u64 = 32 << 10;
+
+/// Bounds how much of large parcels is being merged and sent at once, for that holds memory.
 pub(super) struct Outlets {
     all: Arc<Semaphore>,
     each: usize,
@@ -37,7 +44,7 @@ pub(super) struct Outlets {
 impl Outlets {
     pub(super) fn new(threads: usize, nodes: usize) -> Outlets {
         Outlets {
-            all: Arc::new(Semaphore::new(threads)),
+            all: Arc::new(Semaphore::new(threads * OUTLET_PARTS as usize)),
             each: (2 * threads).div_ceil(nodes),
             by_node: Mutex::default(),
         }
@@ -50,11 +57,19 @@ impl Outlets {
 
 /// Pages on their way to a reducer.
 struct Shuffling {
-    call: Call,
+    /// It is opened only with the first page, so that all of a small slice leaves in one packet.
+    call: LazyCall,
     working: Arc<Working>,
     outlet: Option<OwnedSemaphorePermit>,
     /// Whose slice the pages are, if they are one.
     slice: Option<(ParcelId, Home)>,
+}
+
+type LazyCall = MaybeDone<BoxFuture<'static, Result<Call, Failure>>>;
+
+async fn opened(call: &mut LazyCall) -> Pin<&mut LazyCall> {
+    (&mut *call).await;
+    Pin::new(call)
 }
 
 impl Sink for Shuffling {
@@ -63,7 +78,9 @@ impl Sink for Shuffling {
         self.working.context.metrics.shuffle_bytes.inc_by(bytes);
         self.working.step(|worker, _| worker.on_shuffled(bytes, rows));
 
-        self.working.await_receiver(self.slice, &mut self.outlet, self.call.send(page)).await
+        let sending = opened(&mut self.call).await.output_mut().expect("it is open").as_mut();
+        let sending = sending.map_err(|failure| failure.clone())?.send(page);
+        self.working.await_receiver(self.slice, &mut self.outlet, sending).await
     }
 }
 
@@ -72,10 +89,11 @@ impl Working {
         let Slice { parcel: id, home, .. } = slice;
         let attempt = async {
             let snapshot = snapshot_of(&parcel, &slice.label).map_err(Mishap::Here)?;
-            let open = async || Ok(self.call(home.node, &Request::Slice(slice.clone())));
+            let this = self.clone();
+            let open = async move { Ok(this.call(home.node, &Request::Slice(slice))) };
             let reading = Reading::of_state(self.range_of(home.partition));
             self.step(|worker, _| worker.on_holdup(id, home, Holdup::Sender));
-            let call = self.shuffle(snapshot, reading, home.node, Some((id, home)), open()).await?;
+            let call = self.shuffle(snapshot, reading, home.node, Some((id, home)), open).await?;
             self.await_receiver(Some((id, home)), &mut None, acknowledgement(call)).await.map_err(Mishap::There)
         };
         let delivery = match attempt.await {
@@ -112,17 +130,21 @@ impl Working {
         reading: Reading,
         node: NodeId,
         slice: Option<(ParcelId, Home)>,
-        open: impl Future<Output = Result<Call, Failure>>,
+        open: impl Future<Output = Result<Call, Failure>> + Send + 'static,
     ) -> Result<Call, Mishap> {
         let outlets = if snapshot.is_parcel() { &self.outlets } else { &self.express_outlets };
         let (_toward_node, outlet) = match self.lane_for(snapshot.bytes()) {
             Lane::Quick => (None, None),
             Lane::Of(_) => {
-                (outlets.toward(node).acquire_owned().await.ok(), outlets.all.clone().acquire_owned().await.ok())
+                let share = (reading.range.end - reading.range.start) as f64 / HashRange::ALL.end as f64;
+                let parts = ((snapshot.bytes() as f64 * share) as u64).div_ceil(PART_BYTES).clamp(1, OUTLET_PARTS);
+                let toward_node = outlets.toward(node).acquire_owned().await.ok();
+                (toward_node, outlets.all.clone().acquire_many_owned(parts as u32).await.ok())
             }
         };
-        let sink = Shuffling { call: open.await.map_err(Mishap::There)?, working: self.clone(), outlet, slice };
-        let mut call = self.pour(snapshot, reading, sink).await?.call;
+        let sink = Shuffling { call: maybe_done(open.boxed()), working: self.clone(), outlet, slice };
+        let mut sink = self.pour(snapshot, reading, sink).await?;
+        let mut call = opened(&mut sink.call).await.take_output().expect("it is open").map_err(Mishap::There)?;
         call.finish();
         Ok(call)
     }
@@ -158,7 +180,7 @@ pub(crate) async fn receive_slice(context: Arc<Context>, job: JobId, slice: Slic
 
 /// The job's worker, once it knows itself to be the slice's home.
 async fn once_home(context: &Context, job: JobId, slice: &Slice) -> Option<Arc<Working>> {
-    let deadline = Instant::now() + ORDERS_WAIT;
+    let (deadline, mut pause) = (Instant::now() + ORDERS_WAIT, Duration::from_millis(1));
     while Instant::now() < deadline {
         if let Some(working) = context.workers.get(job) {
             let orders = |worker: &mut firstlight_protocol::Worker<Data>, _| {
@@ -170,7 +192,8 @@ async fn once_home(context: &Context, job: JobId, slice: &Slice) -> Option<Arc<W
                 (false, _) => {}
             }
         }
-        sleep(Duration::from_millis(1)).await;
+        sleep(pause).await;
+        pause = (pause * 2).min(ORDERS_WAIT / 16);
     }
     None
 }
