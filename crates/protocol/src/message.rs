@@ -3,6 +3,7 @@
 use firstlight_model::{Cut, Failure, Label, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::terms::SENDERS_MAX;
 use crate::{Commit, Costs, Digest, Home, Lap, Ledger, ParcelId, Shift, ShiftId, Tally};
 
 /// One node's view of a stored ledger.
@@ -26,6 +27,8 @@ pub struct Orders {
     pub keepers: Vec<NodeId>,
     /// Whether the job has a good estimate.
     pub settled: bool,
+    /// Whether so many nodes map that they must take turns to send.
+    pub is_crowded: bool,
     /// The ledger's horizon.
     pub horizon: Option<u32>,
     /// The chunks that a continuous job no longer needs.
@@ -49,6 +52,7 @@ impl Orders {
             commit: is_home.then(|| ledger.commit.clone()),
             keepers: if is_home { keepers.to_vec() } else { Vec::new() },
             settled: ledger.settled,
+            is_crowded: ledger.shifts.len() > SENDERS_MAX,
             horizon: ledger.horizon,
             base: ledger.commit.closing.as_ref().map(|closing| closing.base.cut.clone()),
             is_live: ledger.course.as_ref().is_some_and(|course| !course.milestone.is_behind),

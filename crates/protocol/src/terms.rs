@@ -18,6 +18,9 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(400);
 /// A node that has not been heard, or cannot be reached, for this long is worked around.
 pub(crate) const SILENCE: Duration = Duration::from_secs(2);
 
+/// The most shifts that are asked to send for one refresh, so that its cost does not grow with the cluster.
+pub(crate) const SENDERS_MAX: usize = 48;
+
 /// Nothing counts as slow before this.
 const LEAST_PATIENCE: Duration = Duration::from_secs(3);
 

@@ -3,6 +3,9 @@
 //! The last two depend on how large the state will grow, which is judged from a *pilot*: a few thousand rows of the
 //! first block. A wrong judgement costs time or intervals, and never a right answer.
 
+use arrow::array::AsArray;
+use arrow::compute::{cast, max, min};
+use arrow::datatypes::{DataType, Float64Type};
 use firstlight_model::{BlockId, PinnedTable, Plan, Scan, Wiring, Work};
 
 use super::clues::clues;
@@ -14,10 +17,13 @@ use super::operators::{Rows, too_many_rows};
 use super::route::Route;
 use super::shape::{Shape, whole_routes};
 use super::{Request, Tables, glimpse};
+use crate::estimate::Role;
 use crate::{Page, estimate};
 
 pub(super) const MOST_REDUCERS: u32 = 200;
 const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
+/// State that stays small only because its keys recur still comes from every node, and takes some reducers to merge.
+const REDUCERS_FOR_RECURRING_KEYS: u32 = 32;
 
 const PILOT_ROWS: usize = 1 << 14;
 /// With fewer rows than this, a pilot cannot tell how fast the state grows.
@@ -29,12 +35,14 @@ const MOST_WHOLE_ROWS_FOR_A_PILOT: u64 = 1 << 20;
 struct Forecast {
     groups_in_a_block: u64,
     state_bytes: f64,
+    group_bytes: f64,
 }
 
 impl Forecast {
     /// For when nothing is known: a guess that is not far wrong for either small or large state.
-    const MIDDLING: Forecast = Forecast { groups_in_a_block: 1_000, state_bytes: 8.0 * STATE_BYTES_FOR_A_REDUCER };
-    const TINY: Forecast = Forecast { groups_in_a_block: 1, state_bytes: 0.0 };
+    const MIDDLING: Forecast =
+        Forecast { groups_in_a_block: 1_000, state_bytes: 8.0 * STATE_BYTES_FOR_A_REDUCER, group_bytes: 0.0 };
+    const TINY: Forecast = Forecast { groups_in_a_block: 1, state_bytes: 0.0, group_bytes: 0.0 };
 }
 
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
@@ -63,7 +71,13 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     } else {
         (Forecast::MIDDLING, true)
     };
-    let wanted = (forecast.state_bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
+    let reducers_for = |bytes: f64| (bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
+    let mut wanted = reducers_for(forecast.state_bytes);
+    if wanted.min(request.threads) > REDUCERS_FOR_RECURRING_KEYS
+        && let Some(most) = most_groups(&shape)
+    {
+        wanted = wanted.min(reducers_for(forecast.group_bytes * most).max(REDUCERS_FOR_RECURRING_KEYS));
+    }
     plan.reducers = options.reducers.unwrap_or(wanted.min(request.threads).min(MOST_REDUCERS)).max(1);
     if estimable && shape.is_estimated() && !options.blocking {
         plan.observed_ranks = estimate::observed_ranks(forecast.groups_in_a_block);
@@ -146,8 +160,27 @@ fn pilot(mapper: &Mapper, shape: &Shape, plan: &Plan) -> Result<Forecast> {
         size(&all) as f64 * (to_rows / rows as f64).powf(exponent)
     };
     let rows_in_job = passed as f64 * plan.weight as f64 / shape.route.table.weight(first.block) as f64;
+    let state_bytes = extrapolate(|page| Rows::from(page.batch().clone()).bytes(), rows_in_job);
     Ok(Forecast {
         groups_in_a_block: extrapolate(Page::rows, passed as f64) as u64,
-        state_bytes: extrapolate(|page| Rows::from(page.batch().clone()).bytes(), rows_in_job),
+        state_bytes,
+        group_bytes: state_bytes / extrapolate(Page::rows, rows_in_job),
     })
+}
+
+/// How many groups there can be, if each key is made from one column of integers whose bounds the index knows.
+///
+/// A pilot sees every customer as new, and would give 40 billion rows 200 reducers for two million keys.
+fn most_groups(shape: &Shape) -> Option<f64> {
+    let clues = clues(shape).expressions;
+    let values = |key| {
+        let clue = clues.iter().find(|clue| clue.role == Role::Key(key) && clue.min.data_type().is_integer())?;
+        let floats = |bounds| cast(bounds, &DataType::Float64).ok();
+        Some(
+            max(floats(&clue.max)?.as_primitive::<Float64Type>())?
+                - min(floats(&clue.min)?.as_primitive::<Float64Type>())?
+                + 1.0,
+        )
+    };
+    (0..shape.grouping.as_ref()?.group_expr.len()).map(values).product()
 }

@@ -13,14 +13,11 @@ use std::time::Duration;
 
 use super::{Answer, Coordinator, CoordinatorAction};
 use crate::message::placement;
-use crate::terms::HEARTBEAT;
-use crate::{Duty, Offer, ParcelId, Shift, ShiftId, Time};
+use crate::terms::{HEARTBEAT, SENDERS_MAX};
+use crate::{Duty, Home, Offer, ParcelId, Shift, ShiftId, Time};
 
 /// When state is large, one shift in this many sends for each refresh.
 const TURNS: usize = 8;
-
-/// The most shifts that are asked to send for one refresh, so that its cost does not grow with the cluster.
-const SENDERS_MAX: usize = 48;
 
 /// No more than one shift in this many is left out of a round, or else this few. On a large cluster a shift's part of
 /// a round is a single block, so the first to offer would be the blocks that are quick to read.
@@ -135,8 +132,9 @@ impl Coordinator {
             None => waiting.is_empty() || few_lag && self.is_impatient(now),
         };
         // A home that has gone quiet cannot answer. If it is dead, what is not yet committed need not be recovered.
-        if ready && !self.ledger.homes.iter().any(|home| home.node != self.me && self.peers.is_overdue(now, home.node))
-        {
+        // A job that is opening has little to lose, and among hundreds of homes one is always a little late.
+        let is_quiet = |home: &Home| home.node != self.me && self.peers.is_overdue(now, home.node);
+        if ready && !(self.opening.is_none() && self.ledger.homes.iter().any(is_quiet)) {
             // However quick the job, its first answer is an estimate.
             let first_only = finishes && self.ledger.commit.seq == 0 && !self.terms.blocking;
             self.commit_offers(now, if first_only { 1 } else { usize::MAX });

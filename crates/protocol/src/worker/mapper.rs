@@ -117,7 +117,7 @@ impl<D: Clone> Mapper<D> {
         let pace = match orders.horizon {
             _ if self.terms.blocking || self.terms.continuous.is_some() => Pace::OnRequest,
             Some(horizon) => Pace::At(horizon),
-            None => Pace::of(orders.settled, self.is_bulky()),
+            None => Pace::of(orders.settled, self.is_bulky() || orders.is_crowded),
         };
         let (shift, _) = self.foremost(orders.horizon)?;
         let cursor = self.cursors.get_mut(&shift)?;

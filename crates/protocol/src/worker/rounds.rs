@@ -21,8 +21,9 @@ pub(super) enum Pace {
 }
 
 impl Pace {
-    pub(super) fn of(settled: bool, bulky: bool) -> Pace {
-        match (settled, bulky) {
+    /// A send is `costly` if the state is large, or the senders many.
+    pub(super) fn of(settled: bool, costly: bool) -> Pace {
+        match (settled, costly) {
             (false, false) => Pace::Eager,
             (false, true) | (true, false) => Pace::Doubling,
             (true, true) => Pace::OnRequest,
