@@ -27,7 +27,7 @@ from harness.streams import settle
 from harness.windows import MISHAPS, Follower, bounds_of
 
 
-def send_for(cluster: Cluster, scans: list[bytes], options) -> None:
+def send_for(cluster: Cluster, scans: list[bytes], options, stream: str = "scans") -> None:
     began_s = time.time()
 
     def send(number: int) -> None:
@@ -37,7 +37,9 @@ def send_for(cluster: Cluster, scans: list[bytes], options) -> None:
         body = start + (b"\n" + start).join(scans[first : first + BATCH])
         for turn in count(number):
             with suppress(*MISHAPS):
-                return cluster.nodes[turn % len(cluster.nodes)].api.text("POST", "/v1/streams/scans/records", body, key)
+                return cluster.nodes[turn % len(cluster.nodes)].api.text(
+                    "POST", f"/v1/streams/{stream}/records", body, key
+                )
             time.sleep(0.02)
 
     with ThreadPoolExecutor(64) as threads:

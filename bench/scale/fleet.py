@@ -76,7 +76,8 @@ class Fleet:
 
 
 def _is_running(job: dict) -> bool:
-    return job["state"] == "running"
+    """Continuous queries are someone else's."""
+    return job["state"] == "running" and "TUMBLE" not in job["sql"]
 
 
 def _queries(seed: int) -> list[Query]:
