@@ -43,4 +43,4 @@ peer pings the old one to find out.
 
 Silence is counted in our own heartbeats, eight of 250 ms, and not by the clock. So a process that wakes from a pause
 blames no one, and a clock that jumps changes nothing. Heartbeats run only while a call is open or a message is
-unconfirmed, so an idle connection sets no timer.
+unconfirmed, so an idle connection sets no timer. A link is pinged once for each silence: see [37](37-hundreds-of-nodes.md).
