@@ -31,6 +31,9 @@ const SHARED_SEED_LIFE: Duration = Duration::from_secs(300);
 /// A rush of submits can make the metadata store miss a deadline. That is a reason to wait, not to refuse.
 const STORE_TRIES: u32 = 3;
 
+/// A pilot reads a block that is most likely in another node's cache, so it waits for the store, however busy that is.
+const PILOT_WAIT: Duration = Duration::from_millis(500);
+
 /// How long a cancel waits to see that it has taken effect. It outlasts a change of coordinator.
 const CANCEL_WAIT: Duration = Duration::from_secs(10);
 
@@ -201,7 +204,7 @@ fn request(context: &Context, user: &str, sql: String, mut options: Options) -> 
     options.seed.get_or_insert_with(|| choose_seed(context));
     let members = context.membership.members();
     let (nodes, threads) = (members.iter().count() as u32, members.iter().map(|member| member.threads).sum());
-    Ok(Request { sql, user: user.to_owned(), submitted: Utc::now(), options, nodes, threads })
+    Ok(Request { sql, user: user.to_owned(), submitted: Utc::now(), options, nodes, threads, in_haste: false })
 }
 
 /// Jobs that run together get one seed, on whichever node they start, so that their first blocks are the same and are
@@ -231,7 +234,19 @@ async fn with_tables<T: Send + 'static>(
         tables.insert(sql::WINDOWED.to_owned(), sql::table_of_a_window(wanted.stream.schema())?);
     }
     let may_wait = tables.values().any(|table| table.is_remote());
-    Ok((context.pool.run_reading(Lane::Quick, may_wait, move || planner(&request, &tables)).await?, wanted))
+    let plan = |in_haste| {
+        let (request, tables) = (Request { in_haste, ..request.clone() }, tables.clone());
+        context.pool.run_reading(Lane::Quick, may_wait, move || planner(&request, &tables))
+    };
+    let hastily = async {
+        sleep(PILOT_WAIT).await;
+        plan(true).await
+    };
+    let planned = tokio::select! {
+        planned = plan(false) => planned,
+        planned = hastily, if may_wait => planned,
+    };
+    Ok((planned?, wanted))
 }
 
 fn check(options: &Options) -> Result<(), Failure> {

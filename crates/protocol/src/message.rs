@@ -88,6 +88,8 @@ pub struct Report {
     pub bulky: bool,
     /// How many times longer its node's work has lately taken than the processor time that went into it.
     pub slowdown: u32,
+    /// Whether its blocks are in an object store, so that any other node would first have to fetch them.
+    pub reads_from_afar: bool,
     /// What it has spent.
     pub costs: Costs,
 }

@@ -72,6 +72,8 @@ pub struct Request {
     pub nodes: u32,
     /// How many compute threads they have between them.
     pub threads: u32,
+    /// Whether to plan without reading any of the tables, at the price of a worse guess at the state's size.
+    pub in_haste: bool,
 }
 
 /// The tables that a query mentions, each once and in lower case, so that the caller can fetch them; and its windows, if

@@ -60,7 +60,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     }
     set_scan(&mut plan, request, &shape.route, needed);
 
-    let (forecast, estimable) = if whole_rows <= MOST_WHOLE_ROWS_FOR_A_PILOT {
+    let (forecast, estimable) = if whole_rows <= MOST_WHOLE_ROWS_FOR_A_PILOT && !request.in_haste {
         let settled = Shape::of(&whole::settle_subqueries(query.plan.clone())?);
         let mapper = Mapper::new(settled.as_ref().unwrap_or(&shape), &plan)?;
         // A bad block is the job's to report. Were it the planner's, a submit would be refused or not by its seed.

@@ -64,7 +64,7 @@ impl Working {
     /// Asks for the blocks that the worker will want soon, and says whether the first of them has come.
     pub(super) fn fetch_ahead(
         self: &Arc<Self>,
-        worker: &Worker<Data>,
+        worker: &mut Worker<Data>,
         program: &dyn Program,
         urgency: Urgency,
     ) -> bool {
@@ -87,6 +87,7 @@ impl Working {
             wanted.push((chunk.block, fetch));
         }
         if !wanted.is_empty() {
+            worker.on_reading_from_afar();
             self.spawn(self.clone().bring(wanted, urgency));
         }
         blocks[&next.block].is_some()

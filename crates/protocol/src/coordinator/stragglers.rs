@@ -13,6 +13,9 @@ use super::dealing::deal_by_affinity;
 use crate::terms::{HEARTBEAT, patience};
 use crate::{Duty, Shift, Time};
 
+/// The usual pace is that of warm caches, and a helper's is cold. Racing as if it were not floods the store.
+const COLD_CACHE_SLOWDOWN: u32 = 16;
+
 impl Coordinator {
     pub(super) fn race_stragglers(&mut self, now: Time, trusted: &[NodeId]) {
         if self.opening.is_some() {
@@ -57,7 +60,8 @@ impl Coordinator {
         let Duty::Advance { attempt, raced: false } = shift.duty else { return false };
         let Some(report) = self.peers.shift_report(shift).and(self.peers.report(shift.node)) else { return false };
         let helpers = idle.min(shift.todo.spans().len());
-        let afresh = usual * shift.todo.len().div_ceil(helpers as u64) as u32;
+        let coldness = if report.reads_from_afar { COLD_CACHE_SLOWDOWN } else { 1 };
+        let afresh = usual * coldness * shift.todo.len().div_ceil(helpers as u64) as u32;
 
         let unmapped = report.shifts.iter().take_while(|other| other.id <= shift.id).map(|other| other.unmapped).sum();
         self.peers.time_for(shift.node, unmapped) > 2 * afresh + patience(usual, attempt)

@@ -195,6 +195,7 @@ pub struct Worker<D> {
     staging: Staging<D>,
     lacks_room: bool,
     slowdown: u32,
+    reads_from_afar: bool,
     setbacks: Vec<Setback>,
     costs: Costs,
     reports_sent: u64,
@@ -213,6 +214,7 @@ impl<D: Clone> Worker<D> {
             terms,
             lacks_room: false,
             slowdown: 1,
+            reads_from_afar: false,
             setbacks: Vec::new(),
             costs: Costs::default(),
             reports_sent: 0,
@@ -252,6 +254,11 @@ impl<D: Clone> Worker<D> {
     pub fn on_no_room(&mut self) {
         self.lacks_room = true;
         self.mapper.make_room();
+    }
+
+    /// The job's blocks have turned out to be [in an object store](Report::reads_from_afar).
+    pub fn on_reading_from_afar(&mut self) {
+        self.reads_from_afar = true;
     }
 
     /// The node has measured its [slowdown](Report::slowdown) again.
@@ -440,6 +447,7 @@ impl<D: Clone> Worker<D> {
             lacks_room: self.lacks_room,
             bulky: self.mapper.is_bulky(),
             slowdown: self.slowdown,
+            reads_from_afar: self.reads_from_afar,
             costs: self.costs,
         }
     }

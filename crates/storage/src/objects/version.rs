@@ -30,7 +30,8 @@ const LEAST_REQUEST_KIB: u64 = 128;
 /// What was last heard of each version that is in use: when, and whether it was gone.
 static NEWS: LazyLock<Cache<Key, (Instant, bool)>> = LazyLock::new(|| Cache::new(1 << 14));
 const NEWS_LIFE: Duration = Duration::from_secs(5);
-/// Each check holds one for a second, which bounds the requests that a warm scan makes.
+/// Each check holds one for as long as its news lives, which bounds the requests that a warm scan makes on each of
+/// perhaps a thousand nodes.
 static CHECKS: Semaphore = Semaphore::const_new(16);
 
 /// An object as it was listed.
@@ -127,7 +128,7 @@ impl Version {
             let this = self.clone();
             drop(start(async move {
                 let outcome = this.compare(this.address.head().await?.as_ref());
-                tokio::time::sleep(Duration::from_secs(1)).await;
+                tokio::time::sleep(NEWS_LIFE).await;
                 drop(permit);
                 outcome
             }));

@@ -163,7 +163,7 @@ impl Warehouse {
 
 fn request(sql: &str, options: Options) -> Request {
     let submitted = DateTime::from_timestamp(START_SECONDS + 10 * 86_400, 123_456_789).unwrap();
-    Request { sql: sql.to_owned(), user: "ann".to_owned(), submitted, options, nodes: 2, threads: 16 }
+    Request { sql: sql.to_owned(), user: "ann".to_owned(), submitted, options, nodes: 2, threads: 16, in_haste: false }
 }
 
 fn parse(json: &serde_json::value::RawValue) -> Value {
