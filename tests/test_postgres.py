@@ -153,6 +153,21 @@ def test_errors_have_their_sqlstates_and_positions(db):
         assert db.execute("SELECT 1").fetchone() == (1,)
 
 
+def test_the_catalog_answers_what_other_tools_ask_within_limits(db):
+    sql = (
+        "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = %s ORDER BY ordinal_position"
+    )
+    assert db.execute(sql, ["endless"]).fetchall() == [("id", "bigint"), ("lane", "text"), ("kg", "double precision")]
+    sql = """
+        SELECT c.relname, k.conname FROM pg_class c LEFT JOIN pg_catalog.pg_constraint k ON k.conrelid = c.oid
+        WHERE c.relname NOT LIKE 'k/_nds' ESCAPE '/' ORDER BY 1
+    """
+    assert db.execute(sql).fetchall() == [("endless", None), ("kinds", None)]
+    assert db.execute("SELECT count(*), max(i.indrelid) FROM pg_index i").fetchall() == [(0, None)]
+    with pytest.raises(errors.UndefinedFunction):
+        db.execute("SELECT repeat(version(), 1000000000)")
+
+
 def test_an_estimate_comes_only_when_asked_for_and_says_so(db):
     notices = []
     db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
@@ -168,9 +183,23 @@ def test_an_estimate_comes_only_when_asked_for_and_says_so(db):
     assert rows == [(lane, pytest.approx(n, rel=0.3), pytest.approx(kg, rel=0.3)) for lane, n, kg in exact]
 
 
+def test_an_estimate_that_would_lack_rows_is_made_exact(db):
+    db.execute("SET firstlight.until_error = '90%'")
+    rows = db.execute("SELECT id % 12000 AS bay, avg(kg + 100), count(*) FROM endless GROUP BY bay").fetchall()
+    assert (len(rows), sum(n for _, _, n in rows)) == (12_000, 2_000_000)
+
+
 def test_a_large_answer_has_every_row_once(db):
     rows = db.execute("SELECT id, repeat(lane, 20) FROM endless WHERE id < 600000 ORDER BY id").fetchall()
     assert [id_ for id_, _ in rows] == list(range(600_000))
+
+
+def test_a_cursor_gives_every_row_once(cluster, db):
+    with db.transaction(), db.cursor("Ids") as cursor:
+        cursor.execute("SELECT id FROM endless WHERE id < %s ORDER BY id", [250])
+        assert cursor.fetchmany(2) == [(0,), (1,)]
+        assert [id_ for (id_,) in cursor] == list(range(2, 250))
+    assert "(3 rows)" in psql(cluster, r"\set FETCH_COUNT 2", "SELECT id FROM kinds")
 
 
 def test_whatever_stops_a_query_stops_its_job_and_gives_no_rows(cluster, db):

@@ -8,6 +8,7 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness import endless
@@ -133,7 +134,9 @@ def test_a_node_outlives_a_power_cut_and_down_or_bad_settings_leave_nothing(firs
             wait_until(lambda: pids(cluster)[first.id] not in (0, first.pid) and ready(cluster), "it is started again")
             cluster.look_up()
             (node,) = cluster.nodes
-            assert node.api.url == first.api.url
+            assert (node.api.url, node.postgres) == (first.api.url, first.postgres)
+            with psycopg.connect(node.postgres, password=node.api.token) as db:
+                assert db.execute("SELECT 1").fetchone() == (1,)
             assert set() < listened_ports(node.pid) < set(range(7400, 7500))
             assert final(cluster.sql("SELECT 1 AS one"))["rows"] == [{"one": 1}]
             cluster.up()

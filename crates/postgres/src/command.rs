@@ -28,6 +28,8 @@ pub enum Command {
     Deallocate(Option<String>),
     /// With no name, it is of all.
     Close(Option<String>),
+    /// So many of a cursor's rows, or with no number all.
+    Fetch(String, Option<u64>),
     /// One that changes nothing where nothing can be written. It has the tag of its reply.
     Idle(&'static str),
 }
@@ -60,13 +62,14 @@ impl Command {
             ["discard", _] => Command::Idle("DISCARD"),
             ["deallocate", .., name] => Command::Deallocate(one_or_all(name)),
             ["close", name] => Command::Close(one_or_all(name)),
+            ["fetch", ref how @ .., name] => Command::Fetch(name.to_owned(), rows_to_fetch(how)?),
             ["unlisten", _] => Command::Idle("UNLISTEN"),
             _ => return Ok(None),
         }))
     }
 }
 
-fn word_of(token: &Token) -> String {
+pub(crate) fn word_of(token: &Token) -> String {
     match token {
         Token::Word(word) if word.quote_style.is_none() => word.value.to_lowercase(),
         Token::Word(word) => word.value.clone(),
@@ -80,6 +83,15 @@ fn name_of(words: &[&str]) -> String {
         ["transaction", "isolation", "level"] => "transaction_isolation".to_owned(),
         ["session", "authorization"] => "session_authorization".to_owned(),
         _ => words.concat().to_lowercase(),
+    }
+}
+
+fn rows_to_fetch(how: &[&str]) -> Result<Option<u64>> {
+    match how.iter().filter(|word| !["forward", "next", "from", "in"].contains(word)).collect::<Vec<_>>()[..] {
+        [] => Ok(Some(1)),
+        [&"all"] => Ok(None),
+        [count] if let Ok(count @ 1..) = count.parse() => Ok(Some(count)),
+        _ => Err(Error::new(code::FEATURE_NOT_SUPPORTED, "a cursor can only go forward")),
     }
 }
 

@@ -10,6 +10,7 @@ use std::ops::Range;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 
+use crate::command::word_of;
 use crate::parameters::quoted;
 use crate::{Command, Error, Result, Type, catalog, code};
 
@@ -27,6 +28,8 @@ pub enum Kind {
     Explain,
     /// Something about the tables, or the session.
     Catalog,
+    /// A cursor of this name, for a statement of this kind.
+    Declare(String, Box<Kind>),
     /// A change to the session, or one of its settings.
     Command(Command),
 }
@@ -47,6 +50,7 @@ enum Piece {
 }
 
 /// A statement's SQL, with values in place.
+#[derive(Clone)]
 pub struct Bound {
     /// For the engine.
     pub sql: String,
@@ -76,20 +80,25 @@ impl Statement {
         let places: Vec<usize> =
             (0..lexemes.len()).filter(|&place| !matches!(lexemes[place].token, Token::Whitespace(_))).collect();
         let words: Vec<&Token> = places.iter().map(|&place| &lexemes[place].token).collect();
-        let kind = match Command::parse(&words)? {
-            Some(command) => Kind::Command(command),
-            None if words.is_empty() => Kind::Empty,
-            None if is_word(words[0], "explain") => Kind::Explain,
-            None if catalog::is_asked(&words) => Kind::Catalog,
-            None => Kind::Query,
+        let query = if catalog::is_asked(&words) { Kind::Catalog } else { Kind::Query };
+        // The words before a query are not the engine's.
+        let (kind, mut next) = match (Command::parse(&words)?, &words[..]) {
+            (Some(command), _) => (Kind::Command(command), words.len()),
+            (None, []) => (Kind::Empty, 0),
+            (None, [first, ..]) if is_word(first, "explain") => (Kind::Explain, 1),
+            (None, [first, name, ..]) if is_word(first, "declare") => {
+                let before = words.iter().take_while(|word| !is_word(word, "for")).count();
+                (Kind::Declare(word_of(name), Box::new(query)), before + 1)
+            }
+            (None, _) => (query, 0),
         };
 
-        let (mut pieces, mut next) = (Vec::new(), usize::from(kind == Kind::Explain));
+        let (mut pieces, mut copied_to) = (Vec::new(), None);
         while let Some(&place) = places.get(next) {
             // There is one database, with one schema of tables and one of functions.
             let is_implied = |schema| matches!(words[next..], [name, Token::Period, ..] if is_word(name, schema));
             let is_database = is_implied("firstlight") && words.get(next + 3) == Some(&&Token::Period);
-            let is_member = matches!(pieces.last(), Some((_, Piece::Sql(text))) if text == ".");
+            let is_member = matches!(pieces.last(), Some((_, Piece::Sql(text))) if text.ends_with('.'));
             if !is_member && (is_database || is_implied("public") || is_implied("pg_catalog")) {
                 next += 2;
                 continue;
@@ -97,7 +106,13 @@ impl Statement {
             let is_list = next >= 2 && ["any", "all"].iter().any(|word| is_word(words[next - 2], word));
             next += 1;
             for lexeme in &lexemes[place..places.get(next).copied().unwrap_or(place + 1)] {
-                append(&mut pieces, lexeme, is_list)?;
+                let piece = piece_for(lexeme, is_list)?;
+                let is_copy = matches!(&piece, Piece::Sql(text) if text == lexeme.text);
+                match pieces.last_mut() {
+                    Some((_, Piece::Sql(text))) if is_copy && copied_to == Some(lexeme.start) => *text += lexeme.text,
+                    _ => pieces.push((lexeme.start, piece)),
+                }
+                copied_to = is_copy.then(|| lexeme.start + lexeme.text.chars().count());
             }
         }
         Ok(Statement { kind, pieces })
@@ -162,8 +177,8 @@ pub(crate) fn is_word(token: &Token, wanted: &str) -> bool {
     matches!(token, Token::Word(word) if word.value.eq_ignore_ascii_case(wanted))
 }
 
-fn append(pieces: &mut Vec<(usize, Piece)>, lexeme: &Lexeme, is_list: bool) -> Result<()> {
-    let piece = match &lexeme.token {
+fn piece_for(lexeme: &Lexeme, is_list: bool) -> Result<Piece> {
+    Ok(match &lexeme.token {
         Token::Placeholder(name) if let Some(number) = name.strip_prefix('$') => match number.parse::<u16>() {
             Ok(number @ 1..) => Piece::Parameter { index: usize::from(number - 1), is_list },
             _ => {
@@ -176,9 +191,7 @@ fn append(pieces: &mut Vec<(usize, Piece)>, lexeme: &Lexeme, is_list: bool) -> R
         Token::Whitespace(Whitespace::SingleLineComment { .. }) => Piece::Sql("\n".to_owned()),
         Token::Whitespace(Whitespace::MultiLineComment(_)) => Piece::Sql(" ".to_owned()),
         _ => Piece::Sql(lexeme.text.to_owned()),
-    };
-    pieces.push((lexeme.start, piece));
-    Ok(())
+    })
 }
 
 fn lex(text: &str) -> Result<Vec<Lexeme<'_>>> {

@@ -1,13 +1,13 @@
 //! `pg_catalog` and `information_schema`: what tools ask before they ask about data.
 //!
-//! Invariant: such a query sees only the list of tables and its own session, and has little memory and time.
+//! Invariant: such a query sees only the list of tables and its own session.
 //!
 //! It is no job. DataFusion runs it whole, over a few [tables] made for the occasion, once it has been [rewritten](rewrite).
 
 mod rewrite;
 mod tables;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use datafusion::catalog::MemorySchemaProvider;
 use datafusion::common::DataFusionError;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SessionStateBuilder, SessionStateDefaults};
 use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
 use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
 use datafusion::sql::parser;
@@ -32,6 +33,10 @@ use sqlparser::tokenizer::Token;
 
 use crate::statement::is_word;
 use crate::{Error, Field, Result, Type, code};
+
+/// The memory limit does not see inside a function, so there is none that makes much of little, as `repeat` does.
+const FUNCTIONS: &str = "abs array_element array_has array_length btrim character_length coalesce concat ends_with left \
+    lower ltrim make_array now nullif regexp_like right rtrim split_part starts_with string_to_array strpos substr upper";
 
 const MEMORY_BYTES_MAX: usize = 64 << 20;
 const TIME_MAX: Duration = Duration::from_secs(10);
@@ -84,19 +89,23 @@ pub fn answer(sql: &str, world: &World) -> Result<(Vec<Field>, Vec<Vec<Value>>)>
 
 async fn run(
     statement: ast::Statement,
-    wanted: &[String],
+    wanted: &rewrite::Wanted,
     world: &World,
 ) -> Result<(Vec<Field>, Vec<Vec<Value>>), DataFusionError> {
     let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let limits = RuntimeEnvBuilder::new().with_memory_limit(MEMORY_BYTES_MAX, 1.0).with_disk_manager_builder(no_disk);
     let mut config = SessionConfig::new().with_target_partitions(1);
     config.options_mut().sql_parser.map_string_types_to_utf8view = false;
-    let context = SessionContext::new_with_config_rt(config, limits.build_arc()?);
+    let mut functions = SessionStateDefaults::default_scalar_functions();
+    functions.retain(|function| FUNCTIONS.split_whitespace().any(|name| name == function.name()));
+    let state = SessionStateBuilder::new().with_config(config).with_runtime_env(limits.build_arc()?);
+    let state = state.with_default_features().with_scalar_functions(functions).with_table_functions(HashMap::new());
+    let context = SessionContext::new_with_state(state.build());
     if let Some(catalog) = context.catalog("datafusion") {
         catalog.register_schema("information_schema", Arc::new(MemorySchemaProvider::new()))?;
     }
-    for name in wanted {
-        context.register_batch(name.as_str(), tables::build(name, world)?)?;
+    for (name, columns) in wanted {
+        context.register_batch(name.as_str(), tables::build(name, columns, world)?)?;
     }
     let two_integers = vec![DataType::Int64, DataType::Int64];
     context.register_udf(create_udf(

@@ -4,12 +4,12 @@
 //! Firstlight has none of those. So a `SELECT` that needs a row of such a table is known to have no rows, whatever else
 //! it says, and is replaced by one that says just that.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::ControlFlow::{self, Continue};
 
 use sqlparser::ast::{
     BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident, JoinOperator,
-    Query, Select, SelectItem, SetExpr, Statement, TableFactor, VisitMut, VisitorMut, visit_expressions,
+    Query, Select, SelectItem, SetExpr, Statement, TableFactor, Value, VisitMut, VisitorMut, visit_expressions,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
@@ -30,15 +30,28 @@ pub(super) fn is_function(name: &str) -> bool {
         .contains(&name)
 }
 
-/// Returns the names of the tables that the query then needs.
-pub(super) fn rewrite(statement: &mut Statement, world: &World) -> Result<Vec<String>> {
-    let mut rewriter = Rewriter { world, wanted: HashSet::new() };
-    statement.visit(&mut rewriter).break_value().map_or(Ok(rewriter.wanted.into_iter().collect()), Err)
+/// The tables that a query needs, each with the columns that it is seen to name.
+pub(super) type Wanted = BTreeMap<String, BTreeSet<String>>;
+
+pub(super) fn rewrite(statement: &mut Statement, world: &World) -> Result<Wanted> {
+    let mut rewriter = Rewriter { world, tables: Vec::new(), columns: Vec::new() };
+    if let ControlFlow::Break(error) = statement.visit(&mut rewriter) {
+        return Err(error);
+    }
+    let mut wanted = Wanted::new();
+    for (table, alias) in rewriter.tables {
+        let columns = rewriter.columns.iter().filter(|(qualifier, _)| *qualifier == alias);
+        wanted.entry(table).or_default().extend(columns.map(|(_, column)| column.clone()));
+    }
+    Ok(wanted)
 }
 
 struct Rewriter<'a> {
     world: &'a World,
-    wanted: HashSet<String>,
+    /// Each with what the query calls it.
+    tables: Vec<(String, String)>,
+    /// Each after its qualifier.
+    columns: Vec<(String, String)>,
 }
 
 impl VisitorMut for Rewriter<'_> {
@@ -76,7 +89,11 @@ impl VisitorMut for Rewriter<'_> {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        self.wanted.extend(catalog_table(factor));
+        if let (Some(table), TableFactor::Table { alias, .. }) = (catalog_table(factor), &*factor) {
+            let own = table.rsplit('.').next().unwrap_or_default();
+            let alias = alias.as_ref().map_or(own, |alias| &alias.name.value).to_lowercase();
+            self.tables.push((table, alias));
+        }
         Continue(())
     }
 
@@ -89,6 +106,23 @@ impl VisitorMut for Rewriter<'_> {
             }
         }
     }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        let null = Expr::value(Value::Null);
+        match expr {
+            Expr::CompoundIdentifier(path) if let [.., qualifier, column] = &path[..] => {
+                self.columns.push((qualifier.value.to_lowercase(), column.value.to_lowercase()));
+            }
+            // Its conditions then need not be planned.
+            Expr::Case { conditions, else_result, .. }
+                if conditions.iter().map(|when| &when.result).chain(else_result.as_deref()).all(|it| *it == null) =>
+            {
+                *expr = null;
+            }
+            _ => {}
+        }
+        Continue(())
+    }
 }
 
 impl Rewriter<'_> {
@@ -100,6 +134,11 @@ impl Rewriter<'_> {
             Expr::InSubquery { subquery, negated, .. } if is_barren(&subquery.body) => negated.to_string(),
             Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(path), right } => {
                 format!("({left}) {} ({right})", path.concat())
+            }
+            // DataFusion knows only the backslash.
+            Expr::Like { negated, expr, pattern, escape_char: Some(escape), .. } => {
+                let escaped = pattern.to_string().replace(escape.to_string().trim_matches('\''), "\\");
+                format!("({expr}) {}LIKE {escaped}", if *negated { "NOT " } else { "" })
             }
             Expr::Cast { expr, data_type: DataType::Regclass, .. } => match string_in(expr) {
                 Some(name) => tables::oid_of(name.rsplit('.').next().unwrap_or(&name).trim_matches('"')).to_string(),
@@ -123,7 +162,7 @@ impl Rewriter<'_> {
                 let arguments = match &call.args {
                     FunctionArguments::List(list) => list.args.iter().filter_map(plain_argument).collect(),
                     FunctionArguments::Subquery(query) if is_barren(&query.body) => {
-                        return Ok(Some(Expr::value(sqlparser::ast::Value::Null)));
+                        return Ok(Some(Expr::value(Value::Null)));
                     }
                     _ => Vec::new(),
                 };
@@ -148,6 +187,9 @@ impl Rewriter<'_> {
             ("pg_backend_pid", _) => session.to_string(),
             ("pg_encoding_to_char" | "pg_client_encoding", _) => quoted("UTF8"),
             ("pg_is_in_recovery" | "pg_is_other_temp_schema" | "pg_relation_is_publishable", _) => "false".to_owned(),
+            // JDBC names a temporary schema's companion so. There are none.
+            ("replace", [name, part, _]) if string_in(part).is_some_and(|it| it == "pg_temp_") => format!("({name})"),
+            ("pg_advisory_unlock_all", _) => NO_TEXT.to_owned(),
             ("pg_my_temp_schema", _) => "0".to_owned(),
             ("current_setting", [name, missing_ok @ ..]) => {
                 match settings.get(&string_in(name).unwrap_or_default().to_lowercase()) {
@@ -244,10 +286,12 @@ fn is_barren(body: &SetExpr) -> bool {
             _ => so_far || is_empty(&join.relation),
         })
     });
-    // With no groups, a count of nothing is still a row. Other aggregates give NULL, as a subquery with no rows does.
+    // With no groups, an aggregate of nothing is still a row. Tools use the other aggregates only in subqueries.
     let is_grouped = !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
     let counts = visit_expressions(&select.projection, |expr| match expr {
-        Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("count") => ControlFlow::Break(()),
+        Expr::Function(call) if ["count", "min", "max", "sum"].contains(&&*call.name.to_string().to_lowercase()) => {
+            ControlFlow::Break(())
+        }
         _ => Continue(()),
     });
     needs_a_row_of_none && (is_grouped || counts.is_continue())

@@ -1,10 +1,11 @@
 //! The catalog's tables. Each is a blank row, which gives its columns and their usual values, and the rows that differ.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, Int64Array, StringArray};
+use arrow::array::{ArrayRef, BooleanArray, Int64Array, NullArray, StringArray};
 use arrow::record_batch::RecordBatch;
-use datafusion::common::{Result, plan_err};
+use datafusion::common::Result;
 use firstlight_model::api::TableSummary;
 use serde_json::{Value, json};
 
@@ -153,9 +154,12 @@ fn rows(name: &str, world: &World) -> Vec<Value> {
     }
 }
 
-pub(super) fn build(name: &str, world: &World) -> Result<RecordBatch> {
-    let Value::Object(blank) = blank(name).unwrap_or_else(|| json!({"oid": 0})) else {
-        return plan_err!("{name} has no columns");
+/// One that is not known here has no rows, and whichever columns the query has `named`.
+pub(super) fn build(name: &str, named: &BTreeSet<String>, world: &World) -> Result<RecordBatch> {
+    let Some(Value::Object(blank)) = blank(name) else {
+        let names = named.iter().map(String::as_str).chain(named.is_empty().then_some("oid"));
+        let columns = names.map(|column| (column, Arc::new(NullArray::new(0)) as ArrayRef, true));
+        return Ok(RecordBatch::try_from_iter_with_nullable(columns)?);
     };
     let rows = rows(name, world);
     let columns = blank.iter().map(|(column, usual)| {

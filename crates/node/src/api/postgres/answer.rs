@@ -10,7 +10,8 @@ use bytes::{Buf, Bytes, BytesMut};
 use firstlight_model::api::{self, Event, Submission};
 use firstlight_model::{Failure, Options, Share};
 use firstlight_postgres::{Error, Field, Result, Type, code};
-use serde_json::{Map, Value};
+use serde::de::{Deserialize, Deserializer, IgnoredAny, MapAccess, Visitor};
+use serde_json::Value;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -29,7 +30,8 @@ const FINAL: &[u8] = br#"{"type":"final","#;
 const ESTIMATE: &[u8] = br#"{"type":"estimate","#;
 const ROWS: &[u8] = br#""rows":["#;
 
-type Objects = Vec<Map<String, Value>>;
+/// A row's values. Its keys are passed over, since they are in the order of the columns.
+struct Row(Vec<Value>);
 
 /// What comes of a statement, one piece at a time.
 pub(super) enum Piece {
@@ -122,12 +124,12 @@ impl Answer {
         if self.head.is_none() || self.unread.get(comma) != Some(&b'{') {
             return Ok(None);
         }
-        let mut objects = serde_json::Deserializer::from_slice(&self.unread[comma..]).into_iter::<Map<_, _>>();
+        let mut objects = serde_json::Deserializer::from_slice(&self.unread[comma..]).into_iter::<Row>();
         match objects.next().transpose() {
             Err(error) if !error.is_eof() => Err(garbled(error)),
             row => {
                 self.unread.advance(if row.is_ok() { comma + objects.byte_offset() } else { 0 });
-                Ok(row.ok().flatten().map(|row| row.into_values().collect()))
+                Ok(row.ok().flatten().map(|row| row.0))
             }
         }
     }
@@ -148,7 +150,7 @@ impl Answer {
             self.lost_at = None;
             return Ok(None);
         }
-        let (answer, estimate) = match serde_json::from_slice::<Event<Objects>>(line).map_err(garbled)? {
+        let (answer, estimate) = match serde_json::from_slice::<Event<Vec<Row>>>(line).map_err(garbled)? {
             Event::Started(started) => {
                 let found = started.columns.into_iter().map(|column| Field::from(column).of);
                 return check_types(found, &self.promised).map(|()| None);
@@ -179,7 +181,7 @@ impl Answer {
         };
         let skipped = answer.skipped_records.map(|count| format!("{count} bad records were skipped"));
         let notices = estimate.into_iter().chain(skipped).map(Piece::Notice);
-        let rows = answer.rows.into_iter().map(|row| Piece::Row(row.into_values().collect()));
+        let rows = answer.rows.into_iter().map(|row| Piece::Row(row.0));
         self.last = Some(notices.chain(rows).collect::<Vec<_>>().into_iter());
         Ok(None)
     }
@@ -212,6 +214,27 @@ impl Drop for Answer {
     }
 }
 
+impl<'de> Deserialize<'de> for Row {
+    fn deserialize<D: Deserializer<'de>>(object: D) -> Result<Row, D::Error> {
+        object.deserialize_map(Row(Vec::with_capacity(16)))
+    }
+}
+
+impl<'de> Visitor<'de> for Row {
+    type Value = Row;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a row")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut cells: A) -> Result<Row, A::Error> {
+        while let Some((IgnoredAny, value)) = cells.next_entry()? {
+            self.0.push(value);
+        }
+        Ok(self)
+    }
+}
+
 /// A table may have been replaced since its query was described. Drivers know this message, and prepare it again.
 pub(super) fn check_types(found: impl Iterator<Item = Type>, promised: &[Type]) -> Result<()> {
     let is_same = found.map(Type::oid).eq(promised.iter().map(|of| of.oid()));
@@ -220,7 +243,7 @@ pub(super) fn check_types(found: impl Iterator<Item = Type>, promised: &[Type]) 
         .ok_or_else(|| Error::new(code::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"))
 }
 
-fn about_estimate(answer: &api::Answer<Objects>) -> String {
+fn about_estimate(answer: &api::Answer<Vec<Row>>) -> String {
     let mut notice = format!("this is an estimate, with coverage {:.2}% (job {})", answer.coverage * 100.0, answer.job);
     for (column, why) in &answer.no_interval {
         notice += &format!("\n{column} has cells with no interval: {why}");

@@ -32,6 +32,7 @@ impl Session<'_> {
         let (settings, mut rows) = (&mut self.settings, Vec::new());
         let tag = match command {
             Command::Idle(tag) => tag,
+            Command::Fetch(..) => unreachable!("a portal fetches from its cursor itself"),
             Command::Begin => {
                 settings.begin();
                 "BEGIN"

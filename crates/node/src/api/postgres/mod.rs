@@ -5,6 +5,7 @@
 
 mod answer;
 mod commands;
+mod portal;
 mod session;
 mod wire;
 

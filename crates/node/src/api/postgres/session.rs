@@ -1,29 +1,28 @@
-//! One client's statements, simple and prepared.
+//! One client's messages: simple queries, and the steps of prepared ones.
 //!
-//! Invariant: only executing a statement starts a job, and the job belongs to its portal. So whatever ends the portal
-//! ends the job: a cancel, an error, the end of its transaction, or of the connection.
+//! Invariant: after an error nothing more is done until the client is back in step, and no portal outlives its transaction.
 
 use std::collections::HashMap;
 
-use bytes::BytesMut;
-use firstlight_postgres::{
-    Bound, Error, Field, Format, Kind, Result, Settings, Standing, Statement, Type, catalog, code, literal, put_value,
-};
+use firstlight_postgres::{Error, Field, Format, Kind, Result, Settings, Standing, Statement, Type, code, literal};
 use pgwire::messages::PgWireFrontendMessage as Request;
-use pgwire::messages::data::{DataRow, FieldDescription, NoData, ParameterDescription, RowDescription};
+use pgwire::messages::data::ParameterDescription;
 use pgwire::messages::extendedquery::{
-    Bind, BindComplete, CloseComplete, Parse, ParseComplete, PortalSuspended, TARGET_TYPE_BYTE_STATEMENT as STATEMENT,
+    Bind, BindComplete, CloseComplete, Parse, ParseComplete, TARGET_TYPE_BYTE_STATEMENT as STATEMENT,
 };
-use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
-use serde_json::Value;
+use pgwire::messages::response::{ReadyForQuery, TransactionStatus};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::Server;
-use super::answer::{Answer, Piece, check_types};
+use super::portal::Portal;
 use super::wire::Wire;
 use crate::access::Caller;
+use crate::pool::Lane;
 use crate::submit;
+
+/// A longer text is split on a compute thread, so as not to hold up the network's.
+const SHORT_TEXT_BYTES: usize = 16 << 10;
 
 /// A session's prepared statements, and its portals, may each hold this much SQL.
 const HELD_BYTES_MAX: usize = 4 << 20;
@@ -31,16 +30,16 @@ const HELD_BYTES_MAX: usize = 4 << 20;
 const ENTRY_BYTES: usize = 1 << 10;
 
 pub(super) struct Session<'a> {
-    server: &'a Server,
+    pub(super) server: &'a Server,
     pub(super) wire: &'a mut Wire,
-    caller: &'a Caller,
-    number: i32,
+    pub(super) caller: &'a Caller,
+    pub(super) number: i32,
     pub(super) settings: Settings,
     pub(super) statements: HashMap<String, Prepared>,
     pub(super) portals: HashMap<String, Portal>,
-    cancelled: watch::Receiver<()>,
+    pub(super) cancelled: watch::Receiver<()>,
     /// When the statement that is being executed has had its time.
-    deadline: Option<Instant>,
+    pub(super) deadline: Option<Instant>,
 }
 
 pub(super) struct Prepared {
@@ -49,21 +48,6 @@ pub(super) struct Prepared {
     parameters: Vec<Type>,
     /// Its columns, once the client has been told them.
     fields: Option<Vec<Field>>,
-}
-
-/// A statement with its values.
-pub(super) struct Portal {
-    kind: Kind,
-    bound: Bound,
-    formats: Vec<i16>,
-    fields: Option<Vec<Field>>,
-    /// Its answer, once it has been asked for.
-    source: Option<Source>,
-}
-
-enum Source {
-    Job(Box<Answer>),
-    Ready(std::vec::IntoIter<Vec<Value>>),
 }
 
 impl<'a> Session<'a> {
@@ -95,7 +79,6 @@ impl<'a> Session<'a> {
                     // A cancel that came too late for one statement must not hit the next.
                     self.cancelled.mark_unchanged();
                 }
-                // After an error, everything is passed over until the client is back in step.
                 if has_failed {
                     continue;
                 }
@@ -131,7 +114,7 @@ impl<'a> Session<'a> {
     async fn handle(&mut self, request: Request) -> Result<()> {
         self.start_the_clock();
         match request {
-            Request::Query(query) => self.run_simple(&query.query).await?,
+            Request::Query(query) => self.run_simple(query.query).await?,
             Request::Parse(parse) => self.prepare(parse).await?,
             Request::Bind(bind) => self.bind(bind)?,
             Request::Describe(it) if it.target_type == STATEMENT => self.describe(it.name.unwrap_or_default()).await?,
@@ -161,8 +144,15 @@ impl<'a> Session<'a> {
         self.deadline = self.settings.statement_timeout().and_then(|limit| Instant::now().checked_add(limit));
     }
 
-    async fn run_simple(&mut self, text: &str) -> Result<()> {
-        for statement in Statement::split(text)? {
+    async fn split(&self, text: String) -> Result<Vec<Statement>> {
+        if text.len() <= SHORT_TEXT_BYTES {
+            return Statement::split(&text);
+        }
+        self.server.context.pool.run(Lane::Quick, async move { Ok(Statement::split(&text)) }).await?
+    }
+
+    async fn run_simple(&mut self, text: String) -> Result<()> {
+        for statement in self.split(text).await? {
             self.start_the_clock();
             let mut portal = Portal::new(&statement, &[], Vec::new())?;
             if !self.fields_of(&mut portal).await?.is_empty() {
@@ -180,14 +170,14 @@ impl<'a> Session<'a> {
         let (name, bytes) = (parse.name.unwrap_or_default(), parse.query.len());
         self.statements.remove(&name);
         check_room("prepared statements", self.statements.values().map(|it| it.bytes).chain([bytes]))?;
-        let Ok([statement]) = <[_; 1]>::try_from(Statement::split(&parse.query)?) else {
+        let Ok([statement]) = <[_; 1]>::try_from(self.split(parse.query).await?) else {
             return Err(Error::new(code::SYNTAX_ERROR, "only one statement can be prepared at a time"));
         };
         let given = |index: usize| parse.type_oids.get(index).and_then(|&oid| Type::with_oid(oid));
         let mut parameters = statement.default_types();
         parameters.resize(parameters.len().max(parse.type_oids.len()), Type::TEXT);
         let mut planned = HashMap::new();
-        if statement.kind == Kind::Query && (0..parameters.len()).any(|index| given(index).is_none()) {
+        if statement.kind != Kind::Catalog && (0..parameters.len()).any(|index| given(index).is_none()) {
             // If the query is at fault, that is said once it has its values.
             let (context, sql) = (&self.server.context, statement.bind(&[])?.sql);
             planned = submit::parameter_types(context, &self.caller.user, sql).await.unwrap_or_default();
@@ -209,11 +199,10 @@ impl<'a> Session<'a> {
         }
         let values = bind.parameters.iter().zip(Format::each(&bind.parameter_format_codes, parameters.len())?);
         let literals = values.zip(parameters).map(|((value, format), of)| literal(value.as_deref(), *of, format));
-        let portal = Portal::new(statement, &literals.collect::<Result<Vec<_>>>()?, bind.result_column_format_codes)?;
-        let (name, portal) = (bind.portal_name.unwrap_or_default(), Portal { fields: fields.clone(), ..portal });
-        self.portals.remove(&name);
-        check_room("portals", self.portals.values().chain([&portal]).map(|it| it.bound.sql.len()))?;
-        self.portals.insert(name, portal);
+        let mut portal =
+            Portal::new(statement, &literals.collect::<Result<Vec<_>>>()?, bind.result_column_format_codes)?;
+        portal.fields = fields.clone();
+        self.keep_portal(bind.portal_name.unwrap_or_default(), portal)?;
         self.wire.put(BindComplete::new());
         Ok(())
     }
@@ -237,153 +226,18 @@ impl<'a> Session<'a> {
         self.statements.get(name).ok_or_else(unknown)
     }
 
+    pub(super) fn keep_portal(&mut self, name: String, portal: Portal) -> Result<()> {
+        self.portals.remove(&name);
+        check_room("portals", self.portals.values().chain([&portal]).map(|it| it.bound.sql.len()))?;
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
     /// A portal that fails is not put back.
-    fn take_portal(&mut self, name: Option<String>) -> Result<(String, Portal)> {
+    pub(super) fn take_portal(&mut self, name: Option<String>) -> Result<(String, Portal)> {
         let name = name.unwrap_or_default();
         let unknown = || Error::new(code::INVALID_CURSOR_NAME, format!("portal {name:?} does not exist"));
         self.portals.remove_entry(&name).ok_or_else(unknown)
-    }
-
-    async fn put_description(&mut self, portal: &mut Portal) -> Result<()> {
-        let fields = self.fields_of(portal).await?;
-        if fields.is_empty() {
-            self.wire.put(NoData::new());
-            return Ok(());
-        }
-        let described = Format::each(&portal.formats, fields.len())?.into_iter().zip(fields).map(|(format, field)| {
-            let Field { name, of } = field;
-            FieldDescription::new(name.replace('\0', " "), 0, 0, of.oid(), of.bytes(), of.modifier, format as i16)
-        });
-        self.wire.put(RowDescription::new(described.collect()));
-        Ok(())
-    }
-
-    /// A portal's columns, found without starting a job.
-    async fn fields_of(&mut self, portal: &mut Portal) -> Result<Vec<Field>> {
-        self.check_standing(&portal.kind)?;
-        if let Some(fields) = &portal.fields {
-            return Ok(fields.clone());
-        }
-        let fields = match &portal.kind {
-            Kind::Empty => Vec::new(),
-            Kind::Command(command) => super::commands::fields_of(command),
-            Kind::Explain => vec![Field { name: "QUERY PLAN".to_owned(), of: Type::TEXT }],
-            Kind::Catalog => {
-                let (fields, rows) = self.ask_catalog(&portal.bound).await?;
-                portal.source = Some(Source::Ready(rows.into_iter()));
-                fields
-            }
-            Kind::Query => {
-                let columns = submit::columns(&self.server.context, &self.caller.user, portal.bound.sql.clone());
-                let columns = self.unless_stopped(columns).await.map_err(|error| portal.bound.locate(error))?;
-                columns.into_iter().map(Field::from).collect()
-            }
-        };
-        Ok(portal.fields.insert(fields).clone())
-    }
-
-    async fn execute(&mut self, portal: &mut Portal, rows_max: Option<u64>) -> Result<()> {
-        let types: Vec<Type> = self.fields_of(portal).await?.iter().map(|field| field.of).collect();
-        let formats = Format::each(&portal.formats, types.len())?;
-        let (server, caller, sql, mut tag) = (self.server, self.caller, portal.bound.sql.clone(), None);
-        let source = match (portal.source.take(), &portal.kind) {
-            (Some(source), _) => source,
-            (None, Kind::Empty) => {
-                self.wire.put(EmptyQueryResponse::new());
-                return Ok(());
-            }
-            (None, Kind::Command(command)) => {
-                let (done, rows) = self.obey(command)?;
-                tag = Some(done.to_owned());
-                Source::Ready(rows.into_iter())
-            }
-            (None, Kind::Catalog) => {
-                let (fields, rows) = self.ask_catalog(&portal.bound).await?;
-                check_types(fields.iter().map(|field| field.of), &types)?;
-                Source::Ready(rows.into_iter())
-            }
-            (None, Kind::Explain) => {
-                let submission = firstlight_model::api::Submission { sql: Some(sql), ..Default::default() };
-                let text = self.unless_stopped(submit::explain(&server.context, &caller.user, submission)).await;
-                let text = text.map_err(|error| portal.bound.locate(error))?;
-                Source::Ready(text.lines().map(|line| vec![line.into()]).collect::<Vec<_>>().into_iter())
-            }
-            (None, Kind::Query) => {
-                let until_error = self.settings.until_error();
-                let answer = Answer::start(server.context.clone(), caller.clone(), sql, until_error, types.clone());
-                Source::Job(Box::new(self.unless_stopped(answer).await.map_err(|error| portal.bound.locate(error))?))
-            }
-        };
-
-        let (source, mut count) = (portal.source.insert(source), 0);
-        while Some(count) != rows_max || tag.is_some() {
-            let piece = match source {
-                Source::Ready(rows) => rows.next().map(Piece::Row),
-                Source::Job(answer) => {
-                    self.unless_stopped(answer.next()).await.map_err(|it| portal.bound.locate(it))?
-                }
-            };
-            match piece {
-                Some(Piece::Notice(notice)) => {
-                    self.wire.report("NOTICE", Error::new(code::SUCCESSFUL_COMPLETION, notice))
-                }
-                Some(Piece::Row(values)) => {
-                    self.put_row(&values, &types, &formats).await?;
-                    count += 1;
-                }
-                None => {
-                    self.wire.put(CommandComplete::new(tag.unwrap_or_else(|| format!("SELECT {count}"))));
-                    return Ok(());
-                }
-            }
-        }
-        self.wire.put(PortalSuspended::new());
-        Ok(())
-    }
-
-    async fn put_row(&mut self, values: &[Value], types: &[Type], formats: &[Format]) -> Result<()> {
-        let mut row = BytesMut::with_capacity(16 * values.len());
-        for ((value, of), format) in values.iter().zip(types).zip(formats) {
-            put_value(&mut row, value, *of, *format)?;
-        }
-        self.wire.put(DataRow::new(row, values.len() as i16));
-        if self.wire.is_full() { self.wire.flush().await } else { Ok(()) }
-    }
-
-    async fn ask_catalog(&mut self, bound: &Bound) -> Result<(Vec<Field>, Vec<Vec<Value>>)> {
-        let (server, sql) = (self.server, bound.sql.clone());
-        let (user, session, settings) = (self.caller.user.clone(), self.number, self.settings.all());
-        let asking = async {
-            let world = catalog::World { tables: server.context.catalog.list().await?, user, session, settings };
-            let turn = server.catalog_turns.clone().acquire_owned().await;
-            let answer = tokio::task::spawn_blocking(move || (catalog::answer(&sql, &world), turn).0).await;
-            answer.map_err(|error| Error::new(code::INTERNAL_ERROR, error.to_string()))?
-        };
-        self.unless_stopped(asking).await.map_err(|error| bound.locate(error))
-    }
-
-    async fn unless_stopped<T>(&mut self, work: impl Future<Output = Result<T, impl Into<Error>>>) -> Result<T> {
-        let deadline = self.deadline;
-        let why = tokio::select! {
-            biased;
-            Ok(()) = self.cancelled.changed() => "user request",
-            () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => "statement timeout",
-            outcome = work => return outcome.map_err(Into::into),
-            () = self.wire.hung_up() => "a closed connection",
-        };
-        Err(Error::new(code::QUERY_CANCELED, format!("canceling statement due to {why}")))
-    }
-}
-
-impl Portal {
-    fn new(statement: &Statement, literals: &[String], formats: Vec<i16>) -> Result<Portal> {
-        Ok(Portal {
-            kind: statement.kind.clone(),
-            bound: statement.bind(literals)?,
-            formats,
-            fields: None,
-            source: None,
-        })
     }
 }
 

@@ -1,0 +1,219 @@
+//! A statement with its values: its columns, and its rows.
+//!
+//! Invariant: only executing a portal starts a job, and the job belongs to it. So whatever ends the portal ends the job:
+//! a cancel, an error, the end of its transaction, or of the connection.
+
+use bytes::BytesMut;
+use firstlight_model::api::Submission;
+use firstlight_postgres::{
+    Bound, Command, Error, Field, Format, Kind, Result, Statement, Type, catalog, code, put_value,
+};
+use pgwire::messages::data::{DataRow, FieldDescription, NoData, RowDescription};
+use pgwire::messages::extendedquery::PortalSuspended;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+use serde_json::Value;
+use tokio::time::{Instant, sleep_until};
+
+use super::answer::{Answer, Piece, check_types};
+use super::session::Session;
+use crate::submit;
+
+pub(super) struct Portal {
+    kind: Kind,
+    pub(super) bound: Bound,
+    formats: Vec<i16>,
+    pub(super) fields: Option<Vec<Field>>,
+    /// Its answer, once it has been asked for.
+    source: Option<Source>,
+}
+
+enum Source {
+    Job(Box<Answer>),
+    Ready(std::vec::IntoIter<Vec<Value>>),
+}
+
+impl Session<'_> {
+    pub(super) async fn put_description(&mut self, portal: &mut Portal) -> Result<()> {
+        let fields = self.fields_of(portal).await?;
+        if fields.is_empty() {
+            self.wire.put(NoData::new());
+            return Ok(());
+        }
+        let described = Format::each(&portal.formats, fields.len())?.into_iter().zip(fields).map(|(format, field)| {
+            let Field { name, of } = field;
+            FieldDescription::new(name.replace('\0', " "), 0, 0, of.oid(), of.bytes(), of.modifier, format as i16)
+        });
+        self.wire.put(RowDescription::new(described.collect()));
+        Ok(())
+    }
+
+    /// A portal's columns, found without starting a job.
+    pub(super) async fn fields_of(&mut self, portal: &mut Portal) -> Result<Vec<Field>> {
+        self.check_standing(&portal.kind)?;
+        if let Some(fields) = &portal.fields {
+            return Ok(fields.clone());
+        }
+        let fields = match &portal.kind {
+            Kind::Empty | Kind::Declare(..) => Vec::new(),
+            Kind::Command(Command::Fetch(name, _)) => {
+                self.portals.get(name).and_then(|cursor| cursor.fields.clone()).unwrap_or_default()
+            }
+            Kind::Command(command) => super::commands::fields_of(command),
+            Kind::Explain => vec![Field { name: "QUERY PLAN".to_owned(), of: Type::TEXT }],
+            Kind::Catalog => {
+                let (fields, rows) = self.ask_catalog(&portal.bound).await?;
+                portal.source = Some(Source::Ready(rows.into_iter()));
+                fields
+            }
+            Kind::Query => {
+                let columns = submit::columns(&self.server.context, &self.caller.user, portal.bound.sql.clone());
+                let columns = self.unless_stopped(columns).await.map_err(|error| portal.bound.locate(error))?;
+                columns.into_iter().map(Field::from).collect()
+            }
+        };
+        Ok(portal.fields.insert(fields).clone())
+    }
+
+    pub(super) async fn execute(&mut self, portal: &mut Portal, rows_max: Option<u64>) -> Result<()> {
+        self.fields_of(portal).await?;
+        let tag = match portal.kind.clone() {
+            Kind::Empty => {
+                self.wire.put(EmptyQueryResponse::new());
+                return Ok(());
+            }
+            Kind::Declare(name, kind) => {
+                let mut cursor = Portal {
+                    kind: *kind,
+                    bound: portal.bound.clone(),
+                    formats: Vec::new(),
+                    fields: None,
+                    source: None,
+                };
+                self.fields_of(&mut cursor).await?;
+                self.keep_portal(name, cursor)?;
+                "DECLARE CURSOR".to_owned()
+            }
+            Kind::Command(Command::Fetch(name, rows_max)) => {
+                let (name, mut cursor) = self.take_portal(Some(name))?;
+                let promised: Vec<Type> = portal.fields.iter().flatten().map(|field| field.of).collect();
+                check_types(cursor.fields.iter().flatten().map(|field| field.of), &promised)?;
+                cursor.formats = portal.formats.clone();
+                let count = self.put_rows(&mut cursor, rows_max).await?;
+                self.portals.insert(name, cursor);
+                format!("FETCH {count}")
+            }
+            Kind::Command(command) => {
+                let (tag, rows) = self.obey(&command)?;
+                portal.source = Some(Source::Ready(rows.into_iter()));
+                self.put_rows(portal, None).await?;
+                tag.to_owned()
+            }
+            Kind::Query | Kind::Catalog | Kind::Explain => match self.put_rows(portal, rows_max).await? {
+                count if Some(count) == rows_max => {
+                    self.wire.put(PortalSuspended::new());
+                    return Ok(());
+                }
+                count => format!("SELECT {count}"),
+            },
+        };
+        self.wire.put(CommandComplete::new(tag));
+        Ok(())
+    }
+
+    /// Sends a portal's next rows, and says how many there were.
+    async fn put_rows(&mut self, portal: &mut Portal, rows_max: Option<u64>) -> Result<u64> {
+        let types: Vec<Type> = self.fields_of(portal).await?.iter().map(|field| field.of).collect();
+        let formats = Format::each(&portal.formats, types.len())?;
+        let source = match portal.source.take() {
+            Some(source) => source,
+            None => self.open(portal, &types).await.map_err(|error| portal.bound.locate(error))?,
+        };
+        let (source, mut count) = (portal.source.insert(source), 0);
+        while Some(count) != rows_max {
+            let piece = match source {
+                Source::Ready(rows) => rows.next().map(Piece::Row),
+                Source::Job(answer) => {
+                    self.unless_stopped(answer.next()).await.map_err(|it| portal.bound.locate(it))?
+                }
+            };
+            match piece {
+                Some(Piece::Notice(notice)) => {
+                    self.wire.report("NOTICE", Error::new(code::SUCCESSFUL_COMPLETION, notice))
+                }
+                Some(Piece::Row(values)) => {
+                    self.put_row(&values, &types, &formats).await?;
+                    count += 1;
+                }
+                None => break,
+            }
+        }
+        Ok(count)
+    }
+
+    async fn open(&mut self, portal: &Portal, types: &[Type]) -> Result<Source> {
+        let (context, caller, sql) = (&self.server.context, self.caller, portal.bound.sql.clone());
+        let rows = match portal.kind {
+            Kind::Query => {
+                let answer =
+                    Answer::start(context.clone(), caller.clone(), sql, self.settings.until_error(), types.into());
+                return Ok(Source::Job(Box::new(self.unless_stopped(answer).await?)));
+            }
+            Kind::Catalog => {
+                let (fields, rows) = self.ask_catalog(&portal.bound).await?;
+                check_types(fields.iter().map(|field| field.of), types).map(|()| rows)?
+            }
+            Kind::Explain => {
+                let submission = Submission { sql: Some(sql), ..Submission::default() };
+                let text = self.unless_stopped(submit::explain(context, &caller.user, submission)).await?;
+                text.lines().map(|line| vec![line.into()]).collect()
+            }
+            Kind::Empty | Kind::Declare(..) | Kind::Command(_) => Vec::new(),
+        };
+        Ok(Source::Ready(rows.into_iter()))
+    }
+
+    async fn put_row(&mut self, values: &[Value], types: &[Type], formats: &[Format]) -> Result<()> {
+        let mut row = BytesMut::with_capacity(16 * values.len());
+        for ((value, of), format) in values.iter().zip(types).zip(formats) {
+            put_value(&mut row, value, *of, *format)?;
+        }
+        self.wire.put(DataRow::new(row, values.len() as i16));
+        if self.wire.is_full() { self.wire.flush().await } else { Ok(()) }
+    }
+
+    async fn ask_catalog(&mut self, bound: &Bound) -> Result<(Vec<Field>, Vec<Vec<Value>>)> {
+        let (server, sql) = (self.server, bound.sql.clone());
+        let (user, session, settings) = (self.caller.user.clone(), self.number, self.settings.all());
+        let asking = async {
+            let world = catalog::World { tables: server.context.catalog.list().await?, user, session, settings };
+            let turn = server.catalog_turns.clone().acquire_owned().await;
+            let answer = tokio::task::spawn_blocking(move || (catalog::answer(&sql, &world), turn).0).await;
+            answer.map_err(|error| Error::new(code::INTERNAL_ERROR, error.to_string()))?
+        };
+        self.unless_stopped(asking).await.map_err(|error| bound.locate(error))
+    }
+
+    async fn unless_stopped<T>(&mut self, work: impl Future<Output = Result<T, impl Into<Error>>>) -> Result<T> {
+        let deadline = self.deadline;
+        let why = tokio::select! {
+            biased;
+            Ok(()) = self.cancelled.changed() => "user request",
+            () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => "statement timeout",
+            outcome = work => return outcome.map_err(Into::into),
+            () = self.wire.hung_up() => "a closed connection",
+        };
+        Err(Error::new(code::QUERY_CANCELED, format!("canceling statement due to {why}")))
+    }
+}
+
+impl Portal {
+    pub(super) fn new(statement: &Statement, literals: &[String], formats: Vec<i16>) -> Result<Portal> {
+        Ok(Portal {
+            kind: statement.kind.clone(),
+            bound: statement.bind(literals)?,
+            formats,
+            fields: None,
+            source: None,
+        })
+    }
+}
