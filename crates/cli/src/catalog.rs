@@ -40,18 +40,22 @@ impl Command {
         match self {
             Command::Add { name, path, remote, schema, skip_bad_records } => {
                 let table = remote.client()?.add_table(&name, &definition(&path, schema, skip_bad_records)?).await?;
-                let columns =
-                    table.columns.iter().map(|column| [&column.name, &column.sql_type].map(Cell::text).into());
-                let columns = Table::new(["column", "type"], columns.collect());
                 output::print([format!("Added {}: {}.", table.name, size(&table)), String::new()])?;
-                output::print(columns.lines())
+                print_columns(&table)
             }
-            Command::List { remote } => {
-                let rows = remote.client()?.tables().await?.iter().map(row).collect();
-                output::print(Table::new(["table", "format", "columns", "rows", "files", "size", "path"], rows).lines())
-            }
+            Command::List { remote } => print_tables(&remote.client()?.tables().await?),
         }
     }
+}
+
+pub fn print_tables(tables: &[TableSummary]) -> Result<()> {
+    let names = ["table", "format", "columns", "rows", "files", "size", "path"];
+    output::print(Table::new(names, tables.iter().map(row).collect()).lines())
+}
+
+pub fn print_columns(table: &TableSummary) -> Result<()> {
+    let columns = table.columns.iter().map(|column| [&column.name, &column.sql_type].map(Cell::text).into());
+    output::print(Table::new(["column", "type"], columns.collect()).lines())
 }
 
 /// A table's definition. A relative path is taken from here, since nodes have their own working folders.

@@ -40,13 +40,14 @@ pub async fn progress(job: &str, remote: &Remote) -> Result<()> {
     let Progress { summary, error, takeovers, stats, maps, reducers, nodes, .. } =
         remote.client()?.progress(job).await?;
     let maps_done = maps.iter().filter(|map| map.committed == map.chunks).count();
+    // A continuous job has no end to be a share of.
+    let (reach, of_maps) = match (summary.windows, counted(maps.len() as u64, "map")) {
+        (Some(windows), all) => (format!("{} published", counted(windows, "window")), all),
+        (None, all) => (format!("{} read", percent(summary.coverage)), format!("{maps_done} of {all} done")),
+    };
     output::print([
-        format!("Job {job} of {}: {}, {} read.", summary.user, summary.state, percent(summary.coverage)),
-        format!(
-            "{maps_done} of {} done; {}.",
-            counted(maps.len() as u64, "map"),
-            counted(reducers.len() as u64, "reducer")
-        ),
+        format!("Job {job} of {}: {}, {reach}.", summary.user, summary.state),
+        format!("{of_maps}; {}.", counted(reducers.len() as u64, "reducer")),
         format!(
             "Recoveries: {}, {} moved, {} mapped again.",
             counted(takeovers.into(), "takeover"),

@@ -17,6 +17,7 @@ mod nodes;
 mod output;
 mod query;
 mod settings;
+mod shell;
 mod signals;
 mod stream;
 mod token;
@@ -25,7 +26,7 @@ use std::io;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 use firstlight_model::api::Event;
 use tokio::runtime;
 
@@ -53,6 +54,11 @@ enum Command {
         #[command(flatten)]
         query: Query,
     },
+    /// Type one query after another, with history and completion
+    #[command(
+        after_help = "Examples:\n  firstlight shell --table scans=data/scans\n  firstlight shell --cluster cluster"
+    )]
+    Shell(shell::Shell),
     /// Run a Hadoop Streaming job, and watch its result so far. With no cluster, it runs by itself
     #[command(after_help = "Example:
   firstlight mapreduce --input books --output counts --file count.awk --file sum.awk \\
@@ -132,6 +138,12 @@ enum Command {
     Embedded,
     /// Print the reference to a node's settings, in Markdown
     Settings,
+    /// Print a script that completes this command's words in your shell
+    #[command(after_help = "Example:\n  source <(firstlight completions bash)")]
+    Completions {
+        /// Which shell
+        shell: clap_complete::Shell,
+    },
     /// Write a month of made-up shipment scans, and their depots, as Parquet
     #[command(after_help = "Example:\n  firstlight generate --rows 100000000 --out data")]
     Generate(generate::Dataset),
@@ -151,6 +163,7 @@ impl Command {
         match self {
             Command::Sql { format, query } => return query.run(format).await,
             Command::Mapreduce { format, job } => return job.run(format).await,
+            Command::Shell(shell) => return shell.run().await,
             Command::Explain(query) => return query.explain().await,
             Command::Watch { job, after, remote, format } => return query::watch(&job, after, &remote, format).await,
             Command::Generate(dataset) => return dataset.run(),
@@ -165,6 +178,12 @@ impl Command {
             Command::Stream(command) => command.run().await?,
             Command::Token(command) => command.run().await?,
             Command::Settings => output::print(settings::reference())?,
+            Command::Completions { shell } => {
+                // The generator panics if it cannot write, as to a pipe that has closed.
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Command::command(), "firstlight", &mut script);
+                output::print([String::from_utf8(script)?])?;
+            }
             Command::Cluster(command) => command.run().await?,
             Command::Node(settings) => node::serve(settings).await?,
             Command::Embedded => node::serve_parent().await?,
@@ -178,6 +197,7 @@ impl Command {
             Command::Node(settings) => settings.threads.unwrap_or_else(machine::cores),
             Command::Sql { query, .. } | Command::Explain(query) if query.is_local() => machine::cores(),
             Command::Embedded => machine::cores(),
+            Command::Shell(shell) if shell.is_local() => machine::cores(),
             Command::Mapreduce { job, .. } if job.is_local() => machine::cores(),
             _ => return runtime::Builder::new_current_thread().enable_all().build(),
         };
@@ -211,19 +231,16 @@ fn report(error: &anyhow::Error, prints_events: bool) -> ExitCode {
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
-    let message = format!("{error:#}");
-    output::note(format!("{} {message}", console::style("error:").for_stderr().red().bold()));
+    output::complain(error);
     if prints_events {
         // The error has been told once already, so it is no loss if this fails.
-        output::print(serde_json::to_string(&Event::<()>::Error { message })).ok();
+        output::print(serde_json::to_string(&Event::<()>::Error { message: format!("{error:#}") })).ok();
     }
     ExitCode::FAILURE
 }
 
 #[cfg(test)]
 mod tests {
-    use clap::CommandFactory;
-
     use super::*;
 
     #[test]

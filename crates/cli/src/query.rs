@@ -54,7 +54,7 @@ pub struct Query {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "With no cluster")]
-struct LocalTables {
+pub struct LocalTables {
     /// A table: a file, or a folder that is read at any depth. Parquet, CSV or JSON lines. May be repeated
     #[arg(long, value_name = "NAME=PATH", value_parser = named, conflicts_with = "cluster")]
     table: Vec<(String, String)>,
@@ -127,7 +127,7 @@ impl Query {
             let events = client.submit(sql, self.options());
             follow(events, format.view(STOP_HINT).as_mut(), signals, OnInterrupt::Cancel(client)).await
         };
-        self.with_client(run).await
+        self.tables.with_client(&self.remote, run).await
     }
 
     /// Prints how the query would run.
@@ -139,27 +139,12 @@ impl Query {
             };
             output::print([explanation?.text.trim_end()]).map(|()| ExitCode::SUCCESS)
         };
-        self.with_client(explain).await
+        self.tables.with_client(&self.remote, explain).await
     }
 
     /// Whether the query runs inside this process.
     pub fn is_local(&self) -> bool {
-        !self.tables.table.is_empty() || self.remote.named().is_none()
-    }
-
-    async fn with_client(&self, work: impl AsyncFnOnce(&Client, &Signals) -> Result<ExitCode>) -> Result<ExitCode> {
-        let signals = Signals::listen()?;
-        if !self.is_local() {
-            return work(&self.remote.client()?, &signals).await;
-        }
-        let (node, client) = node::start_private(&signals).await?;
-        let outcome = match signals.unless_interrupted(self.tables.add_to(&client)).await {
-            Some(Ok(())) => work(&client, &signals).await,
-            Some(Err(error)) => Err(error),
-            None => Ok(INTERRUPTED.into()),
-        };
-        node.shutdown().await;
-        outcome
+        self.tables.are_meant(&self.remote)
     }
 
     fn text(&self) -> Result<String> {
@@ -187,6 +172,31 @@ impl Tuning {
 }
 
 impl LocalTables {
+    /// Whether to run with no cluster.
+    pub fn are_meant(&self, remote: &Remote) -> bool {
+        !self.table.is_empty() || remote.named().is_none()
+    }
+
+    /// Does `work` with a client of the cluster, or of a private node that has these tables.
+    pub async fn with_client(
+        &self,
+        remote: &Remote,
+        work: impl AsyncFnOnce(&Client, &Signals) -> Result<ExitCode>,
+    ) -> Result<ExitCode> {
+        let signals = Signals::listen()?;
+        if !self.are_meant(remote) {
+            return work(&remote.client()?, &signals).await;
+        }
+        let (node, client) = node::start_private(&signals).await?;
+        let outcome = match signals.unless_interrupted(self.add_to(&client)).await {
+            Some(Ok(())) => work(&client, &signals).await,
+            Some(Err(error)) => Err(error),
+            None => Ok(INTERRUPTED.into()),
+        };
+        node.shutdown().await;
+        outcome
+    }
+
     async fn add_to(&self, client: &Client) -> Result<()> {
         let is_table = |name: &String| self.table.iter().any(|(table, _)| table == name);
         if let Some((name, _)) = self.schema.iter().find(|(name, _)| !is_table(name)) {

@@ -28,7 +28,7 @@ type CleanUps = Mutex<Vec<Box<dyn FnOnce() + Send>>>;
 
 /// Listens for signals. Dropping it cleans up.
 pub struct Signals {
-    interrupted: CancellationToken,
+    interrupted: Arc<Mutex<CancellationToken>>,
     clean_ups: Arc<CleanUps>,
 }
 
@@ -37,10 +37,11 @@ impl Signals {
         // Under `nohup` the output is no terminal, and a hang-up must stay ignored.
         let hang_up = io::stdout().is_terminal().then_some(SIGHUP);
         let mut incoming = signal_hook::iterator::Signals::new([SIGINT, SIGTERM].into_iter().chain(hang_up))?;
-        let signals = Signals { interrupted: CancellationToken::new(), clean_ups: Arc::default() };
+        let signals = Signals { interrupted: Arc::default(), clean_ups: Arc::default() };
         let (interrupted, clean_ups) = (signals.interrupted.clone(), signals.clean_ups.clone());
         std::thread::Builder::new().name("signals".into()).spawn(move || {
             for signal in incoming.forever() {
+                let interrupted = interrupted.lock().clone();
                 if signal != SIGINT || interrupted.is_cancelled() {
                     let mut clean_ups = clean_ups.lock();
                     clean_ups.drain(..).rev().for_each(|clean_up| clean_up());
@@ -54,16 +55,25 @@ impl Signals {
 
     /// Completes once Ctrl-C has been pressed.
     pub async fn interrupted(&self) {
-        self.interrupted.cancelled().await;
+        self.interrupt().cancelled().await;
     }
 
     /// The result of `work`, or nothing if Ctrl-C comes first.
     pub async fn unless_interrupted<T>(&self, work: impl Future<Output = T>) -> Option<T> {
-        self.interrupted.run_until_cancelled(work).await
+        self.interrupt().run_until_cancelled(work).await
     }
 
     pub fn is_interrupted(&self) -> bool {
-        self.interrupted.is_cancelled()
+        self.interrupt().is_cancelled()
+    }
+
+    /// Makes the next Ctrl-C a first one again.
+    pub fn forget_interrupt(&self) {
+        *self.interrupted.lock() = CancellationToken::new();
+    }
+
+    fn interrupt(&self) -> CancellationToken {
+        self.interrupted.lock().clone()
     }
 
     /// Runs `clean_up` when the command ends, before those that were added earlier.

@@ -5,9 +5,10 @@ use std::str::FromStr;
 
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// What a token's holder may do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     /// Queries any table, follows any query, and cancels their own jobs.
@@ -50,7 +51,7 @@ impl FromStr for Role {
 }
 
 /// The body of `POST /v1/tokens`, and the reply to `GET /v1/me`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Grant {
     /// Whose token it is. A user may have many, and owns the jobs that any of them starts.
@@ -60,7 +61,7 @@ pub struct Grant {
 }
 
 /// The reply to `POST /v1/tokens`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct NewToken {
     /// The name by which it is listed and revoked.
     pub id: String,
@@ -69,7 +70,7 @@ pub struct NewToken {
 }
 
 /// One of the list that `GET /v1/tokens` returns.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TokenSummary {
     /// The start of its digest, which is no secret.
     pub id: String,

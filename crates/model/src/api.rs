@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::progress::Load;
 use crate::{Options, UserProgram};
 
 /// The body of `POST /v1/jobs` and `POST /v1/explain`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Submission {
     /// The query, unless the job is a program.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -26,28 +27,28 @@ pub struct Submission {
 }
 
 /// The reply to `POST /v1/jobs`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Submitted {
     /// The job's id.
     pub job: String,
 }
 
 /// The reply to `POST /v1/explain`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     /// How the query would run, for people to read.
     pub text: String,
 }
 
 /// The body of every reply that is not a success.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Refusal {
     /// What happened, where, and what to do next.
     pub message: String,
 }
 
 /// One line of a job's events. `Rows` is a JSON array of objects: nodes hold it as text, and clients parse it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Event<Rows> {
     /// The first event of every stream.
@@ -77,7 +78,7 @@ pub enum Event<Rows> {
 }
 
 /// What is known of a job before any answer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Started {
     /// The job's id.
     pub job: String,
@@ -94,7 +95,7 @@ pub struct Started {
 }
 
 /// A column of a table or of an answer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Column {
     /// Its name.
     pub name: String,
@@ -104,7 +105,7 @@ pub struct Column {
 }
 
 /// The job's result at one cut.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Answer<Rows> {
     /// The job's id.
     pub job: String,
@@ -133,13 +134,14 @@ pub struct Answer<Rows> {
     pub output: Option<String>,
     /// What a user's program has counted, over just the chunks in the cut.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, i64>>)]
     pub counters: Counters,
     /// What the job has cost so far.
     pub stats: Stats,
 }
 
 /// A published window. Every reader gets the same bytes, for ever.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Window<Rows> {
     /// The job's id.
     pub job: String,
@@ -155,11 +157,12 @@ pub struct Window<Rows> {
     pub rows: Rows,
     /// What a user's program has counted in it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, BTreeMap<String, i64>>)]
     pub counters: Counters,
 }
 
 /// A continuous job's early answer. It has no `seq`: it replaces the last one, and is never asked for again.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Provisional<Rows> {
     /// The job's id.
     pub job: String,
@@ -176,7 +179,7 @@ pub struct Provisional<Rows> {
 }
 
 /// The result so far of a window that can still change. Nothing in it is scaled up.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct OpenWindow<Rows> {
     /// The first moment in it.
     pub start: DateTime<Utc>,
@@ -192,7 +195,7 @@ pub struct OpenWindow<Rows> {
 pub type Counters = BTreeMap<String, BTreeMap<String, i64>>;
 
 /// What an outsider needs, with the plan, to recompute an estimate.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Receipt<Rows> {
     /// For each map, how many of its chunks are in the answer.
     pub cut: Vec<u32>,
@@ -201,7 +204,7 @@ pub struct Receipt<Rows> {
 }
 
 /// What a job has cost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Stats {
     /// Bytes that mappers gave to reducers, on the same node or not, resends included.
     pub shuffle_bytes: u64,
@@ -216,7 +219,7 @@ pub struct Stats {
 }
 
 /// Every block of the sampled table, and the chunk that reads it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PlanReceipt {
     /// The sampled table.
     pub table: String,
@@ -230,7 +233,7 @@ pub struct PlanReceipt {
 }
 
 /// Where a block is. `file` is a path below the table's folder.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
 #[allow(missing_docs, reason = "the fields' names say it all")]
 pub enum BlockReceipt {
@@ -241,7 +244,7 @@ pub enum BlockReceipt {
 }
 
 /// One of the list that `GET /v1/jobs` returns.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct JobSummary {
     /// The job's id.
     pub job: String,
@@ -264,7 +267,7 @@ pub struct JobSummary {
 }
 
 /// The body of `PUT /v1/tables/NAME`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TableDefinition {
     /// A file, or a folder that is read at any depth. It must be absolute, and the same on every node.
     pub path: String,
@@ -277,7 +280,7 @@ pub struct TableDefinition {
 }
 
 /// The reply to `PUT /v1/tables/NAME`, and one of the list that `GET /v1/tables` returns.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TableSummary {
     /// Its name.
     pub name: String,
@@ -298,7 +301,7 @@ pub struct TableSummary {
 }
 
 /// One of the list that `GET /v1/nodes` returns: a node that holds its lease.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NodeSummary {
     /// Its name.
     pub id: String,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{Continuous, Scan, Since, UserProgram, Wiring};
 
@@ -83,13 +84,15 @@ impl fmt::Display for TableVersion {
 }
 
 /// What a user may ask of a job, beyond its code. In a request, each is optional.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct Options {
     /// The refresh period wanted. The first estimates come as soon as they can.
     #[serde(with = "humantime_serde")]
+    #[schema(value_type = String, default = "1s")]
     pub every: Duration,
     /// Stop once the intervals are this tight.
+    #[schema(value_type = Option<String>)]
     pub until_error: Option<Share>,
     /// Overrides the planner's number of maps.
     pub maps: Option<u32>,
@@ -110,6 +113,7 @@ pub struct Options {
     /// What a continuous job is called. The name serves as its id, and as the table of its windows.
     pub name: Option<String>,
     /// Where a continuous job starts. Without this, it starts with the windows that are still open.
+    #[schema(value_type = Option<String>)]
     pub since: Option<Since>,
 }
 
@@ -133,7 +137,7 @@ impl Default for Options {
 }
 
 /// How a job's rows are written to its output. Each can be read back as a table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum OutputFormat {
     /// Parquet, the only one that keeps every type and value as it is.

@@ -5,9 +5,10 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// A job that is not SQL.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UserProgram {
     /// What it maps.
@@ -17,7 +18,7 @@ pub struct UserProgram {
 }
 
 /// What a user's program maps.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Source {
     /// The lines of a file, or of a folder that is read at any depth. The path is absolute, and the same on every node.
@@ -39,15 +40,17 @@ pub enum Source {
         columns: Option<Vec<String>>,
         /// How long each window is.
         #[serde(with = "humantime_serde")]
+        #[schema(value_type = String)]
         size: Duration,
         /// How often one starts, if they overlap.
         #[serde(default, with = "humantime_serde")]
+        #[schema(value_type = Option<String>)]
         slide: Option<Duration>,
     },
 }
 
 /// The code of a user's program.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Code {
     /// Commands, each run as a process.
@@ -61,12 +64,13 @@ pub enum Code {
         argument: String,
         /// A call that gives no sign of life for this long has hung.
         #[serde(with = "humantime_serde", default = "Commands::usual_timeout")]
+        #[schema(value_type = String)]
         timeout: Duration,
     },
 }
 
 /// Hadoop Streaming jobs, each of which maps the output of the one before.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Commands {
     /// The jobs, in order.
@@ -76,6 +80,7 @@ pub struct Commands {
     pub environment: BTreeMap<String, String>,
     /// A command that neither reads nor writes for this long has hung.
     #[serde(with = "humantime_serde", default = "Commands::usual_timeout")]
+    #[schema(value_type = String)]
     pub timeout: Duration,
     /// Whether a process serves task after task, in frames, rather than one on a plain standard input.
     #[serde(default)]
@@ -86,7 +91,7 @@ pub struct Commands {
 }
 
 /// One round of map and reduce. Each is a command line for `/bin/sh`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Step {
     /// Reads lines, and writes a key, a tab and a value on each of its own.

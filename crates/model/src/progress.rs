@@ -1,11 +1,12 @@
 //! What operators see of a job's insides and of a node's, as JSON. Nodes go by their names.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::api::{JobSummary, Stats};
 
 /// The reply to `GET /v1/jobs/JOB`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
     /// What the list of jobs says of it.
     #[serde(flatten)]
@@ -29,7 +30,7 @@ pub struct Progress {
 }
 
 /// How far one map has got.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct MapProgress {
     /// How many chunks it has.
     pub chunks: u32,
@@ -40,7 +41,7 @@ pub struct MapProgress {
 }
 
 /// Where one partition is reduced.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ReducerProgress {
     /// Its home.
     pub node: String,
@@ -49,7 +50,7 @@ pub struct ReducerProgress {
 }
 
 /// One node's part in a job.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NodeProgress {
     /// Its name.
     pub node: String,
@@ -62,7 +63,7 @@ pub struct NodeProgress {
 }
 
 /// The room that some state takes.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Held {
     /// In memory.
     pub memory_bytes: u64,
@@ -71,7 +72,7 @@ pub struct Held {
 }
 
 /// How busy a node is.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Load {
     /// Its compute threads that are at work.
     pub busy_threads: u32,

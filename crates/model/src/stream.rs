@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::api::Column;
 use crate::{NodeId, mix};
@@ -52,7 +53,7 @@ impl StreamId {
 }
 
 /// The body of `PUT /v1/streams/NAME`. It never changes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StreamDefinition {
     /// `col TYPE, ...`
     pub schema: String,
@@ -60,6 +61,7 @@ pub struct StreamDefinition {
     pub time: String,
     /// How far behind the greatest event time a record may be, and still be on time.
     #[serde(with = "humantime_serde")]
+    #[schema(value_type = String)]
     pub lateness: Duration,
     /// How many partitions the log has. An existing topic has its own number.
     #[serde(default)]
@@ -69,12 +71,15 @@ pub struct StreamDefinition {
     pub topic: Option<String>,
     /// How far ahead of its arrival a record may be dated, and not be `future`.
     #[serde(with = "humantime_serde", default = "StreamDefinition::usual_ahead")]
+    #[schema(value_type = String)]
     pub ahead: Duration,
     /// How long a sender of old records may pause before the watermark moves on to the present.
     #[serde(with = "humantime_serde", default = "StreamDefinition::usual_idle")]
+    #[schema(value_type = String)]
     pub idle: Duration,
     /// How far back a new query can start. The table keeps its records for ever.
     #[serde(with = "humantime_serde", default = "StreamDefinition::usual_history")]
+    #[schema(value_type = String)]
     pub history: Duration,
 }
 
@@ -117,7 +122,7 @@ impl Timing {
 }
 
 /// Records, by what became of them. Those of a repeated batch are not among them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[allow(missing_docs, reason = "the fields' names say it all")]
 pub struct Tally {
     pub on_time: u64,
@@ -253,7 +258,7 @@ impl Head {
 }
 
 /// The reply to `POST /v1/streams/NAME/records`. A repeat gets the same one, and adds nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Ingested {
     /// How many lines are records of the stream.
     pub accepted: u64,
@@ -262,7 +267,7 @@ pub struct Ingested {
 }
 
 /// A line that could not be parsed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rejection {
     /// Its number in the batch, from one.
     pub line: u64,
@@ -271,7 +276,7 @@ pub struct Rejection {
 }
 
 /// The reply to `GET /v1/streams/NAME`, and one of the list that `GET /v1/streams` returns.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct StreamStatus {
     /// Its name.
     pub name: String,
@@ -290,7 +295,7 @@ pub struct StreamStatus {
 }
 
 /// How far one partition has got.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PartitionStatus {
     /// The name of the node that sequences it.
     pub sequencer: Option<String>,

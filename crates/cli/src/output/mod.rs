@@ -77,6 +77,11 @@ pub fn note(text: impl AsRef<str>) {
     writeln!(io::stderr(), "{}", text.as_ref()).ok();
 }
 
+/// Prints an error, with its causes, to standard error.
+pub fn complain(error: &anyhow::Error) {
+    note(format!("{} {error:#}", console::style("error:").for_stderr().red().bold()));
+}
+
 /// A count with its noun: "1 row", "12,000 rows".
 pub fn counted(count: u64, noun: &str) -> String {
     format!("{} {noun}{}", grouped(&count.to_string()), if count == 1 { "" } else { "s" })

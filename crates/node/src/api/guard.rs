@@ -17,9 +17,9 @@ use super::connections::Connection;
 use super::refusal::Refused;
 
 /// The least role that may use a route, or `None` if any token may. Handlers check what depends on the body or the job.
-fn needed_role(method: &Method, route: &str) -> Option<Role> {
+pub(super) fn needed_role(method: &Method, route: &str) -> Option<Role> {
     match (method.as_str(), route) {
-        ("GET", "/v1/me" | "/v1/nodes" | "/metrics") => None,
+        ("GET", "/v1/me" | "/v1/nodes" | "/v1/openapi.json" | "/metrics") => None,
         ("POST", "/v1/streams/{name}/records") => Some(Role::Ingest),
         (
             "GET",

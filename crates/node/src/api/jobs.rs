@@ -12,11 +12,12 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use firstlight_model::JobId;
 use firstlight_model::access::Role;
-use firstlight_model::api::{Explanation, JobSummary, Submission, Submitted};
+use firstlight_model::api::{Event, Explanation, JobSummary, Submission, Submitted};
 use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::Node;
+use super::description::Rows;
 use super::load::check_room;
 use super::refusal::{Refused, parse};
 use crate::access::Caller;
@@ -41,6 +42,17 @@ pub(super) struct Parameters {
     after: u64,
 }
 
+/// Starts a job: a query, or a program.
+#[utoipa::path(
+    post,
+    path = "/v1/jobs",
+    request_body = Submission,
+    params(
+        ("follow" = Option<bool>, Query, description = "Reply with its events, one a line, instead of its id."), 
+        ("Idempotency-Key" = Option<String>, Header, description = "The same again, at any node, adds nothing.")
+    ),
+    responses((status = OK, content((Submitted = "application/json"), (Event<Rows> = "application/x-ndjson"))))
+)]
 pub(super) async fn submit(
     State(context): Node,
     Extension(caller): Extension<Caller>,
@@ -75,6 +87,13 @@ pub(super) async fn start(
     Ok(submit::submit(context, &caller.user, key, submission).await?)
 }
 
+/// A job's events, one a line, until it ends.
+#[utoipa::path(
+    get,
+    path = "/v1/jobs/{job}/events",
+    params(("job" = String, Path), ("after" = Option<u64>, Query, description = "The last `seq` that was seen.")),
+    responses((status = OK, body = Event<Rows>, content_type = "application/x-ndjson"))
+)]
 pub(super) async fn events(
     State(context): Node,
     Extension(caller): Extension<Caller>,
@@ -89,11 +108,19 @@ pub(super) async fn events(
     attach(context, job, parameters.after).await
 }
 
+/// What a job's programs have written to standard error.
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/log", params(("job" = String, Path)), responses((status = OK, body = String))
+)]
 pub(super) async fn log(State(context): Node, Path(id): Path<String>) -> Result<Response, Refused> {
     let entries = hosting::log(context.records.store().clone(), find(&context, &id).await?.id).await?;
     Ok(([(header::CONTENT_TYPE, "text/plain; charset=utf-8")], Body::from_stream(entries)).into_response())
 }
 
+/// Stops a job at its last estimate.
+#[utoipa::path(
+    delete, path = "/v1/jobs/{job}", params(("job" = String, Path)), responses((status = OK, body = Submitted))
+)]
 pub(super) async fn cancel(
     State(context): Node,
     Extension(caller): Extension<Caller>,
@@ -105,6 +132,8 @@ pub(super) async fn cancel(
     Ok(Json(Submitted { job: id }))
 }
 
+/// How a query would run.
+#[utoipa::path(post, path = "/v1/explain", request_body = Submission, responses((status = OK, body = Explanation)))]
 pub(super) async fn explain(
     State(context): Node,
     Extension(caller): Extension<Caller>,
@@ -114,6 +143,7 @@ pub(super) async fn explain(
 }
 
 /// Every job, the oldest first.
+#[utoipa::path(get, path = "/v1/jobs", operation_id = "list_jobs", responses((status = OK, body = Vec<JobSummary>)))]
 pub(super) async fn list(State(context): Node) -> Result<Json<Vec<JobSummary>>, Refused> {
     let members = context.membership.members();
     // In this order, a job that ends meanwhile is in both lists rather than in neither.

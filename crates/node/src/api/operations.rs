@@ -34,11 +34,13 @@ pub(super) struct Wanted {
 }
 
 /// Whether the process answers at all. Restarting it would mend nothing else.
+#[utoipa::path(get, path = "/healthz", responses((status = OK, body = String)))]
 pub(super) async fn health() -> &'static str {
     "ok\n"
 }
 
 /// Whether to send clients here. Anyone may ask, so the reply gives no particulars.
+#[utoipa::path(get, path = "/readyz", responses((status = OK, body = String), (status = 503, body = String)))]
 pub(super) async fn readiness(State(context): Node) -> (StatusCode, &'static str) {
     if context.draining.is_cancelled() {
         return (StatusCode::SERVICE_UNAVAILABLE, "draining\n");
@@ -49,6 +51,14 @@ pub(super) async fn readiness(State(context): Node) -> (StatusCode, &'static str
     }
 }
 
+/// The members.
+#[utoipa::path(
+    get,
+    path = "/v1/nodes",
+    operation_id = "list_nodes",
+    params(("load" = Option<bool>, Query, description = "Ask each how busy it is.")),
+    responses((status = OK, body = Vec<NodeSummary>))
+)]
 pub(super) async fn nodes(State(context): Node, Query(wanted): Query<Wanted>) -> Json<Vec<NodeSummary>> {
     let members = context.membership.members();
     let summaries = members.iter().map(async |member: &Member| {
@@ -58,6 +68,13 @@ pub(super) async fn nodes(State(context): Node, Query(wanted): Query<Wanted>) ->
     Json(join_all(summaries.collect::<Vec<_>>()).await)
 }
 
+/// Has a node hand its work over, and leave.
+#[utoipa::path(
+    post,
+    path = "/v1/nodes/{name}/drain",
+    params(("name" = String, Path)),
+    responses((status = OK, body = NodeSummary))
+)]
 pub(super) async fn drain(State(context): Node, Path(name): Path<String>) -> Result<Json<NodeSummary>, Refused> {
     let members = context.membership.members();
     let unknown =
@@ -69,6 +86,8 @@ pub(super) async fn drain(State(context): Node, Path(name): Path<String>) -> Res
     Ok(Json(member.summary()))
 }
 
+/// How far a job has got, and where it runs.
+#[utoipa::path(get, path = "/v1/jobs/{job}", params(("job" = String, Path)), responses((status = OK, body = Progress)))]
 pub(super) async fn progress(
     State(context): Node,
     Extension(caller): Extension<Caller>,

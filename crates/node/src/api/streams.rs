@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
-use firstlight_model::stream::{Ingested, StreamStatus};
+use firstlight_model::stream::{Ingested, StreamDefinition, StreamStatus};
 use futures::StreamExt;
 use futures::future::try_join_all;
 
@@ -18,6 +18,15 @@ use crate::sequencing::status_of;
 /// A sender that stalls in the middle of a batch does not keep its room for longer.
 const BODY_DEADLINE: Duration = Duration::from_secs(30);
 
+/// Creates a stream, unless the same one exists.
+#[utoipa::path(
+    put,
+    path = "/v1/streams/{name}",
+    operation_id = "create_stream",
+    request_body = StreamDefinition,
+    params(("name" = String, Path)),
+    responses((status = OK, body = StreamStatus))
+)]
 pub(super) async fn create(
     State(context): Node,
     Path(name): Path<String>,
@@ -27,21 +36,51 @@ pub(super) async fn create(
     Ok(Json(status_of(&context, &stream).await?))
 }
 
+/// Every stream.
+#[utoipa::path(
+    get, path = "/v1/streams", operation_id = "list_streams", responses((status = OK, body = Vec<StreamStatus>))
+)]
 pub(super) async fn list(State(context): Node) -> Result<Json<Vec<StreamStatus>>, Refused> {
     let streams = context.streams.list().await?;
     Ok(Json(try_join_all(streams.iter().map(|stream| status_of(&context, stream))).await?))
 }
 
+/// A stream's counts, watermarks, lag and warnings.
+#[utoipa::path(
+    get,
+    path = "/v1/streams/{name}",
+    operation_id = "show_stream",
+    params(("name" = String, Path)),
+    responses((status = OK, body = StreamStatus))
+)]
 pub(super) async fn show(State(context): Node, Path(name): Path<String>) -> Result<Json<StreamStatus>, Refused> {
     let stream = context.streams.named(&name.to_lowercase()).await?.ok_or_else(|| unknown(&name))?;
     Ok(Json(status_of(&context, &stream).await?))
 }
 
+/// Drops a stream.
+#[utoipa::path(
+    delete,
+    path = "/v1/streams/{name}",
+    operation_id = "drop_stream",
+    params(("name" = String, Path)),
+    responses((status = NO_CONTENT))
+)]
 pub(super) async fn remove(State(context): Node, Path(name): Path<String>) -> Result<StatusCode, Refused> {
     let existed = context.streams.drop_stream(&name.to_lowercase()).await?;
     if existed { Ok(StatusCode::NO_CONTENT) } else { Err(unknown(&name)) }
 }
 
+/// Appends records, one JSON object a line. It replies once they are durable.
+#[utoipa::path(
+    post,
+    path = "/v1/streams/{name}/records",
+    request_body(content = Object, content_type = "application/x-ndjson"),
+    params(("name" = String, Path), 
+        ("Idempotency-Key" = Option<String>, Header, description = "The same again, at any node, adds nothing.")
+    ),
+    responses((status = OK, body = Ingested))
+)]
 pub(super) async fn ingest(
     State(context): Node,
     Path(name): Path<String>,

@@ -11,18 +11,35 @@ use super::refusal::{Refused, parse};
 use crate::access::Caller;
 
 /// Whose token the request carries, and what it allows.
+#[utoipa::path(get, path = "/v1/me", responses((status = OK, body = Grant)))]
 pub(super) async fn holder(Extension(caller): Extension<Caller>) -> Json<Grant> {
     Json(Grant { user: caller.user, role: caller.role })
 }
 
+/// Makes a token. It is shown only this once.
+#[utoipa::path(
+    post,
+    path = "/v1/tokens",
+    operation_id = "create_token",
+    request_body = Grant,
+    responses((status = OK, body = NewToken))
+)]
 pub(super) async fn create(State(context): Node, body: Bytes) -> Result<Json<NewToken>, Refused> {
     Ok(Json(context.access.create(parse(&body)?).await?))
 }
 
+/// Every token, without its secret.
+#[utoipa::path(
+    get, path = "/v1/tokens", operation_id = "list_tokens", responses((status = OK, body = Vec<TokenSummary>))
+)]
 pub(super) async fn list(State(context): Node) -> Result<Json<Vec<TokenSummary>>, Refused> {
     Ok(Json(context.access.list().await?))
 }
 
+/// Revokes a token, for good.
+#[utoipa::path(
+    delete, path = "/v1/tokens/{id}", params(("id" = String, Path)), responses((status = OK, body = TokenSummary))
+)]
 pub(super) async fn revoke(State(context): Node, Path(id): Path<String>) -> Result<Json<TokenSummary>, Refused> {
     // The id is not repeated, in case it is the token itself.
     let unknown = || Refused::new(StatusCode::NOT_FOUND, "no token has that id; `firstlight token list` shows them");

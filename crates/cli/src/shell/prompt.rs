@@ -1,0 +1,95 @@
+//! What the line editor needs to know of SQL: when an entry is whole, and how a word might end.
+
+use std::collections::BTreeSet;
+
+use firstlight_model::api::TableSummary;
+use rustyline::completion::Completer;
+use rustyline::highlight::Highlighter;
+use rustyline::hint::Hinter;
+use rustyline::validate::{ValidationContext, ValidationResult, Validator};
+use rustyline::{Context, Helper, Result};
+use sqlparser::dialect::DuckDbDialect;
+use sqlparser::tokenizer::{Token, Tokenizer};
+
+const KEYWORDS: &str = "AND AS ASC AVG BETWEEN BY CASE CAST COUNT CROSS DATE_TRUNC DESC DISTINCT ELSE END EXCEPT EXISTS \
+    EXPLAIN FILTER FROM FULL GROUP HAVING HOP ILIKE IN INNER INTERSECT INTERVAL IS JOIN LEFT LIKE LIMIT MAX MEDIAN MIN NOT \
+    NULL OFFSET ON OR ORDER OVER PARTITION QUALIFY RIGHT ROUND SELECT SUM THEN TIMESTAMP TUMBLE UNION USING WHEN WHERE WITH";
+
+pub(super) struct Prompt {
+    pub tables: Vec<TableSummary>,
+}
+
+/// The statements in an entry, and whether a semicolon ends the last. One in a string or a comment does not count.
+pub(super) fn statements(entry: &str) -> (Vec<String>, bool) {
+    let Ok(tokens) = Tokenizer::new(&DuckDbDialect, entry).with_unescape(false).tokenize() else {
+        return (vec![entry.to_owned()], false);
+    };
+    let is_word = |token: &Token| !matches!(token, Token::Whitespace(_));
+    let parts = tokens.split(|token| *token == Token::SemiColon).filter(|part| part.iter().any(is_word));
+    let parts = parts.map(|part| part.iter().map(Token::to_string).collect::<String>().trim().to_owned());
+    (parts.collect(), tokens.iter().rfind(|token| is_word(token)).is_none_or(|last| *last == Token::SemiColon))
+}
+
+/// A command is one line. A query goes on until its semicolon.
+pub(super) fn is_whole(entry: &str) -> bool {
+    entry.trim_start().starts_with('\\') || statements(entry).1
+}
+
+fn is_in_name(letter: char) -> bool {
+    letter.is_alphanumeric() || letter == '_'
+}
+
+impl Prompt {
+    /// What can stand after `before`: a table where one is due, or else a column, of the entry's own tables if it has any.
+    fn names(&self, entry: &str, before: &str) -> Vec<String> {
+        let tables = self.tables.iter().map(|table| table.name.clone());
+        let previous = before.split_whitespace().next_back().unwrap_or_default().to_lowercase();
+        if ["from", "join", r"\d"].contains(&&*previous) {
+            return tables.collect();
+        }
+        let is_named =
+            |table: &TableSummary| entry.split(|it| !is_in_name(it)).any(|it| it.eq_ignore_ascii_case(&table.name));
+        let any_is_named = self.tables.iter().any(is_named);
+        let columns =
+            self.tables.iter().filter(|table| is_named(table) || !any_is_named).flat_map(|table| &table.columns);
+        let columns = columns.map(|column| match column.name.chars().all(is_in_name) {
+            true => column.name.clone(),
+            false => format!("\"{}\"", column.name.replace('"', "\"\"")),
+        });
+        columns.collect()
+    }
+}
+
+impl Completer for Prompt {
+    type Candidate = String;
+
+    fn complete(&self, entry: &str, cursor: usize, _: &Context<'_>) -> Result<(usize, Vec<String>)> {
+        let before = entry[..cursor].trim_end_matches(is_in_name);
+        let typed = &entry[before.len()..cursor];
+        let fits = |name: &String| name.trim_start_matches('"').to_lowercase().starts_with(&typed.to_lowercase());
+        let mut found: BTreeSet<String> = self.names(entry, before).into_iter().filter(fits).collect();
+        // Keywords are offered in the case that was typed, and do not crowd out a name.
+        let is_upper = typed.chars().any(char::is_uppercase);
+        if found.is_empty() || is_upper {
+            let keywords =
+                KEYWORDS.split_whitespace().map(|it| if is_upper { it.to_owned() } else { it.to_lowercase() });
+            let keywords: BTreeSet<String> = keywords.filter(fits).collect();
+            found = if keywords.is_empty() { found } else { keywords };
+        }
+        Ok((before.len(), found.into_iter().collect()))
+    }
+}
+
+impl Validator for Prompt {
+    fn validate(&self, context: &mut ValidationContext) -> Result<ValidationResult> {
+        Ok(if is_whole(context.input()) { ValidationResult::Valid(None) } else { ValidationResult::Incomplete })
+    }
+}
+
+impl Hinter for Prompt {
+    type Hint = String;
+}
+
+impl Highlighter for Prompt {}
+
+impl Helper for Prompt {}
