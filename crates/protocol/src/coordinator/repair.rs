@@ -76,6 +76,7 @@ impl Coordinator {
         self.rehome(now, &trusted, &obstacles, |home| distrusted(home.node));
         self.withdraw(|shift| distrusted(shift.node));
         self.make_room_for_newcomers(now, &trusted);
+        self.spread_homes(now, &trusted);
         self.deal_orphans(&trusted);
         self.refill(now, &trusted);
         self.race_stragglers(now, &trusted);
@@ -148,7 +149,13 @@ impl Coordinator {
 
     /// Moves each home that `must_move` to the trusted node that has the fewest. Nodes often fail together, so one that
     /// has missed a heartbeat is the last choice.
-    fn rehome(&mut self, now: Time, trusted: &[NodeId], slow: &BTreeSet<NodeId>, must_move: impl Fn(&Home) -> bool) {
+    pub(super) fn rehome(
+        &mut self,
+        now: Time,
+        trusted: &[NodeId],
+        slow: &BTreeSet<NodeId>,
+        must_move: impl Fn(&Home) -> bool,
+    ) {
         if !self.ledger.homes.iter().any(&must_move) {
             return;
         }

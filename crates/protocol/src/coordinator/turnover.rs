@@ -3,7 +3,7 @@
 //! Neither needs a rule of its own. A leaving node is not trusted, so its roles move as a dead node's do, while it still
 //! serves what it kept. A newcomer gets its share when the shifts are withdrawn and dealt again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use firstlight_model::NodeId;
@@ -14,6 +14,9 @@ use crate::{Shift, Time};
 
 /// Dealing again is not worth it for less.
 const GAIN_MIN: Duration = Duration::from_secs(2);
+
+/// Nodes come back one after another, and a move delays windows. So homes are spread only after this long without one.
+const CALM: Duration = Duration::from_secs(10);
 
 impl Coordinator {
     /// These members are about to leave, and should be relieved of all their roles.
@@ -31,6 +34,21 @@ impl Coordinator {
         let Some(successor) = awake.max_by_key(|&node| affinity(self.ledger.revision, node)) else { return false };
         (self.ledger.coordinator, self.changed) = (successor, true);
         true
+    }
+
+    /// Homes leave nodes that fail, so those of a job that never ends would in time all gather on the luckiest node.
+    pub(super) fn spread_homes(&mut self, now: Time, trusted: &[NodeId]) {
+        if self.terms.continuous.is_none() || self.recovering || now - self.last_rebuilding < CALM {
+            return;
+        }
+        let awake: Vec<NodeId> = trusted.iter().copied().filter(|&node| !self.peers.is_overdue(now, node)).collect();
+        if awake.is_empty() {
+            return;
+        }
+        let (share, mut held) = (self.ledger.homes.len().div_ceil(awake.len()), BTreeMap::<NodeId, usize>::new());
+        let mut surplus = self.ledger.homes.clone();
+        surplus.retain(|home| *held.entry(home.node).and_modify(|homes| *homes += 1).or_insert(1) > share);
+        self.rehome(now, &awake, &BTreeSet::new(), |home| surplus.contains(home));
     }
 
     /// Withdraws the shifts, if sharing them with nodes that have yet to map anything would save more than it wastes.

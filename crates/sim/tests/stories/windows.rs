@@ -1,5 +1,7 @@
 //! Stories of continuous jobs.
 
+use std::collections::BTreeSet;
+
 use firstlight_model::Windowing;
 use firstlight_sim::Stream;
 
@@ -44,6 +46,16 @@ fn a_window_is_under_fifteen_seconds_late_whichever_node_is_lost() {
             let outcome = run_out(&Scenario { faults: vec![for_good(40, victim.clone(), harm)], ..live(seed) });
             assert!(longest_delay(&outcome) < seconds(15), "{victim:?} {harm:?}: {:?}", longest_delay(&outcome));
         }
+    }
+}
+
+#[test]
+fn homes_that_gathered_on_a_lone_survivor_spread_out_once_the_others_are_back() {
+    let outage = Fault { lasts: seconds(10), ..for_good(20, Victim::Seats(1..8), Harm::Crash) };
+    for outcome in (0..TELLINGS).map(|seed| run_out(&Scenario { faults: vec![outage.clone()], ..live(seed) })) {
+        let homes = &outcome.ledger.as_ref().unwrap().homes;
+        assert_eq!(homes.iter().map(|home| home.node).collect::<BTreeSet<_>>().len(), homes.len());
+        assert!(homes.iter().all(|home| home.moves <= 3), "{homes:?}");
     }
 }
 
