@@ -31,5 +31,5 @@ again to its exact answer, and a notice says so.
 freezes, the session gets the heir's answer once it wakes. If it dies, the job goes on, but the protocol has no way to come back to it.
 
 **Speed.** A million rows of ten columns took psql 9.7 s, and 4.9 s as JSON lines over HTTP, with a load average of 66 on 32 cores.
-Rows were then being parsed into maps; now their keys are skipped. The only runs since were at a load of 156, and show nothing:
-13, 23 and 14 s against 23, 16 and 6. Large extracts belong in `--output`.
+Rows were then being parsed into maps; now their keys are skipped. At a load of about 100 it then took 7.6, 8.6 and 10.9 s
+against 5.9, 6.5 and 6.7. (At 156: 13, 23 and 14 against 23, 16 and 6.) It has not been timed on a quiet machine. Large extracts belong in `--output`.

@@ -120,6 +120,11 @@ def test_a_parameter_is_never_read_as_sql(db):
     assert db.execute(sql, [["O'Neil é", '"'], [2, 5], "2026-12-01", 5], prepare=True).fetchall() == [(1,), (2,)]
 
 
+def test_a_timestamp_ignores_its_offset_as_in_postgresql(db):
+    for moment in ("2026-12-01 08:30:00.000001+02", "2026-12-01T08:30:00.000001+02:00"):
+        assert db.execute("SELECT id FROM kinds WHERE seen = %s", [moment]).fetchall() == [(1,)]
+
+
 def test_a_statement_is_described_without_being_run(cluster, db):
     before = len(cluster.api.json("GET", "/v1/jobs"))
     db.pgconn.prepare(b"s", b"SELECT price, count(*) AS n FROM kinds WHERE id > $1 AND seen < $2 GROUP BY price")

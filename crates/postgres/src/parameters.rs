@@ -55,7 +55,8 @@ fn scalar(text: &str, of: Type) -> Option<String> {
         // These types ignore an offset, and JDBC sends one.
         Scalar::Date => NaiveDate::parse_and_remainder(word, "%Y-%m-%d").ok().filter(is_common_era)?.0.to_string(),
         Scalar::Timestamp => {
-            let moment = NaiveDateTime::parse_and_remainder(word, "%Y-%m-%d %H:%M:%S%.f").ok().filter(is_common_era);
+            let spaced = word.replacen('T', " ", 1);
+            let moment = NaiveDateTime::parse_and_remainder(&spaced, "%Y-%m-%d %H:%M:%S%.f").ok().filter(is_common_era);
             moment.map_or_else(|| word.to_owned(), |(moment, _)| moment.to_string())
         }
         Scalar::Interval => Interval::parse(word).map_or_else(

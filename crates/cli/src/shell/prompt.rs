@@ -11,9 +11,10 @@ use rustyline::{Context, Helper, Result};
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
-const KEYWORDS: &str = "AND AS ASC AVG BETWEEN BY CASE CAST COUNT CROSS DATE_TRUNC DESC DISTINCT ELSE END EXCEPT EXISTS \
-    EXPLAIN FILTER FROM FULL GROUP HAVING HOP ILIKE IN INNER INTERSECT INTERVAL IS JOIN LEFT LIKE LIMIT MAX MEDIAN MIN NOT \
-    NULL OFFSET ON OR ORDER OVER PARTITION QUALIFY RIGHT ROUND SELECT SUM THEN TIMESTAMP TUMBLE UNION USING WHEN WHERE WITH";
+const KEYWORDS: &str = "AND AS ASC AVG BETWEEN BY CASE CAST COUNT CROSS DATE_TRUNC DESC DISTINCT ELSE END EXCEPT \
+    EXISTS EXPLAIN FILTER FROM FULL GROUP HAVING HOP ILIKE IN INNER INTERSECT INTERVAL IS JOIN LEFT LIKE LIMIT MAX \
+    MEDIAN MIN NOT NULL OFFSET ON OR ORDER OVER PARTITION QUALIFY RIGHT ROUND SELECT SUM THEN TIMESTAMP TUMBLE UNION \
+    USING WHEN WHERE WITH";
 
 pub(super) struct Prompt {
     pub tables: Vec<TableSummary>,
@@ -40,7 +41,7 @@ fn is_in_name(letter: char) -> bool {
 }
 
 impl Prompt {
-    /// What can stand after `before`: a table where one is due, or else a column, of the entry's own tables if it has any.
+    /// What can stand after `before`: a table where one is due, or else a column of the entry's tables, or of any.
     fn names(&self, entry: &str, before: &str) -> Vec<String> {
         let tables = self.tables.iter().map(|table| table.name.clone());
         let previous = before.split_whitespace().next_back().unwrap_or_default().to_lowercase();

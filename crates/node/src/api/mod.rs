@@ -1,4 +1,6 @@
-//! The HTTP API, as `docs/api.md` lists it. `guard` says which role may use each route. [`postgres`] is the other way in.
+//! The HTTP API, as `docs/api.md` lists it. `guard` says which role may use each route.
+//!
+//! [`postgres`] is the other way in.
 
 mod connections;
 mod description;

@@ -2,7 +2,7 @@
 //!
 //! Invariant: such a query sees only the list of tables and its own session.
 //!
-//! It is no job. DataFusion runs it whole, over a few [tables] made for the occasion, once it has been [rewritten](rewrite).
+//! It is no job. DataFusion runs it whole, over a few [tables] made for it, once it has been [rewritten](rewrite).
 
 mod rewrite;
 mod tables;
@@ -35,8 +35,9 @@ use crate::statement::is_word;
 use crate::{Error, Field, Result, Type, code};
 
 /// The memory limit does not see inside a function, so there is none that makes much of little, as `repeat` does.
-const FUNCTIONS: &str = "abs array_element array_has array_length btrim character_length coalesce concat ends_with left \
-    lower ltrim make_array now nullif regexp_like right rtrim split_part starts_with string_to_array strpos substr upper";
+const FUNCTIONS: &str = "abs array_element array_has array_length btrim character_length coalesce concat ends_with \
+    left lower ltrim make_array now nullif regexp_like right rtrim split_part starts_with string_to_array strpos \
+    substr upper";
 
 const MEMORY_BYTES_MAX: usize = 64 << 20;
 const TIME_MAX: Duration = Duration::from_secs(10);

@@ -76,7 +76,8 @@ fn blank(name: &str) -> Option<Value> {
         "pg_type" => json!({
             "oid": 0, "typname": "", "typnamespace": PG_CATALOG, "typowner": OWNER, "typlen": 0, "typtype": "b",
             "typcategory": "U", "typdelim": ",", "typrelid": 0, "typelem": 0, "typarray": 0, "typinput": "",
-            "typbasetype": 0, "typtypmod": -1, "typndims": 0, "typnotnull": false, "typcollation": 0, "typdefault": null,
+            "typbasetype": 0, "typtypmod": -1, "typndims": 0, "typnotnull": false, "typcollation": 0,
+            "typdefault": null,
         }),
         "pg_database" => json!({
             "oid": 1, "datname": DATABASE, "datdba": OWNER, "encoding": 6, "datcollate": "C", "datctype": "C",
@@ -127,7 +128,8 @@ fn rows(name: &str, world: &World) -> Vec<Value> {
         "information_schema.tables" => each_table(|table| json!({"table_name": table.name})),
         "pg_class" => each_table(|table| {
             let rows = table.rows.map_or(-1, |rows| rows as i64);
-            json!({"oid": oid_of(&table.name), "relname": table.name, "relnatts": table.columns.len(), "reltuples": rows})
+            let (name, columns) = (&table.name, table.columns.len());
+            json!({"oid": oid_of(name), "relname": name, "relnatts": columns, "reltuples": rows})
         }),
         "pg_attribute" => Vec::from_iter(columns.map(|(table, name, number, of)| {
             json!({

@@ -93,7 +93,7 @@ impl Server {
         wire.put(BackendKeyData::new(key.0, SecretKey::I32(key.1)));
         tokio::select! {
             outcome = Session::new(self, wire, &caller, key.0, settings, cancelled).run() => outcome,
-            () = caller.clone().revoked() => Err(Error::new(code::INVALID_PASSWORD, "this session's token was revoked")),
+            () = caller.clone().revoked() => Err(Error::new(code::INVALID_PASSWORD, "the token was revoked")),
         }
     }
 

@@ -1,7 +1,7 @@
 //! A statement with its values: its columns, and its rows.
 //!
-//! Invariant: only executing a portal starts a job, and the job belongs to it. So whatever ends the portal ends the job:
-//! a cancel, an error, the end of its transaction, or of the connection.
+//! Invariant: only executing a portal starts a job, and the job belongs to it. So whatever ends the portal ends the
+//! job: a cancel, an error, the end of its transaction, or of the connection.
 
 use bytes::BytesMut;
 use firstlight_model::api::Submission;

@@ -1,6 +1,6 @@
 //! One client's messages: simple queries, and the steps of prepared ones.
 //!
-//! Invariant: after an error nothing more is done until the client is back in step, and no portal outlives its transaction.
+//! Invariant: after an error nothing is done until the client is back in step. No portal outlives its transaction.
 
 use std::collections::HashMap;
 
