@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use firstlight_model::stream::{Decision, StreamId};
@@ -18,6 +19,9 @@ const CACHED_PARTS: usize = 4096;
 /// Queries that keep up need a chunk for a moment only. So a slow stream takes little of the budget.
 const CHUNKS_PER_PARTITION: u64 = 64;
 
+/// A query passes through a block in far less. Without an end, each that was briefly behind would leave some for ever.
+const BLOCK_LIFE: Duration = Duration::from_secs(20);
+
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Key {
     Chunk(StreamId, u32, u64),
@@ -28,7 +32,7 @@ enum Key {
 #[derive(Clone)]
 enum Held {
     Chunk(Arc<Rows>),
-    Block(Arc<[RecordBatch]>),
+    Block(Arc<[RecordBatch]>, Instant),
 }
 
 /// First in, first out, since a stream is read in order.
@@ -40,9 +44,13 @@ struct Queue {
 }
 
 impl Queue {
-    fn retain(&mut self, is_kept: impl Fn(&Key) -> bool) {
-        self.order.retain(&is_kept);
-        self.bytes -= self.held.extract_if(|key, _| !is_kept(key)).map(|(_, (_, bytes))| bytes).sum::<usize>();
+    /// Blocks that have outlived their use go too.
+    fn retain(&mut self, is_wanted: impl Fn(&Key) -> bool) {
+        let now = Instant::now();
+        let has_expired = |held: &Held| matches!(held, Held::Block(_, read) if now - *read > BLOCK_LIFE);
+        let dropped = self.held.extract_if(|key, (held, _)| !is_wanted(key) || has_expired(held));
+        self.bytes -= dropped.map(|(_, (_, bytes))| bytes).sum::<usize>();
+        self.order.retain(|key| self.held.contains_key(key));
     }
 }
 
@@ -77,13 +85,14 @@ impl Recent {
         read: impl FnOnce() -> Result<Vec<RecordBatch>, Why>,
     ) -> Result<Arc<[RecordBatch]>, Why> {
         let key = Key::Block(table.version(), block, columns.to_vec());
-        if let Some(Held::Block(batches)) = self.get(&key) {
+        if let Some(Held::Block(batches, _)) = self.get(&key) {
             return Ok(batches);
         }
         let batches: Arc<[RecordBatch]> = read()?.into();
         // Counting what is empty as something keeps the queue itself bounded.
         let bytes = batches.iter().map(RecordBatch::get_array_memory_size).sum::<usize>().max(1 << 16);
-        self.keep(key, Held::Block(batches.clone()), bytes);
+        self.queue.lock().retain(|_| true);
+        self.keep(key, Held::Block(batches.clone(), Instant::now()), bytes);
         Ok(batches)
     }
 

@@ -34,8 +34,11 @@ const DICTIONARY_BYTES: usize = 64 << 10;
 /// How long a retired part is kept for a job that is being planned, and so cannot yet be seen to pin it.
 const GRACE: Duration = Duration::from_secs(90);
 
-/// So many chunks stay in memory though they are in the table, for queries that are just behind.
-const CHUNKS_HELD: u64 = 4;
+/// So many chunks stay in memory though they are in the table. A query that keeps up may rest for 5 s, which is 25.
+const CHUNKS_HELD: u64 = 32;
+
+/// The same in a backlog, where they are large, and no query rests.
+const FULL_CHUNKS_HELD: u64 = 4;
 
 /// The one writer of a partition's manifest.
 pub struct TableWriter {
@@ -46,6 +49,7 @@ pub struct TableWriter {
     /// Where the chunks that have been added end.
     position: Position,
     drafts: [Option<Draft>; 2],
+    is_in_backlog: bool,
 }
 
 impl TableWriter {
@@ -54,7 +58,8 @@ impl TableWriter {
         let stored = stream.stores.runtime.block_on(stream.stores.meta.get(&stream.manifest_key(partition)))?;
         let manifest = stored.as_ref().map_or(Ok(Manifest::default()), |stored| decode(&stored.value))?;
         let (position, version) = (manifest.position, stored.map(|stored| stored.version));
-        let mut writer = TableWriter { stream, partition, manifest, version, position, drafts: [None, None] };
+        let mut writer =
+            TableWriter { stream, partition, manifest, version, position, drafts: [None, None], is_in_backlog: false };
         // The last writer may have left these unfinished.
         for side in Side::BOTH {
             let names = ["parquet", "index"].map(|kind| writer.next_name(kind));
@@ -96,7 +101,7 @@ impl TableWriter {
                 none => none.insert(Draft::new(self.stream.schema_of(side))?).write(batch)?,
             }
         }
-        self.position = decision.to;
+        (self.position, self.is_in_backlog) = (decision.to, rows.is_full);
         Ok(())
     }
 
@@ -112,7 +117,8 @@ impl TableWriter {
         }
         self.manifest.position = self.position;
         self.store_manifest()?;
-        let held_from = self.position.seq.saturating_sub(CHUNKS_HELD);
+        let held_from =
+            self.position.seq.saturating_sub(if self.is_in_backlog { FULL_CHUNKS_HELD } else { CHUNKS_HELD });
         self.stream.stores.recent.forget_before(self.stream.id(), self.partition, held_from);
         for side in Side::BOTH {
             while let Some(merge) = next_merge(&self.manifest.parts[side as usize]) {
