@@ -152,7 +152,7 @@ pub(super) fn has_unbounded_tail(gauges: &[Gauge<'_>], axes: &[Result<Vec<Axis>,
 
 impl Margin {
     fn along(slopes: impl Iterator<Item = f64>, down: f64, up: f64) -> Margin {
-        let (down, up) = slopes.map(|slope| (-down * slope, up * slope)).unzip();
+        let (down, up) = slopes.map(|slope| (coarse(-down * slope), coarse(up * slope))).unzip();
         Margin { down, up }
     }
 
@@ -162,6 +162,14 @@ impl Margin {
         let length = |sign: f64| moves().map(|by| (by * sign).max(0.0).powi(2)).sum::<f64>().sqrt();
         Margin { down: vec![-length(-1.0)], up: vec![length(1.0)] }
     }
+}
+
+/// To 16 significant bits. After a shuffle, a block's observation is added up from pieces in the order of their
+/// arrival, so its last bits are chance. They must not make two answers of one cut.
+fn coarse(length: f64) -> f64 {
+    const DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - 16;
+    let rounded = length.to_bits().saturating_add(1 << (DROPPED_BITS - 1)) >> DROPPED_BITS << DROPPED_BITS;
+    if length.is_finite() { f64::from_bits(rounded) } else { length }
 }
 
 /// How far below and above an estimate its 95% limits lie.
@@ -219,6 +227,17 @@ fn student(freedom: f64) -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use super::Margin;
+
+    #[test]
+    fn a_margin_does_not_show_the_order_in_which_pieces_were_added() {
+        let lengths: [f64; 2] = [(0.1 + 0.2) + 0.3, 0.1 + (0.2 + 0.3)];
+        assert_ne!(lengths[0], lengths[1]);
+        let [one, other] = lengths.map(|length| Margin::along([1.0, -3e9].into_iter(), length, length));
+        assert_eq!((&one.down, &one.up), (&other.down, &other.up));
+        assert!((one.up[0] / 0.6 - 1.0).abs() < 2e-5 && (one.down[1] / 1.8e9 - 1.0).abs() < 2e-5);
+    }
+
     #[test]
     fn student_agrees_with_the_tables() {
         for (freedom, expected) in [(2.0, 4.303), (3.0, 3.182), (10.0, 2.228), (1000.0, 1.962)] {
