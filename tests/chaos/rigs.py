@@ -129,6 +129,8 @@ class NetworkedRig(Rig):
         assert FAKETIME.exists(), f"there is no {FAKETIME}: install libfaketime"
         token = secrets.token_hex(16)
         self.firstlight, self.options = firstlight.with_variables(FIRSTLIGHT_TOKEN=token), options
+        self._waits = folder / "waits.so"
+        sandbox.run("cc", "-shared", "-fPIC", Path(__file__).with_name("waits.c"), "-o", self._waits)
         self.network = Network()
         self.etcd = Etcd(self.network, folder)
         if has_log:
@@ -161,7 +163,7 @@ class NetworkedRig(Rig):
             )
             # Only the date is faked. No one can set the monotonic clock; a pause is what makes that one leap.
             calendar = {
-                "LD_PRELOAD": str(FAKETIME),
+                "LD_PRELOAD": f"{FAKETIME} {self._waits}",
                 "FAKETIME_TIMESTAMP_FILE": str(node.log.with_suffix(".clock")),
                 "FAKETIME_CACHE_DURATION": "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC": "1",

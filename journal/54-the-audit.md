@@ -1,0 +1,78 @@
+# 54. A second audit: streams under faults
+
+Someone who wrote none of the code listed what the design, the contract and `docs/` promise, and extended
+[the fault test](12-the-fault-test.md) from batch jobs to streams. Entry 12 has the list for batch jobs, which still holds.
+
+## What else is promised, and what holds it
+
+| Promise | From | Check in `tests/chaos` |
+| --- | --- | --- |
+| An acknowledged record is in the table once, unchanged; a key counts once, at any node and across crashes | promise 4, `streams.md` | `each_record_once` |
+| Acknowledged = on time + late + future + rejected, and the stream's counts say the same | step 4 | the same |
+| The table holds no record twice, and loses none, while its files are merged | `streams.md` | the same, by a count each second |
+| A fault costs a sender a 429 or a 503, no more; a repeat gets the same reply | contract | `replies_are_right` |
+| None that was acknowledged within the lateness is late; an unreachable partition is not taken for idle | step 4 | `timings_are_fair` |
+| A wrong clock closes no window early | step 4 | `no_window_is_early` |
+| A window is the query over the records that were on time; silence closes the last; users' programs too | promise 5 | `windows_are_right` |
+| A window is stored before it is shown; every reader and reread gets the same bytes | promise 4 | `windows_are_final` |
+| Windows come in order, with no gap, from any `after`; a final one is not shown as open | `api.md` | `windows_come_in_order` |
+| A query outlives every outage that heals, and the command fails over | `guarantees.md` | `outlives_faults` |
+| A lost sequencer, coordinator or broker is worked around | `streams.md` | the nemesis demands a new window during and after each fault |
+| The log is trimmed behind the table | `streams.md` | `nothing_is_left`, on Kafka |
+| An output appears whole, before `final`; a program's result owes nothing to failures | `programs.md` | `whole_output`, `same_bits` |
+
+**Not held by this test:** a provisional answer is just a stored cut (only: it holds no more than the final one); a key lasts an
+hour; 429 and flat memory under overload; others' topics; windows as a table; drains, collection and Ray; S3 and HDFS; TLS; a power cut; and
+every figure of speed. All but the last two have tests of their own, with few faults or none.
+
+## Choices
+
+- **One reducer is not deterministic**: it adds the time to each window. Otherwise a window that was made twice would have the
+  same bytes, and "stored before it is shown" could not fail.
+- **The kernel lands the blow between storing and showing.** A folder's notification is set to send the coordinator SIGSTOP as
+  the window's file gets its name. Another node is then asked whether that window is still unpublished.
+- The table is believed only in which records it marks, and those marks are checked against the senders' clock.
+- The short form is four more tests beside the two that there were. They took 62 to 169 s at a load of 60 to 210.
+
+## Findings
+
+No record was lost or doubled, and no window was wrong. The first three have one cause: a broker that is cut off from the other
+brokers goes on saying that it leads, and librdkafka asks the broker that it used last.
+
+| | Seen | Fix | Held by |
+| --- | --- | --- | --- |
+| 1 | **A partition stopped for good, and its queries failed, with nothing lost** (two runs of two). The deposed leader told a new reader that its offset did not exist. | A loss is believed only once an append confirms where the log ends. | `restart_beside_a_deposed_broker` |
+| 2 | No window for 120 s, while senders were acknowledged. The reader, and then its stand-in, stayed with the deposed leader. | A reader that gets nothing for 2 s, though the log has more, is replaced. | the same, and `partition_broker_from_brokers` |
+| 3 | Trimming failed again and again after a change of leader. | Clients that fail are replaced, at most every 5 s. | `nothing_is_left` |
+| 4 | All five reducers of a query sat on one node for 120 s, as they would have for ever. Homes left nodes that failed, and nothing brought them back. | They are spread again after 10 s of calm. | a story in the simulator |
+| 5 | One estimate of a large join came in two versions, across a restart: a bound differed in its last bit. After a shuffle, a block's observation is a float sum in the order of arrival. | Margins are rounded to 16 bits. | `one_history`, and a unit test |
+
+Fix 1 cannot work in someone else's topic, to which we may not append. Fix 5 makes a difference unlikely (by my reckoning under one
+in a million cells), not impossible: that would take exact sums for each block. I first thought of keeping a connection to every
+broker for 2, but the library's source shows that it would still ask the same one.
+
+**One run was void**: a frozen node died. The shell that had started the run ended just then, and hung up on its stopped processes,
+as a trial with `sleep` confirmed. The seed was run again in a session of its own.
+
+## Runs
+
+RUNS
+
+## Tests that others changed
+
+| Change | As strict? |
+| --- | --- |
+| The fault test's nodes allow plain text | Yes: there was no TLS before. But TLS meets only one kill, in `test_transport.py`. |
+| Simulated clients take a cancel to another node after 10 s | Yes. A real node refuses after 10 s, and the real client tries another after 1 s. |
+| A simulated node that exits closes its sockets | Yes. It is so only for a drain; a crash is still silent. |
+| Simulated clients leave a silent node after 1.5 s, not 2.5 | Yes: the real client changed with them. |
+| The readiness test waits after SIGSTOP | It bounds no time, and none is promised. It fails if a node stays ready. |
+| The windows' kill test has other senders | Stricter in timings and resends, but **it lost its NULLs**. The fault test's scans now have some. |
+| The client for stages, programs and outputs; 50 files, not 120 | It only adds. Each mapper sleeps twice as long, so its jobs are about as long to strike. |
+| A dead submit's hidden folder is swept (1cc6e40) | It had never run. `test_output.py` now kills a node as that folder appears, and passes. |
+| Reruns, slowed nodes, and the doubled pause | Stricter, all three. |
+| A huge block: no chunk rerun, to no more than were mapped twice | Weaker alone, since races now count. The same story still allows no recovery, move or refill. |
+| Four bugs' seeds retold as stories | Sound, by reading. I did not take the fixes out again. The six continuous seeds that are kept will go stale in the same way. |
+| Piles merge up to 2.0 times, not 1.6, and hold 3, not 4 | **Looser** in merging, and tighter in memory. It is no fault test, and 2.0 is the new policy's own bound, with none of the old slack. |
+
+The six continuous seeds of [21](21-the-wait-around-a-fault.md) were fixed by 2c473cf: the first 300,000 pass, and the first 100,000 again after fix 4.
