@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Span, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
 
 use super::catalog::FUNCTIONS;
 use super::{WindowCall, aggregates, bounds, distinct_names, macros, using, windows};
@@ -35,8 +35,9 @@ pub(in crate::sql) struct Syntax {
 /// The one query in `sql`, unless it is too large to be planned safely.
 pub(in crate::sql) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
     bounds::check_text(sql)?;
-    let tokens = Tokenizer::new(dialect, sql).tokenize_with_location().map_err(ParserError::from)?;
+    let mut tokens = Tokenizer::new(dialect, sql).tokenize_with_location().map_err(ParserError::from)?;
     bounds::check_tokens(&tokens)?;
+    double_equals_in_brackets(&mut tokens);
     let statements = Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()?;
     bounds::check_tree(&statements)?;
     let mut statements = statements.into_iter();
@@ -45,6 +46,19 @@ pub(in crate::sql) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Bo
         (None, _) => Err(Error::refusal("The query is empty; write a SELECT")),
         (Some(_), None) => Err(Error::refusal(ONLY_QUERIES)),
         (Some(_), Some(next)) => Err(Error::refusal_at(next.span(), "Send one statement at a time")),
+    }
+}
+
+/// The parser would take `bool_or(event = 'lost')` for a call with a named argument. `==` can only be a comparison.
+fn double_equals_in_brackets(tokens: &mut [TokenWithSpan]) {
+    let mut depth = 0;
+    for TokenWithSpan { token, .. } in tokens {
+        match token {
+            Token::LParen => depth += 1,
+            Token::RParen => depth -= 1,
+            Token::Eq if depth > 0 => *token = Token::DoubleEq,
+            _ => {}
+        }
     }
 }
 
