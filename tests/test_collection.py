@@ -15,6 +15,8 @@ from harness.events import final
 from harness.oracle import Oracle
 from harness.processes import kill, wait_until
 from harness.promises import assert_promises_kept
+from harness.streams import sending
+from harness.windows import LATENESS_S, Follower, new_stream
 
 
 @pytest.fixture(params=STORES)
@@ -71,6 +73,41 @@ def test_old_jobs_go_and_a_live_one_keeps_its_replaced_table(own_cluster, endles
     assert_promises_kept(events + list(watcher), endless.QUICK_SQL, Oracle(endless_tables, threads=2))
     wait_until(lambda: stored(cluster, "indexes") == wanted - {pinned}, "its index is gone too")
     assert final(cluster.sql("SELECT x FROM endless"))["rows"] == [{"x": 7}]
+
+
+def test_an_ended_querys_windows_stay_while_a_live_job_reads_them(firstlight, tmp_path):
+    with running_cluster(firstlight, tmp_path, "embedded", nodes=1, threads=1, retention="4s") as cluster:
+        api, stream = cluster.api, new_stream(cluster)
+        windows = f"TUMBLE({stream}, scan_time, INTERVAL '1 second')"
+        old = [api.submit(f"SELECT depot FROM {windows} GROUP BY depot", name=name) for name in ("first", "second")]
+        known = f"depot IN (SELECT depot FROM first) AND depot IN (SELECT depot FROM windows_{old[1]})"
+        with sending(cluster, stream, LATENESS_S):
+            for table in ("first", "second"):
+                sql = f"SELECT depot FROM {table}"
+                wait_until(lambda sql=sql: final(cluster.sql(sql))["rows"], f"{table} has a window")
+        live = api.submit(f"SELECT count(*) AS n FROM {windows} WHERE {known}")
+        for job in old:
+            api.cancel(job)
+
+        def listed() -> set[str]:
+            return {job["job"] for job in api.json("GET", "/v1/jobs")}
+
+        # The second of these is collected in a later pass than any that the old ones were due for.
+        for _ in range(2):
+            later = api.submit("SELECT depot FROM " + stream)
+            final(list(api.watch(later)))
+            wait_until(lambda later=later: later not in listed(), "a job that ended later is collected")
+        assert listed() == {live, *old}
+
+        cluster.down()
+        cluster.up()
+        follower = Follower(cluster, live)
+        with sending(cluster, stream, LATENESS_S):
+            seen = len(follower.lines)
+            wait_until(lambda: len(follower.lines) > seen + 2 or follower.ending, "it publishes more")
+        assert follower.ending is None
+        cluster.api.cancel(live)
+        wait_until(lambda: not stored(cluster, "windows"), "nothing keeps the windows")
 
 
 def test_a_submit_that_fails_after_making_its_hidden_folder_leaks_nothing(firstlight, tmp_path):

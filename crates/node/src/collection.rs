@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::node::Context;
 use crate::records::PlanRecord;
-use crate::{catalog, copies, hosting, output};
+use crate::{catalog, continuous, copies, hosting, output};
 
 /// The longest that a submit, or an addition of a table, may take between its writes and still be sure to succeed.
 const GRACE_MAX: Duration = Duration::from_secs(60 * 60);
@@ -77,8 +77,10 @@ impl Pass<'_> {
         let mut pinned: HashSet<String> = catalog.indexes_in_use().await?.into_iter().collect();
 
         let ended = records.ended_jobs().await?;
+        let running = records.running_plans().await?;
         for (&job, record) in &ended {
-            if self.is_ripe(format!("ended {job}")) && is_older(record.value.at, self.retention) {
+            let is_read = running.iter().any(|plan| continuous::reads_windows_of(plan, &record.value.summary));
+            if self.is_ripe(format!("ended {job}")) && is_older(record.value.at, self.retention) && !is_read {
                 metrics.jobs_collected.inc_by(records.collect(job, record.version).await?.into());
             }
         }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use firstlight_compute::sql::Tables;
 use firstlight_compute::windows::TableFile;
-use firstlight_model::api::Column;
+use firstlight_model::api::{Column, JobSummary};
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Debut, Published};
 use firstlight_storage::tables::Table;
@@ -72,7 +72,7 @@ pub(crate) fn windows_after<'a>(
 /// Adds a table of the windows published so far for each of `names` that is a continuous job's, and no other table's.
 pub(crate) async fn add_tables(context: &Context, names: &[String], tables: &mut Tables) -> Result<(), Failure> {
     for name in names.iter().filter(|name| !tables.contains_key(*name)).cloned().collect::<Vec<_>>() {
-        let job = match name.strip_prefix("windows_").and_then(|id| id.parse().ok()) {
+        let job = match job_in(&name) {
             Some(job) => Some(job),
             None => named(context, &name).await?,
         };
@@ -83,6 +83,19 @@ pub(crate) async fn add_tables(context: &Context, names: &[String], tables: &mut
         }
     }
     Ok(())
+}
+
+/// Whether `plan` may have pinned the table of that job's windows. A name that two jobs have had stands for both.
+pub(crate) fn reads_windows_of(plan: &Plan, summary: &JobSummary) -> bool {
+    plan.sampled.iter().chain(&plan.whole).any(|table| {
+        job_in(&table.name).is_some_and(|job| job.to_string() == summary.job)
+            || summary.name.as_ref().is_some_and(|name| name.eq_ignore_ascii_case(&table.name))
+    })
+}
+
+/// The job in the name `windows_JOB`.
+fn job_in(table: &str) -> Option<JobId> {
+    table.strip_prefix("windows_")?.parse().ok()
 }
 
 async fn table_of(context: &Context, id: JobId, name: &str) -> Result<Option<Arc<Table>>, Failure> {

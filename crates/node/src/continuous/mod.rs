@@ -19,7 +19,7 @@ use firstlight_model::{Continuous, Failure, JobId, Plan, Work};
 use firstlight_storage::tables::Table;
 use tokio::runtime::Handle;
 
-pub(crate) use self::archive::{add_tables, windows_after};
+pub(crate) use self::archive::{add_tables, reads_windows_of, windows_after};
 pub(crate) use self::planning::{Wanted, claim_name, named};
 pub(crate) use self::steward::{Reaped, Steward};
 use crate::hosting;
