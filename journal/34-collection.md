@@ -32,3 +32,10 @@ makes one more write. A query's submit makes none.
 
 **Not collected:** the small record of each node's name;
 and, in the embedded store, the empty folder of a writer that died while creating a key.
+
+**What we missed.** A job can pin a table of another job's windows, whose files went when that job was collected. A later
+reader of the code found it, and `test_collection.py` then showed it. An ended job now stays while a running plan names its table.
+
+**Still resting on time:** a stream's creation leaves the same note as its drop, and is cleared away if it has no name after 45 s.
+If the creation takes longer than that, and the sweeper also stalls between looking for the name and deleting, a live stream
+is deleted. Reserving the name first would close this. It was found by reading, and has not been seen.
