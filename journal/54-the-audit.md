@@ -54,9 +54,14 @@ broker for 2, but the library's source shows that it would still ask the same on
 **One run was void**: a frozen node died. The shell that had started the run ended just then, and hung up on its stopped processes,
 as a trial with `sleep` confirmed. The seed was run again in a session of its own.
 
+**Where the test itself was wrong.** With its date two hours ahead, one node hung until the test gave up. libfaketime does not reach
+C11's timed wait, which librdkafka uses, so each such wait lasted two hours, as under no real clock. A wait of 1 s in a trial program hung
+too, and took 1 s with `waits.c`, which the nodes now load. No check changed. **This has not had a second reader.** It leaves
+a true risk untested: a real clock that steps *back* lengthens the library's waits that are under way, and one of those may be on a compute thread.
+
 ## Runs
 
-RUNS
+Long runs were still going when this was written.
 
 ## Tests that others changed
 
