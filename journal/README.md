@@ -65,3 +65,4 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 12 [The fault test, and what it found](12-the-fault-test.md)
 - 20 [Random queries](20-random-queries.md)
 - 28 [Testing windows](28-testing-windows.md)
+- 54 [A second audit: streams under faults](54-the-audit.md)
