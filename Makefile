@@ -13,7 +13,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 .NOTPARALLEL:
 .PHONY: help build demo test lint format test-rust break-rules test-binary chaos fuzz bench rush bench-limits bench-faults
 .PHONY: analysts bench-flink bench-leaving bench-outage bench-stores bench-windows tpch rust-tools python-tools test-tools web web-tools
-.PHONY: bench-crowd
+.PHONY: prepare bench-crowd
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
@@ -24,7 +24,10 @@ build: rust-tools ## Build target/release/firstlight
 demo: build ## Generate data, start four nodes, watch the main job, and clean up (STAY=1 keeps the web page up)
 	$(FIRSTLIGHT) demo $(if $(STAY),--stay)
 
-test: lint test-rust break-rules test-binary ## Run formatting, lints and every test
+test: prepare lint test-rust break-rules test-binary ## Run formatting, lints and every test
+
+prepare: rust-tools ## Build, and meanwhile install all that the tests need
+	@scripts/install-test-tools "cargo build --release --locked" scripts/install-web
 
 lint: rust-tools python-tools web-tools ## Check formatting and lints
 	cargo fmt --all --check
@@ -97,8 +100,9 @@ bench-flink: build python-tools test-tools ## Drain a backlog in Kafka into wind
 tpch: build python-tools ## Check TPC-H at scale 10 against DuckDB, then again with a node killed in each query (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.tpch $(ARGS)
 
+# librdkafka, OpenSSL and AWS-LC are built from the sources in their crates.
 rust-tools:
-	@scripts/install-packages cc=build-essential c++=build-essential
+	@scripts/install-packages cc=build-essential c++=build-essential perldoc=perl
 	@scripts/install-rust
 
 python-tools:
@@ -108,9 +112,4 @@ web-tools:
 	@scripts/install-web
 
 test-tools:
-	@scripts/install-packages chromium=chromium psql=postgresql-client
-	@scripts/install-packages etcd=etcd-server ip=iproute2 nft=nftables faketime=faketime openssl=openssl systemd-analyze=systemd
-	@scripts/install-s3
-	@scripts/install-hdfs
-	@scripts/install-kafka
-	@scripts/install-jdbc
+	@scripts/install-test-tools
