@@ -100,9 +100,9 @@ bench-flink: build python-tools test-tools ## Drain a backlog in Kafka into wind
 tpch: build python-tools ## Check TPC-H at scale 10 against DuckDB, then again with a node killed in each query (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.tpch $(ARGS)
 
-# librdkafka, OpenSSL and AWS-LC are built from the sources in their crates.
+# librdkafka, OpenSSL and AWS-LC are built from the sources in their crates. OpenSSL's needs more than perl-base.
 rust-tools:
-	@scripts/install-packages cc=build-essential c++=build-essential perldoc=perl
+	@scripts/install-packages cc=build-essential c++=build-essential cpan=perl
 	@scripts/install-rust
 
 python-tools:
