@@ -210,3 +210,25 @@ def test_an_error_points_at_the_place(cluster, oracle, sql, culprit):
 def test_an_error_in_one_row_fails_the_job(cluster, oracle):
     sql = "SELECT sum(CAST(CASE WHEN id = 43210 THEN 'many' ELSE CAST(id AS VARCHAR) END AS INTEGER)) FROM orders"
     assert "many" in cluster.fail("sql", sql)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "range(500000000)",
+        "generate_series(500000000, 1, -1)",
+        "range(TIMESTAMP '2000-01-01', TIMESTAMP '2026-01-01', INTERVAL '1 second')",
+        "repeat('xy', 1000000000)",
+        "rpad('x', 1000000000)",
+        "array_repeat(range(1000), 500000)",
+        "array_resize([1], 500000000)",
+        "range(1000000) FROM (SELECT unnest(range(1000)))",
+        "range(n) FROM (SELECT unnest(range(40000)) AS n)",
+    ],
+)
+def test_a_value_too_large_to_build_is_refused(cluster, value):
+    assert "may build 256.0 MiB at most" in cluster.fail("sql", f"SELECT {value}")
+
+
+def test_a_large_value_within_bounds_is_built(cluster):
+    assert "499999500000" in cluster.run("sql", "SELECT sum(n) FROM (SELECT unnest(range(1000000)) AS n)")

@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
-use super::{aggregates, arithmetic, distinct_names};
+use super::{aggregates, arithmetic, distinct_names, swelling};
 use crate::sql::Tables;
 use crate::sql::error::Error;
 
@@ -53,11 +53,12 @@ impl Functions {
             }
             table
         }
+        let scalar = SessionStateDefaults::default_scalar_functions().into_iter().map(swelling::restrain).collect();
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
         let ours: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(arithmetic::Division), Arc::new(aggregates::NameCasts)];
         let planners = [ours, SessionStateDefaults::default_expr_planners()].concat();
         Functions {
-            scalar: by_name(SessionStateDefaults::default_scalar_functions(), |f| (f.name(), f.aliases())),
+            scalar: by_name(scalar, |f| (f.name(), f.aliases())),
             aggregate: by_name(aggregate, |f| (f.name(), f.aliases())),
             window: by_name(SessionStateDefaults::default_window_functions(), |f| (f.name(), f.aliases())),
             planners,

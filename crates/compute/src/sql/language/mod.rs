@@ -15,6 +15,7 @@ mod floats;
 mod functions;
 mod macros;
 mod rewrite;
+mod swelling;
 mod syntax;
 mod using;
 mod windows;
