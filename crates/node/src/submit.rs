@@ -8,7 +8,7 @@ use chrono::Utc;
 use firstlight_compute::sql::{self, Request, Tables};
 use firstlight_model::api::{Column, Submission};
 use firstlight_model::{Failure, JobId, Options, Plan, mix};
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join};
 use tokio::time::{Instant, sleep};
 
 use crate::continuous::{self, Wanted};
@@ -138,11 +138,17 @@ pub(crate) async fn cancel(context: &Context, job: JobId) -> Result<(), Failure>
 
 /// Says whether this was what created the job. A try that seemed to fail may have, and then it is as any repeat.
 async fn store(context: &Context, id: JobId, plan: &Plan, request: RequestDigest) -> Result<bool, Failure> {
-    let (records, mut tries) = (&context.records, 1);
+    let records = &context.records;
+    let storing = || try_join(records.create_plan(id, plan, request), records.hint(id, None, context.id));
+    in_a_rush(storing).await.map(|(created, ())| created)
+}
+
+async fn in_a_rush<T, F: Future<Output = Result<T, Failure>>>(attempt: impl Fn() -> F) -> Result<T, Failure> {
+    let mut tries = 1;
     loop {
-        match tokio::try_join!(records.create_plan(id, plan, request), records.hint(id, None, context.id)) {
+        match attempt().await {
             Err(Failure::Transient(_)) if tries < STORE_TRIES => tries += 1,
-            outcome => return outcome.map(|(created, ())| created),
+            outcome => return outcome,
         }
     }
 }
@@ -227,8 +233,11 @@ async fn with_tables<T: Send + 'static>(
 ) -> Result<(T, Option<Wanted>), Failure> {
     let ((names, call), request) =
         context.pool.run(Lane::Quick, async move { Ok((sql::sources(&request.sql)?, request)) }).await?;
-    let mut tables = context.catalog.latest(names.clone()).await?;
-    continuous::add_tables(context, &names, &mut tables).await?;
+    let looking_up = || async {
+        let mut tables = context.catalog.latest(names.clone()).await?;
+        continuous::add_tables(context, &names, &mut tables).await.map(|()| tables)
+    };
+    let mut tables = in_a_rush(looking_up).await?;
     let wanted = OptionFuture::from(call.map(|call| Wanted::by_query(context, call))).await.transpose()?;
     if let Some(wanted) = &wanted {
         tables.insert(sql::WINDOWED.to_owned(), sql::table_of_a_window(wanted.stream.schema())?);
