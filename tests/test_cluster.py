@@ -1,5 +1,6 @@
 """`cluster up` and `cluster down`. Faults that strike running jobs are another test's concern."""
 
+import fcntl
 import os
 import shutil
 import stat
@@ -106,3 +107,16 @@ def test_a_node_that_listens_everywhere_must_say_how_it_is_reached(firstlight, t
     common = {"name": "a", "dir": tmp_path / "a", "cluster_dir": tmp_path}
     assert "--advertise" in firstlight.fail("node", listen="0.0.0.0:0", **common)
     assert "--etcd" in firstlight.fail("node", exchange_listen="0.0.0.0:0", advertise="192.0.2.1", **common)
+
+
+def test_a_budget_with_no_unit_is_refused(firstlight, tmp_path):
+    assert "such as 4GiB" in firstlight.fail("cluster", "up", nodes=1, dir=tmp_path, memory=8)
+
+
+def test_a_node_whose_pid_cannot_be_written_down_is_not_left_running(firstlight, tmp_path):
+    """As on a full disk."""
+    (tmp_path / "run" / "node0.pid").mkdir(parents=True)
+    assert "could not start node0" in firstlight.fail("cluster", "up", nodes=1, dir=tmp_path)
+    with open(tmp_path / "logs" / "node0.log") as log:
+        # The kernel grants a lease only on a file that no process has open for writing.
+        fcntl.fcntl(log, fcntl.F_SETLEASE, fcntl.F_RDLCK)

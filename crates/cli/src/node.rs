@@ -3,7 +3,8 @@
 use std::io::{self, IsTerminal};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use firstlight_client::Client;
 use firstlight_node::{Node, Settings};
 use serde_json::json;
@@ -13,8 +14,12 @@ use tracing_subscriber::EnvFilter;
 use crate::signals::Signals;
 use crate::{allocator, cluster, machine, output};
 
+/// Less than this is a number whose unit was forgotten.
+const MEMORY_MIN: ByteSize = ByteSize::mib(16);
+
 /// Serves until it has drained, at SIGTERM or an operator's request; or until Ctrl-C.
 pub async fn serve(settings: Settings) -> Result<()> {
+    ensure!(settings.memory >= MEMORY_MIN, "--memory {} is too little: give a size such as 4GiB", settings.memory);
     allocator::shed_huge_pages(settings.memory)?;
     allocator::keep_within(settings.memory)?;
     prepare_process("info")?;

@@ -102,9 +102,14 @@ impl Folder {
             pid_file.as_file().lock()?;
             let log = File::options().create(true).append(true).open(self.log_path(id))?;
             command.env_remove("FIRSTLIGHT_TOKEN").process_group(0);
-            let child = command.stdin(pid_file.as_file().try_clone()?).stdout(log.try_clone()?).stderr(log).spawn()?;
-            writeln!(pid_file, "{}", child.id())?;
-            pid_file.persist(self.pid_path(id))?;
+            command.stdin(pid_file.as_file().try_clone()?).stdout(log.try_clone()?).stderr(log);
+            let mut child = command.spawn()?;
+            let noted = writeln!(pid_file, "{}", child.id()).and_then(|()| Ok(pid_file.persist(self.pid_path(id))?));
+            if let Err(error) = noted {
+                // `down` could never find it.
+                child.kill().and_then(|()| child.wait())?;
+                return Err(error.into());
+            }
             Ok(child)
         };
         spawn().with_context(|| format!("could not start {id}"))
