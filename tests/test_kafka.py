@@ -27,6 +27,7 @@ def test_streams_in_kafka(firstlight, tmp_path):
         with running_cluster(firstlight, tmp_path, **options) as cluster:
             an_existing_topic_is_read_as_its_transactions_say(cluster, kafka)
             offsets_that_expire_unread_stop_the_stream(cluster, kafka)
+            no_window_closes_without_the_records_of_a_new_partition(cluster, kafka)
             records_count_once_while_brokers_and_nodes_fail(cluster, kafka)
 
 
@@ -82,6 +83,26 @@ def offsets_that_expire_unread_stop_the_stream(cluster: Cluster, kafka: Kafka) -
     admin.create_partitions([NewPartitions("theirs", 3)])["theirs"].result()
     wait_until(lambda: "only 2 are read" in str(status(cluster, "theirs")["warnings"]), "the new partition is noticed")
     cluster.run("stream", "drop", "theirs")
+
+
+def no_window_closes_without_the_records_of_a_new_partition(cluster: Cluster, kafka: Kafka) -> None:
+    kafka.create_topic("grown", partitions=1)
+    options = {"schema": streams.SCHEMA, "time": "scan_time", "lateness": "1s", "topic": "grown"}
+    cluster.run("stream", "create", "grown", **options)
+    follower = Follower(
+        cluster, cluster.api.submit("SELECT count(*) FROM TUMBLE(grown, scan_time, INTERVAL '1 second')")
+    )
+    admin = kafka.admin()
+    admin.create_partitions([NewPartitions("grown", 2)])["grown"].result()
+    wait_until(lambda: len(admin.list_topics("grown").topics["grown"].partitions) == 2, "the brokers know of it")
+    producer, now_s = kafka.producer(), time.time()
+    for partition in (1, 0):
+        producer.produce("grown", json.dumps(scan(partition, now_s)), partition=partition)
+        assert producer.flush() == 0
+    wait_until(lambda: follower.ending or follower.lines, "the query ends, or publishes")
+    assert follower.lines == []
+    assert "only 1 are read" in follower.ending["message"]
+    cluster.run("stream", "drop", "grown")
 
 
 def records_count_once_while_brokers_and_nodes_fail(cluster: Cluster, kafka: Kafka) -> None:

@@ -66,10 +66,14 @@ def test_the_commands_create_send_list_and_drop(own_cluster):
     assert status(cluster, "old")["records"]["on_time"] == 86_400
     assert "86,400" in cluster.run("stream", "list")
 
+    drop = f"/v1/streams/old?id={status(cluster, 'old')['id']}"
     cluster.run("stream", "drop", "old")
+    assert "no stream old" in cluster.fail("stream", "drop", "old")
     with pytest.raises(RefusedError, match="404"):
         post(cluster.api, "old", sent.scans[:1])
     streams.create(cluster, "old")
+    # A second try of the drop, however late, succeeds and spares the new stream.
+    cluster.api.text("DELETE", drop)
     assert rows(cluster, "SELECT count(*) AS n FROM old") == [{"n": 0}]
 
 

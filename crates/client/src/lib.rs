@@ -57,7 +57,7 @@ pub enum Error {
     #[error("{0}")]
     Failed(String),
     /// No node could serve the request in time. This holds the last thing that went wrong.
-    #[error("no node of the cluster could serve the request ({0}). Check that it is up, and that its URL is right")]
+    #[error("no node of the cluster could serve the request: {0}")]
     Unavailable(String),
 }
 
@@ -166,9 +166,16 @@ impl Client {
         self.fetch(Request::new(Method::GET, &["streams"]), Patience::BRIEF).await
     }
 
+    /// One of them.
+    pub async fn stream(&self, name: &str) -> Result<StreamStatus, Error> {
+        self.fetch(Request::new(Method::GET, &["streams", name]), Patience::BRIEF).await
+    }
+
     /// Deletes a stream and its tables.
     pub async fn drop_stream(&self, name: &str) -> Result<(), Error> {
-        let request = Request::new(Method::DELETE, &["streams", name]);
+        // With the id, a second try finds its work done, and one that comes late spares a new stream of the name.
+        let id = self.stream(name).await?.id;
+        let request = Request::new(Method::DELETE, &["streams", name]).query(format!("id={id}"));
         self.nodes.send(&request, Patience::PLANNING, |_| ready(Ok(()))).await.map(drop)
     }
 

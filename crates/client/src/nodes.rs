@@ -126,6 +126,9 @@ impl Nodes {
         if queue.is_empty() {
             return Err(Error::Invalid("a client needs the URL of at least one node".into()));
         }
+        if !token.trim().bytes().all(|byte| byte.is_ascii_graphic() || byte == b' ') {
+            return Err(Error::Invalid("the token has characters that no token has; copy it again".into()));
+        }
         let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
         if queue.iter().any(is_loopback) {
             http = http.no_proxy();
@@ -246,7 +249,9 @@ impl Nodes {
             why if why.contains("UnknownIssuer") => {
                 Miss::Unreachable(format!("{why}; give --ca, or FIRSTLIGHT_CA, the cluster's secrets/ca.pem"))
             }
-            why if error.is_connect() => Miss::Unreachable(why),
+            why if error.is_connect() => {
+                Miss::Unreachable(format!("{why}; check that the cluster is up, and that its URL is right"))
+            }
             why => Miss::Interrupted(why),
         };
         let response = builder.send().await.map_err(missed)?;
@@ -255,7 +260,8 @@ impl Nodes {
             return read(response).await.map_err(missed);
         }
         let refusal = response.json::<Refusal>().await.map(|refusal| refusal.message);
-        let message = refusal.unwrap_or_else(|_| format!("{} replied {status}", name(&node)));
+        let message =
+            refusal.unwrap_or_else(|_| format!("{} replied {status}; is that the URL of a node?", name(&node)));
         Err(match status {
             StatusCode::TOO_MANY_REQUESTS
             | StatusCode::BAD_GATEWAY

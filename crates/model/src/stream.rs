@@ -278,6 +278,8 @@ pub struct Rejection {
 /// The reply to `GET /v1/streams/NAME`, and one of the list that `GET /v1/streams` returns.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct StreamStatus {
+    /// What tells it from an earlier or a later stream of the same name.
+    pub id: String,
     /// Its name.
     pub name: String,
     /// What it was created with.

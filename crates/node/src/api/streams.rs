@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::{Body, Bytes, HttpBody};
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use firstlight_model::stream::{Ingested, StreamDefinition, StreamStatus};
 use futures::StreamExt;
 use futures::future::try_join_all;
+use serde::Deserialize;
 
 use super::Node;
 use super::refusal::{Refused, parse};
@@ -58,17 +59,29 @@ pub(super) async fn show(State(context): Node, Path(name): Path<String>) -> Resu
     Ok(Json(status_of(&context, &stream).await?))
 }
 
+#[derive(Deserialize)]
+pub(super) struct Which {
+    id: Option<String>,
+}
+
 /// Drops a stream.
 #[utoipa::path(
     delete,
     path = "/v1/streams/{name}",
     operation_id = "drop_stream",
-    params(("name" = String, Path)),
+    params(
+        ("name" = String, Path),
+        ("id" = Option<String>, Query, description = "Only the stream with this id. It is then safe to repeat.")
+    ),
     responses((status = NO_CONTENT))
 )]
-pub(super) async fn remove(State(context): Node, Path(name): Path<String>) -> Result<StatusCode, Refused> {
-    let existed = context.streams.drop_stream(&name.to_lowercase()).await?;
-    if existed { Ok(StatusCode::NO_CONTENT) } else { Err(unknown(&name)) }
+pub(super) async fn remove(
+    State(context): Node,
+    Path(name): Path<String>,
+    Query(Which { id }): Query<Which>,
+) -> Result<StatusCode, Refused> {
+    let existed = context.streams.drop_stream(&name.to_lowercase(), id.as_deref()).await?;
+    if existed || id.is_some() { Ok(StatusCode::NO_CONTENT) } else { Err(unknown(&name)) }
 }
 
 /// Appends records, one JSON object a line. It replies once they are durable.

@@ -108,6 +108,10 @@ impl Driver<'_> {
         let clock = post.wait(context.cluster_time())?;
         let (rows, judged) = builder.finish(sequencer.head().position, clock)?;
         let Some(decision) = sequencer.decide(offset, judged, rows.times, clock) else { return Ok(()) };
+        // Asked last, so that no watermark passes a record that went to a new partition before these were read.
+        if let Some(why) = post.wait(stream.check_partitions())? {
+            return Err(self.halt(why));
+        }
         let is_backlogged = rows.is_full;
         self.version = post.wait(stream.store_head(*partition, Some(self.version), sequencer.head(), Some(rows)))?;
         context.metrics.streams.count(stream.name(), *partition, &decision);
@@ -137,8 +141,13 @@ impl Driver<'_> {
     /// Stops the partition for good. A deposed sequencer, to which a trimmed log looks the same, is fenced here too.
     fn halt(&self, why: String) -> Failure {
         let post @ Post { stream, partition, .. } = self.post;
-        let head = Head { halted: Some(why.clone()), ..self.sequencer.head().clone() };
-        post.wait(stream.store_head(*partition, Some(self.version), &head, None)).err().unwrap_or_else(|| {
+        // The sequencer's own head may hold a decision that is not to be stored.
+        let storing = async {
+            let Some((stored, _)) = stream.head(*partition).await? else { return Ok(()) };
+            let head = Head { halted: Some(why.clone()), ..stored };
+            stream.store_head(*partition, Some(self.version), &head, None).await.map(drop)
+        };
+        post.wait(storing).err().unwrap_or_else(|| {
             tracing::error!(stream = stream.name(), partition, why, "the partition has stopped");
             Failure::Permanent(why)
         })

@@ -37,10 +37,11 @@ pub(crate) async fn status_of(context: &Context, stream: &Stream) -> Result<Stre
                 .map(|(first, end)| end.saturating_sub(first.max(position.offset))),
             watermark: DateTime::from_timestamp_micros(position.watermark),
         });
-        warnings.extend(head.and_then(|head| head.halted));
+        warnings.extend(head.and_then(|head| head.halted).filter(|why| !warnings.contains(why)));
     }
     let columns = stream.schema().fields().iter();
     Ok(StreamStatus {
+        id: stream.id().to_string(),
         name: stream.name().to_owned(),
         definition: stream.definition().clone(),
         columns: columns

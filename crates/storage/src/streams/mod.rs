@@ -152,10 +152,15 @@ impl Streams {
         Ok(())
     }
 
-    /// Takes away a stream's name, and says whether there was one. [`Streams::clear_away`] deletes the rest.
-    pub async fn drop_stream(&self, name: &str) -> Result<bool, Failure> {
+    /// Takes away a stream's name, and says whether there was one. Given an `id`, it spares any other stream of the
+    /// name. [`Streams::clear_away`] deletes the rest.
+    pub async fn drop_stream(&self, name: &str, id: Option<&str>) -> Result<bool, Failure> {
         while let Some(stored) = self.stores.meta.get(&key_of(name)).await? {
-            self.condemn(&decode(&stored.value)?).await?;
+            let entry: Entry = decode(&stored.value)?;
+            if id.is_some_and(|id| id != entry.id.to_string()) {
+                break;
+            }
+            self.condemn(&entry).await?;
             if self.stores.meta.delete_if(&key_of(name), stored.version).await? {
                 return Ok(true);
             }

@@ -86,15 +86,27 @@ impl Stream {
             && let Ok(Ok(mut found)) =
                 tokio::time::timeout(INSPECTION_PATIENCE, self.keeper.backend().inspect(topic)).await
         {
-            found.warnings.extend((found.partitions > self.partitions()).then(|| {
-                let (now, read) = (found.partitions, self.partitions());
-                format!(
-                    "the topic {topic} has grown to {now} partitions, and only {read} are read: create a new stream"
-                )
-            }));
+            found.warnings.extend(self.outgrown(topic, found.partitions));
             return found.warnings;
         }
         self.entry.warnings.clone()
+    }
+
+    /// Why the stream must stop, if its topic has been given partitions that it does not read.
+    pub async fn check_partitions(&self) -> Result<Option<String>, Failure> {
+        let Some(topic) = &self.definition().topic else { return Ok(None) };
+        Ok(self.outgrown(topic, self.keeper.backend().partitions(topic).await?))
+    }
+
+    fn outgrown(&self, topic: &str, now: u32) -> Option<String> {
+        let read = self.partitions();
+        (now > read).then(|| {
+            format!(
+                "the topic {topic} has grown to {now} partitions, and only {read} are read. The stream has stopped \
+                 rather than close windows that lack records: its table can still be queried, and a new stream will \
+                 read the whole topic"
+            )
+        })
     }
 
     /// Partitions are numbered from zero up to this.

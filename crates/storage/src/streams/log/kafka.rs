@@ -180,6 +180,13 @@ impl Backend for Kafka {
         Ok(Inspection { partitions, warnings: self.warnings_of(name, replicas).await? })
     }
 
+    async fn partitions(&self, name: &str) -> Result<u32, Failure> {
+        match self.metadata(name).await?.topics().first().map_or(0, |topic| topic.partitions().len()) {
+            0 => Err(self.failed("find", name, "it shows no partitions")),
+            partitions => Ok(partitions as u32),
+        }
+    }
+
     async fn remove(&self, name: &str) -> Result<(), Failure> {
         let deleted = self.clients()?.1.delete_topics(&[name], &in_time()).await;
         match deleted.map_err(|error| self.failed("delete", name, error))?.pop() {

@@ -62,6 +62,10 @@ pub(super) trait Backend: Send + Sync {
     /// Returns the ways in which the new log can lose records.
     async fn create(&self, name: &str, partitions: u32) -> Result<Vec<String>, Failure>;
     async fn inspect(&self, name: &str) -> Result<Inspection, Failure>;
+    /// How many partitions an existing topic has now.
+    async fn partitions(&self, name: &str) -> Result<u32, Failure> {
+        Ok(self.inspect(name).await?.partitions)
+    }
     async fn remove(&self, name: &str) -> Result<(), Failure>;
     fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log>;
 }
