@@ -80,4 +80,4 @@ We suspect that nodes stalled in page faults looked starved (`coordinator/starva
 
 - A hot key's join, window or percentile is still one thread's work.
 - `docs/sql.md` lists what is still held whole.
-- If a shelved answer is damaged in the shared store, the job fails. It could be recomputed, and is not.
+- If a shelved answer is damaged in the shared store, the job fails. ([57](57-large-state.md) has since mended that, and the waits above.)

@@ -29,6 +29,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 14 [Users' programs: trust them with as little as possible](14-programs-and-output.md)
 - 19 [Cutting SQL into stages](19-sql-stages.md)
 - 22 [What did not fit: hot keys, large answers and percentiles](22-what-did-not-fit.md)
+- 57 [Large state: the exchange could not keep up with the maps](57-large-state.md)
 
 ## Estimates, and the wait for one
 

@@ -90,6 +90,8 @@ pub struct Report {
     pub slowdown: u32,
     /// Whether its blocks are in an object store, so that any other node would first have to fetch them.
     pub reads_from_afar: bool,
+    /// The size of its reducers' state, which would have to be rebuilt if they moved.
+    pub state_bytes: u64,
     /// What it has spent.
     pub costs: Costs,
 }

@@ -252,11 +252,15 @@ impl World {
     fn finish(&mut self, id: NodeId, commit: Commit, yields: Vec<Bytes>) {
         let life = Rc::downgrade(&self.coordinating(id).life);
         let answer = Rc::new(Answer { commit, yields, published: Published::default() });
-        let verdict = self.verdict_on(&answer);
+        let is_unmoved = self.coordinating(id).coordinator.ledger().homes.iter().all(|home| home.moves == 0);
+        let verdict = match self.scenario.spoils_yields && answer.commit.complete && is_unmoved {
+            true => Err(Failure::Transient("shelved rows are damaged".to_owned())),
+            false => self.verdict_on(&answer),
+        };
         let delay = self.dice.about(self.scenario.reduce_time);
         self.on(id, delay, move |world| {
             if life.upgrade().is_some() {
-                if verdict != Ok(Verdict::Barren) {
+                if verdict.as_ref().is_ok_and(|&verdict| verdict != Verdict::Barren) {
                     world.coordinating(id).answer = Some(answer);
                 }
                 world.tell_coordinator(id, |coordinator, now| coordinator.on_finished(now, verdict));

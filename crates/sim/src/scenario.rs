@@ -46,6 +46,10 @@ pub struct Scenario {
     pub blocking: bool,
     /// Whether its chunks' output is large.
     pub bulky: bool,
+    /// Whether no key is in two chunks.
+    pub has_unique_keys: bool,
+    /// The size of each partition's state.
+    pub partition_bytes: u64,
     /// The coverage at which its estimate is good.
     pub settled_percent: u32,
     /// The coverage at which its estimate is all that was asked for.
@@ -84,6 +88,8 @@ pub struct Scenario {
     pub shows_slowdown: bool,
     /// Whether a crash leaves the machine up, to refuse connections.
     pub refuses: bool,
+    /// Whether the last cut's yields are of no use, if they come from homes that have never moved.
+    pub spoils_yields: bool,
     /// What fails wherever it is tried.
     pub poison: Option<Poison>,
     /// What goes wrong by chance.
@@ -138,6 +144,8 @@ impl Scenario {
             every: millis(1000),
             blocking: false,
             bulky: false,
+            has_unique_keys: false,
+            partition_bytes: 0,
             settled_percent: 5,
             sufficient_percent: None,
             cancel_at: None,
@@ -157,6 +165,7 @@ impl Scenario {
             fickle: false,
             shows_slowdown: false,
             refuses: false,
+            spoils_yields: false,
             poison: None,
             hazards: Hazards::default(),
             faults: Vec::new(),
@@ -186,6 +195,8 @@ impl Scenario {
             every: millis(dice.pick(&[100, 500, 1000, 1000, 3000])),
             blocking,
             bulky: dice.percent(30),
+            has_unique_keys: seed.is_multiple_of(5),
+            partition_bytes: if seed.is_multiple_of(7) { 100 << 20 } else { 0 },
             settled_percent: dice.pick(&[0, 10, 50, 100]),
             sufficient_percent: (!blocking && dice.percent(4)).then(|| dice.within(1..=99)),
             cancel_at: dice.percent(6).then(|| dice.up_to(2 * length)),
@@ -205,6 +216,7 @@ impl Scenario {
             fickle: false,
             shows_slowdown: seed.is_multiple_of(2),
             refuses: seed.is_multiple_of(3),
+            spoils_yields: seed.is_multiple_of(11),
             poison: (chunks > 0 && dice.percent(3)).then(|| dice.pick(&poisons)),
             hazards: Hazards::random(dice, length),
             faults: Vec::new(),

@@ -149,7 +149,8 @@ impl World {
                     skipped_records: 1,
                     digest: data::digest(chunk.id, variant),
                 };
-                Output { tally, bytes: if world.scenario.bulky { 4 << 20 } else { 4 << 10 } }
+                let repeats = Some(if world.scenario.has_unique_keys { 0.0 } else { 1.0 });
+                Output { tally, bytes: if world.scenario.bulky { 4 << 20 } else { 4 << 10 }, repeats }
             });
             world.tell_worker(id, |worker, _| worker.on_mapped(parcel, output));
         });
@@ -242,6 +243,9 @@ impl World {
 
     fn evaluate(&mut self, home: Home, commit: Commit, pieces: Vec<Data>) {
         self.note_dropped_slices(home, &pieces);
+        if let (bytes, Some(working)) = (self.scenario.partition_bytes, &mut self.process(home.node).working) {
+            working.worker.on_weighed(home, bytes);
+        }
         let reduces = !self.terms.runs_stages_at(&commit);
         let poisoned = reduces && self.scenario.poison == Some(Poison::Partition(home.partition)) && commit.complete;
         let delay = if reduces { self.time_to_reduce(home, self.scenario.reduce_time) } else { Duration::ZERO };

@@ -65,7 +65,7 @@ fn is_balanced(runs: &[Run], times: u64) -> bool {
 /// About how many rows would go into a merge for each that came out.
 ///
 /// Below some hash, every run's sample is complete. The keys down there are a fair sample of all, and can be counted.
-fn shrinkage(runs: &[Run]) -> f64 {
+pub(super) fn shrinkage(runs: &[Run]) -> f64 {
     let samples = || runs.iter().map(|run| &run.summary().first_hashes);
     let complete_to = samples().filter_map(|sample| sample.get(SAMPLED_HASHES - 1)).min().unwrap_or(&u32::MAX);
     let mut hashes: Vec<u32> = samples().flatten().filter(|&hash| hash <= complete_to).copied().collect();

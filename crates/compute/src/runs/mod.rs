@@ -12,8 +12,8 @@
 //! | Who | Does |
 //! | --- | --- |
 //! | A map, for each chunk | [`Pile::add_page`], then [`Pile::compact`] |
-//! | A sender | [`Pile::take`], [`Snapshot::read`] for each reducer's range, and at last [`Snapshot::kept`] |
-//! | A reducer, for each slice | [`RunWriter::push`] for each page, then [`RunWriter::finish`] |
+//! | A sender | [`Pile::take`], [`Snapshot::read`] and [`Pile::note_slice`] for each reducer's range, and at last [`Snapshot::kept`] |
+//! | A reducer, for each slice | [`RunWriter::push_encoded`] for each page, then [`RunWriter::finish`] |
 //! | A reducer, at a cut | [`Pile::add`] for each slice, then [`Pile::read_and_compact`] |
 //! | A node that serves a recovery | [`Snapshot::join`] over what it kept, then [`Snapshot::read`] |
 //!

@@ -4,13 +4,14 @@
 //! together, once they are stored. A compaction leaves its inputs in place until its output is whole, and then swaps
 //! them in one step, so one that fails or is abandoned changes nothing.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::{iter, mem};
 
 use firstlight_model::Label;
 use parking_lot::Mutex;
 
-use super::compaction::{choose, is_worth_keeping_a_read, next_step, total_bytes};
+use super::compaction::{choose, is_worth_keeping_a_read, next_step, shrinkage, total_bytes};
 use super::ledger::Purpose;
 use super::merge::{Combine, merge};
 use super::run::{Run, RunWriter};
@@ -32,6 +33,10 @@ struct State {
     compactions: Vec<Compaction>,
     /// What has been added since the last call of [`Pile::compact`].
     added_bytes: u64,
+    /// All that have ever been added.
+    added_rows: u64,
+    /// What was read for some ranges of hashes, by where they start, with where they end.
+    slices: BTreeMap<u64, (u64, Run)>,
 }
 
 /// A merge of some of a pile's runs, made in steps.
@@ -49,7 +54,8 @@ struct Progress {
 
 impl State {
     fn empty(purpose: Purpose) -> State {
-        State { purpose, label: Label::default(), idle: Vec::new(), compactions: Vec::new(), added_bytes: 0 }
+        let (label, idle, compactions, slices) = Default::default();
+        State { purpose, label, idle, compactions, added_bytes: 0, added_rows: 0, slices }
     }
 
     fn hold(&mut self, runs: &[Run]) {
@@ -104,6 +110,8 @@ impl Pile {
         state.label = disjoint_union(&state.label, &other.label)?;
         state.hold(&other.runs);
         state.added_bytes += other.bytes();
+        state.added_rows += other.rows();
+        state.slices.clear();
         Ok(())
     }
 
@@ -125,6 +133,37 @@ impl Pile {
         let Snapshot { label, runs } = state.snapshot();
         *state = State { label, ..State::empty(Purpose::Kept) };
         state.hold(&runs);
+    }
+
+    /// Takes `run` as what reading `range` gave, when the pile stood for `label`. Once it has such a slice for every
+    /// hash, they replace its runs. So a parcel that has been sent is held as it was sent: merged, and encoded.
+    pub fn note_slice(&self, label: &Label, range: HashRange, run: Run) {
+        let mut state = self.state.lock();
+        if state.label != *label {
+            return;
+        }
+        state.slices.insert(range.start, (range.end, run));
+        let reached = state.slices.iter().try_fold(0, |reached, (&start, (end, _))| (start == reached).then_some(*end));
+        if reached != Some(HashRange::ALL.end) {
+            return;
+        }
+        let mut sliced = State { label: label.clone(), ..State::empty(state.purpose) };
+        sliced.hold(&mem::take(&mut state.slices).into_values().map(|(_, run)| run).collect::<Vec<_>>());
+        // They may have been only kept until now.
+        if !sliced.idle.iter().any(Run::is_gone) {
+            mem::swap(&mut *state, &mut sliced);
+        }
+        // Freeing the old runs takes a while.
+        drop(state);
+    }
+
+    /// About how many of the rows that were added repeat a key, for each key. A small pile is not looked at.
+    pub fn repeats(&self) -> Option<f32> {
+        let state = self.state.lock();
+        let (snapshot, added_rows) = (state.snapshot(), state.added_rows);
+        drop(state);
+        let repeats = || added_rows as f64 * shrinkage(&snapshot.runs) / snapshot.rows() as f64 - 1.0;
+        (snapshot.bytes() > self.space.budget().step_bytes).then(|| repeats() as f32)
     }
 
     /// Merges whichever runs are worth it, which is usually none. Call it after adding, on any number of threads.

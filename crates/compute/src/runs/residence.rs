@@ -1,4 +1,4 @@
-//! Where one run's pages are: each in memory or in the run's spill file.
+//! Where one run's pages are: each in memory, as it is or encoded, or in the run's spill file.
 //!
 //! Invariant: a page can be read at every moment until its run is evicted, since it leaves memory only once it is on
 //! disk. The lock is never held during I/O, and every change is booked in the ledger before the lock is let go.
@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_storage::spill::{Extent, SpillFile};
 use parking_lot::Mutex;
@@ -38,19 +39,28 @@ struct State {
 struct Slot {
     outline: Outline,
     place: Place,
+    /// What it is charged while it is in memory.
+    memory_bytes: u64,
 }
 
 /// What is known of a page without reading it.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Outline {
     pub hashes: HashRange,
-    /// Its size when it is in memory.
+    /// Its size once it is read.
     pub bytes: u64,
+}
+
+/// A page in memory.
+#[derive(Clone)]
+pub(super) enum Form {
+    Plain(Page),
+    Encoded(Bytes),
 }
 
 #[derive(Clone)]
 enum Place {
-    Memory(Page),
+    Memory(Form),
     Disk(Arc<SpillFile>, Extent),
     Evicted,
 }
@@ -69,7 +79,7 @@ impl State {
 
     fn offer_for_spilling(&mut self, slot: usize) {
         self.spillable.push(slot);
-        self.spillable_bytes += self.slots[slot].outline.bytes;
+        self.spillable_bytes += self.slots[slot].memory_bytes;
     }
 }
 
@@ -107,17 +117,21 @@ impl Residence {
         self.state.lock().usage.disk_bytes > 0
     }
 
-    /// Adds a page, in memory. The caller then makes room for it.
-    pub fn push(&self, page: Page, outline: Outline) -> Result<()> {
+    /// Adds a page, in memory, and says how much that takes. The caller then makes room for it.
+    pub fn push(&self, page: Form, outline: Outline) -> Result<u64> {
+        let memory_bytes = match &page {
+            Form::Plain(_) => outline.bytes,
+            Form::Encoded(record) => record.len() as u64,
+        };
         self.change(|state| {
             if state.evicted {
                 return Err(gone());
             }
-            state.slots.push(Slot { outline, place: Place::Memory(page) });
+            state.slots.push(Slot { outline, place: Place::Memory(page), memory_bytes });
             state.offer_for_spilling(state.slots.len() - 1);
-            state.usage.memory_bytes += outline.bytes;
+            state.usage.memory_bytes += memory_bytes;
             state.last_used = self.space.clock();
-            Ok(())
+            Ok(memory_bytes)
         })
     }
 
@@ -139,7 +153,8 @@ impl Residence {
             state.slots[slot].place.clone()
         };
         match place {
-            Place::Memory(page) => Ok(page),
+            Place::Memory(Form::Plain(page)) => Ok(page),
+            Place::Memory(Form::Encoded(record)) => decode(record),
             Place::Disk(file, extent) => decode(file.read(extent).map_err(|error| {
                 let path = file.path().display();
                 Failure::Transient(format!("cannot read {path}: {error}; if this recurs, check that node's disk"))
@@ -152,7 +167,11 @@ impl Residence {
     pub fn spill_a_page(&self) -> Result<bool> {
         let Some((slot, page, file)) = self.claim_a_page() else { return Ok(false) };
         let mut charged_bytes = 0;
-        let written = encode(&page).and_then(|record| {
+        let record = match page {
+            Form::Plain(page) => encode(&page),
+            Form::Encoded(record) => Ok(record),
+        };
+        let written = record.and_then(|record| {
             charged_bytes = record.len() as u64;
             self.change(|state| state.usage.disk_bytes += if state.evicted { 0 } else { charged_bytes });
             self.space.write(&file, &record)
@@ -162,7 +181,7 @@ impl Residence {
             _ if state.evicted => Ok(false),
             Ok(extent) => {
                 state.slots[slot].place = Place::Disk(file, extent);
-                state.usage.memory_bytes -= state.slots[slot].outline.bytes;
+                state.usage.memory_bytes -= state.slots[slot].memory_bytes;
                 Ok(true)
             }
             Err(failure) => {
@@ -174,10 +193,10 @@ impl Residence {
     }
 
     /// Takes the last page that is in memory: a merge that is under way will want it latest.
-    fn claim_a_page(&self) -> Option<(usize, Page, Arc<SpillFile>)> {
+    fn claim_a_page(&self) -> Option<(usize, Form, Arc<SpillFile>)> {
         let mut state = self.state.lock();
         let slot = state.spillable.pop()?;
-        state.spillable_bytes -= state.slots[slot].outline.bytes;
+        state.spillable_bytes -= state.slots[slot].memory_bytes;
         let Place::Memory(page) = state.slots[slot].place.clone() else { return None };
         let file = state.file.get_or_insert_with(|| Arc::new(self.space.new_file()));
         Some((slot, page, Arc::clone(file)))

@@ -6,11 +6,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use firstlight_model::Failure;
 
 use super::ledger::{Purpose, Usage};
-use super::residence::{Outline, Residence};
-use super::sizing::{hashes_of, owned, split};
+use super::residence::{Form, Outline, Residence};
+use super::sizing::{hashes_of, owned, split, used_bytes};
 use super::space::Space;
 use crate::{HashRange, Page, Pages, Result};
 
@@ -69,7 +70,7 @@ impl Run {
         self.summary.rows
     }
 
-    /// Its size if all of it were in memory.
+    /// Its size if all of it were read.
     pub fn bytes(&self) -> u64 {
         self.summary.bytes
     }
@@ -170,9 +171,25 @@ impl RunWriter {
     pub fn push(&mut self, page: Page) -> Result<()> {
         if self.failure.is_none() {
             let page_bytes = self.hold.residence.space().budget().page_bytes;
-            self.failure = split(page, page_bytes).into_iter().try_for_each(|piece| self.append(piece)).err();
+            let append = |piece| {
+                let (piece, bytes) = owned(piece)?;
+                self.append(&piece, bytes, Form::Plain(piece.clone()))
+            };
+            self.failure = split(page, page_bytes).into_iter().try_for_each(append).err();
         }
         self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// The same, for a page that has been [encoded](super::encode) anyway. Unless it is small, it is held as that
+    /// `record`, which takes under half of the memory, and can be spilled as it is.
+    pub fn push_encoded(&mut self, page: Page, record: &[u8]) -> Result<()> {
+        let (bytes, page_bytes) = (used_bytes(&page), self.hold.residence.space().budget().page_bytes);
+        if self.failure.is_some() || !(page_bytes / 4..=page_bytes).contains(&bytes) {
+            return self.push(page);
+        }
+        // The record may be part of a larger buffer, which must not be pinned.
+        let appended = self.append(&page, bytes, Form::Encoded(Bytes::copy_from_slice(record)));
+        appended.inspect_err(|failure| self.failure = Some(failure.clone()))
     }
 
     /// Ends the run.
@@ -183,8 +200,8 @@ impl RunWriter {
         }
     }
 
-    fn append(&mut self, page: Page) -> Result<()> {
-        let hashes = hashes_of(&page);
+    fn append(&mut self, page: &Page, bytes: u64, form: Form) -> Result<()> {
+        let hashes = hashes_of(page);
         if hashes.start < self.summary.past_last_hash {
             return Err(Failure::Transient(format!(
                 "a page came out of order: it starts at hash {}, but its run has reached {}; send the run again",
@@ -193,7 +210,6 @@ impl RunWriter {
         }
         self.summary.past_last_hash = hashes.end;
 
-        let (page, bytes) = owned(page)?;
         let summary = &mut self.summary;
         summary.rows += page.rows() as u64;
         summary.bytes += bytes;
@@ -201,7 +217,7 @@ impl RunWriter {
         let distinct_hashes = page.hashes().chunk_by(u32::eq).map(|equal| equal[0]);
         summary.first_hashes.extend(distinct_hashes.take(SAMPLED_HASHES - summary.first_hashes.len()));
 
-        self.hold.residence.push(page, Outline { hashes, bytes })?;
-        self.hold.residence.space().make_room(bytes)
+        let memory_bytes = self.hold.residence.push(form, Outline { hashes, bytes })?;
+        self.hold.residence.space().make_room(memory_bytes)
     }
 }

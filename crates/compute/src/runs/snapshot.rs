@@ -31,7 +31,7 @@ impl Snapshot {
         self.runs.iter().map(Run::rows).sum()
     }
 
-    /// The size of those rows, if all were in memory.
+    /// The size of those rows, if all were read.
     pub fn bytes(&self) -> u64 {
         total_bytes(&self.runs)
     }
@@ -44,6 +44,11 @@ impl Snapshot {
     /// Whether all of it is held as an open or in-flight parcel.
     pub fn is_parcel(&self) -> bool {
         self.runs.iter().all(|run| run.purpose() == Purpose::Mapping)
+    }
+
+    /// Whether part of it is on disk.
+    pub fn is_spilled(&self) -> bool {
+        self.runs.iter().any(Run::is_spilled)
     }
 
     /// Whether part of it has been evicted, so that it is of no more use.

@@ -65,6 +65,11 @@ impl Space {
         self.usage(Purpose::Mapping).total_bytes() <= left / 3
     }
 
+    /// The size of a page, unless the rows of a single hash are bigger.
+    pub fn page_bytes(&self) -> u64 {
+        self.0.budget.page_bytes
+    }
+
     /// What is now held for one purpose.
     pub fn usage(&self, purpose: Purpose) -> Usage {
         self.0.ledger.usage(purpose)
@@ -184,7 +189,7 @@ impl Space {
     }
 
     /// The oldest goes first: a checkpoint is the likeliest to cover it.
-    fn evict_a_kept_run(&self) -> bool {
+    pub(super) fn evict_a_kept_run(&self) -> bool {
         let evicted = self.residents().iter().any(|residence| residence.evict());
         self.0.evicted_runs.fetch_add(u64::from(evicted), Relaxed);
         evicted

@@ -161,8 +161,11 @@ impl Working {
     ) -> Result<(), Failure> {
         let mut writer = self.context.records.store().writer(&self.key_of(home, link))?;
         writer.write(encode(&(snapshot.label(), digest))).await?;
-        let saving = self.pour(snapshot, Reading::of_state(HashRange::ALL), Saving { writer, working: self.clone() });
-        saving.await.map_err(Mishap::into_failure)?.writer.finish().await
+        let mut saving = Saving { writer, working: self.clone() };
+        self.pour(snapshot, Reading::of_state(HashRange::ALL), &mut saving, None)
+            .await
+            .map_err(Mishap::into_failure)?;
+        saving.writer.finish().await
     }
 
     fn key_of(&self, home: Home, link: u32) -> String {

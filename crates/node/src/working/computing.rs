@@ -60,6 +60,8 @@ impl Working {
     }
 
     pub(super) async fn evaluate(self: Arc<Self>, home: Home, commit: Commit, pieces: Vec<Data>) {
+        let bytes = pieces.iter().map(|piece| piece.snapshot().bytes()).sum();
+        self.step(|worker, _| worker.on_weighed(home, bytes));
         let outcome = self.reduce(commit, pieces).await;
         self.step(|worker, _| worker.on_evaluated(home, outcome));
     }
@@ -126,7 +128,7 @@ fn map(Assignment { chunk, into, .. }: &Assignment<Data>, program: &dyn Program)
     let digest = Wrapping(program.digest(&page)?);
     into.add_page(&chunk.id.into(), page)?;
     into.compact(program)?;
-    Ok(Output { tally: Tally { weight, skipped_records, digest }, bytes })
+    Ok(Output { tally: Tally { weight, skipped_records, digest }, bytes, repeats: into.repeats() })
 }
 
 /// The contents of `data`, once it is checked that they are what the protocol takes them for (rule 2).

@@ -26,7 +26,7 @@ use firstlight_compute::runs::{Pile, Purpose, Usage};
 use firstlight_model::{JobId, Plan};
 use firstlight_protocol::{Home, Orders, Terms, Time, Urgency, Worker, WorkerAction};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -85,6 +85,8 @@ pub(crate) struct Working {
     outlets: Outlets,
     /// For what an answer is waiting for, such as a recovery. It must not queue behind parcels that are past the cut.
     express_outlets: Outlets,
+    /// Bounds how many loads of pages are being gathered from other nodes.
+    loading_bays: Semaphore,
     chains: Mutex<BTreeMap<Home, Chain>>,
     relay: Relay,
     arrivals: Arrivals,
@@ -127,6 +129,7 @@ impl Working {
             }),
             outlets: outlets(),
             express_outlets: outlets(),
+            loading_bays: Semaphore::new(4 * context.pool.threads()),
             chains: Mutex::default(),
             relay: Relay::new(context.pool.threads()),
             arrivals: Arrivals::default(),

@@ -54,7 +54,7 @@ impl Working {
         let range = pull.portion.share.map_or(HashRange::ALL, |partition| self.range_of(partition));
         let label = encode(snapshot.label());
         let open = async move { call.send(label).await.map(|()| call) };
-        self.shuffle(snapshot, Reading { range, stage: Some(pull.portion.edition.stage) }, to, None, open).await
+        Ok(self.shuffle(snapshot, Reading { range, stage: Some(pull.portion.edition.stage) }, to, None, open).await?.0)
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_compute::HashRange;
-use firstlight_compute::runs::Snapshot;
+use firstlight_compute::runs::{Purpose, Run, RunWriter, Snapshot};
 use firstlight_model::{Failure, JobId, NodeId, Partition};
 use firstlight_protocol::{Delivery, Holdup, Home, ParcelId, Slice};
 use futures::FutureExt;
@@ -89,11 +89,16 @@ impl Working {
         let Slice { parcel: id, home, .. } = slice;
         let attempt = async {
             let snapshot = snapshot_of(&parcel, &slice.label).map_err(Mishap::Here)?;
-            let this = self.clone();
+            let (this, label) = (self.clone(), slice.label.clone());
             let open = async move { Ok(this.call(home.node, &Request::Slice(slice))) };
             let reading = Reading::of_state(self.range_of(home.partition));
             self.step(|worker, _| worker.on_holdup(id, home, Holdup::Sender));
-            let call = self.shuffle(snapshot, reading, home.node, Some((id, home)), open).await?;
+            let (call, copy) = self.shuffle(snapshot, reading, home.node, Some((id, home)), open).await?;
+            if let Some(copy) = copy {
+                // The last slice frees the parcel's runs, which takes too long for a network thread.
+                let errand = async move { parcel.note_slice(&label, reading.range, copy) };
+                self.pool().run(Lane::Quick, errand.map(Ok)).await.map_err(Mishap::Here)?;
+            }
             self.await_receiver(Some((id, home)), &mut None, acknowledgement(call)).await.map_err(Mishap::There)
         };
         let delivery = match attempt.await {
@@ -124,6 +129,7 @@ impl Working {
     }
 
     /// Sends `node` part of `snapshot`, on the call that `open` gives once there is an outlet for it.
+    /// If it is a large slice of a parcel that is in memory, a copy of what was sent comes back too.
     pub(super) async fn shuffle(
         self: &Arc<Self>,
         snapshot: Snapshot,
@@ -131,22 +137,26 @@ impl Working {
         node: NodeId,
         slice: Option<(ParcelId, Home)>,
         open: impl Future<Output = Result<Call, Failure>> + Send + 'static,
-    ) -> Result<Call, Mishap> {
+    ) -> Result<(Call, Option<Run>), Mishap> {
         let outlets = if snapshot.is_parcel() { &self.outlets } else { &self.express_outlets };
+        let share = (reading.range.end - reading.range.start) as f64 / HashRange::ALL.end as f64;
+        let bytes = (snapshot.bytes() as f64 * share) as u64;
         let (_toward_node, outlet) = match self.lane_for(snapshot.bytes()) {
             Lane::Quick => (None, None),
             Lane::Of(_) => {
-                let share = (reading.range.end - reading.range.start) as f64 / HashRange::ALL.end as f64;
-                let parts = ((snapshot.bytes() as f64 * share) as u64).div_ceil(PART_BYTES).clamp(1, OUTLET_PARTS);
+                let parts = bytes.div_ceil(PART_BYTES).clamp(1, OUTLET_PARTS);
                 let toward_node = outlets.toward(node).acquire_owned().await.ok();
                 (toward_node, outlets.all.clone().acquire_many_owned(parts as u32).await.ok())
             }
         };
-        let sink = Shuffling { call: maybe_done(open.boxed()), working: self.clone(), outlet, slice };
-        let mut sink = self.pour(snapshot, reading, sink).await?;
+        let is_large = outlet.is_some() && bytes >= self.context.space.page_bytes();
+        let is_copied = slice.is_some() && is_large && snapshot.is_parcel() && !snapshot.is_spilled();
+        let copy = is_copied.then(|| RunWriter::new(&self.context.space, Purpose::Kept));
+        let mut sink = Shuffling { call: maybe_done(open.boxed()), working: self.clone(), outlet, slice };
+        let copy = self.pour(snapshot, reading, &mut sink, copy).await?;
         let mut call = opened(&mut sink.call).await.take_output().expect("it is open").map_err(Mishap::There)?;
         call.finish();
-        Ok(call)
+        Ok((call, copy))
     }
 
     pub(super) fn range_of(&self, partition: Partition) -> HashRange {

@@ -32,6 +32,9 @@ const REST_MAX: Duration = Duration::from_secs(4);
 /// Unless answers would then take over a third of the job's time. They are spaced to keep to that, up to this far apart.
 const COSTLY_REST_MAX: Duration = Duration::from_secs(7);
 
+/// An answer that takes longer than this cannot be on time. The job then maps for as long before it makes another.
+const HOPELESS_EFFORT: Duration = Duration::from_secs(10);
+
 /// After running its stages, a job rests this many times as long. So estimates take at most a third of its time.
 const REST_PER_STAGED_EFFORT: u32 = 2;
 
@@ -65,6 +68,12 @@ impl Refresh {
     pub(super) fn on_answered(&mut self, now: Time, effort: Duration, every: Duration, recovered: bool, settled: bool) {
         let rest = every.max((effort * REST_PER_EFFORT).min(REST_MAX).min(4 * every));
         let rest = rest.max((effort * 3).min(COSTLY_REST_MAX).min(8 * every));
+        // Answers made back to back would take all the threads, and each would add only a few chunks.
+        let rest = match effort {
+            _ if effort > HOPELESS_EFFORT => rest.max(effort * 2),
+            _ if effort > REST_MAX => rest.max(effort * 5 / 4),
+            _ => rest,
+        };
         // After a recovery the client has waited long enough, and the time that it took says nothing of the next.
         self.due = if recovered { now } else { now + rest.saturating_sub(effort) };
         self.answered = Some(Answered { settled });

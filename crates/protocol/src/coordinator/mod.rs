@@ -143,6 +143,8 @@ pub struct Coordinator {
     /// How the job will end, once that can be stored.
     ending: Option<Ending>,
     last_setback: Option<Time>,
+    /// Whether some yields have been of no use. If the next are no better, the cause is elsewhere.
+    has_reduced_again: bool,
     /// When a partition was last moved, or seen to be rebuilding.
     last_rebuilding: Time,
     /// When the last answer was made, or a partition moved since.
@@ -180,6 +182,7 @@ impl Coordinator {
             stop_wanted: false,
             ending: None,
             last_setback: None,
+            has_reduced_again: false,
             last_rebuilding: now,
             waiting_since: now,
             dawdlers: Dawdlers::default(),
@@ -224,6 +227,9 @@ impl Coordinator {
         let Answer::Finishing { since } = std::mem::replace(&mut self.answer, Answer::Made) else { return };
         let verdict = match verdict {
             Ok(verdict) => verdict,
+            Err(Failure::Transient(_)) if !std::mem::replace(&mut self.has_reduced_again, true) => {
+                return self.reduce_again(now);
+            }
             Err(failure) => return self.end_with(Ending::Failed(failure.to_string())),
         };
         if self.ledger.commit.complete {

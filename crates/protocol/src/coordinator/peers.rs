@@ -154,6 +154,14 @@ impl Peers {
         Some(*paces.select_nth_unstable(middle).1)
     }
 
+    /// The [slowdown](Report::slowdown) that half of the trusted nodes do not pass.
+    pub(super) fn usual_slowdown(&self, now: Time) -> Option<u32> {
+        let mut all: Vec<u32> =
+            self.trusted(now).iter().filter_map(|&node| Some(self.report(node)?.slowdown)).collect();
+        let middle = all.len().checked_sub(1)? / 2;
+        Some(*all.select_nth_unstable(middle).1)
+    }
+
     /// The nodes that should be sent `revision` now: for the first time, or because they have not confirmed it.
     pub(super) fn take_due_for_orders(&mut self, now: Time, revision: u64) -> Vec<NodeId> {
         let mut due = Vec::new();

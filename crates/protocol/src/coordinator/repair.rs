@@ -10,7 +10,7 @@ use firstlight_model::{Failure, Label, NodeId};
 use super::dealing::{affinity, deal_by_affinity, deal_first, deal_to_sequencers};
 use super::{Answer, Coordinator};
 use crate::terms::{HEARTBEAT, SILENCE, patience};
-use crate::{Duty, Ending, Home, Role, Setback, Shift, Time};
+use crate::{Duty, Ending, Home, Report, Role, Setback, Shift, Time};
 
 /// A job fails after this many transient failures with no answer between them. A continuous one outlives them.
 const SETBACKS_MAX: u32 = 8;
@@ -20,6 +20,9 @@ const SETBACK_SPACING: Duration = Duration::from_secs(1);
 
 /// If this many coordinators in a row could not reach a majority, nobody can, and the job goes on with whoever is left.
 const HANDOVERS_MAX: usize = 2;
+
+/// About how fast a partition is rebuilt, on nodes that get their processors.
+const REBUILT_BYTES_PER_S: f64 = 100e6;
 
 impl Coordinator {
     /// Takes back the roles that workers have given up, or fails the job if trying again is no use.
@@ -117,7 +120,34 @@ impl Coordinator {
         if !self.terms.runs_stages_at(&self.ledger.commit) {
             obstacles.extend(self.slow_homes(now).map(|home| home.node));
         }
+        if !obstacles.is_empty() {
+            let slowdown = self.peers.usual_slowdown(now).unwrap_or(1).max(1);
+            obstacles.retain(|&node| self.is_worth_relieving(now, node, slowdown));
+        }
         obstacles
+    }
+
+    /// Large state makes any node stall now and then, and to rebuild it would stall the others, until they looked slow
+    /// too. So a node that can be reached keeps its homes until it has cost as much time as moving them would.
+    fn is_worth_relieving(&self, now: Time, node: NodeId, slowdown: u32) -> bool {
+        let bytes = self.peers.report(node).map_or(0, |report| report.state_bytes);
+        let is_cut_off = |(sender, report): (NodeId, &Report)| {
+            report.unreached.iter().any(|home| sender == node || home.node == node)
+        };
+        self.lateness(now) >= Duration::from_secs_f64(bytes as f64 / REBUILT_BYTES_PER_S).saturating_mul(slowdown)
+            || self.peers.reports().any(is_cut_off)
+    }
+
+    /// How far past its period the next answer is.
+    pub(super) fn lateness(&self, now: Time) -> Duration {
+        (now - self.waiting_since).saturating_sub(self.terms.every)
+    }
+
+    /// A yield may stand for rows in the shared store, which can be lost there. Its reducer has no way to know, so each
+    /// partition gets a new home, which yields afresh.
+    pub(super) fn reduce_again(&mut self, now: Time) {
+        self.rehome(now, &self.peers.trusted(now), &BTreeSet::new(), |_| true);
+        self.answer = Answer::Gathering { since: now, yields: BTreeMap::new() };
     }
 
     /// Reducers that are taking far longer to yield than most did, with no rebuild to excuse them.

@@ -19,18 +19,13 @@ const LATENESS: Duration = Duration::from_secs(1);
 
 impl Coordinator {
     pub(super) fn starved_homes(&self, now: Time) -> Vec<Home> {
-        let lateness = (now - self.waiting_since).saturating_sub(self.terms.every);
         let slowdown = |home: &Home| self.peers.report(home.node).map_or(0, |report| report.slowdown);
-        let is_late = |home: &&Home| lateness > LATENESS * 4u32.pow(home.slow_moves.min(6));
+        let is_late = |home: &&Home| self.lateness(now) > LATENESS * 4u32.pow(home.slow_moves.min(6));
         let mut starved: Vec<Home> =
             self.ledger.homes.iter().filter(is_late).filter(|home| slowdown(home) >= SLOWDOWN_MIN).copied().collect();
         if !starved.is_empty() {
-            let trusted = self.peers.trusted(now);
-            let mut all: Vec<u32> =
-                trusted.iter().filter_map(|&node| Some(self.peers.report(node)?.slowdown)).collect();
-            all.sort_unstable();
-            let usual = all.get(all.len().saturating_sub(1) / 2);
-            starved.retain(|home| usual.is_some_and(|usual| slowdown(home) / TIMES_THE_USUAL >= *usual));
+            let usual = self.peers.usual_slowdown(now);
+            starved.retain(|home| usual.is_some_and(|usual| slowdown(home) / TIMES_THE_USUAL >= usual));
         }
         starved
     }

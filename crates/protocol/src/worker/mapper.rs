@@ -134,6 +134,9 @@ impl<D: Clone> Mapper<D> {
         let parcel = cursor.parcels.back_mut()?;
         parcel.start(chunk.id);
         let assignment = Assignment { chunk, parcel: parcel.id, into: parcel.data.clone(), rerun };
+        cursor.close_wanted |= parcel.open_chunks().zip(parcel.repeats).is_some_and(|(chunks, repeats)| {
+            pace.is_full(chunks, repeats, self.terms.scan.len().div_ceil(self.terms.scan.maps()))
+        });
 
         match cursor.unstarted.front() {
             None => cursor.close(),
@@ -147,7 +150,7 @@ impl<D: Clone> Mapper<D> {
         self.chunks_mapped += 1;
         self.bytes_mapped += output.bytes;
         if let Some(parcel) = self.parcel(parcel) {
-            parcel.finish(output.tally);
+            parcel.finish(output);
         }
     }
 

@@ -149,6 +149,8 @@ pub struct Output {
     pub tally: Tally,
     /// The size of what came out.
     pub bytes: u64,
+    /// How many of the rows in its parcel repeat a key, for each key, if that is large enough to matter.
+    pub repeats: Option<f32>,
 }
 
 /// What delivering a slice came to.
@@ -324,6 +326,11 @@ impl<D: Clone> Worker<D> {
         self.reducers.contains_key(&slice.home)
     }
 
+    /// The pieces that a reducer is about to evaluate come to this size.
+    pub fn on_weighed(&mut self, home: Home, bytes: u64) {
+        self.reducers.entry(home).and_modify(|reducer| reducer.bytes = bytes);
+    }
+
     /// The reply to [`WorkerAction::Evaluate`]: the merged state, and its yield.
     pub fn on_evaluated(&mut self, home: Home, outcome: Result<(D, Bytes), Failure>) {
         self.staging.wake();
@@ -448,6 +455,7 @@ impl<D: Clone> Worker<D> {
             bulky: self.mapper.is_bulky(),
             slowdown: self.slowdown,
             reads_from_afar: self.reads_from_afar,
+            state_bytes: self.reducers.values().map(|reducer| reducer.bytes).sum(),
             costs: self.costs,
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use firstlight_model::{ChunkId, Label, Partition};
 
-use super::{Holdup, Piece, WorkerAction};
+use super::{Holdup, Output, Piece, WorkerAction};
 use crate::message::placement;
 use crate::terms::{SILENCE, patience};
 use crate::{Home, ParcelId, Slice, Tally, Time};
@@ -19,6 +19,8 @@ pub(super) struct Parcel<D> {
     pub(super) id: ParcelId,
     pub(super) data: D,
     pub(super) tally: Tally,
+    /// See [`Output::repeats`].
+    pub(super) repeats: Option<f32>,
     /// Chunks started and not yet finished.
     running: u32,
     contents: Contents,
@@ -57,6 +59,7 @@ impl<D: Clone> Parcel<D> {
             id,
             data,
             tally: Tally::default(),
+            repeats: None,
             running: 0,
             contents,
             sends: BTreeMap::new(),
@@ -83,9 +86,10 @@ impl<D: Clone> Parcel<D> {
         self.running += 1;
     }
 
-    pub(super) fn finish(&mut self, tally: Tally) {
+    pub(super) fn finish(&mut self, output: Output) {
         self.running -= 1;
-        self.tally += tally;
+        self.tally += output.tally;
+        self.repeats = output.repeats;
     }
 
     pub(super) fn close(&mut self) {

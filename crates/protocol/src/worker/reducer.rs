@@ -46,6 +46,8 @@ pub(super) struct Reducer<D> {
     missing: Label,
     phase: Phase,
     saving: Saving<D>,
+    /// The size of the state, when it was last evaluated.
+    pub(super) bytes: u64,
 }
 
 enum Phase {
@@ -91,6 +93,7 @@ impl<D: Clone> Reducer<D> {
             missing: Label::default(),
             phase: Phase::Behind,
             saving: Saving::new(),
+            bytes: 0,
         }
     }
 

@@ -7,6 +7,12 @@
 /// The first round of a large scan. Fewer blocks than this seldom give an honest interval.
 const FIRST_ROUND_CHUNKS: u32 = 16;
 
+/// A parcel of this many chunks is worth its slices' fixed costs, and can still be merged in one pass.
+const FULL_PARCEL_CHUNKS: u32 = 64;
+
+/// The most that sending parcels when they are full may add to the rows that sending whole maps would shuffle.
+const COMBINING_FORGONE: f32 = 0.2;
+
 /// How eagerly a shift sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Pace {
@@ -16,6 +22,8 @@ pub(super) enum Pace {
     Eager,
     /// Each time it has doubled. All the sends together then lose little combining.
     Doubling,
+    /// When collected, or when a parcel is full of keys that do not recur.
+    Sparing,
     /// Only when collected, and at the end.
     OnRequest,
 }
@@ -26,7 +34,7 @@ impl Pace {
         match (settled, costly) {
             (false, false) => Pace::Eager,
             (false, true) | (true, false) => Pace::Doubling,
-            (true, true) => Pace::OnRequest,
+            (true, true) => Pace::Sparing,
         }
     }
 
@@ -37,8 +45,15 @@ impl Pace {
             Pace::At(horizon) => next >= horizon,
             Pace::Eager => ended != begun,
             Pace::Doubling => ended != begun && (ended == 0 || ended / 2 != begun / 2),
-            Pace::OnRequest => false,
+            Pace::Sparing | Pace::OnRequest => false,
         }
+    }
+
+    /// Whether a parcel of `chunks` has so few `repeats` that holding it would only take memory, and leave more to send
+    /// for the next refresh. Repeats grow at most in proportion to the chunks, which bounds those of a whole map.
+    pub(super) fn is_full(self, chunks: u32, repeats: f32, chunks_in_a_map: u32) -> bool {
+        let part_of_a_map = (chunks as f32 / chunks_in_a_map as f32).min(1.0);
+        self == Pace::Sparing && chunks >= FULL_PARCEL_CHUNKS && repeats <= COMBINING_FORGONE * part_of_a_map
     }
 }
 
@@ -62,6 +77,13 @@ mod tests {
         assert_eq!(ends(Pace::Eager, 200), [16, 32, 46, 64, 91, 128, 182]);
         assert_eq!(ends(Pace::Doubling, 200), [16, 32, 64, 128]);
         assert_eq!(ends(Pace::OnRequest, 200), [0; 0]);
+    }
+
+    #[test]
+    fn the_longer_the_maps_the_fewer_repeats_a_full_parcel_may_have() {
+        assert!(Pace::Sparing.is_full(64, 0.1, 40) && Pace::Sparing.is_full(64, 0.001, 4000));
+        assert!(!Pace::Sparing.is_full(64, 0.1, 4000) && !Pace::Sparing.is_full(64, 0.3, 40));
+        assert!(!Pace::Sparing.is_full(10, 0.0, 40) && !Pace::OnRequest.is_full(64, 0.0, 40));
     }
 
     #[test]

@@ -4,6 +4,7 @@
 
 mod deaths;
 mod digests;
+mod heavy;
 mod regressions;
 mod stages;
 mod starvation;

@@ -3,6 +3,7 @@
 mod codec;
 mod piles;
 mod room;
+mod slices;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
