@@ -20,8 +20,8 @@ They were measured together: the same job then took 12 to 24 s, and network thre
 showed in earlier profiles. A parcel looked over all 200 of its slices at every event of any of them (3%), and the
 thread that watches memory took 15% with a small budget, and now 8%.
 
-**A wrong guess:** that compute threads were starving the network threads. With them at a lower priority, the run above
-was the result.
+**A wrong guess:** that compute threads were starving the network threads. With them at a lower priority, the run of 67 s
+was the result. The profile of 64% is from that run, and the one of 43% is without it, so the two are not quite alike.
 
 ## Races into a cold cache
 
@@ -41,3 +41,8 @@ notice a changed one; that is now three.
   reports now gather for 20 times as long as it took.
 - A pilot sees every customer as new, so any top-k query on a large table got 200 reducers, and 25,600 slices for its first
   estimate. The index bounds the number of keys that are integers; such a query now gets 32.
+
+## Still broken at 400
+
+The figures are in [performance](../docs/performance.md). The store collapsed under the full load, top-k queries in a rush
+lose reducers that are only slow, and the job with 6,000 maps and 200 reducers had not finished from cold caches after 110 s.
