@@ -19,6 +19,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 21 [Where the wait around a fault went](21-the-wait-around-a-fault.md)
 - 35 [A job opens on only the nodes that hold its first blocks](35-the-opening.md)
 - 36 [Ragged cuts against whole rounds](36-two-ways-to-cut.md)
+- 37 [What broke with hundreds of nodes](37-hundreds-of-nodes.md)
+- 57 [Large state: the exchange could not keep up with the maps](57-large-state.md)
 
 ## SQL, state and programs
 
@@ -29,7 +31,6 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 14 [Users' programs: trust them with as little as possible](14-programs-and-output.md)
 - 19 [Cutting SQL into stages](19-sql-stages.md)
 - 22 [What did not fit: hot keys, large answers and percentiles](22-what-did-not-fit.md)
-- 57 [Large state: the exchange could not keep up with the maps](57-large-state.md)
 
 ## Estimates, and the wait for one
 
@@ -67,3 +68,4 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 20 [Random queries](20-random-queries.md)
 - 28 [Testing windows](28-testing-windows.md)
 - 54 [A second audit: streams under faults](54-the-audit.md)
+- 58 [A newcomer's machine, and wrong things](58-a-newcomers-machine.md)
