@@ -1,7 +1,7 @@
 # A table of 200,000 files
 
 **The aim.** Its first estimate should take no more than twice as long as that of a table of 200. **It is about met for
-the main job, and missed for queries on time.**
+the main job, and each query on time misses it on one of two tables.**
 
 `make bench-stores ARGS=files`: local files of one block each, four nodes of two threads, medians of 11 interleaved
 runs. The machine's load was 125 to 200 on 32 cores, and single runs differed by up to twenty times. No such table has been
@@ -14,6 +14,15 @@ measured in a store.
 | After; distinct files of 122 rows (`--tiny`) | 70 and 145: 2.1 | 96 and 197: 2.0 | 61 and 391: 6.4 |
 
 Links make blocks that straddle midnight a thousand times too common, and each of those is probed 64 times.
+
+Later, on a quiet machine of eight cores, with medians of 21 runs:
+
+| | `late_by_depot` | `late_by_region_day` | `storm_week` |
+| --- | --- | --- | --- |
+| Hard links | 40 and 49 ms: 1.23 | 42 and 139: 3.35 | 46 and 86: 1.87 |
+| `--tiny` | 18 and 37: 2.04 | 21 and 40: 1.89 | 17 and 59: 3.36 |
+
+So the load was not the reason for the misses. The slowest single run took 189 ms.
 
 ## What grew with the table
 

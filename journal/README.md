@@ -69,3 +69,4 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 28 [Testing windows](28-testing-windows.md)
 - 54 [A second audit: streams under faults](54-the-audit.md)
 - 58 [A newcomer's machine, and wrong things](58-a-newcomers-machine.md)
+- 56 [Real machines, and their power cut](56-real-machines.md)

@@ -131,6 +131,9 @@ def serve_replicated() -> None:
     folder, masters = given.dir.resolve(), given.machines[: 3 if len(given.machines) >= 3 else 1]
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "filer.toml").write_text(f'[etcd]\nenabled = true\nservers = "{given.etcd}"\nkey_prefix = "s3."\n')
+    # A volume that a power cut left read-only gets a sorted index, which is not synced and is believed even if empty.
+    for sorted_index in folder.glob("*.sdx"):
+        sorted_index.unlink()
     peers, copies = ",".join(f"{host}:{MASTER_PORT}" for host in masters), f"00{given.copies - 1}"
     options = {"master": str(given.me in masters).lower(), "master.peers": peers, "master.electionTimeout": "2s"}
     options |= {"master.defaultReplication": copies, "volume.port": VOLUME_PORT, "ip.bind": given.bind}
