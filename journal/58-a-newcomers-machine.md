@@ -21,3 +21,6 @@ that sat in a frozen node could drop a new stream of the same name.
 
 **Huge values are weighed before they are built.** Looking at the text would miss `range(n)`, so seven functions are wrapped, and
 weigh their arguments. A constant over 32 KiB is not folded, since it would then be copied for each row, unweighed.
+
+**HDFS would not start there** with the very same jars: `-cp DIR/*` lists them in the disk's order, and in that order an old JAXB
+needs `--add-opens`.

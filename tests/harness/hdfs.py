@@ -14,6 +14,8 @@ from harness.processes import free_ports, wait_until
 
 JARS = Path(__file__).resolve().parents[2] / ".cache" / "hadoop"
 JAVA = ["java", "-Xmx768m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Djava.net.preferIPv4Stack=true"]
+# The old JAXB needs this, if its jar happens to be listed before Hadoop's. That differs from one disk to another.
+JAVA += ["--add-opens=java.base/java.lang=ALL-UNNAMED"]
 
 
 @dataclass(frozen=True)
