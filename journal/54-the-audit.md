@@ -61,7 +61,27 @@ a true risk untested: a real clock that steps *back* lengthens the library's wai
 
 ## Runs
 
-Long runs were still going when this was written.
+The first three were on the shared machine, at a load of 60 to 260; the rest had two or four cores of a quiet one.
+
+| Fixes | Run | Faults | Jobs | Answers | Records | Windows | Outcome |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 to 3 | Kafka, seed 11 | 33 | 945 | 5,889 | 141,225 | 1,372 | finding 4 |
+| | Kafka, seed 12 | 76 | 1,383 | 8,427 | 184,196 | 2,159 | held |
+| | embedded, seed 13 | 50 | 757 | 4,521 | 176,027 | 1,265 | held |
+| | Kafka, three trials of two faults | 6 | 148 | 714 | | | finding 5 in one |
+| 1 to 4 | Kafka, seed 11 | 70 | 1,260 | 6,556 | 221,375 | 2,957 | **failed: see below** |
+| | Kafka, seed 12 | 70 | 1,288 | 6,603 | 241,368 | 3,104 | **failed in the same way** |
+| | Kafka, seed 13 | 70 | 1,322 | 7,583 | 158,094 | 2,106 | held |
+| | Kafka, seed 14 | 27 | 602 | 3,000 | 86,564 | 1,186 | the false clock |
+| | embedded, seeds 15 and 16 | 140 | 2,068 | 11,479 | 814,344 | 6,252 | held |
+| | batch only, seeds 17 and 18 | 141 | 980 | 8,868 | | | held |
+| All, and `waits.c` | Kafka, seed 14 | 52 | 956 | 5,753 | 121,647 | 1,371 | held |
+| | Kafka, clocks and two kills only | 19 | 322 | 1,826 | 38,506 | 360 | held |
+| | batch only, seeds 21 and 22 | 55 | 494 | 4,380 | | | held |
+
+**Open.** In seeds 11 and 12 a job that is asked while a disk stays full, and must fail, finished. All else held. In 11 it was the shared store,
+full for its checkpoint 3 s earlier. I believe that the stream deleted merged files, and the result was written in the 5 ms before the test
+filled the room again. If so the test is wrong, and should fill the store in a way that leaves no gap. That is not shown, and nothing was changed.
 
 ## Tests that others changed
 
