@@ -43,6 +43,10 @@ were run.
 I came on the last while reading for the others. Its story had a gap of 62 s between five-second windows before the fix, and has under
 20. With all four, 40,000 continuous seeds passed.
 
+With a broker killed for good, two of four nodes could not trim some partitions for the remaining minute ("No such entry"), so the log
+would have grown. That build was from before a failed call renewed Kafka's clients. With that, on one machine, all nine partitions
+were trimmed again within 26 s. No test holds this yet.
+
 ## Where a drained record's time goes
 
 | Share | |
