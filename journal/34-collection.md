@@ -36,6 +36,18 @@ and, in the embedded store, the empty folder of a writer that died while creatin
 **What we missed.** A job can pin a table of another job's windows, whose files went when that job was collected. A later
 reader of the code found it, and `test_collection.py` then showed it. An ended job now stays while a running plan names its table.
 
-**Still resting on time:** a stream's creation leaves the same note as its drop, and is cleared away if it has no name after 45 s.
-If the creation takes longer than that, and the sweeper also stalls between looking for the name and deleting, a live stream
-is deleted. Reserving the name first would close this. It was found by reading, and has not been seen.
+**Streams broke the rule too.** A creation leaves the same note as a drop, and was cleared away if it had no name after 45 s.
+Had it taken longer, and the sweeper stalled between looking and deleting, a live stream would have gone. Now a creation
+first reserves the name with an empty value, and takes the name by a write that expects that version. The sweeper deletes the
+reservation before anything else, so exactly one of them wins, and the 45 s decide only when a slow creation must start again.
+A mark on the note would not do: the name is another key, so a creation could pass the mark and freeze before the name.
+It costs one more write for each creation. One that dies between reserving and leaving its note leaves an empty key, which
+the next of that name uses.
+
+**A submit does not own its pin.** A continuous submit that was refused a name, or asked for too old a start, let go of its pin
+on the stream. But the pin is held by the job's id, which a repeat shares with the job that is running. Looking for that job
+first would still race with a twin that is about to store it. So a submit never unpins, and the sweeper does it after an hour.
+That keeps some decisions an hour longer. A submit that freezes for that hour can still lose its pin; if its start is then
+forgotten, the query cannot run.
+
+Both were found by reading, and neither has been seen in use.

@@ -11,6 +11,7 @@ import pytest
 
 from firstlight import Cluster, Job, Windows
 from functions import depot_of, total
+from harness.api import RefusedError
 from harness.cluster import running_cluster
 from harness.processes import is_running, kill, wait_until
 from harness.streams import sending
@@ -236,6 +237,22 @@ def test_what_cannot_run_over_windows_is_refused_with_a_reason(programs_cluster)
     assert "no end" in programs_cluster.fail("sql", f"FROM {tumble}", blocking=True)
     assert "only a job over a stream" in programs_cluster.fail("sql", "SELECT 1", name="one")
     assert "Continuous" in programs_cluster.run("explain", f"SELECT count(*) FROM {tumble}")
+
+
+def test_a_refused_submit_leaves_the_pin_of_the_job_that_has_its_key(firstlight, tmp_path):
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=1, memory="1GiB") as cluster:
+        sql = f"FROM {TUMBLE.format(stream=new_stream(cluster))}"
+        cluster.api.submit(sql, idempotency_key="once", name="kept")
+        [meta] = [it.parent for it in (cluster.folder / "shared").glob("*/keys")]
+
+        def pins_bytes() -> int:
+            [head] = meta.glob("keys/pins*/*/*")
+            return (meta / "values" / head.name).stat().st_size
+
+        pinned = pins_bytes()
+        with pytest.raises(RefusedError, match="cannot name a query"):
+            cluster.api.submit(sql, idempotency_key="once", name="no name")
+        assert pins_bytes() >= pinned
 
 
 def test_the_monitoring_example_flags_the_node_that_stands_out(firstlight, tmp_path):

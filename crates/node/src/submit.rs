@@ -66,13 +66,10 @@ pub(crate) async fn submit(
         }
         Err(refusal) => return Err(refusal),
     };
-    match continuous::claim_name(context, id, &plan).await.transpose() {
-        None => output::prepare(&context.records, id, &plan).await?,
-        Some(taken) => {
-            continuous::release(context, id, &plan).await?;
-            return taken.map(|(id, plan)| Accepted { job: context.jobs.share(id, Arc::new(plan)), news: None });
-        }
+    if let Some((id, plan)) = continuous::claim_name(context, id, &plan).await? {
+        return Ok(Accepted { job: context.jobs.share(id, Arc::new(plan)), news: None });
     }
+    output::prepare(&context.records, id, &plan).await?;
 
     let claim = Claim::new(context, id);
     let created = store(context, id, &plan, request).await?;

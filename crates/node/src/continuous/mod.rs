@@ -51,7 +51,7 @@ pub(crate) async fn load(
     Ok(Arc::new(Windowed::new(inner, stream, Handle::current(), windowing, context.space.clone())))
 }
 
-/// Lets the stream forget what only this job needed. It has ended, or was never created.
+/// Lets the stream forget what only this job needed. It has ended.
 pub(crate) async fn release(context: &Context, job: JobId, plan: &Plan) -> Result<(), Failure> {
     let Some(continuous) = &plan.continuous else { return Ok(()) };
     match context.streams.get(continuous.stream).await {

@@ -45,6 +45,8 @@ impl Wanted {
     }
 
     /// Makes `plan` continuous, and pins the stream where the job will start.
+    ///
+    /// A submit that comes to nothing must leave the pin to the sweeper: another with its key may have started the job.
     pub(crate) async fn complete(self, context: &Context, job: JobId, mut plan: Plan) -> Result<Plan, Failure> {
         let (Wanted { stream, windowing }, options) = (self, &plan.options);
         if options.blocking || options.receipt || options.until_error.is_some() || options.output.is_some() {
@@ -67,7 +69,6 @@ impl Wanted {
         if start.complete_from > first_start {
             first_open = windowing.first_after(start.complete_from - 1);
             if asked.is_some() {
-                stream.unpin(job).await?;
                 let oldest = DateTime::from_timestamp_micros(windowing.bounds(first_open).start).unwrap_or_default();
                 return Err(Failure::Permanent(format!(
                     "the history of the stream {} has whole windows only since {}; query its table for earlier ones",

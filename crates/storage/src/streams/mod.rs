@@ -1,7 +1,7 @@
 //! Streams: their logs, their sequencers' decisions, and their tables.
 //!
 //! ```text
-//! metadata   streams/NAME                the definition
+//! metadata   streams/NAME                the definition, or nothing while it is only reserved
 //!            heads/ID/PARTITION          the latest decisions, and the fence          (`decisions`)
 //!            manifests/ID/PARTITION      which files hold the chunks so far           (`table`)
 //!            pins/ID                     which decisions queries still need           (`pins`)
@@ -12,6 +12,9 @@
 //! **A decided chunk yields the same rows in the same order wherever and whenever it is read.** They come from memory
 //! on the node that sequenced it, from the table once they are there, and from the log in between. So the log is
 //! trimmed right behind the table, however far behind a query is.
+//!
+//! **Only a stream that can never have a name is cleared away.** A creation reserves the name before it leaves any
+//! trace, and takes it only if that reservation stands. Clearing away first revokes the reservation.
 
 mod batch;
 mod chunk;
@@ -45,7 +48,7 @@ pub use self::pins::Start;
 use self::recent::Recent;
 pub use self::stream::{Replay, Stream};
 pub use self::table::{Recipe, Side, TableWriter};
-use crate::meta::{Listing, MetaStore, Put, Snapshot, Version};
+use crate::meta::{self, Listing, MetaStore, Put, Snapshot, Version};
 use crate::shared::SharedStore;
 
 const STREAMS_PREFIX: &str = "streams/";
@@ -107,14 +110,18 @@ impl Streams {
                     let advice = "choose another name, or run `firstlight stream drop` first";
                     return Err(Failure::Permanent(format!("the stream {name} exists, and differs: {advice}")));
                 }
-                None => self.try_to_create(name, definition.clone()).await?,
+                None => {
+                    if let Some((entry, reservation)) = self.prepare(name, definition.clone()).await? {
+                        self.give_name(&entry, reservation).await?;
+                    }
+                }
             }
         }
     }
 
     /// The stream that has this name now.
     pub async fn named(&self, name: &str) -> Result<Option<Arc<Stream>>, Failure> {
-        let stored = self.stores.meta.get(&key_of(name)).await?;
+        let stored = self.stores.meta.get(&key_of(name)).await?.filter(is_whole);
         stored.map(|stored| self.open(decode(&stored.value)?)).transpose()
     }
 
@@ -138,7 +145,7 @@ impl Streams {
 
     /// The streams in what [`Streams::watch`] saw.
     pub fn in_listing(&self, listing: &Listing) -> Result<Vec<Arc<Stream>>, Failure> {
-        listing.values().map(|stored| self.open(decode(&stored.value)?)).collect()
+        listing.values().filter(|stored| is_whole(stored)).map(|stored| self.open(decode(&stored.value)?)).collect()
     }
 
     /// Lets go of the streams that are open here and have been dropped, and tells those who follow them.
@@ -155,7 +162,7 @@ impl Streams {
     /// Takes away a stream's name, and says whether there was one. Given an `id`, it spares any other stream of the
     /// name. [`Streams::clear_away`] deletes the rest.
     pub async fn drop_stream(&self, name: &str, id: Option<&str>) -> Result<bool, Failure> {
-        while let Some(stored) = self.stores.meta.get(&key_of(name)).await? {
+        while let Some(stored) = self.stores.meta.get(&key_of(name)).await?.filter(is_whole) {
             let entry: Entry = decode(&stored.value)?;
             if id.is_some_and(|id| id != entry.id.to_string()) {
                 break;
@@ -174,13 +181,13 @@ impl Streams {
         listing.values().map(|stored| Ok(decode::<Entry>(&stored.value)?.id)).collect()
     }
 
-    /// Deletes all that is left of a condemned stream, unless it has a name after all. Call it only long after the
-    /// stream was condemned, when nothing creates or writes to it any more.
+    /// Deletes all that is left of a condemned stream, unless it has a name after all. Called too soon, it makes a
+    /// creation start again, or misses what a dropped stream's writers add later.
     pub async fn clear_away(&self, id: StreamId) -> Result<(), Failure> {
         let (Stores { meta, store, .. }, key) = (&*self.stores, format!("{DROPPED_PREFIX}{id}"));
         let Some(stored) = meta.get(&key).await? else { return Ok(()) };
         let entry: Entry = decode(&stored.value)?;
-        if self.named(&entry.name).await?.is_none_or(|stream| stream.id() != id) {
+        if self.settle(&entry.name).await? != Some(id) {
             if !entry.topic().is_foreign {
                 self.logs()?.backend().remove(&entry.topic().name).await?;
             }
@@ -194,8 +201,34 @@ impl Streams {
         meta.delete_if(&key, stored.version).await.map(drop)
     }
 
-    /// The name is written last, so a stream that has one is whole.
-    async fn try_to_create(&self, name: &str, definition: StreamDefinition) -> Result<(), Failure> {
+    /// Says which stream has the name, once no creation that has begun can take it any more.
+    async fn settle(&self, name: &str) -> Result<Option<StreamId>, Failure> {
+        while let Some(stored) = self.stores.meta.get(&key_of(name)).await? {
+            if is_whole(&stored) {
+                return Ok(Some(decode::<Entry>(&stored.value)?.id));
+            }
+            if self.stores.meta.delete_if(&key_of(name), stored.version).await? {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    /// Gives the version of the name's reservation, unless a stream has the name. Rivals share one reservation, so
+    /// they cannot hold each other up, and the first to finish wins.
+    async fn reserve(&self, name: &str) -> Result<Option<Version>, Failure> {
+        loop {
+            if let Some(stored) = self.stores.meta.get(&key_of(name)).await? {
+                return Ok((!is_whole(&stored)).then_some(stored.version));
+            }
+            if let Put::Written(version) = self.stores.meta.put_if(&key_of(name), None, Bytes::new()).await? {
+                return Ok(Some(version));
+            }
+        }
+    }
+
+    /// Makes all of a stream but its name, unless the name is taken. Also gives the reservation.
+    async fn prepare(&self, name: &str, definition: StreamDefinition) -> Result<Option<(Entry, Version)>, Failure> {
         let logs = self.logs()?.backend();
         let (partitions, warnings) = match &definition.topic {
             Some(topic) => logs.inspect(topic).await.map(|found| (found.partitions, found.warnings))?,
@@ -206,12 +239,22 @@ impl Streams {
         }
         let mut entry = Entry { id: StreamId(rand::random()), name: name.to_owned(), definition, partitions, warnings };
         let stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
+        let Some(reservation) = self.reserve(name).await? else { return Ok(None) };
         self.condemn(&entry).await?;
         if !entry.topic().is_foreign {
             entry.warnings = logs.create(&entry.topic().name, partitions).await?;
         }
         stream.create_tables().await?;
-        self.stores.meta.put_if(&key_of(name), None, encode(&entry)).await.map(drop)
+        Ok(Some((entry, reservation)))
+    }
+
+    /// The name is written last, so a stream that has one is whole.
+    async fn give_name(&self, entry: &Entry, reservation: Version) -> Result<(), Failure> {
+        match self.stores.meta.put_if(&key_of(&entry.name), Some(reservation), encode(entry)).await? {
+            Put::Written(_) => Ok(()),
+            // Parts of it may have been made after it was cleared away.
+            Put::Conflict => self.condemn(entry).await,
+        }
     }
 
     /// Notes that a stream is to be cleared away if it turns out to have no name.
@@ -238,6 +281,11 @@ impl Streams {
 
 fn key_of(name: &str) -> String {
     format!("{STREAMS_PREFIX}{name}")
+}
+
+/// Whether what a name holds is a stream, and not just a reservation.
+fn is_whole(stored: &meta::Entry) -> bool {
+    !stored.value.is_empty()
 }
 
 fn dropped(name: &str) -> Failure {

@@ -171,3 +171,39 @@ fn old_decisions_are_forgotten_only_behind_every_pin() {
         assert_eq!(stream.pin_from(job, 0).await.unwrap().complete_from, 95 * SECOND + 1);
     });
 }
+
+#[test]
+fn a_slow_creation_gets_no_name_once_it_has_been_cleared_away() {
+    let rig = Rig::new();
+    let (streams, definition) = (&rig.streams, rig.stream.definition());
+    rig.runtime.block_on(async {
+        let (slow, reservation) = streams.prepare("t", definition.clone()).await.unwrap().unwrap();
+        assert!(streams.named("t").await.unwrap().is_none() && !streams.drop_stream("t", None).await.unwrap());
+        assert_eq!(streams.list().await.unwrap().len(), 1);
+
+        open(&rig.dir).await.clear_away(slow.id).await.unwrap();
+        let (next, next_reservation) = streams.prepare("t", definition.clone()).await.unwrap().unwrap();
+        streams.give_name(&slow, reservation).await.unwrap();
+        assert!(streams.named("t").await.unwrap().is_none(), "a stream that was deleted has a name");
+        assert!(streams.condemned().await.unwrap().contains(&slow.id), "what it made late would stay for ever");
+
+        streams.give_name(&next, next_reservation).await.unwrap();
+        for id in [slow.id, next.id] {
+            streams.clear_away(id).await.unwrap();
+        }
+        assert_eq!(streams.named("t").await.unwrap().unwrap().id(), next.id);
+        assert!(rig.dir.path().join(format!("store/streams/{}/table", next.id)).exists());
+    });
+}
+
+#[test]
+fn a_creation_that_died_neither_holds_the_name_nor_takes_it_back() {
+    let rig = Rig::new();
+    let (streams, definition) = (&rig.streams, rig.stream.definition());
+    rig.runtime.block_on(async {
+        let (late, reservation) = streams.prepare("t", definition.clone()).await.unwrap().unwrap();
+        let created = streams.create("t", definition.clone()).await.unwrap();
+        streams.give_name(&late, reservation).await.unwrap();
+        assert_eq!(streams.named("t").await.unwrap().unwrap().id(), created.id());
+    });
+}
