@@ -260,5 +260,15 @@ def test_a_running_job_keeps_the_version_that_it_started_on(cluster, load, endle
     assert_promises_kept([*events, *watching], endless.QUICK_SQL, oracle, recomputed_at_least=2)
 
 
+def test_a_page_that_fails_its_checksum_is_named(cluster, tmp_path):
+    file, rows = tmp_path / "rotten.parquet", pa.table({"id": range(1000)})
+    pq.write_table(rows, file, compression="none", use_dictionary=False, write_page_checksum=True)
+    content = bytearray(file.read_bytes())
+    content[4000] ^= 1
+    file.write_bytes(content)
+    cluster.add_tables({"t": Table(file)})
+    assert "rotten.parquet is corrupt" in cluster.fail("sql", COUNT)
+
+
 def test_a_path_with_no_table_is_refused(cluster, tmp_path):
     assert "nowhere" in cluster.fail("table", "add", "t", tmp_path / "nowhere")
