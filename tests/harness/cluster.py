@@ -43,7 +43,7 @@ class Cluster:
         token = described["token"]
         trust = ssl.create_default_context(cafile=described["ca"]) if "ca" in described else None
         self.nodes = [
-            Node(n["id"], n["pid"], Path(n["dir"]), Api(n["url"], token, trust=trust), n["postgres"])
+            Node(n["id"], n["pid"], Path(n["dir"]), Api(n["url"], token, trust=trust), n.get("postgres"))
             for n in described["nodes"]
         ]
         if trust:
