@@ -6,14 +6,14 @@
 use std::ffi::c_long;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use mimalloc::sys::mi_option_purge_delay;
 
-use crate::machine::Residence;
+use crate::machine::{self, Residence};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,6 +27,12 @@ const HUGE_PAGES_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
 /// Longer than the lull between two rushes. On a virtual machine whose host takes free memory back, touching a gigabyte
 /// again costs seconds.
 const KEEP_FREED_MS: c_long = 60_000;
+
+/// Code that has run once stays resident, and there is 90 MB of that. A smaller budget needs the room for state.
+const LEAST_BUDGET_FOR_ALL_CODE: ByteSize = ByteSize::mib(512);
+
+/// Much of the code that runs before this never runs again.
+const START_UP: Duration = Duration::from_secs(2);
 
 /// The fastest that a node has been seen to grow. The closer it is to its budget, the sooner it is looked at again.
 const GROWTH_BYTES_PER_MS: u64 = 8 << 20;
@@ -49,7 +55,7 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
     let near_bytes = budget.as_u64() / 4 * 3;
     mimalloc::option_set(mi_option_purge_delay, KEEP_FREED_MS);
     let watch = move || {
-        let mut was_near = false;
+        let (mut was_near, mut starting_until) = (false, Some(Instant::now() + START_UP));
         loop {
             let spare_bytes = near_bytes.saturating_sub(residence.bytes());
             let is_near = spare_bytes == 0;
@@ -57,6 +63,10 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
                 // What is already waiting would never be returned once there is no delay.
                 mimalloc::collect(is_near);
                 mimalloc::option_set(mi_option_purge_delay, if is_near { 0 } else { KEEP_FREED_MS });
+            }
+            let has_started = starting_until.take_if(|until| *until < Instant::now()).is_some();
+            if has_started || is_near && budget < LEAST_BUDGET_FOR_ALL_CODE {
+                machine::let_go_of_code();
             }
             let period = Duration::from_millis(spare_bytes / GROWTH_BYTES_PER_MS);
             // Once it is near, nothing is kept, and there is no hurry to find that it has shrunk.

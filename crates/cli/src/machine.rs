@@ -42,6 +42,23 @@ impl Residence {
     }
 }
 
+/// Unmaps the pages of this program's code. Those that are still in use come back from the page cache as they run.
+pub fn let_go_of_code() {
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    let code = maps.lines().filter_map(|line| {
+        let (start, end) = line.split_once(" r-xp ")?.0.split_once('-')?;
+        Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
+    });
+    for range in code.filter(|range| range.contains(&(let_go_of_code as *const () as usize))) {
+        // SAFETY: the range is the mapping of the program's own file that holds this function. It has never been
+        // writable, so every page reads the same after this as before.
+        #[expect(unsafe_code, reason = "no safe call gives up mapped pages")]
+        unsafe {
+            libc::madvise(range.start as *mut libc::c_void, range.len(), libc::MADV_DONTNEED)
+        };
+    }
+}
+
 /// Whether a process has been stopped, as by SIGSTOP.
 pub fn is_frozen(pid: u32) -> bool {
     look_at(pid).is_ok_and(|system| {

@@ -23,9 +23,19 @@ pub(super) struct ValueFile {
     pub(super) value: Bytes,
 }
 
+/// A writer's lock on its file.
+pub(super) struct Writing(File);
+
+impl Drop for Writing {
+    fn drop(&mut self) {
+        // Closing is not enough: a process that another thread is starting holds a copy of the file for a moment.
+        let _ = self.0.unlock();
+    }
+}
+
 impl ValueFile {
     /// Writes and syncs a new, unstamped file. It is locked against [`ValueFile::seize`] until it is dropped.
-    pub(super) fn create(path: &Path, version: Version, value: &[u8], ttl: Option<Duration>) -> io::Result<File> {
+    pub(super) fn create(path: &Path, version: Version, value: &[u8], ttl: Option<Duration>) -> io::Result<Writing> {
         let ttl_ms = ttl.map_or(NO_TTL, |ttl| ttl.as_millis() as u64);
         let checked = [&ttl_ms.to_le_bytes(), value].concat();
         let mut contents = Vec::with_capacity(HEADER_BYTES + value.len());
@@ -35,7 +45,7 @@ impl ValueFile {
         let mut file = File::create_new(path)?;
         file.lock_shared()?;
         file.write_all(&contents)?;
-        file.sync_data().map(|()| file)
+        file.sync_data().map(|()| Writing(file))
     }
 
     /// Locks a file whose writer has finished or died. An empty one may be about to be locked, so it is left alone.
