@@ -79,9 +79,21 @@ The first three were on the shared machine, at a load of 60 to 260; the rest had
 | | Kafka, clocks and two kills only | 19 | 322 | 1,826 | 38,506 | 360 | held |
 | | batch only, seeds 21 and 22 | 55 | 494 | 4,380 | | | held |
 
-**Open.** In seeds 11 and 12 a job that is asked while a disk stays full, and must fail, finished. All else held. In 11 it was the shared store,
-full for its checkpoint 3 s earlier. I believe that the stream deleted merged files, and the result was written in the 5 ms before the test
-filled the room again. If so the test is wrong, and should fill the store in a way that leaves no gap. That is not shown, and nothing was changed.
+**A full store that was not full.** In seeds 11 and 12 a job that is asked while a disk stays full, and must fail, finished. All else held,
+including `same_bits`, which compares its answer with those that DuckDB checked. In 11 it was the shared store, full for its checkpoint 3 s earlier.
+The test was wrong: it took freed room again only every 5 ms, a stream deletes merged files 90 s after the merge, and the result needs 18 KiB.
+Now the fault also gives every file a second name, so deleting frees nothing. The refill stays, and no check, limit or seed changed.
+Trials of only that job, with the store full, at a load of about 10:
+
+| What deletes files meanwhile | Old fault | New fault |
+| --- | --- | --- |
+| A thread: 64 KiB every 20 ms | **25 of 25 finished** | 5 of 5 failed, naming the cause |
+| A stream on Kafka, after 60 s of sending: 56 to 112 files during 9 of the 15 jobs | 10 of 10 failed | 5 of 5 failed, naming the cause |
+
+Each of the 25 answers matched DuckDB's, had its file in the store, and came back the same from every node after all were killed and their
+disks emptied. With every node's disk full, 4 of 4 failed as they should, and a run of the two disk faults and a kill, with a stream, held.
+So the gap is shown, and so is that a stream deletes during the fault, but these short streams never hit it. That it was the cause in 11 and 12
+is inferred: their records were not read again, nor were the seeds rerun. **The change has not had a second reader.**
 
 ## Tests that others changed
 

@@ -1,6 +1,5 @@
 """Every kind of fault. Each is a generator: it takes aim and strikes, yields while it lasts, and then heals."""
 
-import errno
 import os
 import shutil
 import signal
@@ -343,22 +342,15 @@ def flip_bits_in_checkpoints(it: Strike):
 
 
 def full(disks: list[Path]) -> Iterator[None]:
-    """Whatever is freed is taken again."""
+    """Deleting a file frees nothing, and whatever is freed in another way is taken again."""
 
     def top_up():
         for disk in disks:
-            try:
-                with (disk / "ballast").open("ab") as ballast:
-                    room = os.statvfs(disk)
-                    if free_bytes := room.f_bavail * room.f_frsize:
-                        os.posix_fallocate(ballast.fileno(), ballast.tell(), free_bytes)
-            except OSError as error:
-                if error.errno != errno.ENOSPC:
-                    raise
+            sandbox.fill(disk)
 
     yield from _repeating(top_up, 0.005)
     for disk in disks:
-        (disk / "ballast").unlink()
+        shutil.rmtree(disk / sandbox.BALLAST)
 
 
 def _rotting(it: Strike, files: Callable[[], Iterator[Path]]) -> Iterator[None]:

@@ -4,18 +4,20 @@ Invariant: nothing made here has a name outside, so runs can share a machine; an
 the run's first process ends, however it ends.
 """
 
+import errno
 import json
 import os
 import shutil
 import subprocess
 import sys
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from itertools import count
 from pathlib import Path
 
 INSIDE = "CHAOS_SANDBOX"
+BALLAST = "ballast"
 SUBNET = "10.213.0"
 CLIENTS_ADDRESS = f"{SUBNET}.1"
 
@@ -53,6 +55,22 @@ def mount_disk(folder: Path, size_mib: int) -> Path:
     folder.mkdir(parents=True, exist_ok=True)
     run("mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "disk", folder)
     return folder
+
+
+def fill(disk: Path) -> None:
+    """Takes all the room, and gives each file a second name, so that no write can slip in behind a deletion."""
+    ballast = disk / BALLAST
+    ballast.mkdir(exist_ok=True)
+    while free_bytes := shutil.disk_usage(disk).free:
+        try:
+            with (ballast / "filler").open("ab") as filler:
+                os.posix_fallocate(filler.fileno(), filler.tell(), free_bytes)
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+        for file in [Path(folder, name) for folder, _, names in os.walk(disk) for name in names]:
+            with suppress(FileNotFoundError, FileExistsError):
+                os.link(file, ballast / str(file.stat().st_ino))
 
 
 def empty(folder: Path) -> None:
