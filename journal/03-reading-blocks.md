@@ -38,7 +38,7 @@ As built, on the 600 million reference rows, with the file opened and checked fo
 
 In `perf`, unpacking runs and dictionary codes takes about 30%, zstd about 20%, and the kernel's copy 6 to 8%. We had
 guessed that making a zstd context for each column would matter. It is 2.6%, and reusing one would take a page reader of
-our own, so we left it. A faster decoder of runs is the next thing to try.
+our own, so we left it. A faster decoder of runs is the next thing to try: [40](40-coded-columns.md) did.
 
 Indexing those 150 files takes 0.16 to 0.31 s. The index of their 4,950 blocks has 203 kB, and decodes in 3 to 11 ms.
 

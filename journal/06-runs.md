@@ -27,7 +27,7 @@ most, so the codec looks at each buffer to see whether it rises, and knows nothi
 
 Tiers of a fixed fan-in suit no one: they rewrite keys that never recur, and hold many copies of keys that do. But runs
 are sorted by hash, so their first 64 hashes are a free sample that predicts what a merge would save. Runs are merged
-when they would shrink to a third, or when there are too many of one size to read at once (128 with ample memory).
+when they would shrink to a third ([now half](40-coded-columns.md)), or when there are too many of one size to read at once (128 with ample memory).
 
 Eight threads, ample memory. *Merged* is rows given to `combine` for each row added, the last read included.
 

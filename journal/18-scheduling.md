@@ -97,6 +97,8 @@ while `transit_by_service` was slow.
 
 ## What is left
 
+[40](40-coded-columns.md) and [41](41-fresh-memory.md) go on from here.
+
 Twice as many blocks are mapped before the last job is usable as the jobs need, because rounds overshoot and settling is
 cautious. Top-k queries on many keys are a tenth of the queries and about a quarter of the CPU. A query with three groups
 still reads 32 whole blocks, where a slice of each would do. And jobs share a block only through memory: running them

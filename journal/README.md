@@ -36,6 +36,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 
 - 08 [The estimator](08-estimator.md)
 - 18 [The p99 wait for a usable estimate](18-scheduling.md)
+- 40 [Keeping Parquet's dictionaries](40-coded-columns.md)
+- 41 [What fresh memory costs](41-fresh-memory.md)
 
 ## Streams and windows
 
@@ -44,6 +46,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 25 [Parse each record once; the drain still misses its goal](25-what-a-record-costs.md)
 - 26 [A continuous job is a batch job whose end moves](26-a-job-whose-end-moves.md)
 - 27 [Run the whole program once for each window](27-once-for-each-window.md)
+- 55 [Half an hour of scans, and Flink beside us](55-half-an-hour-and-flink.md)
 
 ## Stores and operations
 
