@@ -26,4 +26,15 @@ Keeping costs fresh memory now, and saves decoding later. The slowest usable est
 | 10 | 1.9, 1.6, 2.5; 2.2, 2.4, 4.4 | 5.7 to 5.9 |
 | never | 4.0, 3.6, 3.8; 1.5, 2.2, 2.8 | 4.7 to 5.3 |
 
-So there are two thresholds: the third read while nobody waits, and a later one while some job on the node lacks a usable estimate.
+So we built two thresholds (`c7fe0ee`): the third read while nobody waits, and the twelfth while some job on the node lacks a
+usable estimate. On the busy host that gave 3.0, 2.8 and 2.9 s. Then we tried it on a quiet one, with three new rushes:
+
+| While analysts wait, kept on read | p99 wait for a usable estimate, s |
+| --- | --- |
+| 12 | 1.56, 1.54, 1.69 |
+| 4 | 1.48, 1.39, 1.31 |
+| **2** | **1.21, 1.17, 1.35** |
+
+They ran in that order each time, which may flatter the last. **We had tuned for the wrong machine**, the one that we were sitting at.
+A cluster's hosts should not be that short of memory, so the thresholds were removed, and a column is kept on its second read as it was.
+The price is known: on a starved host, the worst of a rush can take about twice as long.

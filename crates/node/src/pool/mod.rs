@@ -96,11 +96,6 @@ impl Pool {
         self.0.threads - self.0.state.lock().idle_threads
     }
 
-    /// Whether some job that has no good estimate yet wants a thread.
-    pub(crate) fn is_hurried(&self) -> bool {
-        self.0.state.lock().turns.foreground_has_work()
-    }
-
     pub(crate) fn stop(&self) {
         self.0.state.lock().stopped = true;
         self.0.work_arrived.notify_all();

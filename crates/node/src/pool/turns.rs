@@ -191,10 +191,6 @@ impl<E> Turns<E> {
         standing.has_work() && (standing.demand.is_overdue || self.foreground_place(standing).is_none())
     }
 
-    pub(super) fn foreground_has_work(&self) -> bool {
-        self.jobs.values().any(|standing| standing.has_work() && self.foreground_place(standing).is_some())
-    }
-
     fn background_has_work(&self) -> bool {
         self.jobs.values().any(|standing| self.waits_in_background(standing))
     }

@@ -34,7 +34,6 @@ impl Backlog for Working {
         let Some(assignment) = self.step(next).flatten() else { return self.relay.lend() };
         let program = Courteous { program, working: self.clone() };
         let fetched = self.arrivals.take(assignment.chunk.block);
-        self.context.catalog.decoded().set_hurried(self.pool().is_hurried());
         let began = Instant::now();
         let output = catch_unwind(AssertUnwindSafe(|| fetched.and_then(|()| map(&assignment, &program))));
         self.relay.on_chunk(began.elapsed());

@@ -83,7 +83,7 @@ impl Batches {
             match table.decoded.as_ref().map(|decoded| decoded.look_up(key)) {
                 Some(Lookup::Held(held)) => whole = Some(held),
                 Some(Lookup::Wanted) => keeping.push(Keeping { key, place, batches: Vec::new() }),
-                Some(Lookup::Asked(_)) | None => {}
+                Some(Lookup::New) | None => {}
             }
             wanted.push((index.schema.fields()[column].clone(), whole));
         }

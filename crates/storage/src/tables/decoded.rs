@@ -3,10 +3,10 @@
 //! Invariant: an entry holds just what [`Batches`](super::Batches) would decode. It is made only by a read that ended
 //! well, and is named by the table's version. A read still checks that its file is unchanged, whatever it finds here.
 //!
-//! A column is kept only once it has been asked for several times. Memory that a process has never touched can cost
-//! more than decoding into memory that it has, and a scan or two would never earn that back.
+//! A column is kept the *second* time that it is decoded. Keeping costs fresh memory, which a lone scan would never
+//! earn back. `journal/41-fresh-memory.md` has the later times that were tried.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::ArrayRef;
 use firstlight_model::{BlockId, TableVersion};
@@ -17,12 +17,6 @@ use quick_cache::sync::Cache;
 const ENTRY_BYTES: u64 = 256;
 const USUAL_COLUMN_BYTES: u64 = 1 << 18;
 
-/// A column is kept when it is decoded for this time.
-const READS_TO_KEEP: u8 = 3;
-
-/// The same while analysts wait for a usable estimate. They would pay for the memory, and later jobs would gain.
-const READS_TO_KEEP_IN_A_HURRY: u8 = 12;
-
 /// The cache is resized in this many steps, so that most calls to do so cost nothing.
 const STEPS: u64 = 16;
 
@@ -31,27 +25,24 @@ pub(super) type Key = (TableVersion, BlockId, usize);
 
 /// A bounded cache of decoded Parquet columns. It holds tables' data, and never anything computed from them.
 pub struct DecodedColumns {
-    columns: Cache<Key, Lookup, Size>,
+    columns: Cache<Key, Option<ArrayRef>, Size>,
     most_bytes: u64,
     given_up_bytes: AtomicU64,
-    is_hurried: AtomicBool,
 }
 
 /// What the cache knows of a column.
-#[derive(Clone)]
 pub(super) enum Lookup {
     Held(ArrayRef),
-    /// It has been asked for so often that it is worth keeping.
+    /// It was asked for before, so it is worth keeping.
     Wanted,
-    /// Only this many times.
-    Asked(u8),
+    New,
 }
 
 impl DecodedColumns {
     /// An empty cache of this size.
     pub fn new(most_bytes: u64) -> DecodedColumns {
         let columns = Cache::with_weighter((most_bytes / USUAL_COLUMN_BYTES) as usize + 1, most_bytes, Size);
-        DecodedColumns { columns, most_bytes, given_up_bytes: AtomicU64::new(0), is_hurried: AtomicBool::new(false) }
+        DecodedColumns { columns, most_bytes, given_up_bytes: AtomicU64::new(0) }
     }
 
     /// Shrinks, or grows again, for jobs' state of this size. State would have to be spilled, where these are only
@@ -64,41 +55,33 @@ impl DecodedColumns {
         }
     }
 
-    /// Says whether some job on this node still lacks a usable estimate.
-    pub fn set_hurried(&self, is_hurried: bool) {
-        self.is_hurried.store(is_hurried, Relaxed);
-    }
-
     /// How much it holds.
     pub fn bytes(&self) -> u64 {
         self.columns.weight()
     }
 
     pub(super) fn look_up(&self, key: Key) -> Lookup {
-        let enough = if self.is_hurried.load(Relaxed) { READS_TO_KEEP_IN_A_HURRY } else { READS_TO_KEEP };
-        let found = match self.columns.get(&key).unwrap_or(Lookup::Asked(0)) {
-            Lookup::Asked(times) if times + 1 < enough => Lookup::Asked(times + 1),
-            Lookup::Asked(_) | Lookup::Wanted => return Lookup::Wanted,
-            held => return held,
-        };
-        self.columns.insert(key, found.clone());
-        found
+        match self.columns.get(&key) {
+            Some(Some(column)) => Lookup::Held(column),
+            Some(None) => Lookup::Wanted,
+            None => {
+                self.columns.insert(key, None);
+                Lookup::New
+            }
+        }
     }
 
     pub(super) fn keep(&self, key: Key, column: ArrayRef) {
-        self.columns.insert(key, Lookup::Held(column));
+        self.columns.insert(key, Some(column));
     }
 }
 
 #[derive(Clone)]
 struct Size;
 
-impl Weighter<Key, Lookup> for Size {
-    fn weight(&self, _: &Key, entry: &Lookup) -> u64 {
-        match entry {
-            Lookup::Held(column) => ENTRY_BYTES + column.get_array_memory_size() as u64,
-            Lookup::Wanted | Lookup::Asked(_) => ENTRY_BYTES,
-        }
+impl Weighter<Key, Option<ArrayRef>> for Size {
+    fn weight(&self, _: &Key, column: &Option<ArrayRef>) -> u64 {
+        ENTRY_BYTES + column.as_ref().map_or(0, |column| column.get_array_memory_size() as u64)
     }
 }
 
@@ -111,15 +94,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_column_is_wanted_the_third_time_and_gives_way_to_state() {
+    fn a_column_is_wanted_the_second_time_and_gives_way_to_state() {
         let (cache, key) = (DecodedColumns::new(1 << 30), (TableVersion(1), 7, 0));
-        assert!(matches!(cache.look_up(key), Lookup::Asked(1)));
-        assert!(matches!(cache.look_up(key), Lookup::Asked(2)));
+        assert!(matches!(cache.look_up(key), Lookup::New));
         assert!(matches!(cache.look_up(key), Lookup::Wanted));
-        cache.set_hurried(true);
-        assert!(matches!(cache.look_up(key), Lookup::Asked(3)));
         cache.keep(key, Arc::new(Int64Array::from_value(1, 8192)));
-        assert!(matches!(cache.look_up((TableVersion(2), 7, 0)), Lookup::Asked(1)));
+        assert!(matches!(cache.look_up((TableVersion(2), 7, 0)), Lookup::New));
 
         cache.give_way_to(1 << 28);
         assert!(matches!(cache.look_up(key), Lookup::Held(_)));
