@@ -238,7 +238,7 @@ pub async fn follow(
     let mut cancel = pin!(Fuse::terminated());
     // A job cannot be cancelled until `started` has named it.
     let mut uncancelled_job: Option<String> = None;
-    let mut is_exact = false;
+    let (mut is_exact, mut has_ended) = (false, false);
     let outcome = loop {
         tokio::select! {
             line = events.try_next() => match line {
@@ -250,6 +250,7 @@ pub async fn follow(
                         on_interrupt = OnInterrupt::Detach;
                     }
                     is_exact = line.kind() == Kind::Final;
+                    has_ended = is_exact || line.kind() == Kind::Stopped;
                     view.show(&line)?;
                 }
                 Ok(None) if signals.is_interrupted() && !is_exact => return Ok(INTERRUPTED.into()),
@@ -258,7 +259,8 @@ pub async fn follow(
             },
             () = &mut interrupt => view.stopping(),
             Err(error) = &mut cancel => break Err(error),
-            _ = ticks.tick() => view.tick()?,
+            // A tick between the last answer and the end of its stream would draw the estimate again.
+            _ = ticks.tick(), if !has_ended => view.tick()?,
         }
         if signals.is_interrupted() && matches!(on_interrupt, OnInterrupt::Detach) {
             break Ok(INTERRUPTED.into());

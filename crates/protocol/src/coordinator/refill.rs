@@ -42,9 +42,9 @@ impl Coordinator {
         let mut lacking: BTreeMap<Home, Label> =
             current.iter().filter_map(|rebuild| Some((rebuild.home, rebuild.lacking.as_ref()?.minus(&base)))).collect();
 
-        let (homes, shifts_before) = (&self.ledger.homes, self.ledger.shifts.len());
-        self.ledger.shifts.retain(|shift| {
-            let Duty::Refill(targets) = &shift.duty else { return true };
+        let homes = &self.ledger.homes;
+        let unwanted = self.ledger.shifts.extract_if(.., |shift| {
+            let Duty::Refill(targets) = &shift.duty else { return false };
             let mut wanted = false;
             for target in targets.iter().filter(|&target| homes[target.partition as usize] == *target) {
                 match lacking.get_mut(target) {
@@ -53,9 +53,12 @@ impl Coordinator {
                     _ => wanted |= self.peers.report(target.node).is_none(),
                 }
             }
-            wanted
+            !wanted
         });
-        self.changed |= self.ledger.shifts.len() != shifts_before;
+        let mut unwanted: Vec<Shift> = unwanted.collect();
+        self.changed |= !unwanted.is_empty();
+        unwanted.retain(|shift| lacking.values().any(|lacks| !lacks.intersection(&shift.todo).is_empty()));
+        self.discount(&unwanted);
         if still_searching {
             return;
         }
@@ -66,6 +69,15 @@ impl Coordinator {
                 self.ledger.add_shift(node, todo, Duty::Refill(targets.clone()));
             }
             self.changed = true;
+        }
+    }
+
+    /// Refills are counted as reruns when they are given out. These will be given out again, so what they had not yet
+    /// mapped would be counted twice.
+    fn discount(&mut self, taken_back: &[Shift]) {
+        for shift in taken_back {
+            let unmapped = self.peers.shift_report(shift).map_or(shift.todo.len(), |report| report.unmapped.into());
+            self.ledger.chunks_rerun = self.ledger.chunks_rerun.saturating_sub(unmapped);
         }
     }
 
@@ -85,7 +97,9 @@ impl Coordinator {
         };
         let late: BTreeSet<NodeId> = self.ledger.shifts.iter().filter(is_late).map(|shift| shift.node).collect();
         if !late.is_empty() {
-            self.ledger.shifts.retain(|shift| !(is_refill(shift) && late.contains(&shift.node)));
+            let taken_back = self.ledger.shifts.extract_if(.., |shift| is_refill(shift) && late.contains(&shift.node));
+            let taken_back: Vec<Shift> = taken_back.collect();
+            self.discount(&taken_back);
             self.dawdlers.nodes.extend(late);
             (self.dawdlers.rounds, self.changed) = (self.dawdlers.rounds + 1, true);
         }
