@@ -113,3 +113,11 @@ home loses a race at every milestone, and is never blamed.
 **Still open.** When a partition leaves the coordinator and its client on the smaller side, the client may try several
 nodes there, at up to 5.5 s each: 12.1 s in the simulator. Sending it away sooner would also send it away from the last
 survivor of a crash.
+
+## Races during a recovery
+
+The test of a dead reducer, tightened to count races, failed in a full run: 1,055 reruns were reported, where 470 chunks had been mapped
+twice. A refill was counted whole each time that it was dealt, and is now counted once. Six copies of the test at a time then showed real
+waste too, up to 2,592 chunks for 855 lost. We take the cause to be that a node which is busy with a rebuild maps little, and looks like a
+straggler. No race now starts until two reports after the last rebuild. Run alternately, 1 of 12 failed without that, and none of 12 with it:
+too few to prove the cause. The test was not changed.

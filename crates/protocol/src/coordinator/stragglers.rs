@@ -16,9 +16,14 @@ use crate::{Duty, Shift, Time};
 /// The usual pace is that of warm caches, and a helper's is cold. Racing as if it were not floods the store.
 const COLD_CACHE_SLOWDOWN: u32 = 16;
 
+/// A node that is rebuilding partitions, or serving those that are, maps little and is no straggler. Its pace shows
+/// that again within two reports.
+const AFTER_REBUILDING: Duration = HEARTBEAT.saturating_mul(2);
+
 impl Coordinator {
     pub(super) fn race_stragglers(&mut self, now: Time, trusted: &[NodeId]) {
-        if self.opening.is_some() {
+        let has_moved = self.ledger.homes.iter().any(|home| home.moves > 0);
+        if self.opening.is_some() || has_moved && now - self.last_rebuilding < AFTER_REBUILDING {
             return;
         }
         let all_offered = |shift: &Shift| {
