@@ -56,7 +56,7 @@ as a trial with `sleep` confirmed. The seed was run again in a session of its ow
 
 **Where the test itself was wrong.** With its date two hours ahead, one node hung until the test gave up. libfaketime does not reach
 C11's timed wait, which librdkafka uses, so each such wait lasted two hours, as under no real clock. A wait of 1 s in a trial program hung
-too, and took 1 s with `waits.c`, which the nodes now load. No check changed. **This has not had a second reader.** It leaves
+too, and took 1 s with `waits.c`, which the nodes now load. No check changed. Its second reading is below. It leaves
 a true risk untested: a real clock that steps *back* lengthens the library's waits that are under way, and one of those may be on a compute thread.
 
 ## Runs
@@ -93,7 +93,7 @@ Trials of only that job, with the store full, at a load of about 10:
 Each of the 25 answers matched DuckDB's, had its file in the store, and came back the same from every node after all were killed and their
 disks emptied. With every node's disk full, 4 of 4 failed as they should, and a run of the two disk faults and a kill, with a stream, held.
 So the gap is shown, and so is that a stream deletes during the fault, but these short streams never hit it. That it was the cause in 11 and 12
-is inferred: their records were not read again, nor were the seeds rerun. **The change has not had a second reader.**
+is inferred: their records were not read again, nor were the seeds rerun. Both a rerun and a second reading are below.
 
 ## Tests that others changed
 
@@ -113,3 +113,33 @@ is inferred: their records were not read again, nor were the seeds rerun. **The 
 | Piles merge up to 2.0 times, not 1.6, and hold 3, not 4 | **Looser** in merging, and tighter in memory. It is no fault test, and 2.0 is the new policy's own bound, with none of the old slack. |
 
 The six continuous seeds of [21](21-the-wait-around-a-fault.md) were fixed by 2c473cf: the first 300,000 pass, and the first 100,000 again after fix 4.
+
+## The repeat, after the last fixes
+
+Another who wrote neither code nor tests ran the check on the binary and tests of **6669d34**, with two or four cores for each cluster.
+**Every promise held in all 21 runs.** It does not cover the later changes to the engine (fd25774, 3633d3e), which touch the coordinator's refills and stragglers.
+
+| Runs | Seeds | Faults | Jobs | Answers | Records | Windows |
+| --- | --- | --- | --- | --- | --- | --- |
+| Kafka and etcd | 11, 12, 301-304, 331-334, 9011 | 396 | 7,513 | 43,109 | 835,953 | 10,614 |
+| Embedded log | 311-314, 9012 | 161 | 2,417 | 12,781 | 812,896 | 6,542 |
+| Batch only, etcd | 321-324, 9013 | 208 | 1,755 | 14,857 | | |
+| All | | 765 | 11,685 | 70,747 | 1,648,849 | 17,156 |
+
+There were 54 kinds of fault, and 42,020 estimates were recomputed. The 346 jobs that failed were meant to. Seeds 11 and 12 had 70 faults, as before.
+Seeds 301, 302, 331-334 and 9011-9013 each took a share of the kinds. Every run ended with the job that a full store must fail.
+
+**One failure, in the rehearsal.** Of 17 runs (449 faults) on a build of about 1af91ca, with the *old* full-disk fault, seed 9011 failed:
+the job that a full store must fail finished, 13 s after its checkpoint was refused. That is the failure of 11 and 12, and its logs do not show the cause either.
+I stopped two more, twins of seeds that held, after two minutes to make room. They have no verdict.
+With the new fault, 9011, 11 and 12 were each run once, and held, as did the 13 other runs with a stream.
+
+| Change | As strict? |
+| --- | --- |
+| A full disk keeps deleted files (f694938) | Stricter: no check changed, and a node gains nothing by deleting its spills. Room that comes and goes in the midst of a write is now rarer. |
+| `waits.c` | Yes. At +2 h and -2 h a wait of 1 s took 1.00 s with it; without, it hung or returned at once. A real step back is still untested. |
+| SeaweedFS's `*.sdx` are deleted at start | The checks are the same, but **the claim is narrower**: the failed run was mended in the store's set-up. A power cut is survived only with that step, which Operations gives. They are derived files, so no lost write is hidden. |
+| Windows are collected after a cancel | Yes for drains: all windows, not all but the first, are compared by bytes after a collection. The promise itself changed. This test would not notice deletion *before* the retention ends. |
+| Overload: 200 batches of 256 KiB, not 20 of 1 MiB | **Looser.** It allows 50 MiB where 16 are promised, not 20; and 256 KiB is the least that a batch is charged, so a node that ignored sizes would pass. The old test could race: its own probe takes room. By hand, on the rehearsal's build, 15 MiB held got a 200, and 16 and 20 got 429. It should assert that. |
+| "Moved to node" in the web tests | Strict enough: the page says so only when served by another node than its own, and the answers are checked after. Only this wording was ever committed, so I could not compare. |
+| The empty partition's watermark (85e8701) | By reading, it makes no timely record late. It only allows more probes. Each still reads the clock, has the log confirm its end, reads that far, and moves to that reading less the lateness. |
