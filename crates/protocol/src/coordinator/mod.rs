@@ -150,6 +150,8 @@ pub struct Coordinator {
     /// When the last answer was made, or a partition moved since.
     waiting_since: Time,
     dawdlers: Dawdlers,
+    /// The shifts that seem worth racing, and since when.
+    lagging_since: BTreeMap<ShiftId, Time>,
     recovering: bool,
     told_recovering: bool,
 }
@@ -186,6 +188,7 @@ impl Coordinator {
             last_rebuilding: now,
             waiting_since: now,
             dawdlers: Dawdlers::default(),
+            lagging_since: BTreeMap::new(),
             recovering: !predecessors.is_empty(),
             told_recovering: false,
             terms,

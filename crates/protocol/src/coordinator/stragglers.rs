@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use firstlight_model::NodeId;
+use firstlight_model::{Label, NodeId};
 
 use super::Coordinator;
 use super::dealing::deal_by_affinity;
 use crate::terms::{HEARTBEAT, patience};
-use crate::{Duty, Shift, Time};
+use crate::{Duty, Shift, ShiftId, Time};
 
 /// The usual pace is that of warm caches, and a helper's is cold. Racing as if it were not floods the store.
 const COLD_CACHE_SLOWDOWN: u32 = 16;
@@ -19,6 +19,9 @@ const COLD_CACHE_SLOWDOWN: u32 = 16;
 /// A node that is rebuilding partitions, or serving those that are, maps little and is no straggler. Its pace shows
 /// that again within two reports.
 const AFTER_REBUILDING: Duration = HEARTBEAT.saturating_mul(2);
+
+/// A pace is that of a few quick chunks, so one hiccup can spoil it for a report or two. A straggler lags for longer.
+const HICCUP: Duration = HEARTBEAT.saturating_mul(3);
 
 impl Coordinator {
     pub(super) fn race_stragglers(&mut self, now: Time, trusted: &[NodeId]) {
@@ -41,12 +44,14 @@ impl Coordinator {
         if idle.is_empty() {
             return;
         }
-        let Some(straggler) = unfinished.into_iter().find(|shift| self.is_worth_racing(shift, idle.len(), usual))
-        else {
+        let lagging = unfinished.into_iter().filter(|shift| self.is_worth_racing(shift, idle.len(), usual));
+        let lagging: Vec<(ShiftId, Label)> = lagging.map(|shift| (shift.id, shift.todo.clone())).collect();
+        let since = |id| self.lagging_since.get(id).copied().unwrap_or(now);
+        self.lagging_since = lagging.iter().map(|(id, _)| (*id, since(id))).collect();
+        let Some((id, todo)) = lagging.into_iter().find(|(id, _)| now - self.lagging_since[id] >= HICCUP) else {
             return;
         };
 
-        let (id, todo) = (straggler.id, straggler.todo.clone());
         let shift = self.ledger.shifts.iter_mut().find(|shift| shift.id == id);
         if let Some(Shift { duty: Duty::Advance { attempt, raced }, .. }) = shift {
             *raced = true;
