@@ -120,4 +120,10 @@ The test of a dead reducer, tightened to count races, failed in a full run: 1,05
 twice. A refill was counted whole each time that it was dealt, and is now counted once. Six copies of the test at a time then showed real
 waste too, up to 2,592 chunks for 855 lost. We take the cause to be that a node which is busy with a rebuild maps little, and looks like a
 straggler. No race now starts until two reports after the last rebuild. Run alternately, 1 of 12 failed without that, and none of 12 with it:
-too few to prove the cause. The test was not changed.
+too few to prove the cause. **It was not the whole cause:** the next full run, at a load of 100, mapped 2,155 twice for 751 lost.
+
+A pace is that of the last 32 chunks, which may be a sixth of a second, so one hiccup makes a node look several times slower. A shift is now
+raced only after it has seemed worth it for three reports. Of 34 runs, up to ten at a time, 32 then passed. **Two still failed**, with 1,036 and
+1,056 reruns reported for 787 and 695 lost. In both the reported figure was above the measured one, so something is still counted twice; a reader
+points at refills whose node is withdrawn. The same reader notes that a refill which no report lists is discounted whole, which can count too few.
+The test was not changed.
