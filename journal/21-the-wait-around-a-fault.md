@@ -127,3 +127,5 @@ raced only after it has seemed worth it for three reports. Of 34 runs, up to ten
 1,056 reruns reported for 787 and 695 lost. In both the reported figure was above the measured one, so something is still counted twice; a reader
 points at refills whose node is withdrawn. The same reader notes that a refill which no report lists is discounted whole, which can count too few.
 The test was not changed.
+
+It then failed once more, among other tests, and its figures were not kept. With every race and refill logged, to catch one in the act, 42 more runs all passed.
