@@ -5,6 +5,7 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness.api import RefusedError
@@ -118,9 +119,14 @@ def doubling(steps: int) -> str:
     return f"WITH w0 AS (SELECT a FROM t), {', '.join(named)} SELECT count(*) FROM w{steps}"
 
 
-def chained(steps: int) -> str:
-    named = (f"w{step + 1} AS (SELECT a + 1 AS a FROM w{step})" for step in range(steps))
-    return f"WITH w0 AS (SELECT a FROM t), {', '.join(named)} SELECT sum(a) FROM w{steps}"
+def chained(steps: int, each: str = "a + 1", last: str = "sum(a)", first: str = "SELECT a FROM t") -> str:
+    named = (f"w{step + 1} AS (SELECT {each} AS a FROM w{step})" for step in range(steps))
+    return f"WITH w0 AS ({first}), {', '.join(named)} SELECT {last} FROM w{steps}"
+
+
+def nested(outer: str, levels: int, core: str = "a") -> str:
+    before, after = outer.split("@")
+    return f"SELECT {before * levels}{core}{after * levels} FROM t"
 
 
 DEEP = {
@@ -151,6 +157,52 @@ def test_no_depth_of_sql_ends_a_node(cluster, shape):
         with suppress(RefusedError):
             assert cluster.api.run(DEEP[shape](depth))[-1]["type"] in ("final", "error")
     assert final(cluster.api.run("SELECT a FROM t"))["rows"] == [{"a": 1}]
+
+
+LISTS = f"{'[' * 20}a{']' * 20}"
+SHORT_BUT_VAST = {
+    "a type in a string": f"SELECT arrow_cast(NULL, '{'List(' * 21_000}Int32{')' * 21_000}')",
+    "a type in a string, tried": f"SELECT arrow_try_cast(NULL, '{'List(' * 21_000}Int32{')' * 21_000}')",
+    "a fixed size": "SELECT NULL::INT[1000][1000][1000]",
+    "deepening lists": chained(20, LISTS, "a"),
+    "deepening aliases": f"SELECT a AS x0, {', '.join(LISTS.replace('a', f'x{i}') + f' AS x{i + 1}' for i in range(20))} FROM t",
+    "doubling structs": chained(40, "struct(a, a)", "a"),
+    "doubling sums": chained(60, "a + a"),
+    "doubling constants": chained(60, "a || a", "a", first="SELECT 'ab' AS a"),
+    "substr": nested("substr(@, 2)", 40, "a::VARCHAR"),
+    "try_cast": nested("TRY_CAST(@ AS INT)::VARCHAR", 40),
+    "in": nested("@ IN (1, 2, 3)::INT", 40),
+    "all": nested("(@ > ALL([1, b]))::INT", 22),
+    "casts of operators": nested("(@ > 1)::INT", 23),
+    "all, in its list": nested("(1 > ALL([@, b]))::INT", 8),
+    "casts": nested("@::DOUBLE::INT", 200),
+}
+
+
+@pytest.mark.parametrize("shape", SHORT_BUT_VAST)
+def test_a_short_query_that_would_grow_without_bound_is_refused(cluster, shape):
+    with pytest.raises(RefusedError, match=r"too large|at most|arrow_(try_)?cast"):
+        cluster.api.submit(SHORT_BUT_VAST[shape])
+
+
+def test_no_depth_of_sql_ends_a_node_through_the_postgres_catalog(cluster):
+    queries = [shape(depth) for shape in DEEP.values() for depth in (45, 490, 9_900)] + [*SHORT_BUT_VAST.values()]
+    with psycopg.connect(cluster.nodes[0].postgres, password=cluster.api.token, autocommit=True) as db:
+        for sql in queries:
+            with suppress(psycopg.DatabaseError):
+                db.execute(f"WITH t AS (SELECT oid::INT AS a, 2 AS b FROM pg_class) SELECT * FROM ({sql}) AS deep")
+            assert db.execute("SELECT current_database()").fetchall() == [("firstlight",)], sql[:100]
+
+
+def test_no_depth_of_schema_or_record_ends_a_node(cluster, tmp_path):
+    depth, table = 50_000, cluster.folder.parent / "t.csv"
+    for kind in (f"INT{'[]' * depth}", f"{'ARRAY<' * depth}INT{'>' * depth}", f"{'Nullable(' * depth}INT{')' * depth}"):
+        with pytest.raises(RefusedError, match="nested type"):
+            cluster.api.json("PUT", "/v1/tables/deep", {"path": str(table), "schema": f"a {kind}"})
+
+    (tmp_path / "deep.jsonl").write_text(f'{{"a": {"[" * depth}{"]" * depth}}}\n')
+    cluster.run("table", "add", "deep", tmp_path / "deep.jsonl")
+    assert final(cluster.api.run("SELECT length(a) AS n FROM deep"))["rows"] == [{"n": 2 * depth}]
 
 
 def test_large_queries_that_people_do_write_still_run(cluster):

@@ -203,7 +203,12 @@ impl Command {
         };
         // A node computes on threads of its own. These only move messages.
         let workers = compute_threads.div_ceil(2).clamp(2, 8);
-        runtime::Builder::new_multi_thread().worker_threads(workers as usize).enable_all().build()
+        // The last holder of a job, which frees its plan by recursion, may be one of them.
+        runtime::Builder::new_multi_thread()
+            .worker_threads(workers as usize)
+            .thread_stack_size(firstlight_node::STACK_BYTES)
+            .enable_all()
+            .build()
     }
 }
 

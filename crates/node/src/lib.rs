@@ -59,6 +59,7 @@ mod working;
 pub use access::{digest_of, new_token};
 pub use firstlight_compute::programs::Registry;
 pub use node::Node;
+pub use pool::STACK_BYTES;
 pub use settings::Settings;
 pub use tls::{Tls, certify};
 pub use versions::BUILD;

@@ -50,7 +50,7 @@ use firstlight_storage::tables::Table;
 
 pub use self::continuous::table_of_a_window;
 use self::language::{Query, Syntax};
-pub use self::language::{WINDOWED, WindowCall};
+pub use self::language::{WINDOWED, WindowCall, check_inlining, type_limiter};
 use crate::windows::PaneProgram;
 use crate::{Program, Result, Shelf};
 

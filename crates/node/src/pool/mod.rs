@@ -24,8 +24,8 @@ use tokio::runtime::Handle;
 pub(crate) use self::turns::{Demand, Lane};
 use self::turns::{Turn, Turns};
 
-/// Planning recurses as deeply as the query nests.
-pub(crate) const STACK_BYTES: usize = 16 << 20;
+/// The stack that a node's threads need, since planning recurses as deeply as the query nests.
+pub const STACK_BYTES: usize = 16 << 20;
 
 thread_local! {
     /// Whether this thread is in the middle of background work, which should give way to anything more urgent.

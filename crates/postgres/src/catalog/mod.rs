@@ -101,7 +101,7 @@ async fn run(
     functions.retain(|function| FUNCTIONS.split_whitespace().any(|name| name == function.name()));
     let state = SessionStateBuilder::new().with_config(config).with_runtime_env(limits.build_arc()?);
     let state = state.with_default_features().with_scalar_functions(functions).with_table_functions(HashMap::new());
-    let context = SessionContext::new_with_state(state.build());
+    let context = SessionContext::new_with_state(state.with_relation_planners(vec![sql::type_limiter()]).build());
     if let Some(catalog) = context.catalog("datafusion") {
         catalog.register_schema("information_schema", Arc::new(MemorySchemaProvider::new()))?;
     }
@@ -119,6 +119,7 @@ async fn run(
 
     let plan = context.state().statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
     SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(&plan)?;
+    sql::check_inlining(&plan)?;
     let frame = context.execute_logical_plan(plan).await?.limit(0, Some(ROWS_MAX + 1))?;
     let fields = frame.schema().fields().iter().map(|field| Field {
         // Names that repeat were padded, to be distinct.

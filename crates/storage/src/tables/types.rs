@@ -7,7 +7,7 @@ use firstlight_model::Failure;
 use sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
 use sqlparser::dialect::GenericDialect;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::Token;
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 /// What `TIMESTAMP` means in a schema.
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
@@ -72,7 +72,9 @@ pub fn parse_schema(text: &str) -> Result<Schema, Failure> {
 }
 
 fn parse_columns(text: &str) -> Result<Vec<(String, ast::DataType)>, ParserError> {
-    let mut parser = Parser::new(&GenericDialect).try_with_sql(text)?;
+    let tokens = Tokenizer::new(&GenericDialect, text).tokenize_with_location()?;
+    refuse_nesting(&tokens)?;
+    let mut parser = Parser::new(&GenericDialect).with_tokens_with_locations(tokens);
     let mut columns = Vec::new();
     loop {
         columns.push((parser.parse_identifier()?.value, parser.parse_data_type()?));
@@ -81,6 +83,22 @@ fn parse_columns(text: &str) -> Result<Vec<(String, ast::DataType)>, ParserError
             return Ok(columns);
         }
     }
+}
+
+/// No column can be of a nested type, and a deep one would overflow the stack before it could be refused by name.
+fn refuse_nesting(tokens: &[TokenWithSpan]) -> Result<(), ParserError> {
+    let mut is_in_brackets = false;
+    for TokenWithSpan { token, span } in tokens {
+        match token {
+            Token::LParen if !is_in_brackets => is_in_brackets = true,
+            Token::RParen => is_in_brackets = false,
+            Token::LParen | Token::LBracket | Token::Lt => {
+                return Err(ParserError::ParserError(format!("a column cannot be of a nested type{}", span.start)));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 fn arrow_type(sql_type: &ast::DataType) -> Option<DataType> {

@@ -7,8 +7,10 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
+use datafusion::sql::sqlparser::ast::BinaryOperator::{PGRegexIMatch, PGRegexMatch, PGRegexNotIMatch, PGRegexNotMatch};
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select, SetExpr, TableFactor, Visit, Visitor,
+    CastKind, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select, SetExpr, TableFactor, Visit,
+    Visitor,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -22,7 +24,14 @@ const TEXT_BYTES_MAX: usize = 512 << 10;
 const OPERATORS_MAX: usize = 20_000;
 
 const DEPTH_MAX: usize = 500;
-const TYPE_DEPTH_MAX: usize = 32;
+
+/// DataFusion works out the types of a call's arguments anew at each level, so calls may not nest as deeply as operators.
+const CALL_DEPTH_MAX: usize = 100;
+
+/// It does so twice where the argument is an operator, which doubles the time at each such level.
+const ALTERNATIONS_MAX: usize = 16;
+
+pub(super) const TYPE_DEPTH_MAX: usize = 32;
 const REPEATS_MAX: usize = 8;
 const COLUMNS_MAX: usize = 2_000;
 const RELATIONS_MAX: usize = 400;
@@ -74,9 +83,31 @@ struct Size {
     terms: usize,
 }
 
+/// How deep an expression is in calls, counting casts and `CASE` as calls.
+#[derive(Clone, Copy, Default)]
+struct Nesting {
+    is_call: bool,
+    calls: usize,
+    /// How often a call has an operator for its argument, on the way down to this expression.
+    alternations: usize,
+}
+
+impl Nesting {
+    fn enter(self, expr: &Expr) -> Nesting {
+        match expr {
+            Expr::Nested(_) => self,
+            Expr::BinaryOp { .. } | Expr::Like { .. } | Expr::ILike { .. } | Expr::SimilarTo { .. } => {
+                Nesting { is_call: false, alternations: self.alternations + usize::from(self.is_call), ..self }
+            }
+            _ => Nesting { is_call: true, calls: self.calls + 1, ..self },
+        }
+    }
+}
+
 #[derive(Default)]
 struct Measure {
-    depth: usize,
+    /// One for each enclosing expression, the innermost last.
+    nestings: Vec<Nesting>,
     /// The expressions that the optimiser will write out twice, and how many of them enclose this one.
     repeated: HashSet<*const Expr>,
     repeats: usize,
@@ -138,26 +169,42 @@ impl Visitor for Measure {
             Expr::CompoundFieldAccess { access_chain, .. } => access_chain.len(),
             _ => 0,
         };
-        self.depth += 1;
-        check(self.depth + path, DEPTH_MAX, "operators applied one to another")?;
+        check(self.nestings.len() + 1 + path, DEPTH_MAX, "operators applied one to another")?;
+        let nesting = self.nestings.last().copied().unwrap_or_default().enter(expr);
+        self.nestings.push(nesting);
+        check(nesting.calls, CALL_DEPTH_MAX, "calls and casts, one inside another")?;
+        check(nesting.alternations, ALTERNATIONS_MAX, "levels of an operator inside a call")?;
         self.repeats += usize::from(self.repeated.contains(&(&raw const *expr)));
-        check(self.repeats, REPEATS_MAX, "uses of BETWEEN or coalesce, one inside another")?;
+        check(self.repeats, REPEATS_MAX, "uses of BETWEEN, IN, coalesce, substr and their like, one inside another")?;
         self.repeated.extend(repeated_parts(expr).into_iter().map(std::ptr::from_ref));
-        self.add(Size { relations: 0, terms: 1 })
+        self.add(Size { relations: 0, terms: 1 << self.repeats })
     }
 
     fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
-        self.depth -= 1;
+        self.nestings.pop();
         self.repeats -= usize::from(self.repeated.remove(&(&raw const *expr)));
         ControlFlow::Continue(())
     }
 }
 
-/// `x BETWEEN a AND b` becomes `x >= a AND x <= b`, and `coalesce(x, y)` a `CASE` that names `x` twice.
+/// The operands that planning writes out, or visits, more than once. For example, `x BETWEEN a AND b` becomes
+/// `x >= a AND x <= b`, and `coalesce(x, y)` a `CASE` that names `x` twice.
 fn repeated_parts(expr: &Expr) -> Vec<&Expr> {
     let is_coalesce = |name: String| ["coalesce", "ifnull", "nvl"].contains(&name.to_lowercase().as_str());
     match expr {
-        Expr::Between { expr, .. } => vec![expr],
+        Expr::Between { expr, .. } | Expr::InList { expr, .. } => vec![expr],
+        Expr::Cast { kind: CastKind::TryCast | CastKind::SafeCast, expr, .. } => vec![expr],
+        Expr::Substring { expr, substring_from, .. } => {
+            [&**expr].into_iter().chain(substring_from.as_deref()).collect()
+        }
+        Expr::AnyOp { left, right, .. } | Expr::AllOp { left, right, .. } => match &**right {
+            // The list is written out about five times.
+            Expr::Array(list) => [&**left, right].into_iter().chain(&list.elem).collect(),
+            _ => vec![left, right],
+        },
+        Expr::BinaryOp { left, op: PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch, .. } => {
+            vec![left]
+        }
         Expr::Function(call) if is_coalesce(call.name.to_string()) => {
             let FunctionArguments::List(list) = &call.args else { return Vec::new() };
             let all_but_the_last = list.args.iter().rev().skip(1);

@@ -8,13 +8,13 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::{Result, TableReference, plan_datafusion_err};
 use datafusion::execution::SessionStateDefaults;
-use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
 use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF};
 use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
-use super::{aggregates, arithmetic, distinct_names, swelling};
+use super::{aggregates, arithmetic, distinct_names, growth, swelling};
 use crate::sql::Tables;
 use crate::sql::error::Error;
 
@@ -53,7 +53,10 @@ impl Functions {
             }
             table
         }
-        let scalar = SessionStateDefaults::default_scalar_functions().into_iter().map(swelling::restrain).collect();
+        let mut scalar = SessionStateDefaults::default_scalar_functions();
+        // These parse a type out of a string, by unbounded recursion and out of sight of every limit on types.
+        scalar.retain(|function| !["arrow_cast", "arrow_try_cast"].contains(&function.name()));
+        let scalar = scalar.into_iter().map(swelling::restrain).collect();
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
         let ours: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(arithmetic::Division), Arc::new(aggregates::NameCasts)];
         let planners = [ours, SessionStateDefaults::default_expr_planners()].concat();
@@ -101,7 +104,10 @@ impl TableSource for Source {
 }
 
 /// The tables that one query mentions.
-pub(super) struct Catalog(BTreeMap<String, Arc<Source>>);
+pub(super) struct Catalog {
+    sources: BTreeMap<String, Arc<Source>>,
+    relation_planners: [Arc<dyn RelationPlanner>; 1],
+}
 
 impl Catalog {
     pub(super) fn new(mentioned: &BTreeMap<String, Span>, tables: &Tables) -> Result<Catalog, Error> {
@@ -114,25 +120,30 @@ impl Catalog {
                 ),
             )),
         });
-        sources.collect::<Result<_, _>>().map(Catalog)
+        Ok(Catalog { sources: sources.collect::<Result<_, _>>()?, relation_planners: [growth::type_limiter()] })
     }
 
     /// Each column's name in plans, and in its table.
     pub(super) fn spellings(&self) -> impl Iterator<Item = (String, String)> {
         let columns =
-            self.0.values().flat_map(|source| source.schema.fields().iter().zip(source.table.schema().fields()));
+            self.sources.values().flat_map(|source| source.schema.fields().iter().zip(source.table.schema().fields()));
         columns.map(|(planned, stored)| (planned.name().clone(), stored.name().clone()))
     }
 }
 
 impl ContextProvider for Catalog {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
-        let source = self.0.get(name.table()).ok_or_else(|| plan_datafusion_err!("There is no table named {name}"))?;
+        let source =
+            self.sources.get(name.table()).ok_or_else(|| plan_datafusion_err!("There is no table named {name}"))?;
         Ok(source.clone())
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         &FUNCTIONS.planners
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        &self.relation_planners
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
@@ -186,6 +197,7 @@ struct DuckDbTypes;
 
 impl TypePlanner for DuckDbTypes {
     fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
+        growth::check_fixed_size(sql_type)?;
         let data_type = match sql_type {
             ast::DataType::Timestamp(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone)
             | ast::DataType::Datetime(None) => DataType::Timestamp(TimeUnit::Microsecond, None),

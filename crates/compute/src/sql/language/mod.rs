@@ -13,6 +13,7 @@ mod copies;
 mod correlation;
 mod floats;
 mod functions;
+mod growth;
 mod macros;
 mod rewrite;
 mod swelling;
@@ -36,6 +37,7 @@ pub(super) use self::aggregates::{function_of, window_counterpart};
 use self::catalog::Catalog;
 pub(super) use self::catalog::{CONFIG, Source};
 pub(super) use self::floats::{comparable, unguarded};
+pub use self::growth::{check_inlining, type_limiter};
 pub(super) use self::rewrite::rewrite_expressions;
 pub(super) use self::syntax::{Syntax, parse_query};
 pub use self::windows::{WINDOWED, WindowCall};
@@ -88,6 +90,7 @@ impl Query {
             .with_allow_statements(false)
             .verify_plan(&plan)?;
         let plan = Analyzer::new().execute_and_check(arithmetic::mix_as_duckdb_does(plan)?, &CONFIG, |_, _| {})?;
+        growth::check_inlining(&plan)?;
         arithmetic::check_constant_arithmetic(&plan)?;
         // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
         let context = OptimizerContext::new_with_config_options(CONFIG.clone())

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::answer::{Answer, Piece, check_types};
 use super::session::Session;
+use crate::pool::Lane;
 use crate::submit;
 
 pub(super) struct Portal {
@@ -187,8 +188,12 @@ impl Session<'_> {
         let asking = async {
             let world = catalog::World { tables: server.context.catalog.list().await?, user, session, settings };
             let turn = server.catalog_turns.clone().acquire_owned().await;
-            let answer = tokio::task::spawn_blocking(move || (catalog::answer(&sql, &world), turn).0).await;
-            answer.map_err(|error| Error::new(code::INTERNAL_ERROR, error.to_string()))?
+            // It blocks, and plans with as deep a stack as any query.
+            server
+                .context
+                .pool
+                .run_reading(Lane::Quick, true, move || Ok((catalog::answer(&sql, &world), turn).0))
+                .await?
         };
         self.unless_stopped(asking).await.map_err(|error| bound.locate(error))
     }
