@@ -160,12 +160,13 @@ def test_no_depth_of_sql_ends_a_node(cluster, shape):
 
 
 LISTS = f"{'[' * 20}a{']' * 20}"
+LISTED_ALIASES = [LISTS.replace("a", f"x{i}") + f" AS x{i + 1}" for i in range(20)]
 SHORT_BUT_VAST = {
     "a type in a string": f"SELECT arrow_cast(NULL, '{'List(' * 21_000}Int32{')' * 21_000}')",
     "a type in a string, tried": f"SELECT arrow_try_cast(NULL, '{'List(' * 21_000}Int32{')' * 21_000}')",
     "a fixed size": "SELECT NULL::INT[1000][1000][1000]",
     "deepening lists": chained(20, LISTS, "a"),
-    "deepening aliases": f"SELECT a AS x0, {', '.join(LISTS.replace('a', f'x{i}') + f' AS x{i + 1}' for i in range(20))} FROM t",
+    "deepening aliases": f"SELECT a AS x0, {', '.join(LISTED_ALIASES)} FROM t",
     "doubling structs": chained(40, "struct(a, a)", "a"),
     "doubling sums": chained(60, "a + a"),
     "doubling constants": chained(60, "a || a", "a", first="SELECT 'ab' AS a"),
