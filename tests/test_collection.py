@@ -27,7 +27,7 @@ def own_cluster(request, firstlight, tmp_path) -> Iterator[Cluster]:
 
 
 def stored(cluster: Cluster, kind: str) -> set[str]:
-    folder = cluster.folder / "shared" / "store" / kind
+    folder = cluster.store_folder / kind
     return set(os.listdir(folder)) if folder.exists() else set()
 
 

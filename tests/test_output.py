@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from harness import endless
 from harness.cluster import Cluster, running_cluster
 from harness.events import final
 from harness.processes import trap, wait_until
@@ -47,6 +48,30 @@ def test_nothing_is_written_outside_the_allowed_places(writer, home):
     for target in ("out", "allowed/../out", "allowed/up/out", "allowed-too/out"):
         assert "cannot write to" in writer.fail("sql", QUERY, output=home / target)
     assert not list(home.glob("*out*"))
+
+
+def test_nothing_is_written_inside_a_finished_output(writer, home):
+    target = home / "allowed" / "finished" / "out"
+    final(writer.sql(QUERY, output=target))
+    before = sorted(target.rglob("*"))
+    for inside in ("more", "day=2/more"):
+        assert "finished output" in writer.fail("sql", QUERY, output=target / inside)
+    assert "already exists" in writer.fail("sql", QUERY, output=target.parent)
+    assert sorted(target.rglob("*")) == before
+
+
+def test_nothing_is_written_inside_or_around_a_running_jobs_output(writer, home, endless_tables):
+    writer.add_tables(endless_tables)
+    target = home / "allowed" / "running" / "out"
+    job = writer.api.submit(endless.SQL, output=str(target))
+    (hidden,) = target.parent.iterdir()
+    for inside in (target / "more", hidden / "1"):
+        assert f"job {job} is writing" in writer.fail("sql", QUERY, output=inside)
+    assert "already exists" in writer.fail("sql", QUERY, output=target.parent)
+    final(writer.sql(QUERY, output=target.with_name("outer")))
+
+    writer.api.cancel(job)
+    final(writer.sql(QUERY, output=target / "more"))
 
 
 def test_a_job_that_fails_leaves_nothing(writer, home):

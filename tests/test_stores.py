@@ -113,6 +113,7 @@ def check_output(cluster: Cluster, store, home: str, text: Path) -> None:
     written, expected = (final(cluster.sql(f"{sql} ORDER BY depot")) for sql in ("SELECT * FROM written", MAIN_JOB))
     assert written["rows"] == expected["rows"]
     assert "already exists" in cluster.fail("sql", MAIN_JOB, output=target)
+    assert "finished output" in cluster.fail("sql", MAIN_JOB, output=f"{target}/day=2/more")
     for elsewhere in (f"{home}-too/out", f"{home}/../out", home):
         assert "cannot" in cluster.fail("sql", MAIN_JOB, output=f"{store.url}/{elsewhere}")
     cluster.fail("sql", "SELECT min(CAST(depot AS INT)) FROM scans", output=f"{store.url}/{home}/out/failed")

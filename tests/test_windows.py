@@ -169,7 +169,7 @@ def test_windows_outlast_the_draining_of_every_node_and_are_collected_only_after
         again.until(bounds_of(json.loads(follower.lines[-1]))[1])
         assert again.lines == follower.lines
 
-        windows = cluster.folder / "shared" / "store" / "windows" / job
+        windows = cluster.store_folder / "windows" / job
         assert len(list((windows / "debuts").iterdir())) > 1, "one coordinator published all the windows"
         cluster.api.cancel(job)
         wait_until(lambda: not windows.exists(), "the windows are collected")

@@ -95,7 +95,7 @@ class Strike:
         """
         deadline = now() + PATIENCE_S
         while True:
-            jobs = {self.rig.store / "results" / it.job: it for it in running(self.record)}
+            jobs = {self.rig.store_folder / "results" / it.job: it for it in running(self.record)}
             jobs = {result: (it.job, self._coordinator_of(it)) for result, it in jobs.items() if not result.exists()}
             if found := _first_to_appear(list(jobs), within_s=0.3):
                 job, coordinator = jobs[found]

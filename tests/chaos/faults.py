@@ -335,7 +335,7 @@ def flip_bits_in_spills(it: Strike):
 @kind(BRIEF_S)
 def flip_bits_in_checkpoints(it: Strike):
     """A checkpoint is read only when its reducer is lost."""
-    checkpoints = it.rig.store / "checkpoints"
+    checkpoints = it.rig.store_folder / "checkpoints"
     victim = it.coordinator_with_checkpoints(checkpoints)
     for _ in _rotting(it, lambda: checkpoints.glob("*/*/*")):
         yield from dead(it, [victim])

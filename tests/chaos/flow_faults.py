@@ -53,7 +53,7 @@ def window_publisher(it: Strike) -> Node:
     """A coordinator, frozen when it has stored a window and not yet published it. Only the program's would come out
     differently if it were made again, so that is the one whose window is caught."""
     query = _query(it, "program")
-    events = it.rig.store / "windows" / query.job / "events"
+    events = it.rig.store_folder / "windows" / query.job / "events"
 
     def caught() -> Node | None:
         node, deadline = _coordinator_of(it, query), time.monotonic() + WINDOW_WAIT_S

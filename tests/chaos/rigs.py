@@ -18,7 +18,7 @@ from chaos.sandbox import Host, Network
 from harness import processes
 from harness.api import Api, RefusedError
 from harness.binary import Firstlight
-from harness.cluster import Cluster
+from harness.cluster import Cluster, own_part_of
 from harness.kafka import Kafka, running_kafka
 
 NODES = 5
@@ -97,6 +97,10 @@ class Rig(ABC):
             return len(first) == len(self.nodes) and all(other == first for other in others)
 
         processes.wait_until(is_whole, "every node sees every other")
+
+    @property
+    def store_folder(self) -> Path:
+        return own_part_of(self.store)
 
 
 class EmbeddedRig(Rig):

@@ -141,7 +141,7 @@ class Run:
         return any(it.key.startswith(f"{client.name}-") and it.has_ended for it in self.record.requests)
 
     def _held(self) -> list[str]:
-        held = [f"the store has checkpoints of {it.name}" for it in (self.rig.store / "checkpoints").glob("*")]
+        held = [f"the store has checkpoints of {it.name}" for it in (self.rig.store_folder / "checkpoints").glob("*")]
         held += [f"beside the outputs lies {it.name}" for it in self.rig.outputs.glob(".*")]
         if self._logged:
             firsts = self.rig.kafka.offsets(OffsetSpec.earliest())

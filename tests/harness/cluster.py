@@ -16,6 +16,12 @@ from harness.tables import Tables
 STORES = ("embedded", "etcd")
 
 
+def own_part_of(store: Path) -> Path:
+    """The folder in a `--store` where its only cluster keeps everything."""
+    (part,) = store.glob("cluster-*")
+    return part
+
+
 @dataclass(frozen=True)
 class Node:
     id: str
@@ -61,6 +67,11 @@ class Cluster:
     @property
     def urls(self) -> str:
         return ",".join(node.api.url for node in self.nodes)
+
+    @property
+    def store_folder(self) -> Path:
+        """Where a cluster that was given no `--store` keeps its indexes, checkpoints, results and windows."""
+        return own_part_of(self.folder / "shared" / "store")
 
     def run(self, *words, **options) -> str:
         """The output of a command that is sent to this cluster, and must succeed."""

@@ -1,11 +1,12 @@
 """A real etcd, on loopback."""
 
 import json
+import shutil
 import subprocess
 from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from harness.api import Api, RefusedError
@@ -38,6 +39,28 @@ class Etcd:
         everything = b64encode(b"\0").decode()
         request = {"key": everything, "range_end": everything, "count_only": True}
         return int(Api(self.members[0].url, None).json("POST", "/v3/kv/range", request).get("count", 0))
+
+    def control(self, *words) -> str:
+        """The output of an `etcdctl` command."""
+        command = ["etcdctl", "--endpoints", self.members[0].url, *words]
+        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+    def stored_keys(self) -> list[str]:
+        return self.control("get", "--prefix", "--keys-only", "").split()
+
+    def restore(self, snapshot: Path) -> None:
+        """Puts a snapshot in place of the only member's data, as an operator would."""
+        (member,) = self.members
+        member.process.kill()
+        member.process.wait()
+        options = dict(zip(member.process.args[1::2], member.process.args[2::2], strict=True))
+        shutil.rmtree(options["--data-dir"])
+        kept = ("--name", "--data-dir", "--initial-cluster", "--initial-advertise-peer-urls")
+        self.control("snapshot", "restore", snapshot, *(f"{option}={options[option]}" for option in kept))
+        with member.log.open("ab") as output:
+            process = subprocess.Popen(member.process.args, stdout=output, stderr=output)
+        self.members[0] = replace(member, process=process)
+        wait_until(self.members[0].is_healthy, "the restored etcd is healthy")
 
 
 @contextmanager

@@ -29,11 +29,13 @@ pub async fn serve(settings: Settings) -> Result<()> {
         tokio::select! {
             _ = terminate.recv() => {}
             () = node.asked_to_drain() => {}
+            failure = node.failed() => return Err(failure),
         }
         node.drain().await;
+        Ok(())
     };
     tokio::select! {
-        () = serve_and_drain => {}
+        outcome = serve_and_drain => outcome?,
         _ = interrupt.recv() => {}
     }
     node.shutdown().await;

@@ -13,6 +13,9 @@ use crate::{Continuous, Scan, Since, UserProgram, Wiring};
 /// Fixes what every chunk of a job yields. Membership decides only *where* a chunk runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
+    /// Drawn at random, and part of the key of all that is stored for this plan. A job's id is not enough: it comes from
+    /// the submit's idempotency key, so another plan may have had it before.
+    pub nonce: u64,
     /// Who asked. Nodes share their time fairly among users.
     pub user: String,
     /// When. This is also the value of `now()`.
@@ -73,7 +76,7 @@ pub struct PinnedTable {
     pub version: TableVersion,
 }
 
-/// A digest of a table's index, which lists every file with its size and time of change.
+/// A digest of a table's index, which lists every file with its size and a stamp of its contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TableVersion(pub u128);
 

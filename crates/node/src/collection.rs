@@ -6,16 +6,16 @@
 //!
 //! A node's calendar may be wrong, so nothing goes until this collector has also watched it for a while itself.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use firstlight_model::{Failure, Plan};
+use firstlight_model::{Failure, JobId, Plan};
 use tokio::time::{Instant, sleep};
 
 use crate::node::Context;
-use crate::records::PlanRecord;
+use crate::records::{Ended, PlanRecord, Stored};
 use crate::{catalog, continuous, copies, hosting, output};
 
 /// The longest that a submit, or an addition of a table, may take between its writes and still be sure to succeed.
@@ -109,10 +109,10 @@ impl Pass<'_> {
                 copies::delete(records.store(), copy).await?;
             }
         }
-        self.remove_abandoned_outputs().await
+        self.remove_abandoned_outputs(&ended).await
     }
 
-    async fn remove_abandoned_outputs(&mut self) -> Result<(), Failure> {
+    async fn remove_abandoned_outputs(&mut self, ended: &BTreeMap<JobId, Stored<Ended>>) -> Result<(), Failure> {
         let records = &self.context.records;
         for (key, intent) in records.output_intents().await? {
             let (job, plan) = &intent.value;
@@ -122,6 +122,9 @@ impl Pass<'_> {
             // The submit may only be frozen. Once the id is taken, by a tombstone if need be, it cannot begin the job.
             if records.plan_or_bury(*job).await?.as_ref() != Some(plan) {
                 output::remove_drafts(plan).await?;
+            } else if !ended.contains_key(job) {
+                // The intent keeps other jobs from writing inside or around this one's output.
+                continue;
             }
             records.withdraw_output_intent(&key, intent.version).await?;
         }

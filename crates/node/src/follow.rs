@@ -157,7 +157,7 @@ impl Follower {
 
     /// Sends all of the stored last event but its last piece, and returns that.
     async fn send_result(&self, epoch: u32) -> Result<Bytes, Failure> {
-        let (mut piece, mut rest) = persistently(|| self.context.records.result(self.job.id, epoch)).await?;
+        let (mut piece, mut rest) = persistently(|| self.context.records.result(&self.job, epoch)).await?;
         while let Some(next) = rest.next().await? {
             self.send(std::mem::replace(&mut piece, next)).await;
         }
@@ -242,7 +242,8 @@ impl Follower {
 
     async fn catch_up(&mut self, published: &Published) -> Result<(), Failure> {
         let context = self.context.clone();
-        let mut windows = pin!(windows_after(&context, self.job.id, published, self.windows));
+        let job = self.job.clone();
+        let mut windows = pin!(windows_after(&context, &job, published, self.windows));
         while let Some(line) = windows.try_next().await? {
             self.send(line).await;
             self.windows += 1;

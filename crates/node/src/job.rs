@@ -39,7 +39,7 @@ impl Job {
             match &self.plan.work {
                 Work::Sql(_) => {
                     let (space, store) = (context.space.clone(), context.records.store().clone());
-                    let shelf = Shelf { space, store, prefix: shelf_prefix(self.id), runtime: Handle::current() };
+                    let shelf = Shelf { space, store, prefix: shelf_prefix(self), runtime: Handle::current() };
                     let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
                     context
                         .pool

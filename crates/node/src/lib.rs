@@ -38,6 +38,7 @@ mod fuzz;
 mod hosting;
 mod ingest;
 mod job;
+mod lineage;
 mod load;
 mod membership;
 mod metrics;

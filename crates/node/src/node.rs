@@ -26,6 +26,7 @@ use crate::exchange::Exchange;
 use crate::hosting::Hosting;
 use crate::ingest::Intake;
 use crate::job::Jobs;
+use crate::lineage::{self, Lineage};
 use crate::membership::{self, Member, Membership};
 use crate::metrics::Metrics;
 use crate::pool::Pool;
@@ -39,6 +40,7 @@ use crate::{Settings, api, collection, draining, perimeter, router, sequencing};
 pub struct Node {
     pub(crate) context: Arc<Context>,
     url: String,
+    lineage: Lineage,
     lease: Announcement,
     notice: Option<Announcement>,
 }
@@ -87,6 +89,8 @@ impl Node {
         let (meta, store) = open_stores(&settings)?;
         store.check_access().await?;
         versions::check(&meta).await?;
+        let lineage = Lineage::open(&meta, &store).await?;
+        let store = lineage.store().clone();
         perimeter::protect_secrets(&settings)?;
         let (clients, client_address) = listen(&settings, settings.listen, "--listen").await?;
         let (analysts, postgres) = listen(&settings, settings.postgres_address(), "--postgres-listen").await?;
@@ -152,7 +156,13 @@ impl Node {
         if settings.has_room_for_a_courier() {
             context.pool.start_courier().context("cannot start the compute threads")?;
         }
+        let (stopping, watched) = (context.stopping.clone(), lineage.clone());
+        context.spawn(async move {
+            watched.broken().await;
+            stopping.cancel();
+        });
         context.spawn(router::route(context.clone(), incoming));
+        context.spawn(lineage::keep_beating(context.clone(), lineage.clone()));
         context.spawn(suspicion::keep_watch(context.clone()));
         context.spawn(coordinating::adopt_orphans(context.clone()));
         context.spawn(coordinating::sweep_leftovers(context.clone()));
@@ -164,7 +174,7 @@ impl Node {
         context.spawn(sequencing::take_turns(context.clone(), stream_listings));
         context.spawn(sequencing::sweep(context.clone()));
         tracing::info!(name = context.name, %id, url, postgres, build = BUILD, threads = limits.threads, "the node is up");
-        Ok(Node { context, url, lease, notice: None })
+        Ok(Node { context, url, lineage, lease, notice: None })
     }
 
     /// Where it serves clients.
@@ -179,6 +189,11 @@ impl Node {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 
+    /// Completes, with the reason, if the node has stopped serving because its metadata store went back in time.
+    pub async fn failed(&self) -> anyhow::Error {
+        self.lineage.broken().await.into()
+    }
+
     /// Hands its part in every job to other nodes. Shut it down afterwards.
     pub async fn drain(&mut self) {
         self.notice = draining::drain(&self.context).await;
@@ -189,7 +204,7 @@ impl Node {
         self.context.stopping.cancel();
         self.context.pool.stop();
         self.context.hosting.pool.stop();
-        self.lease.withdraw().await;
+        tokio::join!(self.lease.withdraw(), self.lineage.beat_before_exit());
         if let Some(notice) = self.notice {
             notice.withdraw().await;
         }

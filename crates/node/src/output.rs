@@ -4,14 +4,57 @@ use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Ending, Ledger};
 use firstlight_storage::output::{Output, Part};
 
+use crate::node::Context;
 use crate::records::{Records, persistently};
 
-/// Comes before the job's plan is stored. It first leaves word for the collector, in case that never happens.
-pub(crate) async fn prepare(records: &Records, job: JobId, plan: &Plan) -> Result<(), Failure> {
-    if plan.options.output.is_some() {
-        records.declare_output_intent(job, plan).await?;
+/// Comes before the job's plan is stored. It first declares its intent: to the collector, in case the plan never is
+/// stored, and to other submits. Each declares before it looks, so of two whose outputs nest, at least one sees the other.
+pub(crate) async fn prepare(context: &Context, job: JobId, plan: &Plan) -> Result<(), Failure> {
+    let Some(target) = &plan.options.output else { return Ok(()) };
+    let intent = context.records.declare_output_intent(job, plan).await?;
+    let checked = async {
+        check_unfinished_outputs(&context.records, job, plan).await?;
+        // A job that has finished since the target was first admitted is no longer among those.
+        admit(context, target).await
+    };
+    if let Err(refusal) = checked.await {
+        if let Some((key, version)) = intent {
+            context.records.withdraw_output_intent(&key, version).await?;
+        }
+        return Err(refusal);
     }
     with_output(plan, Output::prepare).await
+}
+
+/// The true path of `target`, if a job may create it.
+pub(crate) async fn admit(context: &Context, target: &str) -> Result<String, Failure> {
+    let (places, target) = (context.places.clone(), target.to_owned());
+    let admitted = tokio::task::spawn_blocking(move || places.admit(&target)).await;
+    admitted.map_err(|error| Failure::Transient(error.to_string()))?
+}
+
+/// Fails if the output lies inside or around that of a job which is running, or is being submitted.
+async fn check_unfinished_outputs(records: &Records, job: JobId, plan: &Plan) -> Result<(), Failure> {
+    let nests = |other: &Plan| Output::of(plan).zip(Output::of(other)).is_some_and(|(own, it)| own.nests_with(&it));
+    for (_, intent) in records.output_intents().await? {
+        let (other, its_plan) = intent.value;
+        // An intent with no plan may be a dead submit's. Burying its id makes sure that it never becomes a job.
+        if other == job || !nests(&its_plan) || records.plan_or_bury(other).await?.as_ref() != Some(&its_plan) {
+            continue;
+        }
+        match records.ledger(other).await? {
+            // Its output may be committed and not yet in place.
+            Some(ledger) if ledger.value.ending.is_some() => settle(&its_plan, &ledger.value).await?,
+            _ => {
+                let [own, its] = [plan, &its_plan].map(|plan| plan.options.output.as_deref().unwrap_or_default());
+                return Err(Failure::Permanent(format!(
+                    "cannot write to {own}: job {other} is writing {its}, and one output may not lie inside another; \
+                     name a folder beside it"
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Undoes [`prepare`], and all that was written since. What it cannot remove is hidden, and harms only the disk.

@@ -56,7 +56,11 @@ pub(crate) async fn submit(
     let _submitting = context.submitting.clone();
     let id = key.map_or_else(|| JobId(rand::random()), |key| id_for(user, key));
     let request = digest_of(user, &submission);
-    let plan = match plan(context, id, user, submission).await {
+    let planning = async {
+        let plan = plan(context, id, user, submission).await?;
+        output::prepare(context, id, &plan).await.map(|()| plan)
+    };
+    let plan = match planning.await {
         Ok(plan) => Arc::new(plan),
         // An earlier try of this very submit may have made its output, or been planned before a file was lost.
         Err(refusal) if key.is_some() => {
@@ -69,7 +73,6 @@ pub(crate) async fn submit(
     if let Some((id, plan)) = continuous::claim_name(context, id, &plan).await? {
         return Ok(Accepted { job: context.jobs.share(id, Arc::new(plan)), news: None });
     }
-    output::prepare(&context.records, id, &plan).await?;
 
     let claim = Claim::new(context, id);
     let created = store(context, id, &plan, request).await?;
@@ -179,9 +182,7 @@ fn repeated(
 
 async fn plan(context: &Context, job: JobId, user: &str, mut submission: Submission) -> Result<Plan, Failure> {
     if let Some(target) = &mut submission.options.output {
-        let (places, wanted) = (context.places.clone(), target.clone());
-        let admitted = tokio::task::spawn_blocking(move || places.admit(&wanted)).await;
-        *target = admitted.map_err(|error| Failure::Transient(error.to_string()))??;
+        *target = output::admit(context, target).await?;
     }
     let (plan, wanted) = match submission {
         Submission { sql: Some(sql), program: None, options, .. } => {

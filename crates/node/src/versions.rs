@@ -21,7 +21,7 @@ use crate::wire::{decode, encode};
 pub const BUILD: &str = env!("FIRSTLIGHT_BUILD");
 
 /// Raise this in any release that changes the shape of a stored record, such as a plan, a ledger or a catalog's entry.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const FORMAT_KEY: &str = "format";
 
 const POLL: Duration = Duration::from_millis(200);

@@ -116,6 +116,7 @@ impl Registry {
         let maps = options.maps.unwrap_or(Scan::maps_for(*nodes, blocks.end));
         let wanted = table.summary("").bytes.div_ceil(INPUT_BYTES_FOR_A_REDUCER).min(u64::from(REDUCERS_MAX)) as u32;
         Ok(Plan {
+            nonce: rand::random(),
             user: request.user.clone(),
             submitted: request.submitted,
             options: options.clone(),

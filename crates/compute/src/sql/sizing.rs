@@ -106,6 +106,7 @@ pub(super) fn outline(
     let options = &request.options;
     let seed = options.seed.unwrap_or_default();
     Plan {
+        nonce: rand::random(),
         user: request.user.clone(),
         submitted: request.submitted,
         work: Work::Sql(request.sql.clone()),

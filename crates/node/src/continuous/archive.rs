@@ -2,9 +2,9 @@
 //!
 //! | Key | Holds | Written |
 //! | --- | --- | --- |
-//! | `windows/JOB/events/SEQ-EPOCH` | a window's event | by that epoch's coordinator, before the ledger that publishes it |
-//! | `windows/JOB/debuts/SEQ-EPOCH` | nothing: the key says where that epoch's windows begin | likewise, once |
-//! | `windows/JOB/table/FIRST-LAST-RANDOM.parquet` | published windows' rows | by the first query that needs them |
+//! | `windows/JOB/events/SEQ-EPOCH-NONCE` | a window's event | by that epoch's coordinator, before the ledger that publishes it |
+//! | `windows/JOB/debuts/SEQ-EPOCH-NONCE` | nothing: the key says where that epoch's windows begin | likewise, once |
+//! | `windows/JOB/table/NONCE/FIRST-LAST-RANDOM.parquet` | published windows' rows | by the first query that needs them |
 //!
 //! Invariant: an event is read only under the epoch that published it. Every reader, live or late, is
 //! served from here, so all get the same bytes. The table's files are derived from those, and need no fence.
@@ -22,6 +22,7 @@ use firstlight_storage::tables::Table;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 
 use super::named;
+use crate::job::Job;
 use crate::node::Context;
 use crate::pool::Lane;
 
@@ -30,20 +31,22 @@ const READS_AT_ONCE: usize = 8;
 /// How many windows a file of the table holds. A table is as many of each size as fit, so few files are ever new.
 const WINDOWS_IN_A_FILE: [u64; 3] = [256, 16, 1];
 
-pub(super) async fn save(context: &Context, job: JobId, (seq, epoch): (u64, u32), line: Bytes) -> Result<(), Failure> {
+pub(super) async fn save(context: &Context, job: &Job, (seq, epoch): (u64, u32), line: Bytes) -> Result<(), Failure> {
     context.records.store().put(&event_key(job, seq, epoch), line).await
 }
 
-pub(super) async fn save_debut(context: &Context, job: JobId, Debut { seq, epoch }: Debut) -> Result<(), Failure> {
-    context.records.store().put(&format!("windows/{job}/debuts/{seq}-{epoch}"), Bytes::new()).await
+pub(super) async fn save_debut(context: &Context, job: &Job, Debut { seq, epoch }: Debut) -> Result<(), Failure> {
+    let key = format!("windows/{}/debuts/{seq}-{epoch}-{:016x}", job.id, job.plan.nonce);
+    context.records.store().put(&key, Bytes::new()).await
 }
 
-async fn debuts(context: &Context, job: JobId) -> Result<Vec<Debut>, Failure> {
+async fn debuts(context: &Context, job: &Job) -> Result<Vec<Debut>, Failure> {
+    let own_suffix = format!("-{:016x}", job.plan.nonce);
     let parse = |key: &String| {
-        let (seq, epoch) = key.rsplit('/').next()?.split_once('-')?;
+        let (seq, epoch) = key.strip_suffix(&own_suffix)?.rsplit('/').next()?.split_once('-')?;
         Some(Debut { seq: seq.parse().ok()?, epoch: epoch.parse().ok()? })
     };
-    let keys = context.records.store().list(&format!("windows/{job}/debuts")).await?;
+    let keys = context.records.store().list(&format!("windows/{}/debuts", job.id)).await?;
     let mut debuts: Vec<Debut> = keys.iter().filter_map(parse).collect();
     debuts.sort_unstable();
     Ok(debuts)
@@ -52,12 +55,12 @@ async fn debuts(context: &Context, job: JobId) -> Result<Vec<Debut>, Failure> {
 /// The events of the published windows after the first `seen`, in order.
 pub(crate) fn windows_after<'a>(
     context: &'a Context,
-    job: JobId,
+    job: &'a Job,
     published: &'a Published,
     seen: u64,
 ) -> impl Stream<Item = Result<Bytes, Failure>> + 'a {
     let read = move |(seq, author): (u64, Option<u32>)| async move {
-        let gone = || Failure::Permanent(format!("window {seq} of job {job} is gone from the shared store"));
+        let gone = || Failure::Permanent(format!("window {seq} of job {} is gone from the shared store", job.id));
         context.records.store().get(&event_key(job, seq, author.ok_or_else(gone)?)).await?.ok_or_else(gone)
     };
     let events = async move {
@@ -106,17 +109,18 @@ async fn table_of(context: &Context, id: JobId, name: &str) -> Result<Option<Arc
     };
     let Some(plan) = plan.filter(|plan| plan.continuous.is_some() && is_open(plan)) else { return Ok(None) };
     let published = ledger.and_then(|ledger| ledger.value.course).map(|course| course.published).unwrap_or_default();
-    let columns = context.jobs.share(id, Arc::new(plan)).program(context).await?.columns();
+    let job = context.jobs.share(id, Arc::new(plan));
+    let columns = job.program(context).await?.columns();
 
-    let store = context.records.store();
-    let (stored, mut paths) = (store.list(&format!("windows/{id}/table")).await?, Vec::new());
+    let (store, folder) = (context.records.store(), format!("windows/{id}/table/{:016x}", job.plan.nonce));
+    let (stored, mut paths) = (store.list(&folder).await?, Vec::new());
     for seqs in files_for(published.count()) {
-        let prefix = format!("windows/{id}/table/{}-{}-", seqs.start(), seqs.end());
+        let prefix = format!("{folder}/{}-{}-", seqs.start(), seqs.end());
         let mut key = stored.get(stored.partition_point(|key| *key < prefix)).cloned().unwrap_or_default();
         if !key.starts_with(&prefix) {
             // A job pins its files by their times of change, so two writers must not make the same one.
             key = format!("{prefix}{:08x}.parquet", rand::random::<u32>());
-            store.put_file(&key, file_of(context, id, &published, seqs, &columns).await?).await?;
+            store.put_file(&key, file_of(context, &job, &published, seqs, &columns).await?).await?;
         }
         paths.push(store.location_of(&key));
     }
@@ -125,7 +129,7 @@ async fn table_of(context: &Context, id: JobId, name: &str) -> Result<Option<Arc
 
 async fn file_of(
     context: &Context,
-    job: JobId,
+    job: &Job,
     published: &Published,
     seqs: RangeInclusive<u64>,
     columns: &[Column],
@@ -149,6 +153,6 @@ fn files_for(count: u64) -> Vec<RangeInclusive<u64>> {
     if files.is_empty() { vec![done + 1..=done] } else { files }
 }
 
-fn event_key(job: JobId, seq: u64, epoch: u32) -> String {
-    format!("windows/{job}/events/{seq:012}-{epoch}")
+fn event_key(job: &Job, seq: u64, epoch: u32) -> String {
+    format!("windows/{}/events/{seq:012}-{epoch}-{:016x}", job.id, job.plan.nonce)
 }

@@ -116,7 +116,7 @@ impl Steward {
         let harvest = Harvest { saved: answers.closed.len() as u64, last_held: answers.last_held };
 
         if harvest.saved > 0 {
-            let save = || archive::save_debut(context, job.id, Debut { seq: first_seq, epoch });
+            let save = || archive::save_debut(context, job, Debut { seq: first_seq, epoch });
             self.debuted.get_or_try_init(|| self.until_done(save)).await?;
         }
         // Each is made once, so a save that seemed to fail and lands late has the same bytes as the one that counted.
@@ -124,7 +124,7 @@ impl Steward {
             let (OpenWindow { start, end, row_count, rows }, counters) = self.framed(window, finished);
             let window = Window { job: job.id.to_string(), seq, start, end, row_count, rows, counters };
             let line = line(&Event::Window(window));
-            self.until_done(|| archive::save(context, job.id, (seq, epoch), line.clone())).await
+            self.until_done(|| archive::save(context, job, (seq, epoch), line.clone())).await
         };
         let closed = futures::stream::iter(answers.closed.into_iter().zip(first_seq..).map(Ok));
         closed.try_for_each_concurrent(SAVES_AT_ONCE, save).await?;

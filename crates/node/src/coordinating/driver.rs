@@ -277,7 +277,7 @@ async fn store(
     let mut last_line = events::last_line(&job, &ledger, answer);
     if let (Some(Ending::Finished | Ending::Stopped), Some(line)) = (&ledger.ending, &last_line)
         && let Err(failure) =
-            persistently(|| context.records.save_result(job.id, ledger.epoch, line.clone(), shelved.as_deref())).await
+            persistently(|| context.records.save_result(&job, ledger.epoch, line.clone(), shelved.as_deref())).await
     {
         last_line = Some(events::error_line(&failure));
         ledger.ending = Some(Ending::Failed(failure.to_string()));

@@ -6,11 +6,13 @@
 //! | metadata | `ledgers/JOB` | the ledger | by the coordinator, each time in place of the version that it knows |
 //! | metadata | `running/JOB` | who coordinates it | as a hint, so that orphans are found without reading ledgers |
 //! | metadata | `ended/JOB` | what listings say of it | before its hint is deleted |
-//! | metadata | `outputs/RANDOM` | a plan that has an output | before its hidden folder is made |
+//! | metadata | `outputs/RANDOM` | a plan that has an output | before its hidden folder is made; it stays until the job has ended |
 //! | metadata | `names/NAME` | which continuous job is called that | before its plan, unless a running job has it |
-//! | shared | `results/JOB/EPOCH` | the last event | before the ledger that ends the job, which makes it the result |
-//! | shared | `checkpoints/JOB/PARTITION/SEQ` | a label and its state | by any reducer, unfenced: a label cannot go stale |
-//! | shared | `checkpoints/JOB/shelf/NAME` | rows of a large exact answer | by its reducers, and by its coordinator |
+//! | shared | `results/JOB/EPOCH-NONCE` | the last event | before the ledger that ends the job, which makes it the result |
+//! | shared | `checkpoints/JOB/PARTITION-NONCE/SEQ` | a label and its state | by any reducer, unfenced: a label cannot go stale |
+//! | shared | `checkpoints/JOB/shelf/NONCE/NAME` | rows of a large exact answer | by its reducers, and by its coordinator |
+//!
+//! `NONCE` is the plan's, so what an earlier plan with the same job id left behind is never read.
 
 mod remains;
 
@@ -29,6 +31,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::remains::Ended;
+use crate::job::Job;
 use crate::versions::BUILD;
 use crate::wire::{decode, encode};
 
@@ -222,13 +226,13 @@ impl Records {
     /// Saves a job's last event. If its rows are `shelved`, they are copied into its empty list, a frame at a time.
     pub(crate) async fn save_result(
         &self,
-        job: JobId,
+        job: &Job,
         epoch: u32,
         line: Bytes,
         shelved: Option<&str>,
     ) -> Result<(), Failure> {
         let Some(shelved) = shelved else { return self.store.put(&result_key(job, epoch), line).await };
-        let mut rows = self.store.reader(shelved).await?.ok_or_else(|| result_is_gone(job))?;
+        let mut rows = self.store.reader(shelved).await?.ok_or_else(|| result_is_gone(job.id))?;
         let list = line.iter().position(|&byte| byte == b'[').expect("an answer's first list is its rows") + 1;
         let mut writer = self.store.writer(&result_key(job, epoch))?;
         writer.write(line.slice(..list)).await?;
@@ -240,9 +244,9 @@ impl Records {
     }
 
     /// The first piece of a job's last event, which is usually all of it, and the rest.
-    pub(crate) async fn result(&self, job: JobId, epoch: u32) -> Result<(Bytes, FrameReader), Failure> {
-        let mut pieces = self.store.reader(&result_key(job, epoch)).await?.ok_or_else(|| result_is_gone(job))?;
-        Ok((pieces.next().await?.ok_or_else(|| result_is_gone(job))?, pieces))
+    pub(crate) async fn result(&self, job: &Job, epoch: u32) -> Result<(Bytes, FrameReader), Failure> {
+        let mut pieces = self.store.reader(&result_key(job, epoch)).await?.ok_or_else(|| result_is_gone(job.id))?;
+        Ok((pieces.next().await?.ok_or_else(|| result_is_gone(job.id))?, pieces))
     }
 
     async fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<Stored<T>>, Failure> {
@@ -252,13 +256,13 @@ impl Records {
 }
 
 /// Where a partition's checkpoints are.
-pub(crate) fn checkpoint_prefix(job: JobId, partition: Partition) -> String {
-    format!("checkpoints/{job}/{partition}")
+pub(crate) fn checkpoint_prefix(job: &Job, partition: Partition) -> String {
+    format!("checkpoints/{}/{partition}-{:016x}", job.id, job.plan.nonce)
 }
 
 /// It is among the checkpoints, and so is deleted with them.
-pub(crate) fn shelf_prefix(job: JobId) -> String {
-    format!("checkpoints/{job}/shelf")
+pub(crate) fn shelf_prefix(job: &Job) -> String {
+    format!("checkpoints/{}/shelf/{:016x}", job.id, job.plan.nonce)
 }
 
 fn result_is_gone(job: JobId) -> Failure {
@@ -283,8 +287,8 @@ fn hint_key(job: JobId) -> String {
     format!("running/{job}")
 }
 
-fn result_key(job: JobId, epoch: u32) -> String {
-    format!("results/{job}/{epoch}")
+fn result_key(job: &Job, epoch: u32) -> String {
+    format!("results/{}/{epoch}-{:016x}", job.id, job.plan.nonce)
 }
 
 fn by_job<T: DeserializeOwned>(listing: &Listing) -> BTreeMap<JobId, Stored<T>> {

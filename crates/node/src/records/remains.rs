@@ -91,9 +91,17 @@ impl Records {
         }
     }
 
-    pub(crate) async fn declare_output_intent(&self, job: JobId, plan: &Plan) -> Result<(), Failure> {
+    /// Gives the intent's key and version, by which it can be withdrawn.
+    pub(crate) async fn declare_output_intent(
+        &self,
+        job: JobId,
+        plan: &Plan,
+    ) -> Result<Option<(String, Version)>, Failure> {
         let key = format!("outputs/{:032x}", rand::random::<u128>());
-        self.meta.put_if(&key, None, encode(&(job, plan))).await.map(drop)
+        Ok(match self.meta.put_if(&key, None, encode(&(job, plan))).await? {
+            Put::Written(version) => Some((key, version)),
+            Put::Conflict => None,
+        })
     }
 
     pub(crate) async fn output_intents(&self) -> Result<Vec<(String, Stored<(JobId, Plan)>)>, Failure> {

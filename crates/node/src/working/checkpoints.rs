@@ -83,7 +83,7 @@ impl Working {
 
     /// All that the newest chain has of `wanted`.
     pub(super) async fn restore(&self, partition: Partition, wanted: &Label) -> Result<Option<Piece<Data>>, Failure> {
-        let keys = self.context.records.store().list(&checkpoint_prefix(self.job.id, partition)).await?;
+        let keys = self.context.records.store().list(&checkpoint_prefix(&self.job, partition)).await?;
         let Some(first) = keys.iter().rposition(|key| key.ends_with(FIRST_LINK)) else { return Ok(None) };
         let whole = self.read_link(keys[first].clone(), wanted).await;
         let rest = whole.as_ref().map_or_else(|| wanted.clone(), |whole| wanted.minus(&whole.label));
@@ -114,7 +114,7 @@ impl Working {
 
         if before.links == 0 && home.moves > 0 {
             let (store, own) = (self.context.records.store(), self.key_of(home, 0));
-            let keys = store.list(&checkpoint_prefix(self.job.id, home.partition)).await?;
+            let keys = store.list(&checkpoint_prefix(&self.job, home.partition)).await?;
             for former in keys.iter().filter(|&key| *key < own) {
                 store.delete(former).await?;
             }
@@ -169,7 +169,7 @@ impl Working {
     }
 
     fn key_of(&self, home: Home, link: u32) -> String {
-        format!("{}/{:010}-{link:02}", checkpoint_prefix(self.job.id, home.partition), home.moves)
+        format!("{}/{:010}-{link:02}", checkpoint_prefix(&self.job, home.partition), home.moves)
     }
 
     async fn read_link(&self, key: String, wanted: &Label) -> Option<Piece<Data>> {

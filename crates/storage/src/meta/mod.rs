@@ -11,6 +11,7 @@
 mod announcement;
 mod embedded;
 mod etcd;
+mod rollback;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +28,7 @@ use tokio::sync::watch;
 
 pub use announcement::Announcement;
 pub use etcd::EtcdCredentials;
+use rollback::Rollback;
 
 /// How long an announced key outlives its process, unless there is a reason to choose otherwise.
 pub const DEFAULT_TTL: Duration = Duration::from_secs(3);
@@ -69,19 +71,31 @@ pub type Snapshot = Arc<Listing>;
 #[derive(Clone)]
 pub struct MetaStore {
     backend: Arc<dyn Backend>,
+    rollback: Arc<Rollback>,
 }
 
 impl MetaStore {
     /// Opens, or creates, a store in a folder that the processes of one machine share. None of them can block another.
     pub fn embedded(dir: impl AsRef<Path>) -> Result<Self, Failure> {
-        Ok(Self { backend: Arc::new(embedded::Embedded::open(dir.as_ref())?) })
+        Ok(Self { backend: Arc::new(embedded::Embedded::open(dir.as_ref())?), rollback: Arc::default() })
     }
 
     /// Uses the etcd cluster at `endpoints` (`[http[s]://]host:port`), keeping all keys below `namespace`.
     ///
     /// Nothing is dialled until the first operation.
     pub fn etcd(endpoints: &[String], namespace: &str, credentials: EtcdCredentials) -> Result<Self, Failure> {
-        Ok(Self { backend: Arc::new(etcd::Etcd::open(endpoints, namespace, credentials)?) })
+        let rollback = Arc::<Rollback>::default();
+        Ok(Self { backend: Arc::new(etcd::Etcd::open(endpoints, namespace, credentials, rollback.clone())?), rollback })
+    }
+
+    /// Completes once the store is known to have gone back in time, by its own replies or by a report.
+    pub async fn rolled_back(&self) -> Failure {
+        self.rollback.wait().await
+    }
+
+    /// Reports outside evidence that the store has gone back in time, and gives what to tell the operator.
+    pub fn report_rollback(&self, evidence: &str) -> Failure {
+        self.rollback.report(evidence)
     }
 
     /// What `key` holds now.

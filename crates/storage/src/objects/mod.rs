@@ -63,6 +63,11 @@ impl Address {
         Arc::ptr_eq(&self.client, &other.client) && self.key != other.key && self.key.prefix_matches(&other.key)
     }
 
+    /// The folders that hold this address, from the store's root down.
+    pub(crate) fn folders_above(&self) -> impl Iterator<Item = Address> {
+        (0..self.key.parts().count()).map(|depth| self.at(self.key.parts().take(depth).collect()))
+    }
+
     pub(crate) fn at(&self, key: Path) -> Address {
         Address { client: self.client.clone(), key }
     }

@@ -24,7 +24,7 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use firstlight_model::{Failure, Plan, mix};
+use firstlight_model::{Failure, Plan};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -75,13 +75,21 @@ impl Part {
 impl Output {
     /// The plan's output, if it has one. Its path must have come from [`Places::admit`].
     pub fn of(plan: &Plan) -> Option<Output> {
-        let submitted_ns = plan.submitted.timestamp_nanos_opt().unwrap_or_default();
-        Some(Output::new(Path::new(plan.options.output.as_ref()?), mix(submitted_ns as u64, plan.scan.seed())))
+        Some(Output::new(Path::new(plan.options.output.as_ref()?), plan.nonce))
     }
 
     fn new(target: &Path, tag: u64) -> Output {
         let name: String = target.file_name().unwrap_or_default().to_string_lossy().chars().take(40).collect();
         Output { target: target.to_owned(), staging: target.with_file_name(format!(".{name}.{tag:016x}")) }
+    }
+
+    /// Whether one of the two lies inside the other, or inside its hidden folder. Two with the very same target do not:
+    /// the first to finish takes it, and the other fails.
+    pub fn nests_with(&self, other: &Output) -> bool {
+        let holds = |outer: &Output, inner: &Output| {
+            inner.parent().starts_with(&outer.target) || inner.target.starts_with(&outer.staging)
+        };
+        holds(self, other) || holds(other, self)
     }
 
     /// Makes room for drafts. Nothing else creates the hidden folder, so a zombie cannot bring it back.

@@ -145,6 +145,19 @@ pub(super) fn check_vacant(target: &Address) -> Result<(), Failure> {
     if is_vacant? { Ok(()) } else { Err(super::places::occupied(target)) }
 }
 
+/// The folder above `target`, up to and including `place`, that is some job's finished output.
+pub(super) fn finished_output_around(target: &Address, place: &Address) -> Result<Option<Address>, Failure> {
+    let folders: Vec<_> = target.folders_above().filter(|folder| !place.is_below(folder)).collect();
+    wait(async move {
+        for folder in folders {
+            if folder.join(SUCCESS)?.head().await?.is_some() {
+                return Ok(Some(folder));
+            }
+        }
+        Ok(None)
+    })
+}
+
 /// Gives a draft its name, unless that has been done.
 async fn bring(draft: &Address, part: &Address) -> Result<(), Failure> {
     let (store, failure) = (draft.store(), |error| part.failure("write", error));

@@ -1,12 +1,14 @@
 //! Where jobs may write.
 //!
 //! Invariant: an admitted path is absolute, has no `..` and no link in it, and lies strictly below an allowed place.
+//! Nothing is there yet, and no folder above it is a finished output, whose readers would take in the new files too.
 
 use std::io::{self, ErrorKind};
 use std::path::{Component, Path, PathBuf};
 
 use firstlight_model::Failure;
 
+use super::SUCCESS;
 use crate::durable::create_folder;
 use crate::objects::Address;
 
@@ -46,9 +48,11 @@ impl Places {
             return Err(elsewhere());
         }
         if let Some(address) = Address::parse(target)? {
-            let mut places = self.0.iter().filter_map(|place| Address::parse(place.to_str()?).ok()?);
-            if !places.any(|place| address.is_below(&place)) {
-                return Err(elsewhere());
+            let places = self.0.iter().filter_map(|place| Address::parse(place.to_str()?).ok()?);
+            let around = places.filter(|place| address.is_below(place));
+            let outermost = around.min_by_key(|place| place.key().as_ref().len()).ok_or_else(elsewhere)?;
+            if let Some(finished) = super::objects::finished_output_around(&address, &outermost)? {
+                return Err(inside(target, finished));
             }
             return super::objects::check_vacant(&address).map(|()| address.to_string());
         }
@@ -62,6 +66,10 @@ impl Places {
             return Err(elsewhere());
         }
         check_vacant(&resolved)?;
+        let is_allowed = |folder: &&Path| self.0.iter().any(|place| folder.starts_with(place));
+        if let Some(finished) = resolved.ancestors().take_while(is_allowed).find(|it| it.join(SUCCESS).exists()) {
+            return Err(inside(target, finished.display()));
+        }
         resolved.into_os_string().into_string().map_err(|_| refusal("its true path is not UTF-8"))
     }
 }
@@ -81,6 +89,13 @@ pub(super) fn check_vacant(target: &Path) -> Result<(), Failure> {
         return Ok(());
     }
     Err(occupied(target.display()))
+}
+
+fn inside(target: &str, finished: impl std::fmt::Display) -> Failure {
+    Failure::Permanent(format!(
+        "cannot write to {target}: it is inside {finished}, which its {SUCCESS} file marks as another job's finished \
+         output, and would change that job's answer; name a folder outside it"
+    ))
 }
 
 pub(super) fn occupied(target: impl std::fmt::Display) -> Failure {

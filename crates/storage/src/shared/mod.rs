@@ -61,6 +61,15 @@ impl SharedStore {
         Ok(Self { objects: Arc::new(files.with_fsync(true)), home: Home::Folder(folder) })
     }
 
+    /// The part of this store that is below `prefix`, as a store of its own.
+    pub fn below(&self, prefix: &str) -> Result<Self, Failure> {
+        let home = match &self.home {
+            Home::Folder(folder) => Home::Folder(folder.join(prefix)),
+            Home::Store(address) => Home::Store(address.join(prefix)?),
+        };
+        Ok(Self { objects: Arc::new(PrefixStore::new(self.objects.clone(), path_of(prefix)?)), home })
+    }
+
     /// Fails if an object store refuses this node, or has no such bucket. One that is only away for now passes.
     pub async fn check_access(&self) -> Result<(), Failure> {
         const WAIT: Duration = Duration::from_secs(5);

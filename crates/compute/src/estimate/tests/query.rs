@@ -118,6 +118,7 @@ impl Query {
         let clues = if job.has_clues { self.clues() } else { Clues::default() };
         let scan = Scan::new(job.seed, MAPS, 0..self.blocks());
         let plan = Plan {
+            nonce: 0,
             continuous: None,
             user: String::new(),
             submitted: Default::default(),

@@ -87,6 +87,7 @@ impl Cluster {
 
 fn plan() -> Plan {
     Plan {
+        nonce: 0,
         continuous: None,
         user: "analyst".to_owned(),
         submitted: Utc::now(),

@@ -3,6 +3,9 @@
 //! A write is sent more than once only if it cannot take effect twice. An update or a deletion cannot, since the version
 //! that it expects never comes back. A creation can, since absence does come back; so it is sent just once, to a member
 //! that has answered a moment before.
+//!
+//! Reads and writes are linearizable, so a reply never has a lower revision than one that came before its request. One
+//! that does is not believed, and if the next is no better, etcd has been restored from a backup under this process.
 
 mod follow;
 mod login;
@@ -21,7 +24,7 @@ use serde_json::{Value, json};
 use tokio::sync::watch;
 use url::Url;
 
-use super::{Backend, Entry, LeaseId, Listing, Put, Snapshot, Version};
+use super::{Backend, Entry, LeaseId, Listing, Put, Rollback, Snapshot, Version};
 pub use login::EtcdCredentials;
 use members::{Members, Trouble};
 
@@ -33,10 +36,18 @@ pub(super) struct Etcd {
     namespace: String,
     /// etcd's revision when it was last compacted from here, or zero.
     compactable: AtomicI64,
+    /// The highest revision in any reply so far.
+    newest: AtomicI64,
+    rollback: Arc<Rollback>,
 }
 
 impl Etcd {
-    pub(super) fn open(endpoints: &[String], namespace: &str, credentials: EtcdCredentials) -> Result<Self, Failure> {
+    pub(super) fn open(
+        endpoints: &[String],
+        namespace: &str,
+        credentials: EtcdCredentials,
+        rollback: Arc<Rollback>,
+    ) -> Result<Self, Failure> {
         if endpoints.is_empty() {
             return Err(Failure::Permanent("no etcd endpoint was given; give each member's host:port".to_owned()));
         }
@@ -46,6 +57,8 @@ impl Etcd {
         Ok(Self {
             members,
             compactable: AtomicI64::new(0),
+            newest: AtomicI64::new(0),
+            rollback,
             place: endpoints.join(","),
             namespace: format!("{}/", namespace.trim_end_matches('/')),
         })
@@ -66,9 +79,36 @@ impl Etcd {
         (key, Entry { value: stored.value.into(), version: Version(stored.mod_revision as u64) })
     }
 
+    async fn read(&self, request: &Value) -> Result<wire::Range, Trouble> {
+        self.in_order(self.members.any(wire::RANGE, request), |range: &wire::Range| range.header.revision).await
+    }
+
+    /// Sends a request, and refuses a reply that is from before what this process had already seen.
+    async fn in_order<Reply>(
+        &self,
+        request: impl Future<Output = Result<Reply, Trouble>>,
+        revision_of: fn(&Reply) -> i64,
+    ) -> Result<Reply, Trouble> {
+        self.rollback.check().map_err(|failure| Trouble::Unsent(failure.to_string()))?;
+        let floor = self.newest.load(Relaxed);
+        let reply = request.await?;
+        let revision = revision_of(&reply);
+        if revision >= floor {
+            self.newest.fetch_max(revision, Relaxed);
+            return Ok(reply);
+        }
+        // One stale reply, from a member that has just woken from a pause, must not stop the node.
+        let second: wire::Range = self.members.any(wire::RANGE, &self.range_below("nothing/")).await?;
+        let evidence = format!("etcd is at revision {revision}, and had been at revision {floor}");
+        if second.header.revision < floor {
+            self.rollback.report(&evidence);
+        }
+        Err(Trouble::Unknown(evidence))
+    }
+
     /// A listing, and the revision at which it was true.
     async fn list_with_revision(&self, prefix: &str) -> Result<(Listing, i64), Trouble> {
-        let range: wire::Range = self.members.any(wire::RANGE, &self.range_below(prefix)).await?;
+        let range = self.read(&self.range_below(prefix)).await?;
         Ok((range.kvs.into_iter().map(|stored| self.entry_of(stored)).collect(), range.header.revision))
     }
 
@@ -78,10 +118,11 @@ impl Etcd {
         let condition =
             json!({"key": self.stored_key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision});
         let request = json!({"compare": [condition], "success": [write]});
+        let revision_of = |txn: &wire::Txn| txn.header.revision;
         let outcome = match expected {
-            Some(_) => self.update(&request).await,
+            Some(_) => self.in_order(self.update(&request), revision_of).await,
             None if self.get(key).await?.is_some() => return Ok(Put::Conflict),
-            None => self.members.once(wire::TXN, &request).await,
+            None => self.in_order(self.members.once(wire::TXN, &request), revision_of).await,
         };
         let txn = outcome.map_err(self.failed("write", key))?;
         Ok(if txn.succeeded { Put::Written(Version(txn.header.revision as u64)) } else { Put::Conflict })
@@ -110,7 +151,7 @@ impl Etcd {
 impl Backend for Etcd {
     async fn get(&self, key: &str) -> Result<Option<Entry>, Failure> {
         let request = json!({"key": self.stored_key(key)});
-        let mut range: wire::Range = self.members.any(wire::RANGE, &request).await.map_err(self.failed("read", key))?;
+        let mut range = self.read(&request).await.map_err(self.failed("read", key))?;
         Ok(range.kvs.pop().map(|stored| self.entry_of(stored).1))
     }
 
