@@ -3,9 +3,11 @@
 These hold counts and outcomes. How long things take is measured by `make bench-limits`.
 """
 
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
@@ -23,6 +25,7 @@ from harness.workload import TOP_CUSTOMERS
 MIB = 1 << 20
 WIDE_ROWS, WIDE_BLOCK_ROWS = 2_400_000, 4000
 WIDE_CHUNKS = WIDE_ROWS // WIDE_BLOCK_ROWS
+ENDLESS_CHUNKS = 8000
 
 
 def padded(width: int) -> str:
@@ -182,25 +185,50 @@ def test_a_job_is_not_left_with_a_slow_node_that_coordinates_and_reduces_it(star
     assert total([cluster.nodes[0]], "chunks_mapped") < total([cluster.nodes[1]], "chunks_mapped")
 
 
-def test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping(start, oracle):
-    nodes, reducers, chunks = 8, 200, 8000
-    cluster = start(nodes=nodes, memory="256MiB")
+@dataclass
+class Rebuild:
+    stats: dict
+    lost_chunks: float
+    """How many chunks the dead node had mapped."""
+    redone_chunks: float
+    """How many were mapped twice: by the nodes' counters or by the job's own figure, whichever is more."""
+
+
+def lose_a_reducer(cluster: Cluster, oracle: Oracle, pause_s: float, **options) -> Rebuild:
+    """Kills a node once four fifths of a job are mapped, and at once stops a survivor for `pause_s`."""
+    victim = cluster.nodes[1]
+    survivors = [node for node in cluster.nodes if node is not victim]
     # Work enough that the last fifth of it outlasts many looks at the metrics.
     plain = "SELECT id % 50000 AS k, count(*) AS n FROM endless {} GROUP BY k ORDER BY n DESC, k LIMIT 10"
     toil = "WHERE levenshtein(repeat(CAST(id AS VARCHAR), 16), repeat(lane, 16)) >= 0"
-    job = cluster.api.submit(plain.format(toil), maps=6000, reducers=reducers)
-    wait_until_mapped(cluster.nodes, 0.8 * chunks)
-    lost_chunks = total([cluster.nodes[1]], "chunks_mapped")
-    kill(cluster.nodes[1].pid)
+    job = cluster.api.submit(plain.format(toil), maps=6000, **options)
+    wait_until_mapped(cluster.nodes, 0.8 * ENDLESS_CHUNKS)
+    lost_chunks = total([victim], "chunks_mapped")
+    kill(victim.pid)
+    with frozen(survivors[-1:] if pause_s else []):
+        time.sleep(pause_s)
     events = list(cluster.api.watch(job))
     assert_promises_kept(events, plain.format(""), oracle)
-
     stats = final(events)["stats"]
-    assert stats["partitions_rebuilt"] == reducers / nodes
-    assert stats["recovery_fetches"] <= stats["partitions_rebuilt"] * nodes
-    survivors = [node for node in cluster.nodes if node is not cluster.nodes[1]]
-    mapped_twice = total(survivors, "chunks_mapped") + lost_chunks - chunks
-    assert max(mapped_twice, stats["chunks_rerun"]) <= lost_chunks + chunks / 50, "more was redone than the node had"
+    mapped_twice = total(survivors, "chunks_mapped") + lost_chunks - ENDLESS_CHUNKS
+    return Rebuild(stats, lost_chunks, max(mapped_twice, stats["chunks_rerun"]))
+
+
+@pytest.mark.parametrize("pause_s", [0, 0.8], ids=["alone", "and a survivor pauses"])
+def test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping(start, oracle, pause_s):
+    """With 200 partitions, checkpoints are six seconds apart, so it is kept runs that must spare the mapping."""
+    nodes, reducers = 8, 200
+    rebuild = lose_a_reducer(start(nodes=nodes, memory="256MiB"), oracle, pause_s, reducers=reducers)
+    assert rebuild.stats["partitions_rebuilt"] == reducers / nodes
+    assert rebuild.stats["recovery_fetches"] <= rebuild.stats["partitions_rebuilt"] * nodes
+    assert rebuild.redone_chunks <= rebuild.lost_chunks + ENDLESS_CHUNKS / 50, "more was redone than the node had"
+
+
+def test_checkpoints_spare_most_of_a_dead_reducers_chunks_from_being_mapped_again(start, oracle):
+    """What the node had kept dies with it, so without checkpoints every chunk of its own would be mapped again."""
+    rebuild = lose_a_reducer(start(nodes=4, memory="256MiB"), oracle, pause_s=0, reducers=4, every="250ms")
+    assert rebuild.stats["partitions_rebuilt"] == 1
+    assert rebuild.redone_chunks <= rebuild.lost_chunks / 3
 
 
 def test_early_answers_shuffle_little_more_than_a_blocking_run(start, made_once):

@@ -43,8 +43,8 @@ pub struct Ledger {
     pub setbacks: u32,
     /// Coordinators that gave the job up since the last answer.
     pub resigned: Vec<NodeId>,
-    /// Chunks whose output was lost, or lost a race, so that they were mapped again.
-    pub chunks_rerun: u64,
+    /// Chunks that were mapped and never committed, because their node was lost or they lost a race.
+    pub chunks_discarded: u64,
     /// What each node last reported having spent.
     pub costs: BTreeMap<NodeId, Costs>,
     /// The sum for nodes that have left a continuous job, and are no longer listed.
@@ -73,7 +73,7 @@ impl Ledger {
             horizon: None,
             setbacks: 0,
             resigned: Vec::new(),
-            chunks_rerun: 0,
+            chunks_discarded: 0,
             costs: BTreeMap::new(),
             costs_of_the_gone: Costs::default(),
             ending: None,
@@ -102,7 +102,7 @@ impl Ledger {
         Stats {
             shuffle_bytes: sum(|costs| costs.shuffle_bytes),
             shuffle_rows: sum(|costs| costs.shuffle_rows),
-            chunks_rerun: self.chunks_rerun,
+            chunks_rerun: self.chunks_discarded + sum(|costs| costs.chunks_recomputed),
             recovery_fetches: sum(|costs| costs.fetches),
             partitions_rebuilt: self.homes.iter().map(|home| u64::from(home.moves)).sum(),
         }
@@ -238,6 +238,8 @@ pub struct Costs {
     pub shuffle_rows: u64,
     /// Requests made for kept runs.
     pub fetches: u64,
+    /// Committed chunks that it mapped again, for reducers that were being rebuilt.
+    pub chunks_recomputed: u64,
 }
 
 impl AddAssign for Costs {
@@ -245,6 +247,7 @@ impl AddAssign for Costs {
         self.shuffle_bytes += other.shuffle_bytes;
         self.shuffle_rows += other.shuffle_rows;
         self.fetches += other.fetches;
+        self.chunks_recomputed += other.chunks_recomputed;
     }
 }
 

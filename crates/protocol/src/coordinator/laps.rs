@@ -9,7 +9,7 @@ use std::time::Duration;
 use firstlight_model::NodeId;
 
 use super::{Answer, Coordinator, Verdict};
-use crate::terms::patience;
+use crate::terms::stage_timeout;
 use crate::{Lap, Progress, Report, Time};
 
 /// Inputs that differ by less than this take about as long.
@@ -37,8 +37,7 @@ impl Coordinator {
     }
 
     fn is_overdue(&self, lap: &Lap) -> bool {
-        let is_past =
-            |usual| matches!(lap.progress, Progress::Stalled(time) if time > patience(usual, lap.run.home.excuses()));
+        let is_past = |usual| matches!(lap.progress, Progress::Stalled(time) if time > stage_timeout(usual, lap.run.home.excuses()));
         is_past(Duration::ZERO) && self.usual_time(lap).is_some_and(is_past)
     }
 

@@ -147,6 +147,8 @@ pub struct Coordinator {
     has_reduced_again: bool,
     /// When a partition was last moved, or seen to be rebuilding.
     last_rebuilding: Time,
+    /// The revision of the ledger in which a partition was last moved.
+    rehomed_in_revision: u64,
     /// When the last answer was made, or a partition moved since.
     waiting_since: Time,
     dawdlers: Dawdlers,
@@ -186,6 +188,7 @@ impl Coordinator {
             last_setback: None,
             has_reduced_again: false,
             last_rebuilding: now,
+            rehomed_in_revision: 0,
             waiting_since: now,
             dawdlers: Dawdlers::default(),
             lagging_since: BTreeMap::new(),

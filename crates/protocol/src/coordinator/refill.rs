@@ -36,7 +36,7 @@ impl Coordinator {
         if !current.is_empty() {
             (self.recovering, self.last_rebuilding) = (true, now);
         }
-        let still_searching = current.iter().any(|rebuild| rebuild.lacking.is_none());
+        let still_searching = current.iter().any(|rebuild| rebuild.lacking.is_none()) || self.awaits_a_new_home();
         // A report may be older than the base.
         let base = self.ledger.commit.closing.as_ref().map(|closing| closing.base.cut.label()).unwrap_or_default();
         let mut lacking: BTreeMap<Home, Label> =
@@ -55,16 +55,12 @@ impl Coordinator {
             }
             !wanted
         });
-        let mut unwanted: Vec<Shift> = unwanted.collect();
-        self.changed |= !unwanted.is_empty();
-        unwanted.retain(|shift| lacking.values().any(|lacks| !lacks.intersection(&shift.todo).is_empty()));
-        self.discount(&unwanted);
+        self.changed |= unwanted.count() > 0;
         if still_searching {
             return;
         }
 
         while let Some((shared, targets)) = take_shared(&mut lacking) {
-            self.ledger.chunks_rerun += shared.len();
             for (node, todo) in deal_evenly(&shared, &self.dawdlers.others_among(trusted)) {
                 self.ledger.add_shift(node, todo, Duty::Refill(targets.clone()));
             }
@@ -72,13 +68,11 @@ impl Coordinator {
         }
     }
 
-    /// Refills are counted as reruns when they are given out. These will be given out again, so what they had not yet
-    /// mapped would be counted twice.
-    fn discount(&mut self, taken_back: &[Shift]) {
-        for shift in taken_back {
-            let unmapped = self.peers.shift_report(shift).map_or(shift.todo.len(), |report| report.unmapped.into());
-            self.ledger.chunks_rerun = self.ledger.chunks_rerun.saturating_sub(unmapped);
-        }
+    /// Whether some node has yet to confirm the orders that moved a partition to it. That reducer will lack much the same
+    /// chunks as the others, so a refill that began without it would be mapped twice.
+    fn awaits_a_new_home(&self) -> bool {
+        let is_behind = |node| self.peers.report(node).is_none_or(|report| report.revision < self.rehomed_in_revision);
+        self.ledger.homes.iter().any(|home| home.moves > 0 && is_behind(home.node))
     }
 
     /// Every answer waits for the slowest part of a refill, and no node is idle to race it. So it is dealt again.
@@ -97,9 +91,7 @@ impl Coordinator {
         };
         let late: BTreeSet<NodeId> = self.ledger.shifts.iter().filter(is_late).map(|shift| shift.node).collect();
         if !late.is_empty() {
-            let taken_back = self.ledger.shifts.extract_if(.., |shift| is_refill(shift) && late.contains(&shift.node));
-            let taken_back: Vec<Shift> = taken_back.collect();
-            self.discount(&taken_back);
+            self.ledger.shifts.retain(|shift| !(is_refill(shift) && late.contains(&shift.node)));
             self.dawdlers.nodes.extend(late);
             (self.dawdlers.rounds, self.changed) = (self.dawdlers.rounds + 1, true);
         }

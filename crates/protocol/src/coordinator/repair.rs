@@ -201,14 +201,17 @@ impl Coordinator {
             *homes += 1;
             *home = home.moved_to(node, slow.contains(&home.node), &self.ledger.commit);
         }
+        self.rehomed_in_revision = self.ledger.revision + 1;
         (self.recovering, self.last_rebuilding, self.waiting_since, self.changed) = (true, now, now, true);
     }
 
     /// Takes shifts back. What they had mapped and not committed is mapped again, or in a race already has been.
     pub(super) fn withdraw(&mut self, must_go: impl Fn(&Shift) -> bool) {
         for shift in self.ledger.shifts.extract_if(.., |shift| must_go(shift)) {
-            let unmapped = self.peers.shift_report(&shift).map_or(u64::MAX, |report| u64::from(report.unmapped));
-            self.ledger.chunks_rerun += shift.todo.len().saturating_sub(unmapped);
+            // A refill's chunks are counted by the node that maps them.
+            if let (Duty::Advance { .. }, Some(report)) = (&shift.duty, self.peers.shift_report(&shift)) {
+                self.ledger.chunks_discarded += shift.todo.len().saturating_sub(report.unmapped.into());
+            }
             self.changed = true;
         }
     }

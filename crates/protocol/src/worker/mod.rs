@@ -281,7 +281,9 @@ impl<D: Clone> Worker<D> {
     /// Its next chunk. `open` makes the empty data of a new parcel, and is told whether that is for a rerun.
     pub fn next_chunk(&mut self, open: impl FnOnce(bool) -> D) -> Option<Assignment<D>> {
         self.lacks_room = false;
-        self.mapper.next_chunk(&self.orders, open)
+        let assignment = self.mapper.next_chunk(&self.orders, open)?;
+        self.costs.chunks_recomputed += u64::from(assignment.rerun);
+        Some(assignment)
     }
 
     /// A chunk's output has been added to its parcel, or could not be.

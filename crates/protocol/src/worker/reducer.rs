@@ -218,7 +218,7 @@ impl<D: Clone> Reducer<D> {
                 was_rebuilding
             }
             Phase::Behind if self.label.is_empty() => self.search(now, false, [Source::Checkpoint], actions),
-            Phase::Searching(search) if !search.is_over(now, orders) => false,
+            Phase::Searching(search) if !search.is_over(now, orders, self.missing.len() > self.label.len()) => false,
             Phase::Behind | Phase::Searching(Search { among_keepers: false, .. }) => {
                 self.search(now, true, orders.keepers.iter().map(|&node| Source::Kept(node)), actions)
             }
@@ -322,18 +322,21 @@ fn overlaps(disjoint: &BTreeSet<Span>, span: &Span) -> bool {
 }
 
 impl Search {
-    /// What can be recomputed is not waited for: a keeper that is gone, or far slower than the rest, is passed over.
-    fn is_over(&self, now: Time, orders: &Orders) -> bool {
-        let worth_waiting_for = |source: &Source| match source {
+    /// Whether to stop waiting, and have what is still missing mapped again.
+    ///
+    /// A holder that is merely late is waited for, like any other slow node: to map its chunks again would add load just
+    /// when the cluster is short of time. But if most of the cut is still missing when three quarters of the holders have
+    /// replied, the rest cannot avert a long recomputation, and it had better start.
+    fn is_over(&self, now: Time, orders: &Orders, is_most_missing: bool) -> bool {
+        let is_present = |source: &Source| match source {
             Source::Checkpoint => true,
             Source::Kept(node) => orders.keepers.contains(node),
         };
-        let usual = self.replies.get((self.replies.len() + self.awaited.len()) / 2);
         let waited = now - self.since;
-        // The last few get less patience. If they do answer before the rerun is done, their runs are still used.
-        let slowest = self.replies.last().filter(|_| self.replies.len() >= 3 * self.awaited.len());
-        !self.awaited.iter().any(worth_waiting_for)
-            || usual.is_some_and(|&usual| waited > patience(usual, 0))
-            || slowest.is_some_and(|&slowest| waited > HEARTBEAT.max(slowest * 5))
+        let median = self.replies.get((self.replies.len() + self.awaited.len()) / 2);
+        let is_futile = is_most_missing && self.replies.len() >= 3 * self.awaited.len();
+        !self.awaited.iter().any(is_present)
+            || median.is_some_and(|&median| waited > patience(median, 0))
+            || is_futile && self.replies.last().is_some_and(|&slowest| waited > HEARTBEAT.max(slowest * 5))
     }
 }

@@ -74,6 +74,37 @@ fn chunks_that_are_mapped_twice_in_a_race_are_counted() {
         let twice = outcome.mapped_at.len() as u64 - 3200;
         assert!(outcome.count(Mark::Race) > 0 && twice > 4);
         // Each thread may finish a chunk after its last report.
-        assert!(outcome.ledger.unwrap().chunks_rerun.abs_diff(twice) <= 2);
+        assert!(outcome.ledger.unwrap().stats().chunks_rerun.abs_diff(twice) <= 2);
+    }
+}
+
+/// The pause falls at each moment of the rebuild in turn. The paused node holds kept runs, and takes partitions over.
+/// With so many partitions, checkpoints are six seconds apart, so there is much to fetch.
+#[test]
+fn a_survivor_that_pauses_during_a_rebuild_causes_no_more_mapping() {
+    let story = |calm: Scenario, pause| {
+        let death = for_good(80, Victim::Seats(1..2), Harm::Crash);
+        let delay = death.delay + Duration::from_millis(25 * calm.seed);
+        let pause = Fault { delay, lasts: pause, ..for_good(80, Victim::Seats(5..6), Harm::Freeze) };
+        Scenario { reducers: 200, refuses: true, faults: vec![death, pause], ..calm }
+    };
+    let [unpaused, paused] = [0, 800].map(|pause_ms| tell(|calm| story(calm, Duration::from_millis(pause_ms))));
+    let twice = |outcomes: &[Outcome]| Vec::from_iter(outcomes.iter().map(|outcome| outcome.mapped_at.len() - 3200));
+    println!("mapped twice: {:?} with no pause, and {:?} with one", twice(&unpaused), twice(&paused));
+    assert_eq!(twice(&paused), twice(&unpaused));
+}
+
+/// Refills are taken back from a node that turns slow or dies, and dealt again.
+#[test]
+fn chunks_that_are_mapped_again_for_a_rebuild_are_counted_once_for_each_time() {
+    for harm in [Harm::Slow, Harm::Crash] {
+        let second = Fault { moment: Moment::Recovery, delay: seconds(2), ..for_good(0, Victim::Seats(7..8), harm) };
+        let faults = vec![for_good(20, Victim::Homes(1..2), Harm::Crash), second];
+        for outcome in tell(|calm| Scenario { eviction_percent: 100, faults: faults.clone(), ..calm }) {
+            let (twice, reported) =
+                (outcome.mapped_at.len() as u64 - 3200, outcome.ledger.unwrap().stats().chunks_rerun);
+            // A node maps up to ten chunks between two reports, so each of the two may die with as many unreported.
+            assert!(reported.abs_diff(twice) <= 2 * 10, "{harm:?}: {reported} were reported, of {twice}");
+        }
     }
 }

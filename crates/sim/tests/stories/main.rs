@@ -82,7 +82,10 @@ fn a_block_that_takes_ten_seconds_is_raced_at_most_once_and_moves_nothing() {
             assert_eq!(outcome.count(mark), 0, "{mark:?}");
         }
         assert!(outcome.mapped_at.len() <= 3200 + 200 * outcome.count(Mark::Race) as usize);
-        assert!(outcome.ledger.unwrap().chunks_rerun <= outcome.mapped_at.len() as u64 - 3200, "nothing was lost");
+        assert!(
+            outcome.ledger.unwrap().stats().chunks_rerun <= outcome.mapped_at.len() as u64 - 3200,
+            "nothing was lost"
+        );
     }
 }
 

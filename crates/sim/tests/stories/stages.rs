@@ -43,14 +43,14 @@ fn a_partition_that_takes_twenty_seconds_over_its_part_of_a_table_is_moved_at_mo
     }
 }
 
-/// Its node cannot tell that it is slow, so the limit of ten seconds is missed. If it can, see `starvation`.
+/// Its node cannot tell that it is slow, so only the times of its stages show it. If it can, see `starvation`.
 #[test]
 fn a_slow_home_is_moved_and_none_of_those_that_wait_for_it() {
     let faults = vec![for_good(30, Victim::Homes(3..4), Harm::SlowReducing)];
     let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
     let gap = longest(&outcomes, Outcome::longest_refresh_gap);
     println!("a slow home: refreshes at most {gap:.1?} apart");
-    assert!(gap < seconds(11));
+    assert!(gap < seconds(10));
     assert!(outcomes.iter().all(|outcome| moves(outcome) == 1));
 }
 
