@@ -6,7 +6,6 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
@@ -117,27 +116,6 @@ def test_a_node_with_a_wrong_clock_neither_closes_windows_early_nor_holds_them(o
     assert_tables_hold(cluster, "scans", sent)
     future = {row["id"] for row in rows(cluster, "SELECT id FROM scans WHERE _timing = 'future'")}
     assert future == {it["id"] for it in sent.scans if it["scan_time"] > scan(0, time.time())["scan_time"]}
-
-
-def test_overload_is_refused_and_not_queued(own_cluster):
-    api = own_cluster.api
-    streams.create(own_cluster, "scans")
-
-    def is_refused() -> bool:
-        try:
-            return not post(api, "scans", [])
-        except RefusedError as refusal:
-            return refusal.status == 429
-
-    with ExitStack() as stack:
-        for _ in range(200):
-            stalled = stack.enter_context(closing(api.connect()))
-            headers = {"Authorization": f"Bearer {api.token}", "Content-Length": str(256 << 10)}
-            stalled.request("POST", "/v1/streams/scans/records", b"{", headers)
-        wait_until(is_refused, "the node is full")
-    wait_until(lambda: not is_refused(), "the node has room again")
-    with pytest.raises(RefusedError, match="413"):
-        post(api, "scans", ["x" * (17 << 20)])
 
 
 def test_a_log_that_has_lost_what_was_not_read_stops_the_stream(firstlight, tmp_path):

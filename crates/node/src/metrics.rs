@@ -102,6 +102,7 @@ pub(crate) fn render(context: &Context) -> String {
         ("jobs_coordinated", "Jobs that this node now coordinates", context.coordinations.count()),
         ("jobs_working", "Jobs that this node now has a worker in", context.workers.count()),
         ("decoded_bytes", "Tables' columns that are held decoded", context.catalog.decoded().bytes() as usize),
+        ("ingest_bytes", "Memory held by batches that are being taken in", context.intake.bodies.held_bytes()),
         ("cache_bytes", "How much of the disk the cache takes", context.catalog.cache.bytes() as usize),
     ] {
         registry.register(name, help, ConstGauge::new(level as i64));

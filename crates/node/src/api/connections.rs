@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
@@ -13,16 +12,19 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::load::{Load, Place};
+use super::refusal::Refused;
 use crate::node::Context;
 use crate::tls::Tls;
 
 /// Beyond this, a connection waits in the kernel's queue.
-const CONNECTIONS_MAX: usize = 16_384;
+pub(super) const CONNECTIONS_MAX: usize = 16_384;
 const STRANGERS_MAX: usize = 2_048;
 
 /// How long a connection may take over its handshake, or go without sending the head of a request.
@@ -34,18 +36,23 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// A connection, as its requests see it.
 #[derive(Default)]
 pub(super) struct Connection {
-    is_known: AtomicBool,
+    /// Its part of the share of the first user whose token it showed.
+    place: Mutex<Option<Place>>,
     closed: CancellationToken,
 }
 
 impl Connection {
-    /// Notes that it has shown a good token.
-    pub(super) fn recognise(&self) {
-        self.is_known.store(true, Relaxed);
+    /// Notes that it has shown a good token. If that user has too many connections, it stays a stranger's.
+    pub(super) fn recognise(&self, load: &Load, user: &str) -> Result<(), Refused> {
+        let mut place = self.place.lock();
+        if place.is_none() {
+            *place = Some(load.connect(user)?);
+        }
+        Ok(())
     }
 
     fn is_stranger(&self) -> bool {
-        !self.is_known.load(Relaxed) && !self.closed.is_cancelled()
+        self.place.lock().is_none() && !self.closed.is_cancelled()
     }
 }
 
@@ -84,7 +91,8 @@ pub(super) async fn accept_with<F: Future<Output = anyhow::Result<()>> + Send + 
                 tracing::debug!(%error, "a client's connection broke");
             }
             connection.closed.cancel();
-            drop(place);
+            // The queue of strangers may hold on to the connection for long after it has closed.
+            drop((place, connection.place.lock().take()));
         });
     }
 }

@@ -43,7 +43,9 @@ pub(super) async fn admit(State(context): Node, mut request: Request, next: Next
         None => None,
     };
     let Some(caller) = caller else { return Ok(unauthorized()) };
-    request.extensions().get::<Arc<Connection>>().inspect(|connection| connection.recognise());
+    if let Some(connection) = request.extensions().get::<Arc<Connection>>() {
+        connection.recognise(&context.load, &caller.user)?;
+    }
     if let Some(route) = request.extensions().get::<MatchedPath>()
         && let Some(role) = needed_role(request.method(), route.as_str())
     {

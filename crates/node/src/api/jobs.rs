@@ -62,7 +62,7 @@ pub(super) async fn submit(
 ) -> Result<Response, Refused> {
     let key = headers.get("idempotency-key").map(|key| key.as_bytes());
     let bytes_max = if caller.role.includes(Role::Programmer) { PROGRAM_BYTES_MAX } else { QUERY_BYTES_MAX };
-    let (body, _room) = context.load.read(body, bytes_max).await?;
+    let (body, _room) = context.load.read(&caller.user, body, bytes_max).await?;
     let submission: Submission = parse(&body)?;
     if submission.program.is_some() {
         caller.require(Role::Programmer, "running a program")?;
@@ -137,8 +137,9 @@ pub(super) async fn cancel(
 pub(super) async fn explain(
     State(context): Node,
     Extension(caller): Extension<Caller>,
-    body: Bytes,
+    body: Body,
 ) -> Result<Json<Explanation>, Refused> {
+    let (body, _room) = context.load.read(&caller.user, body, QUERY_BYTES_MAX).await?;
     Ok(Json(Explanation { text: submit::explain(&context, &caller.user, parse(&body)?).await? }))
 }
 

@@ -1,45 +1,47 @@
 //! How much the node takes on at once.
 //!
-//! Invariant: no one user can take more than half of anything, so there is always room for the others. A request that
-//! finds no room is told to come again, and has cost nothing.
+//! Invariant: no one user can take more than half of the connections, requests or jobs, so there is always room for the
+//! others. Memory for bodies is shared as [`super::bodies`] says. A request that finds no room is told to come again.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
-use bytes::Bytes;
-use bytesize::ByteSize;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::BODY_DEADLINE;
+use super::bodies::{BodyBudget, Charge, Limits, Unread};
+use super::connections::CONNECTIONS_MAX;
 use super::refusal::Refused;
 
 /// An open stream of events is a request under way.
 const REQUESTS_MAX: usize = 8_192;
 
-/// The bodies of submits that the node holds at once. Others wait their turn.
+/// The bodies of submits that the node holds at once.
 const HELD_BYTES_MAX: usize = 256 << 20;
 
 /// Others wait their turn. A job counts against its limit only once it is planned, so this is how far that can be passed.
 const SUBMITS_AT_ONCE: usize = 128;
 
-/// The requests that are under way.
+/// The connections and requests that are under way.
 pub(crate) struct Load {
-    requests: Arc<Mutex<Requests>>,
-    bytes: Semaphore,
+    connections: Arc<Mutex<Counts>>,
+    requests: Arc<Mutex<Counts>>,
+    bodies: BodyBudget,
     submits: Semaphore,
 }
 
 #[derive(Default)]
-struct Requests {
+struct Counts {
     all: usize,
     by_user: HashMap<String, usize>,
 }
 
-/// One request's place, until it is dropped.
+/// One request's or connection's place, until it is dropped.
 pub(super) struct Place {
-    requests: Arc<Mutex<Requests>>,
+    counts: Arc<Mutex<Counts>>,
     user: String,
 }
 
@@ -47,7 +49,8 @@ impl Default for Load {
     fn default() -> Load {
         Load {
             requests: Arc::default(),
-            bytes: Semaphore::new(HELD_BYTES_MAX),
+            connections: Arc::default(),
+            bodies: BodyBudget::new(HELD_BYTES_MAX),
             submits: Semaphore::new(SUBMITS_AT_ONCE),
         }
     }
@@ -55,46 +58,45 @@ impl Default for Load {
 
 impl Load {
     pub(super) fn enter(&self, user: &str) -> Result<Place, Refused> {
-        let Requests { all, by_user } = &mut *self.requests.lock();
-        let theirs = by_user.entry(user.to_owned()).or_default();
-        check_room("requests under way at this node", user, *theirs, *all, REQUESTS_MAX)?;
-        (*theirs, *all) = (*theirs + 1, *all + 1);
-        Ok(Place { requests: self.requests.clone(), user: user.to_owned() })
+        Place::take(&self.requests, "requests under way at this node", user, REQUESTS_MAX)
+    }
+
+    /// Counts a connection that has shown this user's token. It holds a socket even while it has no request.
+    pub(super) fn connect(&self, user: &str) -> Result<Place, Refused> {
+        Place::take(&self.connections, "connections to this node", user, CONNECTIONS_MAX)
     }
 
     pub(super) async fn turn_to_submit(&self) -> Option<SemaphorePermit<'_>> {
         self.submits.acquire().await.ok()
     }
 
-    /// Reads a body of up to `bytes_max`, once there is room for it. The room is taken for as long as the permit lives.
-    pub(super) async fn read(
-        &self,
-        body: Body,
-        bytes_max: usize,
-    ) -> Result<(Bytes, Option<SemaphorePermit<'_>>), Refused> {
-        let too_large = || {
-            let limit = ByteSize(bytes_max as u64);
-            Refused::new(
-                StatusCode::PAYLOAD_TOO_LARGE,
-                format!("the request broke off, or is over the {limit} that it may be"),
-            )
-        };
-        let bytes = body.size_hint().exact().map_or(bytes_max, |bytes| bytes as usize);
-        if bytes > bytes_max {
-            return Err(too_large());
+    /// Reads the body of a submit, or of a request to explain one.
+    pub(super) async fn read(&self, user: &str, body: Body, bytes_max: usize) -> Result<(Vec<u8>, Charge), Refused> {
+        if body.size_hint().lower() > bytes_max as u64 {
+            return Err(Unread::TooLarge { bytes_max }.into());
         }
-        // An ordinary query never waits behind someone's files. The number of requests bounds those.
-        let is_small = bytes <= HELD_BYTES_MAX / REQUESTS_MAX;
-        let room = if is_small { None } else { self.bytes.acquire_many(bytes as u32).await.ok() };
-        Ok((axum::body::to_bytes(body, bytes).await.map_err(|_| too_large())?, room))
+        // An ordinary query is never refused because of someone's files.
+        let free_bytes = HELD_BYTES_MAX / REQUESTS_MAX;
+        let limits = Limits { bytes_max, free_bytes, charge_bytes_min: 0, deadline: BODY_DEADLINE };
+        Ok(self.bodies.read(user, body, limits).await?)
+    }
+}
+
+impl Place {
+    fn take(counts: &Arc<Mutex<Counts>>, things: &str, user: &str, max: usize) -> Result<Place, Refused> {
+        let Counts { all, by_user } = &mut *counts.lock();
+        let theirs = by_user.entry(user.to_owned()).or_default();
+        check_room(things, user, *theirs, *all, max)?;
+        (*theirs, *all) = (*theirs + 1, *all + 1);
+        Ok(Place { counts: counts.clone(), user: user.to_owned() })
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let mut requests = self.requests.lock();
-        requests.all -= 1;
-        requests.by_user.entry(std::mem::take(&mut self.user)).and_modify(|theirs| *theirs -= 1);
+        let mut counts = self.counts.lock();
+        counts.all -= 1;
+        counts.by_user.entry(std::mem::take(&mut self.user)).and_modify(|theirs| *theirs -= 1);
     }
 }
 

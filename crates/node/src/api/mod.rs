@@ -2,6 +2,7 @@
 //!
 //! [`postgres`] is the other way in.
 
+mod bodies;
 mod connections;
 mod description;
 mod guard;
@@ -29,6 +30,7 @@ use tower_http::timeout::RequestBodyDeadlineLayer;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(crate) use self::bodies::{BodyBudget, Charge};
 pub(crate) use self::load::Load;
 use self::refusal::{Refused, parse};
 use crate::metrics;

@@ -2,22 +2,28 @@
 
 use std::time::Duration;
 
-use axum::Json;
-use axum::body::{Body, Bytes, HttpBody};
+use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
 use firstlight_model::stream::{Ingested, StreamDefinition, StreamStatus};
-use futures::StreamExt;
 use futures::future::try_join_all;
 use serde::Deserialize;
 
 use super::Node;
+use super::bodies::{Limits, Unread};
 use super::refusal::{Refused, parse};
+use crate::access::Caller;
 use crate::ingest::{self, BATCH_BYTES_MAX};
 use crate::sequencing::status_of;
 
-/// A sender that stalls in the middle of a batch does not keep its room for longer.
-const BODY_DEADLINE: Duration = Duration::from_secs(30);
+const BATCH_LIMITS: Limits = Limits {
+    bytes_max: BATCH_BYTES_MAX,
+    free_bytes: 0,
+    // Even a small batch may hold a thread while it is appended.
+    charge_bytes_min: 256 << 10,
+    deadline: Duration::from_secs(30),
+};
 
 /// Creates a stream, unless the same one exists.
 #[utoipa::path(
@@ -96,42 +102,20 @@ pub(super) async fn remove(
 )]
 pub(super) async fn ingest(
     State(context): Node,
+    Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Ingested>, Refused> {
-    let bytes_max = body.size_hint().exact().map_or(BATCH_BYTES_MAX, |bytes| BATCH_BYTES_MAX.min(bytes as usize));
-    let room = context.intake.reserve(bytes_max);
-    let lines = receive(body, if room.is_some() { bytes_max } else { 0 }).await?;
-    let Some(room) = room else {
+    let read = context.intake.bodies.read(&caller.user, body, BATCH_LIMITS).await;
+    if matches!(read, Err(Unread::NoRoom)) {
         context.metrics.streams.overloads.inc();
-        let advice = "this node is taking in all the records that it can; send the batch again, with the same key";
-        return Err(Refused::new(StatusCode::TOO_MANY_REQUESTS, advice));
-    };
-    let lines = lines.ok_or_else(|| {
-        Refused::new(StatusCode::PAYLOAD_TOO_LARGE, format!("a batch may have {} MiB: split it", BATCH_BYTES_MAX >> 20))
-    })?;
-    let stream = context.streams.named(&name.to_lowercase()).await?.ok_or_else(|| unknown(&name))?;
+    }
+    let (lines, room) = read?;
     // With no key a resend counts again, but the log's own repeats must still be told.
     let key = headers.get("Idempotency-Key").filter(|key| !key.is_empty());
     let key = key.map_or_else(|| rand::random::<[u8; 16]>().to_vec(), |key| key.as_bytes().to_vec());
-    Ok(Json(ingest::append(context, stream, key, lines, room).await?))
-}
-
-/// The body, unless it is longer than `bytes_max`. Even then it is read, or the sender might never see the reply.
-async fn receive(body: Body, bytes_max: usize) -> Result<Option<Vec<u8>>, Refused> {
-    let receiving = async {
-        let (mut pieces, mut lines) = (body.into_data_stream(), Some(Vec::with_capacity(bytes_max)));
-        while let Some(piece) = pieces.next().await {
-            let piece = piece.ok()?;
-            lines.take_if(|lines| lines.len() + piece.len() > bytes_max);
-            lines.iter_mut().for_each(|lines| lines.extend_from_slice(&piece));
-        }
-        Some(lines)
-    };
-    let received = tokio::time::timeout(BODY_DEADLINE, receiving).await.ok().flatten();
-    received
-        .ok_or_else(|| Refused::new(StatusCode::SERVICE_UNAVAILABLE, "the batch did not arrive whole; send it again"))
+    ingest::append(context, name.to_lowercase(), key, lines, room).await?.map(Json).ok_or_else(|| unknown(&name))
 }
 
 fn unknown(name: &str) -> Refused {

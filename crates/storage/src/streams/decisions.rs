@@ -14,7 +14,8 @@ use firstlight_model::stream::{Decision, Head, PAGE_DECISIONS, Position, StreamI
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::{Replay, Rows, Stream, decode, encode, fenced_put};
+use super::shared_read::SharedRead;
+use super::{LEASE, Replay, Rows, Stream, decode, encode, fenced_put};
 use crate::meta::Version;
 
 /// How often a node asks after a partition that it maps but does not sequence.
@@ -38,6 +39,7 @@ pub(super) struct Following {
     page: Mutex<Vec<Decision>>,
     stored_here: Mutex<Option<Instant>>,
     is_polled: AtomicBool,
+    halt_check: SharedRead<()>,
     /// For the queries that map the partition here while it is sequenced elsewhere.
     pub(super) replay: Mutex<Replay>,
 }
@@ -49,6 +51,7 @@ impl Default for Following {
             page: Mutex::default(),
             stored_here: Mutex::default(),
             is_polled: AtomicBool::new(false),
+            halt_check: SharedRead::default(),
             replay: Mutex::default(),
         }
     }
@@ -79,6 +82,13 @@ impl Stream {
             self.stores.runtime.spawn(self.clone().poll(partition));
         }
         receiver
+    }
+
+    /// Why a partition has stopped, if it has. Callers share their reads, so a stop elsewhere may take a lease to show.
+    pub async fn halted(&self, partition: u32) -> Result<Option<String>, Failure> {
+        let following = &self.following[partition as usize];
+        following.halt_check.get(LEASE, async { self.head(partition).await.map(drop) }).await?;
+        Ok(following.progress.borrow().halted.clone())
     }
 
     /// Where each partition stands now.

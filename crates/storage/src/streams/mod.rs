@@ -15,6 +15,10 @@
 //!
 //! **Only a stream that can never have a name is cleared away.** A creation reserves the name before it leaves any
 //! trace, and takes it only if that reservation stands. Clearing away first revokes the reservation.
+//!
+//! **No batch goes to a stream that was dropped or replaced before it was sent.** So that a batch need not cost a read of
+//! the metadata store, a node's last listing of the streams is a *lease*: it may be used for [`LEASE`] from when the read
+//! began. A drop does not return, and no new stream takes a name, until all leases from before have run out.
 
 mod batch;
 mod chunk;
@@ -22,6 +26,7 @@ mod decisions;
 mod log;
 mod pins;
 mod recent;
+mod shared_read;
 mod stream;
 mod table;
 #[cfg(test)]
@@ -29,6 +34,7 @@ mod tests;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_model::Failure;
@@ -46,6 +52,7 @@ use self::log::Topic;
 pub use self::log::{Log, Logs, Message, Reader};
 pub use self::pins::Start;
 use self::recent::Recent;
+use self::shared_read::SharedRead;
 pub use self::stream::{Replay, Stream};
 pub use self::table::{Recipe, Side, TableWriter};
 use crate::meta::{self, Listing, MetaStore, Put, Snapshot, Version};
@@ -55,6 +62,12 @@ const STREAMS_PREFIX: &str = "streams/";
 
 /// Holds the streams that are being cleared away, by id.
 const DROPPED_PREFIX: &str = "dropped-streams/";
+
+/// For how long batches may be taken in on the strength of one read of the metadata store.
+const LEASE: Duration = Duration::from_millis(500);
+
+/// Outlasts a lease even if its holder's monotonic clock runs a fifth slower than ours.
+const LEASE_EXPIRY: Duration = Duration::from_millis(625);
 
 const USUAL_PARTITIONS: u32 = 4;
 const PARTITIONS_MAX: u32 = 256;
@@ -92,13 +105,14 @@ pub struct Streams {
     stores: Arc<Stores>,
     logs: Option<Logs>,
     open: Mutex<HashMap<StreamId, Arc<Stream>>>,
+    leased: SharedRead<Arc<[Arc<Stream>]>>,
 }
 
 impl Streams {
     /// Holds up to `memory_bytes` of decoded chunks. With no `logs`, no stream can be created.
     pub fn new(meta: MetaStore, store: SharedStore, logs: Option<Logs>, memory_bytes: u64) -> Streams {
         let stores = Stores { meta, store, recent: Recent::new(memory_bytes), runtime: Handle::current() };
-        Streams { stores: Arc::new(stores), logs, open: Mutex::default() }
+        Streams { stores: Arc::new(stores), logs, open: Mutex::default(), leased: SharedRead::default() }
     }
 
     /// Creates a stream, unless there is one of this name and definition already.
@@ -112,6 +126,8 @@ impl Streams {
                 }
                 None => {
                     if let Some((entry, reservation)) = self.prepare(name, definition.clone()).await? {
+                        // Some node may still take the name for that of a stream which was just dropped.
+                        tokio::time::sleep(LEASE_EXPIRY).await;
                         self.give_name(&entry, reservation).await?;
                     }
                 }
@@ -123,6 +139,19 @@ impl Streams {
     pub async fn named(&self, name: &str) -> Result<Option<Arc<Stream>>, Failure> {
         let stored = self.stores.meta.get(&key_of(name)).await?.filter(is_whole);
         stored.map(|stored| self.open(decode(&stored.value)?)).transpose()
+    }
+
+    /// The stream to which a batch for `name` goes. Its callers share their reads of the metadata store, so it should be
+    /// run to its end: a read that is abandoned has to be begun again by the next.
+    pub async fn for_ingest(&self, name: &str) -> Result<Option<Arc<Stream>>, Failure> {
+        // A stream that the lease does not list may have been created since.
+        for age_max in [LEASE, Duration::ZERO] {
+            let streams = self.leased.get(age_max, async { Ok(self.list().await?.into()) }).await?;
+            if let Some(stream) = streams.iter().find(|stream| stream.name() == name) {
+                return Ok(Some(stream.clone()));
+            }
+        }
+        Ok(None)
     }
 
     /// The stream that has this id, unless it has been dropped.
@@ -162,6 +191,13 @@ impl Streams {
     /// Takes away a stream's name, and says whether there was one. Given an `id`, it spares any other stream of the
     /// name. [`Streams::clear_away`] deletes the rest.
     pub async fn drop_stream(&self, name: &str, id: Option<&str>) -> Result<bool, Failure> {
+        let existed = self.take_name(name, id).await?;
+        // Even if there was none, since an earlier try of this drop may have taken the name a moment ago.
+        tokio::time::sleep(LEASE_EXPIRY).await;
+        Ok(existed)
+    }
+
+    async fn take_name(&self, name: &str, id: Option<&str>) -> Result<bool, Failure> {
         while let Some(stored) = self.stores.meta.get(&key_of(name)).await?.filter(is_whole) {
             let entry: Entry = decode(&stored.value)?;
             if id.is_some_and(|id| id != entry.id.to_string()) {

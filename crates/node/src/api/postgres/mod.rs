@@ -78,7 +78,7 @@ impl Server {
     async fn converse(&self, wire: &mut Wire, connection: &Connection) -> Result<()> {
         let Ok(login) = timeout(LOGIN_TIME_MAX, self.log_in(wire)).await else { return Ok(()) };
         let Some((caller, startup)) = login? else { return Ok(()) };
-        connection.recognise();
+        connection.recognise(&self.context.load, &caller.user)?;
         caller.require(Role::Analyst, "querying").map_err(Refused::from)?;
         let _place = self.context.load.enter(&caller.user)?;
         let settings = Settings::new(&startup.parameters)?;
