@@ -194,14 +194,14 @@ class Rebuild:
     """How many were mapped twice: by the nodes' counters or by the job's own figure, whichever is more."""
 
 
-def lose_a_reducer(cluster: Cluster, oracle: Oracle, pause_s: float, **options) -> Rebuild:
+def lose_a_reducer(cluster: Cluster, oracle: Oracle, pause_s: float = 0, toil: int = 16, **options) -> Rebuild:
     """Kills a node once four fifths of a job are mapped, and at once stops a survivor for `pause_s`."""
     victim = cluster.nodes[1]
     survivors = [node for node in cluster.nodes if node is not victim]
     # Work enough that the last fifth of it outlasts many looks at the metrics.
     plain = "SELECT id % 50000 AS k, count(*) AS n FROM endless {} GROUP BY k ORDER BY n DESC, k LIMIT 10"
-    toil = "WHERE levenshtein(repeat(CAST(id AS VARCHAR), 16), repeat(lane, 16)) >= 0"
-    job = cluster.api.submit(plain.format(toil), maps=6000, **options)
+    costly = f"WHERE levenshtein(repeat(CAST(id AS VARCHAR), {toil}), repeat(lane, {toil})) >= 0"
+    job = cluster.api.submit(plain.format(costly), maps=6000, **options)
     wait_until_mapped(cluster.nodes, 0.8 * ENDLESS_CHUNKS)
     lost_chunks = total([victim], "chunks_mapped")
     kill(victim.pid)
@@ -226,7 +226,8 @@ def test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping
 
 def test_checkpoints_spare_most_of_a_dead_reducers_chunks_from_being_mapped_again(start, oracle):
     """What the node had kept dies with it, so without checkpoints every chunk of its own would be mapped again."""
-    rebuild = lose_a_reducer(start(nodes=4, memory="256MiB"), oracle, pause_s=0, reducers=4, every="250ms")
+    # The job must last for many checkpoints, which are at least half a second apart.
+    rebuild = lose_a_reducer(start(nodes=3, memory="256MiB"), oracle, toil=24, reducers=3, every="250ms")
     assert rebuild.stats["partitions_rebuilt"] == 1
     assert rebuild.redone_chunks <= rebuild.lost_chunks / 3
 
