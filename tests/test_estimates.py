@@ -65,6 +65,16 @@ SHAPES = {
     "sorted by time": SORTED_BY_TIME,
     "sorted by the key": Shape(k="floor(12 * pow(x, 1.3))", v="unit(i, 1) * (18 + k + 4 * unit(i // 3000, 2))"),
     "incidents": Shape(v="20 * unit(i, 1) * CASE WHEN unit(i // 5000, 2) < 0.05 THEN 4 ELSE 1 END", until_error="10%"),
+    "three blocks inflated": Shape(
+        v="(1 + floor(9 * unit(i, 1))) * CASE WHEN i // 1000 BETWEEN 900 AND 902 THEN 100 ELSE 1 END",
+        aggregates="count(*) AS n, sum(v) AS total, avg(v) AS mean",
+        until_error="2%",
+    ),
+    "twenty blocks inflated": Shape(
+        v="(1 + floor(9 * unit(i, 1))) * CASE WHEN i // 1000 * 1103 % 2000 < 20 THEN 100 ELSE 1 END",
+        aggregates="count(*) AS n, sum(v) AS total, avg(v) AS mean",
+        until_error="2%",
+    ),
     "keys in bursts": Shape(
         k="floor(12 * unit(i // 150, 0))", v="unit(i, 1) * (15 + 10 * unit(i // 150, 2))", until_error="10%"
     ),

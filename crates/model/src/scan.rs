@@ -47,6 +47,8 @@ pub struct Scan {
     table_blocks: Option<u32>,
     /// The blocks that are read before all others, in this order, each with the rank that it would otherwise have.
     hastened: Vec<(BlockId, u32)>,
+    /// The blocks that count only for themselves in an estimate, sorted. They are among the first to be read.
+    take_all: Vec<BlockId>,
 }
 
 /// Neighbouring blocks that the job must read.
@@ -75,6 +77,7 @@ impl Scan {
             needed: ranges,
             table_blocks: None,
             hastened: Vec::new(),
+            take_all: Vec::new(),
         }
     }
 
@@ -97,10 +100,29 @@ impl Scan {
         Scan { table_blocks: is_cheap.then_some(table_blocks), ..self }
     }
 
-    /// The same scan with these distinct chunks moved to the front, in the order given. It must be the last change to a
-    /// scan's order. Its first chunks are then no fair sample of the whole, and whoever estimates must know why.
+    /// The same scan with these distinct chunks moved to the front, in the order given. Only [`Scan::with_take_all`] may
+    /// follow. The first chunks are then no fair sample of the whole, and whoever estimates must know why.
     pub fn hastening(self, chunks: &[Chunk]) -> Scan {
         Scan { hastened: chunks.iter().map(|chunk| (chunk.block, chunk.rank)).collect(), ..self }
+    }
+
+    /// The same scan with the sorted `blocks` as its take-all stratum, read right after the first `after` of the others.
+    /// It must be the last change to a scan's order.
+    pub fn with_take_all(self, blocks: Vec<BlockId>, after: usize) -> Scan {
+        if blocks.is_empty() {
+            return self;
+        }
+        let sampled = self.in_order().map(|chunk| chunk.block).filter(|block| blocks.binary_search(block).is_err());
+        let mut front = Vec::from_iter(sampled.take(self.hastened.len().max(after)));
+        let place = after.min(front.len());
+        front.splice(place..place, blocks.iter().copied());
+        let hastened = front.into_iter().map(|block| (block, self.rank_of(block))).collect();
+        Scan { hastened, take_all: blocks, ..self }
+    }
+
+    /// The blocks that are not sampled, but all read early and never scaled up. Sorted.
+    pub fn take_all(&self) -> &[BlockId] {
+        &self.take_all
     }
 
     /// The seed of the order.
@@ -267,8 +289,16 @@ mod tests {
             hastened.reverse();
             let scan = scan.hastening(&hastened);
 
+            assert!(scan.in_order().zip(&hastened).all(|(chunk, hastened)| chunk.block == hastened.block));
+            let take_all = Vec::from_iter(needed.iter().copied().filter(|block| block % 7 < seed as u32 % 3));
+            let others =
+                |scan: &Scan| Vec::from_iter(scan.in_order().map(|it| it.block).filter(|it| !take_all.contains(it)));
+            let others_before = others(&scan);
+            let scan = scan.with_take_all(take_all.clone(), 4);
+            assert_eq!(others(&scan), others_before);
+
             let chunks: Vec<Chunk> = scan.in_order().collect();
-            assert!(chunks.iter().zip(&hastened).all(|(chunk, hastened)| chunk.block == hastened.block));
+            assert!(chunks.iter().skip(4 + take_all.len()).all(|chunk| !take_all.contains(&chunk.block)));
             assert_eq!(scan.chunks_in(&scan.end().label()), chunks);
             assert_eq!(scan.end().label(), chunks.iter().map(|chunk| chunk.id).collect());
             let some = Vec::from_iter(chunks.iter().copied().filter(|it| !mix(1, it.block.into()).is_multiple_of(3)));

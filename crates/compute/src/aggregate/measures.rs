@@ -40,6 +40,28 @@ pub enum Formula {
     Variance { count: usize, sum: usize, squares: usize, sample: bool, sqrt: bool },
 }
 
+impl Formula {
+    /// Whether the value grows with the rows, as a count or a sum does.
+    pub fn is_total(self) -> bool {
+        matches!(self, Formula::Count { .. } | Formula::Sum { .. })
+    }
+
+    /// The value, in floating point, given each measure's total.
+    pub fn value(self, total: impl Fn(usize) -> f64) -> f64 {
+        match self {
+            Formula::Count { count } => total(count),
+            Formula::Sum { sum, .. } => total(sum),
+            Formula::Mean { count, sum } => total(sum) / total(count),
+            Formula::Variance { count, sum, squares, sample, sqrt } => {
+                // Weighted rows may add up to less than one, and the correction would then change the sign.
+                let divisor = if sample && total(count) >= 2.0 { total(count) - 1.0 } else { total(count) };
+                let variance = ((total(squares) - total(sum).powi(2) / total(count)) / divisor).max(0.0);
+                if sqrt { variance.sqrt() } else { variance }
+            }
+        }
+    }
+}
+
 /// What one block added to one group.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Observation<'a> {
@@ -62,6 +84,19 @@ impl<'a> Observations<'a> {
         let list: &ListArray = column.as_list();
         let numbers = list.values().as_primitive::<Float64Type>().values();
         Observations { offsets: list.value_offsets(), numbers, width: 1 + measures }
+    }
+
+    /// The same column with only the observations of the blocks that are `wanted`.
+    pub(super) fn only(&self, wanted: impl Fn(BlockId) -> bool) -> Result<ArrayRef> {
+        let (mut numbers, mut ends) = (Vec::new(), Vec::new());
+        for row in 0..self.offsets.len() - 1 {
+            for Observation { block, measures } in self.of(row).filter(|observation| wanted(observation.block)) {
+                numbers.push(f64::from(block));
+                numbers.extend_from_slice(measures);
+            }
+            ends.push(numbers.len());
+        }
+        list_of(&ends, Arc::new(Float64Array::from(numbers)))
     }
 
     /// The observations of one row of the page, in order of block.

@@ -170,6 +170,17 @@ impl Aggregation {
         Some(Observations::new(column, self.measures().len()))
     }
 
+    /// The same page without the observations of the sorted `blocks`. Its states still count their rows.
+    pub fn forget_observations(&self, page: &Page, blocks: &[BlockId]) -> Result<Page> {
+        let Some(observations) = self.observations(page).filter(|_| !blocks.is_empty()) else {
+            return Ok(page.clone());
+        };
+        let mut columns = page.batch().columns().to_vec();
+        columns.pop();
+        columns.push(observations.only(|block| blocks.binary_search(&block).is_err())?);
+        self.page(columns)
+    }
+
     fn states<'a>(&self, page: &'a Page) -> &'a [ArrayRef] {
         &page.batch().columns()[1 + self.keys.len()..][..self.layout.states.len()]
     }

@@ -13,8 +13,10 @@ const UNSEEN_ROWS: f64 = 3.7;
 pub(super) struct Groups<'a> {
     pub(super) sample: &'a Sample<'a>,
     pub(super) frames: Vec<&'a Frame>,
-    /// By measure, then by row.
+    /// By measure, then by row: see [`Totals`](super::sample::Totals) for these two.
     pub(super) totals: Vec<Vec<f64>>,
+    pub(super) sampled_totals: Vec<Vec<f64>>,
+    /// Those of the sampled blocks only.
     pub(super) observations: Observations<'a>,
 }
 
@@ -65,7 +67,7 @@ impl<'a> Gauge<'a> {
 
     /// Whether it grows with the rows, as a count or a sum does.
     pub(super) fn is_total(&self) -> bool {
-        matches!(self.formula, Formula::Count { .. } | Formula::Sum { .. })
+        self.formula.is_total()
     }
 
     /// Whether nothing but the sample says how large its argument can be.

@@ -8,9 +8,11 @@
 
 use firstlight_model::{BlockId, Chunk, Scan};
 
-use super::clue::{Clue, Role};
+use super::clue::{Clues, Role};
+use super::margin::MIN_BLOCKS;
 use super::precision::MATTERS;
 use super::strata::Strata;
+use super::take_all::extreme_blocks;
 
 /// The blocks that a stratum needs for intervals that are not mostly doubt about their own width.
 const WANTED_BLOCKS: f64 = 5.0;
@@ -18,22 +20,22 @@ const WANTED_BLOCKS: f64 = 5.0;
 const MAX_STRATA: usize = 256;
 
 /// The scan in the order that suits a query with these clues. Estimate from it only with the same clues.
-pub fn hasten(scan: Scan, weight: impl Fn(BlockId) -> u64, clues: &[Clue]) -> Scan {
-    if !clues.iter().any(|clue| matches!(clue.role, Role::Key(_)) && clue.is_time()) {
+pub fn hasten(scan: Scan, weight: impl Fn(BlockId) -> u64, clues: &Clues) -> Scan {
+    let is_by_time = clues.expressions.iter().any(|clue| matches!(clue.role, Role::Key(_)) && clue.is_time());
+    if !is_by_time && clues.inputs.is_empty() {
         return scan;
     }
-    let strata = Strata::new(clues, &Vec::from_iter(scan.needed().flatten()), &weight).ok().flatten();
-    match strata.filter(|strata| strata.is_by_time) {
-        Some(strata) => {
-            let first = first_chunks(&scan, &strata, weight);
-            scan.hastening(&first)
-        }
-        None => scan,
-    }
+    let mut blocks = Vec::from_iter(scan.needed().flatten());
+    let take_all = extreme_blocks(clues, &blocks);
+    blocks.retain(|block| take_all.binary_search(block).is_err());
+    let strata = is_by_time.then(|| Strata::new(&clues.expressions, &blocks, &weight).ok().flatten()).flatten();
+    let first = strata.filter(|strata| strata.is_by_time).map(|strata| first_chunks(&scan, &take_all, &strata, weight));
+    // No interval is given before there are enough sampled blocks, so those go first and give a rough value meanwhile.
+    scan.hastening(&first.unwrap_or_default()).with_take_all(take_all, MIN_BLOCKS)
 }
 
 /// The strata take turns, and a large one also keeps half its usual pace.
-fn first_chunks(scan: &Scan, strata: &Strata, weight: impl Fn(BlockId) -> u64) -> Vec<Chunk> {
+fn first_chunks(scan: &Scan, take_all: &[BlockId], strata: &Strata, weight: impl Fn(BlockId) -> u64) -> Vec<Chunk> {
     let least = MATTERS / 2.0 * strata.extents().iter().map(|extent| extent.weight).sum::<f64>();
     let mut left: Vec<u32> = strata.extents().iter().map(|it| if it.weight >= least { it.blocks } else { 0 }).collect();
     let count = left.iter().filter(|&&blocks| blocks > 0).count();
@@ -41,7 +43,7 @@ fn first_chunks(scan: &Scan, strata: &Strata, weight: impl Fn(BlockId) -> u64) -
         return Vec::new();
     }
     let (mut had, mut wanting, mut turns) = (vec![0.0; left.len()], count, Vec::new());
-    for chunk in scan.in_order() {
+    for chunk in scan.in_order().filter(|chunk| take_all.binary_search(&chunk.block).is_err()) {
         let (whole, mut turn) = (weight(chunk.block), 2.0 * f64::from(chunk.rank));
         for share in strata.shares_of(chunk.block, whole) {
             let (had, left) = (&mut had[share.stratum], &mut left[share.stratum]);

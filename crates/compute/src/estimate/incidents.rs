@@ -20,8 +20,8 @@ const MIN_ODD_BLOCKS: usize = 4;
 const OUTWARD_JUMP: (f64, usize) = (2.0, 16);
 /// Inward, toward a block's other bound, even the extremes of a heavy tail stop short.
 const INWARD_JUMP: (f64, usize) = (1.0, 4);
-/// A bound that is further out than this many of a usual block's spans more likely marks one value than all of them.
-const MAX_SPANS: f64 = 10.0;
+/// Where a usual block holds one value only, its span is no unit of distance. An odd block is then taken to be this far off.
+const SPANS_IF_CONSTANT: f64 = 10.0;
 /// The places of a block's marks: its lower and upper bound, and its share of NULLs.
 const LEAST: usize = 0;
 const GREATEST: usize = 1;
@@ -88,8 +88,13 @@ impl Input {
 }
 
 impl Incidents {
-    /// `None` if no blocks are odd.
-    pub(super) fn new(input: &Input, needed: &[BlockId], weight: &dyn Fn(BlockId) -> u64) -> Result<Option<Incidents>> {
+    /// `None` if no blocks are odd. Those in `take_all` help to show what is odd, but are sure to be read.
+    pub(super) fn new(
+        input: &Input,
+        needed: &[BlockId],
+        take_all: &[BlockId],
+        weight: &dyn Fn(BlockId) -> u64,
+    ) -> Result<Option<Incidents>> {
         let draw = |nth: usize| needed[(mix(0, nth as u64) % needed.len() as u64) as usize];
         let blocks =
             if needed.len() > SURVEYED_BLOCKS { (0..SURVEYED_BLOCKS).map(draw).collect() } else { needed.to_vec() };
@@ -107,6 +112,7 @@ impl Incidents {
                     let span =
                         if mark == NULLS { 1.0 - sign * usual } else { *spans.get(spans.len() / 2).unwrap_or(&0.0) };
                     let odd = values.iter().zip(&blocks).filter(|&(value, _)| sign * value > fence);
+                    let odd = odd.filter(|(_, block)| take_all.binary_search(block).is_err());
                     let members = odd.map(|(value, &block)| (sign * value - usual, weight(block) as f64 / total));
                     classes.push(Class { mark, sign, usual, fence, span, members: members.collect() });
                 }
@@ -125,7 +131,8 @@ impl Incidents {
             // A block that was read speaks for those that are up to twice as odd.
             let familiar = 2.0 * odd.map(|value| value - class.usual).fold(0.0, f64::max);
             let strangers = class.members.iter().filter(|(distance, _)| *distance > familiar);
-            let strangers = strangers.map(|(distance, share)| ((distance / class.span).min(MAX_SPANS), share));
+            let in_spans = |distance: f64| if class.span > 0.0 { distance / class.span } else { SPANS_IF_CONSTANT };
+            let strangers = strangers.map(|&(distance, share)| (in_spans(distance), share));
             let mean = |of: fn(f64) -> f64| strangers.clone().map(|(spans, share)| share * of(spans)).sum();
             let possible = Shift { spans: mean(|spans| spans), squares: mean(|spans| spans * spans) };
             let lift = if class.mark == LEAST && class.sign > 0.0 { possible } else { Shift::default() };

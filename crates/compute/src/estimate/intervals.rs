@@ -8,8 +8,8 @@ use super::margin::{self, MIN_BLOCKS, Margin};
 use super::numbers::{from_floats, to_floats};
 use super::precision::{Grade, is_rate};
 use super::reason::Reason;
-use super::sample::Sample;
-use crate::aggregate::Aggregation;
+use super::sample::{Sample, Totals};
+use crate::aggregate::{Aggregation, Observations};
 use crate::{Page, Result};
 
 /// A column of the answer that uses at least one aggregate call.
@@ -75,7 +75,8 @@ impl Sample<'_> {
         selection: &Selection,
     ) -> Result<Intervals> {
         let (keys, values) = self.evaluate(aggregation, page)?;
-        let groups = self.groups(aggregation, page, &keys)?;
+        let sampled = aggregation.forget_observations(page, &self.taken)?;
+        let groups = self.groups(aggregation, page, aggregation.observations(&sampled), &keys)?;
         let shown =
             Shown { aggregation, keys: keys.len(), columns: [keys, values].concat(), rows: page.rows(), groups };
         let luck = shown.luck(selection)?;
@@ -97,18 +98,23 @@ impl Sample<'_> {
     fn groups<'a>(
         &'a self,
         aggregation: &Aggregation,
-        page: &'a Page,
+        page: &Page,
+        sampled: Option<Observations<'a>>,
         keys: &[ArrayRef],
     ) -> Result<Result<Groups<'a>, Reason>> {
-        let observations = aggregation.observations(page).filter(|_| self.telling_blocks >= MIN_BLOCKS);
+        let observations = sampled.filter(|_| self.telling_blocks >= MIN_BLOCKS);
         let Some(observations) = observations else { return Ok(Err(Reason::FewBlocks)) };
-        let (frames, totals) = (self.frames(keys, page.rows())?, aggregation.totals(page));
+        if self.untaken_weight > 0 {
+            return Ok(Err(Reason::ExtremeBlocks));
+        }
+        let frames = self.frames(keys, page.rows())?;
+        let Totals { weighted: totals, sampled: sampled_totals } = self.totals(aggregation, page, &frames);
         // Until the strata have been read about in proportion, the blocks read are not yet a picture of the table.
         let by_strata: f64 = totals[0].iter().zip(&frames).map(|(rows, frame)| rows * frame.scale()).sum();
         if !(0.55..1.8).contains(&(by_strata / (totals[0].iter().sum::<f64>() * self.scan.scale()))) {
             return Ok(Err(Reason::FewBlocks));
         }
-        Ok(Ok(Groups { sample: self, frames, totals, observations }))
+        Ok(Ok(Groups { sample: self, frames, totals, sampled_totals, observations }))
     }
 }
 

@@ -73,7 +73,7 @@ pub(super) fn axes(groups: &Groups<'_>, gauges: &[Gauge<'_>], allow_rare: bool) 
         for (place, gauge) in gauges.iter().enumerate() {
             let (earlier, later) = series.split_at_mut(place);
             let (own, slopes) = (&mut later[0], gauge.slopes(row));
-            let of_cut: f64 = slopes.iter().map(|&(measure, slope)| groups.totals[measure][row] * slope).sum();
+            let of_cut: f64 = slopes.iter().map(|&(measure, slope)| groups.sampled_totals[measure][row] * slope).sum();
             own.fill(&slots, &slopes, of_cut * frame.observed(), observations.clone());
             for (axis, other) in axes.iter_mut().zip(earlier) {
                 axis.slopes[place] = own.remove(&slots, other);

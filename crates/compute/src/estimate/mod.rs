@@ -25,6 +25,7 @@ mod sample;
 mod series;
 mod strata;
 mod survey;
+mod take_all;
 #[cfg(test)]
 mod tests;
 
@@ -68,6 +69,7 @@ pub struct Estimator {
 
 /// What the index tells of blocks that have not been read.
 struct Foresight {
+    /// The blocks that are sampled: those that are needed, less the take-all stratum.
     whole: Extent,
     strata: Option<Strata>,
     /// By call.
@@ -96,17 +98,23 @@ impl Estimator {
         Sample::new(self, foresight, reach)
     }
 
+    fn is_sampled(&self, block: BlockId) -> bool {
+        self.scan.take_all().binary_search(&block).is_err()
+    }
+
     /// A clue that cannot be evaluated is dropped: bounds, and values between them, need not occur in any row, so an
     /// expression may fail on them and still be right for the query.
     fn foresee(&self) -> Foresight {
-        let needed: Vec<BlockId> = self.scan.needed().flatten().collect();
+        let all_needed: Vec<BlockId> = self.scan.needed().flatten().collect();
+        let needed: Vec<BlockId> = all_needed.iter().copied().filter(|&block| self.is_sampled(block)).collect();
         let peaks = self.clues.expressions.iter().filter_map(|clue| match clue.role {
             Role::Argument(call) => Some((call, Peaks::new(clue, &needed).ok()?)),
             Role::Key(_) | Role::Filter => None,
         });
         let inputs = self.clues.inputs.iter().enumerate();
-        let incidents =
-            inputs.filter_map(|(place, input)| Some((place, Incidents::new(input, &needed, &self.weight).ok()??)));
+        let incidents = inputs.filter_map(|(place, input)| {
+            Some((place, Incidents::new(input, &all_needed, self.scan.take_all(), &self.weight).ok()??))
+        });
         let mut whole = Extent::default();
         needed.iter().for_each(|&block| whole.add(&Share::whole((self.weight)(block))));
         let strata = Strata::new(&self.clues.expressions, &needed, &self.weight).ok().flatten();

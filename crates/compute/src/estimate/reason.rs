@@ -22,6 +22,8 @@ pub enum Reason {
     NotANumber,
     #[error("Too few blocks have been read to tell how much they differ.")]
     FewBlocks,
+    #[error("Some blocks hold extreme values, and have not all been read yet.")]
+    ExtremeBlocks,
     #[error("A few huge values decide this, and too little has been read to bound the rest.")]
     HeavyTail,
     #[error("The expression turns back, or is undefined, close to this estimate.")]

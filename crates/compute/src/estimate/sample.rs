@@ -11,7 +11,7 @@ use super::numbers::{from_floats, to_floats};
 use super::peaks::Peaks;
 use super::strata::{Extent, Share};
 use super::{Estimator, Foresight};
-use crate::aggregate::{Aggregation, Formula};
+use crate::aggregate::Aggregation;
 use crate::{Page, Reach, Result};
 
 /// Strata take a pass over the cut for each answer. Past this many blocks, one scale serves every group as well.
@@ -23,7 +23,12 @@ const INCIDENT_RANKS: u32 = 1 << 13;
 pub struct Sample<'a> {
     foresight: &'a Foresight,
     pub(super) until_error: Option<f64>,
+    /// All the blocks that are sampled, which those of the take-all stratum are not.
     pub(super) scan: Frame,
+    /// The blocks of the take-all stratum that are in the cut, sorted.
+    pub(super) taken: Vec<BlockId>,
+    /// The weight of those that are not.
+    pub(super) untaken_weight: u64,
     strata: Vec<Frame>,
     /// By call.
     incidents: BTreeMap<usize, Unseen>,
@@ -36,10 +41,25 @@ pub struct Sample<'a> {
     pub(super) largest_unread_stratum: f64,
 }
 
+/// The additive measures of some groups, by measure and then by group.
+pub(super) struct Totals {
+    /// Over the sampled blocks in the cut.
+    pub(super) sampled: Vec<Vec<f64>>,
+    /// Those, plus the take-all blocks' measures divided by the group's scale: scaling up then counts these just once.
+    pub(super) weighted: Vec<Vec<f64>>,
+}
+
 impl<'a> Sample<'a> {
     pub(super) fn new(estimator: &Estimator, foresight: &'a Foresight, reach: &Reach) -> Result<Sample<'a>> {
         let chunks_read: u32 = reach.cut.prefixes().iter().sum();
-        let read = Extent { blocks: chunks_read, weight: reach.weight as f64, ..Extent::default() };
+        let take_all = estimator.scan.take_all();
+        let take_all_chunks =
+            estimator.scan.in_order().filter(|it| !estimator.is_sampled(it.block)).take(take_all.len());
+        let mut taken = Vec::from_iter(take_all_chunks.filter(|it| reach.cut.contains(it.id)).map(|it| it.block));
+        taken.sort_unstable();
+        let weight_of = |blocks: &[BlockId]| blocks.iter().map(|&block| (estimator.weight)(block)).sum::<u64>();
+        let (blocks, weight) = (chunks_read - taken.len() as u32, reach.weight - weight_of(&taken));
+        let read = Extent { blocks, weight: weight as f64, ..Extent::default() };
         let mut scan = Frame::new(foresight.whole, read);
         let foreseen = foresight.strata.as_ref().filter(|_| chunks_read <= MAX_STRATIFIED_BLOCKS);
         let extents = foreseen.into_iter().flat_map(|strata| strata.extents());
@@ -56,6 +76,9 @@ impl<'a> Sample<'a> {
             walked += 1;
             in_sequence += u32::from(chunk.rank == next_rank);
             next_rank = chunk.rank + 1;
+            if !estimator.is_sampled(chunk.block) {
+                continue;
+            }
             shares_of(chunk.block).for_each(|share| strata[share.stratum].read.add(&share));
             observed.extend((chunk.rank < estimator.observed_ranks).then_some(chunk.block));
         }
@@ -83,6 +106,8 @@ impl<'a> Sample<'a> {
             incidents: unseen_incidents(estimator, foresight, &reach.cut)?,
             until_error: estimator.until_error,
             scan,
+            untaken_weight: weight_of(take_all) - weight_of(&taken),
+            taken,
             strata,
             telling_blocks,
             evenness,
@@ -90,18 +115,42 @@ impl<'a> Sample<'a> {
         })
     }
 
-    /// Like [`Aggregation::evaluate`], with sums and counts scaled up. Every other call has its value so far.
+    /// Like [`Aggregation::evaluate`], with sums and counts scaled up, and with the take-all stratum given no more than
+    /// its own weight in means and variances. Every other call has its value so far.
     pub fn evaluate(&self, aggregation: &Aggregation, page: &Page) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>)> {
         let (keys, mut values) = aggregation.evaluate(page)?;
         let frames = self.frames(&keys, page.rows())?;
+        let weighted = (!self.taken.is_empty()).then(|| self.totals(aggregation, page, &frames).weighted);
+        // For the moment that take-all blocks are still unread, they are supposed to be like the rest.
+        let for_untaken = 1.0 + self.untaken_weight as f64 / self.scan.whole.weight;
         for (value, formula) in values.iter_mut().zip(aggregation.formulas()) {
-            if matches!(formula, Some(Formula::Count { .. } | Formula::Sum { .. })) {
-                let so_far = to_floats(value)?;
-                let scaled = so_far.values().iter().zip(&frames).map(|(total, frame)| total * frame.scale());
-                *value = from_floats(&Float64Array::new(scaled.collect(), so_far.nulls().cloned()), value.data_type())?;
-            }
+            let Some(formula) = formula.filter(|formula| formula.is_total() || weighted.is_some()) else { continue };
+            let so_far = to_floats(value)?;
+            let estimates = frames.iter().enumerate().map(|(row, frame)| {
+                let unscaled =
+                    weighted.as_ref().map_or(so_far.value(row), |totals| formula.value(|it| totals[it][row]));
+                if formula.is_total() { unscaled * frame.scale() * for_untaken } else { unscaled }
+            });
+            *value = from_floats(&Float64Array::new(estimates.collect(), so_far.nulls().cloned()), value.data_type())?;
         }
         Ok((keys, values))
+    }
+
+    /// Every group's measures, given the group's frame.
+    pub(super) fn totals(&self, aggregation: &Aggregation, page: &Page, frames: &[&Frame]) -> Totals {
+        let mut sampled = aggregation.totals(page);
+        let mut weighted = sampled.clone();
+        if let Some(observations) = aggregation.observations(page).filter(|_| !self.taken.is_empty()) {
+            for (row, frame) in frames.iter().enumerate() {
+                for taken in observations.of(row).filter(|it| self.taken.binary_search(&it.block).is_ok()) {
+                    for (measure, amount) in taken.measures.iter().enumerate() {
+                        sampled[measure][row] -= amount;
+                        weighted[measure][row] -= amount * (1.0 - 1.0 / frame.scale());
+                    }
+                }
+            }
+        }
+        Totals { sampled, weighted }
     }
 
     /// The narrowest frame of each group.
@@ -131,7 +180,9 @@ fn unseen_incidents(estimator: &Estimator, foresight: &Foresight, cut: &Cut) -> 
         return Ok(by_call);
     }
     let in_cut = estimator.scan.in_order().take(INCIDENT_RANKS as usize).filter(|chunk| cut.contains(chunk.id));
-    let read: Vec<BlockId> = in_cut.take(cut.prefixes().iter().sum::<u32>() as usize).map(|it| it.block).collect();
+    let read = in_cut.take(cut.prefixes().iter().sum::<u32>() as usize).map(|it| it.block);
+    // A take-all block stands for no other, so having read one does not make its kind familiar.
+    let read = Vec::from_iter(read.filter(|&block| estimator.is_sampled(block)));
     for (&place, incidents) in &foresight.incidents {
         let input = &estimator.clues.inputs[place];
         let unseen = incidents.unseen(input, &read, &estimator.weight)?;

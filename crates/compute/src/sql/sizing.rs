@@ -80,15 +80,22 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     }
     plan.reducers = options.reducers.unwrap_or(wanted.min(request.threads).min(MOST_REDUCERS)).max(1);
     if estimable && shape.is_estimated() && !options.blocking {
-        plan.observed_ranks = estimate::observed_ranks(forecast.groups_in_a_block);
-        plan.scan = estimate::hasten(plan.scan, |block| shape.route.table.weight(block), &clues(&shape).expressions);
+        return Ok(for_estimates(plan, &shape, forecast.groups_in_a_block));
     }
     Ok(plan)
 }
 
-/// How many chunks to observe when there can be no pilot.
-pub(super) fn observed_ranks_without_a_pilot() -> u32 {
-    estimate::observed_ranks(Forecast::MIDDLING.groups_in_a_block)
+/// The plan with its scan in the order that suits the estimator, and its first chunks observed.
+fn for_estimates(mut plan: Plan, shape: &Shape, groups_in_a_block: u64) -> Plan {
+    plan.scan = estimate::hasten(plan.scan, |block| shape.route.table.weight(block), &clues(shape));
+    // The estimator tells the take-all blocks' rows from the rest by their observations.
+    plan.observed_ranks = estimate::observed_ranks(groups_in_a_block) + plan.scan.take_all().len() as u32;
+    plan
+}
+
+/// The same when there can be no pilot.
+pub(super) fn for_estimates_without_a_pilot(plan: Plan, shape: &Shape) -> Plan {
+    for_estimates(plan, shape, Forecast::MIDDLING.groups_in_a_block)
 }
 
 /// A plan with its tables pinned, and as yet no chunks.

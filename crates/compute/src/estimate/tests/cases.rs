@@ -41,8 +41,9 @@ fn a_missing_interval_has_its_reason() {
 
     let lone = Query::new(log(&[10; 300], 1, |dice, at| Some(Row { key: (at * 300.0) as i64, ..dice.row(1) })), false);
     assert_eq!(lone.estimate(JOB, 64, &[plain("n", COUNT)], None).1.columns[0].reason, Some(Reason::RareGroup));
-    let wild = Query::new(log(&[100; 300], 1, |dice, _| Some(Row { amount: dice.pareto(0.5), ..dice.row(4) })), false);
-    assert_eq!(wild.estimate(JOB, 16, &[plain("sum", SUM)], None).1.columns[0].reason, Some(Reason::HeavyTail));
+    let wild = Query::new(log(&[100; 3000], 1, |dice, _| Some(Row { amount: dice.pareto(0.5), ..dice.row(4) })), false);
+    let reason = |chunks| wild.estimate(JOB, chunks, &[plain("sum", SUM)], None).1.columns[0].reason;
+    assert_eq!([47, 48].map(reason), [Some(Reason::ExtremeBlocks), Some(Reason::HeavyTail)]);
 }
 
 #[test]

@@ -310,6 +310,37 @@ fn incidents_that_the_sample_has_missed_are_allowed_for() {
     check_incidents("5% of blocks zero", 0.05, |_| 0.0);
 }
 
+/// A table of 2,048 blocks, of which `odd` hold values a hundred times too large: in one stretch, or scattered.
+fn with_inflated_blocks(odd: u64, is_scattered: bool, draw: fn(&mut Dice) -> f64) -> [Query; 1] {
+    let row = |dice: &mut Dice, at: f64| {
+        let block = (at * 2048.0) as u64;
+        let is_odd = if is_scattered { block * 1103 % 2048 < odd } else { (900..900 + odd).contains(&block) };
+        Some(Row { amount: draw(dice) * if is_odd { 100.0 } else { 1.0 }, ..dice.row(3) })
+    };
+    [Query::new(log(&[256; 2048], 1, row), false)]
+}
+
+#[test]
+fn a_few_blocks_of_inflated_values_are_read_first_and_count_once() {
+    let outputs = [plain("n", COUNT), plain("sum", SUM), plain("mean", MEAN), plain("spread", STDDEV)];
+    for (odd, is_scattered) in [(3, false), (20, true), (100, false)] {
+        let query = with_inflated_blocks(odd, is_scattered, |dice| 1.0 + 8.0 * dice.unit());
+        let usable_at = check(&format!("{odd} blocks inflated"), &query, JOB, &outputs, None);
+        assert!(usable_at <= 200, "{odd} inflated blocks put off a usable estimate until {usable_at} were read");
+    }
+}
+
+#[test]
+fn inflated_blocks_that_are_too_many_to_read_first_or_hide_in_a_heavy_tail_pass() {
+    let outputs = [plain("sum", SUM), plain("mean", MEAN)];
+    let too_many = with_inflated_blocks(135, true, |dice| 1.0 + 8.0 * dice.unit());
+    check("135 blocks inflated", &too_many, JOB, &outputs, None);
+    for (odd, is_scattered) in [(20, true), (40, false)] {
+        let query = with_inflated_blocks(odd, is_scattered, |dice| dice.pareto(2.5));
+        check(&format!("{odd} inflated, Pareto"), &query, JOB, &outputs, None);
+    }
+}
+
 #[test]
 fn runs_of_like_blocks_pass_when_most_of_the_table_has_been_read() {
     let row = |dice: &mut Dice, at: f64| {

@@ -116,7 +116,8 @@ impl Query {
     pub fn run(&self, job: Job, chunks: u32) -> (Estimator, Reach, Page) {
         let weights: Vec<u64> = self.blocks.iter().map(|block| block.weight).collect();
         let clues = if job.has_clues { self.clues() } else { Clues::default() };
-        let scan = Scan::new(job.seed, MAPS, 0..self.blocks());
+        let scan = hasten(Scan::new(job.seed, MAPS, 0..self.blocks()), |block| weights[block as usize], &clues);
+        let observed_ranks = job.observed_ranks + scan.take_all().len() as u32;
         let plan = Plan {
             nonce: 0,
             continuous: None,
@@ -126,11 +127,11 @@ impl Query {
             options: Options { until_error: job.until_error.map(|share| share.parse().unwrap()), ..Options::default() },
             sampled: None,
             whole: Vec::new(),
-            scan: hasten(scan, |block| weights[block as usize], &clues.expressions),
+            scan,
             weight: weights.iter().sum(),
             reducers: 1,
             wiring: Wiring::default(),
-            observed_ranks: job.observed_ranks,
+            observed_ranks,
         };
         let mut order: Vec<_> = plan.scan.in_order().collect();
         order.sort_by_key(|chunk| chunk.rank * if chunk.id.map < MAPS / 4 { 1 } else { job.lead });
@@ -138,7 +139,7 @@ impl Query {
         for chunk in &order[..chunks as usize] {
             prefixes[chunk.id.map as usize] += 1;
             weight += weights[chunk.block as usize];
-            pages.push(self.pages[chunk.block as usize][usize::from(chunk.rank < job.observed_ranks)].clone());
+            pages.push(self.pages[chunk.block as usize][usize::from(chunk.rank < observed_ranks)].clone());
         }
         let estimator = Estimator::new(&plan, move |block| weights[block as usize], clues);
         let reach = Reach { cut: Cut::from(prefixes), weight, complete: false, windows: 0..0 };

@@ -40,7 +40,7 @@ pub(super) use self::program::load;
 use super::error::Result;
 use super::language::Query;
 use super::operators::Grouping;
-use super::shape::whole_routes;
+use super::shape::{Shape, whole_routes};
 use super::{Request, Tables, sizing};
 
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
@@ -57,7 +57,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         && !request.options.blocking
         && !Grouping::new(&summit.node, true)?.aggregation.measures().is_empty()
     {
-        plan.observed_ranks = sizing::observed_ranks_without_a_pilot();
+        plan = sizing::for_estimates_without_a_pilot(plan, &Shape::along(summit.route.clone()));
     }
     Ok(plan)
 }
