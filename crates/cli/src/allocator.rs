@@ -11,12 +11,13 @@ use std::{env, thread};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use firstlight_node::Counting;
 use mimalloc::sys::mi_option_purge_delay;
 
 use crate::machine::{self, Residence};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Counting<mimalloc::MiMalloc> = Counting(mimalloc::MiMalloc);
 
 /// Each thread leaves several huge pages mostly empty, which a smaller budget cannot afford.
 const LEAST_BUDGET_FOR_HUGE_PAGES: ByteSize = ByteSize::gib(2);

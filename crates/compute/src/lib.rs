@@ -1,6 +1,7 @@
 //! Map, combine and reduce: SQL on DataFusion, users' programs, and estimates.
 
 pub mod aggregate;
+pub mod budget;
 pub mod estimate;
 pub mod output;
 mod page;

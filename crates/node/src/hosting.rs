@@ -17,6 +17,7 @@ use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use chrono::{SecondsFormat, Utc};
 use firstlight_compute::Program;
+use firstlight_compute::budget::Budget;
 use firstlight_compute::programs::{Files, Host, Reader, Registry, Setup};
 use firstlight_compute::runs::Space;
 use firstlight_compute::sql::{Request, Tables};
@@ -52,7 +53,12 @@ pub(crate) struct Hosting {
 
 impl Hosting {
     /// Removes the scratch files of the node's last life.
-    pub(crate) fn open(registry: Registry, node_folder: &Path, threads: usize) -> anyhow::Result<Hosting> {
+    pub(crate) fn open(
+        registry: Registry,
+        node_folder: &Path,
+        threads: usize,
+        budget: Budget,
+    ) -> anyhow::Result<Hosting> {
         let scratch = std::path::absolute(node_folder)?.join("programs");
         // What cannot be removed is in nobody's way: each task's folder has a new name.
         if let Err(error) = std::fs::remove_dir_all(&scratch)
@@ -60,7 +66,11 @@ impl Hosting {
         {
             tracing::warn!(%error, folder = %scratch.display(), "cannot remove old scratch files");
         }
-        Ok(Hosting { pool: Pool::start(threads).context("cannot start the threads for programs")?, registry, scratch })
+        Ok(Hosting {
+            pool: Pool::start(threads, budget).context("cannot start the threads for programs")?,
+            registry,
+            scratch,
+        })
     }
 }
 

@@ -1,10 +1,11 @@
 //! A job's plan and code, as one node holds them. Its worker and its coordinator share one copy.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
+use firstlight_compute::budget::Account;
 use firstlight_compute::{Program, Reach, Shelf, sql};
-use firstlight_model::api::JobSummary;
+use firstlight_model::api::{Column, JobSummary};
 use firstlight_model::{Failure, JobId, Plan, Work};
 use firstlight_protocol::{Commit, Ending, Ledger, Terms};
 use parking_lot::Mutex;
@@ -24,6 +25,7 @@ pub(crate) struct Job {
     pub(crate) terms: Arc<Terms>,
     /// Cancelled once this node's worker knows that the job is over.
     pub(crate) ended: CancellationToken,
+    account: OnceLock<Account>,
     program: OnceCell<Arc<dyn Program>>,
 }
 
@@ -32,7 +34,7 @@ impl Job {
     pub(crate) async fn program(&self, context: &Context) -> Result<Arc<dyn Program>, Failure> {
         let load = async || {
             let plan = self.plan.clone();
-            let tables = context.catalog.pinned(plan.sampled.iter().chain(&plan.whole).cloned().collect()).await?;
+            let tables = self.tables(context).await?;
             if let Some(continuous) = &self.plan.continuous {
                 return continuous::load(context, self, continuous, tables).await;
             }
@@ -41,15 +43,32 @@ impl Job {
                     let (space, store) = (context.space.clone(), context.records.store().clone());
                     let shelf = Shelf { space, store, prefix: shelf_prefix(self), runtime: Handle::current() };
                     let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
-                    context
-                        .pool
-                        .run_reading(Lane::Of(self.id), may_wait, move || sql::load(&plan, &tables, &shelf))
-                        .await
+                    let load = move || sql::load(&plan, &tables, &shelf);
+                    context.pool.run_reading(Lane::Of(self.id), self.account(context), may_wait, load).await
                 }
                 Work::Program(program) => hosting::load(context, self, program, tables).await,
             }
         };
         self.program.get_or_try_init(load).await.cloned()
+    }
+
+    /// The columns of its answer. A query is not loaded for this: loading runs its subqueries, which may never end, and
+    /// a client must learn the job's id to cancel it, and must be able to watch a job that was cancelled.
+    pub(crate) async fn columns(&self, context: &Context) -> Result<Vec<Column>, Failure> {
+        if self.program.initialized() || self.plan.work.is_foreign() || self.plan.continuous.is_some() {
+            return Ok(self.program(context).await?.columns());
+        }
+        let (plan, tables) = (self.plan.clone(), self.tables(context).await?);
+        context.pool.run_task(Lane::Quick, context.pool.account(), move || sql::columns_of_plan(&plan, &tables)).await
+    }
+
+    async fn tables(&self, context: &Context) -> Result<sql::Tables, Failure> {
+        context.catalog.pinned(self.plan.sampled.iter().chain(&self.plan.whole).cloned().collect()).await
+    }
+
+    /// What its working memory on this node is charged to.
+    pub(crate) fn account(&self, context: &Context) -> Account {
+        self.account.get_or_init(|| context.pool.account()).clone()
     }
 
     /// Users' programs have threads of their own, so that one that hangs holds up no query.
@@ -133,6 +152,7 @@ impl Jobs {
             terms: Arc::new(Terms::from(&*plan)),
             plan,
             ended: CancellationToken::new(),
+            account: OnceLock::new(),
             program: OnceCell::new(),
         });
         jobs.insert(id, Arc::downgrade(&job));

@@ -58,6 +58,7 @@ mod wire;
 mod working;
 
 pub use access::{digest_of, new_token};
+pub use firstlight_compute::budget::Counting;
 pub use firstlight_compute::programs::Registry;
 pub use node::Node;
 pub use pool::STACK_BYTES;

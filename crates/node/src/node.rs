@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail, ensure};
+use firstlight_compute::budget::Budget;
 use firstlight_compute::programs::Registry;
 use firstlight_compute::runs::Space;
 use firstlight_model::NodeId;
@@ -102,7 +103,8 @@ impl Node {
         let space = Space::new(&settings.dir.join("spills"), limits)?;
         let places = Places::open(&settings.allow_output)?;
         let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
-        let hosting = Hosting::open(programs, &settings.dir, limits.threads)?;
+        let budget = Budget::new(settings.memory.as_u64());
+        let hosting = Hosting::open(programs, &settings.dir, limits.threads, budget.clone())?;
 
         let access = Access::open(meta.clone(), settings.first_token_digest()).await?;
         let id = membership::claim_id(&meta, &settings.name).await?;
@@ -138,7 +140,7 @@ impl Node {
             clock: Clock::default(),
             records: Records::open(meta, store).await?,
             exchange,
-            pool: Pool::start(limits.threads).context("cannot start the compute threads")?,
+            pool: Pool::start(limits.threads, budget).context("cannot start the compute threads")?,
             inflow: Inflow::new(limits.threads),
             space,
             places,

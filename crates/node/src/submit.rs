@@ -243,7 +243,7 @@ async fn with_tables<T: Send + 'static>(
     let may_wait = tables.values().any(|table| table.is_remote());
     let plan = |in_haste| {
         let (request, tables) = (Request { in_haste, ..request.clone() }, tables.clone());
-        context.pool.run_reading(Lane::Quick, may_wait, move || planner(&request, &tables))
+        context.pool.run_reading(Lane::Quick, context.pool.account(), may_wait, move || planner(&request, &tables))
     };
     let hastily = async {
         sleep(PILOT_WAIT).await;

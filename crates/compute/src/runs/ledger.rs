@@ -4,6 +4,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use crate::budget;
+
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
@@ -106,6 +108,8 @@ impl Ledger {
                 accounts[new_purpose as usize].fetch_add(new_bytes, Relaxed);
             }
         };
+        // Pages outlive the task that wrote them, and may be spilled by another, so they count as no task's memory.
+        budget::disown(new.memory_bytes as isize - old.memory_bytes as isize);
         shift(&self.memory_bytes, old.memory_bytes, new.memory_bytes);
         shift(&self.disk_bytes, old.disk_bytes, new.disk_bytes);
     }

@@ -13,10 +13,13 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
 use super::error::{Error, Result};
-use super::operators::Rows;
+use super::operators::{Rows, reserve};
 
 /// Values are many times larger than their text, so only this many rows of them exist at a time.
 const ROWS_AT_A_TIME: usize = 1024;
+
+/// About how many times larger a value is while it is written, as a [`Value`] and then as text.
+const JSON_GROWTH: usize = 10;
 
 /// An array with an object for each row.
 pub(super) fn rows(columns: &[Column], rows: &Rows) -> Result<Box<RawValue>> {
@@ -25,6 +28,7 @@ pub(super) fn rows(columns: &[Column], rows: &Rows) -> Result<Box<RawValue>> {
     let mut text = String::from("[");
     for start in (0..rows.count).step_by(ROWS_AT_A_TIME) {
         let slice = rows.slice(start, ROWS_AT_A_TIME).decoded()?;
+        reserve(slice.copied_bytes() * JSON_GROWTH)?;
         let cells = slice.columns.iter().map(values).collect::<Result<Vec<_>>>()?;
         for row in 0..slice.count {
             text.push_str(if start + row == 0 { "{" } else { ",{" });

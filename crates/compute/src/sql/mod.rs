@@ -94,6 +94,12 @@ pub fn columns(request: &Request, tables: &Tables) -> Result<Vec<Column>> {
     query.map(|query| query.columns).map_err(|error| error.pointing_into(&request.sql))
 }
 
+/// The same for a query that has been planned, without running what its program reads whole.
+pub fn columns_of_plan(plan: &Plan, tables: &Tables) -> Result<Vec<Column>> {
+    let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
+    Query::new(sql, tables, plan.submitted).map(|query| query.columns).map_err(|error| error.pointing_into(sql))
+}
+
 /// The SQL types of a query's parameters, such as `$1`, where they can be told.
 pub fn parameter_types(request: &Request, tables: &Tables) -> Result<HashMap<String, String>> {
     language::parameter_types(&request.sql, tables).map_err(|error| error.pointing_into(&request.sql))

@@ -41,7 +41,7 @@ pub(crate) async fn load(
             let (sql, plan) = (sql.clone(), job.plan.clone());
             let may_wait = tables.values().any(|table| table.is_remote());
             let load = move || sql::load_per_window(&sql, &plan, &tables, windowing);
-            context.pool.run_reading(Lane::Of(job.id), may_wait, load).await?
+            context.pool.run_reading(Lane::Of(job.id), job.account(context), may_wait, load).await?
         }
         Work::Program(program) => {
             let table = Arc::new(Table::without_rows((**stream.schema()).clone())?);

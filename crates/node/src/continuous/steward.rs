@@ -110,7 +110,7 @@ impl Steward {
         let Steward { context, job, .. } = &*self;
         let finish = async || {
             let (program, yields, reach) = (job.program(context).await?, yields.clone(), reach_of(&commit));
-            job.pool(context).run(Lane::Quick, async move { program.finish(&yields, &reach) }).await
+            job.pool(context).run_task(Lane::Quick, job.account(context), move || program.finish(&yields, &reach)).await
         };
         let answers = self.until_done(finish).await?.windows;
         let harvest = Harvest { saved: answers.closed.len() as u64, last_held: answers.last_held };

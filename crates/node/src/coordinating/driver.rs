@@ -306,7 +306,7 @@ async fn finish(context: Arc<Context>, job: Arc<Job>, commit: Commit, yields: Ve
     // It may write the job's output, and a disk's hiccup must not cost the whole job.
     let attempt = || {
         let (program, yields, reach) = (program.clone(), yields.clone(), reach_of(&commit));
-        job.pool(&context).run(Lane::Quick, async move { program.finish(&yields, &reach) })
+        job.pool(&context).run_task(Lane::Quick, job.account(&context), move || program.finish(&yields, &reach))
     };
     let mut finished = match persistently(attempt).await {
         Err(Failure::Permanent(why)) if !commit.complete => {

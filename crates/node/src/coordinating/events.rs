@@ -26,7 +26,7 @@ pub(crate) fn line(event: &Event<Rows>) -> Bytes {
 }
 
 pub(crate) async fn started_line(context: &Context, job: &Job, coordinator: String) -> Result<Bytes, Failure> {
-    let columns = job.program(context).await?.columns();
+    let columns = job.columns(context).await?;
     let stream = job.plan.continuous.as_ref().map(|continuous| continuous.name.clone());
     let mut started = Started { job: job.id.to_string(), coordinator, columns, stream, plan: None };
     let Some(sampled) = job.plan.sampled.as_ref().filter(|_| job.plan.options.receipt) else {

@@ -2,9 +2,10 @@
 //!
 //! A map holds no thread. Whenever a thread is free it asks [`turns`] what matters most, and runs one chunk of that
 //! job, or one step of an *errand*: any other computation, as a future, so that it can wait for the network between
-//! steps without holding a thread either.
+//! steps without holding a thread either. A turn that goes on for too long is [preempted](preemption).
 
 mod courier;
+mod preemption;
 mod turns;
 
 use std::any::Any;
@@ -15,12 +16,16 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use async_task::Runnable;
+use async_task::{Runnable, Task};
+use chrono::DateTime;
+use firstlight_compute::budget::{self, Budget};
 use firstlight_model::{Failure, JobId, Plan};
+use firstlight_protocol::Urgency;
 use futures::FutureExt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 
+use self::preemption::{TENURE, Tenure, UNLISTED};
 pub(crate) use self::turns::{Demand, Lane};
 use self::turns::{Turn, Turns};
 
@@ -46,6 +51,8 @@ pub(crate) struct Pool(Arc<Shared>);
 
 struct Shared {
     threads: usize,
+    budget: Budget,
+    runtime: Handle,
     state: Mutex<State>,
     work_arrived: Condvar,
     errand_arrived: Condvar,
@@ -62,9 +69,12 @@ struct State {
 }
 
 impl Pool {
-    pub(crate) fn start(threads: usize) -> std::io::Result<Pool> {
+    pub(crate) fn start(threads: usize, budget: Budget) -> std::io::Result<Pool> {
+        let mut turns = Turns::new(threads as u32);
+        turns.enrol(UNLISTED, String::new(), DateTime::UNIX_EPOCH);
+        turns.set_demand(UNLISTED, Demand { urgency: Urgency::Settled, ..Demand::NOTHING_YET });
         let state = State {
-            turns: Turns::new(threads as u32),
+            turns,
             backlogs: HashMap::new(),
             idle_threads: 0,
             last_turn: Instant::now(),
@@ -73,19 +83,24 @@ impl Pool {
         };
         let pool = Pool(Arc::new(Shared {
             threads,
+            budget,
+            runtime: Handle::current(),
             state: Mutex::new(state),
             work_arrived: Condvar::new(),
             errand_arrived: Condvar::new(),
         }));
-        for number in 0..threads {
-            let (pool, runtime) = (pool.clone(), Handle::current());
-            std::thread::Builder::new().name(format!("compute-{number}")).stack_size(STACK_BYTES).spawn(move || {
-                // Errands use the runtime's timers and files.
-                let _entered = runtime.enter();
-                pool.work();
-            })?;
-        }
+        (0..threads).try_for_each(|_| pool.start_thread())?;
         Ok(pool)
+    }
+
+    fn start_thread(&self) -> std::io::Result<()> {
+        let pool = self.clone();
+        let work = move || {
+            // Errands use the runtime's timers and files.
+            let _entered = pool.0.runtime.enter();
+            pool.work();
+        };
+        std::thread::Builder::new().name("compute".to_owned()).stack_size(STACK_BYTES).spawn(work).map(drop)
     }
 
     pub(crate) fn threads(&self) -> usize {
@@ -107,6 +122,10 @@ impl Pool {
         lane: Lane,
         errand: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
+        self.spawn(lane, AssertUnwindSafe(errand).catch_unwind()).await.unwrap_or_else(|panic| Err(crashed(&*panic)))
+    }
+
+    fn spawn<T: Send + 'static>(&self, lane: Lane, errand: impl Future<Output = T> + Send + 'static) -> Task<T> {
         let shared = self.0.clone();
         let schedule = move |step| {
             let wants_courier = {
@@ -118,30 +137,9 @@ impl Pool {
                 shared.errand_arrived.notify_one();
             }
         };
-        let (first_step, outcome) = async_task::spawn(AssertUnwindSafe(errand).catch_unwind(), schedule);
+        let (first_step, outcome) = async_task::spawn(errand, schedule);
         first_step.schedule();
-        outcome.await.unwrap_or_else(|panic| Err(crashed(&*panic)))
-    }
-
-    /// Runs an errand that reads tables. If it may wait for an object store, it gets a thread of its own.
-    pub(crate) async fn run_reading<T: Send + 'static>(
-        &self,
-        lane: Lane,
-        may_wait: bool,
-        errand: impl FnOnce() -> Result<T, Failure> + Send + 'static,
-    ) -> Result<T, Failure> {
-        if !may_wait {
-            return self.run(lane, async move { errand() }).await;
-        }
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        let runtime = tokio::runtime::Handle::current();
-        let work = move || {
-            let _entered = runtime.enter();
-            sender.send(std::panic::catch_unwind(AssertUnwindSafe(errand))).is_ok()
-        };
-        let thread = std::thread::Builder::new().name("reading".to_owned()).stack_size(STACK_BYTES).spawn(work);
-        thread.map_err(|error| Failure::Transient(format!("cannot start a thread: {error}")))?;
-        receiver.await.expect("the thread always answers").unwrap_or_else(|panic| Err(crashed(&*panic)))
+        outcome
     }
 
     pub(crate) fn enrol(&self, job: JobId, plan: &Plan, backlog: Arc<dyn Backlog>) {
@@ -171,15 +169,16 @@ impl Pool {
         }
         let (began, mut state) = (Instant::now(), self.0.state.lock());
         while let Some(turn) = state.turns.next_urgent() {
-            take(turn, &mut state);
+            budget::suspended(|| take(turn, &mut state));
         }
         GIVEN_AWAY.set(GIVEN_AWAY.get() + began.elapsed());
         IN_BACKGROUND.set(true);
     }
 
     fn work(&self) {
+        TENURE.set(Tenure::Member);
         let mut state = self.0.state.lock();
-        while !state.stopped {
+        while !state.stopped && !preemption::is_borrower() {
             state.last_turn = Instant::now();
             match state.turns.next() {
                 Some(turn) => take(turn, &mut state),
@@ -190,20 +189,26 @@ impl Pool {
                 }
             }
         }
+        TENURE.set(Tenure::Outsider);
     }
 }
 
 fn take(turn: Turn<Runnable>, state: &mut MutexGuard<'_, State>) {
     IN_BACKGROUND.set(matches!(turn, Turn::Job { background: true, .. }));
+    let began = Instant::now();
+    preemption::begin_turn(began);
     match turn {
         Turn::Quick(step) => _ = MutexGuard::unlocked(state, || step.run()),
         Turn::Job { job, errand, background } => {
-            let (backlog, began, given_before) = (state.backlogs[&job].clone(), Instant::now(), GIVEN_AWAY.get());
+            let (backlog, given_before) = (state.backlogs.get(&job).cloned(), GIVEN_AWAY.get());
             MutexGuard::unlocked(state, || match errand {
                 Some(step) => _ = step.run(),
-                None => backlog.run_chunk(),
+                None => backlog.expect("only an enrolled job has chunks").run_chunk(),
             });
-            state.turns.charge(job, background, began.elapsed().saturating_sub(GIVEN_AWAY.get() - given_before));
+            // A borrower's time is charged by the threads that lent it.
+            if !preemption::is_borrower() {
+                state.turns.charge(job, background, began.elapsed().saturating_sub(GIVEN_AWAY.get() - given_before));
+            }
         }
     }
 }

@@ -35,7 +35,10 @@ impl Backlog for Working {
         let program = Courteous { program, working: self.clone() };
         let fetched = self.arrivals.take(assignment.chunk.block);
         let began = Instant::now();
-        let output = catch_unwind(AssertUnwindSafe(|| fetched.and_then(|()| map(&assignment, &program))));
+        let (account, pause) =
+            (self.job.account(&self.context), self.pool().pause(Lane::Of(self.job.id), self.ended.clone()));
+        let task = || account.run(pause, || fetched.and_then(|()| map(&assignment, &program)));
+        let output = catch_unwind(AssertUnwindSafe(task));
         self.relay.on_chunk(began.elapsed());
         self.context.metrics.chunks_mapped.inc();
         self.step(|worker, _| {
@@ -86,7 +89,7 @@ impl Working {
             .zip(commit.closing.as_ref())
             .map(|(it, closing)| it.windowing.panes_of(closing.closed.start).start);
 
-        let errand = async move {
+        let task = move || {
             if let Some(first_pane) = first_pane {
                 let pages = state.snapshot().read(HashRange::ALL, &program);
                 let run = Run::write(&space, Purpose::Reducing, pages.map(|page| forget_before(first_pane, page?)))?;
@@ -105,7 +108,7 @@ impl Working {
             };
             program.reduce(pages, &reach_of(&commit)).map(|bytes| (state.clone(), bytes))
         };
-        self.pool().run(lane, errand).await
+        self.pool().run_task(lane, self.job.account(&self.context), task).await
     }
 
     /// Where to queue the merging of this much state.

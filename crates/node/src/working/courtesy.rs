@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use firstlight_compute::budget::Pause;
 use firstlight_compute::runs::Combine;
 use firstlight_compute::{Finished, Mapped, Page, Pages, Program, Reach, Result, Stage};
 use firstlight_model::api::Column;
@@ -67,9 +68,6 @@ impl Program for Courteous {
         self.program.finish(partitions, reach)
     }
 }
-
-/// Lets other work go first, and fails if this work is no longer wanted.
-pub(super) type Pause = Arc<dyn Fn() -> Result<()> + Send + Sync>;
 
 /// Merges a job's state, or the output of one of its stages, with a pause before each step.
 #[derive(Clone)]

@@ -12,13 +12,13 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use firstlight_compute::Result;
+use firstlight_compute::budget::Pause;
 use firstlight_model::Failure;
 use firstlight_protocol::{StageRun, Worker};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::courtesy::Pause;
 use super::{Data, Working};
 use crate::pool::{STACK_BYTES, crashed};
 
@@ -107,7 +107,8 @@ impl Runner {
     fn run<T>(self: &Arc<Self>, work: impl FnOnce(Pause) -> Result<T>) -> Result<T> {
         *self.baton.lock() = Some(self.wait_for_baton()?);
         let this = self.clone();
-        work(Arc::new(move || this.pause()))
+        let pause: Pause = Arc::new(move || this.pause());
+        self.working.job.account(&self.working.context).run(pause.clone(), || work(pause))
     }
 
     fn pause(&self) -> Result<()> {

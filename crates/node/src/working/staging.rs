@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use firstlight_compute::budget::Pause;
 use firstlight_compute::runs::{Pile, Purpose, RunWriter, Snapshot, Space};
 use firstlight_compute::{Feed, HashRange, Pages, Program, Result, Task};
 use firstlight_model::{Failure, Input, Label};
 use firstlight_protocol::{Commit, Gathered, Made, StageRun};
 
 use super::computing::snapshot_of;
-use super::courtesy::{Merger, Pause, stage_of};
+use super::courtesy::{Merger, stage_of};
 use super::{Data, Working};
 use crate::job::reach_of;
 

@@ -1,7 +1,7 @@
 //! Functions whose result is as large as a number says, such as `range(500000000)`.
 //!
-//! Invariant: such a call is weighed before it is made. DataFusion builds the result in one piece, outside the memory
-//! budget, so without this a few words of SQL could end a node, and then each node that took the job over.
+//! Invariant: such a call is weighed before it is made. DataFusion builds the result in one piece, which
+//! nothing can interrupt, so without this a few words of SQL could end a node, and then each node that took the job over.
 
 use std::sync::Arc;
 
@@ -15,6 +15,8 @@ use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
+
+use crate::sql::operators::reserve;
 
 const WEIGHED: [&str; 7] = ["range", "generate_series", "repeat", "lpad", "rpad", "array_repeat", "array_resize"];
 
@@ -93,6 +95,8 @@ impl ScalarUDFImpl for Restrained {
                  values in a table"
             );
         }
+        // Some build their result twice over, as a list of parts and then in one piece.
+        reserve(2 * size.as_u64() as usize)?;
         self.0.invoke_with_args(call)
     }
 }

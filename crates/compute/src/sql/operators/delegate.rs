@@ -6,29 +6,32 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt64Array};
-use arrow::compute::{CastOptions, cast_with_options, concat_batches};
+use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef, Result as FusionResult};
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::{MemTable, provider_as_source};
-use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::{
     Expr, ExprSchemable, LogicalPlan, TableScanBuilder, Window, WindowFunctionDefinition, cast,
 };
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::{ExecutionPlan, collect};
+use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
+use futures::StreamExt;
 use tokio::runtime::Runtime;
 
-use super::Rows;
-use super::checked::checked;
+use super::embedded::embed_expressions;
+use super::sizes::widest;
 use super::sliding::without_subtraction;
+use super::{Rows, Sink, metered_window};
+use crate::budget;
 use crate::sql::error::Result;
-use crate::sql::language::{CONFIG, rewrite_expressions, window_counterpart};
+use crate::sql::language::{CONFIG, window_counterpart};
 
 /// Starts the names of carried columns. A query's own names are in lower case, so they cannot clash.
 const CARRIED: &str = "CARRIED";
@@ -36,17 +39,57 @@ const CARRIED: &str = "CARRIED";
 pub(super) static SESSION: LazyLock<SessionState> =
     LazyLock::new(|| SessionStateBuilder::new().with_config(SessionConfig::from((**CONFIG).clone())).build());
 
-pub(super) fn run(plan: &LogicalPlan, mut inputs: Vec<Rows>) -> Result<Rows> {
+/// DataFusion's batches are of so many rows, whatever their width. This is what one should come to at most.
+const BATCH_BYTES: usize = 16 << 20;
+
+/// The node's whole output.
+pub(super) fn run(plan: &LogicalPlan, inputs: Vec<Rows>) -> Result<Rows> {
+    let mut batches = Vec::new();
+    stream(plan, inputs, &mut |rows| {
+        batches.push(rows);
+        Ok(())
+    })?;
+    Ok(Rows::concat(&batches)?.expect("there is always a batch"))
+}
+
+/// Gives `sink` the node's output as it is made, in at least one batch.
+pub(super) fn stream(plan: &LogicalPlan, mut inputs: Vec<Rows>, sink: Sink<'_>) -> Result<()> {
     let is_window = matches!(plan, LogicalPlan::Window(_));
     for rows in inputs.iter_mut().filter(|_| is_window) {
         rows.carried.push(Arc::new(UInt64Array::from_iter_values(0..rows.count as u64)));
     }
+    let widths = Vec::from_iter(inputs.iter().flat_map(|rows| &rows.columns).map(|column| widest(column)));
+    let (row_bytes, step_bytes) = (widths.iter().sum::<usize>(), unnested_bytes(plan, &widths));
+    let batch_rows = (BATCH_BYTES / row_bytes.max(1)).clamp(1, SESSION.config().batch_size());
+    let context =
+        TaskContext::from(&*SESSION).with_session_config(SESSION.config().clone().with_batch_size(batch_rows));
+
     let delegated = Delegated::new(plan, inputs)?;
     let physical = if is_window { with_stable_sort(delegated.physical.clone())? } else { delegated.physical.clone() };
-    let output = concat_batches(&physical.schema(), &runtime()?.block_on(collect(physical, SESSION.task_ctx()))?)?;
-    let mut rows = delegated.rows_of(output.columns(), output.num_rows())?;
-    rows.carried.truncate(rows.carried.len() - usize::from(is_window));
-    Ok(rows)
+    let mut pass_on = |batch: RecordBatch| {
+        let mut rows = delegated.rows_of(batch.columns(), batch.num_rows())?;
+        rows.carried.truncate(rows.carried.len() - usize::from(is_window));
+        sink(rows)
+    };
+    let (runtime, mut is_empty) = (runtime()?, true);
+    let mut output = runtime.block_on(async { execute_stream(physical, Arc::new(context)) })?;
+    loop {
+        budget::reserve(step_bytes)?;
+        let Some(batch) = runtime.block_on(output.next()).transpose()? else { break };
+        is_empty = false;
+        pass_on(batch)?;
+    }
+    if is_empty { pass_on(RecordBatch::new_empty(output.schema())) } else { Ok(()) }
+}
+
+/// `unnest` copies a row for each item of its list in one step, however small the batches. `widths` are its columns' most.
+fn unnested_bytes(plan: &LogicalPlan, widths: &[usize]) -> usize {
+    const LEAST_ITEM_BYTES: usize = 4;
+    let LogicalPlan::Unnest(unnest) = plan else { return 0 };
+    let is_list = |place: &usize| unnest.list_type_columns.iter().any(|(list, _)| list == place);
+    let (lists, copied): (Vec<_>, Vec<_>) = (0..widths.len()).partition(is_list);
+    let items = lists.iter().map(|&place| widths[place] / LEAST_ITEM_BYTES).max().unwrap_or(0);
+    items.saturating_mul(copied.iter().map(|&place| widths[place]).sum())
 }
 
 pub(super) fn runtime() -> FusionResult<Runtime> {
@@ -74,7 +117,7 @@ impl Delegated {
             (LogicalPlan::Unnest(_), _) => plan.with_new_exprs(Vec::new(), leaves)?,
             _ => plan.with_new_exprs(plan.expressions(), leaves)?,
         };
-        let node = rewrite_expressions(node, checked)?;
+        let node = embed_expressions(node)?;
         let physical = runtime()?.block_on(DefaultPhysicalPlanner::default().create_physical_plan(&node, &*SESSION))?;
         Ok(Delegated { physical, given: node.schema().clone(), planned: plan.schema().clone() })
     }
@@ -127,7 +170,8 @@ fn leaf(schema: &DFSchema, rows: Rows) -> Result<LogicalPlan> {
     Ok(LogicalPlan::TableScan(scan))
 }
 
-/// Swaps an aggregate that only the engine can compute for DataFusion's own, and makes it safe for a moving frame.
+/// Swaps an aggregate that only the engine can compute for DataFusion's own, makes it safe for a moving frame, and
+/// meters it.
 fn with_counterpart(function: &Expr, input: &DFSchema) -> FusionResult<Expr> {
     let Expr::WindowFunction(mut call) = function.clone().unalias_nested().data else { return Ok(function.clone()) };
     if let (WindowFunctionDefinition::AggregateUDF(ours), Some(argument)) = (&call.fun, call.params.args.first_mut())
@@ -141,5 +185,6 @@ fn with_counterpart(function: &Expr, input: &DFSchema) -> FusionResult<Expr> {
     {
         *aggregate = without_subtraction(aggregate.clone(), &argument.get_type(input)?);
     }
+    metered_window::meter(&mut call, input)?;
     Ok(Expr::WindowFunction(call).alias(function.schema_name().to_string()))
 }

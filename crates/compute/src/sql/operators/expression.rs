@@ -1,4 +1,4 @@
-//! DataFusion's physical expressions, made to fail on overflow and to take advantage of dictionaries.
+//! DataFusion's physical expressions, made to fail on overflow, to keep to the memory budget, and to take advantage of dictionaries.
 //!
 //! Invariant: whether a column arrives as a dictionary changes how fast an expression is, never its value. DataFusion
 //! plans for plain values, so every use of a column that [`may_be_coded`] is wrapped in an [`OfOneColumn`].
@@ -11,7 +11,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, PrimitiveArray, RecordBatch, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::{concat, take};
+use arrow::compute::concat;
 use arrow::datatypes::{ArrowDictionaryKeyType, ArrowNativeType, DataType, FieldRef, Int32Type, Schema, UInt16Type};
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -23,7 +23,9 @@ use datafusion::physical_expr::expressions::{BinaryExpr, Column};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 
+use super::metered::meter;
 use super::rows::{Rows, decode, may_be_coded};
+use super::sizes::{reserve, scalar_bytes, take};
 use crate::sql::language::CONFIG;
 
 type Physical = Arc<dyn PhysicalExpr>;
@@ -35,10 +37,8 @@ pub(in crate::sql) struct Expression(Physical);
 impl Expression {
     pub(in crate::sql) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Expression> {
         let checked = Expression::physical(expr, schema)?.transform_up(|node| {
-            Ok(match node.downcast_ref::<BinaryExpr>() {
-                Some(binary) => Transformed::yes(Arc::new(binary.clone().with_fail_on_overflow(true))),
-                None => Transformed::no(node),
-            })
+            let checked = node.downcast_ref::<BinaryExpr>().map(|binary| binary.clone().with_fail_on_overflow(true));
+            meter(checked.map_or(node, |binary| Arc::new(binary))).map(Transformed::yes)
         })?;
         Ok(Expression(checked.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data))
     }
@@ -57,9 +57,10 @@ impl Expression {
 
     /// Its value for each row. It may come as a dictionary, as [`Rows`] says, whose values need not be distinct.
     pub(in crate::sql) fn evaluate(&self, rows: &Rows) -> Result<ArrayRef> {
+        reserve(0)?;
         match self.0.downcast_ref::<OfOneColumn>() {
             Some(root) => root.encoded(&rows.batch()?),
-            None => self.0.evaluate(&rows.batch()?)?.into_array(rows.count),
+            None => column_of(self.0.evaluate(&rows.batch()?)?, rows.count),
         }
     }
 
@@ -72,6 +73,13 @@ impl Expression {
             _ => as_boolean_array(&value).cloned(),
         }
     }
+}
+
+fn column_of(value: ColumnarValue, rows: usize) -> Result<ArrayRef> {
+    if let ColumnarValue::Scalar(constant) = &value {
+        reserve(scalar_bytes(constant) * rows)?;
+    }
+    value.into_array(rows)
 }
 
 /// A function of one column, worked out once for each entry of its dictionary instead of once for each row.
@@ -137,13 +145,13 @@ impl OfOneColumn {
 
     fn apply(&self, values: ArrayRef) -> Result<ArrayRef> {
         let count = values.len();
-        self.function.evaluate(&Rows::new(vec![values], count).batch()?)?.into_array(count)
+        column_of(self.function.evaluate(&Rows::new(vec![values], count).batch()?)?, count)
     }
 }
 
 /// Each row's value. For conditions, this is the inner loop of most filters.
 pub(super) fn spread<K: ArrowDictionaryKeyType>(coded: &DictionaryArray<K>) -> Result<ArrayRef> {
-    let Some(verdicts) = coded.values().as_boolean_opt() else { return Ok(take(coded.values(), coded.keys(), None)?) };
+    let Some(verdicts) = coded.values().as_boolean_opt() else { return Ok(take(coded.values(), coded.keys())?) };
     let codes = coded.keys().values();
     let nulls = verdicts.nulls().filter(|nulls| nulls.null_count() > 0);
     let nulls = nulls.map(|nulls| NullBuffer::new(gather_bits(nulls.inner(), codes)));

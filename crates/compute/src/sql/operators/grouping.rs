@@ -8,6 +8,7 @@ use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet};
 
+use super::sizes::{decoded_bytes, reserve};
 use super::whole::MOST_ROWS;
 use super::{Expression, Rows};
 use crate::Page;
@@ -107,10 +108,14 @@ impl Grouping {
             |inputs: &[Expression]| inputs.iter().map(|input| input.evaluate(rows)).collect::<Result<Vec<_>, _>>();
         let (keys, arguments) = (evaluate(&self.keys)?, evaluate(&self.arguments)?);
         let filters = self.filters.iter().map(|filter| filter.test(rows)).collect::<Result<Vec<_>, _>>()?;
+        // At worst each row is a new group, and every value is kept.
+        let most_bytes = keys.iter().chain(&arguments).map(|column| decoded_bytes(column)).sum();
         let Mode::Sets { key_types, sets, .. } = &self.mode else {
+            reserve(most_bytes)?;
             return Ok(grouper.update(rows.count, &keys, &arguments, &filters)?);
         };
         for set in sets {
+            reserve(most_bytes)?;
             grouper.update(rows.count, &set.keys(&keys, key_types, rows.count)?, &arguments, &filters)?;
         }
         Ok(())

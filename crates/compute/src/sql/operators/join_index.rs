@@ -13,9 +13,12 @@ use arrow::row::{RowConverter, SortField};
 use datafusion::common::HashMap;
 
 use super::rows::decode;
+use crate::budget;
 use crate::sql::error::Result;
 
 const NO_MATCH: u32 = 0;
+
+const KEYS_IN_A_STEP: usize = 1 << 16;
 
 pub(super) struct JoinIndex {
     buckets: Buckets,
@@ -96,8 +99,12 @@ pub(in crate::sql) fn any_null(keys: &[ArrayRef]) -> Option<NullBuffer> {
 
 /// Numbers the distinct keys from 1, and gives each row's number.
 fn number<K: Eq + Hash>(keys: impl Iterator<Item = Option<K>>) -> (HashMap<K, u32>, Vec<u32>) {
-    let mut table = HashMap::new();
+    let (mut table, mut checked_at) = (HashMap::new(), 0);
     let mut bucket = |key| {
+        if table.len() % KEYS_IN_A_STEP == KEYS_IN_A_STEP - 1 && table.len() != checked_at {
+            checked_at = table.len();
+            budget::check_or_unwind();
+        }
         let next = table.len() as u32 + 1;
         *table.entry(key).or_insert(next)
     };

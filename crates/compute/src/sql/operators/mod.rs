@@ -3,16 +3,19 @@
 //! Invariant: an operator's output, order included, is a function of its input. Nothing here depends on memory, on
 //! threads or on a random seed, which is why the engine does not hand whole plans to DataFusion's executor.
 
-mod checked;
 mod delegate;
+mod embedded;
 mod expression;
 mod grouping;
 mod held_join;
 mod join;
 mod join_index;
+mod metered;
+mod metered_window;
 mod order;
 mod pipeline;
 mod rows;
+mod sizes;
 mod sliding;
 pub(super) mod sorter;
 mod streamed_window;
@@ -27,6 +30,7 @@ pub(super) use self::join_index::any_null;
 pub(super) use self::order::{Order, Slice};
 pub(super) use self::pipeline::Pipeline;
 pub(super) use self::rows::{Rows, page_of, rows_of};
+pub(super) use self::sizes::reserve;
 pub(super) use self::streamed_window::StreamedWindow;
 use super::error::Result;
 

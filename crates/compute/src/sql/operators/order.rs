@@ -2,12 +2,15 @@
 //!
 //! Invariant: sorting is stable, so ties never leave the order to chance.
 
+use std::cell::Cell;
+
 use arrow::array::UInt32Array;
 use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr};
 
 use super::{Expression, Rows};
+use crate::budget;
 use crate::sql::error::{Error, Result};
 use crate::sql::language::comparable;
 
@@ -41,7 +44,13 @@ impl Order {
     /// The first `most` of `rows`, in order.
     pub(in crate::sql) fn first(&self, rows: &Rows, most: usize) -> Result<Rows> {
         let comparator = LexicographicalComparator::try_new(&self.keys(rows)?)?;
-        let compare = |a: &u32, b: &u32| comparator.compare(*a as usize, *b as usize).then(a.cmp(b));
+        let comparisons = Cell::new(0_u16);
+        let compare = |a: &u32, b: &u32| {
+            if comparisons.replace(comparisons.get().wrapping_add(1)) == u16::MAX {
+                budget::check_or_unwind();
+            }
+            comparator.compare(*a as usize, *b as usize).then(a.cmp(b))
+        };
 
         let mut indices: Vec<u32> = (0..rows.count as u32).collect();
         if most < indices.len() {

@@ -9,6 +9,7 @@ use datafusion::logical_expr::LogicalPlan;
 
 use super::join::Probe;
 use super::{Expression, Operator, Rows, Sink};
+use crate::budget;
 use crate::sql::error::Result;
 
 pub(in crate::sql) struct Pipeline {
@@ -70,6 +71,7 @@ impl Pipeline {
 }
 
 fn run_steps(steps: &[Step], rows: Rows, sink: Sink<'_>) -> Result<()> {
+    budget::check()?;
     if rows.count == 0 {
         return Ok(());
     }

@@ -9,11 +9,12 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, NullArray, RecordBatch, RecordBatchOptions, UInt32Array};
-use arrow::compute::{FilterBuilder, concat, take};
+use arrow::compute::FilterBuilder;
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use datafusion::common::DFSchema;
 
+use super::sizes::{bytes_in, concat, decoded_bytes, reserve, take};
 use crate::Page;
 
 type Result<T> = std::result::Result<T, ArrowError>;
@@ -64,7 +65,7 @@ impl Rows {
     }
 
     pub(in crate::sql) fn take(&self, indices: &UInt32Array) -> Result<Rows> {
-        self.rebuild(indices.len(), |column| take(column, indices, None))
+        self.rebuild(indices.len(), |column| take(column, indices))
     }
 
     pub(in crate::sql) fn slice(&self, start: usize, count: usize) -> Rows {
@@ -103,6 +104,11 @@ impl Rows {
         self.columns.iter().map(size).sum()
     }
 
+    /// How much memory a copy of the visible columns would take. Unlike `bytes`, it leaves out what slices only share.
+    pub(in crate::sql) fn copied_bytes(&self) -> usize {
+        self.columns.iter().map(|column| bytes_in(column, 0..self.count)).sum()
+    }
+
     fn rebuild(&self, count: usize, kernel: impl Fn(&ArrayRef) -> Result<ArrayRef>) -> Result<Rows> {
         let apply = |column: &ArrayRef| match column.data_type() {
             DataType::Null => Ok(Arc::new(NullArray::new(count)) as ArrayRef),
@@ -128,7 +134,10 @@ pub(super) fn may_be_coded(data_type: &DataType) -> bool {
 /// A column's values, one for each row.
 pub(super) fn decode(column: &ArrayRef) -> Result<ArrayRef> {
     match column.as_any_dictionary_opt() {
-        Some(dictionary) => take(dictionary.values(), dictionary.keys(), None),
+        Some(dictionary) => {
+            reserve(decoded_bytes(column))?;
+            arrow::compute::take(dictionary.values(), dictionary.keys(), None)
+        }
         None => Ok(column.clone()),
     }
 }

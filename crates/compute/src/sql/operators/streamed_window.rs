@@ -8,7 +8,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
-use arrow::compute::{SortColumn, take};
+use arrow::compute::SortColumn;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DataFusionError, ScalarValue};
@@ -23,8 +23,10 @@ use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary};
 use futures::StreamExt;
 
 use super::delegate::{self, Delegated, SESSION};
+use super::sizes::take;
 use super::sorter::{Keys, Sorter, encode};
 use super::{Order, Rows, Sink};
+use crate::budget;
 use crate::runs::Space;
 use crate::sql::error::Result;
 
@@ -98,6 +100,7 @@ impl StreamedWindow {
                     totals.close()?;
                     break;
                 };
+                budget::check()?;
                 let (keys, mut start) = (encode(&keys, &mut converter, &ahead)?, 0);
                 for (row, key) in keys.iter().enumerate() {
                     if key.data() != last_key {
@@ -186,7 +189,7 @@ impl Totals<'_> {
         let owners = UInt32Array::from(owners);
         let column = |function: usize| {
             let values = ScalarValue::iter_to_array(partitions.iter().map(|values| values[function].clone()))?;
-            Ok(take(&values, &owners, None)?)
+            Ok(take(&values, &owners)?)
         };
         (0..self.functions.len()).map(column).collect()
     }

@@ -83,6 +83,9 @@ fn stream(plan: &LogicalPlan, sink: Sink<'_>) -> Result<()> {
             stream(&node.input, &mut |rows| grouping.fold(&mut pages, &rows))?;
             sink(grouping.conclude(&pages)?)
         }
+        LogicalPlan::Join(_) => {
+            delegate::stream(source, source.inputs().into_iter().map(evaluate).collect::<Result<_>>()?, sink)
+        }
         _ => sink(apply(source, source.inputs().into_iter().map(evaluate).collect::<Result<_>>()?)?),
     }
 }

@@ -3,14 +3,18 @@
 //! Invariant: whatever reads only small tables is prepared once on a node, for all its partitions and cuts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use datafusion::logical_expr::LogicalPlan;
 use parking_lot::Mutex;
 
 use super::inlet;
 use super::stage::Run;
+use crate::budget;
 use crate::sql::error::Result;
 use crate::sql::operators::{Operator, Pipeline, Rows, Sink, whole};
+
+const LOCK_WAIT: Duration = Duration::from_millis(5);
 
 pub(super) struct Chain(Vec<Stretch>);
 
@@ -49,7 +53,14 @@ impl Chain {
     pub(super) fn prepare(&self, run: Option<&Run>) -> Result<Vec<Arc<Link>>> {
         let prepare = |Stretch { operators, shared }: &Stretch| {
             let Some(shared) = shared else { return link(operators, run) };
-            match &mut *shared.lock() {
+            // The task that holds the lock may be waiting for this one's turn to end.
+            let mut shared = loop {
+                match shared.try_lock_for(LOCK_WAIT) {
+                    Some(shared) => break shared,
+                    None => budget::check()?,
+                }
+            };
+            match &mut *shared {
                 Some(link) => Ok(link.clone()),
                 vacant => Ok(vacant.insert(link(operators, None)?).clone()),
             }

@@ -189,11 +189,8 @@ impl Session<'_> {
             let world = catalog::World { tables: server.context.catalog.list().await?, user, session, settings };
             let turn = server.catalog_turns.clone().acquire_owned().await;
             // It blocks, and plans with as deep a stack as any query.
-            server
-                .context
-                .pool
-                .run_reading(Lane::Quick, true, move || Ok((catalog::answer(&sql, &world), turn).0))
-                .await?
+            let (pool, answer) = (&server.context.pool, move || Ok((catalog::answer(&sql, &world), turn).0));
+            pool.run_reading(Lane::Quick, pool.account(), true, answer).await?
         };
         self.unless_stopped(asking).await.map_err(|error| bound.locate(error))
     }

@@ -1,0 +1,106 @@
+//! Keeps one query from taking a node's memory or its threads.
+//!
+//! Runs are budgeted by the [`Space`](crate::runs::Space), which spills them. This module covers all the rest: the
+//! *working memory* that operators allocate while they run, most of it inside DataFusion and Arrow.
+//!
+//! A query has an [`Account`] on each node, and its code runs as [tasks](Account::run) of that account. The
+//! [allocator](Counting) tells what each task holds. Operators call [`check`] between small steps, and [`reserve`] before
+//! a step whose output may be far larger than its input. At those points a task yields its thread, learns of a cancel,
+//! and is held to one rule:
+//!
+//! **If the heap and the reservations together pass the node's budget, and queries' working memory is more than a
+//! quarter of that budget, the query with the most of it fails.**
+//!
+//! So a query may use whatever the node has free, and none is blamed for a heap that something else has filled.
+
+mod heap;
+mod task;
+#[cfg(test)]
+mod tests;
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+
+use bytesize::ByteSize;
+use firstlight_model::Failure;
+use parking_lot::Mutex;
+
+pub use self::heap::Counting;
+pub(crate) use self::heap::disown;
+pub use self::task::{Pause, check, check_or_unwind, reserve, suspended};
+
+/// A node with less than this cannot keep to its budget anyway, and should still run ordinary queries.
+const LEAST_LIMIT: ByteSize = ByteSize::mib(128);
+
+/// A node's memory, as all its queries share it. Clones are the same budget.
+#[derive(Clone)]
+pub struct Budget(Arc<Shared>);
+
+struct Shared {
+    limit_bytes: u64,
+    /// What tasks are about to allocate.
+    reserved_bytes: AtomicU64,
+    accounts: Mutex<Vec<Weak<Charges>>>,
+}
+
+/// One query's working memory on one node. Clones are the same account.
+#[derive(Clone)]
+pub struct Account {
+    budget: Budget,
+    charges: Arc<Charges>,
+}
+
+#[derive(Default)]
+struct Charges {
+    /// What its tasks hold or have reserved, and what its loaded program holds.
+    bytes: AtomicU64,
+    /// Once this is set, every task of the account fails with it.
+    failure: OnceLock<Failure>,
+}
+
+impl Budget {
+    /// The budget of a node that has `memory_bytes` in all.
+    pub fn new(memory_bytes: u64) -> Budget {
+        let limit_bytes = memory_bytes.max(LEAST_LIMIT.as_u64());
+        Budget(Arc::new(Shared { limit_bytes, reserved_bytes: AtomicU64::new(0), accounts: Mutex::default() }))
+    }
+
+    /// Opens an account, which lasts as long as any clone of it.
+    pub fn account(&self) -> Account {
+        let (charges, mut accounts) = (Arc::default(), self.0.accounts.lock());
+        accounts.retain(|account| account.strong_count() > 0);
+        accounts.push(Arc::downgrade(&charges));
+        Account { budget: self.clone(), charges }
+    }
+
+    /// Whether more work could start beside what is under way, and not bring the node to its limit.
+    pub fn has_room(&self) -> bool {
+        heap::process_bytes() < self.0.limit_bytes / 8 * 7
+    }
+
+    /// Applies the module's rule.
+    fn enforce(&self) {
+        let Shared { limit_bytes, reserved_bytes, accounts } = &*self.0;
+        let wanted_bytes = heap::process_bytes() + reserved_bytes.load(Relaxed);
+        if wanted_bytes <= *limit_bytes {
+            return;
+        }
+        // The lock is held throughout, so that two threads do not each fail a query for the same excess.
+        let accounts = accounts.lock();
+        let (failed, sound): (Vec<_>, Vec<_>) =
+            accounts.iter().filter_map(Weak::upgrade).partition(|account| account.failure.get().is_some());
+        let total = |accounts: &[Arc<Charges>]| accounts.iter().map(|account| account.bytes.load(Relaxed)).sum::<u64>();
+        // What failed queries hold is about to be freed.
+        if wanted_bytes.saturating_sub(total(&failed)) > *limit_bytes
+            && total(&sound) > limit_bytes / 4
+            && let Some(largest) = sound.iter().max_by_key(|account| account.bytes.load(Relaxed))
+        {
+            let (needed, limit) = (ByteSize(largest.bytes.load(Relaxed)), ByteSize(*limit_bytes));
+            _ = largest.failure.set(Failure::Permanent(format!(
+                "This query ran out of memory: it needs at least {needed} at once on one node, more than is free of that \
+                 node's {limit}. Look for a join, a window or a function whose output is far larger than its input, and \
+                 filter or aggregate before it; or give the nodes more --memory"
+            )));
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! One call of a query's code on one thread, and the points at which it can be stopped.
+//!
+//! Invariant: once a check has failed, the task fails with that reason, whatever its code makes of the error. So code
+//! that falls back on another way after an error can never turn a stop into a wrong answer.
+
+use std::cell::RefCell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use firstlight_model::Failure;
+
+use super::{Account, heap};
+use crate::Result;
+
+/// Charges are rounded down to this, so that most checks write nothing that other threads read.
+const GRAIN_BYTES: u64 = 1 << 20;
+
+/// What the node sets aside for each thread. Any step may copy all that a task holds, so the rest is reserved again.
+const ORDINARY_BYTES: u64 = 32 << 20;
+
+/// More than any machine has, and little enough that sums of it do not overflow.
+const RESERVATION_MAX_BYTES: u64 = 1 << 50;
+
+/// Lets other work go first, and fails if this work is no longer wanted.
+pub type Pause = Arc<dyn Fn() -> Result<()> + Send + Sync>;
+
+thread_local! {
+    static CURRENT: RefCell<Option<Task>> = const { RefCell::new(None) };
+}
+
+struct Task {
+    account: Account,
+    pause: Pause,
+    /// The thread's count of bytes when the task began, moved on by whatever other work has used the thread since.
+    baseline: isize,
+    /// What is on the account for it.
+    held_bytes: u64,
+    reserved_bytes: u64,
+    stopped: Option<Failure>,
+}
+
+/// The payload of [`check_or_unwind`].
+struct Unwinding;
+
+impl Account {
+    /// Runs `work` on this thread, and charges this account for what it holds meanwhile. Each [`check`] calls `pause`.
+    pub fn run<T>(&self, pause: Pause, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.run_task(pause, work).map(|(value, _)| value)
+    }
+
+    /// The same for a result that will live as long as the account, such as a program with its joins' hash tables.
+    pub fn run_and_keep<T>(&self, pause: Pause, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let (value, kept_bytes) = self.run_task(pause, work)?;
+        self.charges.bytes.fetch_add(kept_bytes, Relaxed);
+        Ok(value)
+    }
+
+    fn run_task<T>(&self, pause: Pause, work: impl FnOnce() -> Result<T>) -> Result<(T, u64)> {
+        if let Some(failure) = self.charges.failure.get() {
+            return Err(failure.clone());
+        }
+        suspended(|| {
+            let (account, baseline) = (self.clone(), heap::thread_bytes());
+            CURRENT.set(Some(Task { account, pause, baseline, held_bytes: 0, reserved_bytes: 0, stopped: None }));
+            let outcome = catch_unwind(AssertUnwindSafe(work));
+            let mut task = CURRENT.take().expect("nested tasks put the outer one back");
+            match (task.stopped.take(), outcome) {
+                (Some(failure), _) => Err(failure),
+                (None, Ok(outcome)) => outcome.map(|value| (value, task.allocated_bytes())),
+                (None, Err(panic)) => resume_unwind(panic),
+            }
+        })
+    }
+}
+
+impl Task {
+    fn allocated_bytes(&self) -> u64 {
+        heap::thread_bytes().wrapping_sub(self.baseline).max(0) as u64 / GRAIN_BYTES * GRAIN_BYTES
+    }
+
+    fn book(&mut self, held_bytes: u64, reserved_bytes: u64) {
+        let (held, reserved) =
+            (held_bytes.wrapping_sub(self.held_bytes), reserved_bytes.wrapping_sub(self.reserved_bytes));
+        if (held, reserved) != (0, 0) {
+            (self.held_bytes, self.reserved_bytes) = (held_bytes, reserved_bytes);
+            self.account.charges.bytes.fetch_add(held.wrapping_add(reserved), Relaxed);
+            self.account.budget.0.reserved_bytes.fetch_add(reserved, Relaxed);
+        }
+    }
+
+    fn reserve(&mut self, bytes: u64) -> Result<()> {
+        let held_bytes = self.allocated_bytes();
+        let asked_bytes = bytes.min(RESERVATION_MAX_BYTES) / GRAIN_BYTES * GRAIN_BYTES;
+        self.book(held_bytes, asked_bytes.max(held_bytes.saturating_sub(ORDINARY_BYTES)));
+        self.account.budget.enforce();
+        self.account.charges.failure.get().cloned().map_or(Ok(()), Err)
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.book(0, 0);
+    }
+}
+
+/// Yields this thread if its turn is over, and fails if its query is cancelled or out of memory. Call it every few
+/// milliseconds, holding no lock that another task could block on. Outside a task it does nothing.
+pub fn check() -> Result<()> {
+    reserve(0)
+}
+
+/// A [`check`] that also fails unless the node has room for `bytes` more. They are reserved until the next check.
+pub fn reserve(bytes: usize) -> Result<()> {
+    let Some(mut task) = CURRENT.take() else { return Ok(()) };
+    if task.stopped.is_none() {
+        let before = heap::thread_bytes();
+        let paused = (task.pause)();
+        task.baseline = task.baseline.wrapping_add(heap::thread_bytes().wrapping_sub(before));
+        task.stopped = paused.and_then(|()| task.reserve(bytes as u64)).err();
+    }
+    let outcome = task.stopped.clone().map_or(Ok(()), Err);
+    CURRENT.set(Some(task));
+    outcome
+}
+
+/// A [`check`] for callbacks that cannot return an error, such as a sort's comparison. It unwinds to the task's start.
+pub fn check_or_unwind() {
+    if check().is_err() {
+        resume_unwind(Box::new(Unwinding));
+    }
+}
+
+/// Runs `other`, which is no part of this thread's task, if it has one.
+pub fn suspended<T>(other: impl FnOnce() -> T) -> T {
+    struct Resume(Option<Task>, isize);
+    impl Drop for Resume {
+        fn drop(&mut self) {
+            if let Some(task) = &mut self.0 {
+                task.baseline = task.baseline.wrapping_add(heap::thread_bytes().wrapping_sub(self.1));
+            }
+            CURRENT.set(self.0.take());
+        }
+    }
+    let _resume = Resume(CURRENT.take(), heap::thread_bytes());
+    other()
+}

@@ -1,0 +1,43 @@
+//! The rule, on reservations alone: these tests run without the counting allocator. `tests/test_hogs.py` has the rest.
+
+use super::*;
+
+const MIB: usize = 1 << 20;
+
+fn never_pauses() -> Pause {
+    Arc::new(|| Ok(()))
+}
+
+fn is_out_of_memory<T>(outcome: crate::Result<T>) -> bool {
+    matches!(outcome, Err(Failure::Permanent(why)) if why.contains("ran out of memory"))
+}
+
+#[test]
+fn the_largest_query_fails_and_not_the_one_that_asked_last() {
+    let budget = Budget::new(512 << 20);
+    let (large, small) = (budget.account(), budget.account());
+    let outcome = large.run(never_pauses(), || {
+        reserve(500 * MIB)?;
+        assert!(small.run(never_pauses(), || reserve(100 * MIB)).is_ok());
+        check()
+    });
+    assert!(is_out_of_memory(outcome));
+    assert!(is_out_of_memory(large.run(never_pauses(), || Ok(()))));
+    assert!(small.run(never_pauses(), || reserve(500 * MIB)).is_ok());
+}
+
+#[test]
+fn a_task_that_swallows_its_stop_still_fails() {
+    let account = Budget::new(512 << 20).account();
+    assert!(is_out_of_memory(account.run(never_pauses(), || Ok(reserve(usize::MAX).is_ok()))));
+}
+
+#[test]
+fn a_cancel_unwinds_out_of_code_that_cannot_fail() {
+    let cancelled: Pause = Arc::new(|| Err(Failure::Transient("cancelled".to_owned())));
+    let outcome = Budget::new(512 << 20).account().run(cancelled, || -> crate::Result<()> {
+        check_or_unwind();
+        unreachable!("the check unwinds")
+    });
+    assert!(matches!(outcome, Err(Failure::Transient(why)) if why == "cancelled"));
+}

@@ -1,0 +1,145 @@
+//! Runs queries' code as tasks of their [`Account`], and takes the thread back from a task that outstays its turn.
+//!
+//! A task is deep in some operator when its time is up, so it cannot return. Instead its thread leaves the pool, and a
+//! new thread takes that place. From then on the task computes only while one of the pool's threads stands still for
+//! it, a time slice at a go. To the scheduler each such loan is an errand of the task's job: ranked and charged as one.
+//! So a node never computes on more threads than it was given.
+
+use std::cell::{Cell, RefCell};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
+use std::time::{Duration, Instant};
+
+use firstlight_compute::budget::{Account, Pause};
+use firstlight_model::{Failure, JobId};
+use tokio_util::sync::CancellationToken;
+
+use super::{Lane, Pool, STACK_BYTES, crashed};
+
+/// Far longer than an ordinary chunk, since a task that is preempted keeps its memory while others start.
+const FIRST_SLICE: Duration = Duration::from_millis(250);
+
+const SLICE: Duration = Duration::from_millis(20);
+
+/// Long tasks of no enrolled job, such as planning, take their turns in the background as if they were this job.
+pub(super) const UNLISTED: JobId = JobId(u64::MAX);
+
+/// On what terms a thread computes.
+pub(super) enum Tenure {
+    /// It is not the pool's, or it is the courier.
+    Outsider,
+    Member,
+    /// It has been replaced, and ends with the turn that it is in.
+    Borrower {
+        /// Dropping this lets the lender go on.
+        _loan: Option<Sender<()>>,
+    },
+}
+
+thread_local! {
+    pub(super) static TENURE: RefCell<Tenure> = const { RefCell::new(Tenure::Outsider) };
+
+    /// When the turn that this thread is in must next yield.
+    static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+pub(super) fn begin_turn(now: Instant) {
+    DEADLINE.set(Some(now + FIRST_SLICE));
+}
+
+pub(super) fn is_borrower() -> bool {
+    TENURE.with_borrow(|tenure| matches!(tenure, Tenure::Borrower { .. }))
+}
+
+impl Pool {
+    /// A new account on this node's memory budget.
+    pub(crate) fn account(&self) -> Account {
+        self.0.budget.account()
+    }
+
+    /// What a task of `lane` does at each check: it yields if its time is up, and fails once `unwanted` is cancelled.
+    pub(crate) fn pause(&self, lane: Lane, unwanted: CancellationToken) -> Pause {
+        let pool = self.clone();
+        Arc::new(move || {
+            if DEADLINE.get().is_some_and(|deadline| Instant::now() >= deadline) {
+                pool.preempt(lane);
+            }
+            if unwanted.is_cancelled() { Err(Failure::Transient("the query was cancelled".to_owned())) } else { Ok(()) }
+        })
+    }
+
+    /// Runs a task of `account`. Dropping the future stops it at its next check.
+    pub(crate) async fn run_task<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        account: Account,
+        task: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        self.run_stoppable(lane, false, move |pause| account.run(pause, task)).await
+    }
+
+    /// Runs a task that reads tables, and whose result stays charged to `account`. Dropping the future stops it at its
+    /// next check. If it may wait for an object store, it gets a thread of its own.
+    pub(crate) async fn run_reading<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        account: Account,
+        may_wait: bool,
+        task: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        self.run_stoppable(lane, may_wait, move |pause| account.run_and_keep(pause, task)).await
+    }
+
+    async fn run_stoppable<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        own_thread: bool,
+        task: impl FnOnce(Pause) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let dropped = CancellationToken::new();
+        let (pause, _cancel_on_drop) = (self.pause(lane, dropped.clone()), dropped.drop_guard());
+        if !own_thread {
+            return self.run(lane, async move { task(pause) }).await;
+        }
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let runtime = self.0.runtime.clone();
+        let work = move || {
+            let _entered = runtime.enter();
+            sender.send(catch_unwind(AssertUnwindSafe(|| task(pause)))).is_ok()
+        };
+        let thread = std::thread::Builder::new().name("reading".to_owned()).stack_size(STACK_BYTES).spawn(work);
+        thread.map_err(|error| Failure::Transient(format!("cannot start a thread: {error}")))?;
+        receiver.await.expect("the thread always answers").unwrap_or_else(|panic| Err(crashed(&*panic)))
+    }
+
+    /// Queues the calling thread behind whatever matters more, and returns when its turn has come again.
+    fn preempt(&self, lane: Lane) {
+        DEADLINE.set(Some(Instant::now() + SLICE));
+        let is_member = TENURE.with_borrow(|tenure| matches!(tenure, Tenure::Member));
+        // On a node that is nearly full, to finish is the best that a task can do for the others.
+        if !(is_borrower() || is_member && self.0.budget.has_room()) {
+            return;
+        }
+        let job = match lane {
+            Lane::Of(job) if self.0.state.lock().backlogs.contains_key(&job) => job,
+            _ => UNLISTED,
+        };
+        let (lender, loan) = channel();
+        let lend = async move {
+            let (loan, repaid) = channel::<()>();
+            if lender.send(loan).is_ok() {
+                _ = repaid.recv();
+            }
+        };
+        // It queues before it lets go, or the thread that comes free would start another of the same job's chunks.
+        let queued = self.spawn(Lane::Of(job), lend);
+        if is_member && self.start_thread().is_err() {
+            return;
+        }
+        TENURE.set(Tenure::Borrower { _loan: None });
+        TENURE.set(Tenure::Borrower { _loan: loan.recv().ok() });
+        queued.detach();
+        DEADLINE.set(Some(Instant::now() + SLICE));
+    }
+}
