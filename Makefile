@@ -11,7 +11,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
-.PHONY: help build demo test lint format test-rust break-rules test-binary chaos fuzz bench rush bench-limits bench-faults
+.PHONY: help build demo test lint format test-rust break-rules test-binary chaos fuzz fuzz-abuse bench rush bench-limits bench-faults
 .PHONY: analysts bench-flink bench-leaving bench-outage bench-stores bench-windows tpch rust-tools python-tools test-tools web web-tools
 .PHONY: prepare bench-crowd
 
@@ -62,6 +62,9 @@ chaos: build python-tools test-tools ## Strike real clusters with 800 faults und
 
 fuzz: build python-tools ## Hold more random queries against DuckDB (ARGS="--first 500 --seeds 100", or --help)
 	PYTHONPATH=tests $(PYTHON) -m fuzz $(ARGS)
+
+fuzz-abuse: build python-tools ## Check that more random greedy queries harm only themselves (ARGS=--help)
+	PYTHONPATH=tests $(PYTHON) -m abuse $(ARGS)
 
 bench: build python-tools ## Time the reference queries beside DuckDB (ROWS=N, or DATA_DIR=DIR to reuse data; ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.reference $(DATA_OPTIONS) $(ARGS)
