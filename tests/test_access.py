@@ -125,7 +125,7 @@ def test_a_key_belongs_to_one_user_and_one_request(cluster):
     assert ben.submit("SELECT 1", idempotency_key=key, maps=1) != job
     assert ana.json("POST", "/v1/jobs", {"maps": 1, "sql": "SELECT 1"}, {"Idempotency-Key": key})["job"] == job
     for sql, options in [("SELECT 2", {"maps": 1}), ("SELECT 1", {"maps": 2}), ("SELEKT", {})]:
-        with pytest.raises(RefusedError, match="Idempotency-Key"):
+        with pytest.raises(RefusedError, match=r"409.*Idempotency-Key"):
             ana.submit(sql, idempotency_key=key, **options)
 
 

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import time
+from itertools import count
 
 from confluent_kafka import TopicPartition
 from confluent_kafka.admin import ConfigResource, NewPartitions
@@ -13,7 +14,7 @@ from harness.cluster import Cluster, running_cluster
 from harness.kafka import PASSWORD, USER, Kafka, running_kafka
 from harness.processes import kill, wait_until
 from harness.streams import Sent, assert_tables_hold, scan, settle, status, wait_for_watermark, watermark_s
-from harness.windows import Follower, Judge
+from harness.windows import Follower, Judge, Reckoner, bounds_of
 
 SASL = f"security.protocol=SASL_PLAINTEXT\nsasl.mechanism=PLAIN\nsasl.username={USER}\n"
 
@@ -28,6 +29,9 @@ def test_streams_in_kafka(firstlight, tmp_path):
             an_existing_topic_is_read_as_its_transactions_say(cluster, kafka)
             offsets_that_expire_unread_stop_the_stream(cluster, kafka)
             no_window_closes_without_the_records_of_a_new_partition(cluster, kafka)
+            producers_wrong_clocks_make_no_record_late_in_a_backlog(cluster, kafka)
+            a_topic_that_is_deleted_and_created_again_stops_the_stream(cluster, kafka)
+            streams.assert_a_key_has_one_body(cluster)
             records_count_once_while_brokers_and_nodes_fail(cluster, kafka)
 
 
@@ -103,6 +107,80 @@ def no_window_closes_without_the_records_of_a_new_partition(cluster: Cluster, ka
     assert follower.lines == []
     assert "only 1 are read" in follower.ending["message"]
     cluster.run("stream", "drop", "grown")
+
+
+def producers_wrong_clocks_make_no_record_late_in_a_backlog(cluster: Cluster, kafka: Kafka) -> None:
+    kafka.create_topic("skewed", partitions=1)
+    producer, sent, numbers = kafka.producer(), Sent(), count()
+
+    def produce(error_s: float = 0, stamp_error_s: float = 0) -> None:
+        at_s = time.time() + error_s
+        sent.scans.append(scan(next(numbers), at_s))
+        producer.produce("skewed", json.dumps(sent.scans[-1]), timestamp=int((at_s + stamp_error_s) * 1000))
+        assert producer.flush() == 0
+        if time.time() < at_s + 1:
+            sent.in_time.add(sent.scans[-1]["id"])
+
+    # The fast producer is further ahead than even `--ahead` allows for.
+    streams.create(cluster, "outage", "1s", topic="skewed", ahead="1s")
+    job = cluster.api.submit("SELECT count(*) AS n FROM TUMBLE(outage, scan_time, INTERVAL '1 second')")
+    cluster.down()
+    began_s = time.time()
+    while time.time() < began_s + 4:
+        produce(error_s=4)
+        produce()
+        produce(stamp_error_s=-3600)
+        time.sleep(0.1)
+    cluster.up()
+    streams.create(cluster, "history", "1s", topic="skewed")
+    for name in ("outage", "history"):
+        assert_tables_hold(cluster, name, sent)
+        future = {row["id"] for row in streams.rows(cluster, f"SELECT id FROM {name} WHERE _timing = 'future'")}
+        assert all(number % 3 == 0 for number in future), "a slow producer's stamp made a record future"
+
+    on_time = {row["id"] for row in streams.rows(cluster, "SELECT id FROM outage WHERE _timing = 'on_time'")}
+    expected = Reckoner([it for it in sent.scans if it["id"] in on_time]).windows(1, 1)
+    windows = Follower(cluster, job).until(expected[-1][1])
+    assert [bounds_of(window) for window in windows] == expected
+    assert sum(window["rows"][0]["n"] for window in windows) == len(on_time)
+
+    # A partition that is never silent has no idle advance, and its watermark must move all the same.
+    busy_since_s = time.time() + 1
+    wait_until(lambda: produce() or watermark_s(cluster.api, "outage") > busy_since_s, "the watermark moves")
+    for name in ("outage", "history"):
+        cluster.run("stream", "drop", name)
+
+
+def a_topic_that_is_deleted_and_created_again_stops_the_stream(cluster: Cluster, kafka: Kafka) -> None:
+    def produce(numbers: range) -> list:
+        producer, scans = kafka.producer(), [scan(number, time.time()) for number in numbers]
+        for it in scans:
+            producer.produce("reborn", json.dumps(it))
+        assert producer.flush() == 0
+        return scans
+
+    kafka.create_topic("reborn", partitions=1)
+    streams.create(cluster, "reborn", topic="reborn")
+    streams.create(cluster, "ours", partitions=1)
+    job = cluster.api.submit("SELECT count(*) FROM TUMBLE(reborn, scan_time, INTERVAL '1 hour')")
+    sent = Sent(produce(range(1000)))
+    assert_tables_hold(cluster, "reborn", sent)
+    cluster.down()
+    admin = kafka.admin()
+    for topic in ("reborn", next(it for it in admin.list_topics().topics if it.startswith("firstlight.ours"))):
+        admin.delete_topics([topic])[topic].result()
+        wait_until(lambda topic=topic: topic not in admin.list_topics().topics, "it is gone")
+        kafka.create_topic(topic, partitions=1)
+    # The new topic has the offset at which the stream left off, so reading on from there would succeed.
+    produce(range(1000, 3000))
+    cluster.up()
+    follower, why = Follower(cluster, job), "deleted and created again"
+    wait_until(lambda: follower.ending or status(cluster, "reborn")["records"]["on_time"] > 1000, "it is read again")
+    assert_tables_hold(cluster, "reborn", sent)
+    assert why in follower.ending["message"]
+    for name in ("reborn", "ours"):
+        wait_until(lambda name=name: why in str(status(cluster, name)["warnings"]), f"{name} says why it stopped")
+        cluster.run("stream", "drop", name)
 
 
 def records_count_once_while_brokers_and_nodes_fail(cluster: Cluster, kafka: Kafka) -> None:

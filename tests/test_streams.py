@@ -12,10 +12,11 @@ import pytest
 
 from chaos.rigs import FAKETIME
 from harness import streams
-from harness.api import RefusedError
+from harness.api import Api, RefusedError
 from harness.cluster import STORES, Cluster, running_cluster
 from harness.processes import kill, wait_until
 from harness.streams import Sent, assert_tables_hold, post, rows, scan, settle, status, wait_for_watermark, watermark_s
+from harness.windows import Follower
 
 
 @pytest.fixture
@@ -44,6 +45,49 @@ def test_awkward_records_are_kept_counted_and_queryable(own_cluster):
     assert watermark_s(cluster.api, "scans") <= time.time() - 600
     metric = 'firstlight_stream_records_total{stream="scans",timing="late"}'
     assert sum(node.api.metrics().get(metric, 0) for node in cluster.nodes) == 1
+
+
+def test_a_key_that_is_used_with_another_body_gets_409(own_cluster):
+    cluster = own_cluster
+    winners = streams.assert_a_key_has_one_body(cluster)
+
+    def check_every_key(api: Api) -> None:
+        for key, body in winners.items():
+            assert streams.reply_status(api, "keyed", [scan(-1, time.time())], key) == 409
+            assert streams.reply_status(api, "keyed", body, key) == 200
+
+    for node in cluster.nodes:
+        kill(node.pid)
+    cluster.up()
+    check_every_key(cluster.nodes[1].api)
+    # A sequencer that never answers: its successor's stored decisions do.
+    os.kill(cluster.nodes[2].pid, signal.SIGSTOP)
+    try:
+        check_every_key(cluster.api)
+    finally:
+        os.kill(cluster.nodes[2].pid, signal.SIGCONT)
+    wait_until(lambda: not any(it["lag_messages"] for it in status(cluster, "keyed")["partitions"]), "all is decided")
+    assert_tables_hold(cluster, "keyed", Sent([it for body in winners.values() for it in body]))
+
+
+def test_a_sequencer_that_waits_out_a_long_idle_is_not_taken_for_stalled(own_cluster):
+    cluster, old_s = own_cluster, 1_700_000_000
+    # A standby notices a stall within 8 s.
+    streams.create(cluster, "old", partitions=1, idle="10s")
+    follower = Follower(
+        cluster, cluster.api.submit("SELECT count(*) AS n FROM TUMBLE(old, scan_time, INTERVAL '1 minute')")
+    )
+    post(cluster.api, "old", [scan(0, old_s), scan(1, old_s + 1)])
+    settle(cluster, "old", 2)
+    sequencers = set()
+
+    def has_closed() -> bool:
+        sequencers.add(status(cluster, "old")["partitions"][0]["sequencer"])
+        assert len(sequencers) == 1, "a healthy sequencer was fenced"
+        return bool(follower.lines)
+
+    wait_until(has_closed, "silence closes the last window")
+    assert json.loads(follower.lines[0])["rows"] == [{"n": 2}]
 
 
 def test_the_commands_create_send_list_and_drop(own_cluster):

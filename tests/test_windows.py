@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -14,7 +15,7 @@ from functions import depot_of, total
 from harness.api import RefusedError
 from harness.cluster import running_cluster
 from harness.processes import is_running, kill, wait_until
-from harness.streams import sending
+from harness.streams import create, post, scan, sending
 from harness.tables import Table
 from harness.terminal import CTRL_C, Terminal
 from harness.windows import LATENESS_S, Follower, Judge, bounds_of, new_stream
@@ -175,6 +176,59 @@ def test_windows_outlast_the_draining_of_every_node_and_are_collected_only_after
         wait_until(lambda: not windows.exists(), "the windows are collected")
         assert "collected" in cluster.fail("watch", job)
         assert "busy" in cluster.fail("sql", "SELECT count(*) FROM busy")
+
+
+def test_a_name_that_is_used_again_numbers_its_windows_on_from_the_last_job(firstlight, tmp_path):
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory="1GiB", retention="4s") as cluster:
+        api = cluster.api
+        create(cluster, "old", partitions=1, idle="1s")
+        post(api, "old", [scan(number, 1_700_000_000 + number) for number in range(3)])
+        sql = f"SELECT max(id) AS last FROM {TUMBLE.format(stream='old')}"
+
+        def resume(target: str, after: int, windows: int) -> list[tuple[int, int]]:
+            events = (event for event in api.watch(target, after) if event["type"] == "window")
+            return [(event["seq"], event["rows"][0]["last"]) for event in islice(events, windows)]
+
+        api.submit(sql, name="busy", since="start")
+        assert resume("busy", 0, 3) == [(1, 0), (2, 1), (3, 2)]
+        api.cancel("busy")
+        job = api.submit(sql, name="busy", since="start", idempotency_key="second")
+        for target, after in [("busy", 0), ("busy", 3), (job, 1)]:
+            assert resume(target, after, 3) == [(4, 0), (5, 1), (6, 2)]
+        assert resume("busy", 4, 2) == [(5, 1), (6, 2)]
+        assert cluster.sql("SELECT min(window_seq) AS first FROM busy")[-1]["rows"] == [{"first": 4}]
+        with pytest.raises(RefusedError, match=r"409.*windows 2 to 3 of busy"):
+            resume("busy", 1, 1)
+        with pytest.raises(RefusedError, match="409"):
+            api.submit(sql, name="other", since="start", idempotency_key="second")
+        with pytest.raises(RefusedError, match="404"):
+            resume("other", 0, 1)
+
+        api.cancel("busy")
+        wait_until(lambda: not api.json("GET", "/v1/jobs"), "the jobs are collected")
+        api.submit(sql, name="busy", since="start")
+        assert resume("busy", 6, 3) == [(7, 0), (8, 1), (9, 2)]
+
+
+def test_windows_are_not_joined_to_a_table_that_is_still_growing(programs_cluster):
+    cluster, stream, other = programs_cluster, new_stream(programs_cluster), new_stream(programs_cluster)
+    count, name = f"SELECT count(*) FROM {TUMBLE.format(stream=stream)}", f"{other}_ids"
+    job = cluster.api.submit(f"SELECT id FROM {TUMBLE.format(stream=other)}", name=name)
+    for table, rest in [
+        (other, "JOIN {} USING (id)"),
+        (stream, "a JOIN {} b USING (id)"),
+        (other, "WHERE id IN (SELECT id FROM {})"),
+        (other, "HAVING count(*) > (WITH c AS (FROM {}) SELECT count(*) FROM c)"),
+        (f"{other}_rejected", "JOIN {} ON id = line"),
+        (name, "JOIN {} USING (id)"),
+        (f"windows_{job}", "JOIN {} USING (id)"),
+    ]:
+        with pytest.raises(RefusedError, match=f"400.*cannot also read {table},"):
+            cluster.api.submit(f"{count} {rest.format(table)}")
+    cluster.api.cancel(job)
+    # Neither an ended query's windows nor a CTE with a stream's name can grow.
+    for sql in (f"{count} JOIN {name} USING (id)", f"WITH {other} AS (SELECT 1 AS id) {count} JOIN {other} USING (id)"):
+        cluster.api.cancel(cluster.api.submit(sql))
 
 
 def test_users_programs_run_over_windows(programs_cluster):

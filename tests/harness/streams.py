@@ -10,7 +10,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from http.client import HTTPException
-from itertools import count
+from itertools import count, repeat
 from threading import Event
 
 import duckdb
@@ -122,6 +122,33 @@ def sending(cluster: Cluster, name: str, lateness_s: float, senders: int = 3) ->
             stop.set()
         for sender in running:
             sender.result()
+
+
+def reply_status(api: Api, name: str, lines: list[Row | str], key: str) -> int:
+    """Sends a batch until it is acknowledged or refused for good."""
+
+    def attempt() -> int | None:
+        try:
+            return post(api, name, lines, key) and 200
+        except RefusedError as refusal:
+            return None if refusal.status in (429, 503) else refusal.status
+
+    return wait_until(attempt, "a batch has its reply")
+
+
+def assert_a_key_has_one_body(cluster: Cluster) -> dict[str, list[Row]]:
+    """Races a different body through each node, under one key, in a new stream `keyed`. Returns each key's winner."""
+    create(cluster, "keyed", "10m", partitions=3)
+    apis, numbers, winners = [node.api for node in cluster.nodes], count(), {}
+    with ThreadPoolExecutor(len(apis)) as threads:
+        for key in map(str, range(20)):
+            bodies = [[scan(next(numbers), time.time())] for _ in apis]
+            statuses = list(threads.map(reply_status, apis, repeat("keyed"), bodies, repeat(key)))
+            assert sorted(statuses) == [200] + [409] * (len(apis) - 1)
+            assert list(threads.map(reply_status, apis[::-1], repeat("keyed"), bodies, repeat(key))) == statuses
+            winners[key] = bodies[statuses.index(200)]
+    assert_tables_hold(cluster, "keyed", Sent([it for body in winners.values() for it in body]))
+    return winners
 
 
 def assert_tables_hold(cluster: Cluster, name: str, sent: Sent) -> None:

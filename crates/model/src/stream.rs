@@ -151,6 +151,27 @@ impl Add for Tally {
     }
 }
 
+/// Bounds on when a message reached the log. They differ if the message's only timestamp is its producer's.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    /// Limits the watermark, so that no record which arrives later, and in time, is late.
+    pub earliest: Micros,
+    /// Decides which records are `future`.
+    pub latest: Micros,
+}
+
+impl Arrival {
+    /// At a time that a trusted clock recorded.
+    pub fn at(time: Micros) -> Arrival {
+        Arrival { earliest: time, latest: time }
+    }
+
+    /// The same, given that the message had been read by `clock`.
+    pub fn no_later_than(self, clock: Micros) -> Arrival {
+        Arrival { earliest: self.earliest.min(clock), latest: self.latest.min(clock) }
+    }
+}
+
 /// Where a partition stands between two chunks. No field ever falls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
@@ -177,12 +198,12 @@ impl Position {
     /// They are all held against the watermark before the message. That never passes `arrival` less the lateness, and
     /// a message is acknowledged only after all before it have arrived. So a record that is acknowledged within the
     /// lateness of its own time is never late.
-    pub fn judge(&mut self, rules: Rules, arrival: Micros, times: &[Micros], mut mark: impl FnMut(Timing)) {
+    pub fn judge(&mut self, rules: Rules, arrival: Arrival, times: &[Micros], mut mark: impl FnMut(Timing)) {
         let mut greatest = DAWN;
         for &time in times {
             let (timing, count) = if time < self.watermark {
                 (Timing::Late, &mut self.tally.late)
-            } else if time > arrival.saturating_add(rules.ahead) {
+            } else if time > arrival.latest.saturating_add(rules.ahead) {
                 (Timing::Future, &mut self.tally.future)
             } else {
                 greatest = greatest.max(time);
@@ -192,7 +213,7 @@ impl Position {
             mark(timing);
         }
         self.greatest = self.greatest.max(greatest);
-        self.watermark = self.watermark.max(self.greatest.min(arrival).saturating_sub(rules.lateness));
+        self.watermark = self.watermark.max(self.greatest.min(arrival.earliest).saturating_sub(rules.lateness));
     }
 }
 
@@ -212,6 +233,26 @@ impl From<&StreamDefinition> for Rules {
     }
 }
 
+/// Tells a batch that is sent again from another batch under the same idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchId {
+    /// The digest of its idempotency key.
+    pub key: u128,
+    /// The digest of its body.
+    pub body: u64,
+}
+
+/// What a sequencer makes of a batch. It depends only on the batches before it in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// It is the first with its key, and counts.
+    First,
+    /// The same key and body came before. It is left out.
+    Repeat,
+    /// The key came before with another body. It is left out, and its sender must be told.
+    Conflict,
+}
+
 /// Chunk `from.seq` of a partition. One with no records is an idle advance: it only raises the watermark.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decision {
@@ -225,8 +266,10 @@ pub struct Decision {
     pub clock: Micros,
     /// The offsets of the messages that are left out, because their keys had been seen.
     pub duplicates: Vec<u64>,
-    /// The digests of the idempotency keys that were first seen in it.
-    pub keys: Vec<u128>,
+    /// Those of the `duplicates` whose keys had been seen with another body.
+    pub conflicts: Vec<u64>,
+    /// The batches whose idempotency keys were first seen in it.
+    pub keys: Vec<BatchId>,
 }
 
 /// The stored record of one partition. A decision takes effect when this is written, on condition that no other
@@ -243,6 +286,9 @@ pub struct Head {
     pub keys_from: u64,
     /// When a record that was on time was last decided.
     pub heard: Micros,
+    /// The sequencer has read all that the log had acknowledged by this time. It is the sequencer's heartbeat: it
+    /// moves even while there is nothing to decide, but only if the log can be read.
+    pub caught_up: Micros,
     /// Why no more can ever be decided.
     pub halted: Option<String>,
 }
@@ -253,7 +299,8 @@ pub const PAGE_DECISIONS: u64 = 32;
 impl Head {
     /// Of a partition that has no decisions, and whose log starts at `offset`.
     pub fn start(sequencer: NodeId, offset: u64) -> Head {
-        Head { sequencer, position: Position::start(offset), page: Vec::new(), keys_from: 0, heard: DAWN, halted: None }
+        let position = Position::start(offset);
+        Head { sequencer, position, page: Vec::new(), keys_from: 0, heard: DAWN, caught_up: DAWN, halted: None }
     }
 }
 

@@ -103,6 +103,9 @@ pub struct Continuous {
     pub windowing: Windowing,
     /// The first window, and the chunks that it and all later ones can do without.
     pub start: Milestone,
+    /// How many windows were published by earlier jobs under this job's name. Readers see its own numbered on from
+    /// there, so that a name and a `seq` never stand for two windows.
+    pub windows_before: u64,
 }
 
 /// How far a continuous job is to read, and what that will complete.

@@ -189,7 +189,8 @@ impl Catalog {
         Ok(tables)
     }
 
-    async fn of_stream(&self, table: &str) -> Result<Option<(Arc<Stream>, Side)>, Failure> {
+    /// The stream whose records, or rejected lines, this table holds.
+    pub(crate) async fn of_stream(&self, table: &str) -> Result<Option<(Arc<Stream>, Side)>, Failure> {
         let (name, side) = table.strip_suffix(REJECTED).map_or((table, Side::Records), |name| (name, Side::Rejected));
         Ok(self.streams.named(name).await?.map(|stream| (stream, side)))
     }

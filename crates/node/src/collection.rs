@@ -81,10 +81,10 @@ impl Pass<'_> {
         for (&job, record) in &ended {
             let is_read = running.iter().any(|plan| continuous::reads_windows_of(plan, &record.value.summary));
             if self.is_ripe(format!("ended {job}")) && is_older(record.value.at, self.retention) && !is_read {
+                records.release_name(job, &record.value.summary).await?;
                 metrics.jobs_collected.inc_by(records.collect(job, record.version).await?.into());
             }
         }
-        records.free_names().await?;
         for first_digit in 0..16 {
             for (job, record) in records.plans_starting_with(first_digit).await? {
                 match record.value {

@@ -11,7 +11,7 @@ use crate::coordinating::{self, Input};
 use crate::exchange::Incoming;
 use crate::node::Context;
 use crate::wire::{ACKNOWLEDGEMENT, Message, Request, decode, encode};
-use crate::{clock, follow, load, working};
+use crate::{clock, follow, load, sequencing, working};
 
 pub(crate) async fn route(context: Arc<Context>, mut incoming: mpsc::Receiver<Incoming>) {
     while let Some(arrival) = incoming.recv().await {
@@ -43,6 +43,9 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
         Request::Drain => {
             context.draining.cancel();
             context.spawn(call.reply(ACKNOWLEDGEMENT));
+        }
+        Request::IsConflict { stream, partition, offset } => {
+            context.spawn(sequencing::tell_conflict(context.clone(), stream, partition, offset, call))
         }
         Request::Time => context.spawn(clock::tell_time(call)),
         Request::Follow => context.spawn(coordinating::serve_follower(context.clone(), job, call)),

@@ -44,14 +44,28 @@ pub(crate) struct Accepted {
     pub(crate) news: Option<Subscription>,
 }
 
+/// Why a submit started no job.
+#[derive(Debug)]
+pub(crate) enum SubmitError {
+    /// Its idempotency key names a job that another request started.
+    KeyReused,
+    Failed(Failure),
+}
+
+impl From<Failure> for SubmitError {
+    fn from(failure: Failure) -> SubmitError {
+        SubmitError::Failed(failure)
+    }
+}
+
 pub(crate) async fn submit(
     context: &Arc<Context>,
     user: &str,
     key: Option<&[u8]>,
     submission: Submission,
-) -> Result<Accepted, Failure> {
+) -> Result<Accepted, SubmitError> {
     if context.draining.is_cancelled() {
-        return Err(Failure::Transient(format!("node {} is draining; submit to another", context.name)));
+        return Err(Failure::Transient(format!("node {} is draining; submit to another", context.name)).into());
     }
     let _submitting = context.submitting.clone();
     let id = key.map_or_else(|| JobId(rand::random()), |key| id_for(user, key));
@@ -60,20 +74,22 @@ pub(crate) async fn submit(
         let plan = plan(context, id, user, submission).await?;
         output::prepare(context, id, &plan).await.map(|()| plan)
     };
-    let plan = match planning.await {
-        Ok(plan) => Arc::new(plan),
+    let mut plan = match planning.await {
+        Ok(plan) => plan,
         // An earlier try of this very submit may have made its output, or been planned before a file was lost.
         Err(refusal) if key.is_some() => {
             let stored = context.records.plan_and_request(id).await?.ok_or(refusal)?;
             let accepted = repeated(context, id, request, stored)?;
-            return context.records.hint(id, None, context.id).await.map(|()| accepted);
+            context.records.hint(id, None, context.id).await?;
+            return Ok(accepted);
         }
-        Err(refusal) => return Err(refusal),
+        Err(refusal) => return Err(refusal.into()),
     };
-    if let Some((id, plan)) = continuous::claim_name(context, id, &plan).await? {
+    if let Some((id, plan)) = continuous::claim_name(context, id, &mut plan).await? {
         return Ok(Accepted { job: context.jobs.share(id, Arc::new(plan)), news: None });
     }
 
+    let plan = Arc::new(plan);
     let claim = Claim::new(context, id);
     let created = store(context, id, &plan, request).await?;
     if !created {
@@ -173,9 +189,9 @@ fn repeated(
     id: JobId,
     request: RequestDigest,
     (plan, earlier): (Plan, RequestDigest),
-) -> Result<Accepted, Failure> {
+) -> Result<Accepted, SubmitError> {
     if earlier != request {
-        return Err(Failure::Permanent("that Idempotency-Key was used for another request; send a new key".to_owned()));
+        return Err(SubmitError::KeyReused);
     }
     Ok(Accepted { job: context.jobs.share(id, Arc::new(plan)), news: None })
 }
@@ -238,6 +254,7 @@ async fn with_tables<T: Send + 'static>(
     let mut tables = in_a_rush(looking_up).await?;
     let wanted = OptionFuture::from(call.map(|call| Wanted::by_query(context, call))).await.transpose()?;
     if let Some(wanted) = &wanted {
+        continuous::refuse_live_tables(context, &tables).await?;
         tables.insert(sql::WINDOWED.to_owned(), sql::table_of_a_window(wanted.stream.schema())?);
     }
     let may_wait = tables.values().any(|table| table.is_remote());

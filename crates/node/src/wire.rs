@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use firstlight_model::stream::StreamId;
 use firstlight_model::{Failure, JobId, Label, NodeId, Partition, Plan};
 use firstlight_protocol::{Home, Orders, Published, Pull, Report, ShiftId, Slice};
 use serde::de::DeserializeOwned;
@@ -43,6 +44,8 @@ pub(crate) enum Request {
     Load,
     /// The node is to leave. The reply is an [`ACKNOWLEDGEMENT`].
     Drain,
+    /// The reply is whether the batch at this offset reuses another body's idempotency key, once the node has read it.
+    IsConflict { stream: StreamId, partition: u32, offset: u64 },
 }
 
 pub(crate) const ACKNOWLEDGEMENT: Bytes = Bytes::from_static(b"held");

@@ -98,7 +98,13 @@ impl Log {
         let skipped = |(&length, map)| (0..length - 1).take_while(|&seq| is_early(ChunkId { map, seq })).count() as u32;
         let end = Vec::from_iter(self.lengths.iter().zip(0..).map(skipped)).into();
         let start = Milestone { end, first_open: self.stream.first, is_behind: false };
-        Continuous { name: String::new(), stream: StreamId(self.seed), windowing: self.stream.windowing, start }
+        Continuous {
+            name: String::new(),
+            stream: StreamId(self.seed),
+            windowing: self.stream.windowing,
+            start,
+            windows_before: 0,
+        }
     }
 
     pub(crate) fn records_of(&self, ChunkId { map, seq }: ChunkId) -> impl Iterator<Item = ChunkId> + use<> {

@@ -49,7 +49,7 @@ pub(super) struct Parameters {
     request_body = Submission,
     params(
         ("follow" = Option<bool>, Query, description = "Reply with its events, one a line, instead of its id."), 
-        ("Idempotency-Key" = Option<String>, Header, description = "The same again, at any node, adds nothing.")
+        ("Idempotency-Key" = Option<String>, Header, description = "The same again, at any node, adds nothing. With another body: 409.")
     ),
     responses((status = OK, content((Submitted = "application/json"), (Event<Rows> = "application/x-ndjson"))))
 )]
@@ -105,7 +105,17 @@ pub(super) async fn events(
         // It may have read files that are in no table.
         caller.require(Role::Programmer, "following a program")?;
     }
-    attach(context, job, parameters.after).await
+    // A reader that resumes by name may have left off in the windows of an earlier job.
+    let before = job.plan.continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
+    if id != job.id.to_string() && (1..before).contains(&parameters.after) {
+        let why = format!(
+            "windows {} to {before} of {id} were published by earlier jobs of that name. Follow those by their ids, \
+             which `firstlight jobs` lists, or resume after {before}",
+            parameters.after + 1
+        );
+        return Err(Refused::new(StatusCode::CONFLICT, why));
+    }
+    attach(context, job, parameters.after.saturating_sub(before)).await
 }
 
 /// What a job's programs have written to standard error.

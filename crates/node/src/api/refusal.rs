@@ -9,6 +9,7 @@ use firstlight_postgres::code;
 use serde::de::DeserializeOwned;
 
 use crate::access::Forbidden;
+use crate::submit::SubmitError;
 
 pub(super) struct Refused {
     status: StatusCode,
@@ -26,6 +27,17 @@ impl From<Failure> for Refused {
         match failure {
             Failure::Permanent(message) => Refused::new(StatusCode::BAD_REQUEST, message),
             Failure::Transient(message) => Refused::new(StatusCode::SERVICE_UNAVAILABLE, message),
+        }
+    }
+}
+
+impl From<SubmitError> for Refused {
+    fn from(error: SubmitError) -> Refused {
+        match error {
+            SubmitError::KeyReused => {
+                Refused::new(StatusCode::CONFLICT, "that Idempotency-Key was used for another request; send a new key")
+            }
+            SubmitError::Failed(failure) => failure.into(),
         }
     }
 }

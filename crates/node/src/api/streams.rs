@@ -14,7 +14,7 @@ use super::Node;
 use super::bodies::{Limits, Unread};
 use super::refusal::{Refused, parse};
 use crate::access::Caller;
-use crate::ingest::{self, BATCH_BYTES_MAX};
+use crate::ingest::{self, Appended, BATCH_BYTES_MAX};
 use crate::sequencing::status_of;
 
 const BATCH_LIMITS: Limits = Limits {
@@ -96,7 +96,7 @@ pub(super) async fn remove(
     path = "/v1/streams/{name}/records",
     request_body(content = Object, content_type = "application/x-ndjson"),
     params(("name" = String, Path), 
-        ("Idempotency-Key" = Option<String>, Header, description = "The same again, at any node, adds nothing.")
+        ("Idempotency-Key" = Option<String>, Header, description = "The same again, at any node, adds nothing. With another body: 409.")
     ),
     responses((status = OK, body = Ingested))
 )]
@@ -112,10 +112,15 @@ pub(super) async fn ingest(
         context.metrics.streams.overloads.inc();
     }
     let (lines, room) = read?;
-    // With no key a resend counts again, but the log's own repeats must still be told.
-    let key = headers.get("Idempotency-Key").filter(|key| !key.is_empty());
-    let key = key.map_or_else(|| rand::random::<[u8; 16]>().to_vec(), |key| key.as_bytes().to_vec());
-    ingest::append(context, name.to_lowercase(), key, lines, room).await?.map(Json).ok_or_else(|| unknown(&name))
+    let key = headers.get("Idempotency-Key").filter(|key| !key.is_empty()).map(|key| key.as_bytes().to_vec());
+    match ingest::append(context, name.to_lowercase(), key, lines, room).await? {
+        Appended::Accepted(reply) => Ok(Json(reply)),
+        Appended::NoSuchStream => Err(unknown(&name)),
+        Appended::KeyReused => Err(Refused::new(
+            StatusCode::CONFLICT,
+            "that Idempotency-Key was used for another batch, so this one does not count; send it with a new key",
+        )),
+    }
 }
 
 fn unknown(name: &str) -> Refused {

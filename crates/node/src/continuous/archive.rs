@@ -75,17 +75,21 @@ pub(crate) fn windows_after<'a>(
 /// Adds a table of the windows published so far for each of `names` that is a continuous job's, and no other table's.
 pub(crate) async fn add_tables(context: &Context, names: &[String], tables: &mut Tables) -> Result<(), Failure> {
     for name in names.iter().filter(|name| !tables.contains_key(*name)).cloned().collect::<Vec<_>>() {
-        let job = match job_in(&name) {
-            Some(job) => Some(job),
-            None => named(context, &name).await?,
-        };
-        if let Some(job) = job
+        if let Some(job) = job_behind(context, &name).await?
             && let Some(table) = table_of(context, job, &name).await?
         {
             tables.insert(name, table);
         }
     }
     Ok(())
+}
+
+/// The job whose windows a table of this name would hold.
+pub(super) async fn job_behind(context: &Context, table: &str) -> Result<Option<JobId>, Failure> {
+    match job_in(table) {
+        Some(job) => Ok(Some(job)),
+        None => named(context, table).await,
+    }
 }
 
 /// Whether `plan` may have pinned the table of that job's windows. A name that two jobs have had stands for both.

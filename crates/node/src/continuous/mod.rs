@@ -20,7 +20,7 @@ use firstlight_storage::tables::Table;
 use tokio::runtime::Handle;
 
 pub(crate) use self::archive::{add_tables, reads_windows_of, windows_after};
-pub(crate) use self::planning::{Wanted, claim_name, named};
+pub(crate) use self::planning::{Wanted, claim_name, named, refuse_live_tables};
 pub(crate) use self::steward::{Reaped, Steward};
 use crate::hosting;
 use crate::job::Job;

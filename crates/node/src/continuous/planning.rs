@@ -1,15 +1,19 @@
 //! Where a continuous job starts, and what it is called.
 //!
 //! Invariant: a job's first window is whole. It reads back as far as any record of that window may be.
+//!
+//! Invariant: the windows published under one name are numbered once, from one job to the next. A reader that resumes
+//! by name and `seq` would otherwise skip the first windows of a query that was submitted again.
 
 use std::sync::Arc;
 
 use chrono::{DateTime, TimeDelta, Utc};
-use firstlight_compute::sql::WindowCall;
+use firstlight_compute::sql::{Tables, WindowCall};
 use firstlight_model::stream::{DAWN, micros};
 use firstlight_model::{Continuous, Failure, JobId, Milestone, Plan, Scan, Since, Source, Windowing};
 use firstlight_storage::streams::Stream;
 
+use super::archive::job_behind;
 use super::steward::chunk_count;
 use crate::catalog::is_plain;
 use crate::node::Context;
@@ -82,31 +86,70 @@ impl Wanted {
         let nodes = context.membership.members().iter().count() as u32;
         plan.reducers = options.reducers.unwrap_or(nodes.clamp(1, REDUCERS_MAX));
         (plan.sampled, plan.scan) = (None, Scan::new(plan.scan.seed(), stream.partitions(), []));
-        plan.continuous = Some(Continuous { name: stream.name().to_owned(), stream: stream.id(), windowing, start });
+        plan.continuous = Some(Continuous {
+            name: stream.name().to_owned(),
+            stream: stream.id(),
+            windowing,
+            start,
+            windows_before: 0,
+        });
         Ok(plan)
     }
+}
+
+/// A continuous job joins to its `tables` as they were at the submit. For one that is still growing, that is a wrong
+/// answer to the question that the query seems to ask.
+pub(crate) async fn refuse_live_tables(context: &Context, tables: &Tables) -> Result<(), Failure> {
+    for name in tables.keys() {
+        let what = if context.catalog.of_stream(&name.to_lowercase()).await?.is_some() {
+            "a stream's table"
+        } else if let Some(job) = job_behind(context, name).await?
+            && context.records.ledger(job).await?.is_none_or(|ledger| ledger.value.ending.is_none())
+        {
+            "the windows of a query that is still running"
+        } else {
+            continue;
+        };
+        return Err(Failure::Permanent(format!(
+            "Not supported: a continuous query cannot also read {name}, which is {what}. It would see only the rows \
+             that are there now. To join to those, write them out with --output and add that as a table"
+        )));
+    }
+    Ok(())
 }
 
 /// The job that last had this name.
 pub(crate) async fn named(context: &Context, name: &str) -> Result<Option<JobId>, Failure> {
     let holder = if is_plain(name) { context.records.name(&name.to_lowercase()).await? } else { None };
-    Ok(holder.map(|holder| holder.value.job))
+    Ok(holder.and_then(|holder| holder.value.job))
 }
 
-/// Gives `job` the name that its plan asks for, if any. If the same work already runs under it, says which job that is.
-pub(crate) async fn claim_name(context: &Context, job: JobId, plan: &Plan) -> Result<Option<(JobId, Plan)>, Failure> {
+/// Gives `job` the name that its plan asks for, if any, and notes in the plan how many windows that name has had. If the
+/// same work already runs under it, says which job that is.
+pub(crate) async fn claim_name(
+    context: &Context,
+    job: JobId,
+    plan: &mut Plan,
+) -> Result<Option<(JobId, Plan)>, Failure> {
     let Some(name) = plan.options.name.as_deref().map(str::to_lowercase) else { return Ok(None) };
     if !is_plain(&name) || !context.catalog.latest(vec![name.clone()]).await?.is_empty() {
         let rule = "use letters, digits and underscores, and no table's name, since its windows become a table";
         return Err(Failure::Permanent(format!("{name:?} cannot name a query: {rule}")));
     }
     let records = &context.records;
+    // The submit repeats an idempotency key, perhaps with another name. That name must not lead to this job.
+    if records.plan(job).await?.is_some() {
+        return Ok(None);
+    }
     let stored = records.name(&name).await?;
+    let mut windows_before = stored.as_ref().map_or(0, |stored| stored.value.windows_before);
     let busy = || Failure::Transient(format!("another query is being given the name {name}; try again"));
-    if let Some(Holder { job: holder, since }) = stored.as_ref().map(|stored| &stored.value) {
-        let has_ended = records.ledger(*holder).await?.is_some_and(|ledger| ledger.value.ending.is_some());
+    if let Some(Holder { job: Some(holder), since, .. }) = stored.as_ref().map(|stored| &stored.value)
+        && *holder != job
+    {
+        let ledger = records.ledger(*holder).await?.map(|ledger| ledger.value);
+        let has_ended = ledger.as_ref().is_some_and(|ledger| ledger.ending.is_some());
         match records.plan(*holder).await? {
-            _ if *holder == job => return Ok(None),
             None if Utc::now() - since < CLAIM_LIFE => return Err(busy()),
             Some(theirs) if !has_ended && (&theirs.work, &theirs.user) == (&plan.work, &plan.user) => {
                 return Ok(Some((*holder, theirs)));
@@ -115,10 +158,13 @@ pub(crate) async fn claim_name(context: &Context, job: JobId, plan: &Plan) -> Re
                 let advice = format!("choose another name, or run `firstlight cancel {name}` first");
                 return Err(Failure::Permanent(format!("another query called {name} is running: {advice}")));
             }
-            _ => {}
+            _ => windows_before += ledger.and_then(|ledger| ledger.course).map_or(0, |it| it.published.count()),
         }
     }
-    let holder = Holder { job, since: Utc::now() };
+    if let Some(continuous) = &mut plan.continuous {
+        continuous.windows_before = windows_before;
+    }
+    let holder = Holder { job: Some(job), since: Utc::now(), windows_before };
     let is_claimed = records.replace_name(&name, stored.map(|stored| stored.version), &holder).await?;
     if is_claimed { Ok(None) } else { Err(busy()) }
 }

@@ -122,7 +122,15 @@ impl Steward {
         // Each is made once, so a save that seemed to fail and lands late has the same bytes as the one that counted.
         let save = async |((window, finished), seq): ((WindowId, Finished), u64)| {
             let (OpenWindow { start, end, row_count, rows }, counters) = self.framed(window, finished);
-            let window = Window { job: job.id.to_string(), seq, start, end, row_count, rows, counters };
+            let window = Window {
+                job: job.id.to_string(),
+                seq: self.continuous.windows_before + seq,
+                start,
+                end,
+                row_count,
+                rows,
+                counters,
+            };
             let line = line(&Event::Window(window));
             self.until_done(|| archive::save(context, job, (seq, epoch), line.clone())).await
         };
@@ -188,7 +196,7 @@ impl Steward {
         let watermark = positions.iter().map(|position| position.watermark).min();
         Ok(line(&Event::Provisional(Provisional {
             job: self.job.id.to_string(),
-            published,
+            published: self.continuous.windows_before + published,
             offsets: positions.iter().map(|position| position.offset).collect(),
             records: positions.iter().map(|position| position.tally.on_time).sum(),
             watermark: watermark.and_then(DateTime::from_timestamp_micros),

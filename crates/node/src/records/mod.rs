@@ -58,11 +58,14 @@ pub(crate) struct Hint {
     pub(crate) written: DateTime<Utc>,
 }
 
-/// Who has a name.
+/// Who has a name. It outlives the job, so that the numbers of the name's windows never start again.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Holder {
-    pub(crate) job: JobId,
+    /// None once the job has been collected.
+    pub(crate) job: Option<JobId>,
     pub(crate) since: DateTime<Utc>,
+    /// How many windows earlier jobs published under the name.
+    pub(crate) windows_before: u64,
 }
 
 /// What holds a job's id.

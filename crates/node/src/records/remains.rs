@@ -72,13 +72,12 @@ impl Records {
         }
     }
 
-    /// Deletes the names of jobs that have been collected. One that is being claimed anew has another version.
-    pub(crate) async fn free_names(&self) -> Result<(), Failure> {
-        for (key, entry) in self.meta.list("names/").await? {
-            let Holder { job, .. } = decode(&entry.value)?;
-            if let Some(Stored { value: PlanRecord::Tombstone(_), .. }) = self.get(&format!("plans/{job}")).await? {
-                self.meta.delete_if(&key, entry.version).await?;
-            }
+    /// Takes its name from an ended job, and leaves the count of its windows there. Call it before [`Self::collect`].
+    pub(crate) async fn release_name(&self, job: JobId, summary: &JobSummary) -> Result<(), Failure> {
+        let Some(name) = summary.name.as_deref().map(str::to_lowercase) else { return Ok(()) };
+        while let Some(Stored { value, version }) = self.name(&name).await?.filter(|it| it.value.job == Some(job)) {
+            let windows_before = value.windows_before + summary.windows.unwrap_or(0);
+            self.replace_name(&name, Some(version), &Holder { job: None, windows_before, ..value }).await?;
         }
         Ok(())
     }

@@ -6,10 +6,10 @@
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
-use firstlight_model::stream::{Head, PAGE_DECISIONS};
+use firstlight_model::stream::{Admission, Head, PAGE_DECISIONS};
 use firstlight_protocol::{Probe, Sequencer};
 use firstlight_storage::meta::Version;
-use firstlight_storage::streams::{ChunkBuilder, Reader};
+use firstlight_storage::streams::{ChunkBuilder, Reader, Rows};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
@@ -36,10 +36,12 @@ pub(super) fn decide(post: &Post) -> Result<(), Failure> {
         return Ok(());
     }
     let reader = post.stream.log(post.partition).reader(sequencer.head().position.offset)?;
-    let mut driver = Driver { post, sequencer, version, reader, probing: None, starved: None };
+    let (confirmed_end, last_fed) = (0, Instant::now());
+    let mut driver = Driver { post, sequencer, version, reader, probing: None, confirmed_end, last_fed };
+    driver.check_topic()?;
     loop {
         driver.decide_one()?;
-        driver.probe_if_silent()?;
+        driver.probe_if_due()?;
     }
 }
 
@@ -71,8 +73,10 @@ struct Driver<'a> {
     reader: Box<dyn Reader>,
     /// A probe that the log has not yet answered.
     probing: Option<(Probe, oneshot::Receiver<Result<u64, Failure>>)>,
-    /// The offset at which the reader stood when the log confirmed that it has more, and since when.
-    starved: Option<(u64, Instant)>,
+    /// Where the log last said that it ends.
+    confirmed_end: u64,
+    /// When the reader last moved, or had no reason to.
+    last_fed: Instant,
 }
 
 impl Driver<'_> {
@@ -80,13 +84,19 @@ impl Driver<'_> {
         let (post @ Post { context, stream, partition, .. }, sequencer) = (self.post, &mut self.sequencer);
         let mut builder = ChunkBuilder::new(stream);
         let read = self.reader.read(Instant::now() + CHUNK_PERIOD, u64::MAX, &mut |message| {
-            if stream.key_of(&message).is_none_or(|(key, arrival)| sequencer.admit(message.offset, key, arrival)) {
+            let admit = |(batch, arrival)| sequencer.admit(message.offset, batch, arrival);
+            let admission = stream.key_of(&message).map(admit);
+            admission.inspect(|&admission| stream.note_admission(*partition, message.offset, admission));
+            if admission.is_none_or(|admission| admission == Admission::First) {
                 builder.push(&message)?;
             }
             Ok(!builder.is_full() && !sequencer.is_full())
         });
         let offset = match (read, post.loss.lock().take()) {
-            (Err(Failure::Permanent(why)), _) | (_, Some(why)) => return Err(self.halt(why)),
+            (Err(Failure::Permanent(why)), _) | (_, Some(why)) => {
+                // A topic that was replaced also looks as if it had lost offsets, and is the better explanation.
+                return Err(self.halt(post.wait(stream.check_topic()).ok().flatten().unwrap_or(why)));
+            }
             (read, None) => read?,
         };
         if let Some((probe, answer)) = &mut self.probing {
@@ -95,25 +105,31 @@ impl Driver<'_> {
                 answered => {
                     if let Ok(Ok(end)) = answered {
                         sequencer.on_confirmed(*probe, end);
-                        self.starved = (end > offset).then(|| (offset, Instant::now()));
+                        (self.confirmed_end, self.last_fed) = (end, Instant::now());
                     }
                     self.probing = None;
                 }
             }
         }
-        if self.starved.is_some_and(|(at, since)| at == offset && since.elapsed() > READER_PATIENCE) {
-            (self.reader, self.starved) = (stream.log(*partition).reader(offset)?, Some((offset, Instant::now())));
+        let Head { position, caught_up, .. } = *sequencer.head();
+        if offset > position.offset || offset >= self.confirmed_end {
+            self.last_fed = Instant::now();
+        } else if self.last_fed.elapsed() > READER_PATIENCE {
+            (self.reader, self.last_fed) = (stream.log(*partition).reader(offset)?, Instant::now());
         }
 
         let clock = post.wait(context.cluster_time())?;
-        let (rows, judged) = builder.finish(sequencer.head().position, clock)?;
-        let Some(decision) = sequencer.decide(offset, judged, rows.times, clock) else { return Ok(()) };
-        // Asked last, so that no watermark passes a record that went to a new partition before these were read.
-        if let Some(why) = post.wait(stream.check_partitions())? {
-            return Err(self.halt(why));
+        let (rows, judged) = builder.finish(position, clock)?;
+        let Some(decision) = sequencer.decide(offset, judged, rows.times, clock) else {
+            return if sequencer.head().caught_up == caught_up { Ok(()) } else { self.store(None) };
+        };
+        // Asked last, so that no decision holds records of a topic that took the name, and no watermark passes a record
+        // that went to a new partition before these were read.
+        if stream.definition().topic.is_some() {
+            self.check_topic()?;
         }
         let is_backlogged = rows.is_full;
-        self.version = post.wait(stream.store_head(*partition, Some(self.version), sequencer.head(), Some(rows)))?;
+        self.store(Some(rows))?;
         context.metrics.streams.count(stream.name(), *partition, &decision);
         if is_backlogged {
             let mut taken = post.taken.subscribe();
@@ -123,14 +139,28 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn probe_if_silent(&mut self) -> Result<(), Failure> {
+    fn store(&mut self, rows: Option<Rows>) -> Result<(), Failure> {
+        let post @ Post { stream, partition, .. } = self.post;
+        self.version = post.wait(stream.store_head(*partition, Some(self.version), self.sequencer.head(), rows))?;
+        Ok(())
+    }
+
+    fn check_topic(&self) -> Result<(), Failure> {
+        self.post.wait(self.post.stream.check_topic())?.map_or(Ok(()), |why| Err(self.halt(why)))
+    }
+
+    fn probe_if_due(&mut self) -> Result<(), Failure> {
         let post @ Post { context, stream, partition, .. } = self.post;
         let clock = post.wait(context.cluster_time())?;
-        if self.probing.is_some() || !self.sequencer.is_silent(clock) {
+        if self.probing.is_some() {
             return Ok(());
         }
-        let others = if self.sequencer.needs_others() { post.wait(stream.heads())? } else { Vec::new() };
-        if let Some(probe) = self.sequencer.probe(clock, &Vec::from_iter(others.into_iter().flatten())) {
+        let mut probe = None;
+        if self.sequencer.is_silent(clock) {
+            let others = if self.sequencer.needs_others() { post.wait(stream.heads())? } else { Vec::new() };
+            probe = self.sequencer.probe(clock, &Vec::from_iter(others.into_iter().flatten()));
+        }
+        if let Some(probe) = probe.or_else(|| self.sequencer.probe_end(clock, stream.definition().topic.is_some())) {
             let (log, (answer, answered)) = (stream.log(*partition).clone(), oneshot::channel());
             context.spawn(async move { drop(answer.send(log.confirm_end().await)) });
             self.probing = Some((probe, answered));

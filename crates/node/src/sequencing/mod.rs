@@ -3,6 +3,7 @@
 //! Every node works out the same places from the members. While two disagree, both may try: the conditional writes of
 //! the head and the manifest let only one get on at a time, so the places decide only speed.
 
+mod conflicts;
 mod deciding;
 mod metrics;
 mod standby;
@@ -23,6 +24,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+pub(crate) use self::conflicts::{is_conflict, tell_conflict};
 pub(crate) use self::metrics::StreamMetrics;
 pub(crate) use self::status::status_of;
 pub(crate) use self::sweeping::sweep;

@@ -1,17 +1,18 @@
 //! A node can keep its lease and still be unable to sequence: it may be cut off from the brokers, or its disk may hang.
-//! So the next node watches each partition, and stands in once decisions stop. It gives way as soon as it is fenced.
+//! So the next node watches each partition, and stands in once its head stops moving. It gives way as soon as it is fenced.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::Failure;
+use firstlight_model::stream::Head;
 use firstlight_storage::streams::Stream;
 use tokio_util::sync::DropGuard;
 
 use super::take_up;
 use crate::node::Context;
 
-/// Even a silent partition has a decision about twice a second.
+/// A sequencer that can read its log stores a decision or a heartbeat at least every second and a half.
 const STALL: Duration = Duration::from_secs(4);
 
 pub(super) fn stand_by(context: &Arc<Context>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
@@ -30,15 +31,16 @@ pub(super) fn stand_by(context: &Arc<Context>, stream: &Arc<Stream>, partition: 
     guard
 }
 
-/// Whether nothing is stored for a while, though the partition has begun or has records, and its log can be reached.
+/// Whether the head stands still for a while, though the log can be reached from here.
 async fn is_stalled(stream: &Stream, partition: u32) -> Result<bool, Failure> {
+    // Not its version: a sequencer that keeps failing rewrites the head each time that it starts again.
+    let progress = |head: &Head| (head.position, head.caught_up);
     let before = stream.head(partition).await;
     tokio::time::sleep(STALL).await;
-    let position = before?.map(|(head, _)| head.position);
+    let before = before?.map(|(head, _)| progress(&head));
     let head = stream.head(partition).await?.map(|(head, _)| head);
-    if head.as_ref().map(|head| head.position) != position || head.is_some_and(|head| head.halted.is_some()) {
+    if head.as_ref().map(progress) != before || head.is_some_and(|head| head.halted.is_some()) {
         return Ok(false);
     }
-    let (first, end) = stream.log(partition).bounds().await?;
-    Ok(position.is_some_and(|position| position.seq > 0) || end > first)
+    stream.log(partition).bounds().await.map(|_| true)
 }

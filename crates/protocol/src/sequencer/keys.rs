@@ -1,8 +1,9 @@
 //! The idempotency keys that a partition remembers. They are stored with the decisions that first saw them.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 
-use firstlight_model::stream::{Decision, Micros};
+use firstlight_model::stream::{Admission, BatchId, Decision, Micros};
 
 /// An hour is promised. The rest is for batches that reach the log in another order than that of their arrival.
 const LIFE: Micros = 65 * 60 * 1_000_000;
@@ -10,14 +11,16 @@ const LIFE: Micros = 65 * 60 * 1_000_000;
 /// More than this many, and the oldest are forgotten early.
 const REMEMBERED_MAX: usize = 500_000;
 
-pub const PER_DECISION_MAX: usize = 1024;
+/// A head holds a page of decisions, and must stay well below etcd's limit of 1.5 MiB for a request.
+pub const PER_DECISION_MAX: usize = 768;
 
 #[derive(Default)]
 pub struct Keys {
-    known: BTreeSet<u128>,
+    /// By key, the digest of the first body that had it.
+    known: BTreeMap<u128, u64>,
     /// The number, the clock and the keys of each decision that has any, oldest first.
-    decided: VecDeque<(u64, Micros, Vec<u128>)>,
-    undecided: Vec<u128>,
+    decided: VecDeque<(u64, Micros, Vec<BatchId>)>,
+    undecided: Vec<BatchId>,
     /// The log has been read up to what arrived at this time. Keys age by this and not by the clock, so that a repeat
     /// is still known for one after waiting out an outage in the log.
     read_until: Micros,
@@ -26,17 +29,22 @@ pub struct Keys {
 impl Keys {
     pub fn recall(&mut self, decision: &Decision, first_seq: u64) {
         if decision.from.seq >= first_seq && !decision.keys.is_empty() {
-            self.known.extend(&decision.keys);
+            self.known.extend(decision.keys.iter().map(|batch| (batch.key, batch.body)));
             self.decided.push_back((decision.from.seq, decision.clock, decision.keys.clone()));
         }
     }
 
-    /// Says whether the key is new.
-    pub fn insert(&mut self, key: u128, arrival: Micros) -> bool {
+    pub fn insert(&mut self, batch: BatchId, arrival: Micros) -> Admission {
         self.read_until = arrival;
-        let is_new = self.known.insert(key);
-        self.undecided.extend(is_new.then_some(key));
-        is_new
+        match self.known.entry(batch.key) {
+            Entry::Occupied(first) if *first.get() == batch.body => Admission::Repeat,
+            Entry::Occupied(_) => Admission::Conflict,
+            Entry::Vacant(unused) => {
+                unused.insert(batch.body);
+                self.undecided.push(batch);
+                Admission::First
+            }
+        }
     }
 
     pub fn note_drained(&mut self, at: Micros) {
@@ -48,13 +56,13 @@ impl Keys {
     }
 
     /// The keys that are new in this decision.
-    pub fn decide(&mut self, seq: u64, clock: Micros) -> Vec<u128> {
+    pub fn decide(&mut self, seq: u64, clock: Micros) -> Vec<BatchId> {
         let horizon = self.read_until.min(clock) - LIFE;
         while let Some((_, _, old)) =
             self.decided.pop_front_if(|(_, seen, _)| *seen < horizon || self.known.len() > REMEMBERED_MAX)
         {
-            for key in &old {
-                self.known.remove(key);
+            for batch in &old {
+                self.known.remove(&batch.key);
             }
         }
         let keys = std::mem::take(&mut self.undecided);

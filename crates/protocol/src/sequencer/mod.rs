@@ -8,24 +8,30 @@
 //! confirm an end that is past all it has acknowledged, and moves the watermark only once it has read up to there.
 //! Whatever comes later in the log, even an append that was under way, was acknowledged after that reading. A log that
 //! is unreachable confirms nothing, and one that is backlogged is not read to its end: neither is taken for idle.
+//!
+//! The same probe bounds arrivals in a log that records none, since all that follows the confirmed end arrived after
+//! the reading. It is also the sequencer's heartbeat: see [`Head::caught_up`].
 
 mod keys;
 #[cfg(test)]
 mod tests;
 
-use firstlight_model::stream::{DAWN, Decision, Head, Micros, PAGE_DECISIONS, Position, Rules};
+use firstlight_model::stream::{Admission, BatchId, DAWN, Decision, Head, Micros, PAGE_DECISIONS, Position, Rules};
 
 use self::keys::Keys;
 
 /// How long a partition is silent before it is probed, and the least time between probes.
 const PROBE_PERIOD: Micros = 500_000;
 
+/// How often the log is probed when nothing else shows that the sequencer is at work.
+const HEARTBEAT_PERIOD: Micros = 1_000_000;
+
 /// A question for the log: where does it end, as of now?
 #[derive(Clone, Copy, Debug)]
 pub struct Probe {
     asked: Micros,
-    /// The event time that the partition is taken to have reached, if it is idle.
-    reached: Micros,
+    /// The event time that the partition is taken to have reached, if it is idle and silence may move it.
+    reached: Option<Micros>,
     on_time: u64,
 }
 
@@ -36,6 +42,7 @@ pub struct Sequencer {
     keys: Keys,
     /// Of the chunk that is being read.
     duplicates: Vec<u64>,
+    conflicts: Vec<u64>,
     /// A probe, and the end that the log gave.
     confirmed: Option<(Probe, u64)>,
     probed: Micros,
@@ -56,6 +63,7 @@ impl Sequencer {
             head,
             keys,
             duplicates: Vec::new(),
+            conflicts: Vec::new(),
             confirmed: None,
             probed: DAWN,
             watching_since: None,
@@ -69,12 +77,11 @@ impl Sequencer {
     }
 
     /// Whether the batch at `offset` counts. Only the first with each key does.
-    pub fn admit(&mut self, offset: u64, key: u128, arrival: Micros) -> bool {
-        let is_first = self.keys.insert(key, arrival);
-        if !is_first {
-            self.duplicates.push(offset);
-        }
-        is_first
+    pub fn admit(&mut self, offset: u64, batch: BatchId, arrival: Micros) -> Admission {
+        let admission = self.keys.insert(batch, arrival);
+        self.duplicates.extend((admission != Admission::First).then_some(offset));
+        self.conflicts.extend((admission == Admission::Conflict).then_some(offset));
+        admission
     }
 
     /// Whether the chunk must end here, lest the head outgrow the metadata store.
@@ -84,7 +91,8 @@ impl Sequencer {
 
     /// Ends the chunk at `offset`. `judged` is the head's position, moved on by the records that were admitted.
     ///
-    /// Returns the decision, unless there is nothing to decide. It is now in the head, which must be stored.
+    /// Returns the decision, unless there is nothing to decide. It is now in the head, which must be stored. So must a
+    /// head whose `caught_up` has moved.
     pub fn decide(
         &mut self,
         offset: u64,
@@ -97,20 +105,24 @@ impl Sequencer {
         if times.is_some() {
             (self.head.heard, self.follows_clock) = (clock, false);
         }
-        // Records that have come since the probe show that the partition was not idle, and move the watermark themselves.
-        if let Some((probe, _)) = self.confirmed.take_if(|&mut (_, end)| offset >= end)
-            && probe.on_time == to.tally.on_time
-        {
-            to.watermark = to.watermark.max(probe.reached.saturating_sub(self.rules.lateness));
-            self.follows_clock = probe.reached == probe.asked;
-            self.keys.note_drained(probe.asked);
+        if let Some((probe, _)) = self.confirmed.take_if(|&mut (_, end)| offset >= end) {
+            self.head.caught_up = probe.asked;
+            let mut reached = to.greatest.min(probe.asked);
+            // Records that have come since the probe show that the partition was not idle.
+            if let Some(if_idle) = probe.reached.filter(|_| probe.on_time == to.tally.on_time) {
+                reached = reached.max(if_idle);
+                self.follows_clock = if_idle == probe.asked;
+                self.keys.note_drained(probe.asked);
+            }
+            to.watermark = to.watermark.max(reached.saturating_sub(self.rules.lateness));
         }
         if (to.offset, to.watermark) == (from.offset, from.watermark) {
             return None;
         }
 
-        let (duplicates, keys) = (std::mem::take(&mut self.duplicates), self.keys.decide(from.seq, clock));
-        let decision = Decision { from, to, times, clock, duplicates, keys };
+        let (duplicates, conflicts) = (std::mem::take(&mut self.duplicates), std::mem::take(&mut self.conflicts));
+        let keys = self.keys.decide(from.seq, clock);
+        let decision = Decision { from, to, times, clock, duplicates, conflicts, keys };
         if self.head.page.len() as u64 == PAGE_DECISIONS {
             self.head.page.clear();
         }
@@ -152,8 +164,22 @@ impl Sequencer {
         let Position { watermark, tally, .. } = self.head.position;
         (reached.saturating_sub(self.rules.lateness) > watermark).then_some(Probe {
             asked: clock,
-            reached,
+            reached: Some(reached),
             on_time: tally.on_time,
+        })
+    }
+
+    /// A probe that takes nothing for idle, if a heartbeat is due. Or, if the log does not record when messages
+    /// arrive, whenever the watermark waits to learn that.
+    pub fn probe_end(&self, clock: Micros, log_lacks_arrivals: bool) -> Option<Probe> {
+        let Head { position, page, caught_up, .. } = &self.head;
+        let last_stored = page.last().map_or(DAWN, |decision| decision.clock).max(*caught_up);
+        let is_held_back = position.greatest.min(clock).saturating_sub(self.rules.lateness) > position.watermark;
+        let is_due = clock.saturating_sub(last_stored) >= HEARTBEAT_PERIOD || (log_lacks_arrivals && is_held_back);
+        (is_due && self.confirmed.is_none()).then_some(Probe {
+            asked: clock,
+            reached: None,
+            on_time: position.tally.on_time,
         })
     }
 

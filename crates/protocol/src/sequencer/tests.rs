@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use firstlight_model::stream::Timing;
+use firstlight_model::stream::{Arrival, Timing};
 use firstlight_model::{NodeId, mix};
 
 use super::*;
@@ -84,8 +84,8 @@ impl World {
         let mut position = sequencer.head().position;
         let (mut offset, mut times) = (position.offset, None);
         for batch in self.log.iter().skip(offset as usize).take(shown) {
-            if sequencer.admit(offset, batch.key, batch.arrival) {
-                position.judge(RULES, batch.arrival, &[batch.time], |timing| {
+            if sequencer.admit(offset, BatchId { key: batch.key, body: 0 }, batch.arrival) == Admission::First {
+                position.judge(RULES, Arrival::at(batch.arrival), &[batch.time], |timing| {
                     times = times.or((timing == Timing::OnTime).then_some((batch.time, batch.time)));
                 });
             }
@@ -110,6 +110,9 @@ impl World {
         }
         if probing.is_none() && sequencer.is_silent(self.now) {
             *probing = sequencer.probe(self.now, &[]).map(|probe| (probe, None));
+        }
+        if probing.is_none() {
+            *probing = sequencer.probe_end(self.now, self.seed % 2 == 1).map(|probe| (probe, None));
         }
     }
 
@@ -152,7 +155,7 @@ impl World {
             assert_eq!(*from, position, "seed {}: decisions do not follow on", self.seed);
             for offset in (from.offset..to.offset).filter(|offset| !duplicates.contains(offset)) {
                 let Batch { key, arrival, time } = self.log[offset as usize];
-                position.judge(RULES, arrival, &[time], |timing| {
+                position.judge(RULES, Arrival::at(arrival), &[time], |timing| {
                     assert!(timing != Timing::OnTime || time >= from.watermark);
                     assert!(timings.insert(key, (time, timing)).is_none(), "seed {}: a batch counts twice", self.seed);
                 });

@@ -2,7 +2,7 @@
 //! not at all. The lines are parsed once, by the node that takes them in.
 //!
 //! ```text
-//! version (1 byte) | key (16) | arrival (8) | the lines that were rejected (postcard) | the others (Arrow IPC, LZ4)
+//! version (1 byte) | key (16) | body's digest (8) | arrival (8) | rejected lines (postcard) | the others (Arrow IPC, LZ4)
 //! ```
 
 use arrow::array::RecordBatch;
@@ -12,15 +12,15 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use bytes::{Buf, BufMut, Bytes};
 use firstlight_model::Failure;
-use firstlight_model::stream::{Ingested, Micros, Rejection};
-use xxhash_rust::xxh3::xxh3_128;
+use firstlight_model::stream::{BatchId, Ingested, Micros, Rejection};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::log::MESSAGE_BYTES_MAX;
 use super::{Message, Stream, encode};
 use crate::ipc::lengths_are_possible;
 use crate::tables::JsonColumns;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// Every line that is rejected is answered, and logged, with a sentence. So a body's size alone bounds neither.
 const REJECTED_LINES_MAX: usize = 100_000;
@@ -67,6 +67,7 @@ impl Stream {
         let (key, accepted) = (xxh3_128(key), columns.rows() as u64);
         let mut message = vec![VERSION];
         message.put_u128_le(key);
+        message.put_u64_le(xxh3_64(lines));
         message.put_i64_le(arrival);
         message.put(encode(&rejected));
         let write = || {
@@ -83,18 +84,19 @@ impl Stream {
         Ok(Batch { partition: (key % u128::from(self.partitions())) as u32, message: message.into(), reply })
     }
 
-    /// The digest of a message's idempotency key and its arrival, if it is a batch.
-    pub fn key_of(&self, message: &Message) -> Option<(u128, Micros)> {
+    /// A message's identity and its arrival, if it is a batch.
+    pub fn key_of(&self, message: &Message) -> Option<(BatchId, Micros)> {
         let mut header = message.payload.get(1..).filter(|_| self.definition().topic.is_none())?;
-        Some((header.try_get_u128_le().ok()?, header.try_get_i64_le().ok()?))
+        let batch = BatchId { key: header.try_get_u128_le().ok()?, body: header.try_get_u64_le().ok()? };
+        Some((batch, header.try_get_i64_le().ok()?))
     }
 }
 
 impl Logged {
     pub(super) fn read(mut message: &[u8]) -> Result<Logged, ArrowError> {
         let unknown = || ArrowError::ParseError("it is no batch that this release wrote".to_owned());
-        let (Ok(VERSION), Ok(_key), Ok(arrival)) =
-            (message.try_get_u8(), message.try_get_u128_le(), message.try_get_i64_le())
+        let (Ok(VERSION), Ok(_key), Ok(_body), Ok(arrival)) =
+            (message.try_get_u8(), message.try_get_u128_le(), message.try_get_u64_le(), message.try_get_i64_le())
         else {
             return Err(unknown());
         };

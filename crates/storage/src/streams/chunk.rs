@@ -10,9 +10,10 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit, TimestampMicrosecondType};
 use arrow::error::ArrowError;
 use firstlight_model::Failure;
-use firstlight_model::stream::{Micros, Position, TIMING_COLUMN, Timing};
+use firstlight_model::stream::{Arrival, DAWN, Micros, Position, TIMING_COLUMN, Timing};
 
 use super::batch::Logged;
+use super::log::Stamp;
 use super::{Message, Stream};
 use crate::tables::{BATCH_ROWS, JsonColumns};
 
@@ -69,7 +70,7 @@ pub struct ChunkBuilder<'a> {
     small: Vec<RecordBatch>,
     batches: Vec<RecordBatch>,
     /// For each message with rows, its arrival and how many.
-    messages: Vec<(Micros, usize)>,
+    messages: Vec<(Arrival, usize)>,
     rejected: Vec<Rejected>,
     batched_rows: usize,
     rows: usize,
@@ -120,15 +121,29 @@ impl ChunkBuilder<'_> {
     }
 
     fn push_record(&mut self, &Message { offset, stamp, payload }: &Message) {
-        let arrival = stamp.unwrap_or(Micros::MAX);
+        let arrival = self.arrival_of(stamp);
         self.bytes += payload.len();
         match self.loose.push(payload) {
             Ok(()) => self.count(arrival, 1),
             Err(why) => {
                 let record = String::from_utf8_lossy(payload).into_owned();
-                self.rejected.push(Rejected { arrival, offset, line: 1, record, why });
+                self.rejected.push(Rejected { arrival: arrival.latest, offset, line: 1, record, why });
             }
         }
+    }
+
+    /// A producer's clock may be wrong by any amount, so its stamp never takes the watermark past the stream's creation.
+    /// From there on only the sequencer's probes do. Before it, the stamp is believed to within `ahead`: otherwise
+    /// every window of a long history would stay open until all of it had been read.
+    fn arrival_of(&self, stamp: Option<Stamp>) -> Arrival {
+        let earliest = match stamp {
+            Some(Stamp::Broker(time)) => return Arrival::at(time),
+            Some(Stamp::Producer(time)) => {
+                time.saturating_sub(self.stream.rules().ahead).min(self.stream.entry.created)
+            }
+            None => DAWN,
+        };
+        Arrival { earliest, latest: Micros::MAX }
     }
 
     fn push_batch(&mut self, &Message { offset, payload, .. }: &Message) -> Result<(), ArrowError> {
@@ -147,13 +162,13 @@ impl ChunkBuilder<'_> {
         if rows.num_rows() > 0 {
             let slices = rows.columns().iter().map(|column| column.to_data().get_slice_memory_size());
             self.bytes += slices.sum::<Result<usize, _>>()?;
-            self.count(arrival, rows.num_rows());
+            self.count(Arrival::at(arrival), rows.num_rows());
             self.small.push(rows);
         }
         Ok(())
     }
 
-    fn count(&mut self, arrival: Micros, rows: usize) {
+    fn count(&mut self, arrival: Arrival, rows: usize) {
         self.messages.push((arrival, rows));
         self.rows += rows;
     }
@@ -180,7 +195,7 @@ impl ChunkBuilder<'_> {
                 && let Some(&(arrival, rows)) = messages.next()
             {
                 let times = &times[timings.len()..][..rows];
-                position.judge(rules, arrival.min(clock), times, |timing| timings.push(timing as i32));
+                position.judge(rules, arrival.no_later_than(clock), times, |timing| timings.push(timing as i32));
             }
             for (&time, _) in times.iter().zip(&timings).filter(|&(_, &timing)| timing == Timing::OnTime as i32) {
                 (least, greatest) = (least.min(time), greatest.max(time));

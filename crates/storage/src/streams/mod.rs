@@ -20,6 +20,7 @@
 //! the metadata store, a node's last listing of the streams is a *lease*: it may be used for [`LEASE`] from when the read
 //! began. A drop does not return, and no new stream takes a name, until all leases from before have run out.
 
+mod admissions;
 mod batch;
 mod chunk;
 mod decisions;
@@ -38,7 +39,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_model::Failure;
-use firstlight_model::stream::{StreamDefinition, StreamId};
+use firstlight_model::stream::{Micros, StreamDefinition, StreamId};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -48,8 +49,8 @@ use tokio::sync::watch;
 pub use self::batch::Batch;
 pub use self::chunk::{ChunkBuilder, Rows};
 pub use self::decisions::Progress;
-use self::log::Topic;
-pub use self::log::{Log, Logs, Message, Reader};
+use self::log::{Description, Topic};
+pub use self::log::{Log, Logs, Message, Reader, Stamp};
 pub use self::pins::Start;
 use self::recent::Recent;
 use self::shared_read::SharedRead;
@@ -78,6 +79,9 @@ struct Entry {
     id: StreamId,
     name: String,
     definition: StreamDefinition,
+    created: Micros,
+    /// Of its topic, which another of the same name would not have.
+    topic_id: Option<u128>,
     partitions: u32,
     warnings: Vec<String>,
 }
@@ -266,19 +270,23 @@ impl Streams {
     /// Makes all of a stream but its name, unless the name is taken. Also gives the reservation.
     async fn prepare(&self, name: &str, definition: StreamDefinition) -> Result<Option<(Entry, Version)>, Failure> {
         let logs = self.logs()?.backend();
-        let (partitions, warnings) = match &definition.topic {
-            Some(topic) => logs.inspect(topic).await.map(|found| (found.partitions, found.warnings))?,
-            None => (definition.partitions.unwrap_or(USUAL_PARTITIONS), Vec::new()),
+        let (Description { id: topic_id, partitions }, warnings) = match &definition.topic {
+            Some(topic) => logs.inspect(topic).await.map(|found| (found.description, found.warnings))?,
+            None => {
+                (Description { id: None, partitions: definition.partitions.unwrap_or(USUAL_PARTITIONS) }, Vec::new())
+            }
         };
         if !(1..=PARTITIONS_MAX).contains(&partitions) {
             return Err(Failure::Permanent(format!("a stream has 1 to {PARTITIONS_MAX} partitions, not {partitions}")));
         }
-        let mut entry = Entry { id: StreamId(rand::random()), name: name.to_owned(), definition, partitions, warnings };
+        let (id, created) = (StreamId(rand::random()), chrono::Utc::now().timestamp_micros());
+        let mut entry = Entry { id, name: name.to_owned(), definition, created, topic_id, partitions, warnings };
         let stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
         let Some(reservation) = self.reserve(name).await? else { return Ok(None) };
         self.condemn(&entry).await?;
         if !entry.topic().is_foreign {
-            entry.warnings = logs.create(&entry.topic().name, partitions).await?;
+            let made = logs.create(&entry.topic().name, partitions).await?;
+            (entry.topic_id, entry.warnings) = (made.description.id, made.warnings);
         }
         stream.create_tables().await?;
         Ok(Some((entry, reservation)))

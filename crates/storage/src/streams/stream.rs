@@ -7,9 +7,13 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use firstlight_model::Failure;
 use firstlight_model::stream::{Decision, Rules, StreamDefinition, StreamId, TIMING_COLUMN};
+use tokio::sync::watch;
 
+use super::admissions::Admissions;
 use super::decisions::Following;
+use super::log::Description;
 use super::{ChunkBuilder, Entry, Log, Logs, Reader, Rows, Stores};
+use crate::objects;
 use crate::tables::parse_schema;
 
 /// How long the log may show nothing of a chunk that was decided, before the read is left to be tried again.
@@ -32,6 +36,7 @@ pub struct Stream {
     keeper: Logs,
     logs: Vec<Arc<dyn Log>>,
     pub(super) following: Vec<Following>,
+    pub(super) admissions: Vec<watch::Sender<Admissions>>,
 }
 
 impl Stream {
@@ -54,6 +59,7 @@ impl Stream {
             time_column,
             keeper: logs.clone(),
             logs: partitions.clone().map(|partition| logs.backend().partition(&entry.topic(), partition)).collect(),
+            admissions: partitions.clone().map(|_| watch::Sender::default()).collect(),
             following: partitions.map(|_| Following::default()).collect(),
             entry,
             stores,
@@ -82,20 +88,34 @@ impl Stream {
 
     /// The ways in which its log could lose records. Another's topic may change, so Kafka is asked if it answers soon.
     pub async fn warnings(&self) -> Vec<String> {
-        if let Some(topic) = &self.definition().topic
-            && let Ok(Ok(mut found)) =
-                tokio::time::timeout(INSPECTION_PATIENCE, self.keeper.backend().inspect(topic)).await
-        {
-            found.warnings.extend(self.outgrown(topic, found.partitions));
-            return found.warnings;
+        let Some(topic) = &self.definition().topic else { return self.entry.warnings.clone() };
+        match tokio::time::timeout(INSPECTION_PATIENCE, self.keeper.backend().inspect(topic)).await {
+            Ok(Ok(found)) => found.warnings.into_iter().chain(self.mismatch(found.description)).collect(),
+            Ok(Err(Failure::Permanent(missing))) => vec![missing],
+            _ => self.entry.warnings.clone(),
         }
-        self.entry.warnings.clone()
     }
 
-    /// Why the stream must stop, if its topic has been given partitions that it does not read.
-    pub async fn check_partitions(&self) -> Result<Option<String>, Failure> {
-        let Some(topic) = &self.definition().topic else { return Ok(None) };
-        Ok(self.outgrown(topic, self.keeper.backend().partitions(topic).await?))
+    /// Why the stream must stop, if its topic is no longer the one that it was created over.
+    pub async fn check_topic(&self) -> Result<Option<String>, Failure> {
+        if self.entry.topic_id.is_none() && self.definition().topic.is_none() {
+            return Ok(None);
+        }
+        Ok(self.mismatch(self.keeper.backend().describe(&self.entry.topic().name).await?))
+    }
+
+    fn mismatch(&self, now: Description) -> Option<String> {
+        self.replaced(now).or_else(|| self.outgrown(self.definition().topic.as_ref()?, now.partitions))
+    }
+
+    fn replaced(&self, now: Description) -> Option<String> {
+        self.entry.topic_id.zip(now.id).filter(|(before, now)| before != now).map(|_| {
+            format!(
+                "the topic {} was deleted and created again, and what had not been read of it is lost. The stream has \
+                 stopped rather than skip records: its table can still be queried, and a new stream can take its place",
+                self.entry.topic().name
+            )
+        })
     }
 
     fn outgrown(&self, topic: &str, now: u32) -> Option<String> {
@@ -182,6 +202,12 @@ impl Stream {
             if std::mem::replace(&mut offset, reached) == reached {
                 return Err(Failure::Transient(format!("the log of the stream {} does not answer", self.name())));
             }
+        }
+        // Another topic of the same name has the same offsets.
+        if self.definition().topic.is_some() {
+            let (logs, topic) = (self.keeper.clone(), self.entry.topic().name);
+            let now = objects::wait(async move { logs.backend().describe(&topic).await })?;
+            self.replaced(now).map_or(Ok(()), |why| Err(Failure::Permanent(why)))?;
         }
         let (rows, judged) = builder.finish(*from, *clock)?;
         if (judged.tally, judged.greatest) != (to.tally, to.greatest) {

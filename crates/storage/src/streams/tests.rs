@@ -64,7 +64,15 @@ impl Rig {
         let offset = reader.read(deadline, u64::MAX, &mut |message| builder.push(&message).map(|()| false)).unwrap();
         let (rows, judged) = builder.finish(from, clock).unwrap();
         let to = Position { seq: seq + 1, offset, ..judged };
-        let decision = Decision { from, to, times: rows.times, clock, duplicates: Vec::new(), keys: Vec::new() };
+        let decision = Decision {
+            from,
+            to,
+            times: rows.times,
+            clock,
+            duplicates: Vec::new(),
+            conflicts: Vec::new(),
+            keys: Vec::new(),
+        };
         self.decisions.push(decision.clone());
         let page = self.decisions[(seq - seq % PAGE_DECISIONS) as usize..].to_vec();
         self.head = Head { position: to, page, keys_from: to.seq, ..self.head.clone() };

@@ -21,9 +21,10 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use bytes::Bytes;
 use firstlight_model::Failure;
+use parking_lot::{Condvar, Mutex};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Backend, Inspection, Log, Message, Reader, Topic, Visitor, lost};
+use super::{Backend, Description, Inspection, Log, Message, Reader, Topic, Visitor, lost};
 use crate::durable::{create_folder, sync_folder};
 
 /// A draft this old was left by a writer that died. If it only froze, its append fails.
@@ -33,14 +34,14 @@ pub(super) struct Embedded(pub(super) PathBuf);
 
 #[async_trait]
 impl Backend for Embedded {
-    async fn create(&self, name: &str, partitions: u32) -> Result<Vec<String>, Failure> {
+    async fn create(&self, name: &str, partitions: u32) -> Result<Inspection, Failure> {
         off_the_runtime(self.0.join(name), move |topic| {
             for partition in 0..partitions {
                 for part in ["messages", "floors", "drafts"] {
                     create_folder(&topic.join(partition.to_string()).join(part))?;
                 }
             }
-            Ok(Vec::new())
+            Ok(Inspection { description: Description { id: None, partitions }, warnings: Vec::new() })
         })
         .await
     }
@@ -55,7 +56,11 @@ impl Backend for Embedded {
     }
 
     fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log> {
-        Arc::new(Folder { path: self.0.join(&topic.name).join(partition.to_string()), taken: Arc::default() })
+        Arc::new(Folder {
+            path: self.0.join(&topic.name).join(partition.to_string()),
+            taken: Arc::default(),
+            awaited: Arc::default(),
+        })
     }
 }
 
@@ -64,6 +69,8 @@ struct Folder {
     path: PathBuf,
     /// Every offset before this is known to have been taken.
     taken: Arc<AtomicU64>,
+    /// Someone waits for the messages before this offset to be read.
+    awaited: Arc<(Mutex<u64>, Condvar)>,
 }
 
 impl Folder {
@@ -87,7 +94,7 @@ impl Folder {
         Ok(last.map_or(0, |last| last + 1).max(self.floor()?))
     }
 
-    fn link(&self, message: &[u8]) -> io::Result<()> {
+    fn link(&self, message: &[u8]) -> io::Result<u64> {
         let mut draft = tempfile::NamedTempFile::new_in(self.path.join("drafts"))?;
         draft.write_all(message)?;
         draft.write_all(&xxh3_64(message).to_le_bytes())?;
@@ -105,7 +112,7 @@ impl Folder {
             }
             self.taken.fetch_max(offset + 1, Relaxed);
             if offset >= self.floor()? {
-                return sync_folder(&self.path.join("messages"));
+                return sync_folder(&self.path.join("messages")).map(|()| offset);
             }
         }
     }
@@ -140,8 +147,15 @@ impl Folder {
 
 #[async_trait]
 impl Log for Folder {
-    async fn append(&self, message: Bytes) -> Result<(), Failure> {
+    async fn append(&self, message: Bytes) -> Result<u64, Failure> {
         self.run(move |folder| folder.link(&message)).await
+    }
+
+    fn wake_readers(&self, offset: u64) {
+        let (end, moved) = &*self.awaited;
+        let mut end = end.lock();
+        *end = (offset + 1).max(*end);
+        moved.notify_all();
     }
 
     async fn bounds(&self) -> Result<(u64, u64), Failure> {
@@ -203,8 +217,11 @@ impl Reader for FolderReader {
                         return Ok(self.next);
                     }
                 }
-                // What comes meanwhile is read in one go, with one sync.
-                None => std::thread::sleep(left),
+                // What comes meanwhile is read in one go, with one sync, unless a sender is waiting for it.
+                None => {
+                    let (awaited, moved) = &*self.folder.awaited;
+                    moved.wait_while_for(&mut awaited.lock(), |awaited| *awaited <= self.next, left);
+                }
             }
             if left.is_zero() && self.next >= self.durable {
                 return Ok(self.next);

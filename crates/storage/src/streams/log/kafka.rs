@@ -21,12 +21,15 @@ use rdkafka::metadata::Metadata;
 use rdkafka::producer::{FutureProducer, FutureRecord};
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 
+use super::kafka_describe::describe_topic;
 use super::kafka_reader::KafkaReader;
-use super::{Backend, Inspection, Log, MESSAGE_BYTES_MAX, Reader, Topic};
+use super::{Backend, Description, Inspection, Log, MESSAGE_BYTES_MAX, Reader, Topic};
 use crate::objects;
 
 /// The longest that a call waits for the brokers.
 const DEADLINE: Duration = Duration::from_secs(5);
+
+const CREATION_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 const REPLICAS: usize = 3;
 
@@ -155,7 +158,7 @@ impl Kafka {
 
 #[async_trait]
 impl Backend for Kafka {
-    async fn create(&self, name: &str, partitions: u32) -> Result<Vec<String>, Failure> {
+    async fn create(&self, name: &str, partitions: u32) -> Result<Inspection, Failure> {
         // A lone broker is someone trying us out. Two are three with one away, which is no reason to settle for less.
         let replicas = if self.metadata(name).await?.brokers().len() == 1 { 1 } else { REPLICAS };
         let (in_sync, message_bytes) = (replicas.min(2).to_string(), FRAMED_BYTES_MAX.to_string());
@@ -163,10 +166,19 @@ impl Backend for Kafka {
         topic.config.extend(DURABLE);
         topic.config.extend([("min.insync.replicas", &*in_sync), ("max.message.bytes", &*message_bytes)]);
         let created = self.clients()?.1.create_topics([&topic], &in_time()).await;
-        match created.map_err(|error| self.failed("create", name, error))?.pop() {
-            Some(Err((_, code))) => Err(self.failed("create", name, code)),
-            _ if replicas == 1 => Ok(vec!["Kafka has one broker, so losing its disk loses records".to_owned()]),
-            _ => Ok(Vec::new()),
+        if let Some(Err((_, code))) = created.map_err(|error| self.failed("create", name, error))?.pop() {
+            return Err(self.failed("create", name, code));
+        }
+        let warnings = Vec::from_iter(
+            (replicas == 1).then(|| "Kafka has one broker, so losing its disk loses records".to_owned()),
+        );
+        // The broker that is asked may not have heard of the topic yet.
+        let deadline = Instant::now() + DEADLINE;
+        loop {
+            match self.describe(name).await {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(CREATION_POLL_PERIOD).await,
+                described => return Ok(Inspection { description: described?, warnings }),
+            }
         }
     }
 
@@ -176,15 +188,17 @@ impl Backend for Kafka {
         let replicas = partitions.iter().map(|partition| partition.replicas().len()).min().ok_or_else(|| {
             Failure::Permanent(format!("Kafka at {} shows no topic {name}: check its name and access", self.brokers))
         })?;
-        let partitions = partitions.len() as u32;
-        Ok(Inspection { partitions, warnings: self.warnings_of(name, replicas).await? })
+        let (description, mut warnings) = tokio::try_join!(self.describe(name), self.warnings_of(name, replicas))?;
+        if description.id.is_none() {
+            warnings.push(format!(
+                "Kafka gives the topic {name} no id, so deleting and creating it again loses records unnoticed"
+            ));
+        }
+        Ok(Inspection { description, warnings })
     }
 
-    async fn partitions(&self, name: &str) -> Result<u32, Failure> {
-        match self.metadata(name).await?.topics().first().map_or(0, |topic| topic.partitions().len()) {
-            0 => Err(self.failed("find", name, "it shows no partitions")),
-            partitions => Ok(partitions as u32),
-        }
+    async fn describe(&self, name: &str) -> Result<Description, Failure> {
+        self.ask(name, |admin, topic| describe_topic(admin.inner(), topic, DEADLINE)).await
     }
 
     async fn remove(&self, name: &str) -> Result<(), Failure> {
@@ -220,8 +234,8 @@ impl Partition {
 
 #[async_trait]
 impl Log for Partition {
-    async fn append(&self, message: Bytes) -> Result<(), Failure> {
-        self.produce(&message).await.map(drop)
+    async fn append(&self, message: Bytes) -> Result<u64, Failure> {
+        self.produce(&message).await
     }
 
     async fn bounds(&self) -> Result<(u64, u64), Failure> {

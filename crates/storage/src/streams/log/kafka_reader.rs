@@ -8,9 +8,9 @@ use firstlight_model::Failure;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{BorrowedMessage, OwnedMessage};
-use rdkafka::{ClientConfig, Message as _, Offset, TopicPartitionList};
+use rdkafka::{ClientConfig, Message as _, Offset, Timestamp, TopicPartitionList};
 
-use super::{Log, Message, Reader, Visitor, lost};
+use super::{Log, Message, Reader, Stamp, Visitor, lost};
 use crate::objects;
 
 /// Reading the clock for every message would cost a twentieth of the time.
@@ -105,7 +105,11 @@ impl Reader for KafkaReader {
 }
 
 fn shown(message: &impl rdkafka::Message) -> Message<'_> {
-    let stamp = message.timestamp().to_millis().filter(|&ms| ms > 0).map(|ms| ms.saturating_mul(1000));
+    let stamp = match message.timestamp() {
+        Timestamp::LogAppendTime(ms) if ms > 0 => Some(Stamp::Broker(ms.saturating_mul(1000))),
+        Timestamp::CreateTime(ms) if ms > 0 => Some(Stamp::Producer(ms.saturating_mul(1000))),
+        _ => None,
+    };
     Message { offset: message.offset() as u64, stamp, payload: message.payload().unwrap_or_default() }
 }
 

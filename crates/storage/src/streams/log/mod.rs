@@ -6,6 +6,7 @@
 
 mod embedded;
 mod kafka;
+mod kafka_describe;
 mod kafka_reader;
 
 use std::path::Path;
@@ -50,21 +51,28 @@ pub(super) struct Topic {
     pub(super) is_foreign: bool,
 }
 
-/// What was found of an existing topic.
-pub(super) struct Inspection {
+/// What a topic is now.
+#[derive(Clone, Copy)]
+pub(super) struct Description {
+    /// Tells it from an earlier topic of the same name. The embedded log has none, nor has Kafka before 2.8.
+    pub(super) id: Option<u128>,
     pub(super) partitions: u32,
+}
+
+/// What was found of a topic.
+pub(super) struct Inspection {
+    pub(super) description: Description,
     /// The ways in which its settings can lose records.
     pub(super) warnings: Vec<String>,
 }
 
 #[async_trait]
 pub(super) trait Backend: Send + Sync {
-    /// Returns the ways in which the new log can lose records.
-    async fn create(&self, name: &str, partitions: u32) -> Result<Vec<String>, Failure>;
+    async fn create(&self, name: &str, partitions: u32) -> Result<Inspection, Failure>;
     async fn inspect(&self, name: &str) -> Result<Inspection, Failure>;
-    /// How many partitions an existing topic has now.
-    async fn partitions(&self, name: &str) -> Result<u32, Failure> {
-        Ok(self.inspect(name).await?.partitions)
+    /// Cheaper than an inspection.
+    async fn describe(&self, name: &str) -> Result<Description, Failure> {
+        Ok(self.inspect(name).await?.description)
     }
     async fn remove(&self, name: &str) -> Result<(), Failure>;
     fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log>;
@@ -73,8 +81,11 @@ pub(super) trait Backend: Send + Sync {
 /// One partition of a log.
 #[async_trait]
 pub trait Log: Send + Sync {
-    /// Adds a message.
-    async fn append(&self, message: Bytes) -> Result<(), Failure>;
+    /// Adds a message, and returns its offset.
+    async fn append(&self, message: Bytes) -> Result<u64, Failure>;
+
+    /// Says that `offset` has been appended, perhaps by another node, so that a reader which polls need not wait.
+    fn wake_readers(&self, _offset: u64) {}
 
     /// The first offset that the log holds, and one past the last. Good for showing, not for deciding.
     async fn bounds(&self) -> Result<(u64, u64), Failure>;
@@ -94,9 +105,18 @@ pub struct Message<'a> {
     /// Its place in the partition. Offsets rise, but not always by one.
     pub offset: u64,
     /// The time that Kafka holds for it.
-    pub stamp: Option<Micros>,
+    pub stamp: Option<Stamp>,
     /// What was appended.
     pub payload: &'a [u8],
+}
+
+/// A message's timestamp, by whose clock it was taken.
+#[derive(Clone, Copy)]
+pub enum Stamp {
+    /// `LogAppendTime`.
+    Broker(Micros),
+    /// `CreateTime`, Kafka's default.
+    Producer(Micros),
 }
 
 /// What a reader shows its messages to. It returns whether it wants another.
