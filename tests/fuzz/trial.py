@@ -20,7 +20,7 @@ from harness.tables import Tables
 
 # An error that says any of this is a bug, not a refusal.
 BUGS = re.compile("panic|internal error|bug in", re.IGNORECASE)
-EXACT_NUMBER = re.compile("DECIMAL|INTEGER|.*INT$")
+EXACT_NUMBER = re.compile(r"DECIMAL.*\)$|INTEGER$|.*INT$")
 # A covariance that is exactly zero is only nearly so to DuckDB.
 ROUNDING_AT_ZERO = 1e-12
 

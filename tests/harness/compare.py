@@ -54,6 +54,8 @@ def _meaning(value, sql_type: str) -> Hashable:
     """An event's value that is spelt against the contract is left as it is, and so equals nothing of the oracle's."""
     if value is None:
         return None
+    if sql_type.endswith("[]"):
+        return tuple(_meaning(item, sql_type.removesuffix("[]")) for item in value)
     if sql_type in FLOATS:
         return repr(float(value) + 0.0)
     if sql_type.startswith("DECIMAL"):

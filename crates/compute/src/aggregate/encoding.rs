@@ -5,10 +5,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, make_array, new_null_array};
-use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type, UInt64Type};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, make_array, new_empty_array, new_null_array};
+use arrow::compute::{CastOptions, SortOptions, cast_with_options};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Float64Type, Int32Type, Int64Type, IntervalMonthDayNanoType, UInt64Type,
+};
 use arrow::row::{RowConverter, SortField};
+use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use firstlight_model::Failure;
 
 use super::failure;
@@ -91,7 +94,7 @@ impl Encoding {
                 Arc::new(typed()?.as_primitive::<Decimal128Type>().try_unary::<_, Int64Type, _>(narrow)?)
             }
             Scheme::Row => {
-                let rows = self.converter()?.convert_columns(&[typed()?]).map_err(failure)?;
+                let rows = self.converter()?.convert_columns(&sort_columns(typed()?)).map_err(failure)?;
                 let (offsets, bytes, _) = rows.try_into_binary().map_err(failure)?.into_parts();
                 Arc::new(BinaryArray::new(offsets, bytes, array.logical_nulls()))
             }
@@ -111,17 +114,23 @@ impl Encoding {
             }
             Scheme::Row => {
                 let converter = self.converter()?;
-                let null = converter.convert_columns(&[new_null_array(plain_type, 1)]).map_err(failure)?;
+                let null = converter.convert_columns(&sort_columns(new_null_array(plain_type, 1))).map_err(failure)?;
                 let parser = converter.parser();
                 let rows = stored.as_binary::<i32>().iter().map(|row| row.map_or(null.row(0), |row| parser.parse(row)));
-                converter.convert_rows(rows).map_err(failure)?.swap_remove(0)
+                let mut columns = converter.convert_rows(rows).map_err(failure)?;
+                columns.swap_remove(columns.len() - 1)
             }
         };
         cast(&cast(&values, plain_type)?, &self.data_type)
     }
 
     fn converter(&self) -> Result<RowConverter> {
-        RowConverter::new(vec![SortField::new(plain(&self.data_type).clone())]).map_err(failure)
+        // A NULL inside a list or a struct is above every value, as it is for `<`.
+        let field = |column: &ArrayRef| {
+            SortField::new_with_options(column.data_type().clone(), SortOptions::default().nulls_last())
+        };
+        let columns = sort_columns(new_empty_array(plain(&self.data_type)));
+        RowConverter::new(columns.iter().map(field).collect()).map_err(failure)
     }
 
     fn too_many_digits(&self) -> Failure {
@@ -130,6 +139,17 @@ impl Encoding {
             self.data_type
         ))
     }
+}
+
+/// What the row format is given: the values, after their lengths if they are intervals, so that `25 hours` is above
+/// `1 day`. A month counts as 30 days.
+fn sort_columns(values: ArrayRef) -> Vec<ArrayRef> {
+    let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() else { return vec![values] };
+    let lengths = intervals.unary::<_, Decimal128Type>(|interval| {
+        let days = i128::from(interval.months) * 30 + i128::from(interval.days);
+        days * i128::from(NANOSECONDS_IN_DAY) + i128::from(interval.nanoseconds)
+    });
+    vec![Arc::new(lengths), values]
 }
 
 /// The type of the values, whether or not they are in a dictionary.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use datafusion::common::{Result, ScalarValue, internal_err, plan_err};
+use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::functions_aggregate::{approx_distinct, average, median, percentile_cont, sum};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::function::AccumulatorArgs;
@@ -184,6 +184,7 @@ impl AggregateUDFImpl for Declared {
     }
 
     fn accumulator(&self, _arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        internal_err!("{}() is computed by the engine, not by DataFusion", self.name)
+        // The engine computes these itself, so DataFusion asks only for a window that has no `window_counterpart`.
+        plan_err!("{}() cannot be used over a window; percentile_cont() and median() can", self.name)
     }
 }

@@ -18,14 +18,14 @@ use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::expr::InSubquery;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, TryCast, Union,
-    Volatility, cast, create_udf,
+    Between, BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, Projection, ScalarUDF,
+    TryCast, Union, Volatility, cast, create_udf,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::functions::conform;
-use super::rewrite_expressions;
+use super::{casts, intervals, rewrite_expressions};
 use crate::sql::operators::{Expression, Rows};
 
 pub(super) const HUGEINT: DataType = DataType::Decimal128(38, 0);
@@ -71,6 +71,10 @@ pub(super) fn mix_as_duckdb_does(plan: LogicalPlan) -> Result<LogicalPlan> {
                     [left, right].into_iter().zip(&types).for_each(|(key, own)| meet_floats(key, own, &types));
                 }
                 LogicalPlan::Join(join).recompute_schema()?
+            }
+            LogicalPlan::Sort(mut sort) => {
+                intervals::sort_by_length(&mut sort.expr, sort.input.schema());
+                LogicalPlan::Sort(sort)
             }
             other => other.recompute_schema()?,
         };
@@ -153,6 +157,12 @@ fn mix(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
                 _ => {}
             }
         }
+        // DataFusion would shift it as a BIGINT, by the count modulo 64.
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::BitwiseShiftLeft | Operator::BitwiseShiftRight, .. })
+            if is(left, DataType::is_decimal) =>
+        {
+            return plan_err!("A DECIMAL or HUGEINT cannot be shifted; multiply or divide it by a power of two");
+        }
         Expr::BinaryExpr(BinaryExpr { left, right, .. }) => unify(vec![left, right]),
         Expr::Between(Between { expr, low, high, .. }) => unify(vec![expr, low, high]),
         Expr::InList(list) => unify(list.list.iter_mut().chain([&mut *list.expr]).collect()),
@@ -177,6 +187,11 @@ fn mix(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
                 **value = round(vec![std::mem::take(value)]);
             }
         }
+        Expr::Cast(Cast { expr: text, field }) | Expr::TryCast(TryCast { expr: text, field })
+            if is_interval(field.data_type()) && is(text, DataType::is_string) =>
+        {
+            **text = casts::with_seconds(std::mem::take(text));
+        }
         _ => {}
     }
     Ok(expr)
@@ -195,7 +210,7 @@ fn is_duration(data_type: &DataType) -> bool {
 }
 
 /// How long an interval is, when a month is 30 days.
-static LENGTH_OF: LazyLock<ScalarUDF> = LazyLock::new(|| {
+pub(super) static LENGTH_OF: LazyLock<ScalarUDF> = LazyLock::new(|| {
     let micros = |interval: IntervalMonthDayNano| {
         let days = i64::from(interval.months) * 30 + i64::from(interval.days);
         days.mul_checked(MICROSECONDS_IN_DAY)?.add_checked(interval.nanoseconds / 1000)

@@ -205,6 +205,10 @@ impl TypePlanner for DuckDbTypes {
             ast::DataType::Decimal(ast::ExactNumberInfo::None) | ast::DataType::Numeric(ast::ExactNumberInfo::None) => {
                 DataType::Decimal128(18, 3)
             }
+            ast::DataType::Time(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+                DataType::Time64(TimeUnit::Microsecond)
+            }
+            ast::DataType::JSON => return Err(plan_datafusion_err!("There is no JSON type; keep JSON as VARCHAR")),
             ast::DataType::HugeInt => arithmetic::HUGEINT,
             _ => return Ok(None),
         };

@@ -1,10 +1,16 @@
 //! Functions and operators that DataFusion has too, but that would silently give another value than DuckDB's.
 
-use arrow::datatypes::DataType;
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{AsArray, Float64Array};
+use arrow::compute::binary;
+use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::functions::expr_fn::{character_length, replace, round};
-use datafusion::logical_expr::{Expr, ExprSchemable, TryCast, cast, lit, try_cast, when};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ExprSchemable, ScalarUDF, TryCast, Volatility, cast, create_udf, lit, try_cast, when,
+};
 
 /// `expr`, with DuckDB's meaning. Its parts have been seen to already.
 pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -33,6 +39,23 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             call.args[1] = when(start.clone().lt(lit(0)), from_end).otherwise(start)?;
             Expr::ScalarFunction(call)
         }
+        Expr::ScalarFunction(ref call)
+            if let ("round", [value, digits]) = (call.name(), &call.args[..])
+                && type_of(value).is_floating()
+                && type_of(digits).is_integer() =>
+        {
+            let arguments = vec![cast(value.clone(), DataType::Float64), cast(digits.clone(), DataType::Int64)];
+            cast(ROUND_FLOAT.call(arguments), type_of(value))
+        }
+        // DataFusion counts nanoseconds, and would put every time after the year 2262 in that year.
+        Expr::ScalarFunction(ref call)
+            if let ("to_timestamp", [seconds]) = (call.name(), &call.args[..])
+                && type_of(seconds).is_floating()
+                && let DataType::Timestamp(_, zone) = type_of(&expr) =>
+        {
+            let micros = round(vec![cast(seconds.clone(), DataType::Float64) * lit(1e6)]);
+            cast(cast(micros, DataType::Int64), DataType::Timestamp(TimeUnit::Microsecond, zone))
+        }
         // `AT TIME ZONE` gives an instant. Its hour and its day are then those of UTC, like any other's.
         Expr::ScalarFunction(ref call)
             if call.name() == "timezone"
@@ -43,3 +66,24 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         other => other,
     })
 }
+
+/// `round(x, digits)`. DataFusion's gives infinity or NaN when scaling by the digits overflows, as in `round(1e300, 9)`.
+static ROUND_FLOAT: LazyLock<ScalarUDF> = LazyLock::new(|| {
+    let round_one = |value: f64, digits: i64| {
+        let scale = 10_f64.powi(digits.saturating_abs().min(i64::from(i32::MAX)) as i32);
+        let rounded = if digits < 0 { (value / scale).round() * scale } else { (value * scale).round() / scale };
+        match rounded.is_finite() {
+            true => rounded,
+            false if digits < 0 && value.is_finite() => 0.0,
+            false => value,
+        }
+    };
+    let round_all = move |arguments: &[ColumnarValue]| {
+        let arguments = ColumnarValue::values_to_arrays(arguments)?;
+        let (values, digits) = (arguments[0].as_primitive::<Float64Type>(), arguments[1].as_primitive::<Int64Type>());
+        let rounded: Float64Array = binary(values, digits, round_one)?;
+        Ok(ColumnarValue::Array(Arc::new(rounded)))
+    };
+    let arguments = vec![DataType::Float64, DataType::Int64];
+    create_udf("round_float", arguments, DataType::Float64, Volatility::Immutable, Arc::new(round_all))
+});

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Value, visit_expressions_mut,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Value, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -83,6 +83,18 @@ pub(super) fn expand(call: &Function) -> Result<Option<Expr>> {
         _ if call.filter.is_some() || call.over.is_some() => return Ok(None),
         _ => {}
     }
+    Ok(Some(substitute(expansion, &arguments)))
+}
+
+/// `value = ANY(list)` and its like. If no item matches and one is NULL, the answer is NULL; DataFusion's is false.
+pub(super) fn any_in_list(value: &Expr, comparison: &BinaryOperator, list: &Expr) -> Result<Expr> {
+    // For a constant list without a NULL this folds to the plain test, which a table's statistics can decide.
+    let definition = format!("(($1 {comparison} ANY($2)) OR (array_position($2, NULL) IS NOT NULL AND NULL))");
+    Ok(substitute(parse(&definition)?, &[value, list]))
+}
+
+/// Puts the arguments in the places of `$1`, `$2` and so on.
+fn substitute(mut expansion: Expr, arguments: &[&Expr]) -> Expr {
     let _: ControlFlow<()> = visit_expressions_mut(&mut expansion, |expr| {
         if let Expr::Value(literal) = expr
             && let Value::Placeholder(name) = &literal.value
@@ -92,7 +104,7 @@ pub(super) fn expand(call: &Function) -> Result<Option<Expr>> {
         }
         ControlFlow::Continue(())
     });
-    Ok(Some(expansion))
+    expansion
 }
 
 pub(super) fn parse(expression: &str) -> Result<Expr> {

@@ -8,12 +8,15 @@ mod aliases;
 mod arithmetic;
 mod blame;
 mod bounds;
+mod casts;
 mod catalog;
+mod checks;
 mod copies;
 mod correlation;
 mod floats;
 mod functions;
 mod growth;
+mod intervals;
 mod macros;
 mod rewrite;
 mod swelling;
@@ -91,6 +94,7 @@ impl Query {
             .verify_plan(&plan)?;
         let plan = Analyzer::new().execute_and_check(arithmetic::mix_as_duckdb_does(plan)?, &CONFIG, |_, _| {})?;
         growth::check_inlining(&plan)?;
+        checks::check_types(&plan)?;
         arithmetic::check_constant_arithmetic(&plan)?;
         // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
         let context = OptimizerContext::new_with_config_options(CONFIG.clone())

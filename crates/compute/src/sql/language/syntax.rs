@@ -166,6 +166,18 @@ impl VisitorMut for Review {
                 }
                 _ => Ok(None),
             },
+            Expr::AnyOp { left, compare_op, right, .. } if !matches!(**right, Expr::Subquery(_)) => {
+                macros::any_in_list(left, compare_op, right).map(Some)
+            }
+            // The parser takes a unit that it does not know for an alias, so `INTERVAL 3 decades` would be 3 seconds.
+            Expr::Interval(ast::Interval { value, leading_field: None, .. })
+                if value.to_string().trim_matches('\'').trim().parse::<f64>().is_ok() =>
+            {
+                Err(Error::refusal_at(
+                    value.span(),
+                    "Put this interval's unit in its quotes, as in INTERVAL '3 decades'",
+                ))
+            }
             // DataFusion would put the sign in front of the interval's text, and so negate only its first part.
             Expr::UnaryOp { op: op @ ast::UnaryOperator::Minus, expr } if matches!(**expr, Expr::Interval(_)) => {
                 Ok(Some(Expr::UnaryOp { op: *op, expr: Box::new(Expr::Nested(expr.clone())) }))
