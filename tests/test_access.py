@@ -46,6 +46,7 @@ def test_each_role_may_do_just_what_it_should(cluster, endless_tables, tmp_path)
     steps = [{"mapper": "cat", "reducer": "cat"}]
     program = {"program": {"input": {"lines": str(tmp_path / "lines")}, "code": {"commands": {"steps": steps}}}}
     query_job, program_job = cluster.api.submit("SELECT 1"), cluster.api.json("POST", "/v1/jobs", program)["job"]
+    final(list(cluster.api.watch(program_job)))
     spare = cluster.api.json("POST", "/v1/tokens", {"user": "spare", "role": "analyst"})["id"]
     stream = {"schema": "at TIMESTAMP", "time": "at", "lateness": "1s", "partitions": 1}
     cluster.api.json("PUT", "/v1/streams/pings", stream)
@@ -62,6 +63,7 @@ def test_each_role_may_do_just_what_it_should(cluster, endless_tables, tmp_path)
         (ROLES[1:], "POST", "/v1/explain", {"sql": "SELECT 1"}),
         (ROLES[2:], "POST", "/v1/jobs", program),
         (ROLES[2:], "GET", f"/v1/jobs/{program_job}/events"),
+        (ROLES[2:], "GET", f"/v1/jobs/{program_job}/result"),
         (ROLES[2:], "GET", f"/v1/jobs/{program_job}/log"),
         (ROLES[3:], "DELETE", f"/v1/jobs/{query_job}"),
         (ROLES[3:], "PUT", "/v1/tables/again", {"path": str(endless_tables["endless"].path)}),

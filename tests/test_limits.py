@@ -262,6 +262,7 @@ def test_an_exact_answer_larger_than_the_memory_is_sent_within_it(start, oracle,
     answer = final(cluster.api.run(sql, reducers=3, small_rows=100_000, every="60s"))
     assert answer["row_count"] == len(answer["rows"])
     assert answer["rows"] == oracle.compute(sql).rows
+    assert cluster.nodes[1].api.result(answer["job"]).to_pylist() == answer["rows"]
     assert all(peak_memory_bytes(node.pid) <= 1.25 * budget_bytes for node in cluster.nodes)
     wait_until_freed(cluster)
 

@@ -13,7 +13,7 @@ import openapi_spec_validator
 import pytest
 
 from harness import endless, streams
-from harness.api import Api, lines_of
+from harness.api import ARROW_STREAM, Api, lines_of
 from harness.cluster import Cluster, running_cluster
 
 METHODS = ["get", "post", "put", "delete", "patch"]
@@ -70,6 +70,8 @@ class Checked:
             self.used |= {(method, path)} if reply.status < 300 else set()
             if not (kind := reply.getheader("Content-Type", "").split(";")[0]):
                 assert "content" not in described
+            elif kind == ARROW_STREAM:
+                assert kind in described["content"]
             elif kind == "application/x-ndjson":
                 yield from (self.check(json.loads(line), described["content"][kind]) for line in lines_of(reply))
             else:
@@ -138,6 +140,7 @@ def test_every_request_and_every_kind_of_event_fits_it(cluster, endless_tables, 
     last = ask("post", "/v1/jobs", {"program": program}, "?follow=true")
     assert (last["type"], last["counters"]) == ("final", {"g": {"n": 1}})
     ask("get", "/v1/jobs/{job}/log", job=last["job"])
+    ask("get", "/v1/jobs/{job}/result", job=last["job"])
 
     definition = {"schema": streams.SCHEMA, "time": "scan_time", "lateness": "1s", "partitions": 1, "idle": "1s"}
     ask("put", "/v1/streams/{name}", definition, name="scans")

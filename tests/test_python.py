@@ -172,6 +172,18 @@ def test_every_type_comes_back_as_it_went_in(db):
     assert odd["nan"].is_nan()[0].as_py()
 
 
+def test_a_large_result_comes_as_arrow_in_the_types_of_a_small_one(db):
+    db.add_table("types", OF_EVERY_TYPE)
+    db.add_table("copies", pa.table({"copy": range(30_000)}))
+    sql = """SELECT copy, types.*, at - TIMESTAMP '2026-01-01 00:00:00.5' AS span, INTERVAL '2 days' AS days
+        FROM copies, types WHERE copy < {} ORDER BY copy, id"""
+    small, large = db.sql(sql.format(1)).exact(), db.sql(sql.format(30_000)).exact()
+    assert (len(small.event["rows"]), large.event["rows"]) == (3, [])
+    assert large.to_arrow().slice(0, 3).equals(small.to_arrow())
+    assert large.to_arrow()["copy"].to_pylist() == [row // 3 for row in range(90_000)]
+    assert "of 90,000 rows" in repr(large)
+
+
 def test_tables_come_from_frames_and_paths(db, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("t.csv").write_text("k,v\na,1\nb,2\n")

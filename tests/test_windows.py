@@ -78,6 +78,37 @@ def test_many_queries_share_a_stream_and_each_window_equals_duckdbs(cluster, loa
     assert all(list(offsets) == sorted(offsets) for offsets in zip(*reaches, strict=True))
 
 
+def test_a_table_of_windows_has_the_types_and_the_values_of_its_job(cluster):
+    stream = new_stream(cluster)
+    columns = {
+        "waited": "max(scan_time - TIMESTAMP '2020-01-01 00:00:00')",
+        "long": "CASE WHEN depot = 'D0' THEN INTERVAL '10 days' ELSE INTERVAL '23 hours' END",
+        "bytes": "CAST(depot AS BYTEA)",
+        "fine": "arrow_cast('2027-01-04T12:00:00.123456789', 'Timestamp(Nanosecond, None)')",
+        "coarse": "arrow_cast(min(scan_time), 'Timestamp(Second, None)')",
+        "ids": "[min(id), max(id)]",
+        "pair": "named_struct('depot', depot, 'span', max(scan_time) - min(scan_time))",
+    }
+    select = ", ".join(f"{expression} AS {name}" for name, expression in columns.items())
+    windows = TUMBLE.format(stream=stream)
+    job = cluster.api.submit(f"SELECT depot, {select} FROM {windows} GROUP BY depot")
+    monthly = cluster.api.submit(f"SELECT count(*), INTERVAL '1 month' FROM {windows}")
+    followers = [Follower(cluster, job), Follower(cluster, monthly)]
+    with sending(cluster, stream, LATENESS_S):
+        for follower in followers:
+            wait_for_windows(follower, 2)
+    cluster.api.cancel(job)
+    started, *events, _ = cluster.api.watch(job)
+
+    table = cluster.api.run(f"SELECT depot, {', '.join(columns)} FROM windows_{job} ORDER BY window_seq, depot")
+    assert table[0]["columns"] == started["columns"]
+    rows = [row for window in events for row in sorted(window["rows"], key=lambda row: row["depot"])]
+    assert table[-1]["rows"] == [row | {"long": row["long"].replace("23 hours", "23:00:00")} for row in rows]
+    assert cluster.api.run(f"SELECT max(long) AS most FROM windows_{job}")[-1]["rows"] == [{"most": "10 days"}]
+    assert "an INTERVAL that counts months" in cluster.fail("sql", f"FROM windows_{monthly}")
+    cluster.api.cancel(monthly)
+
+
 def test_windows_are_read_again_by_name_from_the_past_and_as_a_table(cluster):
     stream = new_stream(cluster)
     sql, name = BY_DEPOT.format(windows=TUMBLE.format(stream=stream)), f"by_depot_{stream}"

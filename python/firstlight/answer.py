@@ -42,7 +42,7 @@ class Answer:
     A query's sums and counts are scaled up to the whole table. A program's result is not: it is the result so far.
     """
 
-    def __init__(self, columns: list[Column], event: Json) -> None:
+    def __init__(self, columns: list[Column], event: Json, table: pa.Table | None = None) -> None:
         self.job: str = event["job"]
         self.seq: int = event["seq"]
         self.columns = columns
@@ -61,8 +61,10 @@ class Answer:
         self.output: str | None = event.get("output")
         #: What a program has counted, by group and then by name.
         self.counters: dict[str, dict[str, int]] = event.get("counters", {})
-        #: The event as the node sent it: see `docs/api.md`.
+        #: The event as the node sent it: see `docs/api.md`. That of a large exact answer has no rows.
         self.event = event
+        #: The rows of such an answer, which came as Arrow.
+        self._table = table
 
     @cached_property
     def rows(self) -> list[dict[str, Any]]:
@@ -72,7 +74,9 @@ class Answer:
     @cached_property
     def intervals(self) -> list[dict[str, Interval]]:
         """For each row, its 95% intervals by column name. A cell with no honest one is left out, as are exact cells."""
-        sent = self.event.get("intervals") or [{}] * len(self.event["rows"])
+        sent = self.event.get("intervals") or [{}] * (
+            len(self.event["rows"]) if self._table is None else len(self._table)
+        )
         return [{name: Interval(*ends) for name, ends in row.items()} for row in sent]
 
     @cached_property
@@ -93,9 +97,14 @@ class Answer:
         no interval. `intervals=False` leaves those out. `intervals=True` gives them to every column of numbers, in an
         exact answer too, so that all of a job's answers have the same columns.
         """
-        from firstlight.arrow import table_of
+        from firstlight.arrow import from_json, with_intervals
 
-        return table_of(self, intervals)
+        table = from_json(self.event["rows"], self.columns) if self._table is None else self._table
+        return with_intervals(table, self, intervals)
+
+    def _first_rows(self, count: int) -> list[dict[str, Any]]:
+        """For display."""
+        return self.event["rows"][:count] if self._table is None else self._table.slice(0, count).to_pylist()
 
     def to_pandas(self, *, intervals: bool | None = None) -> pd.DataFrame:
         """As `to_arrow`. Integers and booleans have pandas' nullable types. `attrs` has `exact` and `coverage`."""

@@ -1,4 +1,4 @@
-"""Arrow tables: from an answer's JSON, and from a user's data frame.
+"""Arrow tables: from an event's JSON, from a result's Arrow stream, and from a user's data frame.
 
 Invariant: no value loses a digit on its way to its column's type. `docs/sql.md` says how each is written in JSON.
 """
@@ -8,6 +8,7 @@ from __future__ import annotations
 import json
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import time
 from decimal import Decimal
 from functools import partial
@@ -18,7 +19,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 if TYPE_CHECKING:
-    from firstlight.answer import Answer
+    from firstlight.answer import Answer, Column
     from firstlight.records import Frame
 
 Decoder = Callable[[list[Any]], "pa.Array[Any]"]
@@ -29,13 +30,35 @@ BLOCKS, BLOCK_ROWS_MIN, BLOCK_ROWS_MAX = 512, 1024, 122_880
 _NANOS = {"day": 86_400 * 10**9, "hour": 3600 * 10**9, "min": 60 * 10**9, "sec": 10**9}
 
 
-def table_of(answer: Answer, intervals: bool | None) -> pa.Table:
+def from_json(rows: list[dict[str, Any]], columns: list[Column]) -> pa.Table:
+    """The rows of an event."""
+    # A map or a union is sent as text.
+    return pa.table({name: (_decoder(type_) or pa.array)([row[name] for row in rows]) for name, type_ in columns})
+
+
+def read_result(stream: bytes, columns: list[Column]) -> pa.Table:
+    """A result's Arrow stream, in the types that `from_json` would give, so that they do not depend on its size."""
+    table = pa.ipc.open_stream(stream).read_all()
+    return pa.table({name: _in_usual_type(table[name], type_) for name, type_ in columns})
+
+
+def _in_usual_type(values: pa.ChunkedArray[Any], sql_type: str) -> pa.Array[Any] | pa.ChunkedArray[Any]:
+    """A column keeps the engine's own type if it has no usual one, or would lose a digit in that."""
+    if pa.types.is_interval(values.type):
+        lengths = [it and (it.months, it.days * _NANOS["day"] + it.nanoseconds) for it in values.to_pylist()]
+        return _from_months_and_nanos(lengths)
+    with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
+        if decode := _decoder(sql_type):
+            return values.cast(decode([]).type)
+    return values
+
+
+def with_intervals(table: pa.Table, answer: Answer, intervals: bool | None) -> pa.Table:
     """See `Answer.to_arrow`."""
-    rows, taken = answer.event["rows"], {column.name for column in answer.columns}
-    columns: dict[str, pa.Array[Any]] = {}
-    for name, sql_type in answer.columns:
-        # A map or a union is sent as text.
-        values = columns[name] = (_decoder(sql_type) or pa.array)([row[name] for row in rows])
+    taken = set(table.column_names)
+    columns: dict[str, pa.Array[Any] | pa.ChunkedArray[Any]] = {}
+    for name in table.column_names:
+        values = columns[name] = table[name]
         is_number = pa.types.is_integer(values.type) or pa.types.is_floating(values.type)
         is_wanted = name in answer.estimated if intervals is None else intervals
         if not (is_wanted and (is_number or pa.types.is_decimal(values.type))):
@@ -44,8 +67,11 @@ def table_of(answer: Answer, intervals: bool | None) -> pa.Table:
             while label in taken:
                 label += "_"
             taken.add(label)
-            ends = [row[name][end] if name in row else None for row in answer.intervals]
-            columns[label] = values.cast(pa.float64(), safe=False) if answer.exact else pa.array(ends, pa.float64())
+            if answer.exact:
+                columns[label] = values.cast(pa.float64(), safe=False)
+            else:
+                ends = [row[name][end] if name in row else None for row in answer.intervals]
+                columns[label] = pa.array(ends, pa.float64())
     return pa.table(columns, metadata={"exact": json.dumps(answer.exact), "coverage": str(answer.coverage)})
 
 
@@ -119,8 +145,11 @@ def _timestamps(zone: str | None, values: list[Any]) -> pa.Array[Any]:
 
 
 def _lengths_of_time(values: list[Any]) -> pa.Array[Any]:
+    return _from_months_and_nanos([None if value is None else _months_and_nanos(value) for value in values])
+
+
+def _from_months_and_nanos(lengths: list[tuple[int, int] | None]) -> pa.Array[Any]:
     """Durations, unless there are months or nanoseconds among them."""
-    lengths = [None if value is None else _months_and_nanos(value) for value in values]
     if any(length and (length[0] or length[1] % 1000) for length in lengths):
         calendar = [length and (length[0], *_days_and_rest(length[1])) for length in lengths]
         return pa.array(calendar, pa.month_day_nano_interval())

@@ -8,8 +8,10 @@ Only the whole is ever 100%.
 from __future__ import annotations
 
 import math
+from collections.abc import Iterable
 from decimal import Decimal
 from html import escape
+from itertools import repeat
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -85,10 +87,10 @@ def _heading(answer: Answer) -> tuple[str, str]:
 
 
 def _notes(answer: Answer) -> list[str]:
-    shown, count = min(len(answer.event["rows"]), ROWS_SHOWN), answer.row_count
+    shown, count = len(answer._first_rows(ROWS_SHOWN)), answer.row_count
     rows = f"{count:,} row{'s' * (count != 1)}{'' if answer.exact else ' so far'}"
     notes = [f"{rows} in {answer.output}" if answer.output else rows if shown == count else f"{shown} of {rows}"]
-    if any(answer.intervals):
+    if not answer.exact and any(answer.intervals):
         notes[0] += " · ± is a 95% interval"
     if not answer.exact:
         for reason in dict.fromkeys(answer.no_interval.values()):
@@ -109,9 +111,10 @@ def _cells(answer: Answer) -> list[list[str]]:
             return f"{value} ± ?"
         return with_margin(value, interval)
 
+    all_intervals: Iterable[dict[str, Interval]] = repeat({}) if answer.exact else answer.intervals
     return [
         [cell(row[name], name, sql_type, intervals.get(name)) for name, sql_type in answer.columns]
-        for row, intervals in zip(answer.event["rows"][:ROWS_SHOWN], answer.intervals, strict=False)
+        for row, intervals in zip(answer._first_rows(ROWS_SHOWN), all_intervals, strict=False)
     ]
 
 

@@ -6,6 +6,7 @@ has less, and each window passes once, whichever nodes they came from. Reading m
 
 import time
 from collections.abc import Iterator
+from contextlib import closing
 
 from firstlight.nodes import PLANNING, RESTART, SILENCE_S, Json, Nodes, Reply, Request, UnavailableError, route
 
@@ -90,4 +91,19 @@ class Events:
 
 
 def events_of(job: str, after: int) -> Request:
-    return Request("GET", f"{route('jobs', job, 'events')}?after={after}", follows=True)
+    return Request("GET", f"{route('jobs', job, 'events')}?after={after}&omit_large=true", follows=True)
+
+
+def fetch_result(nodes: Nodes, job: str) -> bytes:
+    """An ended job's rows, as an Arrow stream. If a node fails halfway, another is asked for all of it."""
+    request = Request("GET", route("jobs", job, "result"), follows=True, accept="application/vnd.apache.arrow.stream")
+    failing_since = None
+    while True:
+        with closing(nodes.send(request, RESTART)) as reply:
+            if (stream := reply.body()) is not None:
+                return stream
+        failing_since = failing_since or time.monotonic()
+        if time.monotonic() - failing_since > RESTART.total_s:
+            raise UnavailableError(f"no node could send all the result of job {job}; the last was {reply.url}")
+        nodes.demote(reply.url)
+        time.sleep(0.1)

@@ -69,6 +69,7 @@ class Request:
     body: bytes | None = None
     key: str | None = None
     follows: bool = False
+    accept: str = "*/*"
 
 
 def route(*segments: str) -> str:
@@ -80,7 +81,8 @@ class Reply:
 
     def __init__(self, url: str, connection: HTTPConnection, request: Request, token: str, timeout_s: float) -> None:
         self.url, self._connection = url, connection
-        headers = {"Authorization": f"Bearer {token}"} | ({"Idempotency-Key": request.key} if request.key else {})
+        headers = {"Authorization": f"Bearer {token}", "Accept": request.accept}
+        headers |= {"Idempotency-Key": request.key} if request.key else {}
         socket = connection.sock
         socket.settimeout(timeout_s)
         # A node may refuse a body without reading it all. Its reply then says why.
@@ -99,6 +101,12 @@ class Reply:
         with suppress(OSError, HTTPException, ValueError):
             while (line := self._response.readline()).endswith(b"\n"):
                 yield json.loads(line)
+
+    def body(self) -> bytes | None:
+        """All of it, or `None` if the connection breaks or falls silent first."""
+        with suppress(OSError, HTTPException):
+            return self._response.read()
+        return None
 
     def refusal(self) -> str:
         with suppress(ValueError, KeyError, TypeError):

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Self
 
 from firstlight import display
 from firstlight.answer import Answer, Column, Window
-from firstlight.events import Events, events_of
+from firstlight.events import Events, events_of, fetch_result
 from firstlight.nodes import BRIEF, PLANNING, FirstlightError, Json, Nodes, Request, route
 
 if TYPE_CHECKING:
@@ -47,7 +47,7 @@ class Query:
         """Starts one job, however many tries that takes."""
         request = Request("POST", route("jobs"), json.dumps(submission).encode(), uuid.uuid4().hex)
         try:
-            events = Events(nodes, replace(request, path=f"{request.path}?follow=true", follows=True))
+            events = Events(nodes, replace(request, path=f"{request.path}?follow=true&omit_large=true", follows=True))
         except KeyboardInterrupt:
             # The job may exist, unknown to us. Its key names it. One with a name may be someone else's.
             with suppress(FirstlightError):
@@ -150,8 +150,17 @@ class Query:
         if self._end["type"] == "stopped" and not self._may_stop:
             raise FirstlightError(f"job {self.job} was cancelled by someone else. .latest has its last estimate")
         if not self.is_continuous:
-            self.latest = Answer(self.columns, self._end)
+            if self.latest is None or self.latest.event is not self._end:
+                self.latest = self._last_answer(self._end)
             yield self.latest
+
+    def _last_answer(self, event: Json) -> Answer:
+        """The node leaves a large exact answer's rows out of its event, and they are fetched as Arrow."""
+        if event["type"] != "final" or "output" in event or len(event["rows"]) == event["row_count"]:
+            return Answer(self.columns, event)
+        from firstlight.arrow import read_result
+
+        return Answer(self.columns, event, read_result(fetch_result(self._nodes, self.job), self.columns))
 
     def _cancel(self) -> None:
         if self._end is None and not self._nodes.has_ended():

@@ -9,9 +9,12 @@ from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPResponse, HTTPSConnection
 from urllib.parse import urlsplit
 
+import pyarrow as pa
+
 from harness.events import Event, Recording, parse_event
 
 READ_BYTES = 1 << 20
+ARROW_STREAM = "application/vnd.apache.arrow.stream"
 
 
 class RefusedError(Exception):
@@ -81,6 +84,12 @@ class Api:
                 recording.waits_s.append(time.monotonic() - submitted)
                 recording.lines.append(line)
         return recording
+
+    def result(self, job: str) -> pa.Table:
+        """An ended job's rows."""
+        with self.open("GET", f"/v1/jobs/{job}/result", headers={"Accept": ARROW_STREAM}) as reply:
+            assert reply.getheader("Content-Type") == ARROW_STREAM
+            return pa.ipc.open_stream(reply.read()).read_all()
 
     def metrics(self) -> dict[str, float]:
         """Each sample of `/metrics`, by its name and labels."""

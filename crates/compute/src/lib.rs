@@ -1,6 +1,7 @@
 //! Map, combine and reduce: SQL on DataFusion, users' programs, and estimates.
 
 pub mod aggregate;
+pub mod answer;
 pub mod budget;
 pub mod estimate;
 pub mod output;
@@ -13,6 +14,7 @@ pub mod sql;
 mod stage;
 pub mod windows;
 
+pub use answer::ArrowRows;
 pub use firstlight_storage::tables::Fetch;
 pub use page::{HashRange, Page};
 pub use program::{Finished, Mapped, Pages, Precision, Program, Reach, Result};

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use firstlight_model::api::{Column, Counters};
+use firstlight_model::api::Counters;
 use firstlight_model::{Chunk, Cut, Failure, WindowId};
 use firstlight_storage::tables::Fetch;
-use serde_json::value::RawValue;
 
 use crate::output::Part;
-use crate::{Page, Stage, windows};
+use crate::{ArrowRows, Page, Stage, windows};
 
 /// The result of any computation.
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
@@ -27,7 +27,7 @@ pub type Pages<'a> = Box<dyn Iterator<Item = Result<Page>> + Send + 'a>;
 /// 2. `combine` is associative and commutative, to the bit.
 pub trait Program: Send + Sync {
     /// The columns of the answer.
-    fn columns(&self) -> Vec<Column>;
+    fn schema(&self) -> SchemaRef;
 
     /// What would bring a chunk's input near, if `map` would otherwise wait for it. It must not block, and must be `None`
     /// for all of a job's chunks or for none.
@@ -85,25 +85,25 @@ pub struct Reach {
     pub windows: Range<WindowId>,
 }
 
-/// An answer, ready to be sent. Each piece of JSON is an array with an object for each row.
+/// An answer, ready to be sent.
 #[derive(Debug)]
 pub struct Finished {
     /// How many rows there are, shown or not.
     pub row_count: u64,
     /// All the rows of an exact answer, or the first 10,000 of an estimate.
-    pub rows: Box<RawValue>,
-    /// An estimate's 95% intervals.
-    pub intervals: Option<Box<RawValue>>,
+    pub rows: ArrowRows,
+    /// An estimate's 95% intervals: for each estimated column, `[low, high]` or null in each row.
+    pub intervals: Option<ArrowRows>,
     /// By column, why some or all of its cells have no interval.
     pub no_interval: BTreeMap<String, String>,
     /// An estimate's plain, unscaled result, if the plan asks for receipts.
-    pub unscaled_rows: Option<Box<RawValue>>,
+    pub unscaled_rows: Option<ArrowRows>,
     /// How good an estimate is.
     pub precision: Precision,
     /// The files that hold an exact answer's rows, in order, if the plan has an output: see [`crate::output`].
     pub written: Option<Vec<Part>>,
-    /// Where on the [`Shelf`](crate::Shelf) an exact answer's rows are, if they are too many for `rows`. Its frames end
-    /// between rows, and together are what would stand between the brackets.
+    /// Where on the [`Shelf`](crate::Shelf) an exact answer's rows are, if they are too many for `rows`. Each frame is
+    /// an [`ArrowRows`].
     pub shelved: Option<String>,
     /// What the program has counted.
     pub counters: Counters,
@@ -113,7 +113,7 @@ pub struct Finished {
 
 impl Finished {
     /// An answer with no intervals, which more time will not make more precise.
-    pub fn plain(row_count: u64, rows: Box<RawValue>) -> Finished {
+    pub fn plain(row_count: u64, rows: ArrowRows) -> Finished {
         Finished {
             row_count,
             rows,
@@ -130,7 +130,7 @@ impl Finished {
 
     /// An answer with no rows.
     pub fn empty() -> Finished {
-        Finished::plain(0, serde_json::value::to_raw_value(&[(); 0]).expect("an empty list is JSON"))
+        Finished::plain(0, ArrowRows::default())
     }
 
     /// An exact answer whose rows are in these parts.

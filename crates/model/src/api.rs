@@ -47,7 +47,7 @@ pub struct Refusal {
     pub message: String,
 }
 
-/// One line of a job's events. `Rows` is a JSON array of objects: nodes hold it as text, and clients parse it.
+/// One line of a job's events. `Rows` is a JSON array of objects for clients, and Arrow inside the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Event<Rows> {
@@ -75,6 +75,43 @@ pub enum Event<Rows> {
         /// What happened, where, and what to do next.
         message: String,
     },
+}
+
+impl<Rows> Event<Rows> {
+    /// The same event, with each set of rows in another form. `convert` is told what each set holds.
+    pub fn try_map_rows<Other, E>(
+        self,
+        mut convert: impl FnMut(Rows, RowsKind) -> Result<Other, E>,
+    ) -> Result<Event<Other>, E> {
+        Ok(match self {
+            Event::Started(started) => Event::Started(started),
+            Event::Estimate(answer) => Event::Estimate(answer.try_map_rows(convert)?),
+            Event::Final(answer) => Event::Final(answer.try_map_rows(convert)?),
+            Event::Stopped(answer) => Event::Stopped(answer.try_map_rows(convert)?),
+            Event::Window(Window { job, seq, start, end, row_count, rows, counters }) => {
+                let rows = convert(rows, RowsKind::Values)?;
+                Event::Window(Window { job, seq, start, end, row_count, rows, counters })
+            }
+            Event::Provisional(Provisional { job, published, offsets, records, watermark, windows }) => {
+                let windows = windows.into_iter().map(|OpenWindow { start, end, row_count, rows }| {
+                    Ok(OpenWindow { start, end, row_count, rows: convert(rows, RowsKind::Values)? })
+                });
+                let windows = windows.collect::<Result<_, E>>()?;
+                Event::Provisional(Provisional { job, published, offsets, records, watermark, windows })
+            }
+            Event::Status { state, message } => Event::Status { state, message },
+            Event::Error { message } => Event::Error { message },
+        })
+    }
+}
+
+/// What one of an event's sets of rows holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowsKind {
+    /// A result's values.
+    Values,
+    /// The 95% intervals of an estimate's values.
+    Intervals,
 }
 
 /// What is known of a job before any answer.
@@ -138,6 +175,34 @@ pub struct Answer<Rows> {
     pub counters: Counters,
     /// What the job has cost so far.
     pub stats: Stats,
+}
+
+impl<Rows> Answer<Rows> {
+    fn try_map_rows<Other, E>(
+        self,
+        mut convert: impl FnMut(Rows, RowsKind) -> Result<Other, E>,
+    ) -> Result<Answer<Other>, E> {
+        let rows = convert(self.rows, RowsKind::Values)?;
+        let intervals = self.intervals.map(|intervals| convert(intervals, RowsKind::Intervals)).transpose()?;
+        let receipt =
+            self.receipt.map(|Receipt { cut, rows }| Ok(Receipt { cut, rows: convert(rows, RowsKind::Values)? }));
+        let receipt = receipt.transpose()?;
+        let Answer { job, seq, coverage, row_count, no_interval, skipped_records, output, counters, stats, .. } = self;
+        Ok(Answer {
+            job,
+            seq,
+            coverage,
+            row_count,
+            rows,
+            intervals,
+            no_interval,
+            skipped_records,
+            receipt,
+            output,
+            counters,
+            stats,
+        })
+    }
 }
 
 /// A published window. Every reader gets the same bytes, for ever.

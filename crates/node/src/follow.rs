@@ -12,7 +12,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use firstlight_model::{Failure, JobId, NodeId};
 use firstlight_protocol::{Ending, Floor, Ledger, Published};
 use futures::TryStreamExt;
@@ -21,7 +20,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::continuous::windows_after;
-use crate::coordinating::{Subscription, error_line, recovery_line, started_line};
+use crate::coordinating::{Subscription, error_event, recovery_event, started_event};
+use crate::event::{Delivery, EncodedEvent};
 use crate::exchange::Call;
 use crate::job::Job;
 use crate::node::Context;
@@ -47,18 +47,17 @@ pub(crate) enum Start {
     After(u64, Box<Ledger>),
 }
 
-/// The job's events, as lines. They end without a last event if this node cannot go on, so that the client tries another.
-///
-/// A large last event comes in pieces, which end between rows. Only the last of them ends its line.
-pub(crate) fn follow(context: Arc<Context>, job: Arc<Job>, start: Start) -> mpsc::Receiver<Bytes> {
-    let (lines, receiver) = mpsc::channel(1);
+/// The job's events. They end without a last event if this node cannot go on, so that the client tries another.
+pub(crate) fn follow(context: Arc<Context>, job: Arc<Job>, start: Start) -> mpsc::Receiver<Delivery> {
+    let (events, receiver) = mpsc::channel(1);
     context.clone().spawn(async move {
-        let follower = Follower { context, job, lines: lines.clone(), floor: Floor::new(0, 0), windows: 0, lost: None };
+        let follower =
+            Follower { context, job, events: events.clone(), floor: Floor::new(0, 0), windows: 0, lost: None };
         tokio::select! {
-            () = lines.closed() => {}
+            () = events.closed() => {}
             outcome = follower.run(start) => match outcome {
-                Ok(last_line) => drop(lines.send(last_line).await),
-                Err(Failure::Permanent(why)) => drop(lines.send(error_line(&why)).await),
+                Ok(last_event) => drop(events.send(last_event).await),
+                Err(Failure::Permanent(why)) => drop(events.send(error_event(&why).into()).await),
                 Err(Failure::Transient(why)) => tracing::warn!(why, "gave up a client's stream"),
             }
         }
@@ -95,7 +94,7 @@ pub(crate) async fn pass_on(context: Arc<Context>, job: JobId, coordinator: Node
 struct Follower {
     context: Arc<Context>,
     job: Arc<Job>,
-    lines: mpsc::Sender<Bytes>,
+    events: mpsc::Sender<Delivery>,
     floor: Floor,
     /// The number of the last window that the client has.
     windows: u64,
@@ -119,12 +118,12 @@ enum Feed {
 
 impl Follower {
     /// Sends every event but the last, and returns that.
-    async fn run(mut self, start: Start) -> Result<Bytes, Failure> {
+    async fn run(mut self, start: Start) -> Result<Delivery, Failure> {
         let mut ledger = match start {
             Start::Birth(news) => {
                 self.introduce(self.context.id).await?;
-                if let Some(last_line) = self.relay(Feed::Here(news), self.context.id, 1).await? {
-                    return Ok(last_line);
+                if let Some(last_event) = self.relay(Feed::Here(news), self.context.id, 1).await? {
+                    return Ok(last_event);
                 }
                 self.on_feed_lost(1, self.context.id).await?
             }
@@ -143,25 +142,16 @@ impl Follower {
                 output::settle(&self.job.plan, &ledger).await?;
             }
             match &ledger.ending {
-                Some(Ending::Failed(why)) => return Ok(error_line(why)),
-                Some(_) => return self.send_result(ledger.epoch).await,
+                Some(Ending::Failed(why)) => return Ok(error_event(why).into()),
+                Some(_) => return persistently(|| self.context.records.result(&self.job, ledger.epoch)).await,
                 None => {}
             }
             let call = self.call(ledger.coordinator, self.lost.is_some_and(|lost| lost.epoch == ledger.epoch));
-            if let Some(last_line) = self.relay(Feed::From(call), ledger.coordinator, ledger.epoch).await? {
-                return Ok(last_line);
+            if let Some(last_event) = self.relay(Feed::From(call), ledger.coordinator, ledger.epoch).await? {
+                return Ok(last_event);
             }
             ledger = self.on_feed_lost(ledger.epoch, ledger.coordinator).await?;
         }
-    }
-
-    /// Sends all of the stored last event but its last piece, and returns that.
-    async fn send_result(&self, epoch: u32) -> Result<Bytes, Failure> {
-        let (mut piece, mut rest) = persistently(|| self.context.records.result(&self.job, epoch)).await?;
-        while let Some(next) = rest.next().await? {
-            self.send(std::mem::replace(&mut piece, next)).await;
-        }
-        Ok(piece)
     }
 
     /// Reads the ledger, to see whom to ask next. It fails if asking from this node is no use.
@@ -180,7 +170,7 @@ impl Follower {
         if before.is_some_and(|lost| lost.epoch == epoch) || ledger.coordinator != coordinator {
             sleep(RECONNECT_PAUSE).await;
         } else {
-            self.send(recovery_line(true)).await;
+            self.send(recovery_event(true)).await;
         }
         Ok(ledger)
     }
@@ -199,7 +189,7 @@ impl Follower {
 
     async fn introduce(&self, coordinator: NodeId) -> Result<(), Failure> {
         let name = self.context.membership.members().name_of(coordinator);
-        self.send(started_line(&self.context, &self.job, name).await?).await;
+        self.send(started_event(&self.context, &self.job, name).await?).await;
         Ok(())
     }
 
@@ -207,7 +197,7 @@ impl Follower {
     ///
     /// A node that has no news and cannot read the ledger may be cut off, with the job going on elsewhere. It fails, so
     /// that its client looks there.
-    async fn relay(&mut self, mut feed: Feed, coordinator: NodeId, epoch: u32) -> Result<Option<Bytes>, Failure> {
+    async fn relay(&mut self, mut feed: Feed, coordinator: NodeId, epoch: u32) -> Result<Option<Delivery>, Failure> {
         loop {
             let Some(news) = feed.next_unless_doubted(&self.context, coordinator).await else {
                 let stored = self.context.records.ledger(self.job.id).await?;
@@ -223,17 +213,17 @@ impl Follower {
                 Some(News::Ending(_)) if self.job.plan.continuous.is_some() => return Ok(None),
                 Some(News::Windows { published, seq, provisional }) => {
                     self.catch_up(&published).await?;
-                    if let Some(line) = provisional.filter(|_| published.count() == self.windows)
+                    if let Some(event) = provisional.filter(|_| published.count() == self.windows)
                         && self.floor.admit(seq)
                     {
-                        self.send(line).await;
+                        self.send(event).await;
                     }
                 }
-                Some(News::Ending(line)) => return Ok(Some(line)),
-                Some(News::Status(line)) => self.send(line).await,
-                Some(News::Estimate { seq, line }) => {
+                Some(News::Ending(event)) => return Ok(Some(event.into())),
+                Some(News::Status(event)) => self.send(event).await,
+                Some(News::Estimate { seq, event }) => {
                     if self.floor.admit(seq) {
-                        self.send(line).await;
+                        self.send(event).await;
                     }
                 }
             }
@@ -244,16 +234,16 @@ impl Follower {
         let context = self.context.clone();
         let job = self.job.clone();
         let mut windows = pin!(windows_after(&context, &job, published, self.windows));
-        while let Some(line) = windows.try_next().await? {
-            self.send(line).await;
+        while let Some(event) = windows.try_next().await? {
+            self.send(event).await;
             self.windows += 1;
         }
         Ok(())
     }
 
-    async fn send(&self, line: Bytes) {
+    async fn send(&self, event: EncodedEvent) {
         // If the client has gone, the task that runs this is about to be dropped.
-        let _ = self.lines.send(line).await;
+        let _ = self.events.send(event.into()).await;
     }
 }
 

@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
 
+use arrow::datatypes::SchemaRef;
 use firstlight_compute::budget::Account;
 use firstlight_compute::{Program, Reach, Shelf, sql};
-use firstlight_model::api::{Column, JobSummary};
+use firstlight_model::api::JobSummary;
 use firstlight_model::{Failure, JobId, Plan, Work};
 use firstlight_protocol::{Commit, Ending, Ledger, Terms};
 use parking_lot::Mutex;
@@ -54,12 +55,12 @@ impl Job {
 
     /// The columns of its answer. A query is not loaded for this: loading runs its subqueries, which may never end, and
     /// a client must learn the job's id to cancel it, and must be able to watch a job that was cancelled.
-    pub(crate) async fn columns(&self, context: &Context) -> Result<Vec<Column>, Failure> {
+    pub(crate) async fn schema(&self, context: &Context) -> Result<SchemaRef, Failure> {
         if self.program.initialized() || self.plan.work.is_foreign() || self.plan.continuous.is_some() {
-            return Ok(self.program(context).await?.columns());
+            return Ok(self.program(context).await?.schema());
         }
         let (plan, tables) = (self.plan.clone(), self.tables(context).await?);
-        context.pool.run_task(Lane::Quick, context.pool.account(), move || sql::columns_of_plan(&plan, &tables)).await
+        context.pool.run_task(Lane::Quick, context.pool.account(), move || sql::schema_of_plan(&plan, &tables)).await
     }
 
     async fn tables(&self, context: &Context) -> Result<sql::Tables, Failure> {

@@ -31,6 +31,7 @@ mod continuous;
 mod coordinating;
 mod copies;
 mod draining;
+mod event;
 pub mod exchange;
 mod follow;
 #[cfg(test)]

@@ -9,6 +9,8 @@ use firstlight_protocol::{Home, Orders, Published, Pull, Report, ShiftId, Slice}
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::event::EncodedEvent;
+
 /// A message about one job. It may be lost.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -50,21 +52,21 @@ pub(crate) enum Request {
 
 pub(crate) const ACKNOWLEDGEMENT: Bytes = Bytes::from_static(b"held");
 
-/// An event for clients, already written as a line of JSON.
+/// What a coordinator tells the nodes that serve its clients.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum News {
     Estimate {
         seq: u64,
-        line: Bytes,
+        event: EncodedEvent,
     },
     /// All that a continuous job has published, and its early answer at cut `seq`.
     Windows {
         published: Published,
         seq: u64,
-        provisional: Option<Bytes>,
+        provisional: Option<EncodedEvent>,
     },
-    Status(Bytes),
-    Ending(Bytes),
+    Status(EncodedEvent),
+    Ending(EncodedEvent),
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

@@ -7,6 +7,7 @@
 //! | `statement` | splits a message into statements, and puts values in place of their parameters |
 //! | `command`, `settings` | the statements that are about the session: transactions, `SET` and `SHOW` |
 //! | `types`, `parameters`, `values` | types and values, each way, as text and in binary |
+//! | `rows` | takes those values from an answer's Arrow columns |
 //! | `catalog` | answers queries about tables and columns |
 //! | `error` | SQLSTATEs |
 
@@ -14,6 +15,7 @@ pub mod catalog;
 mod command;
 mod error;
 mod parameters;
+mod rows;
 mod settings;
 mod statement;
 mod types;
@@ -22,7 +24,8 @@ mod values;
 pub use command::Command;
 pub use error::{Error, Result, code};
 pub use parameters::literal;
+pub use rows::Rows;
 pub use settings::{Settings, Standing};
 pub use statement::{Bound, Kind, Statement};
 pub use types::{Field, Format, Type};
-pub use values::put_value;
+pub use values::{Value, put_value};

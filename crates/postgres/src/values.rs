@@ -1,14 +1,12 @@
-//! An answer's values, from the JSON that the engine gives to what PostgreSQL would send.
+//! An answer's values, written as PostgreSQL would send them.
 //!
-//! Invariant: no digit is lost, except below the microsecond, for which PostgreSQL has no room. A value that cannot be
-//! written is an error, never a guess.
+//! Invariant: a value that cannot be written is an error, never a guess.
 
 use std::fmt::{Display, LowerExp};
 use std::io::Write;
 
 use bytes::{BufMut, BytesMut};
-use chrono::{Datelike, NaiveDate, NaiveDateTime, NaiveTime, SubsecRound, Timelike};
-use serde_json::Value;
+use chrono::{Datelike, NaiveDate, NaiveDateTime, NaiveTime, Timelike};
 
 use crate::types::Scalar;
 use crate::{Error, Format, Result, Type, code};
@@ -20,10 +18,43 @@ pub(crate) const NUMERIC_NEGATIVE: u16 = 0x4000;
 
 const SECOND_MICROS: i64 = 1_000_000;
 
+/// One cell of a row.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each is named for what it holds")]
+pub enum Value {
+    Null,
+    Bool(bool),
+    Integer(i64),
+    Float(f64),
+    /// A string, a JSON text, or the digits of a numeric.
+    Text(String),
+    Bytes(Vec<u8>),
+    Date(NaiveDate),
+    /// Since midnight.
+    TimeMicros(i64),
+    /// In UTC, if its type has a zone.
+    Timestamp(NaiveDateTime),
+    Interval(Interval),
+    List(Vec<Value>),
+}
+
+impl From<&str> for Value {
+    fn from(text: &str) -> Value {
+        Value::Text(text.to_owned())
+    }
+}
+
+impl From<String> for Value {
+    fn from(text: String) -> Value {
+        Value::Text(text)
+    }
+}
+
 /// Appends a value to a row, after its length.
 pub fn put_value(row: &mut BytesMut, value: &Value, of: Type, format: Format) -> Result<()> {
-    put_sized(row, value, of, format)
-        .ok_or_else(|| Error::new(code::DATA_EXCEPTION, format!("cannot send {value} as {}; cast it", of.long_name())))
+    put_sized(row, value, of, format).ok_or_else(|| {
+        Error::new(code::DATA_EXCEPTION, format!("cannot send {value:?} as {}; cast it", of.long_name()))
+    })
 }
 
 fn put_sized(out: &mut BytesMut, value: &Value, of: Type, format: Format) -> Option<()> {
@@ -31,8 +62,8 @@ fn put_sized(out: &mut BytesMut, value: &Value, of: Type, format: Format) -> Opt
     out.put_i32(-1);
     match (value, format) {
         (Value::Null, _) => return Some(()),
-        (Value::Array(items), Format::Text) if of.is_array => put_text_array(out, items, of.entry.scalar),
-        (Value::Array(items), Format::Binary) if of.is_array => put_binary_array(out, items, of.item()),
+        (Value::List(items), Format::Text) if of.is_array => put_text_array(out, items, of.entry.scalar),
+        (Value::List(items), Format::Binary) if of.is_array => put_binary_array(out, items, of.item()),
         (_, Format::Text) => put_text(out, value, of.entry.scalar),
         (_, Format::Binary) => put_binary(out, value, of.entry.scalar),
     }?;
@@ -43,61 +74,60 @@ fn put_sized(out: &mut BytesMut, value: &Value, of: Type, format: Format) -> Opt
 
 fn put_text(out: &mut BytesMut, value: &Value, scalar: Scalar) -> Option<()> {
     let mut out = out.writer();
-    match (scalar, value) {
-        (Scalar::Json, _) => write!(out, "{value}"),
-        (Scalar::Bool, _) => write!(out, "{}", if value.as_bool()? { 't' } else { 'f' }),
-        (Scalar::Float4, Value::Number(number)) => write_float(out, number.as_f64()? as f32),
-        (Scalar::Float8, Value::Number(number)) => write_float(out, number.as_f64()?),
-        (Scalar::Bytea, _) => write!(out, "\\x{}", value.as_str()?),
-        (Scalar::Date, _) => {
-            let (day, era) = day_and_era(value.as_str()?.parse().ok()?);
+    match value {
+        Value::Bool(is_true) => write!(out, "{}", if *is_true { 't' } else { 'f' }),
+        Value::Integer(integer) => write!(out, "{integer}"),
+        Value::Float(float) if scalar == Scalar::Float4 => write_float(out, *float as f32),
+        Value::Float(float) => write_float(out, *float),
+        Value::Text(text) => out.write_all(text.as_bytes()),
+        Value::Bytes(bytes) => {
+            write!(out, "\\x").and_then(|()| bytes.iter().try_for_each(|byte| write!(out, "{byte:02x}")))
+        }
+        Value::Date(date) => {
+            let (day, era) = day_and_era(*date);
             write!(out, "{day}{era}")
         }
-        (Scalar::Time, _) => write!(out, "{}", clock(micros_of_day(value.as_str()?.parse().ok()?))),
-        (Scalar::Timestamp | Scalar::Timestamptz, _) => {
-            let (moment, zone) = (moment(value)?, if scalar == Scalar::Timestamptz { "+00" } else { "" });
+        Value::TimeMicros(micros) => write!(out, "{}", clock(*micros)),
+        Value::Timestamp(moment) => {
+            let zone = if scalar == Scalar::Timestamptz { "+00" } else { "" };
             let (day, era) = day_and_era(moment.date());
             write!(out, "{day} {}{zone}{era}", clock(micros_of_day(moment.time())))
         }
-        (Scalar::Interval, _) => write!(out, "{}", Interval::parse(value.as_str()?)?),
-        (_, Value::String(text)) => out.write_all(text.as_bytes()),
-        _ => write!(out, "{value}"),
+        Value::Interval(interval) => write!(out, "{interval}"),
+        Value::Null | Value::List(_) => return None,
     }
     .ok()
 }
 
 fn put_binary(out: &mut BytesMut, value: &Value, scalar: Scalar) -> Option<()> {
-    let float = || value.as_f64().or_else(|| value.as_str()?.parse().ok());
-    match scalar {
-        Scalar::Text | Scalar::Json | Scalar::Uuid => put_text(out, value, scalar)?,
-        Scalar::Bool => out.put_u8(value.as_bool()?.into()),
-        Scalar::Int2 => out.put_i16(value.as_i64()?.try_into().ok()?),
-        Scalar::Int4 => out.put_i32(value.as_i64()?.try_into().ok()?),
-        Scalar::Int8 => out.put_i64(value.as_i64()?),
-        Scalar::Float4 => out.put_f32(float()? as f32),
-        Scalar::Float8 => out.put_f64(float()?),
-        Scalar::Numeric => put_numeric(out, value.to_string().trim_matches('"'))?,
-        Scalar::Bytea => {
-            for pair in value.as_str()?.as_bytes().chunks(2) {
-                out.put_u8(u8::from_str_radix(str::from_utf8(pair).ok()?, 16).ok()?);
-            }
+    match (scalar, value) {
+        (Scalar::Text | Scalar::Json | Scalar::Uuid, _) => put_text(out, value, scalar)?,
+        (Scalar::Bool, &Value::Bool(is_true)) => out.put_u8(is_true.into()),
+        (Scalar::Int2, &Value::Integer(integer)) => out.put_i16(integer.try_into().ok()?),
+        (Scalar::Int4, &Value::Integer(integer)) => out.put_i32(integer.try_into().ok()?),
+        (Scalar::Int8, &Value::Integer(integer)) => out.put_i64(integer),
+        (Scalar::Float4, &Value::Float(float)) => out.put_f32(float as f32),
+        (Scalar::Float8, &Value::Float(float)) => out.put_f64(float),
+        (Scalar::Numeric, Value::Text(digits)) => put_numeric(out, digits)?,
+        (Scalar::Bytea, Value::Bytes(bytes)) => out.put_slice(bytes),
+        (Scalar::Date, &Value::Date(date)) => out.put_i32((date - EPOCH.date()).num_days() as i32),
+        (Scalar::Time, &Value::TimeMicros(micros)) => out.put_i64(micros),
+        (Scalar::Timestamp | Scalar::Timestamptz, &Value::Timestamp(moment)) => {
+            out.put_i64((moment - EPOCH).num_microseconds()?)
         }
-        Scalar::Date => out.put_i32((value.as_str()?.parse::<NaiveDate>().ok()? - EPOCH.date()).num_days() as i32),
-        Scalar::Time => out.put_i64(micros_of_day(value.as_str()?.parse().ok()?)),
-        Scalar::Timestamp | Scalar::Timestamptz => out.put_i64((moment(value)? - EPOCH).num_microseconds()?),
-        Scalar::Interval => {
-            let Interval { months, days, micros } = Interval::parse(value.as_str()?)?;
+        (Scalar::Interval, &Value::Interval(Interval { months, days, micros })) => {
             out.put_i64(micros);
             out.put_i32(days);
             out.put_i32(months);
         }
+        _ => return None,
     }
     Some(())
 }
 
 fn put_text_array(out: &mut BytesMut, items: &[Value], scalar: Scalar) -> Option<()> {
     let written = items.iter().map(|item| {
-        if item.is_null() {
+        if matches!(item, Value::Null) {
             return Some("NULL".to_owned());
         }
         let mut text = BytesMut::new();
@@ -118,7 +148,7 @@ fn put_text_array(out: &mut BytesMut, items: &[Value], scalar: Scalar) -> Option
 fn put_binary_array(out: &mut BytesMut, items: &[Value], item: Type) -> Option<()> {
     let dimensions = i32::from(!items.is_empty());
     out.put_i32(dimensions);
-    out.put_i32(items.iter().any(Value::is_null).into());
+    out.put_i32(items.iter().any(|item| matches!(item, Value::Null)).into());
     out.put_u32(item.oid());
     if dimensions > 0 {
         out.put_i32(items.len().try_into().ok()?);
@@ -148,11 +178,13 @@ fn put_numeric(out: &mut BytesMut, text: &str) -> Option<()> {
 /// The fewest digits that give the same float back.
 fn write_float<F: Display + LowerExp + Into<f64> + Copy>(mut out: impl Write, float: F) -> std::io::Result<()> {
     let size = float.into().abs();
+    if size.is_nan() {
+        return write!(out, "NaN");
+    }
+    if size.is_infinite() {
+        return write!(out, "{}Infinity", if float.into() < 0.0 { "-" } else { "" });
+    }
     if size == 0.0 || (1e-4..1e15).contains(&size) { write!(out, "{float}") } else { write!(out, "{float:e}") }
-}
-
-fn moment(value: &Value) -> Option<NaiveDateTime> {
-    Some(value.as_str()?.strip_suffix('Z')?.parse::<NaiveDateTime>().ok()?.trunc_subsecs(6))
 }
 
 fn day_and_era(date: NaiveDate) -> (String, &'static str) {
@@ -171,15 +203,16 @@ pub(crate) fn clock(micros: i64) -> String {
     format!("{sign}{:02}:{:02}:{:02}{fraction}", seconds / 3600, seconds / 60 % 60, seconds % 60)
 }
 
-#[derive(Default)]
-pub(crate) struct Interval {
-    pub months: i32,
-    pub days: i32,
-    pub micros: i64,
+/// PostgreSQL's interval, whose three parts are counted apart.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Interval {
+    pub(crate) months: i32,
+    pub(crate) days: i32,
+    pub(crate) micros: i64,
 }
 
 impl Interval {
-    /// Reads `2 days 03:04:05.6`, or `1 mons 2 days 3 hours 4 mins 5.600000000 secs`.
+    /// Reads a parameter such as `2 days 03:04:05.6`, or `1 mons 2 days 3 hours 4 mins 5.600000000 secs`.
     pub(crate) fn parse(text: &str) -> Option<Interval> {
         let micros_in = |seconds: &str| {
             let (whole, fraction) = seconds.split_once('.').unwrap_or((seconds, ""));

@@ -4,16 +4,14 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array, UInt64Array};
-use arrow::datatypes::UInt64Type;
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, UInt64Array};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt64Type};
 use bytes::Bytes;
 use clap::Parser;
 use firstlight_compute::programs::Setup;
-use firstlight_compute::{Finished, Mapped, Page, Pages, Program, Reach, Result};
-use firstlight_model::api::Column;
+use firstlight_compute::{ArrowRows, Finished, Mapped, Page, Pages, Program, Reach, Result};
 use firstlight_model::{Chunk, Failure, mix};
 use firstlight_node::{Node, Registry, Settings};
-use serde_json::json;
 
 #[derive(Parser)]
 struct Arguments {
@@ -47,8 +45,8 @@ impl LineLengths {
 }
 
 impl Program for LineLengths {
-    fn columns(&self) -> Vec<Column> {
-        ["length", "lines"].map(|name| Column { name: name.into(), sql_type: "BIGINT".into() }).into()
+    fn schema(&self) -> SchemaRef {
+        Arc::new(Schema::new(["length", "lines"].map(|name| Field::new(name, DataType::Int64, false)).to_vec()))
     }
 
     fn map(&self, chunk: &Chunk) -> Result<Mapped> {
@@ -78,8 +76,10 @@ impl Program for LineLengths {
         for bytes in partitions {
             histogram.extend(serde_json::from_slice::<Histogram>(bytes).map_err(failure)?);
         }
-        let rows: Vec<_> = histogram.iter().map(|(length, lines)| json!({"length": length, "lines": lines})).collect();
-        let rows = serde_json::value::to_raw_value(&rows).map_err(failure)?;
+        let lengths = Int64Array::from_iter_values(histogram.keys().map(|&length| length as i64));
+        let lines = Int64Array::from_iter_values(histogram.values().map(|&lines| lines as i64));
+        let batch = RecordBatch::try_new(self.schema(), vec![Arc::new(lengths), Arc::new(lines)]).map_err(failure)?;
+        let rows = ArrowRows::encode(&batch)?;
         let receipt = (self.setup.plan.options.receipt && !reach.complete).then(|| rows.clone());
         Ok(Finished { unscaled_rows: receipt, ..Finished::plain(histogram.len() as u64, rows) })
     }

@@ -3,17 +3,20 @@
 //! Rows are in the order of `cat part-*`: by partition, and then as the reducer wrote them.
 
 use std::io::Write;
+use std::sync::Arc;
 
+use arrow::array::{RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 use firstlight_model::Failure;
-use firstlight_model::api::{Column, Counters};
+use firstlight_model::api::Counters;
 use serde::{Deserialize, Serialize};
 
 use super::chain;
 use super::pairs::{count, count_all, split};
 use super::process::Sink;
 use crate::output::{Draft, Output, Part};
-use crate::{Finished, Reach, Result};
+use crate::{ArrowRows, Finished, Reach, Result};
 
 const ROWS_IN_AN_ESTIMATE: usize = 10_000;
 
@@ -34,8 +37,8 @@ pub(super) fn excuse(failure: Failure, is_exact: bool) -> Result<Counters> {
     Ok(counters)
 }
 
-pub(super) fn columns() -> Vec<Column> {
-    ["key", "value"].map(|name| Column { name: name.to_owned(), sql_type: "VARCHAR".to_owned() }).into()
+pub(super) fn schema() -> SchemaRef {
+    Arc::new(Schema::new(["key", "value"].map(|name| Field::new(name, DataType::Utf8, true)).to_vec()))
 }
 
 /// Takes a last reducer's lines.
@@ -109,7 +112,10 @@ pub(super) fn finish(partitions: &[Bytes], reach: &Reach, receipt: bool) -> Resu
     }
     chain::check_seals(&mut all.counters)?;
 
-    let rows = serde_json::value::to_raw_value(&all.rows).map_err(garbled)?;
+    let keys = StringArray::from_iter_values(all.rows.iter().map(|row| &row.key));
+    let values = StringArray::from_iter_values(all.rows.iter().map(|row| &row.value));
+    let batch = RecordBatch::try_new(schema(), vec![Arc::new(keys), Arc::new(values)]).map_err(garbled)?;
+    let rows = ArrowRows::encode(&batch)?;
     let mut finished = Finished { counters: all.counters, ..Finished::plain(all.row_count, rows) };
     if reach.complete {
         finished.written = Some(parts);

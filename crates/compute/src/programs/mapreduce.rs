@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use firstlight_model::api::{Column, Counters};
+use firstlight_model::api::Counters;
 use firstlight_model::{Chunk, Commands, Pane, Step};
 
 use super::answer::{self, Listing};
@@ -62,8 +63,8 @@ impl MapReduce {
 }
 
 impl Program for MapReduce {
-    fn columns(&self) -> Vec<Column> {
-        answer::columns()
+    fn schema(&self) -> SchemaRef {
+        answer::schema()
     }
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {

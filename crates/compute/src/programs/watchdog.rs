@@ -13,8 +13,8 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Failure};
 
 use super::{Factory, Host, Setup};
@@ -48,7 +48,7 @@ enum Message<T> {
 /// A registered program, each of whose calls is watched.
 pub(super) struct Watched {
     program: Arc<dyn Program>,
-    columns: Vec<Column>,
+    schema: SchemaRef,
     watchdog: Watchdog,
 }
 
@@ -64,15 +64,15 @@ impl Watched {
     pub(super) fn new(name: &str, timeout: Duration, make: Factory, argument: String, setup: Setup) -> Result<Watched> {
         let watchdog = Watchdog { name: name.to_owned(), timeout, host: setup.host.clone(), hangs: AtomicU32::new(0) };
         let setup = Setup { host: Arc::new(Listening(setup.host)), ..setup };
-        let (columns, program) =
-            watchdog.run("constructor", move || make(&argument, setup).map(|program| (program.columns(), program)))?;
-        Ok(Watched { program, columns, watchdog })
+        let (schema, program) =
+            watchdog.run("constructor", move || make(&argument, setup).map(|program| (program.schema(), program)))?;
+        Ok(Watched { program, schema, watchdog })
     }
 }
 
 impl Program for Watched {
-    fn columns(&self) -> Vec<Column> {
-        self.columns.clone()
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
     }
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {

@@ -41,5 +41,6 @@ pub use ledger::{Limits, Purpose, Usage};
 pub use merge::Combine;
 pub use pile::Pile;
 pub use run::{Run, RunWriter};
+pub(crate) use sizing::copy;
 pub use snapshot::Snapshot;
 pub use space::Space;

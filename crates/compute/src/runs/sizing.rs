@@ -62,7 +62,7 @@ pub(super) fn owned(page: Page) -> Result<(Page, u64)> {
 }
 
 /// The same values, in buffers that start at the first and hold nothing else.
-pub(super) fn copy(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+pub(crate) fn copy(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     let data = array.to_data();
     let mut copied = MutableArrayData::new(vec![&data], false, data.len());
     copied.try_extend(0, 0, data.len())?;

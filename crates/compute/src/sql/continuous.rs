@@ -7,11 +7,11 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, TimestampMicrosecondArray};
+use arrow::datatypes::SchemaRef;
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimeUnit};
 use bytes::Bytes;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Failure, Pane, Plan, Windowing};
 use firstlight_storage::tables::Table;
 
@@ -70,7 +70,7 @@ pub(super) fn shape_of(plan: &LogicalPlan) -> Result<Shape> {
 pub(super) struct PerWindow {
     mapper: Mapper,
     answers: Answers,
-    columns: Vec<Column>,
+    schema: SchemaRef,
     windowing: Windowing,
     /// The first of the table's two last columns, which are the bounds.
     first_bound: usize,
@@ -86,7 +86,7 @@ impl PerWindow {
             moving_keys: if windowing.hops() { keys_that_are_bounds(&shape, first_bound)? } else { Vec::new() },
             mapper: Mapper::new(&shape, plan)?,
             answers: Answers::unscaled(&shape, plan, query.columns.clone())?,
-            columns: query.columns.clone(),
+            schema: query.answer_schema(),
             windowing,
             first_bound,
         })
@@ -130,8 +130,8 @@ impl PaneProgram for PerWindow {
 }
 
 impl Program for PerWindow {
-    fn columns(&self) -> Vec<Column> {
-        self.columns.clone()
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
     }
 
     fn map(&self, chunk: &Chunk) -> crate::Result<Mapped> {

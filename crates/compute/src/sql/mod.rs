@@ -8,7 +8,7 @@
 //! ```text
 //! map      scan -> filters, projections, joins -> first aggregate
 //! reduce   its groups -> HAVING, projections, joins -> the best k, or a second aggregate
-//! finish   the partitions merged in a canonical order -> whatever is left -> JSON
+//! finish   the partitions merged in a canonical order -> whatever is left -> the answer
 //! ```
 //!
 //! A query that would then leave something large to one node runs in [stages](staged) instead.
@@ -20,7 +20,6 @@ mod error;
 mod explain;
 mod finisher;
 mod glimpse;
-mod json;
 mod language;
 mod lineage;
 mod mapper;

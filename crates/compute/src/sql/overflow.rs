@@ -5,22 +5,20 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::api::Column;
 
 use super::error::Result;
-use super::json;
 use super::operators::sorter::{Batches, Keys, Sorter, merge};
 use super::operators::{Operator, Sink, Slice, page_of, rows_of, whole};
-use super::program::{Destination, named};
+use super::program::{Destination, encoded, named};
 use super::reducer::Listing;
 use super::shortlist::Shortlist;
 use crate::output::PartWriter;
 use crate::{Finished, Shelf, runs};
 
-/// What all the partitions together may put in their yields. As JSON it grows several times, and is copied.
+/// What all the partitions together may put in their yields. As JSON for a client it grows several times.
 const LISTED_BYTES: usize = 2 << 20;
 
 /// Rows that compete under a `LIMIT` are held for longer, since they spare the sorting of all that lose to them.
@@ -93,9 +91,8 @@ impl Overflow {
         let Some((output, format)) = destination else {
             let key = self.shelf.write(|put| {
                 in_frames(rows, &mut |rows| {
-                    let (text, separator) = (json::rows(columns, &rows)?, if count > 0 { "," } else { "" });
                     count += rows.count as u64;
-                    Ok(put(Bytes::from([separator, &text.get()[1..text.get().len() - 1]].concat()))?)
+                    Ok(put(encoded(columns, &rows)?.bytes().clone())?)
                 })
             })?;
             return Ok(Some(Finished::shelved(count, key)));

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::api::Column;
@@ -11,42 +12,54 @@ use firstlight_model::{Chunk, Failure, OutputFormat, Plan};
 use super::clues::clues;
 use super::error::Result;
 use super::finisher::{Finisher, Shown};
-use super::json;
 use super::language::Query;
 use super::mapper::Mapper;
-use super::operators::{Grouping, Rows, whole};
+use super::operators::{Grouping, Rows, reserve, whole};
 use super::outlook::Outlook;
 use super::overflow::Overflow;
 use super::reducer::{Listing, Reducer, Share};
 use super::shape::Shape;
+use crate::answer::json::ROWS_AT_A_TIME;
 use crate::estimate::Estimator;
 use crate::output::{Output, PartWriter};
-use crate::{Fetch, Finished, Mapped, Page, Pages, Program, Reach, Shelf};
+use crate::{ArrowRows, Fetch, Finished, Mapped, Page, Pages, Program, Reach, Shelf};
+
+/// About how many times larger a value is while it is written for a client, as a JSON value and then as text.
+const JSON_GROWTH: usize = 10;
+
+/// Rows are compacted, and then written into a buffer that doubles as it grows.
+const ENCODING_COPIES: usize = 3;
 
 const NOTHING_YET: &str = "no row has qualified yet";
 
 pub(super) fn load(query: Query, plan: &Plan, shelf: &Shelf) -> Result<Arc<dyn Program>> {
+    let schema = query.answer_schema();
     let columns = query.columns;
     if plan.sampled.is_none() {
-        return Ok(Arc::new(Unsampled { columns, destination: destination(plan), plan: query.plan }));
+        return Ok(Arc::new(Unsampled { schema, columns, destination: destination(plan), plan: query.plan }));
     }
     let shape = Shape::of(&whole::settle_subqueries(query.plan)?).ok_or_else(|| {
         Failure::Permanent(
             "This node plans the query differently from the one that took it; run one version everywhere".into(),
         )
     })?;
-    Ok(Arc::new(Sampled { mapper: Mapper::new(&shape, plan)?, answers: Answers::new(&shape, plan, columns, shelf)? }))
+    Ok(Arc::new(Sampled {
+        schema,
+        mapper: Mapper::new(&shape, plan)?,
+        answers: Answers::new(&shape, plan, columns, shelf)?,
+    }))
 }
 
 /// A query that scans one table in chunks.
 struct Sampled {
+    schema: SchemaRef,
     mapper: Mapper,
     answers: Answers,
 }
 
 impl Program for Sampled {
-    fn columns(&self) -> Vec<Column> {
-        self.answers.columns.clone()
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
     }
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
@@ -196,25 +209,26 @@ impl Answers {
             }
         }
         Ok(Finished {
-            intervals: Some(json::intervals(&self.outlook.bounds(&shown.rows), shown.rows.count)?),
+            intervals: Some(ArrowRows::intervals(&self.outlook.bounds(&shown.rows), shown.rows.count)?),
             no_interval,
-            unscaled_rows: self.receipt.then(|| json::rows(&self.columns, &plain()?.rows)).transpose()?,
+            unscaled_rows: self.receipt.then(|| encoded(&self.columns, &plain()?.rows)).transpose()?,
             precision: self.outlook.precision(&shown.rows),
-            ..Finished::plain(shown.row_count as u64, json::rows(&self.columns, &shown.rows)?)
+            ..Finished::plain(shown.row_count as u64, encoded(&self.columns, &shown.rows)?)
         })
     }
 }
 
 /// A query with no table to sample. Its scan has no chunks, and the coordinator works out the whole answer.
 struct Unsampled {
+    schema: SchemaRef,
     columns: Vec<Column>,
     destination: Destination,
     plan: LogicalPlan,
 }
 
 impl Program for Unsampled {
-    fn columns(&self) -> Vec<Column> {
-        self.columns.clone()
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
     }
 
     fn map(&self, chunk: &Chunk) -> crate::Result<Mapped> {
@@ -244,7 +258,7 @@ pub(super) fn destination(plan: &Plan) -> Destination {
 
 pub(super) fn exact(columns: &[Column], shown: &Shown, destination: &Destination) -> Result<Finished> {
     let Some((output, format)) = destination else {
-        return Ok(Finished::plain(shown.row_count as u64, json::rows(columns, &shown.rows)?));
+        return Ok(Finished::plain(shown.row_count as u64, encoded(columns, &shown.rows)?));
     };
     let batch = named(columns, &shown.rows)?;
     let mut writer = PartWriter::new(output, *format, batch.schema())?;
@@ -252,7 +266,20 @@ pub(super) fn exact(columns: &[Column], shown: &Shown, destination: &Destination
     Ok(Finished::written(shown.row_count as u64, vec![writer.finish()?]))
 }
 
+/// Rows as an answer holds them.
+pub(super) fn encoded(columns: &[Column], rows: &Rows) -> Result<ArrowRows> {
+    let rows = rows.decoded()?;
+    // Values that are too large to be written for a client must fail their query here, and not a node at the edge.
+    let slices = (0..rows.count).step_by(ROWS_AT_A_TIME).map(|start| rows.slice(start, ROWS_AT_A_TIME).copied_bytes());
+    reserve((slices.max().unwrap_or(0) * JSON_GROWTH).max(rows.copied_bytes() * ENCODING_COPIES))?;
+    Ok(ArrowRows::encode(&named(columns, &rows)?)?)
+}
+
 pub(super) fn named(columns: &[Column], rows: &Rows) -> Result<RecordBatch> {
-    let named = columns.iter().zip(rows.decoded()?.columns).map(|(column, values)| (&column.name, values, true));
-    Ok(RecordBatch::try_from_iter_with_nullable(named)?)
+    let named = columns.iter().zip(rows.decoded()?.columns);
+    let (fields, values): (Vec<_>, Vec<_>) =
+        named.map(|(column, values)| (Field::new(&column.name, values.data_type().clone(), true), values)).unzip();
+    // A query may select no columns at all.
+    let options = RecordBatchOptions::new().with_row_count(Some(rows.count));
+    Ok(RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), values, &options)?)
 }

@@ -18,9 +18,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
-use arrow::datatypes::TimestampMicrosecondType;
+use arrow::datatypes::{SchemaRef, TimestampMicrosecondType};
 use bytes::Bytes;
-use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Failure, Label, Pane, WindowId, Windowing};
 use firstlight_storage::streams::Stream;
 use serde::{Deserialize, Serialize};
@@ -102,8 +101,8 @@ impl Windowed {
 }
 
 impl Program for Windowed {
-    fn columns(&self) -> Vec<Column> {
-        self.inner.columns()
+    fn schema(&self) -> SchemaRef {
+        self.inner.schema()
     }
 
     fn map(&self, chunk: &Chunk) -> Result<Mapped> {

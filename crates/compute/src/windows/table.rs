@@ -1,74 +1,109 @@
-//! Published windows as Parquet. The rows are read from the very events that clients were given, so the two agree.
+//! Published windows as Parquet. The rows are those of the very events that clients were given, so the two agree.
+//!
+//! Invariant: a column has the SQL type that it has in the job. A value that Parquet cannot hold is an error.
 
-use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use arrow::json::ReaderBuilder;
+use arrow::array::{ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray};
+use arrow::compute::cast;
+use arrow::datatypes::{
+    DataType, DurationNanosecondType, Field, FieldRef, IntervalMonthDayNanoType, IntervalUnit, Schema, SchemaRef,
+    TimeUnit,
+};
+use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use bytes::Bytes;
 use firstlight_model::Failure;
-use firstlight_model::api::{Column, Window};
-use firstlight_storage::tables::parse_schema;
+use firstlight_model::api::Window;
+use firstlight_storage::tables::TIMESTAMP;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
-use serde_json::json;
-use serde_json::value::RawValue;
 
-use crate::Result;
+use crate::answer::conform;
+use crate::{ArrowRows, Result};
 
 /// What every row gets from its window, unless the job has a column of that name.
-const ADDED: [(&str, &str); 3] = [("window_seq", "BIGINT"), ("window_start", "TIMESTAMP"), ("window_end", "TIMESTAMP")];
+const ADDED: [(&str, DataType); 3] =
+    [("window_seq", DataType::Int64), ("window_start", TIMESTAMP), ("window_end", TIMESTAMP)];
 
 /// One file of a table of windows.
 pub struct TableFile {
+    /// The places in [`ADDED`] of the columns that come before the job's own.
+    added: Vec<usize>,
     schema: SchemaRef,
     writer: ArrowWriter<Vec<u8>>,
 }
 
 impl TableFile {
-    /// For a job with these columns. One whose type no table can declare, such as a list, is kept as text.
-    pub fn new(columns: &[Column]) -> Result<TableFile> {
-        let is_free = |(name, _): &(&str, &str)| !columns.iter().any(|column| column.name.eq_ignore_ascii_case(name));
-        let own = columns.iter().map(|column| (column.name.as_str(), column.sql_type.as_str()));
-        let field = |(name, sql_type): (&str, &str)| {
-            let declared = parse_schema(&format!("it {sql_type}")).map(|schema| schema.field(0).data_type().clone());
-            Field::new(name, declared.unwrap_or(DataType::Utf8), true)
-        };
-        let schema = Arc::new(Schema::new(Vec::from_iter(ADDED.into_iter().filter(is_free).chain(own).map(field))));
+    /// For a job with these columns.
+    pub fn new(own: &Schema) -> Result<TableFile> {
+        let is_taken = |name| own.fields().iter().any(|field| field.name().eq_ignore_ascii_case(name));
+        let added: Vec<usize> = (0..ADDED.len()).filter(|&place| !is_taken(ADDED[place].0)).collect();
+        let mut fields: Vec<FieldRef> =
+            added.iter().map(|&place| Field::new(ADDED[place].0, ADDED[place].1.clone(), true).into()).collect();
+        for field in own.fields() {
+            fields.push(storable(field)?);
+        }
+        let schema = Arc::new(Schema::new(fields));
         let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
-        Ok(TableFile {
-            writer: ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties)).map_err(failure)?,
-            schema,
-        })
+        let writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties)).map_err(failure)?;
+        Ok(TableFile { added, schema, writer })
     }
 
-    /// Adds the rows of a `window` event.
-    pub fn add(&mut self, event: &[u8]) -> Result<()> {
-        let window: Window<Vec<BTreeMap<String, &RawValue>>> = serde_json::from_slice(event).map_err(failure)?;
-        let added = [json!(window.seq), json!(window.start), json!(window.end)].map(|value| value.to_string());
-        let added: BTreeMap<&str, String> = ADDED.iter().map(|(name, _)| *name).zip(added).collect();
-        let mut text = String::new();
-        for row in &window.rows {
-            let member = |field: &Arc<Field>| {
-                let name = field.name().as_str();
-                let value = row.get(name).map(|value| value.get()).or(added.get(name).map(String::as_str));
-                match value.unwrap_or("null") {
-                    nested if nested.starts_with(['[', '{']) => format!("{}:{}", json!(name), json!(nested)),
-                    plain => format!("{}:{plain}", json!(name)),
-                }
-            };
-            text += &format!("{{{}}}\n", Vec::from_iter(self.schema.fields().iter().map(member)).join(","));
+    /// Adds the rows of a window.
+    pub fn add(&mut self, window: &Window<ArrowRows>) -> Result<()> {
+        let own = window.rows.decode()?;
+        let count = own.num_rows();
+        if count == 0 {
+            return Ok(());
         }
-        let mut batches = ReaderBuilder::new(self.schema.clone()).build(text.as_bytes()).map_err(failure)?;
-        batches.try_for_each(|batch| self.writer.write(&batch.map_err(failure)?).map_err(failure))
+        let of_window: [ArrayRef; 3] = [
+            Arc::new(Int64Array::from_value(window.seq.try_into().map_err(failure)?, count)),
+            Arc::new(TimestampMicrosecondArray::from_value(window.start.timestamp_micros(), count)),
+            Arc::new(TimestampMicrosecondArray::from_value(window.end.timestamp_micros(), count)),
+        ];
+        let added = self.added.iter().map(|&place| &of_window[place]);
+        let columns = added.chain(own.columns()).map(interval_as_duration).collect::<Result<Vec<_>>>()?;
+        self.writer.write(&conform(&columns, &self.schema).map_err(failure)?).map_err(failure)
     }
 
     /// The file.
     pub fn finish(self) -> Result<Bytes> {
         self.writer.into_inner().map(Bytes::from).map_err(failure)
     }
+}
+
+/// The field with a type that Parquet gives back under the same SQL name. It has no unit of a second, for instance, and
+/// such a time would come back as an integer.
+fn storable(field: &FieldRef) -> Result<FieldRef> {
+    use DataType::*;
+    let data_type = match field.data_type() {
+        Timestamp(TimeUnit::Second, zone) => Timestamp(TimeUnit::Microsecond, zone.clone()),
+        Time32(_) => Time64(TimeUnit::Microsecond),
+        Date64 => Date32,
+        Interval(_) => Duration(TimeUnit::Nanosecond),
+        Dictionary(_, values) => return storable(&Field::new(field.name(), (**values).clone(), true).into()),
+        List(item) | LargeList(item) | FixedSizeList(item, _) => List(storable(item)?),
+        Struct(members) => Struct(members.iter().map(storable).collect::<Result<_>>()?),
+        Union(..) => return Err(failure(format!("Parquet has no type for {}, which is a union", field.name()))),
+        other => other.clone(),
+    };
+    Ok(Field::new(field.name(), data_type, true).into())
+}
+
+/// Parquet's own INTERVAL cannot be read back, so one is kept as a length of time. That leaves no room for months.
+fn interval_as_duration(column: &ArrayRef) -> Result<ArrayRef> {
+    let DataType::Interval(_) = column.data_type() else { return Ok(column.clone()) };
+    let intervals = cast(column, &DataType::Interval(IntervalUnit::MonthDayNano)).map_err(failure)?;
+    let lengths =
+        intervals.as_primitive::<IntervalMonthDayNanoType>().try_unary::<_, DurationNanosecondType, _>(|it| {
+            let nanos =
+                i64::from(it.days).checked_mul(NANOSECONDS_IN_DAY).and_then(|days| days.checked_add(it.nanoseconds));
+            let nanos = nanos.filter(|_| it.months == 0);
+            nanos.ok_or_else(|| failure("a table cannot hold an INTERVAL that counts months, or is over 292 years"))
+        });
+    Ok(Arc::new(lengths?))
 }
 
 fn failure(error: impl Display) -> Failure {

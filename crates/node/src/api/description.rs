@@ -20,7 +20,7 @@ const TOKEN: &str = "token";
 
 /// Objects keyed by column name. Decimals are strings, and timestamps are RFC 3339 in UTC.
 #[derive(ToSchema)]
-#[expect(dead_code, reason = "rows are passed on as text, and this only describes them")]
+#[expect(dead_code, reason = "rows are written straight from Arrow, and this only describes them")]
 pub(super) struct Rows(Vec<BTreeMap<String, Value>>);
 
 #[derive(utoipa::OpenApi)]

@@ -15,6 +15,7 @@ use futures::StreamExt;
 use super::Node;
 use super::connections::Connection;
 use super::refusal::Refused;
+use super::result::ARROW_STREAM;
 
 /// The least role that may use a route, or `None` if any token may. Handlers check what depends on the body or the job.
 pub(super) fn needed_role(method: &Method, route: &str) -> Option<Role> {
@@ -26,6 +27,7 @@ pub(super) fn needed_role(method: &Method, route: &str) -> Option<Role> {
             "/v1/jobs"
             | "/v1/jobs/{job}"
             | "/v1/jobs/{job}/events"
+            | "/v1/jobs/{job}/result"
             | "/v1/tables"
             | "/v1/streams"
             | "/v1/streams/{name}",
@@ -53,13 +55,29 @@ pub(super) async fn admit(State(context): Node, mut request: Request, next: Next
     }
     let place = context.load.enter(&caller.user)?;
     request.extensions_mut().insert(caller.clone());
-    Ok(next.run(request).await.map(|body| match body.size_hint().exact() {
+    let response = next.run(request).await;
+    let is_arrow = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == ARROW_STREAM);
+    Ok(response.map(|body| match body.size_hint().exact() {
         Some(_) => body,
-        // The client sees a stream that broke off, asks again, and is told why.
-        None => Body::from_stream(body.into_data_stream().take_until(async move {
+        None => until(body, is_arrow, async move {
             let _place = place;
             caller.revoked().await;
-        })),
+        }),
+    }))
+}
+
+/// Cuts a streamed body short once its token is `revoked`. The client sees that it broke off, asks again, and is told why.
+///
+/// An Arrow stream that merely ends looks whole to its readers, so that one `must_abort` the connection.
+fn until(body: Body, must_abort: bool, revoked: impl Future<Output = ()> + Send + 'static) -> Body {
+    let unsent = (body.into_data_stream(), Box::pin(revoked));
+    Body::from_stream(futures::stream::try_unfold(unsent, move |(mut pieces, mut revoked)| async move {
+        let piece = tokio::select! {
+            biased;
+            () = &mut revoked => if must_abort { Some(Err(axum::Error::new("the token was revoked"))) } else { None },
+            piece = pieces.next() => piece,
+        };
+        Ok::<_, axum::Error>(piece.transpose()?.map(|piece| (piece, (pieces, revoked))))
     }))
 }
 

@@ -13,13 +13,14 @@ use bytes::Bytes;
 use firstlight_model::JobId;
 use firstlight_model::access::Role;
 use firstlight_model::api::{Event, Explanation, JobSummary, Submission, Submitted};
+use futures::StreamExt;
 use serde::Deserialize;
 use tokio::time::timeout;
 
-use super::Node;
 use super::description::Rows;
 use super::load::check_room;
 use super::refusal::{Refused, parse};
+use super::{Node, json_lines};
 use crate::access::Caller;
 use crate::follow::{Start, current_ledger, follow};
 use crate::job::{Job, summary};
@@ -40,6 +41,7 @@ const PROGRAM_BYTES_MAX: usize = 64 << 20;
 pub(super) struct Parameters {
     follow: bool,
     after: u64,
+    omit_large: bool,
 }
 
 /// Starts a job: a query, or a program.
@@ -48,7 +50,8 @@ pub(super) struct Parameters {
     path = "/v1/jobs",
     request_body = Submission,
     params(
-        ("follow" = Option<bool>, Query, description = "Reply with its events, one a line, instead of its id."), 
+        ("follow" = Option<bool>, Query, description = "Reply with its events, one a line, instead of its id."),
+        ("omit_large" = Option<bool>, Query, description = "As for a job's events."),
         ("Idempotency-Key" = Option<String>, Header, description = "The same again, at any node, adds nothing. With another body: 409.")
     ),
     responses((status = OK, content((Submitted = "application/json"), (Event<Rows> = "application/x-ndjson"))))
@@ -69,8 +72,10 @@ pub(super) async fn submit(
     }
     match start(&context, &caller, key, submission).await? {
         Accepted { job, .. } if !parameters.follow => Ok(Json(Submitted { job: job.id.to_string() }).into_response()),
-        Accepted { job, news: Some(news) } => Ok(stream(context.clone(), job, Start::Birth(news))),
-        Accepted { job, news: None } => attach(context.clone(), job, 0).await,
+        Accepted { job, news: Some(news) } => {
+            Ok(stream(context.clone(), job, Start::Birth(news), parameters.omit_large))
+        }
+        Accepted { job, news: None } => attach(context.clone(), job, 0, parameters.omit_large).await,
     }
 }
 
@@ -91,7 +96,11 @@ pub(super) async fn start(
 #[utoipa::path(
     get,
     path = "/v1/jobs/{job}/events",
-    params(("job" = String, Path), ("after" = Option<u64>, Query, description = "The last `seq` that was seen.")),
+    params(
+        ("job" = String, Path),
+        ("after" = Option<u64>, Query, description = "The last `seq` that was seen."),
+        ("omit_large" = Option<bool>, Query, description = "Leave out a large `final`'s rows, to get them as Arrow.")
+    ),
     responses((status = OK, body = Event<Rows>, content_type = "application/x-ndjson"))
 )]
 pub(super) async fn events(
@@ -100,11 +109,7 @@ pub(super) async fn events(
     Path(id): Path<String>,
     Query(parameters): Query<Parameters>,
 ) -> Result<Response, Refused> {
-    let job = find(&context, &id).await?;
-    if job.plan.work.is_foreign() {
-        // It may have read files that are in no table.
-        caller.require(Role::Programmer, "following a program")?;
-    }
+    let job = find_to_read(&context, &caller, &id).await?;
     // A reader that resumes by name may have left off in the windows of an earlier job.
     let before = job.plan.continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
     if id != job.id.to_string() && (1..before).contains(&parameters.after) {
@@ -115,7 +120,7 @@ pub(super) async fn events(
         );
         return Err(Refused::new(StatusCode::CONFLICT, why));
     }
-    attach(context, job, parameters.after.saturating_sub(before)).await
+    attach(context, job, parameters.after.saturating_sub(before), parameters.omit_large).await
 }
 
 /// What a job's programs have written to standard error.
@@ -181,14 +186,25 @@ pub(super) async fn find(context: &Context, id: &str) -> Result<Arc<Job>, Refuse
     Ok(context.jobs.share(id, Arc::new(plan)))
 }
 
-async fn attach(context: Arc<Context>, job: Arc<Job>, after: u64) -> Result<Response, Refused> {
-    let ledger = current_ledger(&context, &job).await?;
-    Ok(stream(context, job, Start::After(after, Box::new(ledger))))
+/// A job whose answers `caller` may see.
+pub(super) async fn find_to_read(context: &Context, caller: &Caller, id: &str) -> Result<Arc<Job>, Refused> {
+    let job = find(context, id).await?;
+    if job.plan.work.is_foreign() {
+        // It may have read files that are in no table.
+        caller.require(Role::Programmer, "following a program")?;
+    }
+    Ok(job)
 }
 
-fn stream(context: Arc<Context>, job: Arc<Job>, start: Start) -> Response {
-    let lines = futures::stream::unfold(follow(context, job, start), async |mut lines| {
-        let line = timeout(KEEPALIVE, lines.recv()).await.unwrap_or(Some(Bytes::from_static(b" ")))?;
+async fn attach(context: Arc<Context>, job: Arc<Job>, after: u64, omit_large: bool) -> Result<Response, Refused> {
+    let ledger = current_ledger(&context, &job).await?;
+    Ok(stream(context, job, Start::After(after, Box::new(ledger)), omit_large))
+}
+
+fn stream(context: Arc<Context>, job: Arc<Job>, start: Start, omit_large: bool) -> Response {
+    let lines = json_lines::write(follow(context, job, start), omit_large);
+    let lines = futures::stream::unfold(lines, async |mut lines| {
+        let line = timeout(KEEPALIVE, lines.next()).await.unwrap_or(Some(Bytes::from_static(b" ")))?;
         Some((Ok::<_, Infallible>(line), lines))
     });
     ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()

@@ -7,11 +7,13 @@ mod connections;
 mod description;
 mod guard;
 mod jobs;
+mod json_lines;
 mod load;
 mod operations;
 mod page;
 pub(crate) mod postgres;
 mod refusal;
+mod result;
 mod streams;
 mod tokens;
 
@@ -47,6 +49,7 @@ pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener, tls: Tls
         .routes(routes!(jobs::submit, jobs::list))
         .routes(routes!(jobs::cancel, operations::progress))
         .routes(routes!(jobs::events))
+        .routes(routes!(result::as_arrow))
         .routes(routes!(jobs::log))
         .routes(routes!(jobs::explain))
         .routes(routes!(list_tables))

@@ -2,7 +2,7 @@
 //!
 //! | Key | Holds | Written |
 //! | --- | --- | --- |
-//! | `windows/JOB/events/SEQ-EPOCH-NONCE` | a window's event | by that epoch's coordinator, before the ledger that publishes it |
+//! | `windows/JOB/events/SEQ-EPOCH-NONCE` | a window's event, with its rows as Arrow | by that epoch's coordinator, before the ledger that publishes it |
 //! | `windows/JOB/debuts/SEQ-EPOCH-NONCE` | nothing: the key says where that epoch's windows begin | likewise, once |
 //! | `windows/JOB/table/NONCE/FIRST-LAST-RANDOM.parquet` | published windows' rows | by the first query that needs them |
 //!
@@ -12,16 +12,18 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use arrow::datatypes::Schema;
 use bytes::Bytes;
 use firstlight_compute::sql::Tables;
 use firstlight_compute::windows::TableFile;
-use firstlight_model::api::{Column, JobSummary};
+use firstlight_model::api::{Event, JobSummary};
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Debut, Published};
 use firstlight_storage::tables::Table;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 
 use super::named;
+use crate::event::EncodedEvent;
 use crate::job::Job;
 use crate::node::Context;
 use crate::pool::Lane;
@@ -31,8 +33,13 @@ const READS_AT_ONCE: usize = 8;
 /// How many windows a file of the table holds. A table is as many of each size as fit, so few files are ever new.
 const WINDOWS_IN_A_FILE: [u64; 3] = [256, 16, 1];
 
-pub(super) async fn save(context: &Context, job: &Job, (seq, epoch): (u64, u32), line: Bytes) -> Result<(), Failure> {
-    context.records.store().put(&event_key(job, seq, epoch), line).await
+pub(super) async fn save(
+    context: &Context,
+    job: &Job,
+    (seq, epoch): (u64, u32),
+    event: &EncodedEvent,
+) -> Result<(), Failure> {
+    context.records.store().put(&event_key(job, seq, epoch), event.to_bytes()).await
 }
 
 pub(super) async fn save_debut(context: &Context, job: &Job, Debut { seq, epoch }: Debut) -> Result<(), Failure> {
@@ -58,10 +65,11 @@ pub(crate) fn windows_after<'a>(
     job: &'a Job,
     published: &'a Published,
     seen: u64,
-) -> impl Stream<Item = Result<Bytes, Failure>> + 'a {
+) -> impl Stream<Item = Result<EncodedEvent, Failure>> + 'a {
     let read = move |(seq, author): (u64, Option<u32>)| async move {
         let gone = || Failure::Permanent(format!("window {seq} of job {} is gone from the shared store", job.id));
-        context.records.store().get(&event_key(job, seq, author.ok_or_else(gone)?)).await?.ok_or_else(gone)
+        let stored = context.records.store().get(&event_key(job, seq, author.ok_or_else(gone)?)).await?;
+        EncodedEvent::from_bytes(&stored.ok_or_else(gone)?)
     };
     let events = async move {
         let first = seen.saturating_add(1);
@@ -114,7 +122,7 @@ async fn table_of(context: &Context, id: JobId, name: &str) -> Result<Option<Arc
     let Some(plan) = plan.filter(|plan| plan.continuous.is_some() && is_open(plan)) else { return Ok(None) };
     let published = ledger.and_then(|ledger| ledger.value.course).map(|course| course.published).unwrap_or_default();
     let job = context.jobs.share(id, Arc::new(plan));
-    let columns = job.program(context).await?.columns();
+    let schema = job.program(context).await?.schema();
 
     let (store, folder) = (context.records.store(), format!("windows/{id}/table/{:016x}", job.plan.nonce));
     let (stored, mut paths) = (store.list(&folder).await?, Vec::new());
@@ -124,7 +132,7 @@ async fn table_of(context: &Context, id: JobId, name: &str) -> Result<Option<Arc
         if !key.starts_with(&prefix) {
             // A job pins its files by their times of change, so two writers must not make the same one.
             key = format!("{prefix}{:08x}.parquet", rand::random::<u32>());
-            store.put_file(&key, file_of(context, &job, &published, seqs, &columns).await?).await?;
+            store.put_file(&key, file_of(context, &job, &published, seqs, &schema).await?).await?;
         }
         paths.push(store.location_of(&key));
     }
@@ -136,13 +144,18 @@ async fn file_of(
     job: &Job,
     published: &Published,
     seqs: RangeInclusive<u64>,
-    columns: &[Column],
+    schema: &Schema,
 ) -> Result<Bytes, Failure> {
     let events = windows_after(context, job, published, seqs.start() - 1).take(seqs.count());
-    let add = |mut file: TableFile, event: Bytes| {
-        context.pool.run(Lane::Quick, async move { file.add(&event).map(|()| file) })
+    let add = |mut file: TableFile, event: EncodedEvent| {
+        context.pool.run(Lane::Quick, async move {
+            let Event::Window(window) = event.decode()? else {
+                return Err(Failure::Permanent("a stored window is some other event".to_owned()));
+            };
+            file.add(&window).map(|()| file)
+        })
     };
-    events.try_fold(TableFile::new(columns)?, add).await?.finish()
+    events.try_fold(TableFile::new(schema)?, add).await?.finish()
 }
 
 /// The windows in each file of a table of `count`. With none, one empty file gives the columns.

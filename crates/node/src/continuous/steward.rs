@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use firstlight_compute::Finished;
+use firstlight_compute::{ArrowRows, Finished};
 use firstlight_model::api::{Counters, Event, OpenWindow, Provisional, Window};
 use firstlight_model::stream::{DAWN, Decision, Position};
 use firstlight_model::{Continuous, Cut, Failure, Milestone, WindowId};
@@ -19,7 +19,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::archive;
-use crate::coordinating::{Rows, line};
+use crate::event::EncodedEvent;
 use crate::job::{Job, reach_of};
 use crate::node::Context;
 use crate::pool::Lane;
@@ -55,8 +55,8 @@ pub(crate) struct Steward {
 /// What came of one cut.
 pub(crate) struct Reaped {
     pub(crate) harvest: Harvest,
-    /// The early answer, as a line.
-    pub(crate) provisional: Option<Bytes>,
+    /// The early answer.
+    pub(crate) provisional: Option<EncodedEvent>,
 }
 
 /// One partition's place in the search for a milestone.
@@ -131,8 +131,8 @@ impl Steward {
                 rows,
                 counters,
             };
-            let line = line(&Event::Window(window));
-            self.until_done(|| archive::save(context, job, (seq, epoch), line.clone())).await
+            let event = EncodedEvent::new(Event::Window(window));
+            self.until_done(|| archive::save(context, job, (seq, epoch), &event)).await
         };
         let closed = futures::stream::iter(answers.closed.into_iter().zip(first_seq..).map(Ok));
         closed.try_for_each_concurrent(SAVES_AT_ONCE, save).await?;
@@ -185,7 +185,12 @@ impl Steward {
         Ok((milestone, records))
     }
 
-    async fn provisional(&self, cut: &Cut, published: u64, windows: Vec<OpenWindow<Rows>>) -> Result<Bytes, Failure> {
+    async fn provisional(
+        &self,
+        cut: &Cut,
+        published: u64,
+        windows: Vec<OpenWindow<ArrowRows>>,
+    ) -> Result<EncodedEvent, Failure> {
         let stream = &self.followed().await?.0;
         let position = async |(partition, &seq): (u32, &u32)| {
             let last = u64::from(seq).saturating_sub(1)..u64::from(seq);
@@ -194,7 +199,7 @@ impl Steward {
         };
         let positions = try_join_all((0..).zip(cut.prefixes()).map(position)).await?;
         let watermark = positions.iter().map(|position| position.watermark).min();
-        Ok(line(&Event::Provisional(Provisional {
+        Ok(EncodedEvent::new(Event::Provisional(Provisional {
             job: self.job.id.to_string(),
             published: self.continuous.windows_before + published,
             offsets: positions.iter().map(|position| position.offset).collect(),
@@ -204,11 +209,11 @@ impl Steward {
         })))
     }
 
-    fn framed(&self, window: WindowId, finished: Finished) -> (OpenWindow<Rows>, Counters) {
+    fn framed(&self, window: WindowId, finished: Finished) -> (OpenWindow<ArrowRows>, Counters) {
         let bounds = self.continuous.windowing.bounds(window);
         let time = |micros| DateTime::from_timestamp_micros(micros).unwrap_or(DateTime::<Utc>::MIN_UTC);
         let Finished { row_count, rows, counters, .. } = finished;
-        (OpenWindow { start: time(bounds.start), end: time(bounds.end), row_count, rows: rows.into() }, counters)
+        (OpenWindow { start: time(bounds.start), end: time(bounds.end), row_count, rows }, counters)
     }
 
     /// The cut that is harvested has been stored, so no coordinator will want what is behind its base.

@@ -19,6 +19,7 @@ use super::events::{self, Answer};
 use super::timing::Waits;
 use super::{Claim, Input};
 use crate::continuous::{Reaped, Steward};
+use crate::event::EncodedEvent;
 use crate::exchange::Trouble;
 use crate::job::{Job, reach_of, state_of};
 use crate::node::Context;
@@ -44,16 +45,16 @@ struct Driver {
     answer: Option<Answer>,
     elsewhere: Elsewhere,
     /// The job's last event, once the ledger that ends it is stored.
-    last_line: Option<Bytes>,
+    last_event: Option<EncodedEvent>,
     waits: Waits,
     /// For a continuous job: who does its errands, and its last early answer with the number of that cut.
     steward: Option<Arc<Steward>>,
-    provisional: (u64, Option<Bytes>),
+    provisional: (u64, Option<EncodedEvent>),
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
 }
 
 enum Reply {
-    Stored { version: Version, last_line: Option<Bytes> },
+    Stored { version: Version, last_event: Option<EncodedEvent> },
     Deposed,
     Finished(Box<Result<Made, Failure>>),
     Scouted(Result<Milestone, Failure>),
@@ -103,7 +104,7 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
         version,
         answer: None,
         elsewhere: Elsewhere::NOWHERE,
-        last_line: None,
+        last_event: None,
         waits,
         replies,
     };
@@ -170,8 +171,8 @@ impl Driver {
                 tracing::info!(job = %self.job.id, "another node has taken the job over");
                 return false;
             }
-            Reply::Stored { version, last_line } => {
-                (self.version, self.last_line) = (Some(version), last_line);
+            Reply::Stored { version, last_event } => {
+                (self.version, self.last_event) = (Some(version), last_event);
                 self.coordinator.on_stored();
             }
             Reply::Scouted(outcome) => self.coordinator.on_scouted(outcome),
@@ -238,20 +239,20 @@ impl Driver {
                     context.metrics.estimates.inc();
                     self.claim.publish(News::Estimate {
                         seq: answer.seq,
-                        line: events::line(&Event::Estimate(answer.clone())),
+                        event: EncodedEvent::new(Event::Estimate(answer.clone())),
                     });
                 }
             }
             CoordinatorAction::Recovering(recovering) => {
                 context.metrics.recoveries.inc_by(recovering.into());
-                self.claim.publish(News::Status(events::recovery_line(recovering)))
+                self.claim.publish(News::Status(events::recovery_event(recovering)))
             }
             CoordinatorAction::Retire => {
                 let ledger = self.coordinator.ledger();
                 if ledger.ending.is_none() {
                     context.exchange.send(ledger.coordinator, encode(&Message::HandOver(job.id)));
                 }
-                self.last_line.take().into_iter().for_each(|line| self.claim.publish(News::Ending(line)));
+                self.last_event.take().into_iter().for_each(|event| self.claim.publish(News::Ending(event)));
                 return false;
             }
         }
@@ -274,12 +275,12 @@ async fn store(
     {
         ledger.ending = Some(Ending::Failed(failure.to_string()));
     }
-    let mut last_line = events::last_line(&job, &ledger, answer);
-    if let (Some(Ending::Finished | Ending::Stopped), Some(line)) = (&ledger.ending, &last_line)
+    let mut last_event = events::last_event(&job, &ledger, answer);
+    if let (Some(Ending::Finished | Ending::Stopped), Some(event)) = (&ledger.ending, &last_event)
         && let Err(failure) =
-            persistently(|| context.records.save_result(&job, ledger.epoch, line.clone(), shelved.as_deref())).await
+            persistently(|| context.records.save_result(&job, ledger.epoch, event, shelved.as_deref())).await
     {
-        last_line = Some(events::error_line(&failure));
+        last_event = Some(events::error_event(&failure));
         ledger.ending = Some(Ending::Failed(failure.to_string()));
     }
     context.metrics.ledger_writes.inc();
@@ -293,9 +294,9 @@ async fn store(
     }
     if shelved.is_some() || ledger.ending.is_some() && output::settle(&job.plan, &ledger).await.is_err() {
         // Each follower then reads the ledger, and the result, for itself.
-        last_line = None;
+        last_event = None;
     }
-    Reply::Stored { version, last_line }
+    Reply::Stored { version, last_event }
 }
 
 async fn finish(context: Arc<Context>, job: Arc<Job>, commit: Commit, yields: Vec<Bytes>) -> Result<Made, Failure> {

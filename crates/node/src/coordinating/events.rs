@@ -1,54 +1,47 @@
-//! Events, as the lines of JSON that clients get.
+//! The events of a job's life, as its clients will get them.
 
 use std::fmt::Display;
-use std::sync::Arc;
 
-use bytes::Bytes;
-use firstlight_compute::{Finished, sql};
+use firstlight_compute::{ArrowRows, Finished, sql};
 use firstlight_model::Failure;
-use firstlight_model::api::{self, Event, Receipt, Started, Stats};
+use firstlight_model::api::{self, Column, Event, Receipt, Started, Stats};
 use firstlight_protocol::{Commit, Ending, Ledger};
-use serde_json::value::RawValue;
+use firstlight_storage::tables::sql_type_name;
 
+use crate::event::EncodedEvent;
 use crate::job::{Job, coverage};
 use crate::node::Context;
 use crate::pool::Lane;
 
-/// Rows are written as JSON once, and shared from then on.
-pub(crate) type Rows = Arc<RawValue>;
+pub(super) type Answer = api::Answer<ArrowRows>;
 
-pub(super) type Answer = api::Answer<Rows>;
-
-pub(crate) fn line(event: &Event<Rows>) -> Bytes {
-    let mut line = serde_json::to_vec(event).expect("an event is plain data");
-    line.push(b'\n');
-    line.into()
-}
-
-pub(crate) async fn started_line(context: &Context, job: &Job, coordinator: String) -> Result<Bytes, Failure> {
-    let columns = job.columns(context).await?;
+pub(crate) async fn started_event(context: &Context, job: &Job, coordinator: String) -> Result<EncodedEvent, Failure> {
+    let schema = job.schema(context).await?;
+    let fields = schema.fields().iter();
+    let columns =
+        fields.map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) }).collect();
     let stream = job.plan.continuous.as_ref().map(|continuous| continuous.name.clone());
     let mut started = Started { job: job.id.to_string(), coordinator, columns, stream, plan: None };
     let Some(sampled) = job.plan.sampled.as_ref().filter(|_| job.plan.options.receipt) else {
-        return Ok(line(&Event::Started(started)));
+        return Ok(EncodedEvent::new(Event::Started(started)));
     };
     let (plan, tables) = (job.plan.clone(), context.catalog.pinned(vec![sampled.clone()]).await?);
     let errand = async move {
         started.plan = tables.values().next().map(|table| sql::plan_receipt(&plan, table));
-        Ok(line(&Event::Started(started)))
+        Ok(EncodedEvent::new(Event::Started(started)))
     };
     context.pool.run(Lane::Quick, errand).await
 }
 
 pub(super) fn answer(job: &Job, commit: &Commit, finished: Finished) -> Answer {
-    let receipt = |rows: Box<RawValue>| Receipt { cut: commit.cut.prefixes().to_vec(), rows: rows.into() };
+    let receipt = |rows| Receipt { cut: commit.cut.prefixes().to_vec(), rows };
     Answer {
         job: job.id.to_string(),
         seq: commit.seq,
         coverage: coverage(&job.plan, commit),
         row_count: finished.row_count,
-        rows: finished.rows.into(),
-        intervals: finished.intervals.map(Into::into),
+        rows: finished.rows,
+        intervals: finished.intervals,
         no_interval: finished.no_interval,
         skipped_records: Some(commit.tally.skipped_records).filter(|&skipped| skipped > 0),
         receipt: finished.unscaled_rows.map(receipt),
@@ -59,25 +52,25 @@ pub(super) fn answer(job: &Job, commit: &Commit, finished: Finished) -> Answer {
 }
 
 /// The event that ends the job, if `ledger` does. `answer` is the last one made.
-pub(super) fn last_line(job: &Job, ledger: &Ledger, answer: Option<Answer>) -> Option<Bytes> {
+pub(super) fn last_event(job: &Job, ledger: &Ledger, answer: Option<Answer>) -> Option<EncodedEvent> {
     let answer = || Answer { stats: ledger.stats(), ..answer.unwrap_or_else(|| no_answer(job, ledger)) };
     Some(match ledger.ending.as_ref()? {
-        Ending::Finished => line(&Event::Final(answer())),
-        Ending::Stopped => line(&Event::Stopped(answer())),
-        Ending::Failed(message) => error_line(message),
+        Ending::Finished => EncodedEvent::new(Event::Final(answer())),
+        Ending::Stopped => EncodedEvent::new(Event::Stopped(answer())),
+        Ending::Failed(message) => error_event(message),
     })
 }
 
-pub(crate) fn error_line(message: &impl Display) -> Bytes {
-    line(&Event::Error { message: message.to_string() })
+pub(crate) fn error_event(message: &impl Display) -> EncodedEvent {
+    EncodedEvent::new(Event::Error { message: message.to_string() })
 }
 
-pub(crate) fn recovery_line(recovering: bool) -> Bytes {
+pub(crate) fn recovery_event(recovering: bool) -> EncodedEvent {
     let (state, message) = match recovering {
         true => ("recovering", "a node failed or fell behind; the last answer stands while its work is redone"),
         false => ("running", "recovered"),
     };
-    line(&Event::Status { state: state.to_owned(), message: message.to_owned() })
+    EncodedEvent::new(Event::Status { state: state.to_owned(), message: message.to_owned() })
 }
 
 /// What a job that is stopped before its first estimate has to show, and a continuous one after its last window.
@@ -87,7 +80,7 @@ fn no_answer(job: &Job, ledger: &Ledger) -> Answer {
         seq: ledger.course.as_ref().map_or(0, |course| course.published.count()),
         coverage: 0.0,
         row_count: 0,
-        rows: serde_json::value::to_raw_value(&[(); 0]).expect("an empty list is JSON").into(),
+        rows: ArrowRows::default(),
         intervals: None,
         no_interval: Default::default(),
         skipped_records: None,

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{broadcast, mpsc};
 
 pub(crate) use self::adoption::{adopt_orphans, sweep_leftovers, take_over};
-pub(crate) use self::events::{Rows, error_line, line, recovery_line, started_line};
+pub(crate) use self::events::{error_event, recovery_event, started_event};
 use crate::exchange::Call;
 use crate::job::Job;
 use crate::node::Context;

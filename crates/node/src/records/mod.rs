@@ -8,7 +8,7 @@
 //! | metadata | `ended/JOB` | what listings say of it | before its hint is deleted |
 //! | metadata | `outputs/RANDOM` | a plan that has an output | before its hidden folder is made; it stays until the job has ended |
 //! | metadata | `names/NAME` | which continuous job is called that | before its plan, unless a running job has it |
-//! | shared | `results/JOB/EPOCH-NONCE` | the last event | before the ledger that ends the job, which makes it the result |
+//! | shared | `results/JOB/EPOCH-NONCE` | the last event, and then the rows of a large answer | before the ledger that ends the job, which makes it the result |
 //! | shared | `checkpoints/JOB/PARTITION-NONCE/SEQ` | a label and its state | by any reducer, unfenced: a label cannot go stale |
 //! | shared | `checkpoints/JOB/shelf/NONCE/NAME` | rows of a large exact answer | by its reducers, and by its coordinator |
 //!
@@ -19,12 +19,11 @@ mod remains;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, JobId, NodeId, Partition, Plan};
 use firstlight_protocol::Ledger;
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
-use firstlight_storage::shared::{FrameReader, SharedStore};
+use firstlight_storage::shared::SharedStore;
 use futures::{StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -32,6 +31,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::remains::Ended;
+use crate::event::{Delivery, EncodedEvent, MoreRows};
 use crate::job::Job;
 use crate::versions::BUILD;
 use crate::wire::{decode, encode};
@@ -226,30 +226,30 @@ impl Records {
         self.store.delete_prefix(&format!("checkpoints/{job}")).await
     }
 
-    /// Saves a job's last event. If its rows are `shelved`, they are copied into its empty list, a frame at a time.
+    /// Saves a job's last event, as the first frame of its result. If its rows are `shelved`, their frames follow it.
     pub(crate) async fn save_result(
         &self,
         job: &Job,
         epoch: u32,
-        line: Bytes,
+        event: &EncodedEvent,
         shelved: Option<&str>,
     ) -> Result<(), Failure> {
-        let Some(shelved) = shelved else { return self.store.put(&result_key(job, epoch), line).await };
-        let mut rows = self.store.reader(shelved).await?.ok_or_else(|| result_is_gone(job.id))?;
-        let list = line.iter().position(|&byte| byte == b'[').expect("an answer's first list is its rows") + 1;
         let mut writer = self.store.writer(&result_key(job, epoch))?;
-        writer.write(line.slice(..list)).await?;
-        while let Some(frame) = rows.next().await? {
-            writer.write(frame).await?;
+        writer.write(event.to_bytes()).await?;
+        if let Some(shelved) = shelved {
+            let mut rows = self.store.reader(shelved).await?.ok_or_else(|| result_is_gone(job.id))?;
+            while let Some(frame) = rows.next().await? {
+                writer.write(frame).await?;
+            }
         }
-        writer.write(line.slice(list..)).await?;
         writer.finish().await
     }
 
-    /// The first piece of a job's last event, which is usually all of it, and the rest.
-    pub(crate) async fn result(&self, job: &Job, epoch: u32) -> Result<(Bytes, FrameReader), Failure> {
-        let mut pieces = self.store.reader(&result_key(job, epoch)).await?.ok_or_else(|| result_is_gone(job.id))?;
-        Ok((pieces.next().await?.ok_or_else(|| result_is_gone(job.id))?, pieces))
+    /// A job's last event, and the way to any rows that it does not hold.
+    pub(crate) async fn result(&self, job: &Job, epoch: u32) -> Result<Delivery, Failure> {
+        let mut frames = self.store.reader(&result_key(job, epoch)).await?.ok_or_else(|| result_is_gone(job.id))?;
+        let event = EncodedEvent::from_bytes(&frames.next().await?.ok_or_else(|| result_is_gone(job.id))?)?;
+        Ok(Delivery { event, more_rows: MoreRows::in_rest_of(frames).await? })
     }
 
     async fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<Stored<T>>, Failure> {

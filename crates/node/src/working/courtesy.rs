@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use firstlight_compute::budget::Pause;
 use firstlight_compute::runs::Combine;
 use firstlight_compute::{Finished, Mapped, Page, Pages, Program, Reach, Result, Stage};
-use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Failure, StageId};
 
 use super::Working;
@@ -38,8 +38,8 @@ impl Courteous {
 }
 
 impl Program for Courteous {
-    fn columns(&self) -> Vec<Column> {
-        self.program.columns()
+    fn schema(&self) -> SchemaRef {
+        self.program.schema()
     }
 
     fn map(&self, chunk: &Chunk) -> Result<Mapped> {

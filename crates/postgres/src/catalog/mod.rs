@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, StringArray};
+use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Int64Type};
-use arrow::json::ArrayWriter;
 use arrow::record_batch::RecordBatch;
 use datafusion::catalog::MemorySchemaProvider;
 use datafusion::common::DataFusionError;
@@ -26,13 +26,12 @@ use datafusion::sql::parser;
 use firstlight_compute::sql;
 use firstlight_model::api::TableSummary;
 use firstlight_storage::tables::sql_type_name;
-use serde_json::Value;
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::Token;
 
 use crate::statement::is_word;
-use crate::{Error, Field, Result, Type, code};
+use crate::{Error, Field, Result, Rows, Type, code};
 
 /// The memory limit does not see inside a function, so there is none that makes much of little, as `repeat` does.
 const FUNCTIONS: &str = "abs array_element array_has array_length btrim character_length coalesce concat ends_with \
@@ -71,7 +70,7 @@ pub(crate) fn is_asked(tokens: &[&Token]) -> bool {
 }
 
 /// The columns and rows of a query's answer. It blocks.
-pub fn answer(sql: &str, world: &World) -> Result<(Vec<Field>, Vec<Vec<Value>>)> {
+pub fn answer(sql: &str, world: &World) -> Result<(Vec<Field>, Rows)> {
     let mut statement = ast::Statement::Query(sql::parse(&PostgreSqlDialect {}, sql)?);
     let wanted = rewrite::rewrite(&mut statement, world)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
@@ -82,17 +81,17 @@ pub fn answer(sql: &str, world: &World) -> Result<(Vec<Field>, Vec<Vec<Value>>)>
         let message = format!("{}; docs/postgres.md says what the catalog has", error.find_root().message());
         Error::from_words(message, code::FEATURE_NOT_SUPPORTED)
     })?;
-    if rows.len() > ROWS_MAX {
+    if rows.num_rows() > ROWS_MAX {
         return Err(Error::new(code::CONFIGURATION_LIMIT_EXCEEDED, "this query of the catalog has too many rows"));
     }
-    Ok((fields, rows))
+    Ok((fields, rows.into()))
 }
 
 async fn run(
     statement: ast::Statement,
     wanted: &rewrite::Wanted,
     world: &World,
-) -> Result<(Vec<Field>, Vec<Vec<Value>>), DataFusionError> {
+) -> Result<(Vec<Field>, RecordBatch), DataFusionError> {
     let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let limits = RuntimeEnvBuilder::new().with_memory_limit(MEMORY_BYTES_MAX, 1.0).with_disk_manager_builder(no_disk);
     let mut config = SessionConfig::new().with_target_partitions(1);
@@ -127,21 +126,9 @@ async fn run(
         of: Type::of(&sql_type_name(field.data_type())),
     });
     let fields = fields.collect();
-    let rows = frame.collect().await?.iter().map(rows_of).collect::<Result<Vec<_>, _>>()?;
-    Ok((fields, rows.concat()))
-}
-
-fn rows_of(batch: &RecordBatch) -> Result<Vec<Vec<Value>>, DataFusionError> {
-    let mut writer: ArrayWriter<_> = arrow::json::WriterBuilder::new()
-        .with_explicit_nulls(true)
-        .with_timestamp_format("%Y-%m-%dT%H:%M:%S%.fZ".to_owned())
-        .build(Vec::new());
-    let numbered = batch.columns().iter().enumerate().map(|(place, column)| (place.to_string(), column.clone()));
-    writer.write(&RecordBatch::try_from_iter(numbered)?)?;
-    writer.finish()?;
-    let rows: Vec<serde_json::Map<_, _>> =
-        serde_json::from_slice(&writer.into_inner()).map_err(|error| DataFusionError::External(error.into()))?;
-    Ok(rows.into_iter().map(|row| row.into_values().collect()).collect())
+    let planned = frame.schema().inner().clone();
+    let batches = frame.collect().await?;
+    Ok((fields, concat_batches(&batches.first().map_or(planned, RecordBatch::schema), &batches)?))
 }
 
 fn format_type(arguments: &[ColumnarValue]) -> Result<ColumnarValue, DataFusionError> {

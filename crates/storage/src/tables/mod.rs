@@ -45,7 +45,7 @@ use self::index::Index;
 pub use self::names::Format;
 pub use self::statistics::ColumnStatistics;
 pub(crate) use self::text::JsonColumns;
-pub use self::types::{parse_schema, sql_type_name};
+pub use self::types::{TIMESTAMP, parse_schema, sql_type_name};
 use crate::objects::DiskCache;
 
 const STORE_THREADS: usize = 128;

@@ -12,9 +12,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::{ArrayRef, AsArray, ListArray, RecordBatch, UInt32Array, UInt64Array};
+use arrow::datatypes::SchemaRef;
 use arrow::datatypes::{UInt32Type, UInt64Type};
 use bytes::Bytes;
-use firstlight_model::api::Column;
 use firstlight_model::{Chunk, ChunkId, Failure, Label, mix};
 use tempfile::TempDir;
 
@@ -89,7 +89,7 @@ impl Program for Tally {
         Ok(page(&rows))
     }
 
-    fn columns(&self) -> Vec<Column> {
+    fn schema(&self) -> SchemaRef {
         unreachable!("runs only combine")
     }
 

@@ -25,8 +25,9 @@ mod using;
 mod windows;
 
 use std::collections::{HashMap, HashSet};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use chrono::{DateTime, SubsecRound, Utc};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::context::SQLOptions;
@@ -107,6 +108,13 @@ impl Query {
         let columns = distinct_names(names).into_iter().zip(fields);
         let columns = columns.map(|(name, field)| Column { name, sql_type: sql_type_name(field.data_type()) });
         Ok(Query { columns: columns.collect(), plan, mentioned: mentioned.into_keys().collect(), window_call })
+    }
+
+    /// The answer's columns, with their Arrow types.
+    pub(super) fn answer_schema(&self) -> SchemaRef {
+        let typed = self.columns.iter().zip(self.plan.schema().fields());
+        let fields = typed.map(|(column, field)| Field::new(&column.name, field.data_type().clone(), true));
+        Arc::new(Schema::new(fields.collect::<Vec<_>>()))
     }
 }
 

@@ -20,13 +20,12 @@ use super::stage::most_bytes_of_one;
 use crate::output::{Output, Part, PartWriter};
 use crate::sql::error::Result;
 use crate::sql::finisher::Shown;
-use crate::sql::json;
 use crate::sql::operators::{Rows, rows_of, too_many_rows, whole};
 use crate::sql::overflow::Overflow;
-use crate::sql::program::{Destination, destination, exact};
+use crate::sql::program::{Destination, destination, encoded, exact};
 use crate::sql::reducer::Listing;
 use crate::sql::shortlist::{ROWS_IN_AN_ESTIMATE, Shortlist};
-use crate::{Finished, Pages, Reach, Shelf};
+use crate::{ArrowRows, Finished, Pages, Reach, Shelf};
 
 /// What one partition adds to an answer.
 #[derive(Serialize, Deserialize)]
@@ -90,9 +89,9 @@ impl Answerer {
         if reach.complete {
             return exact(&self.columns, &shown, &self.destination);
         }
-        let rows = json::rows(&self.columns, &shown.rows)?;
+        let rows = encoded(&self.columns, &shown.rows)?;
         Ok(Finished {
-            intervals: Some(json::intervals(&[], shown.rows.count)?),
+            intervals: Some(ArrowRows::intervals(&[], shown.rows.count)?),
             no_interval: self.no_interval.clone(),
             unscaled_rows: self.receipt.then(|| rows.clone()),
             ..Finished::plain(shown.row_count as u64, rows)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, UInt32Array};
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::api::Column;
@@ -48,7 +49,7 @@ pub(in crate::sql) fn load(query: Query, plan: &Plan, shelf: &Shelf) -> Result<A
         }
     };
     let mapper = layout.map.map(|(branch, outlet)| Mapper::new(&branch, &outlet, plan)).transpose()?;
-    Ok(Arc::new(Staged { columns: query.columns, mapper, stages, concluder }))
+    Ok(Arc::new(Staged { schema: query.answer_schema(), mapper, stages, concluder }))
 }
 
 /// The columns that an analyst might expect to be estimates: those that follow from an aggregate of the sampled table.
@@ -122,7 +123,7 @@ fn blocks(observed: Option<BlockId>, count: usize) -> ArrayRef {
 }
 
 struct Staged {
-    columns: Vec<Column>,
+    schema: SchemaRef,
     mapper: Option<Mapper>,
     stages: Vec<Arc<dyn Stage>>,
     concluder: Concluder,
@@ -140,8 +141,8 @@ impl Staged {
 }
 
 impl Program for Staged {
-    fn columns(&self) -> Vec<Column> {
-        self.columns.clone()
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
     }
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {

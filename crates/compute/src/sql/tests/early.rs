@@ -3,7 +3,7 @@
 use firstlight_model::Options;
 use serde_json::{Value, json};
 
-use super::{BLOCKS, ROWS, Warehouse, at, parse};
+use super::{BLOCKS, ROWS, Warehouse, at, parse, parse_intervals};
 use crate::{Finished, Precision, Reach};
 
 fn halfway(sql: &str, reducers: u32) -> Finished {
@@ -14,8 +14,8 @@ fn halfway(sql: &str, reducers: u32) -> Finished {
 
 /// Each row with its intervals.
 fn cells(answer: &Finished) -> Vec<(Value, Value)> {
-    let list = |json| serde_json::from_value::<Vec<Value>>(parse(json)).unwrap();
-    let (rows, intervals) = (list(&answer.rows), list(answer.intervals.as_ref().unwrap()));
+    let list = |json| serde_json::from_value::<Vec<Value>>(json).unwrap();
+    let (rows, intervals) = (list(parse(&answer.rows)), list(parse_intervals(answer)));
     assert_eq!(rows.len(), intervals.len());
     rows.into_iter().zip(intervals).collect()
 }
@@ -80,7 +80,7 @@ fn an_estimate_shows_its_first_ten_thousand_rows() {
         [1, 5].map(|reducers| halfway("SELECT id, count(*) FROM scans GROUP BY 1 ORDER BY id DESC OFFSET 7", reducers));
     assert_eq!((one.row_count, cells(&one).len()), (ROWS / 2 - 7, 10_000));
     assert!(cells(&one).iter().map(|(row, _)| row["id"].as_i64()).rev().is_sorted());
-    assert_eq!((one.row_count, one.rows.get()), (many.row_count, many.rows.get()));
+    assert_eq!((one.row_count, parse(&one.rows)), (many.row_count, parse(&many.rows)));
 }
 
 #[test]

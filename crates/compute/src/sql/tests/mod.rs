@@ -25,8 +25,9 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use super::{Request, Tables};
+use crate::answer::json;
 use crate::runs::{Limits, Space};
-use crate::{Finished, HashRange, Page, Program, Reach, Result, Shelf};
+use crate::{ArrowRows, Finished, HashRange, Page, Program, Reach, Result, Shelf};
 
 const BLOCKS: u32 = 240;
 const ROWS_IN_A_BLOCK: u64 = 100;
@@ -166,8 +167,12 @@ fn request(sql: &str, options: Options) -> Request {
     Request { sql: sql.to_owned(), user: "ann".to_owned(), submitted, options, nodes: 2, threads: 16, in_haste: false }
 }
 
-fn parse(json: &serde_json::value::RawValue) -> Value {
-    serde_json::from_str(json.get()).unwrap()
+fn parse(rows: &ArrowRows) -> Value {
+    serde_json::from_str(json::rows(rows).unwrap().get()).unwrap()
+}
+
+fn parse_intervals(estimate: &Finished) -> Value {
+    serde_json::from_str(json::intervals(estimate.intervals.as_ref().unwrap()).unwrap().get()).unwrap()
 }
 
 fn count(test: impl Fn(&Scan) -> bool) -> usize {

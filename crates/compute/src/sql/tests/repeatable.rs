@@ -43,7 +43,7 @@ fn an_answer_has_the_same_bytes_under_any_partitioning() {
         let answers = [(1, 1, false), (7, 3, false), (30, 64, true)].map(|(maps, reducers, blocking)| {
             let seed = Some(u64::from(maps));
             let options = Options { maps: Some(maps), reducers: Some(reducers), seed, blocking, ..Options::default() };
-            warehouse.answer(&warehouse.plan(sql, options).unwrap(), u32::MAX).unwrap().rows.to_string()
+            super::parse(&warehouse.answer(&warehouse.plan(sql, options).unwrap(), u32::MAX).unwrap().rows).to_string()
         });
         assert!(answers[0].len() > 100 && answers.iter().all(|answer| *answer == answers[0]), "{sql}: {answers:#?}");
     }

@@ -178,7 +178,7 @@ fn an_aggregate_of_a_shuffled_join_has_the_estimates_and_intervals_of_one_stage(
             let early = warehouse.answer(&plan, BLOCKS / 2).unwrap();
             (
                 plan.wiring.is_empty(),
-                [early.rows, early.intervals.unwrap(), early.unscaled_rows.unwrap()].map(|it| parse(&it)),
+                [parse(&early.rows), super::parse_intervals(&early), parse(&early.unscaled_rows.unwrap())],
             )
         });
         assert!(one.0 && !many.0 && many.1[1][0]["n"].is_array(), "{sql}: {many:?}");

@@ -3,20 +3,20 @@
 //! Invariant: the rows end without an error only if they are all there, each once, and are exact or come with a notice
 //! that they are not. A job that nobody is left to read is cancelled.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use firstlight_compute::ArrowRows;
 use firstlight_model::api::{self, Event, Submission};
 use firstlight_model::{Failure, Options, Share};
-use firstlight_postgres::{Error, Field, Result, Type, code};
-use serde::de::{Deserialize, Deserializer, IgnoredAny, MapAccess, Visitor};
-use serde_json::Value;
+use firstlight_postgres::{Error, Field, Result, Rows, Type, Value, code};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use crate::access::Caller;
 use crate::api::jobs;
+use crate::event::{Delivery, MoreRows};
 use crate::follow::{Start, current_ledger, follow};
 use crate::job::Job;
 use crate::node::Context;
@@ -25,13 +25,6 @@ use crate::submit::{self, Accepted};
 /// An HTTP client whose node cannot follow a job tries another. A session can only wait for its own.
 const UNFOLLOWED_MAX: Duration = Duration::from_secs(60);
 const FOLLOW_PAUSE: Duration = Duration::from_millis(200);
-
-const FINAL: &[u8] = br#"{"type":"final","#;
-const ESTIMATE: &[u8] = br#"{"type":"estimate","#;
-const ROWS: &[u8] = br#""rows":["#;
-
-/// A row's values. Its keys are passed over, since they are in the order of the columns.
-struct Row(Vec<Value>);
 
 /// What comes of a statement, one piece at a time.
 pub(super) enum Piece {
@@ -46,15 +39,18 @@ pub(super) struct Answer {
     job: Arc<Job>,
     /// The types that the client has been told to expect.
     promised: Vec<Type>,
-    lines: mpsc::Receiver<Bytes>,
-    unread: BytesMut,
-    /// While the exact answer's rows go by, all of its event before them.
-    head: Option<BytesMut>,
-    /// The rows seen in this stream. A stream that is taken up again has the same ones, from the first.
-    rows_seen: u64,
-    rows_given: u64,
-    /// Once the job has ended, what is left to give.
-    last: Option<std::vec::IntoIter<Piece>>,
+    events: mpsc::Receiver<Delivery>,
+    /// What is at hand to give: first the notices, and then the rows.
+    notices: VecDeque<String>,
+    rows: Rows,
+    /// The rest of a large exact answer.
+    more_rows: Option<MoreRows>,
+    /// How many rows have been put in `rows`. A result that is read again has the same ones, from the first.
+    rows_taken: u64,
+    /// How many have been read since the job's last event was, some of them perhaps for the second time.
+    rows_read: u64,
+    /// How many there are to give, once the job has ended.
+    row_count: Option<u64>,
     lost_at: Option<Instant>,
 }
 
@@ -71,21 +67,21 @@ impl Answer {
         // A submit that was dropped halfway could leave a job that nobody knows of. This one ends, and then cancels.
         let submit = tokio::spawn(async move {
             let Accepted { job, news } = jobs::start(&context, &caller, None, submission).await?;
-            let lines = news
+            let events = news
                 .map_or_else(|| mpsc::channel(1).1, |news| follow(context.clone(), job.clone(), Start::Birth(news)));
-            let (unread, head, last, lost_at) = (BytesMut::new(), None, None, None);
             Ok(Answer {
                 context,
                 caller,
                 job,
                 promised,
-                lines,
-                unread,
-                head,
-                rows_seen: 0,
-                rows_given: 0,
-                last,
-                lost_at,
+                events,
+                notices: VecDeque::new(),
+                rows: Rows::default(),
+                more_rows: None,
+                rows_taken: 0,
+                rows_read: 0,
+                row_count: None,
+                lost_at: None,
             })
         });
         submit.await.map_err(garbled)?
@@ -93,97 +89,82 @@ impl Answer {
 
     pub(super) async fn next(&mut self) -> Result<Option<Piece>> {
         loop {
-            if let Some(last) = &mut self.last {
-                return Ok(last.next());
+            if let Some(notice) = self.notices.pop_front() {
+                return Ok(Some(Piece::Notice(notice)));
             }
-            if let Some(row) = self.next_row()? {
-                self.rows_seen += 1;
-                if self.rows_seen > self.rows_given {
-                    self.rows_given += 1;
-                    return Ok(Some(Piece::Row(row)));
+            if let Some(row) = self.rows.next_row()? {
+                return Ok(Some(Piece::Row(row)));
+            }
+            if self.row_count == Some(self.rows_taken) {
+                return Ok(None);
+            }
+            // A read that fails or is cancelled drops the reader, and the job is then followed again.
+            if let Some(mut more_rows) = self.more_rows.take() {
+                match more_rows.next().await {
+                    Ok(rows) => {
+                        self.take_rows(&rows.ok_or_else(|| garbled("rows are missing"))?)?;
+                        self.more_rows = Some(more_rows);
+                    }
+                    Err(failure) => tracing::warn!(job = %self.job.id, %failure, "will read a result again"),
                 }
-            } else if let Some(line) = self.next_line() {
-                if let Some(notice) = self.on_event(&line).await? {
-                    return Ok(Some(Piece::Notice(notice)));
-                }
-            } else if let Some(more) = self.lines.recv().await {
-                self.unread.extend_from_slice(&more);
+            } else if let Some(delivery) = self.events.recv().await {
+                self.on_event(delivery).await?;
             } else {
                 self.follow_again().await?;
             }
         }
     }
 
-    /// An exact answer may be of any size, so its rows are taken from its event as they come.
-    fn next_row(&mut self) -> Result<Option<Vec<Value>>> {
-        if self.head.is_none() && self.unread.starts_with(FINAL) {
-            let start = self.unread.windows(ROWS.len()).position(|bytes| bytes == ROWS);
-            self.head = start.map(|start| self.unread.split_to(start + ROWS.len()));
-        }
-        let comma = usize::from(self.unread.starts_with(b","));
-        if self.head.is_none() || self.unread.get(comma) != Some(&b'{') {
-            return Ok(None);
-        }
-        let mut objects = serde_json::Deserializer::from_slice(&self.unread[comma..]).into_iter::<Row>();
-        match objects.next().transpose() {
-            Err(error) if !error.is_eof() => Err(garbled(error)),
-            row => {
-                self.unread.advance(if row.is_ok() { comma + objects.byte_offset() } else { 0 });
-                Ok(row.ok().flatten().map(|row| row.0))
-            }
-        }
+    /// Puts the result's next rows at hand, but for any that the client has had.
+    fn take_rows(&mut self, rows: &ArrowRows) -> Result<()> {
+        let batch = rows.decode()?;
+        self.rows_read += batch.num_rows() as u64;
+        let new = self.rows_read.saturating_sub(self.rows_taken) as usize;
+        self.rows = batch.slice(batch.num_rows() - new, new).into();
+        self.rows_taken += new as u64;
+        Ok(())
     }
 
-    /// The next whole event, less any rows that were taken from it.
-    fn next_line(&mut self) -> Option<BytesMut> {
-        let end = self.unread.iter().position(|&byte| byte == b'\n')?;
-        let rest = self.unread.split_to(end + 1);
-        // Anything but the end of the rows is an error, which stands alone.
-        let mut line = self.head.take().filter(|_| rest.starts_with(b"]")).unwrap_or_default();
-        line.unsplit(rest);
-        Some(line)
-    }
-
-    /// Returns what the client should be told at once, if anything.
-    async fn on_event(&mut self, line: &[u8]) -> Result<Option<String>> {
-        if line.starts_with(ESTIMATE) {
-            self.lost_at = None;
-            return Ok(None);
-        }
-        let (answer, estimate) = match serde_json::from_slice::<Event<Vec<Row>>>(line).map_err(garbled)? {
+    async fn on_event(&mut self, Delivery { event, more_rows }: Delivery) -> Result<()> {
+        let answer = match event.decode()? {
             Event::Started(started) => {
-                let found = started.columns.into_iter().map(|column| Field::from(column).of);
-                return check_types(found, &self.promised).map(|()| None);
+                return check_types(started.columns.into_iter().map(|column| Field::from(column).of), &self.promised);
+            }
+            Event::Estimate(_) => {
+                self.lost_at = None;
+                return Ok(());
             }
             Event::Error { message } => return Err(Error::from_words(message, code::DATA_EXCEPTION)),
-            Event::Final(answer) if answer.row_count == self.rows_given => (answer, None),
-            Event::Final(_) => return Err(garbled("rows are missing")),
+            Event::Final(answer) => answer,
             Event::Stopped(answer) if self.job.plan.options.until_error.is_none() || answer.coverage == 0.0 => {
-                return Err(Error::new(
-                    code::QUERY_CANCELED,
-                    format!("job {} was cancelled from elsewhere", answer.job),
-                ));
+                let message = format!("job {} was cancelled from elsewhere", answer.job);
+                return Err(Error::new(code::QUERY_CANCELED, message));
             }
-            Event::Stopped(answer) if answer.row_count > answer.rows.len() as u64 => {
+            Event::Stopped(answer) if answer.row_count > answer.rows.decode()?.num_rows() as u64 => {
                 let (context, caller, sql) =
                     (self.context.clone(), self.caller.clone(), self.job.plan.work.to_string());
                 *self = Answer::start(context, caller, sql, None, self.promised.clone()).await?;
-                return Ok(Some(format!(
-                    "{} rows are too many for an estimate, so this will be exact",
-                    answer.row_count
-                )));
+                let notice = format!("{} rows are too many for an estimate, so this will be exact", answer.row_count);
+                self.notices.push_back(notice);
+                return Ok(());
             }
             Event::Stopped(answer) => {
-                let notice = about_estimate(&answer);
-                (answer, Some(notice))
+                self.notices.push_back(about_estimate(&answer));
+                answer
             }
-            _ => return Ok(None),
+            Event::Window(_) | Event::Provisional(_) | Event::Status { .. } => return Ok(()),
         };
-        let skipped = answer.skipped_records.map(|count| format!("{count} bad records were skipped"));
-        let notices = estimate.into_iter().chain(skipped).map(Piece::Notice);
-        let rows = answer.rows.into_iter().map(|row| Piece::Row(row.0));
-        self.last = Some(notices.chain(rows).collect::<Vec<_>>().into_iter());
-        Ok(None)
+        if self.row_count.is_none() {
+            self.notices.extend(answer.skipped_records.map(|count| format!("{count} bad records were skipped")));
+        }
+        self.row_count = Some(answer.row_count);
+        self.more_rows = more_rows;
+        self.rows_read = 0;
+        self.take_rows(&answer.rows)?;
+        if self.more_rows.is_none() && self.rows_taken != answer.row_count {
+            return Err(garbled("rows are missing"));
+        }
+        Ok(())
     }
 
     async fn follow_again(&mut self) -> Result<()> {
@@ -193,8 +174,7 @@ impl Answer {
         }
         sleep(FOLLOW_PAUSE).await;
         if let Ok(ledger) = current_ledger(&self.context, &self.job).await {
-            self.lines = follow(self.context.clone(), self.job.clone(), Start::After(0, Box::new(ledger)));
-            (self.unread, self.head, self.rows_seen) = (BytesMut::new(), None, 0);
+            self.events = follow(self.context.clone(), self.job.clone(), Start::After(0, Box::new(ledger)));
         }
         Ok(())
     }
@@ -202,7 +182,7 @@ impl Answer {
 
 impl Drop for Answer {
     fn drop(&mut self) {
-        if self.last.is_some() {
+        if self.row_count.is_some() {
             return;
         }
         let (context, job, since) = (self.context.clone(), self.job.id, Instant::now());
@@ -214,27 +194,6 @@ impl Drop for Answer {
     }
 }
 
-impl<'de> Deserialize<'de> for Row {
-    fn deserialize<D: Deserializer<'de>>(object: D) -> Result<Row, D::Error> {
-        object.deserialize_map(Row(Vec::with_capacity(16)))
-    }
-}
-
-impl<'de> Visitor<'de> for Row {
-    type Value = Row;
-
-    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("a row")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(mut self, mut cells: A) -> Result<Row, A::Error> {
-        while let Some((IgnoredAny, value)) = cells.next_entry()? {
-            self.0.push(value);
-        }
-        Ok(self)
-    }
-}
-
 /// A table may have been replaced since its query was described. Drivers know this message, and prepare it again.
 pub(super) fn check_types(found: impl Iterator<Item = Type>, promised: &[Type]) -> Result<()> {
     let is_same = found.map(Type::oid).eq(promised.iter().map(|of| of.oid()));
@@ -243,7 +202,7 @@ pub(super) fn check_types(found: impl Iterator<Item = Type>, promised: &[Type]) 
         .ok_or_else(|| Error::new(code::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"))
 }
 
-fn about_estimate(answer: &api::Answer<Vec<Row>>) -> String {
+fn about_estimate(answer: &api::Answer<ArrowRows>) -> String {
     let mut notice = format!("this is an estimate, with coverage {:.2}% (job {})", answer.coverage * 100.0, answer.job);
     for (column, why) in &answer.no_interval {
         notice += &format!("\n{column} has cells with no interval: {why}");

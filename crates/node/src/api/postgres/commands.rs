@@ -1,7 +1,6 @@
 //! Carries out the statements that are about the session.
 
-use firstlight_postgres::{Command, Error, Field, Kind, Result, Standing, Type, code};
-use serde_json::Value;
+use firstlight_postgres::{Command, Error, Field, Kind, Result, Standing, Type, Value, code};
 
 use super::session::Session;
 

@@ -6,12 +6,11 @@
 use bytes::BytesMut;
 use firstlight_model::api::Submission;
 use firstlight_postgres::{
-    Bound, Command, Error, Field, Format, Kind, Result, Statement, Type, catalog, code, put_value,
+    Bound, Command, Error, Field, Format, Kind, Result, Rows, Statement, Type, Value, catalog, code, put_value,
 };
 use pgwire::messages::data::{DataRow, FieldDescription, NoData, RowDescription};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
-use serde_json::Value;
 use tokio::time::{Instant, sleep_until};
 
 use super::answer::{Answer, Piece, check_types};
@@ -30,7 +29,7 @@ pub(super) struct Portal {
 
 enum Source {
     Job(Box<Answer>),
-    Ready(std::vec::IntoIter<Vec<Value>>),
+    Ready(Rows),
 }
 
 impl Session<'_> {
@@ -63,7 +62,7 @@ impl Session<'_> {
             Kind::Explain => vec![Field { name: "QUERY PLAN".to_owned(), of: Type::TEXT }],
             Kind::Catalog => {
                 let (fields, rows) = self.ask_catalog(&portal.bound).await?;
-                portal.source = Some(Source::Ready(rows.into_iter()));
+                portal.source = Some(Source::Ready(rows));
                 fields
             }
             Kind::Query => {
@@ -105,7 +104,7 @@ impl Session<'_> {
             }
             Kind::Command(command) => {
                 let (tag, rows) = self.obey(&command)?;
-                portal.source = Some(Source::Ready(rows.into_iter()));
+                portal.source = Some(Source::Ready(rows.into()));
                 self.put_rows(portal, None).await?;
                 tag.to_owned()
             }
@@ -132,7 +131,7 @@ impl Session<'_> {
         let (source, mut count) = (portal.source.insert(source), 0);
         while Some(count) != rows_max {
             let piece = match source {
-                Source::Ready(rows) => rows.next().map(Piece::Row),
+                Source::Ready(rows) => rows.next_row()?.map(Piece::Row),
                 Source::Job(answer) => {
                     self.unless_stopped(answer.next()).await.map_err(|it| portal.bound.locate(it))?
                 }
@@ -166,11 +165,11 @@ impl Session<'_> {
             Kind::Explain => {
                 let submission = Submission { sql: Some(sql), ..Submission::default() };
                 let text = self.unless_stopped(submit::explain(context, &caller.user, submission)).await?;
-                text.lines().map(|line| vec![line.into()]).collect()
+                Vec::from_iter(text.lines().map(|line| vec![line.into()])).into()
             }
-            Kind::Empty | Kind::Declare(..) | Kind::Command(_) => Vec::new(),
+            Kind::Empty | Kind::Declare(..) | Kind::Command(_) => Rows::default(),
         };
-        Ok(Source::Ready(rows.into_iter()))
+        Ok(Source::Ready(rows))
     }
 
     async fn put_row(&mut self, values: &[Value], types: &[Type], formats: &[Format]) -> Result<()> {
@@ -182,7 +181,7 @@ impl Session<'_> {
         if self.wire.is_full() { self.wire.flush().await } else { Ok(()) }
     }
 
-    async fn ask_catalog(&mut self, bound: &Bound) -> Result<(Vec<Field>, Vec<Vec<Value>>)> {
+    async fn ask_catalog(&mut self, bound: &Bound) -> Result<(Vec<Field>, Rows)> {
         let (server, sql) = (self.server, bound.sql.clone());
         let (user, session, settings) = (self.caller.user.clone(), self.number, self.settings.all());
         let asking = async {

@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use bytes::Bytes;
 use firstlight_compute::programs::Setup;
 use firstlight_compute::{Finished, Mapped, Page, Pages, Program, Reach};
-use firstlight_model::api::{Column, Submission};
+use firstlight_model::api::Submission;
 use firstlight_model::{Chunk, Code, Source, UserProgram};
 
 use super::*;
@@ -30,8 +30,8 @@ impl Sleeper {
 }
 
 impl Program for Sleeper {
-    fn columns(&self) -> Vec<Column> {
-        Vec::new()
+    fn schema(&self) -> arrow::datatypes::SchemaRef {
+        arrow::datatypes::Schema::empty().into()
     }
 
     fn map(&self, chunk: &Chunk) -> Result<Mapped> {
@@ -56,7 +56,7 @@ impl Program for Sleeper {
 
     fn finish(&self, _: &[Bytes], _: &Reach) -> Result<Finished> {
         self.enter("finish");
-        Ok(Finished::plain(0, serde_json::value::to_raw_value(&[(); 0]).unwrap()))
+        Ok(Finished::empty())
     }
 }
 

@@ -15,7 +15,6 @@ use bytes::Bytes;
 use firstlight_compute::{
     Feed, Finished, HashRange, Mapped, Page, Pages, Precision, Program, Reach, Result, Stage, Task,
 };
-use firstlight_model::api::Column;
 use firstlight_model::{Chunk, ChunkId, Failure, Input, StageId, Wiring, mix};
 
 use crate::wire::{decode, encode};
@@ -59,8 +58,8 @@ impl Sales {
 }
 
 impl Program for Sales {
-    fn columns(&self) -> Vec<Column> {
-        Vec::new()
+    fn schema(&self) -> arrow::datatypes::SchemaRef {
+        arrow::datatypes::Schema::empty().into()
     }
 
     fn map(&self, chunk: &Chunk) -> Result<Mapped> {
@@ -91,7 +90,7 @@ impl Program for Sales {
         let expected: Vec<_> = revenue.into_iter().map(|row| share(row, total)).collect();
         assert!(!self.was_ever_wrong.fetch_or(found != expected, Relaxed), "an estimate was wrong");
         assert_eq!(found, expected);
-        let plain = Finished::plain(found.len() as u64, serde_json::value::to_raw_value(&found).unwrap());
+        let plain = Finished { row_count: found.len() as u64, ..Finished::empty() };
         Ok(Finished { precision: Precision::Rough, ..plain })
     }
 }

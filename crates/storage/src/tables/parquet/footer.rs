@@ -3,8 +3,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::Type;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetStatisticsPolicy::SkipAll};
@@ -63,7 +64,8 @@ pub fn group_of(metadata: &ParquetMetaData, block: Block) -> Result<(usize, usiz
     Ok((group, first_row))
 }
 
-/// Types come from Parquet's own schema. A writer's Arrow schema would add only layouts in memory, which we choose.
+/// Types come from Parquet's own schema. A writer's Arrow schema would add layouts in memory, which we choose, and
+/// durations, which [`retype`] takes from it.
 fn options() -> ArrowReaderOptions {
     ArrowReaderOptions::new().with_skip_arrow_metadata(true)
 }
@@ -86,11 +88,36 @@ pub fn flat_leaves(metadata: &ParquetMetaData) -> Vec<Option<usize>> {
 }
 
 /// Has `INT96` read in microseconds. In nanoseconds, the default, the year 9999 would wrap around.
+///
+/// Parquet has no type for a length of time either. It is stored as an integer, and only the writer's Arrow schema says
+/// that it is more, and in what unit.
 fn retype(footer: &ArrowReaderMetadata) -> Result<ArrowReaderMetadata, ParquetError> {
-    let fields = footer.schema().fields().iter().zip(flat_leaves(footer.metadata())).map(|(field, leaf)| {
+    let written =
+        parquet_to_arrow_schema(footer.parquet_schema(), footer.metadata().file_metadata().key_value_metadata());
+    let written = written.map_or_else(|_| footer.schema().clone(), Arc::new);
+    let fields =
+        footer.schema().fields().iter().zip(written.fields()).map(|(read, written)| with_durations(read, written));
+    let fields = fields.zip(flat_leaves(footer.metadata())).map(|(field, leaf)| {
         let is_int96 = leaf.is_some_and(|leaf| footer.parquet_schema().column(leaf).physical_type() == Type::INT96);
-        if is_int96 { field.as_ref().clone().with_data_type(TIMESTAMP) } else { field.as_ref().clone() }
+        if is_int96 { field.with_data_type(TIMESTAMP) } else { field }
     });
     let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
     ArrowReaderMetadata::try_new(footer.metadata().clone(), options().with_schema(schema))
+}
+
+/// `read`, with a duration wherever `written` has one.
+fn with_durations(read: &FieldRef, written: &FieldRef) -> Field {
+    use DataType::*;
+    let data_type = match (read.data_type(), written.data_type()) {
+        (Int64, Duration(unit)) => Duration(*unit),
+        (List(read), List(written) | LargeList(written) | FixedSizeList(written, _)) => {
+            List(with_durations(read, written).into())
+        }
+        (Map(read, is_sorted), Map(written, _)) => Map(with_durations(read, written).into(), *is_sorted),
+        (Struct(read), Struct(written)) => {
+            Struct(read.iter().zip(written).map(|(read, written)| with_durations(read, written)).collect())
+        }
+        (other, _) => other.clone(),
+    };
+    read.as_ref().clone().with_data_type(data_type)
 }

@@ -1,36 +1,34 @@
-//! Rows as the JSON that clients see.
+//! Rows as the JSON that clients see. The API calls this, as the last step before it sends them.
 //!
 //! Invariant: no value loses a digit. Decimals are strings, as are the floats that JSON has no number for.
 
+use std::fmt::Write;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array};
-use arrow::compute::cast;
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use arrow::compute::{cast, max, min};
 use arrow::datatypes::{DataType, DurationMicrosecondType, Float64Type, Int64Type, TimeUnit, UInt64Type};
+use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use firstlight_model::api::Column;
+use firstlight_model::Failure;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
 
-use super::error::{Error, Result};
-use super::operators::{Rows, reserve};
+use super::ArrowRows;
+use crate::Result;
 
 /// Values are many times larger than their text, so only this many rows of them exist at a time.
 const ROWS_AT_A_TIME: usize = 1024;
 
-/// About how many times larger a value is while it is written, as a [`Value`] and then as text.
-const JSON_GROWTH: usize = 10;
-
 /// An array with an object for each row.
-pub(super) fn rows(columns: &[Column], rows: &Rows) -> Result<Box<RawValue>> {
-    use std::fmt::Write;
-    let labels: Vec<String> = columns.iter().map(|column| format!("{}:", json!(column.name))).collect();
+pub fn rows(rows: &ArrowRows) -> Result<Box<RawValue>> {
+    let batch = rows.decode()?;
+    let labels: Vec<String> = batch.schema().fields().iter().map(|field| format!("{}:", json!(field.name()))).collect();
     let mut text = String::from("[");
-    for start in (0..rows.count).step_by(ROWS_AT_A_TIME) {
-        let slice = rows.slice(start, ROWS_AT_A_TIME).decoded()?;
-        reserve(slice.copied_bytes() * JSON_GROWTH)?;
-        let cells = slice.columns.iter().map(values).collect::<Result<Vec<_>>>()?;
-        for row in 0..slice.count {
+    for start in (0..batch.num_rows()).step_by(ROWS_AT_A_TIME) {
+        let slice = batch.slice(start, ROWS_AT_A_TIME.min(batch.num_rows() - start));
+        let cells = slice.columns().iter().map(values).collect::<Result<Vec<_>, _>>().map_err(unwritable)?;
+        for row in 0..slice.num_rows() {
             text.push_str(if start + row == 0 { "{" } else { ",{" });
             for (place, (label, column)) in labels.iter().zip(&cells).enumerate() {
                 write!(text, "{}{label}{}", if place == 0 { "" } else { "," }, column[row]).map_err(unwritable)?;
@@ -42,20 +40,45 @@ pub(super) fn rows(columns: &[Column], rows: &Rows) -> Result<Box<RawValue>> {
     RawValue::from_string(text).map_err(unwritable)
 }
 
-/// An array with an object for each of `count` rows, which has `[low, high]` for each cell with an interval.
-pub(super) fn intervals(bounds: &[(&str, [&Float64Array; 2])], count: usize) -> Result<Box<RawValue>> {
-    let of_row = |row| {
-        let known = bounds.iter().filter(|(_, [low, high])| low.is_valid(row) && high.is_valid(row));
-        known.map(|(name, [low, high])| ((*name).to_owned(), json!([low.value(row), high.value(row)]))).collect()
+/// An array with an object for each row, which has `[low, high]` for each cell with an interval.
+pub fn intervals(intervals: &ArrowRows) -> Result<Box<RawValue>> {
+    let batch = intervals.decode()?;
+    let mut rows = vec![Map::new(); batch.num_rows()];
+    for (field, column) in batch.schema().fields().iter().zip(batch.columns()) {
+        let ends = column.as_fixed_size_list_opt().and_then(|pairs| pairs.values().as_primitive_opt::<Float64Type>());
+        let ends = ends.ok_or_else(|| unwritable("its intervals are not pairs of floats"))?;
+        for (row, pair) in ends.values().chunks(2).enumerate().filter(|(row, _)| column.is_valid(*row)) {
+            rows[row].insert(field.name().clone(), json!(pair));
+        }
+    }
+    serde_json::value::to_raw_value(&rows).map_err(unwritable)
+}
+
+/// Fails if [`values`] would, which it does only for a date or a time that is beyond the calendar.
+pub(super) fn check_writable(column: &ArrayRef) -> Result<(), ArrowError> {
+    let integer = match column.data_type() {
+        DataType::Date32 | DataType::Time32(_) => DataType::Int32,
+        DataType::Date64 | DataType::Time64(_) | DataType::Timestamp(..) => DataType::Int64,
+        // The cheap test below would also see items that a null or a slice hides, so all are written if it fails.
+        _ => {
+            let data = column.to_data();
+            let mut children = data.child_data().iter().cloned().map(arrow::array::make_array);
+            return children.try_for_each(|child| check_writable(&child)).or_else(|_| values(column).map(drop));
+        }
     };
-    serde_json::value::to_raw_value(&(0..count).map(of_row).collect::<Vec<Map<_, _>>>()).map_err(unwritable)
+    // If the least and the greatest can be written, so can all.
+    let numbers = cast(&cast(column, &integer)?, &DataType::Int64)?;
+    let numbers = numbers.as_primitive::<Int64Type>();
+    let extremes = cast(&Int64Array::from(vec![min(numbers), max(numbers)]), &integer)?;
+    values(&cast(&extremes, column.data_type())?).map(drop)
 }
 
-fn unwritable(error: impl std::fmt::Display) -> Error {
-    Error::refusal(format!("could not write the answer as JSON: {error}"))
+fn unwritable(error: impl std::fmt::Display) -> Failure {
+    Failure::Permanent(format!("could not write the answer as JSON: {error}"))
 }
 
-fn values(column: &ArrayRef) -> Result<Vec<Value>> {
+/// Each of a column's values.
+pub fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
     Ok(match column.data_type() {
         DataType::Null => vec![Value::Null; column.len()],
         DataType::Boolean => column.as_boolean().iter().map(Value::from).collect(),
@@ -82,13 +105,13 @@ fn values(column: &ArrayRef) -> Result<Vec<Value>> {
         }
         DataType::List(_) => {
             let list = |items: Option<ArrayRef>| Ok(items.as_ref().map(values).transpose()?.into());
-            column.as_list::<i32>().iter().map(list).collect::<Result<_>>()?
+            column.as_list::<i32>().iter().map(list).collect::<Result<_, ArrowError>>()?
         }
         DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
             values(&cast(column, &DataType::List(Arc::clone(item)))?)?
         }
         DataType::Struct(fields) => {
-            let members = column.as_struct().columns().iter().map(values).collect::<Result<Vec<_>>>()?;
+            let members = column.as_struct().columns().iter().map(values).collect::<Result<Vec<_>, _>>()?;
             let object = |row: usize| {
                 fields.iter().zip(&members).map(|(field, member)| (field.name(), member[row].clone())).collect()
             };
@@ -98,7 +121,7 @@ fn values(column: &ArrayRef) -> Result<Vec<Value>> {
             let options = FormatOptions::new().with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.fZ"));
             let formatter = ArrayFormatter::try_new(column, &options)?;
             let text = |row| Ok(column.is_valid(row).then(|| formatter.value(row).try_to_string()).transpose()?.into());
-            (0..column.len()).map(text).collect::<Result<_>>()?
+            (0..column.len()).map(text).collect::<Result<_, ArrowError>>()?
         }
     })
 }
