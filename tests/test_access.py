@@ -46,7 +46,8 @@ def test_each_role_may_do_just_what_it_should(cluster, endless_tables, tmp_path)
     steps = [{"mapper": "cat", "reducer": "cat"}]
     program = {"program": {"input": {"lines": str(tmp_path / "lines")}, "code": {"commands": {"steps": steps}}}}
     query_job, program_job = cluster.api.submit("SELECT 1"), cluster.api.json("POST", "/v1/jobs", program)["job"]
-    final(list(cluster.api.watch(program_job)))
+    for job in (query_job, program_job):
+        final(list(cluster.api.watch(job)))
     spare = cluster.api.json("POST", "/v1/tokens", {"user": "spare", "role": "analyst"})["id"]
     stream = {"schema": "at TIMESTAMP", "time": "at", "lateness": "1s", "partitions": 1}
     cluster.api.json("PUT", "/v1/streams/pings", stream)
@@ -63,7 +64,6 @@ def test_each_role_may_do_just_what_it_should(cluster, endless_tables, tmp_path)
         (ROLES[1:], "POST", "/v1/explain", {"sql": "SELECT 1"}),
         (ROLES[2:], "POST", "/v1/jobs", program),
         (ROLES[2:], "GET", f"/v1/jobs/{program_job}/events"),
-        (ROLES[2:], "GET", f"/v1/jobs/{program_job}/result"),
         (ROLES[2:], "GET", f"/v1/jobs/{program_job}/log"),
         (ROLES[3:], "DELETE", f"/v1/jobs/{query_job}"),
         (ROLES[3:], "PUT", "/v1/tables/again", {"path": str(endless_tables["endless"].path)}),
@@ -75,6 +75,8 @@ def test_each_role_may_do_just_what_it_should(cluster, endless_tables, tmp_path)
         user = new_user(cluster, role)
         for allowed, *request in expected:
             assert status(user.text, *request) == (200 if role in allowed else 403), (role, request)
+        for allowed, job in [(ROLES[1:], query_job), (ROLES[2:], program_job)]:
+            assert status(user.result, job) == (200 if role in allowed else 403), (role, job)
 
 
 def test_a_job_is_its_users_to_cancel_with_any_of_their_tokens(cluster):

@@ -2,17 +2,17 @@
 //!
 //! Invariant: no value loses a digit. Decimals are strings, as are the floats that JSON has no number for.
 
-use std::fmt::Write;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::compute::{cast, max, min};
-use arrow::datatypes::{DataType, DurationMicrosecondType, Float64Type, Int64Type, TimeUnit, UInt64Type};
+use arrow::datatypes::{DataType, DurationMicrosecondType, Float64Type, Int64Type, Schema, TimeUnit, UInt64Type};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use firstlight_model::Failure;
+use serde::Serialize;
 use serde_json::value::RawValue;
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 
 use super::ArrowRows;
 use crate::Result;
@@ -23,35 +23,63 @@ const ROWS_AT_A_TIME: usize = 1024;
 /// An array with an object for each row.
 pub fn rows(rows: &ArrowRows) -> Result<Box<RawValue>> {
     let batch = rows.decode()?;
-    let labels: Vec<String> = batch.schema().fields().iter().map(|field| format!("{}:", json!(field.name()))).collect();
-    let mut text = String::from("[");
+    let mut objects = Objects::new(batch.schema_ref());
     for start in (0..batch.num_rows()).step_by(ROWS_AT_A_TIME) {
         let slice = batch.slice(start, ROWS_AT_A_TIME.min(batch.num_rows() - start));
         let cells = slice.columns().iter().map(values).collect::<Result<Vec<_>, _>>().map_err(unwritable)?;
         for row in 0..slice.num_rows() {
-            text.push_str(if start + row == 0 { "{" } else { ",{" });
-            for (place, (label, column)) in labels.iter().zip(&cells).enumerate() {
-                write!(text, "{}{label}{}", if place == 0 { "" } else { "," }, column[row]).map_err(unwritable)?;
-            }
-            text.push('}');
+            objects.push(cells.iter().map(|column| Some(&column[row])))?;
         }
     }
-    text.push(']');
-    RawValue::from_string(text).map_err(unwritable)
+    objects.finish()
 }
 
 /// An array with an object for each row, which has `[low, high]` for each cell with an interval.
 pub fn intervals(intervals: &ArrowRows) -> Result<Box<RawValue>> {
     let batch = intervals.decode()?;
-    let mut rows = vec![Map::new(); batch.num_rows()];
-    for (field, column) in batch.schema().fields().iter().zip(batch.columns()) {
-        let ends = column.as_fixed_size_list_opt().and_then(|pairs| pairs.values().as_primitive_opt::<Float64Type>());
-        let ends = ends.ok_or_else(|| unwritable("its intervals are not pairs of floats"))?;
-        for (row, pair) in ends.values().chunks(2).enumerate().filter(|(row, _)| column.is_valid(*row)) {
-            rows[row].insert(field.name().clone(), json!(pair));
-        }
+    let columns = batch.columns().iter().map(|column| {
+        let pairs = column.as_fixed_size_list_opt().filter(|pairs| pairs.value_length() == 2)?;
+        Some((pairs, pairs.values().as_primitive_opt::<Float64Type>()?.values()))
+    });
+    let columns: Vec<_> = columns.collect::<Option<_>>().ok_or_else(|| unwritable("an interval is not two floats"))?;
+    let mut objects = Objects::new(batch.schema_ref());
+    for row in 0..batch.num_rows() {
+        objects.push(columns.iter().map(|(pairs, ends)| pairs.is_valid(row).then(|| &ends[2 * row..][..2])))?;
     }
-    serde_json::value::to_raw_value(&rows).map_err(unwritable)
+    objects.finish()
+}
+
+/// Writes an array of objects that are keyed by the columns' names.
+struct Objects {
+    labels: Vec<String>,
+    text: Vec<u8>,
+}
+
+impl Objects {
+    fn new(schema: &Schema) -> Objects {
+        let labels = schema.fields().iter().map(|field| format!("{}:", json!(field.name())));
+        Objects { labels: labels.collect(), text: vec![b'['] }
+    }
+
+    /// Adds an object, given each column's value, or `None` to leave that column out.
+    fn push(&mut self, cells: impl Iterator<Item = Option<impl Serialize>>) -> Result<()> {
+        self.text.extend(if self.text.len() == 1 { "{" } else { ",{" }.as_bytes());
+        let members = self.labels.iter().zip(cells).filter_map(|(label, cell)| Some((label, cell?)));
+        for (place, (label, cell)) in members.enumerate() {
+            if place > 0 {
+                self.text.push(b',');
+            }
+            self.text.extend(label.as_bytes());
+            serde_json::to_writer(&mut self.text, &cell).map_err(unwritable)?;
+        }
+        self.text.push(b'}');
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<Box<RawValue>> {
+        self.text.push(b']');
+        RawValue::from_string(String::from_utf8(self.text).map_err(unwritable)?).map_err(unwritable)
+    }
 }
 
 /// Fails if [`values`] would, which it does only for a date or a time that is beyond the calendar.

@@ -44,6 +44,10 @@ impl ArrowRows {
             writer.into_inner()
         };
         let stream = encode().map_err(|error| Failure::Permanent(format!("could not write the answer: {error}")))?;
+        // Arrow writes a schema of any depth, but reads one only to about sixty levels.
+        if !lengths_are_possible(&stream) {
+            return Err(Failure::Permanent("the answer's types are nested too deeply; select their parts".to_owned()));
+        }
         Ok(ArrowRows(stream.into()))
     }
 
@@ -105,7 +109,7 @@ fn unreadable(why: impl std::fmt::Display) -> Failure {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::{StringViewArray, TimestampSecondArray};
+    use arrow::array::{StringViewArray, TimestampSecondArray, new_null_array};
 
     use super::*;
 
@@ -127,6 +131,13 @@ mod tests {
             assert!(encode(Arc::new(TimestampSecondArray::from(vec![Some(0), None, Some(extreme)]))).is_err());
         }
         assert!(encode(Arc::new(TimestampSecondArray::from(vec![None, None]))).is_ok());
+    }
+
+    #[test]
+    fn a_type_that_could_not_be_read_back_is_refused_at_once() {
+        let nested = |depth| (0..depth).fold(DataType::Int64, |item, _| DataType::new_list(item, true));
+        assert!(encode(new_null_array(&nested(30), 1)).unwrap().decode().is_ok());
+        assert!(encode(new_null_array(&nested(70), 1)).is_err());
     }
 
     #[test]
