@@ -86,9 +86,9 @@ def test_a_large_result_that_is_damaged_breaks_off(cluster):
 
 
 def test_a_large_result_breaks_off_when_its_token_is_revoked(cluster):
-    job = final(cluster.api.run(LARGE))["job"]
     made = cluster.api.json("POST", "/v1/tokens", {"user": "ada", "role": "analyst"})
     api = replace(cluster.api, token=made["token"])
+    job = final(api.run(LARGE))["job"]
 
     def is_revoked() -> bool:
         try:

@@ -15,6 +15,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use tokio::sync::mpsc;
 
+use crate::coordinating::error_event;
 use crate::event::{Delivery, EncodedEvent, MoreRows};
 
 /// An event of this size is written in a fraction of a millisecond, so it is not worth the hop to another thread.
@@ -58,14 +59,11 @@ async fn pieces_of(
     event: EncodedEvent,
     more_rows: Option<MoreRows>,
 ) -> Result<BoxStream<'static, Result<Bytes, Failure>>, Failure> {
-    let mut line = match event.size() {
-        ..=INLINE_BYTES_MAX => line_of(&event)?,
-        _ => {
-            off_the_runtime(move || {
-                RECENT_LINES.get_or_insert_with(&blake3::hash(&event.to_bytes()), || line_of(&event))
-            })
-            .await?
-        }
+    let mut line = match line_once(event).await {
+        Ok(line) => line,
+        // No other node would do better, and the client stops reading at an error.
+        Err(Failure::Permanent(why)) => return Ok(stream::iter([line_of(&error_event(&why))]).boxed()),
+        Err(failure) => return Err(failure),
     };
     let Some(more_rows) = more_rows else { return Ok(stream::iter([Ok(line)]).boxed()) };
     // The event's own list of rows is empty, and the stored ones go between its brackets.
@@ -86,6 +84,14 @@ async fn next_rows(
         Ok([separator, without_brackets].concat().into())
     };
     Ok(Some((off_the_runtime(write).await?, (more_rows, ","))))
+}
+
+/// A large event's line is written off the async threads, by the first of its followers to ask.
+async fn line_once(event: EncodedEvent) -> Result<Bytes, Failure> {
+    if event.size() <= INLINE_BYTES_MAX {
+        return line_of(&event);
+    }
+    off_the_runtime(move || RECENT_LINES.get_or_insert_with(&blake3::hash(&event.to_bytes()), || line_of(&event))).await
 }
 
 fn line_of(event: &EncodedEvent) -> Result<Bytes, Failure> {
