@@ -84,8 +84,8 @@ def test_a_table_of_windows_has_the_types_and_the_values_of_its_job(cluster):
         "waited": "max(scan_time - TIMESTAMP '2020-01-01 00:00:00')",
         "long": "CASE WHEN depot = 'D0' THEN INTERVAL '10 days' ELSE INTERVAL '23 hours' END",
         "bytes": "CAST(depot AS BYTEA)",
-        "fine": "arrow_cast('2027-01-04T12:00:00.123456789', 'Timestamp(Nanosecond, None)')",
-        "coarse": "arrow_cast(min(scan_time), 'Timestamp(Second, None)')",
+        "fine": "to_timestamp_nanos('2027-01-04T12:00:00.123456789')",
+        "coarse": "to_timestamp_seconds(min(scan_time))",
         "ids": "[min(id), max(id)]",
         "pair": "named_struct('depot', depot, 'span', max(scan_time) - min(scan_time))",
     }

@@ -40,6 +40,7 @@ mod tests;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
 use chrono::{DateTime, Utc};
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::Dialect;
@@ -93,10 +94,10 @@ pub fn columns(request: &Request, tables: &Tables) -> Result<Vec<Column>> {
     query.map(|query| query.columns).map_err(|error| error.pointing_into(&request.sql))
 }
 
-/// The same for a query that has been planned, without running what its program reads whole.
-pub fn columns_of_plan(plan: &Plan, tables: &Tables) -> Result<Vec<Column>> {
+/// The same with their Arrow types, for a query that has been planned, without running what its program reads whole.
+pub fn schema_of_plan(plan: &Plan, tables: &Tables) -> Result<SchemaRef> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
-    Query::new(sql, tables, plan.submitted).map(|query| query.columns).map_err(|error| error.pointing_into(sql))
+    Query::new(sql, tables, plan.submitted).map(|query| query.answer_schema()).map_err(|error| error.pointing_into(sql))
 }
 
 /// The SQL types of a query's parameters, such as `$1`, where they can be told.
