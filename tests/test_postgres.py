@@ -125,6 +125,40 @@ def test_a_timestamp_ignores_its_offset_as_in_postgresql(db):
         assert db.execute("SELECT id FROM kinds WHERE seen = %s", [moment]).fetchall() == [(1,)]
 
 
+def test_type_names_mean_what_they_do_in_postgresql(db):
+    doubles = ["CAST(n AS float)", "n::FLOAT", "n::pg_catalog.float8", "n::float(25)", "float '16777217'"]
+    doubles += ["(CAST([n] AS float[]))[1]", "(SELECT max(float) FROM (SELECT 16777217 AS float))"]
+    singles = ["n::real", "n::float4", "CAST(n AS float(24))"]
+    sql = f"SELECT {', '.join(doubles + singles)} FROM (SELECT 16777217 AS n)"
+    assert db.execute(sql, binary=True).fetchone() == (*[2**24 + 1] * len(doubles), *[2**24] * len(singles))
+    sql = "SELECT 1.23456::numeric, round(CAST(0.0049 AS decimal), 2), 1.23456::numeric(3,1)"
+    assert db.execute(sql).fetchone() == (Decimal("1.23456"), 0, Decimal("1.2"))
+
+
+def test_a_setting_that_would_change_answers_is_refused_rather_than_ignored(cluster, db):
+    for setting in [
+        *["TIME ZONE 'Asia/Tokyo'", "TIME ZONE -8", "LOCAL timezone TO 'UTC+10'", "SESSION \"TimeZone\" = 'U'"],
+        *["DateStyle = 'SQL, DMY'", "IntervalStyle = iso_8601", "NAMES 'LATIN1'", "standard_conforming_strings = off"],
+        *["extra_float_digits = 0", "bytea_output = escape", "transform_null_equals = on", "search_path = other"],
+        *["role = ada", "lc_time = 'de_DE'", "TRANSACTION SNAPSHOT '1'"],
+    ]:
+        with pytest.raises(errors.FeatureNotSupported):
+            db.execute(f"SET {setting}")
+    with pytest.raises(errors.UndefinedFunction):
+        db.execute("SELECT set_config('TimeZone', 'Asia/Tokyo', false)")
+    for options in ("-c TimeZone=Asia/Tokyo", "--timezone=+09"):
+        with pytest.raises(psycopg.OperationalError, match="always UTC"):
+            connect(cluster, options=options)
+
+    for setting in [
+        *["TIME ZONE 'Etc/UTC'", "TIME ZONE LOCAL", "TIME ZONE 0", "timezone = '+00:00'", "timezone TO DEFAULT"],
+        *["DateStyle = ISO", "NAMES 'utf-8'", "extra_float_digits = 3", 'search_path = "$user", public'],
+        *["work_mem = '1GB'", "enable_seqscan = off", "app.tenant = 7"],
+    ]:
+        db.execute(f"SET {setting}")
+    assert db.execute("SHOW TIME ZONE").fetchone() == ("UTC",)
+
+
 def test_a_statement_is_described_without_being_run(cluster, db):
     before = len(cluster.api.json("GET", "/v1/jobs"))
     db.pgconn.prepare(b"s", b"SELECT price, count(*) AS n FROM kinds WHERE id > $1 AND seen < $2 GROUP BY price")
@@ -250,8 +284,14 @@ def test_tokens_roles_and_tls_hold_as_over_http(cluster):
 def test_the_jdbc_driver_browses_prepares_fetches_and_cancels(cluster):
     url = "jdbc:" + url_of(cluster).replace("admin@", "")
     java = ["java", "-Duser.timezone=Asia/Tokyo", "-cp", ROOT / ".cache/jdbc/postgresql.jar"]
-    command = [*java, ROOT / "tests/clients/Jdbc.java", url, endless.SQL]
-    done = subprocess.run(command, env=client_environment(cluster), capture_output=True, text=True)
+
+    def run(url: str) -> subprocess.CompletedProcess:
+        command = [*java, ROOT / "tests/clients/Jdbc.java", url, endless.SQL]
+        return subprocess.run(command, env=client_environment(cluster), capture_output=True, text=True)
+
+    # The driver asks for the zone of its machine, and the refusal says how to overrule that.
+    assert "connect with options=-cTimeZone=UTC" in run(url).stderr
+    done = run(url + "&options=-cTimeZone=UTC")
     assert done.stdout.splitlines() == [
         "schemas [information_schema, pg_catalog, public]",
         "tables [kinds, TABLE]",

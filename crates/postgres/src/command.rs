@@ -50,6 +50,9 @@ impl Command {
             }
             ["savepoint", name] => Command::Savepoint(name.to_owned()),
             ["release", .., name] => Command::Release(name.to_owned()),
+            ["set", "transaction", "snapshot", ..] => {
+                return Err(Error::new(code::FEATURE_NOT_SUPPORTED, "snapshots are not supported"));
+            }
             ["set", "transaction" | "constraints", ..] | ["set", "session", "characteristics", ..] => {
                 Command::Idle("SET")
             }
@@ -81,6 +84,7 @@ pub(crate) fn word_of(token: &Token) -> String {
 fn name_of(words: &[&str]) -> String {
     match words {
         ["transaction", "isolation", "level"] => "transaction_isolation".to_owned(),
+        ["time", "zone"] => "timezone".to_owned(),
         ["session", "authorization"] => "session_authorization".to_owned(),
         _ => words.concat().to_lowercase(),
     }
@@ -97,6 +101,7 @@ fn rows_to_fetch(how: &[&str]) -> Result<Option<u64>> {
 
 fn set(words: &[&str], is_local: bool) -> Result<Command> {
     let (name, value) = match words {
+        ["time", "zone", "local"] => ("timezone".to_owned(), &["default"][..]),
         ["time", "zone", value @ ..] => ("timezone".to_owned(), value),
         ["names", value @ ..] => ("client_encoding".to_owned(), value),
         ["schema", value @ ..] => ("search_path".to_owned(), value),

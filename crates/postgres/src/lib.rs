@@ -6,6 +6,7 @@
 //! | --- | --- |
 //! | `statement` | splits a message into statements, and puts values in place of their parameters |
 //! | `command`, `settings` | the statements that are about the session: transactions, `SET` and `SHOW` |
+//! | `supported_settings` | refuses the settings that would be ignored though they change answers |
 //! | `types`, `parameters`, `values` | types and values, each way, as text and in binary |
 //! | `rows` | takes those values from an answer's Arrow columns |
 //! | `catalog` | answers queries about tables and columns |
@@ -18,6 +19,7 @@ mod parameters;
 mod rows;
 mod settings;
 mod statement;
+mod supported_settings;
 mod types;
 mod values;
 

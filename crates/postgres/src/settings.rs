@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use firstlight_model::Share;
 
-use crate::{Error, Result, code};
+use crate::{Error, Result, code, supported_settings};
 
 const UNTIL_ERROR: &str = "firstlight.until_error";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
@@ -81,9 +81,12 @@ impl Settings {
             Settings { initial: initial.collect(), now: Values::default(), marks: Vec::new(), has_failed: false };
         let options = asked.get("options").into_iter().flat_map(|options| options.split_whitespace());
         let options = options.filter_map(|it| it.trim_start_matches("-c").trim_start_matches("--").split_once('='));
-        for (name, value) in asked.iter().map(|(name, value)| (&**name, &**value)).chain(options) {
-            if !["user", "database", "options"].contains(&name) {
-                settings.set(&name.to_lowercase(), Some(value), false)?;
+        // Only the last value of each counts, so that `options` can overrule the time zone that JDBC always sends.
+        let asked = asked.iter().map(|(name, value)| (&**name, &**value)).chain(options);
+        let asked: BTreeMap<_, _> = asked.map(|(name, value)| (name.to_lowercase().replace('-', "_"), value)).collect();
+        for (name, value) in asked {
+            if !["user", "database", "options"].contains(&&*name) {
+                settings.set(&name, Some(value), false)?;
             }
         }
         settings.initial.append(&mut settings.now.session);
@@ -107,19 +110,18 @@ impl Settings {
         [&self.initial, &self.now.session, &self.now.local].into_iter().flat_map(Clone::clone).collect()
     }
 
-    /// Sets one, or resets it. What means nothing here is just kept. Returns a warning if it is one that cannot change.
-    pub fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<Option<Error>> {
-        let value = value.or(self.initial.get(name).map(String::as_str)).unwrap_or_default().to_owned();
-        if let Some((name, fixed)) = REPORTED.iter().find(|(fixed, _)| fixed.eq_ignore_ascii_case(name)) {
-            let is_met = fixed.to_lowercase().contains(&value.to_lowercase().replace('-', ""));
-            return Ok((!is_met).then(|| Error::new(code::WARNING, format!("{name} is always {fixed} in Firstlight"))));
-        }
+    /// Sets one, or resets it. Returns a warning if `SET LOCAL` has no transaction to last for.
+    pub fn set(&mut self, name: &str, asked: Option<&str>, is_local: bool) -> Result<Option<Error>> {
+        let value = asked.or(self.initial.get(name).map(String::as_str)).unwrap_or_default().to_owned();
         let invalid = |why| Error::new(code::INVALID_PARAMETER_VALUE, format!("cannot set {name}: {why}"));
         match name {
             UNTIL_ERROR => drop(share(&value).map_err(invalid)?),
             STATEMENT_TIMEOUT => drop(duration(&value).map_err(invalid)?),
             _ if name.starts_with("firstlight.") => return Err(invalid(format!("there is only {UNTIL_ERROR}"))),
-            _ => {}
+            _ => asked.map_or(Ok(()), |value| supported_settings::check(name, value))?,
+        }
+        if REPORTED.iter().any(|(fixed, _)| fixed.eq_ignore_ascii_case(name)) {
+            return Ok(None);
         }
         let held: usize = self.all().iter().map(|(name, value)| name.len() + value.len()).sum();
         if held + name.len() + value.len() > SETTINGS_BYTES_MAX {

@@ -17,6 +17,9 @@ use crate::{Command, Error, Result, Type, catalog, code};
 /// With its parameters, as over HTTP.
 const SQL_BYTES_MAX: usize = 2 << 20;
 
+/// Stands for a `numeric` of any precision. A product of two still has 14 digits before the point.
+const NUMERIC: &str = "DECIMAL(38,12)";
+
 /// What a statement asks for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -93,7 +96,7 @@ impl Statement {
             (None, _) => (query, 0),
         };
 
-        let (mut pieces, mut copied_to) = (Vec::new(), None);
+        let (mut pieces, mut copied_to, mut brackets) = (Vec::new(), None, Vec::new());
         while let Some(&place) = places.get(next) {
             // There is one database, with one schema of tables and one of functions.
             let is_implied = |schema| matches!(words[next..], [name, Token::Period, ..] if is_word(name, schema));
@@ -104,9 +107,13 @@ impl Statement {
                 continue;
             }
             let is_list = next >= 2 && ["any", "all"].iter().any(|word| is_word(words[next - 2], word));
+            let mut our_type = respelled_type(&words, next, &mut brackets);
             next += 1;
             for lexeme in &lexemes[place..places.get(next).copied().unwrap_or(place + 1)] {
-                let piece = piece_for(lexeme, is_list)?;
+                let piece = match our_type.take() {
+                    Some(name) => Piece::Sql(name.to_owned()),
+                    None => piece_for(lexeme, is_list)?,
+                };
                 let is_copy = matches!(&piece, Piece::Sql(text) if text == lexeme.text);
                 match pieces.last_mut() {
                     Some((_, Piece::Sql(text))) if is_copy && copied_to == Some(lexeme.start) => *text += lexeme.text,
@@ -175,6 +182,27 @@ impl Bound {
 
 pub(crate) fn is_word(token: &Token, wanted: &str) -> bool {
     matches!(token, Token::Word(word) if word.value.eq_ignore_ascii_case(wanted))
+}
+
+/// The engine's name for the type at `place`, if that is one which means more in PostgreSQL than it does there: a bare
+/// `float` would have single precision, and a bare `numeric` three decimal places.
+///
+/// Must see each word in turn. `brackets` says of each that is open whether it belongs to a `CAST`.
+fn respelled_type(words: &[&Token], place: usize, brackets: &mut Vec<bool>) -> Option<&'static str> {
+    let (before, after) = (place.checked_sub(1).map(|before| words[before]), words.get(place + 1));
+    let follows = |wanted| before.is_some_and(|before| is_word(before, wanted));
+    match words[place] {
+        Token::LParen => brackets.push(follows("cast") || follows("try_cast")),
+        Token::RParen => drop(brackets.pop()),
+        _ => {}
+    }
+    let is_type = before == Some(&Token::DoubleColon)
+        || (follows("as") && brackets.last() == Some(&true))
+        || matches!(after, Some(Token::SingleQuotedString(_)));
+    let has_precision = after == Some(&&Token::LParen);
+    let respellings = [("float", "FLOAT8"), ("numeric", NUMERIC), ("decimal", NUMERIC), ("dec", NUMERIC)];
+    let found = respellings.into_iter().find(|(theirs, _)| is_type && !has_precision && is_word(words[place], theirs));
+    found.map(|(_, ours)| ours)
 }
 
 fn piece_for(lexeme: &Lexeme, is_list: bool) -> Result<Piece> {
