@@ -13,7 +13,14 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr};
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, Volatility};
 
+use super::catalog::FUNCTIONS;
+use super::macros;
 use crate::aggregate::Function;
+
+/// Whether a function, named in lower case, is an aggregate or a macro that stands for one.
+pub(super) fn is_aggregate(name: &str) -> bool {
+    FUNCTIONS.aggregate.contains_key(name) || macros::AGGREGATES.contains(&name)
+}
 
 /// Why an aggregate cannot be used outside a window, if it cannot.
 pub(super) fn why_refused(name: &str) -> Option<String> {

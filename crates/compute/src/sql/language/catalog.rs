@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::{Result, TableReference, plan_datafusion_err};
+use datafusion::common::{Result, TableReference, plan_datafusion_err, plan_err};
 use datafusion::execution::SessionStateDefaults;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
 use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF};
@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
-use super::{aggregates, arithmetic, distinct_names, growth, swelling};
+use super::{aggregates, arithmetic, distinct_names, formats, growth, swelling};
 use crate::sql::Tables;
 use crate::sql::error::Error;
 
@@ -38,7 +38,7 @@ pub(super) static FUNCTIONS: LazyLock<Functions> = LazyLock::new(Functions::new)
 pub(super) struct Functions {
     pub scalar: HashMap<String, Arc<ScalarUDF>>,
     pub aggregate: HashMap<String, Arc<AggregateUDF>>,
-    window: HashMap<String, Arc<WindowUDF>>,
+    pub window: HashMap<String, Arc<WindowUDF>>,
     planners: Vec<Arc<dyn ExprPlanner>>,
 }
 
@@ -56,7 +56,7 @@ impl Functions {
         let mut scalar = SessionStateDefaults::default_scalar_functions();
         // These parse a type out of a string, by unbounded recursion and out of sight of every limit on types.
         scalar.retain(|function| !["arrow_cast", "arrow_try_cast"].contains(&function.name()));
-        let scalar = scalar.into_iter().map(swelling::restrain).collect();
+        let scalar = scalar.into_iter().map(swelling::restrain).chain(formats::functions()).collect();
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
         let ours: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(arithmetic::Division), Arc::new(aggregates::NameCasts)];
         let planners = [ours, SessionStateDefaults::default_expr_planners()].concat();
@@ -209,6 +209,11 @@ impl TypePlanner for DuckDbTypes {
                 DataType::Time64(TimeUnit::Microsecond)
             }
             ast::DataType::JSON => return Err(plan_datafusion_err!("There is no JSON type; keep JSON as VARCHAR")),
+            // The precision is in bits, and a single has 24.
+            ast::DataType::Float(ast::ExactNumberInfo::Precision(25..=53)) => DataType::Float64,
+            ast::DataType::Float(
+                ast::ExactNumberInfo::Precision(0 | 54..) | ast::ExactNumberInfo::PrecisionAndScale(..),
+            ) => return plan_err!("The precision of a FLOAT is one number of bits, from 1 to 53"),
             ast::DataType::HugeInt => arithmetic::HUGEINT,
             _ => return Ok(None),
         };

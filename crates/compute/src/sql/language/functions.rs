@@ -9,8 +9,11 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::functions::expr_fn::{character_length, replace, round};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ExprSchemable, ScalarUDF, TryCast, Volatility, cast, create_udf, lit, try_cast, when,
+    Between, BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ScalarUDF, TryCast, Volatility, cast,
+    create_udf, lit, try_cast, when,
 };
+
+use super::nested;
 
 /// `expr`, with DuckDB's meaning. Its parts have been seen to already.
 pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -19,6 +22,14 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         // Negating the least integer would wrap, whereas a subtraction is checked.
         Expr::Negative(value) if type_of(&value).is_signed_integer() => {
             lit(ScalarValue::new_zero(&type_of(&value))?) - *value
+        }
+        Expr::BinaryExpr(
+            comparison @ BinaryExpr { op: Operator::Lt | Operator::LtEq | Operator::Gt | Operator::GtEq, .. },
+        ) if type_of(&comparison.left).is_nested() => nested::with_nulls_last(comparison),
+        Expr::Between(Between { expr: value, negated, low, high }) if type_of(&value).is_nested() => {
+            let is = |op, bound| nested::with_nulls_last(BinaryExpr::new(value.clone(), op, bound));
+            let is_between = is(Operator::GtEq, low).and(is(Operator::LtEq, high));
+            if negated { !is_between } else { is_between }
         }
         // A backslash is an ordinary character, unless ESCAPE names it.
         Expr::Like(mut like) if like.escape_char.is_none() => {

@@ -3,17 +3,21 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Value, visit_expressions_mut,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, ObjectName, Query, Value,
+    visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
 use crate::sql::error::Result;
 
+/// The macros that stand for aggregates.
+pub(super) const AGGREGATES: [&str; 2] = ["count_if", "countif"];
+
 /// The definition of a function, given its name and its arguments.
 fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
     let text = match (name, arguments) {
-        ("count_if" | "countif", [_]) => "sum(CAST($1 AS TINYINT))",
+        (_, [_]) if AGGREGATES.contains(&name) => "sum(CAST($1 AS TINYINT))",
         ("if", [_, _, _]) => "CASE WHEN $1 THEN $2 ELSE $3 END",
         ("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute" | "second" | "epoch" | "isodow", [_]) => {
             return Some(format!("date_part('{name}', $1)"));
@@ -21,10 +25,11 @@ fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
         ("dayofweek", [_]) => "date_part('dow', $1)",
         ("dayofmonth", [_]) => "date_part('day', $1)",
         ("dayofyear", [_]) => "date_part('doy', $1)",
-        ("dayname", [_]) => "to_char($1, '%A')",
-        ("monthname", [_]) => "to_char($1, '%B')",
+        ("dayname", [_]) => "strftime($1, '%A')",
+        ("monthname", [_]) => "strftime($1, '%B')",
         ("date", [_]) => "CAST($1 AS DATE)",
-        ("strftime", [_, _]) => "to_char($1, replace($2, '%f', '%6f'))",
+        // SQLite has the format first, and DuckDB takes either order.
+        ("strftime", [format, time]) if is_format(format) && !is_format(time) => "strftime($2, $1)",
         // DuckDB's buckets start on the first of a month, or else on a Monday.
         ("time_bucket", [width, _]) if is_in_months(width) => "date_bin($1, $2, TIMESTAMP '2000-01-01')",
         ("time_bucket", [_, _]) => "date_bin($1, $2, TIMESTAMP '2000-01-03')",
@@ -35,6 +40,10 @@ fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
         _ => return None,
     };
     Some(text.to_owned())
+}
+
+fn is_format(argument: &Expr) -> bool {
+    matches!(argument, Expr::Value(literal) if matches!(&literal.value, Value::SingleQuotedString(text) if text.contains('%')))
 }
 
 fn is_in_months(interval: &Expr) -> bool {
@@ -68,13 +77,7 @@ pub(super) fn expand(call: &Function) -> Result<Option<Expr>> {
         }
         return Ok(Some(signed));
     }
-    let FunctionArguments::List(list) = &call.args else { return Ok(None) };
-    let arguments = list.args.iter().map(|argument| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
-        _ => None,
-    });
-    let plain = list.duplicate_treatment.is_none() && list.clauses.is_empty();
-    let Some(arguments) = arguments.collect::<Option<Vec<_>>>().filter(|_| plain) else { return Ok(None) };
+    let Some(arguments) = plain_arguments(call) else { return Ok(None) };
     let Some(definition) = definition(&call.name.to_string(), &arguments) else { return Ok(None) };
 
     let mut expansion = parse(&definition)?;
@@ -105,6 +108,25 @@ fn substitute(mut expansion: Expr, arguments: &[&Expr]) -> Expr {
         ControlFlow::Continue(())
     });
     expansion
+}
+
+/// The arguments of a call, if they are all expressions, with no names or clauses.
+pub(super) fn plain_arguments(call: &Function) -> Option<Vec<&Expr>> {
+    let FunctionArguments::List(list) = &call.args else { return None };
+    let arguments = list.args.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    arguments.collect::<Option<_>>().filter(|_| list.duplicate_treatment.is_none() && list.clauses.is_empty())
+}
+
+/// A name without its qualifiers and quotes.
+pub(super) fn last_part(name: &ObjectName) -> String {
+    name.0.last().and_then(|part| part.as_ident()).map(|ident| ident.value.clone()).unwrap_or_default()
+}
+
+pub(super) fn parse_query(query: &str) -> Result<Box<Query>> {
+    Ok(Parser::new(&DuckDbDialect).try_with_sql(query)?.parse_query()?)
 }
 
 pub(super) fn parse(expression: &str) -> Result<Expr> {

@@ -5,6 +5,8 @@
 
 mod aggregates;
 mod aliases;
+mod allowed;
+mod ambiguity;
 mod arithmetic;
 mod blame;
 mod bounds;
@@ -14,11 +16,15 @@ mod checks;
 mod copies;
 mod correlation;
 mod floats;
+mod formats;
 mod functions;
+mod group_by;
 mod growth;
 mod intervals;
 mod macros;
+mod nested;
 mod rewrite;
+mod rows;
 mod swelling;
 mod syntax;
 mod using;

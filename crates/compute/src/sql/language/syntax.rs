@@ -5,19 +5,18 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::ControlFlow;
 
-use datafusion::logical_expr::Volatility;
 use datafusion::sql::parser;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
-    self, Distinct, Expr, Function, Ident, JoinOperator, Select, SelectItem, SetExpr, Spanned, TableFactor, Value,
-    VisitMut, VisitorMut, WildcardAdditionalOptions,
+    self, Expr, Ident, JoinOperator, Select, SelectItem, SetExpr, Spanned, TableFactor, Value, VisitMut, VisitorMut,
+    WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
 
-use super::catalog::FUNCTIONS;
-use super::{WindowCall, aggregates, bounds, distinct_names, macros, using, windows};
+use super::allowed::{self, ONLY_QUERIES};
+use super::{WindowCall, bounds, distinct_names, group_by, macros, rows, using, windows};
 use crate::sql::error::{Error, Result};
 
 /// One query, parsed.
@@ -65,6 +64,7 @@ fn double_equals_in_brackets(tokens: &mut [TokenWithSpan]) {
 impl Syntax {
     pub(in crate::sql) fn parse(sql: &str) -> Result<Syntax> {
         let mut query = parse_query(&DuckDbDialect, sql)?;
+        allowed::check(&query)?;
         let mut review = Review::default();
         if let ControlFlow::Break(error) = query.visit(&mut review) {
             return Err(error);
@@ -85,9 +85,6 @@ impl Syntax {
     }
 }
 
-const ONLY_QUERIES: &str =
-    "Only SELECT queries can be run: tables are read-only, and are added with `firstlight table add`";
-
 #[derive(Default)]
 struct Review {
     places: HashMap<String, Span>,
@@ -98,27 +95,21 @@ struct Review {
 impl VisitorMut for Review {
     type Break = Error;
 
-    fn pre_visit_statement(&mut self, statement: &mut ast::Statement) -> ControlFlow<Error> {
-        ControlFlow::Break(Error::refusal_at(statement.span(), ONLY_QUERIES))
-    }
-
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
         name_columns_of(&mut query.body);
         ControlFlow::Continue(())
     }
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
-        using::spell_out(query).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        let spelled_out = using::spell_out(query).and_then(|()| rows::count_table_rows(query));
+        spelled_out.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        group_by::spell_out(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-        if let Some(into) = &select.into {
-            return ControlFlow::Break(Error::refusal_at(into.span(), ONLY_QUERIES));
-        }
-        if let Some(Distinct::On(_)) = &select.distinct {
-            let why = "DISTINCT ON depends on the order in which rows arrive; filter on row_number() instead";
-            return ControlFlow::Break(Error::refusal_at(select.select_token.0.span, why));
-        }
         for join in select.from.iter_mut().flat_map(|from| &mut from.joins) {
             match &join.join_operator {
                 JoinOperator::Semi(on) => join.join_operator = JoinOperator::LeftSemi(on.clone()),
@@ -142,24 +133,15 @@ impl VisitorMut for Review {
             Ok(call) => self.window_call = call.or(self.window_call.take()),
             Err(error) => return ControlFlow::Break(error),
         }
-        let TableFactor::Table { name, args, sample, .. } = factor else { return ControlFlow::Continue(()) };
-        let Some(table) = name.0.last().and_then(|part| part.as_ident()) else { return ControlFlow::Continue(()) };
-        let why = if args.is_some() || table.quote_style == Some('\'') {
-            "Queries read tables, not files or table functions; add the files with `firstlight table add NAME PATH`"
-        } else if name.0.len() > 1 {
-            "Tables have plain names, with no schema; add files with `firstlight table add NAME PATH`"
-        } else if sample.is_some() {
-            "A random sample would differ from run to run; leave it out, and stop early with `--until-error`"
-        } else {
-            self.places.entry(table.value.to_lowercase()).or_insert(table.span);
-            return ControlFlow::Continue(());
-        };
-        ControlFlow::Break(Error::refusal_at(name.span(), why))
+        if let TableFactor::Table { name, .. } = factor {
+            self.places.entry(macros::last_part(name).to_lowercase()).or_insert(name.span());
+        }
+        ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         let rewritten = match expr {
-            Expr::Function(function) => check_call(function).and_then(|()| macros::expand(function)),
+            Expr::Function(function) => macros::expand(function),
             Expr::Value(literal) => match &literal.value {
                 Value::Number(digits, _) if digits.contains(['e', 'E']) => {
                     macros::parse(&format!("CAST('{digits}' AS DOUBLE)")).map(Some)
@@ -182,7 +164,7 @@ impl VisitorMut for Review {
             Expr::UnaryOp { op: op @ ast::UnaryOperator::Minus, expr } if matches!(**expr, Expr::Interval(_)) => {
                 Ok(Some(Expr::UnaryOp { op: *op, expr: Box::new(Expr::Nested(expr.clone())) }))
             }
-            _ => Ok(None),
+            _ => rows::expand_comparison(expr),
         };
         // A macro may repeat its argument, which may be a macro.
         match rewritten.and_then(|it| bounds::check_tree(&it).map(|()| it)) {
@@ -197,21 +179,6 @@ impl VisitorMut for Review {
         ident.value = ident.value.to_lowercase();
         ControlFlow::Continue(())
     }
-}
-
-fn check_call(function: &Function) -> Result<()> {
-    let name = function.name.to_string();
-    let why = if FUNCTIONS.scalar.get(&name).is_some_and(|known| known.signature().volatility == Volatility::Volatile) {
-        Some(format!(
-            "{name}() gives another value each time, so a piece of work that is retried would change the answer"
-        ))
-    } else if function.null_treatment.is_some() && function.over.is_none() {
-        Some("IGNORE NULLS goes just before OVER, as in last_value(x) IGNORE NULLS OVER (...)".to_owned())
-    } else {
-        let aggregate = FUNCTIONS.aggregate.get(&name).filter(|_| function.over.is_none());
-        aggregate.and_then(|known| aggregates::why_refused(known.name()))
-    };
-    why.map_or(Ok(()), |why| Err(Error::refusal_at(function.name.span(), why)))
 }
 
 /// Gives each computed column the name that DuckDB would, and makes repeated names distinct, as DataFusion requires.

@@ -123,11 +123,12 @@ impl Shared {
     }
 }
 
-fn name_of(factor: &TableFactor) -> Option<&Ident> {
+/// The name by which a table's columns are qualified.
+pub(super) fn name_of(factor: &TableFactor) -> Option<&Ident> {
     match factor {
-        TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
-            Some(&alias.name)
-        }
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. }
+        | TableFactor::NestedJoin { alias: Some(alias), .. } => Some(&alias.name),
         TableFactor::Table { name, .. } => name.0.last()?.as_ident(),
         _ => None,
     }

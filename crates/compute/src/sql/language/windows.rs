@@ -24,13 +24,15 @@ pub struct WindowCall {
     pub windowing: Windowing,
 }
 
+/// Whether a table function is `TUMBLE` or `HOP`. No other is allowed.
+pub(super) fn is_window_function(name: &ObjectName) -> bool {
+    ["tumble", "hop"].contains(&&*name.to_string().to_lowercase())
+}
+
 /// If `factor` is such a call, puts the table in its place.
 pub(super) fn replace(factor: &mut TableFactor) -> Result<Option<WindowCall>> {
     let TableFactor::Table { name, args: call @ Some(_), alias, .. } = factor else { return Ok(None) };
     let function = name.to_string().to_lowercase();
-    if function != "tumble" && function != "hop" {
-        return Ok(None);
-    }
     let refusal = |why: &str| Error::refusal_at(name.span(), why);
     let arguments: Option<Vec<&Expr>> = call.iter().flat_map(|call| &call.args).map(plain).collect();
     let (stream, time, slide, size) = match (function.as_str(), arguments.as_deref()) {
