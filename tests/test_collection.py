@@ -85,9 +85,9 @@ def test_an_ended_querys_windows_stay_while_a_live_job_reads_them(firstlight, tm
             for table in ("first", "second"):
                 sql = f"SELECT depot FROM {table}"
                 wait_until(lambda sql=sql: final(cluster.sql(sql))["rows"], f"{table} has a window")
-        live = api.submit(f"SELECT count(*) AS n FROM {windows} WHERE {known}")
         for job in old:
             api.cancel(job)
+        live = api.submit(f"SELECT count(*) AS n FROM {windows} WHERE {known}")
 
         def listed() -> set[str]:
             return {job["job"] for job in api.json("GET", "/v1/jobs")}
