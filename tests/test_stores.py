@@ -133,11 +133,6 @@ def check_changes_are_noticed(cluster: Cluster, store, home: str) -> None:
     def total() -> int:
         return final(cluster.sql("SELECT sum(n)::BIGINT AS n FROM changing"))["rows"][0]["n"]
 
-    def has_failed() -> bool:
-        last = cluster.api.run("SELECT sum(n)::BIGINT AS n FROM changing")[-1]
-        assert last.get("rows") == [{"n": 2}] or "has changed" in last["message"]
-        return last["type"] == "error"
-
     path, url = f"{home}/changing/a.csv", f"{store.url}/{home}/changing"
     store.write(path, b"n\n1\n")
     cluster.run("table", "add", "changing", url)
@@ -145,12 +140,26 @@ def check_changes_are_noticed(cluster: Cluster, store, home: str) -> None:
     assert "has changed" in cluster.fail("sql", "SELECT sum(n) FROM changing")
     cluster.run("table", "add", "changing", url)
     assert total() == 2
-    # A warm cache gives the version that was indexed, until the store is next asked.
+    # The cache has all that this query reads, and the very first query after the change must notice it all the same.
     store.write(path, b"n\n3\n")
-    wait_until(has_failed, "the change is noticed")
+    assert "has changed" in cluster.fail("sql", "SELECT sum(n) FROM changing")
+
+    skipped = f"{home}/changing/day=1/b.csv"
+    store.write(skipped, b"n\n4\n")
+    cluster.run("table", "add", "changing", url)
+    store.write(skipped, b"n\n5\n")
+    assert "b.csv has changed" in cluster.fail("sql", "SELECT sum(n) FROM changing WHERE day = 2")
     cluster.run("table", "add", "changing", url)
     store.delete(path)
     assert "is gone" in cluster.fail("sql", "SELECT sum(n) FROM changing")
+
+
+def check_tables_with_logs_are_refused(cluster: Cluster, store, home: str) -> None:
+    for format, log in [("Delta", "_delta_log/00000000000000000000.json"), ("Iceberg", "metadata/v1.metadata.json")]:
+        store.write(f"{home}/{format}/t/{log}", b"{}")
+        store.write(f"{home}/{format}/t/data/day=1/a.csv", b"n\n1\n")
+        for below in ("", "/t", "/t/data", "/t/data/day=1"):
+            assert f"in the {format}" in cluster.fail("table", "add", "lake", f"{store.url}/{home}/{format}{below}")
 
 
 def check_generate(firstlight: Firstlight, store, home: str, folder: Path) -> None:
@@ -183,6 +192,7 @@ def test_all_that_a_store_holds(kind, firstlight, reference, reference_oracle, t
             check_formats(cluster, store, home, tmp_path / "formats")
             check_output(cluster, store, home, text)
             check_changes_are_noticed(cluster, store, home)
+            check_tables_with_logs_are_refused(cluster, store, home)
             check_stream(cluster)
         check_generate(firstlight, store, home, tmp_path / "generated")
 

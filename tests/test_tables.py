@@ -236,6 +236,37 @@ def test_a_missing_or_changed_file_is_named_even_if_it_was_read_before(cluster, 
     assert victim.name in cluster.fail("sql", SQL)
 
 
+@pytest.mark.parametrize("sql", [f"{COUNT} WHERE id >= 1000", f"{COUNT} WHERE id >= 5000"])
+@pytest.mark.parametrize("change", ["removed", "rewritten"])
+def test_a_changed_file_is_noticed_even_if_its_old_statistics_rule_it_out(cluster, tmp_path, sql, change):
+    skipped = write_parcels(tmp_path / "a.parquet", 0, 1000)
+    write_parcels(tmp_path / "b.parquet", 1000, 2000)
+    cluster.add_tables({"t": Table(tmp_path)})
+    final(cluster.sql(sql))
+    write_parcels(skipped if change == "rewritten" else skipped.rename(tmp_path / "c.parquet"), 5000, 6000)
+    assert skipped.name in cluster.fail("sql", sql)
+
+
+def test_an_overwrite_that_keeps_size_and_time_never_mixes_old_and_new_columns(cluster, tmp_path):
+    def write(value: int) -> int:
+        column = pa.array([value] * 1000)
+        pq.write_table(pa.table({"a": column, "b": column}), file, compression="none")
+        os.utime(file, (1, 1))
+        return file.stat().st_size
+
+    file, both = tmp_path / "t.parquet", "SELECT sum(a)::BIGINT AS a, sum(b)::BIGINT AS b, max(a) AS top FROM t"
+    size = write(1)
+    cluster.add_tables({"t": Table(tmp_path)})
+    # Nodes keep a decoded column once they have read it twice.
+    for node in cluster.nodes * 3:
+        final(node.api.run("SELECT sum(a) FROM t"))
+    assert write(2) == size
+    assert "has changed" in cluster.fail("sql", both)
+    cluster.add_tables({"t": Table(tmp_path)})
+    for node in cluster.nodes:
+        assert final(node.api.run(f"{both} WHERE a > 1"))["rows"] == [{"a": 2000, "b": 2000, "top": 2}]
+
+
 def test_new_files_count_only_once_the_table_is_added_again(cluster, tmp_path):
     write_parcels(tmp_path / "old.parquet")
     cluster.add_tables({"t": Table(tmp_path)})

@@ -189,6 +189,11 @@ impl Catalog {
         Ok(tables)
     }
 
+    /// Fails if a file of any of these tables has changed or gone since it was indexed.
+    pub(crate) async fn check_files(&self, pins: Vec<PinnedTable>) -> Result<(), Failure> {
+        try_join_all(self.pinned(pins).await?.into_values().map(Table::check_files)).await.map(drop)
+    }
+
     /// The stream whose records, or rejected lines, this table holds.
     pub(crate) async fn of_stream(&self, table: &str) -> Result<Option<(Arc<Stream>, Side)>, Failure> {
         let (name, side) = table.strip_suffix(REJECTED).map_or((table, Side::Records), |name| (name, Side::Rejected));

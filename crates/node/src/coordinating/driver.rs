@@ -10,7 +10,7 @@ use firstlight_model::{Failure, Milestone};
 use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ending, Ledger, Verdict};
 use firstlight_storage::meta::Version;
 use firstlight_storage::output::Part;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
@@ -50,12 +50,17 @@ struct Driver {
     /// For a continuous job: who does its errands, and its last early answer with the number of that cut.
     steward: Option<Arc<Steward>>,
     provisional: (u64, Option<EncodedEvent>),
+    file_check: FileCheck,
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
 }
+
+/// Whether the tables' files are as they were indexed. Estimates do not wait for this, but the exact answer does.
+type FileCheck = Shared<BoxFuture<'static, Result<(), Failure>>>;
 
 enum Reply {
     Stored { version: Version, last_event: Option<EncodedEvent> },
     Deposed,
+    FilesChecked(Result<(), Failure>),
     Finished(Box<Result<Made, Failure>>),
     Scouted(Result<Milestone, Failure>),
     Harvested(u64, Result<Reaped, Failure>),
@@ -93,7 +98,8 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
         Coordinator::new(context.now(), context.id, job.terms.clone(), ledger, &members.borrow_and_update().ids());
     // At the start a node is cheap to do without. Later, a silent one is given a little longer.
     suspects.borrow_and_update().keys().for_each(|&node| coordinator.on_absent(node));
-    let replies = FuturesUnordered::new();
+    let file_check = check_files(context.clone(), job.clone(), version.is_some()).boxed().shared();
+    let replies = FuturesUnordered::from_iter([file_check.clone().map(Reply::FilesChecked).boxed()]);
     let mut driver = Driver {
         context: context.clone(),
         claim,
@@ -106,6 +112,7 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
         elsewhere: Elsewhere::NOWHERE,
         last_event: None,
         waits,
+        file_check,
         replies,
     };
     driver.on_members();
@@ -175,6 +182,8 @@ impl Driver {
                 (self.version, self.last_event) = (Some(version), last_event);
                 self.coordinator.on_stored();
             }
+            Reply::FilesChecked(Ok(())) => {}
+            Reply::FilesChecked(Err(failure)) => self.coordinator.fail(failure.to_string()),
             Reply::Scouted(outcome) => self.coordinator.on_scouted(outcome),
             Reply::Harvested(seq, outcome) => {
                 self.expect_refresh();
@@ -216,7 +225,7 @@ impl Driver {
                 self.replies.push(store(context.clone(), job.clone(), self.version, *ledger, answer, rows).boxed());
             }
             CoordinatorAction::Finish { commit, yields } => {
-                let finishing = finish(context.clone(), job.clone(), commit, yields);
+                let finishing = finish(context.clone(), job.clone(), commit, yields, self.file_check.clone());
                 self.replies.push(finishing.map(|outcome| Reply::Finished(Box::new(outcome))).boxed());
             }
             CoordinatorAction::Harvest { commit, yields, first_seq } => {
@@ -299,7 +308,22 @@ async fn store(
     Reply::Stored { version, last_event }
 }
 
-async fn finish(context: Arc<Context>, job: Arc<Job>, commit: Commit, yields: Vec<Bytes>) -> Result<Made, Failure> {
+async fn check_files(context: Arc<Context>, job: Arc<Job>, is_takeover: bool) -> Result<(), Failure> {
+    // A continuous query keeps the tables that it began with, and the loss of a node is no reason to end it.
+    if is_takeover && job.plan.continuous.is_some() {
+        return Ok(());
+    }
+    let pins = || job.plan.sampled.iter().chain(&job.plan.whole).cloned().collect();
+    persistently(|| context.catalog.check_files(pins())).await
+}
+
+async fn finish(
+    context: Arc<Context>,
+    job: Arc<Job>,
+    commit: Commit,
+    yields: Vec<Bytes>,
+    file_check: FileCheck,
+) -> Result<Made, Failure> {
     if !job.answers_at(&commit) {
         return Ok(Made::NOTHING);
     }
@@ -316,6 +340,9 @@ async fn finish(context: Arc<Context>, job: Arc<Job>, commit: Commit, yields: Ve
         }
         outcome => outcome?,
     };
+    if commit.complete {
+        file_check.await?;
+    }
     let verdict = match finished.precision {
         Precision::Rough => Verdict::Rough,
         Precision::Settled => Verdict::Settled,

@@ -69,7 +69,7 @@ impl Address {
     }
 
     /// A listing is of no known size, so it cannot be told from a slow one. It is made again only if it fails.
-    async fn persistently<T, Listing: Future<Output = object_store::Result<T>>>(
+    pub(crate) async fn persistently<T, Listing: Future<Output = object_store::Result<T>>>(
         &self,
         list: impl Fn() -> Listing,
     ) -> Result<T, Failure> {

@@ -4,19 +4,17 @@
 //! the version, so what it holds is never stale: it is at worst a faithful copy of what has since been replaced.
 
 use std::ops::Range;
-use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_model::Failure;
 use futures::future::try_join_all;
 use object_store::{GetOptions, ObjectMeta};
-use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::cache::{DiskCache, Key};
-use super::{Address, start, wait};
+use super::{Address, wait};
 
 /// Ranges that are this close cost less in one request than in two.
 const GAP_BYTES: u64 = 32 << 10;
@@ -26,13 +24,6 @@ const REQUEST_BYTES: u64 = 8 << 20;
 /// Bounds the memory of all the requests under way, in KiB. A request counts for enough to bound their number too.
 static UNDER_WAY: Semaphore = Semaphore::const_new(64 << 10);
 const LEAST_REQUEST_KIB: u64 = 128;
-
-/// What was last heard of each version that is in use: when, and whether it was gone.
-static NEWS: LazyLock<Cache<Key, (Instant, bool)>> = LazyLock::new(|| Cache::new(1 << 14));
-const NEWS_LIFE: Duration = Duration::from_secs(5);
-/// Each check holds one for as long as its news lives, which bounds the requests that a warm scan makes on each of
-/// perhaps a thousand nodes.
-static CHECKS: Semaphore = Semaphore::const_new(16);
 
 /// An object as it was listed.
 #[derive(Clone)]
@@ -112,30 +103,6 @@ impl Version {
         Ok(fetched)
     }
 
-    /// Fails if the store is known to have lost this version, and blocks only to confirm that. Reads from a warm cache are
-    /// right in any case: this is so that a table which needs adding again does not go unnoticed.
-    pub fn check(&self) -> Result<(), Failure> {
-        let news = NEWS.get(&self.key);
-        if news.is_some_and(|(_, is_gone)| is_gone) {
-            let this = self.clone();
-            return wait(async move { this.compare(this.address.head().await?.as_ref()) });
-        }
-        if news.is_none_or(|(at, _)| at.elapsed() > NEWS_LIFE)
-            && self.cache.is_some()
-            && let Ok(permit) = CHECKS.try_acquire()
-        {
-            NEWS.insert(self.key, (Instant::now(), false));
-            let this = self.clone();
-            drop(start(async move {
-                let outcome = this.compare(this.address.head().await?.as_ref());
-                tokio::time::sleep(NEWS_LIFE).await;
-                drop(permit);
-                outcome
-            }));
-        }
-        Ok(())
-    }
-
     async fn get(&self, range: Range<u64>) -> Result<Bytes, Failure> {
         let starts = range.clone().step_by(REQUEST_BYTES as usize);
         let pieces = starts.map(|start| self.request(start..range.end.min(start + REQUEST_BYTES)));
@@ -175,15 +142,14 @@ impl Version {
         Ok(reply.map_err(|error| address.failure("read", error))?.map(|reply| reply.meta))
     }
 
-    fn compare(&self, now: Option<&ObjectMeta>) -> Result<(), Failure> {
+    /// Fails unless what the store has `now` is this version.
+    pub fn compare(&self, now: Option<&ObjectMeta>) -> Result<(), Failure> {
         let (address, again) = (&self.address, "run `firstlight table add` again");
-        let failure = match now {
-            Some(now) if (now.size, stamp_of(now)) == (self.size_bytes, self.stamp) => None,
-            Some(_) => Some(Failure::Permanent(format!("{address} has changed since its table was added: {again}"))),
-            None => Some(Failure::Permanent(format!("cannot read {address}, which is gone: restore it, or {again}"))),
-        };
-        NEWS.insert(self.key, (Instant::now(), failure.is_some()));
-        failure.map_or(Ok(()), Err)
+        Err(Failure::Permanent(match now {
+            Some(now) if (now.size, stamp_of(now)) == (self.size_bytes, self.stamp) => return Ok(()),
+            Some(_) => format!("{address} has changed since its table was added: {again}"),
+            None => format!("cannot read {address}, which is gone: restore it, or {again}"),
+        }))
     }
 
     fn key_of(&self, range: &Range<u64>) -> Key {

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use super::files::{FileEntry, Folder};
 use super::index::{Block, Index, Layout};
-use super::names::{Compression, Suffix};
+use super::names::{Compression, Suffix, is_known_not_to_be_data};
 use super::refresh::{Former, Heritage, Unchanged};
 use super::{ColumnStatistics, Format, parquet, parse_schema, partitions, text};
 
@@ -85,12 +85,12 @@ impl FileSurvey {
 pub fn index(
     former: Option<&Index>,
     definition: &TableDefinition,
+    (folder, listed): (Folder, Vec<FileEntry>),
     format: Option<Format>,
     sizes: BlockSizes,
 ) -> Result<Index, Failure> {
     let (path, former) = (&definition.path, former.map(Former::new));
     let declared = definition.schema.as_deref().map(parse_schema).transpose()?;
-    let (folder, listed) = Folder::list(path)?;
     let (format, files) = match format {
         Some(format) => (format, listed),
         None => choose_files(path, &folder, listed, former.as_ref())?,
@@ -150,7 +150,7 @@ pub fn in_parallel<Item: Sync, Output: Send>(
     items.par_iter().map(work).collect::<Vec<_>>().into_iter().collect()
 }
 
-/// Keeps the files that hold data. Notes and checksums may lie among them, but data that cannot be read may not.
+/// Keeps the files that hold data. Any other file might be data too, so it is refused unless it is known not to be.
 fn choose_files(
     path: &str,
     folder: &Folder,
@@ -161,20 +161,22 @@ fn choose_files(
         Some(former) => Ok(Some(former.index.layout.format)),
         None => format_of(folder, file),
     })?;
+    let is_doubtful = |file: &FileEntry| file.size_bytes > 0 && !is_known_not_to_be_data(&file.path);
+    if let Some((file, _)) = listed.iter().zip(&formats).find(|(file, format)| format.is_none() && is_doubtful(file)) {
+        return Err(Failure::Permanent(format!(
+            "cannot tell the format of {} in {path}, and leaving it out could lose records. If it is Parquet, CSV or \
+             JSON lines, end its name with .parquet, .csv, .tsv or .jsonl, and then .gz or .zst if it is compressed. \
+             If it is no part of the table, move it, or start its name with an underscore",
+            file.path
+        )));
+    }
     let Some((first, format)) = listed.iter().zip(&formats).find_map(|(file, format)| Some((file, (*format)?))) else {
-        return match listed.iter().find(|file| file.size_bytes > 0) {
-            None => Ok((Format::Parquet, Vec::new())),
-            Some(file) => Err(Failure::Permanent(format!(
-                "cannot tell the format of {} in {path}: name data files .parquet, .csv, .tsv or .jsonl, \
-                 with .gz or .zst after that if they are compressed",
-                file.path
-            ))),
-        };
+        return Ok((Format::Parquet, Vec::new()));
     };
     let mut files = Vec::new();
     for (file, its_format) in listed.iter().zip(formats) {
         match its_format {
-            None => tracing::warn!(table = path, file = file.path, "left out a file of no known format"),
+            None => {}
             Some(same) if same == format => files.push(file.clone()),
             Some(other) => {
                 return Err(Failure::Permanent(format!(

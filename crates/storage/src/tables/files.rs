@@ -1,10 +1,9 @@
-//! The only way to a table's files, on disk or in an object store: list them, open one, read a range of it.
+//! The only way to a table's files, on disk or in an object store: open one, and read a range of it.
 //!
 //! A file opens only if it is as it was listed. Failures are sorted here too, so nothing else looks at an I/O error.
 
-use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::fs::{self, File, Metadata};
+use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -13,15 +12,11 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use firstlight_model::Failure;
-use object_store::ObjectMeta;
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use walkdir::WalkDir;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::names::{is_hidden, natural_order};
 use super::remote::RemoteFile;
-use crate::objects::{self, Address, DiskCache, Version, stamp_of};
-use crate::output::{CLAIM, SUCCESS};
+use crate::objects::{Address, DiskCache, Version};
 
 /// A file as it was listed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,88 +24,40 @@ pub struct FileEntry {
     /// Below the table's folder.
     pub path: String,
     pub size_bytes: u64,
-    /// Its time of change; in a store, the digest of its tag.
-    stamp: i128,
+    /// Differs between any two contents that the file has had: see [`Folder::stamp_of`], or in a store, its ETag.
+    pub(super) stamp: i128,
 }
 
-impl FileEntry {
-    fn of_object(path: &str, object: &ObjectMeta) -> FileEntry {
-        FileEntry { path: path.to_owned(), size_bytes: object.size, stamp: stamp_of(object) }
-    }
-}
-
-/// The folder that a table's files are below: a full path, or a URL.
+/// The folder that a table's files are below.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Folder(PathBuf);
+pub struct Folder {
+    /// A full path, or a URL.
+    pub(super) path: PathBuf,
+    pub(super) is_managed: bool,
+}
 
 impl Folder {
-    /// The files at or below `path` that are not hidden, in natural order.
-    pub fn list(path: &str) -> Result<(Folder, Vec<FileEntry>), Failure> {
-        let (folder, mut files) = match Address::parse(path)? {
-            Some(address) => objects::wait(Folder::list_in_store(address))?,
-            None => Folder::list_on_disk(path)?,
-        };
-        files.par_sort_unstable_by(|a, b| natural_order(&a.path, &b.path));
-        Ok((folder, files))
+    /// Whether its files are Firstlight's own, such as a stream's. Those are written once, under names never used again.
+    pub fn is_managed(&self) -> bool {
+        self.is_managed
     }
 
-    async fn list_in_store(root: Address) -> Result<(Folder, Vec<FileEntry>), Failure> {
-        let (url, objects) = (root.to_string(), root.list().await?);
-        if objects.is_empty() {
-            let missing = || Failure::Permanent(format!("cannot list {url}: nothing is there: check the path"));
-            let object = if root.key().is_root() { None } else { root.head().await? }.ok_or_else(missing)?;
-            let (folder, name) = url.rsplit_once('/').ok_or_else(missing)?;
-            return Ok((Folder(folder.into()), vec![FileEntry::of_object(name, &object)]));
-        }
-        let paths = || objects.iter().map(|object| root.path_to(object));
-        let folders_with = |name| paths().filter_map(move |path| path.strip_suffix(name)).collect::<BTreeSet<_>>();
-        if let Some(unfinished) = folders_with(CLAIM).difference(&folders_with(SUCCESS)).next() {
-            return Err(Failure::Permanent(format!(
-                "a job is still writing {url}/{unfinished}: wait for it to finish"
-            )));
-        }
-        let shown = paths().zip(&objects).filter(|(path, _)| !path.split('/').any(is_hidden));
-        Ok((Folder(url.into()), shown.map(|(path, object)| FileEntry::of_object(path, object)).collect()))
-    }
-
-    fn list_on_disk(path: &str) -> Result<(Folder, Vec<FileEntry>), Failure> {
-        let root = Path::new(path);
-        if !root.is_absolute() {
-            return Err(Failure::Permanent(format!("the table's path {path:?} is not absolute: give it in full")));
-        }
-        let is_folder = fs::metadata(root).map_err(|error| unlistable(root, &error))?.is_dir();
-        let folder = Folder(root.parent().filter(|_| !is_folder).unwrap_or(root).to_owned());
-
-        let walk = WalkDir::new(root).follow_links(true).into_iter();
-        let mut paths = Vec::new();
-        for found in walk.filter_entry(|found| found.depth() == 0 || !is_hidden(&found.file_name().to_string_lossy())) {
-            match found {
-                Ok(found) if found.file_type().is_file() => paths.push(found.into_path()),
-                Ok(_) => {}
-                Err(error) => {
-                    let path = error.path().unwrap_or(root).to_owned();
-                    return Err(unlistable(&path, &error.into_io_error().unwrap_or(io::Error::other("links loop"))));
-                }
-            }
-        }
-        let files = paths.par_iter().map(|path| folder.entry(path)).collect::<Result<Vec<_>, _>>()?;
-        Ok((folder, files))
-    }
-
-    fn entry(&self, path: &Path) -> Result<FileEntry, Failure> {
-        let metadata = fs::metadata(path).map_err(|error| unlistable(path, &error))?;
-        let Some(below) = path.strip_prefix(&self.0).ok().and_then(Path::to_str) else {
-            return Err(Failure::Permanent(format!("the name of {} is not UTF-8: rename it", path.display())));
-        };
-        Ok(FileEntry { path: below.to_owned(), size_bytes: metadata.len(), stamp: modified_ns(&metadata) })
+    /// A program can set a file's modification time back, as `cp -p` and `rsync -t` do, but not its ctime. The inode
+    /// tells apart two files that were made in one tick of the clock and then swapped by renaming their folders.
+    ///
+    /// A managed file is never overwritten, and cannot be added again, so a mere `chown` must not invalidate it.
+    pub(super) fn stamp_of(&self, file: &Metadata) -> i128 {
+        let parts = [file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec(), file.ino() as i64];
+        let parts = parts.map(i64::to_le_bytes);
+        xxh3_64(parts[..if self.is_managed { 2 } else { parts.len() }].as_flattened()).into()
     }
 
     pub fn path_of(&self, entry: &FileEntry) -> PathBuf {
-        self.0.join(&entry.path)
+        self.path.join(&entry.path)
     }
 
     pub fn is_remote(&self) -> bool {
-        self.0.is_relative() && self.0.to_string_lossy().contains("://")
+        self.path.is_relative() && self.path.to_string_lossy().contains("://")
     }
 
     /// Opens a file, unless it has changed since it was listed. A store is not asked until the file is read.
@@ -124,13 +71,11 @@ impl Folder {
             Some(address) => {
                 Source::Store(RemoteFile::new(Version::new(address, size_bytes, stamp, cache.cloned()), size_bytes))
             }
-            None => Source::Disk(crate::secrets::open(&path).map_err(|error| unreadable(&path, &error))?),
+            None => Source::Disk(crate::secrets::open(&path).map_err(|error| unreadable(&path, &error))?, self.clone()),
         };
         let identity = FileIdentity { path, size_bytes, stamp };
         let file = OpenFile(Arc::new(Opened { source, identity, read_failure: OnceLock::new() }));
-        if file.remote().is_none() {
-            file.check_unchanged()?;
-        }
+        file.check_unchanged()?;
         Ok(file)
     }
 }
@@ -155,14 +100,14 @@ struct Opened {
 }
 
 enum Source {
-    Disk(File),
+    Disk(File, Folder),
     Store(RemoteFile),
 }
 
 impl OpenFile {
     pub fn remote(&self) -> Option<&RemoteFile> {
         match &self.0.source {
-            Source::Disk(_) => None,
+            Source::Disk(..) => None,
             Source::Store(remote) => Some(remote),
         }
     }
@@ -179,18 +124,12 @@ impl OpenFile {
         self.identity().size_bytes
     }
 
+    /// A file in a store needs no such check: each reply's ETag is compared as it comes.
     pub fn check_unchanged(&self) -> Result<(), Failure> {
-        let listed = self.identity();
-        let file = match &self.0.source {
-            Source::Disk(file) => file,
-            Source::Store(remote) => return remote.version.check(),
-        };
+        let (Source::Disk(file, folder), listed) = (&self.0.source, self.identity()) else { return Ok(()) };
         let now = file.metadata().map_err(|error| unreadable(&listed.path, &error))?;
-        if (now.len(), modified_ns(&now)) == (listed.size_bytes, listed.stamp) {
-            return Ok(());
-        }
-        let path = self.path();
-        Err(Failure::Permanent(format!("{path} has changed since its table was added: run {ADD_AGAIN}")))
+        let is_unchanged = (now.len(), folder.stamp_of(&now)) == (listed.size_bytes, listed.stamp);
+        if is_unchanged { Ok(()) } else { Err(changed(&listed.path)) }
     }
 
     /// Exactly these bytes. A corrupt file may ask for any range, so it is checked before memory is taken.
@@ -238,7 +177,7 @@ impl Read for FileStream {
         let opened = &self.file.0;
         let length = self.range.end.saturating_sub(self.range.start).min(buffer.len() as u64) as usize;
         let file = match &opened.source {
-            Source::Disk(file) => file,
+            Source::Disk(file, _) => file,
             Source::Store(_) if length == 0 || self.range.start >= opened.identity.size_bytes => return Ok(0),
             Source::Store(remote) => {
                 let bytes = remote.read(self.range.start..self.range.start + 1).map_err(|it| opened.remember(it))?;
@@ -265,8 +204,8 @@ impl Read for FileStream {
 
 const ADD_AGAIN: &str = "`firstlight table add` again";
 
-fn modified_ns(metadata: &Metadata) -> i128 {
-    i128::from(metadata.mtime()) * 1_000_000_000 + i128::from(metadata.mtime_nsec())
+pub(super) fn changed(path: &Path) -> Failure {
+    Failure::Permanent(format!("{} has changed since its table was added: run {ADD_AGAIN}", path.display()))
 }
 
 /// Whether the fault is the file's. Any other, such as a lack of descriptors or a bad disk, is this node's.
@@ -276,7 +215,7 @@ fn would_recur(error: &io::Error) -> bool {
         || matches!(error.kind(), NotFound | NotADirectory | IsADirectory | PermissionDenied | InvalidFilename)
 }
 
-fn unlistable(path: &Path, error: &io::Error) -> Failure {
+pub(super) fn unlistable(path: &Path, error: &io::Error) -> Failure {
     let message = format!("cannot list {}: {error}", path.display());
     if would_recur(error) {
         Failure::Permanent(format!("{message}: check the path"))
@@ -285,7 +224,7 @@ fn unlistable(path: &Path, error: &io::Error) -> Failure {
     }
 }
 
-fn unreadable(path: &Path, error: &io::Error) -> Failure {
+pub(super) fn unreadable(path: &Path, error: &io::Error) -> Failure {
     let message = format!("cannot read {}: {error}", path.display());
     if would_recur(error) {
         Failure::Permanent(format!("{message}: restore it, or run {ADD_AGAIN}"))

@@ -22,7 +22,7 @@ use super::text::Dialects;
 use super::{ColumnStatistics, Format};
 
 const MAGIC: &[u8] = b"FLTABLE";
-const ENCODING_VERSION: u8 = 3;
+const ENCODING_VERSION: u8 = 4;
 
 pub struct Index {
     pub layout: Layout,

@@ -8,18 +8,21 @@ use firstlight_model::{Failure, TableVersion};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::build::{self, BlockSizes};
+use super::files::Folder;
 use super::index::{Block, Index, Layout};
 use super::{ColumnStatistics, Format, Table};
 
 impl Table {
-    /// Indexes one Parquet file.
+    /// Indexes one Parquet file that Firstlight itself wrote to the shared store.
     pub fn index_file(path: String) -> Result<Table, Failure> {
         let definition = TableDefinition { path, ..TableDefinition::default() };
         let thread = rayon::ThreadPoolBuilder::new().num_threads(1).build();
         let thread = thread.map_err(|error| Failure::Transient(format!("cannot start a thread to index: {error}")))?;
-        Table::from_bytes(
-            &thread.install(|| build::index(None, &definition, Some(Format::Parquet), BlockSizes::USUAL))?.encode()?,
-        )
+        let index = || {
+            let listed = Folder::list_managed(&definition.path)?;
+            build::index(None, &definition, listed, Some(Format::Parquet), BlockSizes::USUAL)
+        };
+        Table::from_bytes(&thread.install(index)?.encode()?)
     }
 
     /// One table with the blocks of all the `parts`, in order. They are Parquet, in one folder, and have one schema.
@@ -60,6 +63,7 @@ impl Table {
             total_weight: Default::default(),
             decoded: None,
             cache: None,
+            last_check_began: Arc::default(),
         })
     }
 }

@@ -1,7 +1,7 @@
 //! Tables: files on disk or in an object store, indexed once and then read a block at a time.
 //!
 //! **A block of a [`Table`] yields the same batches on every node, every time, or it fails.** The index fixes each
-//! file's size and time of change, each block's place, and each column's type. A read checks its file against the index
+//! file's size and stamp, each block's place, and each column's type. A read checks its file against the index
 //! before it starts and after it ends, and decides nothing from anything else.
 //!
 //! Blocks are numbered in the order in which they are stored: by path, with numbers compared as numbers, and then by
@@ -12,8 +12,10 @@ mod build;
 mod decoded;
 mod fetching;
 mod files;
+mod freshness;
 mod index;
 mod join;
+mod listing;
 mod names;
 mod parquet;
 mod partitions;
@@ -23,11 +25,13 @@ mod statistics;
 #[cfg(test)]
 mod tests;
 mod text;
+mod transactional;
 mod types;
 
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use arrow::array::{RecordBatch, UInt64Array};
 use arrow::datatypes::{Schema, SchemaRef};
@@ -41,6 +45,7 @@ pub use self::batches::{BATCH_ROWS, Batches};
 use self::build::BlockSizes;
 pub use self::decoded::DecodedColumns;
 pub use self::fetching::Fetch;
+use self::files::Folder;
 use self::index::Index;
 pub use self::names::Format;
 pub use self::statistics::ColumnStatistics;
@@ -61,6 +66,8 @@ pub struct Table {
     total_weight: OnceLock<u64>,
     decoded: Option<Arc<DecodedColumns>>,
     cache: Option<Arc<DiskCache>>,
+    /// Of the checks of its files that passed.
+    last_check_began: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
 
 /// All that a block holds.
@@ -111,7 +118,8 @@ impl Table {
         let count = if definition.path.contains("://") { STORE_THREADS } else { 0 };
         let threads = rayon::ThreadPoolBuilder::new().num_threads(count).build();
         let threads = threads.map_err(|error| Failure::Transient(format!("cannot start threads to index: {error}")))?;
-        Table::from_bytes(&threads.install(|| build::index(former, definition, format, sizes))?.encode()?)
+        let index = || build::index(former, definition, Folder::list(&definition.path)?, format, sizes);
+        Table::from_bytes(&threads.install(index)?.encode()?)
     }
 
     /// The index, for storing and for sending to other nodes.
@@ -134,6 +142,7 @@ impl Table {
             total_weight: OnceLock::new(),
             decoded: None,
             cache: None,
+            last_check_began: Arc::default(),
         })
     }
 

@@ -76,6 +76,13 @@ pub fn is_hidden(name: &str) -> bool {
     name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
 }
 
+/// Notes, checksums and unfinished copies, which may lie among a table's files without being hidden.
+pub fn is_known_not_to_be_data(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or(path).to_ascii_lowercase();
+    let endings = [".md", ".crc", ".md5", ".sha1", ".sha256", ".tmp", "._copying_"];
+    matches!(name.trim_end_matches(".txt"), "readme" | "license") || endings.iter().any(|ending| name.ends_with(ending))
+}
+
 /// Compares runs of digits as numbers, so that `part-2` comes before `part-10`, as it was written before it.
 pub fn natural_order(a: &str, b: &str) -> Ordering {
     fn pieces(path: &str) -> impl Iterator<Item = (u8, usize, &[u8])> {

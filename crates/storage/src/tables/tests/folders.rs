@@ -37,6 +37,10 @@ fn data_that_cannot_be_read_is_refused_and_not_passed_over() {
     for (names, phrase) in [
         (&["a.csv", "b.jsonl"][..], "mixes formats"),
         (&["a.csv", "b.csv.bz2"], "b.csv.bz2"),
+        (&["a.csv", "x.orc"], "cannot tell the format of x.orc"),
+        (&["scans.csv", "scans.csv.1"], "cannot tell the format of scans.csv.1"),
+        (&["a.csv", "part-00000"], "cannot tell the format of part-00000"),
+        (&["a.csv", "more.txt.gz"], "cannot tell the format of more.txt.gz"),
         (&["a.xlsx"], "cannot tell the format of a.xlsx"),
     ] {
         let site = Site::with_schema("n INT");
@@ -46,6 +50,50 @@ fn data_that_cannot_be_read_is_refused_and_not_passed_over() {
     let mut site = Site::new();
     site.definition.path += "/nowhere";
     assert_permanent(site.try_index(), &["nowhere", "check the path"]);
+}
+
+#[test]
+fn a_table_with_a_transaction_log_is_refused_from_inside_and_from_around() {
+    for (format, log) in [
+        ("Delta Lake", "_delta_log/00000000000000000000.json"),
+        ("Iceberg", "metadata/00001-5f2c.metadata.json"),
+        ("Iceberg", "metadata/v2.gz.metadata.json"),
+        ("Hudi", ".hoodie/hoodie.properties"),
+        ("Paimon", "snapshot/snapshot-1"),
+        ("Spark Structured Streaming", "_spark_metadata/0"),
+    ] {
+        let mut site = Site::new();
+        site.write(&format!("lake/t/{log}"), "{}");
+        site.write("lake/t/data/day=1/a.csv", "n\n1\n");
+        let home = site.folder.path().to_owned();
+        fs::create_dir(home.join("linked")).unwrap();
+        std::os::unix::fs::symlink(home.join("lake/t/data"), home.join("linked/data")).unwrap();
+        for path in ["lake", "lake/t", "lake/t/data", "lake/t/data/day=1", "linked", "linked/data"] {
+            site.definition.path = home.join(path).to_str().unwrap().to_owned();
+            assert_permanent(site.try_index(), &[format, "lake/t is"]);
+            assert_permanent(Table::index_lines(&site.definition.path), &[format]);
+        }
+    }
+    for (format, file) in [("Hive ACID", "delta_0000002_0000002_0000/a.csv"), ("DuckLake", "ducklake-01f3.parquet")] {
+        let site = Site::new();
+        site.write(file, "n\n1\n");
+        assert_permanent(site.try_index(), &[format]);
+    }
+    let site = Site::new();
+    for name in ["metadata/a.csv", "snapshot/a.csv", "base_20261201/a.csv", "_old/_delta_log/0.json"] {
+        site.write(name, "n\n1\n");
+    }
+    assert_eq!(rows(&site.index()).len(), 3);
+}
+
+#[test]
+fn a_change_of_permissions_does_not_invalidate_a_file_that_cannot_be_added_again() {
+    let site = Site::new();
+    let path = site.write_parquet("a.parquet", vec![("n", integers([1]))]);
+    let table = Table::index_file(path.to_str().unwrap().to_owned()).unwrap();
+    fs::hard_link(&path, path.with_extension("backup")).unwrap();
+    fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o400)).unwrap();
+    assert_eq!(rows(&table), ["1"]);
 }
 
 #[test]
@@ -112,7 +160,7 @@ fn the_version_follows_the_files_and_the_bytes_hold_the_whole_index() {
     *bytes.last_mut().unwrap() ^= 1;
     assert!(matches!(Table::from_bytes(&bytes), Err(Failure::Transient(_))));
     bytes[7] += 1;
-    assert_permanent(Table::from_bytes(&bytes), &["version 3"]);
+    assert_permanent(Table::from_bytes(&bytes), &["version 4"]);
 }
 
 #[test]

@@ -20,7 +20,7 @@ fn refreshed(site: &Site, former: &Table) -> Table {
     table
 }
 
-/// Spoils a file in a way that its listing does not show.
+/// Spoils a file, and keeps its size and modification time.
 fn spoil(path: &Path) {
     let before = fs::metadata(path).unwrap();
     fs::write(path, vec![b'"'; before.len() as usize]).unwrap();
@@ -57,12 +57,23 @@ fn only_new_files_are_read_and_one_of_each_shape() {
     let site = Site::new();
     let days = Vec::from_iter((1..=9).map(|day| write_day(&site, day)));
     let table = site.index();
-    days[..8].iter().for_each(|day| spoil(day));
+    // A protected file is listed as before, but cannot be opened.
+    days[..8].iter().try_for_each(|day| crate::secrets::protect(day)).unwrap();
     write_day(&site, 10);
 
     assert!(site.try_index().is_err());
     let table = table.refresh(&site.definition).unwrap();
     assert_eq!(statistics(&table, 0)[..], Vec::from_iter((1..=10).map(|day| format!("{day}0..{day}2/0"))));
+}
+
+#[test]
+fn a_file_is_read_again_if_it_was_overwritten_with_its_size_and_time_kept() {
+    let site = Site::new();
+    let days = Vec::from_iter((1..=3).map(|day| write_day(&site, day)));
+    let table = site.index();
+    spoil(&days[0]);
+    assert_permanent(table.read(0, &[0]), &["day=1", "has changed"]);
+    assert_permanent(table.refresh(&site.definition), &["day=1", "corrupt"]);
 }
 
 #[test]

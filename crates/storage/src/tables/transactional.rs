@@ -1,0 +1,112 @@
+//! Recognises the tables of formats that keep a transaction log, such as Delta Lake and Iceberg, in order to refuse them.
+//!
+//! Such a table's folder also holds files that were replaced or never committed, and rows that were deleted. Only its log
+//! says which count, so reading the folder, a folder inside it, or one around it, would give a wrong answer.
+
+use std::fmt::Display;
+use std::fs;
+use std::path::Path;
+
+use firstlight_model::Failure;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+
+use crate::objects::Address;
+
+/// The folder, directly below a table's root, in which a format keeps its log.
+struct Log {
+    format: &'static str,
+    folder: &'static str,
+    /// Recognises a file of the log, where the folder's name is too common to prove anything.
+    entry: Option<fn(&str) -> bool>,
+}
+
+static LOGS: [Log; 5] = [
+    Log { format: "Delta Lake", folder: "_delta_log", entry: None },
+    Log { format: "Hudi", folder: ".hoodie", entry: None },
+    Log { format: "Spark Structured Streaming", folder: "_spark_metadata", entry: None },
+    Log { format: "Iceberg", folder: "metadata", entry: Some(is_iceberg_metadata) },
+    Log { format: "Paimon", folder: "snapshot", entry: Some(is_paimon_snapshot) },
+];
+
+/// `v3.metadata.json` or `00003-UUID.metadata.json`, with `.gz` before or after if it is compressed.
+fn is_iceberg_metadata(name: &str) -> bool {
+    name.trim_end_matches(".gz").ends_with(".metadata.json")
+        && name.trim_start_matches('v').starts_with(|first: char| first.is_ascii_digit())
+}
+
+fn is_paimon_snapshot(name: &str) -> bool {
+    name.strip_prefix("snapshot-").is_some_and(is_number)
+}
+
+fn is_number(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Some formats keep their log in a database, and can be told only by how they name their files and folders.
+fn format_naming(name: &str) -> Option<&'static str> {
+    let is_write_id = |text: &str| text.len() >= 7 && is_number(text);
+    match name.split('_').collect::<Vec<_>>()[..] {
+        ["delta", first, last, ..] if is_write_id(first) && is_write_id(last) => Some("Hive ACID"),
+        ["base", id, ..] if id.starts_with("00") && is_write_id(id) => Some("Hive ACID"),
+        _ => (name.starts_with("ducklake-") && name.ends_with(".parquet")).then_some("DuckLake"),
+    }
+}
+
+/// Fails if `path`, which was found below `folder`, shows that a transactional table is there.
+pub fn check_path(folder: &str, path: &str) -> Result<(), Failure> {
+    let (mut names, mut root_length) = (path.split('/').peekable(), 0);
+    while let Some(name) = names.next() {
+        let is_its = |log: &&Log| {
+            log.folder == name && log.entry.is_none_or(|is_entry| names.peek().is_some_and(|next| is_entry(next)))
+        };
+        if let Some(format) = LOGS.iter().find(is_its).map(|log| log.format).or_else(|| format_naming(name)) {
+            return Err(refusal(format, format!("{folder}/{}", &path[..root_length]).trim_end_matches('/')));
+        }
+        root_length += name.len() + 1;
+    }
+    Ok(())
+}
+
+/// Fails if `folder` is inside a transactional table, by the way that it is named or by where its links lead.
+pub fn check_above(folder: &Path) -> Result<(), Failure> {
+    let true_folder = folder.canonicalize().unwrap_or_else(|_| folder.to_owned());
+    for root in folder.ancestors().skip(1).chain(true_folder.ancestors().skip(1)) {
+        for log in LOGS.iter().filter(|log| root.join(log.folder).is_dir()) {
+            let mut entries = fs::read_dir(root.join(log.folder)).into_iter().flatten().flatten();
+            if log.entry.is_none_or(|is_entry| entries.any(|it| is_entry(&it.file_name().to_string_lossy()))) {
+                return Err(refusal(log.format, root.display()));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The same in an object store. Credentials may be limited to the table's own prefix, so a refusal to list is no error.
+pub async fn check_above_in_store(folder: &Address) -> Result<(), Failure> {
+    /// A log's first page has one of its entries, and an unrelated folder of the same name may be huge.
+    const NAMES_READ: usize = 1000;
+    let places = folder.folders_above().flat_map(|root| LOGS.iter().map(move |log| (root.clone(), log)));
+    let checks = places.map(|(root, log)| async move {
+        let place = root.join(log.folder)?;
+        let first_page = || place.store().list(Some(place.key())).take(NAMES_READ).try_collect::<Vec<_>>();
+        let objects = match place.persistently(first_page).await {
+            Err(Failure::Permanent(_)) => return Ok(()),
+            outcome => outcome?,
+        };
+        let mut names = objects.iter().map(|object| place.path_to(object));
+        match names.any(|name| log.entry.is_none_or(|is_entry| is_entry(name))) {
+            true => Err(refusal(log.format, &root)),
+            false => Ok(()),
+        }
+    });
+    try_join_all(Vec::from_iter(checks)).await.map(drop)
+}
+
+fn refusal(format: &str, root: impl Display) -> Failure {
+    Failure::Permanent(format!(
+        "{root} is a table in the {format} format, which is not supported yet. Only its log says which of its files and \
+         rows count, so neither it, nor a folder inside or around it, can be read as plain files. Export it to a new \
+         folder of Parquet files, and add that"
+    ))
+}
