@@ -57,7 +57,7 @@ def test_two_clusters_on_one_store_neither_read_nor_collect_each_others_objects(
 
         add_number(collector, tmp_path, 2)
         assert collector.api.submit(TOTAL, idempotency_key="nightly") == job
-        assert total_of(keeper, job) == 1
+        assert (total_of(collector, job), total_of(keeper, job)) == (2, 1)
 
         add_number(collector, tmp_path, 3)
         wait_until(lambda: len(list(tmp_path.glob("store/**/indexes/*/*"))) <= 2, "the replaced index is collected")
