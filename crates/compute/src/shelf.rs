@@ -10,8 +10,8 @@ use firstlight_model::Failure;
 use firstlight_storage::shared::SharedStore;
 use tokio::runtime::Handle;
 
-use crate::Result;
 use crate::runs::Space;
+use crate::{Result, budget};
 
 /// What a node lends to one query. Its methods block.
 #[derive(Clone)]
@@ -34,7 +34,11 @@ impl Shelf {
     ) -> Result<String, E> {
         let key = format!("{}/{:016x}", self.prefix, RandomState::new().hash_one(()));
         let mut writer = self.store.writer(&key)?;
-        produce(&mut |frame| self.runtime.block_on(writer.write(frame)))?;
+        // The store's threads free the frames that it is given, and a task is credited only with what its own thread
+        // frees. So the store gets a copy that is not charged, or the task would seem to hold all that it ever wrote.
+        produce(&mut |frame| {
+            budget::suspended(|| self.runtime.block_on(writer.write(Bytes::copy_from_slice(&frame))))
+        })?;
         self.runtime.block_on(writer.finish())?;
         Ok(key)
     }
