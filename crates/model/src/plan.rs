@@ -36,6 +36,8 @@ pub struct Plan {
     pub reducers: u32,
     /// The stages between each partition's state and its yield.
     pub wiring: Wiring,
+    /// Whether stages spread each group's distinct values over the nodes. It is stored so that all lay them out alike.
+    pub has_long_lists: bool,
     /// Chunks of a lower rank also record what they added to each group. Intervals are computed from those records.
     pub observed_ranks: u32,
     /// The stream and the windows, if the job never ends. Its scan then has the stream's maps, and no chunks.

@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::membership::Members;
 use crate::node::Context;
 use crate::pool::{Lane, Pool};
+use crate::quarantine::Statement;
 use crate::records::shelf_prefix;
 use crate::{continuous, hosting};
 
@@ -69,7 +70,8 @@ impl Job {
 
     /// What its working memory on this node is charged to.
     pub(crate) fn account(&self, context: &Context) -> Account {
-        self.account.get_or_init(|| context.pool.account()).clone()
+        let open = || Statement::new(&self.plan.user, &self.plan.work.to_string()).account(context, Some(self.id));
+        self.account.get_or_init(open).clone()
     }
 
     /// Users' programs have threads of their own, so that one that hangs holds up no query.

@@ -14,6 +14,7 @@
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
 //! | `output` | commits the files that a job writes |
 //! | `pool` | the compute threads, and whose turn it is |
+//! | `quarantine` | keeps a query that brings one node down from going on to the others |
 //! | `exchange`, `wire`, `router` | the connections between nodes, what they carry, and who gets it |
 //! | `membership`, `catalog`, `records` | nodes, tables and jobs in the metadata and shared stores |
 //! | `draining`, `versions` | leave without holding jobs up; keep different builds apart |
@@ -47,6 +48,7 @@ mod node;
 mod output;
 mod perimeter;
 mod pool;
+mod quarantine;
 mod records;
 mod router;
 mod sequencing;

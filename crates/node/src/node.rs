@@ -35,7 +35,7 @@ use crate::records::{Records, persistently};
 use crate::suspicion::{self, Suspicion};
 use crate::versions::{self, BUILD};
 use crate::working::{Inflow, Workers};
-use crate::{Settings, api, collection, draining, perimeter, router, sequencing};
+use crate::{Settings, api, collection, draining, perimeter, quarantine, router, sequencing};
 
 /// A running node.
 pub struct Node {
@@ -140,7 +140,7 @@ impl Node {
             clock: Clock::default(),
             records: Records::open(meta, store).await?,
             exchange,
-            pool: Pool::start(limits.threads, budget).context("cannot start the compute threads")?,
+            pool: Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?,
             inflow: Inflow::new(limits.threads),
             space,
             places,
@@ -165,6 +165,7 @@ impl Node {
         });
         context.spawn(router::route(context.clone(), incoming));
         context.spawn(lineage::keep_beating(context.clone(), lineage.clone()));
+        context.spawn(quarantine::record_alarms(context.clone(), budget));
         context.spawn(suspicion::keep_watch(context.clone()));
         context.spawn(coordinating::adopt_orphans(context.clone()));
         context.spawn(coordinating::sweep_leftovers(context.clone()));

@@ -5,18 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::Utc;
+use firstlight_compute::budget;
 use firstlight_compute::sql::{self, Request, Tables};
 use firstlight_model::api::{Column, Submission};
 use firstlight_model::{Failure, JobId, Options, Plan, mix};
 use futures::future::{OptionFuture, try_join};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::continuous::{self, Wanted};
 use crate::coordinating::{Claim, Subscription};
 use crate::job::Job;
 use crate::node::Context;
 use crate::pool::Lane;
-use crate::records::RequestDigest;
+use crate::quarantine::Statement;
+use crate::records::{Halt, RequestDigest};
 use crate::wire::{Message, encode};
 use crate::{hosting, output};
 
@@ -33,6 +36,9 @@ const STORE_TRIES: u32 = 3;
 
 /// A pilot reads a block that is most likely in another node's cache, so it waits for the store, however busy that is.
 const PILOT_WAIT: Duration = Duration::from_millis(500);
+
+/// Of processor time. Planning is in no listing, and only its own client can stop it, so it must end by itself.
+const PLANNING_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// How long a cancel waits to see that it has taken effect. It outlasts a change of coordinator.
 const CANCEL_WAIT: Duration = Duration::from_secs(10);
@@ -58,11 +64,13 @@ impl From<Failure> for SubmitError {
     }
 }
 
+/// Cancelling `abandoned` stops the planning. Unlike dropping the future, it never leaves a job half stored.
 pub(crate) async fn submit(
     context: &Arc<Context>,
     user: &str,
     key: Option<&[u8]>,
     submission: Submission,
+    abandoned: &CancellationToken,
 ) -> Result<Accepted, SubmitError> {
     if context.draining.is_cancelled() {
         return Err(Failure::Transient(format!("node {} is draining; submit to another", context.name)).into());
@@ -71,7 +79,8 @@ pub(crate) async fn submit(
     let id = key.map_or_else(|| JobId(rand::random()), |key| id_for(user, key));
     let request = digest_of(user, &submission);
     let planning = async {
-        let plan = plan(context, id, user, submission).await?;
+        let planned = abandoned.run_until_cancelled(plan(context, id, user, submission)).await;
+        let plan = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
         output::prepare(context, id, &plan).await.map(|()| plan)
     };
     let mut plan = match planning.await {
@@ -136,20 +145,22 @@ pub(crate) async fn parameter_types(
     Ok(with_tables(context, request(context, user, sql, Options::default())?, sql::parameter_types).await?.0)
 }
 
-/// Returns once the job's end is stored. The job must exist.
+/// Stores the cancel, and returns once the job's end is stored too. The job must exist.
 pub(crate) async fn cancel(context: &Context, job: JobId) -> Result<(), Failure> {
     let deadline = Instant::now() + CANCEL_WAIT;
     let mut pause = Duration::from_millis(5);
+    in_a_rush(|| context.records.store_halt(Halt::Cancelled(job), "a client cancelled it")).await?;
     while Instant::now() < deadline {
         match context.records.ledger(job).await?.map(|stored| stored.value) {
             Some(ledger) if ledger.ending.is_some() => return Ok(()),
+            // The coordinator watches for the stored cancel, but a message is quicker.
             Some(ledger) => context.exchange.send(ledger.coordinator, encode(&Message::Cancel(job))),
             None => {}
         }
         sleep(pause).await;
         pause = (pause * 2).min(Duration::from_millis(200));
     }
-    Err(Failure::Transient(format!("job {job} is recovering, and has not stopped yet; cancel it again")))
+    Err(Failure::Transient(format!("job {job} is cancelled, and will stop once it has recovered its last estimate")))
 }
 
 /// Says whether this was what created the job. A try that seemed to fail may have, and then it is as any repeat.
@@ -245,8 +256,10 @@ async fn with_tables<T: Send + 'static>(
     request: Request,
     planner: fn(&Request, &Tables) -> Result<T, Failure>,
 ) -> Result<(T, Option<Wanted>), Failure> {
-    let ((names, call), request) =
-        context.pool.run(Lane::Quick, async move { Ok((sql::sources(&request.sql)?, request)) }).await?;
+    let statement = Statement::new(&request.user, &request.sql);
+    let account = statement.account(context, None);
+    let parsing = context.pool.run_task(Lane::Quick, account.clone(), || Ok((sql::sources(&request.sql)?, request)));
+    let ((names, call), request) = statement.unless_quarantined(context, parsing).await?;
     let looking_up = || async {
         let mut tables = context.catalog.latest(names.clone()).await?;
         continuous::add_tables(context, &names, &mut tables).await.map(|()| tables)
@@ -260,7 +273,9 @@ async fn with_tables<T: Send + 'static>(
     let may_wait = tables.values().any(|table| table.is_remote());
     let plan = |in_haste| {
         let (request, tables) = (Request { in_haste, ..request.clone() }, tables.clone());
-        context.pool.run_reading(Lane::Quick, context.pool.account(), may_wait, move || planner(&request, &tables))
+        let task =
+            move || budget::within(PLANNING_TIME_MAX, || planner(&request, &tables))?.ok_or_else(too_intricate)?;
+        statement.unless_quarantined(context, context.pool.run_reading(Lane::Quick, account.clone(), may_wait, task))
     };
     let hastily = async {
         sleep(PILOT_WAIT).await;
@@ -271,6 +286,10 @@ async fn with_tables<T: Send + 'static>(
         planned = hastily, if may_wait => planned,
     };
     Ok((planned?, wanted))
+}
+
+fn too_intricate() -> Failure {
+    Failure::Permanent(format!("The query is too large: it takes over {PLANNING_TIME_MAX:?} to plan. Split it up"))
 }
 
 fn check(options: &Options) -> Result<(), Failure> {

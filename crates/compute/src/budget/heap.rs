@@ -41,6 +41,9 @@ impl ThreadCount {
         self.flushed.set(self.flushed.get().wrapping_add(bytes));
         PROCESS_BYTES.fetch_add(bytes, Relaxed);
         self.batch_bytes.set(FLUSH_AT_EXIT.try_with(|_| BATCH_BYTES).unwrap_or(0));
+        if bytes > 0 {
+            super::alarm::on_growth();
+        }
     }
 }
 

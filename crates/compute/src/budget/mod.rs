@@ -13,6 +13,8 @@
 //!
 //! So a query may use whatever the node has free, and none is blamed for a heap that something else has filled.
 
+mod alarm;
+mod allowance;
 mod heap;
 mod task;
 #[cfg(test)]
@@ -25,9 +27,12 @@ use bytesize::ByteSize;
 use firstlight_model::Failure;
 use parking_lot::Mutex;
 
+use self::alarm::Alarms;
+pub use self::alarm::{Alarm, Cause, HOLD_MAX, Owner, on_fault};
+pub use self::allowance::within;
 pub use self::heap::Counting;
 pub(crate) use self::heap::disown;
-pub use self::task::{Pause, check, check_or_unwind, reserve, suspended};
+pub use self::task::{Pause, check, check_or_unwind, handed_over, reserve, suspended};
 
 /// A node with less than this cannot keep to its budget anyway, and should still run ordinary queries.
 const LEAST_LIMIT: ByteSize = ByteSize::mib(128);
@@ -56,6 +61,7 @@ struct Charges {
     bytes: AtomicU64,
     /// Once this is set, every task of the account fails with it.
     failure: OnceLock<Failure>,
+    alarms: Alarms,
 }
 
 impl Budget {

@@ -145,3 +145,32 @@ pub fn suspended<T>(other: impl FnOnce() -> T) -> T {
     let _resume = Resume(CURRENT.take(), heap::thread_bytes());
     other()
 }
+
+/// The account and the pause of this thread's task.
+pub(super) fn current() -> Option<(Account, Pause)> {
+    CURRENT.with_borrow(|task| task.as_ref().map(|task| (task.account.clone(), task.pause.clone())))
+}
+
+/// Shows `look` the account of this thread's task, charged up to this moment. It may interrupt any code, so it does
+/// nothing if the task is in use.
+pub(super) fn with_account(look: impl FnOnce(&Account)) {
+    _ = CURRENT.try_with(|current| {
+        if let Ok(mut current) = current.try_borrow_mut()
+            && let Some(task) = &mut *current
+        {
+            // What it has allocated since its last check is what it reserved then.
+            let held_bytes = task.allocated_bytes().max(task.held_bytes);
+            task.book(held_bytes, task.reserved_bytes.saturating_sub(held_bytes - task.held_bytes));
+            look(&task.account);
+        }
+    });
+}
+
+/// Makes `work`, which is for another thread, part of this thread's query, so that its faults are blamed on that query.
+pub fn handed_over<T>(work: impl FnOnce() -> Result<T>) -> impl FnOnce() -> Result<T> {
+    let account = current().map(|(account, _)| account);
+    move || match account {
+        Some(account) => account.run(Arc::new(|| Ok(())), work),
+        None => work(),
+    }
+}

@@ -126,6 +126,7 @@ impl Registry {
             scan: Scan::new(options.seed.unwrap_or_default(), maps, blocks).numbered_from(table.first_number()),
             reducers: options.reducers.unwrap_or(wanted.min(*threads)).max(1),
             wiring,
+            has_long_lists: false,
             observed_ranks: 0,
             continuous: None,
             work: Work::Program(Box::new(program)),

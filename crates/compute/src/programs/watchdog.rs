@@ -18,6 +18,7 @@ use bytes::Bytes;
 use firstlight_model::{Chunk, Failure};
 
 use super::{Factory, Host, Setup};
+use crate::budget;
 use crate::runs::Space;
 use crate::{Fetch, Finished, Mapped, Page, Pages, Program, Reach, Result};
 
@@ -164,11 +165,12 @@ fn start<T: Send + 'static>(
         // The state must not seem to have ended, or an abandoned call could take a part of it for the whole.
         page.recv().unwrap_or_else(|_| Some(Err(Failure::Transient("this call has been abandoned".to_owned()))))
     };
+    let work = budget::handed_over(|| work(Box::new(std::iter::from_fn(next_page))));
     let started = std::thread::Builder::new().name("program".to_owned()).stack_size(STACK_BYTES).spawn(move || {
         let _entered = runtime.as_ref().map(|runtime| runtime.enter());
         _ = std::fs::read_link("/proc/thread-self").map(|name| call.thread.set(name));
         CALL.set(Some(call));
-        let outcome = catch_unwind(AssertUnwindSafe(|| work(Box::new(std::iter::from_fn(next_page)))));
+        let outcome = catch_unwind(AssertUnwindSafe(work));
         _ = to_caller.send(Message::Ended(outcome));
     });
     started.map(drop).map_err(|error| Failure::Transient(format!("cannot start a thread for a program: {error}")))

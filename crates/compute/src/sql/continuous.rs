@@ -16,6 +16,7 @@ use firstlight_model::{Chunk, Failure, Pane, Plan, Windowing};
 use firstlight_storage::tables::Table;
 
 use super::error::{Error, Result};
+use super::glimpse;
 use super::language::{Query, WINDOWED};
 use super::lineage::{Lineage, Origin};
 use super::mapper::Mapper;
@@ -48,7 +49,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing:
     let mut plan = sizing::outline(request, query, tables, None, &whole);
     plan.whole.retain(|table| table.name != WINDOWED);
     // What cannot be prepared is refused now, rather than at the first record.
-    PerWindow::new(query, &plan, windowing)?;
+    glimpse::briefly(|| PerWindow::new(query, &plan, windowing))?;
     Ok(plan)
 }
 

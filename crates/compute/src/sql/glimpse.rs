@@ -1,6 +1,9 @@
 //! A look at a few of the sampled table's blocks, while a query is being planned.
 //!
-//! Invariant: which blocks are looked at does not depend on the seed, so what is decided here is repeatable.
+//! Invariant: which blocks are looked at does not depend on the seed, so what is decided here is repeatable, unless
+//! the look is so costly that it is [given up](briefly).
+
+use std::time::Duration;
 
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::BlockId;
@@ -9,6 +12,7 @@ use super::error::Result;
 use super::operators::{Operator, Pipeline, Sink, Slice, whole};
 use super::route::Route;
 use super::shape::{Shape, whole_routes};
+use crate::budget;
 
 /// A glimpse must read whatever is read whole, so there is none when that would hold up the job.
 const MOST_WHOLE_ROWS: u64 = 1 << 20;
@@ -18,6 +22,15 @@ const MOST_ROWS_SEARCHED: u64 = 1 << 22;
 
 /// How far to go on, for as long as rows turn up often enough that this should do.
 const MOST_ROWS_SEARCHED_IN_HOPE: u64 = 1 << 26;
+
+/// Of processor time, for one look.
+const TIME_MAX: Duration = Duration::from_secs(1);
+
+/// Runs a look at the data, or gives `None` if that proves costly. A look runs the user's own joins and functions, which
+/// may take any time, and such work belongs in the job, where it is listed, shared out and can be cancelled.
+pub(super) fn briefly<T>(look: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
+    budget::within(TIME_MAX, look)?.transpose()
+}
 
 pub(super) struct Glimpse {
     /// With values for its subqueries.
@@ -56,6 +69,10 @@ fn rows_read_whole(plan: &LogicalPlan, shape: &Shape) -> Result<u64> {
 /// The blocks that a job must read. Any rows will do for `SELECT ... WHERE ... LIMIT 10`, so if the first few blocks
 /// turn out to have enough, it reads only those.
 pub(super) fn needed_blocks(plan: &LogicalPlan, shape: &Shape) -> Result<Vec<BlockId>> {
+    briefly(|| search_for_limit(plan, shape))?.map_or_else(|| shape.needed_blocks(), Ok)
+}
+
+fn search_for_limit(plan: &LogicalPlan, shape: &Shape) -> Result<Vec<BlockId>> {
     let mut needed = shape.needed_blocks()?;
     let (None, Some(Operator { plan: limit @ LogicalPlan::Limit(_), .. })) =
         (&shape.grouping, shape.on_coordinator.first())

@@ -60,17 +60,16 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     }
     set_scan(&mut plan, request, &shape.route, needed);
 
-    let (forecast, estimable) = if whole_rows <= MOST_WHOLE_ROWS_FOR_A_PILOT && !request.in_haste {
+    let run_pilot = || {
         let settled = Shape::of(&whole::settle_subqueries(query.plan.clone())?);
         let mapper = Mapper::new(settled.as_ref().unwrap_or(&shape), &plan)?;
         // A bad block is the job's to report. Were it the planner's, a submit would be refused or not by its seed.
-        (
-            pilot(&mapper, &shape, &plan).unwrap_or(Forecast::MIDDLING),
-            !mapper.grouping.aggregation.measures().is_empty(),
-        )
-    } else {
-        (Forecast::MIDDLING, true)
+        let forecast = pilot(&mapper, &shape, &plan).unwrap_or(Forecast::MIDDLING);
+        Ok((forecast, !mapper.grouping.aggregation.measures().is_empty()))
     };
+    let may_pilot = whole_rows <= MOST_WHOLE_ROWS_FOR_A_PILOT && !request.in_haste;
+    let piloted = if may_pilot { glimpse::briefly(run_pilot)? } else { None };
+    let (forecast, estimable) = piloted.unwrap_or((Forecast::MIDDLING, true));
     let reducers_for = |bytes: f64| (bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
     let mut wanted = reducers_for(forecast.state_bytes);
     if wanted.min(request.threads) > REDUCERS_FOR_RECURRING_KEYS
@@ -124,6 +123,7 @@ pub(super) fn outline(
         weight: 0,
         reducers: 1,
         wiring: Wiring::default(),
+        has_long_lists: false,
         observed_ranks: 0,
         continuous: None,
     }

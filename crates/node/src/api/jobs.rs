@@ -16,6 +16,7 @@ use firstlight_model::api::{Event, Explanation, JobSummary, Submission, Submitte
 use futures::StreamExt;
 use serde::Deserialize;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::description::Rows;
 use super::load::check_room;
@@ -70,7 +71,8 @@ pub(super) async fn submit(
     if submission.program.is_some() {
         caller.require(Role::Programmer, "running a program")?;
     }
-    match start(&context, &caller, key, submission).await? {
+    // If the client hangs up, this future is dropped, and that stops the planning.
+    match start(&context, &caller, key, submission, &CancellationToken::new()).await? {
         Accepted { job, .. } if !parameters.follow => Ok(Json(Submitted { job: job.id.to_string() }).into_response()),
         Accepted { job, news: Some(news) } => {
             Ok(stream(context.clone(), job, Start::Birth(news), parameters.omit_large))
@@ -85,11 +87,12 @@ pub(super) async fn start(
     caller: &Caller,
     key: Option<&[u8]>,
     submission: Submission,
+    abandoned: &CancellationToken,
 ) -> Result<Accepted, Refused> {
     let _turn = context.load.turn_to_submit().await;
     let (theirs, all) = (context.jobs.running_for(&caller.user), context.records.running_count());
     check_room("jobs running", &caller.user, theirs, all, context.max_jobs)?;
-    Ok(submit::submit(context, &caller.user, key, submission).await?)
+    Ok(submit::submit(context, &caller.user, key, submission, abandoned).await?)
 }
 
 /// A job's events, one a line, until it ends.

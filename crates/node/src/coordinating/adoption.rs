@@ -86,6 +86,7 @@ pub(crate) async fn sweep_leftovers(context: Arc<Context>) {
 }
 
 async fn sweep(Context { records, .. }: &Context) -> Result<(), Failure> {
+    records.sweep_halts().await?;
     records.sweep().await?;
     // A node that died in a submit left a hidden folder. Once a retry has stored another plan, that needs no grace.
     for (_, Stored { value: (job, plan), .. }) in records.output_intents().await? {

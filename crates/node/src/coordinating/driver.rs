@@ -7,7 +7,7 @@ use bytes::Bytes;
 use firstlight_compute::Precision;
 use firstlight_model::api::Event;
 use firstlight_model::{Failure, Milestone};
-use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ending, Ledger, Verdict};
+use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ending, Ledger, Time, Verdict};
 use firstlight_storage::meta::Version;
 use firstlight_storage::output::Part;
 use futures::future::{BoxFuture, Shared};
@@ -25,7 +25,7 @@ use crate::job::{Job, reach_of, state_of};
 use crate::node::Context;
 use crate::output;
 use crate::pool::Lane;
-use crate::records::{Stored, persistently};
+use crate::records::{Halt, Stored, persistently};
 use crate::wire::{Message, News, encode};
 
 /// A poll takes time in proportion to the cluster, and so does the number of reports. So after one that came to nothing,
@@ -33,6 +33,10 @@ use crate::wire::{Message, News, encode};
 const REST_PER_POLL: u32 = 20;
 const REST_MIN: Duration = Duration::from_millis(1);
 const REST_MAX: Duration = Duration::from_millis(15);
+
+/// A successor has to compute the last estimate again before it can stop a cancelled job with it. The job may have been
+/// cancelled because that takes for ever, so after this long the job fails instead.
+const STOP_TIME_MAX: Duration = Duration::from_secs(30);
 
 struct Driver {
     context: Arc<Context>,
@@ -47,6 +51,8 @@ struct Driver {
     /// The job's last event, once the ledger that ends it is stored.
     last_event: Option<EncodedEvent>,
     waits: Waits,
+    /// When the first ledger was stored after the job was cancelled. Time without the store does not count against it.
+    stopping_since: Option<Time>,
     /// For a continuous job: who does its errands, and its last early answer with the number of that cut.
     steward: Option<Arc<Steward>>,
     provisional: (u64, Option<EncodedEvent>),
@@ -94,6 +100,7 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
     let (version, ledger) = stored.map(|stored| (stored.version, stored.value)).unzip();
     let waits = Waits::of(&job.plan, ledger.as_ref());
     let mut suspects = context.suspicion.suspects();
+    let mut halts = context.records.halt_changes();
     let mut coordinator =
         Coordinator::new(context.now(), context.id, job.terms.clone(), ledger, &members.borrow_and_update().ids());
     // At the start a node is cheap to do without. Later, a silent one is given a little longer.
@@ -113,9 +120,11 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
         last_event: None,
         waits,
         file_check,
+        stopping_since: None,
         replies,
     };
     driver.on_members();
+    driver.on_halts();
     driver.expect_refresh();
 
     loop {
@@ -139,6 +148,7 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
             Some(input) = driver.claim.inputs.recv() => driver.on_input(input),
             Ok(()) = members.changed() => driver.on_members(),
             Ok(()) = suspects.changed() => driver.on_members(),
+            Ok(()) = halts.changed() => driver.on_halts(),
             () = sleep(driver.coordinator.next_wake(now) - now) => {}
         }
     }
@@ -154,6 +164,26 @@ impl Driver {
         self.coordinator.on_members(self.context.now(), &living);
         gone.into_iter().for_each(|node| self.coordinator.on_absent(node));
         self.coordinator.on_leaving(&members.leaving());
+    }
+
+    fn on_halts(&mut self) {
+        if let Some(reason) = self.context.records.halt_reason(Halt::Fatal(self.job.id)) {
+            self.coordinator.fail(reason);
+        } else if self.is_cancelled() {
+            self.coordinator.cancel();
+        }
+    }
+
+    fn is_cancelled(&self) -> bool {
+        self.context.records.halt_reason(Halt::Cancelled(self.job.id)).is_some()
+    }
+
+    /// Called at each write of the ledger, of which there is one every few seconds at least.
+    fn limit_time_to_stop(&mut self) {
+        let now = self.context.now();
+        if self.is_cancelled() && now - *self.stopping_since.get_or_insert(now) > STOP_TIME_MAX {
+            self.coordinator.fail("the job was cancelled, and its last estimate was lost with its coordinator".into());
+        }
     }
 
     fn expect_refresh(&self) {
@@ -181,6 +211,7 @@ impl Driver {
             Reply::Stored { version, last_event } => {
                 (self.version, self.last_event) = (Some(version), last_event);
                 self.coordinator.on_stored();
+                self.limit_time_to_stop();
             }
             Reply::FilesChecked(Ok(())) => {}
             Reply::FilesChecked(Err(failure)) => self.coordinator.fail(failure.to_string()),

@@ -6,6 +6,7 @@
 //! | metadata | `ledgers/JOB` | the ledger | by the coordinator, each time in place of the version that it knows |
 //! | metadata | `running/JOB` | who coordinates it | as a hint, so that orphans are found without reading ledgers |
 //! | metadata | `ended/JOB` | what listings say of it | before its hint is deleted |
+//! | metadata | `halts/…` | a [reason to stop](halts), such as a cancel | by any node |
 //! | metadata | `outputs/RANDOM` | a plan that has an output | before its hidden folder is made; it stays until the job has ended |
 //! | metadata | `names/NAME` | which continuous job is called that | before its plan, unless a running job has it |
 //! | shared | `results/JOB/EPOCH-NONCE` | the last event, and then the rows of a large answer | before the ledger that ends the job, which makes it the result |
@@ -14,6 +15,7 @@
 //!
 //! `NONCE` is the plan's, so what an earlier plan with the same job id left behind is never read.
 
+mod halts;
 mod remains;
 
 use std::collections::BTreeMap;
@@ -30,6 +32,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::halts::{Halt, QUARANTINE};
 pub(crate) use self::remains::Ended;
 use crate::event::{Delivery, EncodedEvent, MoreRows};
 use crate::job::Job;
@@ -79,11 +82,13 @@ pub(crate) struct Records {
     meta: MetaStore,
     store: SharedStore,
     running: watch::Receiver<Snapshot>,
+    halts: watch::Receiver<Snapshot>,
 }
 
 impl Records {
     pub(crate) async fn open(meta: MetaStore, store: SharedStore) -> Result<Records, Failure> {
-        Ok(Records { running: persistently(|| meta.watch("running/")).await?, meta, store })
+        let halts = persistently(|| meta.watch(halts::PREFIX)).await?;
+        Ok(Records { halts, running: persistently(|| meta.watch("running/")).await?, meta, store })
     }
 
     pub(crate) fn store(&self) -> &SharedStore {

@@ -40,6 +40,7 @@ pub(crate) use self::sending::receive_slice;
 use crate::job::Job;
 use crate::node::Context;
 use crate::pool::{Demand, Pool};
+use crate::records::Halt;
 use crate::wire::{Message, encode};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -92,6 +93,7 @@ pub(crate) struct Working {
     arrivals: Arrivals,
     stage_ended: Notify,
     loading: AtomicBool,
+    is_cancelled: AtomicBool,
     allowance: Mutex<Allowance>,
     ended: CancellationToken,
 }
@@ -135,12 +137,14 @@ impl Working {
             arrivals: Arrivals::default(),
             stage_ended: Notify::new(),
             loading: AtomicBool::new(false),
+            is_cancelled: AtomicBool::new(false),
             allowance: Mutex::new(Allowance::new(context.now())),
             ended: CancellationToken::new(),
             job,
         });
         context.workers.0.lock().insert(working.job.id, Some(working.clone()));
         working.pool().enrol(working.job.id, &working.job.plan, working.clone());
+        working.heed_halts();
         working.step(|_, _| ());
         working.spawn(working.clone().keep_time());
     }
@@ -188,6 +192,10 @@ impl Working {
     }
 
     fn may_map(self: &Arc<Self>, worker: &mut Worker<Data>, urgency: Urgency) -> bool {
+        // A cancelled job still owes its last estimate, for which a lost partition may have to be rebuilt.
+        if urgency != Urgency::Rerun && self.is_cancelled.load(Relaxed) {
+            return false;
+        }
         let Some(program) = self.job.loaded_program() else {
             if !self.loading.swap(true, Relaxed) {
                 self.spawn(self.clone().load());
@@ -233,6 +241,7 @@ impl Working {
         let mut doubted = Instant::now();
         loop {
             sleep(TICK).await;
+            self.heed_halts();
             let state_bytes = Purpose::ALL.iter().map(|&purpose| self.context.space.usage(purpose).memory_bytes).sum();
             self.context.catalog.decoded().give_way_to(state_bytes);
             self.step(|worker, _| worker.on_slowdown(self.context.suspicion.slowdown()));
@@ -240,6 +249,15 @@ impl Working {
                 doubted = Instant::now();
                 self.spawn(self.clone().end_if_over());
             }
+        }
+    }
+
+    /// Stops work on a halted job without waiting for orders, since it may have no coordinator to give them.
+    fn heed_halts(&self) {
+        let is_stored = |halt| self.context.records.halt_reason(halt).is_some();
+        self.is_cancelled.fetch_or(is_stored(Halt::Cancelled(self.job.id)), Relaxed);
+        if is_stored(Halt::Fatal(self.job.id)) {
+            self.end();
         }
     }
 

@@ -131,6 +131,7 @@ impl Query {
             weight: weights.iter().sum(),
             reducers: 1,
             wiring: Wiring::default(),
+            has_long_lists: false,
             observed_ranks,
         };
         let mut order: Vec<_> = plan.scan.in_order().collect();

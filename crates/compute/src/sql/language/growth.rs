@@ -15,6 +15,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, TableFactor};
 
 use super::bounds::TYPE_DEPTH_MAX;
+use crate::budget;
 
 /// The fields in one column's type, at all levels, or the items in one value of a fixed size.
 const TYPE_PARTS_MAX: u64 = 10_000;
@@ -46,6 +47,7 @@ impl RelationPlanner for TypeLimiter {
         if self.is_delegating.fetch_not(Relaxed) {
             return Ok(RelationPlanning::Original(Box::new(relation)));
         }
+        budget::check_or_unwind();
         let plan = context.plan(relation)?;
         for field in plan.schema().fields() {
             check_type(field.data_type(), 0, &mut 0)?;

@@ -53,6 +53,7 @@ pub(super) use self::syntax::{Syntax, parse_query};
 pub use self::windows::{WINDOWED, WindowCall};
 use super::error::Result;
 use super::{Tables, distinct};
+use crate::budget::check_or_unwind;
 
 /// DataFusion's rules, but for those that only suit its own executor.
 static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
@@ -99,14 +100,16 @@ impl Query {
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
-        let plan = Analyzer::new().execute_and_check(arithmetic::mix_as_duckdb_does(plan)?, &CONFIG, |_, _| {})?;
+        let plan = Analyzer::new()
+            .execute_and_check(arithmetic::mix_as_duckdb_does(plan)?, &CONFIG, |_, _| check_or_unwind())?;
         growth::check_inlining(&plan)?;
         checks::check_types(&plan)?;
         arithmetic::check_constant_arithmetic(&plan)?;
         // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
         let context = OptimizerContext::new_with_config_options(CONFIG.clone())
             .with_query_execution_start_time(now.trunc_subsecs(6));
-        let plan = floats::guard_all(OPTIMIZER.optimize(floats::guard_constants(plan)?, &context, |_, _| {})?)?;
+        let plan =
+            floats::guard_all(OPTIMIZER.optimize(floats::guard_constants(plan)?, &context, |_, _| check_or_unwind())?)?;
         let plan = plan.transform_up(distinct::spread)?.data;
 
         let fields = plan.schema().fields();

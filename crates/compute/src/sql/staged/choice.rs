@@ -1,7 +1,7 @@
 //! Decides what is small, and whether a query needs stages at all.
 //!
 //! Invariant: the choice follows from the query, its tables and `small_rows`. It owes nothing to the seed or the cluster,
-//! so neither can change the order of an answer's rows.
+//! so neither can change the order of an answer's rows. A query too costly to [look at](briefly) is taken to be large.
 
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_model::Options;
@@ -11,7 +11,7 @@ use super::planner::shared_partition_keys;
 use crate::Page;
 use crate::sql::distinct::may_have_long_lists;
 use crate::sql::error::Result;
-use crate::sql::glimpse::Glimpse;
+use crate::sql::glimpse::{Glimpse, briefly};
 use crate::sql::operators::{Grouping, Operator, Pipeline, Sink};
 use crate::sql::route::Route;
 use crate::sql::shape::{Shape, whole_routes};
@@ -80,8 +80,11 @@ pub(in crate::sql) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result
     if shape.grouping.is_none() {
         return Ok(true);
     }
-    let Some(glimpse) = Glimpse::of(plan)? else { return Ok(false) };
-    Ok(groups_reaching_coordinator(&glimpse)? > small)
+    let look = || {
+        let Some(glimpse) = Glimpse::of(plan)? else { return Ok(false) };
+        Ok(groups_reaching_coordinator(&glimpse)? > small)
+    };
+    Ok(briefly(look)?.unwrap_or(true))
 }
 
 /// Whether the coordinator would do, with any number of rows, something that stages could spread.
@@ -102,13 +105,19 @@ pub(super) fn has_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bo
         let by_index = |route: &Route| may_have_long_lists(route, &node.group_expr, value);
         options.small_rows.is_some() || Route::all_in(&node.input).iter().any(by_index)
     };
-    let lists = |node: &Aggregate| {
-        let counted = counted_values(node).into_iter().flatten().map(|value| (value, LONGEST_LIST));
-        counted.chain(ranked_values(node).into_iter().flatten().map(|(value, _)| (value, LONGEST_RANKED_LIST)))
-    };
     if !lists(&node).any(|(value, _)| is_suspect(&value)) {
         return Ok(false);
     }
+    Ok(briefly(|| sees_long_lists(plan, options))?.unwrap_or(true))
+}
+
+/// The values of which an aggregate keeps lists, and how long each list may be.
+fn lists(node: &Aggregate) -> impl Iterator<Item = (Expr, u64)> {
+    let counted = counted_values(node).into_iter().flatten().map(|value| (value, LONGEST_LIST));
+    counted.chain(ranked_values(node).into_iter().flatten().map(|(value, _)| (value, LONGEST_RANKED_LIST)))
+}
+
+fn sees_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     let Some(glimpse) = Glimpse::of(plan)? else { return Ok(false) };
     let Some(node) = &glimpse.shape.grouping else { return Ok(false) };
     let groups_by = |extra: Expr| {

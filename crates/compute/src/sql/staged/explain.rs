@@ -12,7 +12,7 @@ use crate::sql::outlook::Outlook;
 use crate::sql::shape::Shape;
 
 pub(in crate::sql) fn describe(query: &Query, plan: &Plan) -> Result<String> {
-    let (layout, sampled) = lay_out(&query.plan, &plan.options)?;
+    let (layout, sampled) = lay_out(&query.plan, &plan.options, plan.has_long_lists)?;
     let mut lines = vec![match &sampled {
         Some(route) => {
             format!("Sampled: {}, {} of its {} blocks", route.name, plan.scan.len(), route.table.block_count())

@@ -4,7 +4,8 @@
 //! answer follows from the query's own result over the blocks read of that table and all of every other.
 //!
 //! ```text
-//! choice  ─► top, planner, joins, aggregates ─► layout              at submit, and again on every node
+//! choice                                                            at submit
+//! top, planner, joins, aggregates ─► layout                         at submit, and again on every node
 //! sources ─► chain ─► outlet, placement                             in each stage, and in the map
 //! answer, estimated                                                 on each partition, then on the coordinator
 //! ```
@@ -44,7 +45,8 @@ use super::shape::{Shape, whole_routes};
 use super::{Request, Tables, sizing};
 
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
-    let (layout, sampled) = top::lay_out(&query.plan, &request.options)?;
+    let has_long_lists = choice::has_long_lists(&query.plan, &request.options)?;
+    let (layout, sampled) = top::lay_out(&query.plan, &request.options, has_long_lists)?;
     let whole = whole_routes(&query.plan, sampled.as_ref())?;
     let mut plan = sizing::outline(request, query, tables, sampled.as_ref(), &whole);
     if let Some(route) = &sampled {
@@ -53,6 +55,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     // A stage has one thread for each partition.
     plan.reducers = request.options.reducers.unwrap_or(request.threads.min(sizing::MOST_REDUCERS)).max(1);
     plan.wiring = layout.wiring()?;
+    plan.has_long_lists = has_long_lists;
     if let Conclusion::Groups(summit) = &layout.conclusion
         && !request.options.blocking
         && !Grouping::new(&summit.node, true)?.aggregation.measures().is_empty()

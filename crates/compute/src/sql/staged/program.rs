@@ -28,7 +28,7 @@ use crate::{Fetch, Finished, HashRange, Mapped, Page, Pages, Program, Reach, She
 const SO_FAR: &str = "Nothing is scaled up through the stages that lead to this, so it is the value so far.";
 
 pub(in crate::sql) fn load(query: Query, plan: &Plan, shelf: &Shelf) -> Result<Arc<dyn Program>> {
-    let (layout, sampled) = lay_out(&query.plan, &plan.options)?;
+    let (layout, sampled) = lay_out(&query.plan, &plan.options, plan.has_long_lists)?;
     if layout.wiring()? != plan.wiring {
         return Err(Error::refusal(
             "This node plans the query differently from the one that took it; run one version everywhere",

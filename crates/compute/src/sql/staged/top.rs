@@ -7,7 +7,7 @@ use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_model::Options;
 
-use super::choice::{Smallness, has_long_lists, may_burden_coordinator};
+use super::choice::{Smallness, may_burden_coordinator};
 use super::layout::{Arrival, Conclusion, Ending, Layout, Outlet, Ranking, Source, Summit};
 use super::planner::{Flow, Planner, Stream, has_subquery, stand_in, with_inputs};
 use crate::sql::error::{Error, Result};
@@ -17,8 +17,8 @@ use crate::sql::route::Route;
 use crate::sql::shape::{Shape, whole_routes};
 
 /// The layout of `plan`, and the route of the table that it samples.
-pub(super) fn lay_out(plan: &LogicalPlan, options: &Options) -> Result<(Layout, Option<Route>)> {
-    let (smallness, has_long_lists) = (Smallness::of(options), has_long_lists(plan, options)?);
+pub(super) fn lay_out(plan: &LogicalPlan, options: &Options, has_long_lists: bool) -> Result<(Layout, Option<Route>)> {
+    let smallness = Smallness::of(options);
     let rows = |route: &Route| route.table_rows();
     // Of two scans of one table, the one whose rows add to the answer is better than one whose rows are looked for.
     let is_looked_in = |route: &Route| {

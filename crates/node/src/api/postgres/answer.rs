@@ -13,6 +13,7 @@ use firstlight_model::{Failure, Options, Share};
 use firstlight_postgres::{Error, Field, Result, Rows, Type, Value, code};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::access::Caller;
 use crate::api::jobs;
@@ -65,8 +66,10 @@ impl Answer {
         let options = Options { until_error, ..Options::default() };
         let submission = Submission { sql: Some(sql), options, ..Submission::default() };
         // A submit that was dropped halfway could leave a job that nobody knows of. This one ends, and then cancels.
+        let abandoned = CancellationToken::new();
+        let _abandon_on_drop = abandoned.clone().drop_guard();
         let submit = tokio::spawn(async move {
-            let Accepted { job, news } = jobs::start(&context, &caller, None, submission).await?;
+            let Accepted { job, news } = jobs::start(&context, &caller, None, submission, &abandoned).await?;
             let events = news
                 .map_or_else(|| mpsc::channel(1).1, |news| follow(context.clone(), job.clone(), Start::Birth(news)));
             Ok(Answer {

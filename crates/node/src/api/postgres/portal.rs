@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use super::answer::{Answer, Piece, check_types};
 use super::session::Session;
 use crate::pool::Lane;
-use crate::submit;
+use crate::{quarantine, submit};
 
 pub(super) struct Portal {
     kind: Kind,
@@ -187,9 +187,11 @@ impl Session<'_> {
         let asking = async {
             let world = catalog::World { tables: server.context.catalog.list().await?, user, session, settings };
             let turn = server.catalog_turns.clone().acquire_owned().await;
+            let (context, statement) = (&server.context, quarantine::Statement::new(&world.user, &sql));
             // It blocks, and plans with as deep a stack as any query.
-            let (pool, answer) = (&server.context.pool, move || Ok((catalog::answer(&sql, &world), turn).0));
-            pool.run_reading(Lane::Quick, pool.account(), true, answer).await?
+            let answer = move || Ok((catalog::answer(&sql, &world), turn).0);
+            let answering = context.pool.run_reading(Lane::Quick, statement.account(context, None), true, answer);
+            statement.unless_quarantined(context, answering).await?
         };
         self.unless_stopped(asking).await.map_err(|error| bound.locate(error))
     }

@@ -14,22 +14,22 @@ use crate::Registry;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Its argument names the method that hangs, and it does so as often as `hangs` says.
-struct Sleeper {
-    method: String,
-    hangs: Arc<AtomicU32>,
-    setup: Setup,
+/// Its argument names the method that makes trouble, by calling `act`.
+pub(super) struct Troublemaker {
+    pub method: String,
+    pub act: Arc<dyn Fn() + Send + Sync>,
+    pub setup: Setup,
 }
 
-impl Sleeper {
+impl Troublemaker {
     fn enter(&self, method: &str) {
-        if method == self.method && self.hangs.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
-            std::thread::sleep(Duration::MAX);
+        if method == self.method {
+            (self.act)();
         }
     }
 }
 
-impl Program for Sleeper {
+impl Program for Troublemaker {
     fn schema(&self) -> arrow::datatypes::SchemaRef {
         arrow::datatypes::Schema::empty().into()
     }
@@ -65,7 +65,12 @@ async fn a_call_that_hangs_is_tried_three_times_and_costs_the_node_no_thread() {
     let (folder, hangs) = (tempfile::tempdir().unwrap(), Arc::new(AtomicU32::new(0)));
     let (input, left) = (folder.path().join("text"), hangs.clone());
     std::fs::write(&input, "a line\n").unwrap();
-    let make = move |method: &str, setup| Ok(Sleeper { method: method.to_owned(), hangs: left.clone(), setup });
+    let hang = Arc::new(move || {
+        if left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok() {
+            std::thread::sleep(Duration::MAX);
+        }
+    });
+    let make = move |method: &str, setup| Ok(Troublemaker { method: method.to_owned(), act: hang.clone(), setup });
     let settings = Settings::new("a".into(), folder.path().join("a"), folder.path().into(), "token".into());
     let node = Node::start_with(Settings { threads: Some(1), ..settings }, Registry::default().with("sleeper", make));
     let cluster = Cluster { nodes: vec![node.await.unwrap()], jobs: Vec::new(), _folder: folder };
@@ -74,7 +79,8 @@ async fn a_call_that_hangs_is_tried_three_times_and_costs_the_node_no_thread() {
         hangs.store(times, Relaxed);
         let code = Code::Registered { name: "sleeper".into(), argument: method.into(), timeout: TIMEOUT };
         let program = Some(UserProgram { input: Source::Lines(input.to_str().unwrap().into()), code });
-        let accepted = submit::submit(cluster.first(), "ann", None, Submission { program, ..Submission::default() });
+        let (submission, abandoned) = (Submission { program, ..Submission::default() }, Default::default());
+        let accepted = submit::submit(cluster.first(), "ann", None, submission, &abandoned);
         match cluster.last_ledger(accepted.await.unwrap().job.id).await.ending.unwrap() {
             Ending::Failed(why) if times == 9 => assert!(why.contains(&format!("{method} of sleeper hung")), "{why}"),
             ending => assert_eq!((ending, times < 3), (Ending::Finished, true), "{method}"),

@@ -1,6 +1,7 @@
 //! Jobs of several stages, on real nodes in one process. Every answer is checked by the program that makes it.
 
 mod chunks;
+mod crashes;
 mod hangs;
 mod program;
 
@@ -99,6 +100,7 @@ fn plan() -> Plan {
         weight: 64,
         reducers: PARTITIONS,
         wiring: program::wiring(),
+        has_long_lists: false,
         observed_ranks: 0,
     }
 }

@@ -1,0 +1,120 @@
+//! Catches a query in the act of bringing its node down.
+//!
+//! A thread that has faulted, or is allocating far past the budget between two checks, cannot be unwound. But it can be
+//! held still while the rest of the node, which is sound, records whose fault this is.
+//!
+//! Invariant: an alarm names only the query whose own task was running on that thread. Being on a node when it dies is
+//! no evidence. Raising an alarm neither allocates nor locks, because it happens in a signal handler or the allocator.
+
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use firstlight_model::{Failure, JobId};
+
+use super::{Account, Budget, Charges, heap, task};
+
+/// The longest that a thread is held. If its alarm cannot be recorded by then, the node must still be allowed to die.
+pub const HOLD_MAX: Duration = Duration::from_secs(5);
+
+const POLL_PERIOD: Duration = Duration::from_millis(10);
+
+/// Whose an account is.
+#[derive(Clone, Copy)]
+pub struct Owner {
+    /// A statement that is only being planned has no job.
+    pub job: Option<JobId>,
+    /// A digest of the statement and its user.
+    pub statement: u128,
+}
+
+/// Why an alarm was raised. The later is the graver.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cause {
+    /// The node is a quarter over its budget, and the query has more than half of that budget. The node may survive.
+    Memory = 1,
+    /// The thread overflowed its stack, aborted or made a bad access. The node is about to die.
+    Fault = 2,
+}
+
+/// An alarm that has yet to be recorded. Dropping it releases the threads that raised it.
+pub struct Alarm {
+    /// Who is to blame.
+    pub owner: Owner,
+    /// For what.
+    pub cause: Cause,
+    charges: Arc<Charges>,
+}
+
+/// An account's alarms. Each number is the gravest [`Cause`] to have come that far, or zero.
+#[derive(Default)]
+pub(super) struct Alarms {
+    owner: OnceLock<Owner>,
+    raised: AtomicU8,
+    taken: AtomicU8,
+    released: AtomicU8,
+}
+
+impl Account {
+    /// Names the account's owner. An account that has none raises no alarms.
+    pub fn owned_by(self, owner: Owner) -> Account {
+        self.charges.alarms.owner.get_or_init(|| owner);
+        self
+    }
+}
+
+impl Budget {
+    /// The alarms that have been raised since the last call.
+    pub fn take_alarms(&self) -> Vec<Alarm> {
+        let take = |charges: Arc<Charges>| {
+            let Alarms { owner, raised, taken, .. } = &charges.alarms;
+            let (owner, raised) = (*owner.get()?, raised.load(Relaxed));
+            let cause = if raised == Cause::Fault as u8 { Cause::Fault } else { Cause::Memory };
+            (taken.fetch_max(raised, Relaxed) < raised).then(|| Alarm { owner, cause, charges })
+        };
+        self.0.accounts.lock().iter().filter_map(Weak::upgrade).filter_map(take).collect()
+    }
+}
+
+impl Alarm {
+    /// Makes each of the query's tasks on this node fail at its next check.
+    pub fn fail_tasks(&self, failure: Failure) {
+        self.charges.failure.get_or_init(|| failure);
+    }
+}
+
+impl Drop for Alarm {
+    fn drop(&mut self) {
+        self.charges.alarms.released.fetch_max(self.cause as u8, Relaxed);
+    }
+}
+
+impl Alarms {
+    fn raise_and_hold(&self, cause: Cause) {
+        if self.owner.get().is_none() {
+            return;
+        }
+        self.raised.fetch_max(cause as u8, Relaxed);
+        let began = Instant::now();
+        while self.released.load(Relaxed) < cause as u8 && began.elapsed() < HOLD_MAX {
+            sleep(POLL_PERIOD);
+        }
+        self.released.fetch_max(cause as u8, Relaxed);
+    }
+}
+
+/// For a signal handler, on the thread that faulted. It returns once the fault is recorded, or at once outside a task.
+pub fn on_fault() {
+    task::with_account(|account| account.charges.alarms.raise_and_hold(Cause::Fault));
+}
+
+/// For the allocator, each time that this thread's share of the heap has grown.
+pub(super) fn on_growth() {
+    task::with_account(|Account { budget, charges }| {
+        let limit_bytes = budget.0.limit_bytes;
+        if heap::process_bytes() > limit_bytes / 4 * 5 && charges.bytes.load(Relaxed) > limit_bytes / 2 {
+            charges.alarms.raise_and_hold(Cause::Memory);
+        }
+    });
+}

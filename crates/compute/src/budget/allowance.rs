@@ -1,0 +1,44 @@
+//! Limits the processor time of a part of a task.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use firstlight_model::Failure;
+
+use super::task;
+use crate::Result;
+
+/// Runs `work`, but gives `None` if it reaches a [check](super::check) after `allowance` of processor time.
+///
+/// Waiting does not count, whether for a thread or for a store, so a busy node gives up on no more than an idle one.
+/// Outside a task there is no limit.
+pub fn within<T>(allowance: Duration, work: impl FnOnce() -> T) -> Result<Option<T>> {
+    let Some((account, outer_pause)) = task::current() else { return Ok(Some(work())) };
+    let (began, used_before, is_spent) = (Instant::now(), thread_time(), Arc::new(AtomicBool::new(false)));
+    let spend = is_spent.clone();
+    let pause = move || {
+        outer_pause()?;
+        // The wall clock is the cheaper to read, and is never behind.
+        if began.elapsed() > allowance && thread_time() - used_before > allowance {
+            spend.store(true, Relaxed);
+            return Err(Failure::Transient(format!("this took over {allowance:?}")));
+        }
+        Ok(())
+    };
+    match account.run(Arc::new(pause), || Ok(work())) {
+        Err(_) if is_spent.load(Relaxed) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// The processor time that this thread has used.
+fn thread_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call only writes to `time`, which outlives it.
+    #[expect(unsafe_code, reason = "the standard library has no clock for a thread")]
+    unsafe {
+        libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time)
+    };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
