@@ -65,13 +65,14 @@ def _block(lines: Iterator[tuple[int, str]]) -> Iterator[Statement]:
 
 
 def _sql(lines: Iterator[tuple[int, str]]) -> str:
-    """Reads the rest of a record, and drops the result that it expects."""
+    """Reads the rest of a record, and drops the result that it expects, and a comment after its semicolon."""
     record = []
     for _, line in lines:
         if not line.strip():
             break
         record.append(line)
-    return "\n".join(record).partition("\n----")[0].strip()
+    sql = "\n".join(record).partition("\n----")[0].strip()
+    return re.sub(r";\s*--.*$", "", sql)
 
 
 def _unroll(body: list[Statement], name: str, values: list[str]) -> Iterator[Statement]:

@@ -146,7 +146,7 @@ pub fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
             (0..column.len()).map(|row| if column.is_valid(row) { object(row) } else { Value::Null }).collect()
         }
         _ => {
-            let options = FormatOptions::new().with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.fZ"));
+            let options = FormatOptions::new().with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.fZ")).with_null("NULL");
             let formatter = ArrayFormatter::try_new(column, &options)?;
             let text = |row| Ok(column.is_valid(row).then(|| formatter.value(row).try_to_string()).transpose()?.into());
             (0..column.len()).map(text).collect::<Result<_, ArrowError>>()?
