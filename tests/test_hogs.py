@@ -44,7 +44,7 @@ TOO_LARGE = {
     "the same, filtered": f"SELECT array_agg(shipment_id) FILTER (WHERE weight_kg > 30) OVER () AS v FROM {DAY}",
     "running string_agg": f"SELECT string_agg({ID}, ',') OVER (ORDER BY shipment_id) AS v FROM {DAY}",
     "one value for every row": (
-        f"SELECT first_value(repeat(service, CASE WHEN n = 1 THEN 100000 END)) OVER (ORDER BY n) AS v "
+        f"SELECT first_value(repeat(service, CASE WHEN n = 1 THEN 1200 END)) OVER (ORDER BY n) AS v "
         f"FROM (SELECT service, row_number() OVER (ORDER BY shipment_id) AS n FROM {DAY})"
     ),
     "nested ||": multiplied(ID, 8),
@@ -70,6 +70,7 @@ TOO_LONG = {
         "SELECT count(*) FROM scans WHERE customer_id < "
         f"(SELECT count(*) FROM {DAY} a FULL JOIN {DAY} b ON a.weight_kg + b.weight_kg < 0)"
     ),
+    "a job with no chunks": f"SELECT count(*) FROM {DAY} a FULL JOIN {DAY} b ON a.weight_kg + b.weight_kg < 0",
     "a pattern for each row": f"SELECT count(*) FROM scans WHERE regexp_like(depot, '(\\w{{1,30}}){{3}}' || {ID})",
     "edit distances": f"SELECT sum(levenshtein(repeat({ID}, 40), repeat(service, 80))) FROM scans",
 }

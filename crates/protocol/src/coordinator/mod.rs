@@ -166,6 +166,9 @@ impl Coordinator {
         let blank = || Ledger { horizon: first_horizon(&terms, members.len()), ..Ledger::blank(&terms, me) };
         let ledger = stored.unwrap_or_else(blank).taken_over_by(me);
         let unanswered = ledger.commit.seq > 0;
+        // A complete cut is shown only as the job ends. If it is also the first, as when there are no chunks, no client
+        // has seen an estimate.
+        let may_have_shown = ledger.commit.seq > u64::from(ledger.commit.complete);
         let holders = ledger.homes.iter().map(|home| home.node).chain(ledger.shifts.iter().map(|shift| shift.node));
         Coordinator {
             me,
@@ -182,7 +185,7 @@ impl Coordinator {
             harvest_effort: Duration::ZERO,
             harvest: None,
             unshown: false,
-            can_stop: !unanswered || terms.blocking || ledger.course.is_some(),
+            can_stop: !may_have_shown || terms.blocking || ledger.course.is_some(),
             stop_wanted: false,
             ending: None,
             last_setback: None,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, JoinType, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
@@ -23,6 +23,7 @@ use super::{Expression, Rows};
 pub(super) fn embed_expressions(mut node: LogicalPlan) -> Result<LogicalPlan> {
     if let LogicalPlan::Join(join) = &mut node
         && !join.on.is_empty()
+        && !matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full)
         && !join.null_aware
     {
         // A semi join goes through every pair with equal keys before it gives a row. This is a check among them.

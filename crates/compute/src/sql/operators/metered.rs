@@ -12,7 +12,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::{Array, RecordBatch};
+use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::{partition, sort_to_indices};
 use arrow::datatypes::{FieldRef, Schema};
 use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::{ColumnarValue, Operator};
@@ -33,9 +34,12 @@ const LINEAR_GROWTH: usize = 3;
 /// One row cannot be split, and this many comparisons take about half a second.
 const ROW_COMPARISONS_MAX: usize = 1 << 28;
 
-/// What a pattern costs cannot be told from its length, so a first step of so many rows is timed.
-const TIMED_ROWS: usize = 4;
+/// What a pattern costs cannot be told from its length, so a first step of one row is timed, and the next are sized to
+/// take this long.
 const STEP_TIME: Duration = Duration::from_millis(50);
+
+/// A step keeps each regular expression that it compiles, and a short one can take 10 MB.
+const PATTERNS_IN_A_STEP: usize = 4;
 
 /// A constant of up to this size may be copied for each row of a batch unannounced.
 const SMALL_CONSTANT_BYTES: usize = 64;
@@ -51,8 +55,10 @@ enum Cost {
     Separates,
     /// It may compare each part of the first argument with each part of the second.
     Compares,
-    /// It matches a pattern. `substitutes` is as above.
+    /// It matches the regular expression that is its second argument. `substitutes` is as above.
     Matches { substitutes: Option<usize> },
+    /// It is a `LIKE` whose pattern is long, or differs between rows.
+    Like,
     /// It is a branch of a `CASE`, which copies a constant for each row.
     Branch,
 }
@@ -73,7 +79,7 @@ impl Cost {
         }
         if let Some(like) = node.downcast_ref::<LikeExpr>() {
             let is_plain = like.pattern().downcast_ref::<Literal>().is_some_and(is_small);
-            return Some(if is_plain { Cost::Linear } else { Cost::Matches { substitutes: None } });
+            return Some(if is_plain { Cost::Linear } else { Cost::Like });
         }
         if let Some(binary) = node.downcast_ref::<BinaryExpr>() {
             return match binary.op() {
@@ -140,9 +146,17 @@ impl Arguments {
             Cost::Substitutes(place) | Cost::Matches { substitutes: Some(place) } => widest_from(place),
             Cost::Compares => widest_from(1),
             Cost::Separates => values.len(),
-            Cost::Linear | Cost::Matches { .. } | Cost::Branch => 0,
+            Cost::Linear | Cost::Matches { .. } | Cost::Like | Cost::Branch => 0,
         };
         Arguments { values, cost, factor }
+    }
+
+    /// Each row's regular expression, if there is one and it is not a constant.
+    fn patterns(&self) -> Option<&ArrayRef> {
+        match (self.cost, self.values.get(1)) {
+            (Cost::Matches { .. }, Some(ColumnarValue::Array(patterns))) => Some(patterns),
+            _ => None,
+        }
     }
 
     /// At most how many bytes a step allocates, and how many comparisons it makes.
@@ -175,9 +189,25 @@ impl Arguments {
 }
 
 impl Metered {
-    fn evaluate_in_steps(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
+    fn evaluate_arguments_first(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
         let values = self.node.children().into_iter().map(|child| child.evaluate(batch)).collect::<Result<_>>()?;
-        let (arguments, count) = (Arguments::new(values, self.cost), batch.num_rows());
+        let (mut arguments, count) = (Arguments::new(values, self.cost), batch.num_rows());
+        let Some(patterns) = arguments.patterns() else { return self.evaluate_in_steps(&arguments, count) };
+
+        // Rows with the same pattern are brought together, or every step would compile every pattern again.
+        let order = sort_to_indices(patterns, None, None)?;
+        for value in &mut arguments.values {
+            if let ColumnarValue::Array(array) = value {
+                *array = sizes::take(array, &order)?;
+            }
+        }
+        let mut places = vec![0; count];
+        order.values().iter().zip(0..).for_each(|(&row, place)| places[row as usize] = place);
+        let results = self.evaluate_in_steps(&arguments, count)?.into_array(count)?;
+        Ok(ColumnarValue::Array(sizes::take(&results, &UInt32Array::from(places))?))
+    }
+
+    fn evaluate_in_steps(&self, arguments: &Arguments, count: usize) -> Result<ColumnarValue> {
         let mut columns = Vec::new();
         let leaf = |value: &ColumnarValue| -> Physical {
             match value {
@@ -195,19 +225,26 @@ impl Metered {
             return kernel.evaluate(&input);
         }
 
-        let mut most_rows = if matches!(self.cost, Cost::Matches { .. }) { TIMED_ROWS } else { count };
-        let (mut parts, mut start, mut step_time) = (Vec::new(), 0, None);
+        let same_pattern =
+            arguments.patterns().map(|patterns| partition(std::slice::from_ref(patterns))).transpose()?;
+        let same_pattern = same_pattern.map(|partitions| partitions.ranges()).unwrap_or_default();
+        let mut most_rows = if matches!(self.cost, Cost::Matches { .. } | Cost::Like) { 1 } else { count };
+        let (mut parts, mut start, mut step_time) = (Vec::new(), 0, STEP_TIME);
         while start < count || parts.is_empty() {
-            let rows = arguments.admit(start..count.min(start + most_rows))?;
+            let last_pattern = same_pattern.partition_point(|rows| rows.end <= start) + PATTERNS_IN_A_STEP - 1;
+            let end = same_pattern.get(last_pattern).map_or(count, |rows| rows.end);
+            let rows = arguments.admit(start..end.min(start + most_rows))?;
             if rows.len() == count {
                 return kernel.evaluate(&input);
             }
             let began = Instant::now();
             parts.push(kernel.evaluate(&input.slice(start, rows.len()))?.into_array(rows.len())?);
             let took = began.elapsed().max(Duration::from_micros(1));
-            // Each step compiles a constant pattern again. If that is slow, steps must be longer or it is all they do.
-            let step_time = *step_time.get_or_insert(STEP_TIME.max(4 * took));
-            most_rows = ((rows.len() as f64 * step_time.div_duration_f64(took)) as usize).clamp(1, count);
+            if rows.len() == 1 {
+                // Each step compiles its pattern again. If that is slow, steps must be longer or it is all they do.
+                step_time = step_time.max(2 * took);
+            }
+            most_rows = ((rows.len() as f64 * step_time.div_duration_f64(took)).ceil() as usize).clamp(1, count);
             start = rows.end;
         }
         Ok(ColumnarValue::Array(sizes::concat(&parts.iter().map(Arc::as_ref).collect::<Vec<&dyn Array>>())?))
@@ -217,7 +254,7 @@ impl Metered {
 impl PhysicalExpr for Metered {
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
         if self.cost != Cost::Branch {
-            return self.evaluate_in_steps(batch);
+            return self.evaluate_arguments_first(batch);
         }
         let value = self.node.evaluate(batch)?;
         if let ColumnarValue::Scalar(constant) = &value {

@@ -19,6 +19,7 @@ use datafusion::logical_expr::{
     Volatility, WindowFunctionDefinition, WindowUDF, WindowUDFImpl,
 };
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::Literal;
 
 use super::sizes::{self, bytes_in, fixed_width, reserve, scalar_bytes, widest};
 
@@ -178,13 +179,17 @@ impl WindowUDFImpl for MeteredFunction {
     }
 
     fn partition_evaluator(&self, arguments: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
-        Ok(Box::new(MeteredEvaluator { inner: self.0.partition_evaluator_factory(arguments)? }))
+        let constants = arguments.input_exprs().iter().filter_map(|argument| argument.downcast_ref::<Literal>());
+        let constant_bytes = constants.map(|constant| scalar_bytes(constant.value())).sum();
+        Ok(Box::new(MeteredEvaluator { inner: self.0.partition_evaluator_factory(arguments)?, constant_bytes }))
     }
 }
 
 #[derive(Debug)]
 struct MeteredEvaluator {
     inner: Box<dyn PartitionEvaluator>,
+    /// Of its constant arguments. Every row may get a copy of `lag`'s default.
+    constant_bytes: usize,
 }
 
 impl PartitionEvaluator for MeteredEvaluator {
@@ -195,23 +200,23 @@ impl PartitionEvaluator for MeteredEvaluator {
 
     /// Any one value, even from an earlier batch, may be given to every row. The first row's shows if it is large.
     fn evaluate_ranges(&mut self, values: &[ArrayRef], ranges: &[Range<usize>]) -> Result<ArrayRef> {
-        const ROWS_IN_A_STEP: usize = 32;
+        const STEP_BYTES: usize = 16 << 20;
         reserve(0)?;
         if ranges.len() <= 1 || values.iter().all(|column| fixed_width(column.data_type()).is_some()) {
             return self.inner.evaluate_ranges(values, ranges);
         }
-        let (mut parts, mut widest_bytes) = (Vec::new(), widest(&values[0]));
-        for step in std::iter::once(&ranges[..1]).chain(ranges[1..].chunks(ROWS_IN_A_STEP)) {
-            reserve(widest_bytes * step.len())?;
-            let part = self.inner.evaluate_ranges(values, step)?;
-            widest_bytes = widest_bytes.max(widest(&part));
-            parts.push(part);
+        let first = self.inner.evaluate_ranges(values, &ranges[..1])?;
+        let row_bytes = widest(&first).max(widest(&values[0])).max(1);
+        let mut parts = vec![first];
+        for step in ranges[1..].chunks(STEP_BYTES.div_ceil(row_bytes)) {
+            reserve(row_bytes * step.len())?;
+            parts.push(self.inner.evaluate_ranges(values, step)?);
         }
         Ok(sizes::concat(&Vec::from_iter(parts.iter().map(Arc::as_ref)))?)
     }
 
     fn evaluate_all(&mut self, values: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
-        reserve(0)?;
+        reserve(self.constant_bytes * rows)?;
         self.inner.evaluate_all(values, rows)
     }
 
