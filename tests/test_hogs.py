@@ -47,7 +47,7 @@ TOO_LARGE = {
         f"SELECT first_value(repeat(service, CASE WHEN n = 1 THEN 1200 END)) OVER (ORDER BY n) AS v "
         f"FROM (SELECT service, row_number() OVER (ORDER BY shipment_id) AS n FROM {DAY})"
     ),
-    "nested ||": multiplied(ID, 8),
+    "nested ||": multiplied(f"repeat({ID}, 20)", 3),
     "nested replace": f"SELECT {replaced(ID, 9)} AS v FROM {DAY}",
 }
 
@@ -81,6 +81,13 @@ def test_an_endless_query_yields_and_stops_when_it_is_cancelled(cluster, case):
     outcome = try_query(cluster, TOO_LONG[case])
     assert not outcome.harms, outcome
     assert outcome.ending == "cancelled" or "ran out of memory" in outcome.message, outcome
+
+
+def test_several_hogs_at_once_harm_only_themselves(cluster):
+    lengths = (f"SELECT max(length(CAST(v AS VARCHAR))) FROM ({rows})" for rows in TOO_LARGE.values())
+    endless = (TOO_LONG[case] for case in ("join on a hot key", "band join", "a job with no chunks"))
+    outcome = try_query(cluster, TOO_LONG["edit distances"], allowed_cpu_s=12, companions=[*endless, *lengths])
+    assert not outcome.harms, outcome
 
 
 def test_a_query_may_use_most_of_what_is_free(cluster):

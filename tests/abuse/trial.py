@@ -8,7 +8,7 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from http.client import HTTPException
@@ -52,11 +52,17 @@ def small_cluster(firstlight: Firstlight, folder: Path, tables: Tables) -> Itera
         yield cluster
 
 
-def try_query(cluster: Cluster, sql: str, allowed_cpu_s: float = 3, **options) -> Outcome:
-    """Cancels the query once the nodes have spent `allowed_cpu_s` on it between them."""
+def try_query(
+    cluster: Cluster, sql: str, allowed_cpu_s: float = 3, companions: Iterable[str] = (), **options
+) -> Outcome:
+    """Cancels the query once the nodes have spent `allowed_cpu_s` on it between them. `companions` run beside it."""
     outcome = Outcome(sql)
     with _killed_at_twice_the_budget(cluster, outcome):
         try:
+            for companion in companions:
+                # One that runs out of memory while it is being planned is refused.
+                with suppress(RefusedError):
+                    cluster.api.submit(companion)
             _run_and_cancel(cluster, outcome, allowed_cpu_s, options)
             _expect_rest(cluster, outcome)
         except (OSError, HTTPException, RefusedError) as error:
@@ -88,7 +94,7 @@ def _run_and_cancel(cluster: Cluster, outcome: Outcome, allowed_cpu_s: float, op
         while job and _state(api, job) == "running" and may_go_on():
             time.sleep(LOOK_PERIOD_S)
         _ask_beside(cluster, outcome)
-    # It may have become a job at the last moment.
+    # It may have become a job at the last moment, and there may be companions.
     for running in api.json("GET", "/v1/jobs"):
         if running["state"] == "running":
             api.cancel(running["job"])
@@ -111,7 +117,7 @@ def _ask_beside(cluster: Cluster, outcome: Outcome) -> None:
             while time.monotonic() - began < SMALL_PATIENCE_S and (line := reply.readline()):
                 last = json.loads(line) if line.strip() else last
         outcome.small_wait_s = max(outcome.small_wait_s, time.monotonic() - began)
-        if last.get("type") != "final":
+        if last.get("type") != "final" or outcome.small_wait_s > SMALL_PATIENCE_S:
             outcome.harms.append(f"a small query beside it got no answer from {node.id}: {last}")
             return
 

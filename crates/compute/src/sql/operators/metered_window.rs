@@ -1,7 +1,7 @@
 //! Puts [checks](crate::budget::check) inside DataFusion's window operators, by wrapping the functions that they call.
 //!
 //! Those operators take a whole partition in one step, and its output may be quadratic: `array_agg(x) OVER ()` gives
-//! every row a copy of every value. Invariant: there is a check for each value that a function gives, and room is
+//! every row a copy of every value. Invariant: there is a check for every few values that a function gives, and room is
 //! reserved before a value is copied for many rows.
 
 use std::ops::Range;
@@ -23,12 +23,40 @@ use datafusion::physical_expr::expressions::Literal;
 
 use super::sizes::{self, bytes_in, fixed_width, reserve, scalar_bytes, widest};
 
+/// A check costs about as much as adding a row to a sum, so values of a fixed width share one.
+const SMALL_VALUES_FOR_A_CHECK: usize = 32;
+
+/// Checks as a function gives its values.
+#[derive(Debug)]
+struct Meter {
+    is_small: bool,
+    given: usize,
+}
+
+impl Meter {
+    fn new(result: &DataType) -> Meter {
+        Meter { is_small: result.is_primitive() || *result == DataType::Boolean, given: 0 }
+    }
+
+    /// Passes on a value, which may be copied for so many `rows`.
+    fn pass(&mut self, value: ScalarValue, rows: usize) -> Result<ScalarValue> {
+        self.given += 1;
+        if self.is_small && self.given % SMALL_VALUES_FOR_A_CHECK != 1 {
+            return Ok(value);
+        }
+        // A list that shared its memory with the last would go uncounted until all of them are copied into a column.
+        let value = value.compacted();
+        reserve(scalar_bytes(&value) * rows)?;
+        Ok(value)
+    }
+}
+
 /// Wraps the function of `call`.
 pub(super) fn meter(call: &mut WindowFunction, input: &DFSchema) -> Result<()> {
     let result = Expr::from(call.clone()).get_type(input)?;
     call.fun = match call.fun.clone() {
         WindowFunctionDefinition::WindowUDF(function) => {
-            WindowFunctionDefinition::WindowUDF(Arc::new(MeteredFunction(function).into()))
+            WindowFunctionDefinition::WindowUDF(Arc::new(MeteredFunction(function, result).into()))
         }
         WindowFunctionDefinition::AggregateUDF(function) => {
             // DataFusion would hide from the accumulator the rows that fail a FILTER, though they get its value too.
@@ -60,7 +88,13 @@ impl MeteredAggregate {
         create: fn(&AggregateUDF, AccumulatorArgs) -> Result<Box<dyn Accumulator>>,
     ) -> Result<Box<dyn Accumulator>> {
         let call = AccumulatorArgs { exprs: self.own(call.exprs), expr_fields: self.own(call.expr_fields), ..call };
-        Ok(Box::new(MeteredAccumulator { inner: create(&self.function, call)?, filters: self.filters, new_rows: 0 }))
+        let meter = Meter::new(call.return_type());
+        Ok(Box::new(MeteredAccumulator {
+            inner: create(&self.function, call)?,
+            meter,
+            filters: self.filters,
+            new_rows: 0,
+        }))
     }
 }
 
@@ -97,6 +131,7 @@ impl AggregateUDFImpl for MeteredAggregate {
 #[derive(Debug)]
 struct MeteredAccumulator {
     inner: Box<dyn Accumulator>,
+    meter: Meter,
     filters: bool,
     /// The rows of the last update. When the frame is a whole partition, each is given a copy of the next value.
     new_rows: usize,
@@ -115,7 +150,7 @@ impl MeteredAccumulator {
 impl Accumulator for MeteredAccumulator {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         self.new_rows = values[0].len();
-        if self.new_rows > 1 {
+        if !self.meter.is_small {
             // This counts a constant argument once for each row, as `string_agg` does its separator.
             reserve(values.iter().map(|column| bytes_in(column, 0..column.len())).sum())?;
         }
@@ -131,10 +166,7 @@ impl Accumulator for MeteredAccumulator {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        // A list that shared its memory with the last would go uncounted until all of them are copied into a column.
-        let value = self.inner.evaluate()?.compacted();
-        reserve(scalar_bytes(&value) * std::mem::take(&mut self.new_rows))?;
-        Ok(value)
+        self.meter.pass(self.inner.evaluate()?, std::mem::take(&mut self.new_rows))
     }
 
     fn size(&self) -> usize {
@@ -150,8 +182,9 @@ impl Accumulator for MeteredAccumulator {
     }
 }
 
+/// A function that is no aggregate, and the type of its result.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct MeteredFunction(Arc<WindowUDF>);
+struct MeteredFunction(Arc<WindowUDF>, DataType);
 
 impl WindowUDFImpl for MeteredFunction {
     fn name(&self) -> &str {
@@ -181,28 +214,32 @@ impl WindowUDFImpl for MeteredFunction {
     fn partition_evaluator(&self, arguments: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
         let constants = arguments.input_exprs().iter().filter_map(|argument| argument.downcast_ref::<Literal>());
         let constant_bytes = constants.map(|constant| scalar_bytes(constant.value())).sum();
-        Ok(Box::new(MeteredEvaluator { inner: self.0.partition_evaluator_factory(arguments)?, constant_bytes }))
+        Ok(Box::new(MeteredEvaluator {
+            inner: self.0.partition_evaluator_factory(arguments)?,
+            meter: Meter::new(&self.1),
+            constant_bytes,
+        }))
     }
 }
 
 #[derive(Debug)]
 struct MeteredEvaluator {
     inner: Box<dyn PartitionEvaluator>,
+    meter: Meter,
     /// Of its constant arguments. Every row may get a copy of `lag`'s default.
     constant_bytes: usize,
 }
 
 impl PartitionEvaluator for MeteredEvaluator {
     fn evaluate(&mut self, values: &[ArrayRef], range: &Range<usize>) -> Result<ScalarValue> {
-        reserve(0)?;
-        Ok(self.inner.evaluate(values, range)?.compacted())
+        self.meter.pass(self.inner.evaluate(values, range)?, 1)
     }
 
     /// Any one value, even from an earlier batch, may be given to every row. The first row's shows if it is large.
     fn evaluate_ranges(&mut self, values: &[ArrayRef], ranges: &[Range<usize>]) -> Result<ArrayRef> {
         const STEP_BYTES: usize = 16 << 20;
         reserve(0)?;
-        if ranges.len() <= 1 || values.iter().all(|column| fixed_width(column.data_type()).is_some()) {
+        if ranges.len() <= 1 || self.meter.is_small {
             return self.inner.evaluate_ranges(values, ranges);
         }
         let first = self.inner.evaluate_ranges(values, &ranges[..1])?;

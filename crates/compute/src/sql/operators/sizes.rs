@@ -11,7 +11,7 @@ use datafusion::common::{DataFusionError, ScalarValue};
 use crate::budget;
 
 /// An upper bound below this is good enough, and spares a pass over the rows.
-const TRIFLE_BYTES: usize = 4 << 20;
+const TRIFLE_BYTES: usize = 8 << 20;
 
 /// [`budget::reserve`], for code that returns Arrow's or DataFusion's errors.
 pub(in crate::sql) fn reserve(bytes: usize) -> Result<(), ArrowError> {
