@@ -90,6 +90,13 @@ def test_several_hogs_at_once_harm_only_themselves(cluster):
     assert not outcome.harms, outcome
 
 
+@pytest.mark.parametrize("key", ["service", "service, event"])
+def test_a_subquery_with_few_keys_in_many_rows_takes_no_time(cluster, key):
+    absent = f"SELECT count(*) FROM {DAY} WHERE ({key}) NOT IN (SELECT {key} FROM {DAY})"
+    outcome = try_query(cluster, f"SELECT count(*) FROM scans WHERE customer_id < ({absent})", allowed_cpu_s=20)
+    assert (outcome.harms, outcome.ending) == ([], "finished"), outcome
+
+
 def test_a_query_may_use_most_of_what_is_free(cluster):
     """It holds over 100 MB in one piece: much more than is set aside for a thread."""
     lists = f"SELECT lag(repeat({ID}, 25)) OVER (ORDER BY shipment_id, scan_time) AS v FROM {DAY}"

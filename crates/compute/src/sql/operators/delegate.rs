@@ -14,7 +14,7 @@ use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, TableScanBuilder, Window, WindowFunctionDefinition, cast,
+    Expr, ExprSchemable, Join, JoinType, LogicalPlan, TableScanBuilder, Window, WindowFunctionDefinition, cast,
 };
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr::expressions::Column;
@@ -26,9 +26,11 @@ use futures::StreamExt;
 use tokio::runtime::Runtime;
 
 use super::embedded::embed_expressions;
+use super::join_index::JoinIndex;
+use super::rows::decode;
 use super::sizes::widest;
 use super::sliding::without_subtraction;
-use super::{Rows, Sink, metered_window};
+use super::{Expression, Rows, Sink, metered_window};
 use crate::budget;
 use crate::sql::error::Result;
 use crate::sql::language::{CONFIG, window_counterpart};
@@ -58,6 +60,9 @@ pub(super) fn stream(plan: &LogicalPlan, mut inputs: Vec<Rows>, sink: Sink<'_>) 
     for rows in inputs.iter_mut().filter(|_| is_window) {
         rows.carried.push(Arc::new(UInt64Array::from_iter_values(0..rows.count as u64)));
     }
+    if let LogicalPlan::Join(join) = plan {
+        drop_repeated_keys(join, &mut inputs)?;
+    }
     let widths = Vec::from_iter(inputs.iter().flat_map(|rows| &rows.columns).map(|column| widest(column)));
     let (row_bytes, step_bytes) = (widths.iter().sum::<usize>(), unnested_bytes(plan, &widths));
     let batch_rows = (BATCH_BYTES / row_bytes.max(1)).clamp(1, SESSION.config().batch_size());
@@ -80,6 +85,24 @@ pub(super) fn stream(plan: &LogicalPlan, mut inputs: Vec<Rows>, sink: Sink<'_>) 
         pass_on(batch)?;
     }
     if is_empty { pass_on(RecordBatch::new_empty(output.schema())) } else { Ok(()) }
+}
+
+/// A join that asks only whether a key exists needs each key once. DataFusion would go through every pair of rows with
+/// equal keys, and with no filter among them nothing could interrupt it.
+fn drop_repeated_keys(join: &Join, inputs: &mut [Rows]) -> Result<()> {
+    let (side, schema) = match join.join_type {
+        _ if join.filter.is_some() || join.on.is_empty() => return Ok(()),
+        JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => (1, join.right.schema()),
+        JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => (0, join.left.schema()),
+        JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full => return Ok(()),
+    };
+    let rows = &mut inputs[side];
+    let key =
+        |(left, right): &(Expr, Expr)| Ok(decode(&Expression::compile([left, right][side], schema)?.evaluate(rows)?)?);
+    let keys = join.on.iter().map(key).collect::<Result<Vec<_>>>()?;
+    // NULL counts as a key, since `NOT IN` must know of it.
+    *rows = rows.take(&JoinIndex::new(&keys, rows.count, true)?.first_rows())?;
+    Ok(())
 }
 
 /// `unnest` copies a row for each item of its list in one step, however small the batches. `widths` are its columns' most.

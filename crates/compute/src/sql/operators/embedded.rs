@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, JoinType, Result};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
@@ -22,11 +22,10 @@ use super::{Expression, Rows};
 /// `node`, with each of its scalar expressions replaced by a call.
 pub(super) fn embed_expressions(mut node: LogicalPlan) -> Result<LogicalPlan> {
     if let LogicalPlan::Join(join) = &mut node
-        && !join.on.is_empty()
-        && !matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full)
-        && !join.null_aware
+        && join.null_aware
+        && join.on.len() > 1
     {
-        // A semi join goes through every pair with equal keys before it gives a row. This is a check among them.
+        // `NOT IN` of several columns compares a row that has a NULL with every other. This is a check among those pairs.
         join.filter.get_or_insert_with(|| lit(true).is_true());
     }
     let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));

@@ -87,6 +87,12 @@ impl JoinIndex {
         })
     }
 
+    /// The first row of each bucket.
+    pub(super) fn first_rows(&self) -> UInt32Array {
+        let buckets = 0..self.starts.len() as u32 - 1;
+        UInt32Array::from_iter_values(buckets.filter_map(|bucket| self.rows_in(bucket).first().copied()))
+    }
+
     pub(super) fn rows_in(&self, bucket: u32) -> &[u32] {
         &self.members[self.starts[bucket as usize] as usize..self.starts[bucket as usize + 1] as usize]
     }
