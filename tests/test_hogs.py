@@ -40,8 +40,10 @@ def replaced(text: str, times: int) -> str:
 
 ID = "CAST(shipment_id AS VARCHAR)"
 TOO_LARGE = {
-    "array_agg over a partition": f"SELECT array_agg(shipment_id) OVER (PARTITION BY service) AS v FROM {DAY}",
-    "the same, filtered": f"SELECT array_agg(shipment_id) FILTER (WHERE weight_kg > 30) OVER () AS v FROM {DAY}",
+    "array_agg": f"SELECT array_max(array_agg(shipment_id) OVER (PARTITION BY service)) AS v FROM {DAY}",
+    "the same, filtered": (
+        f"SELECT array_max(array_agg(shipment_id) FILTER (WHERE weight_kg > 30) OVER ()) AS v FROM {DAY}"
+    ),
     "running string_agg": f"SELECT string_agg({ID}, ',') OVER (ORDER BY shipment_id) AS v FROM {DAY}",
     "one value for every row": (
         f"SELECT first_value(repeat(service, CASE WHEN n = 1 THEN 1200 END)) OVER (ORDER BY n) AS v "

@@ -21,7 +21,7 @@ TEXTS = [
     "CASE WHEN weight_kg > 0.1 THEN repeat('o', {n}) ELSE {t} END",
     "coalesce(nullif({t}, {t}), repeat('o', {n}))",
     "array_to_string({l}, {t})",
-    "CAST({l} AS VARCHAR)",
+    "array_to_string({l}, ',')",
 ]
 LISTS = [
     "string_to_array({t}, NULL)",
@@ -104,9 +104,8 @@ class Grammar:
     # Each shape gives rows with a column `v`.
 
     def expression(self) -> str:
-        return (
-            f"SELECT {self.fill(self.pick(['{t}', '{t}', '{l}']), self.random.randint(1, 4))} AS v FROM {self.table()}"
-        )
+        value = self.fill(self.pick(["{t}", "{t}", "cardinality({l})"]), self.random.randint(1, 4))
+        return f"SELECT {value} AS v FROM {self.table()}"
 
     def filter(self) -> str:
         condition = self.fill(self.pick(CONDITIONS), self.random.randint(0, 2))
@@ -114,7 +113,10 @@ class Grammar:
 
     def window(self) -> str:
         function = self.fill(self.pick(WINDOW_FUNCTIONS), self.random.randint(0, 1))
-        return f"SELECT {function} OVER ({self.pick(FRAMES)}) AS v FROM {self.table()}"
+        value = f"{function} OVER ({self.pick(FRAMES)})"
+        if function.startswith(("array_agg", "last_value")):
+            value = f"array_to_string({value}, ',')"
+        return f"SELECT {value} AS v FROM {self.table()}"
 
     def join(self) -> str:
         kind, value = (
