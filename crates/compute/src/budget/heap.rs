@@ -11,6 +11,9 @@ const BATCH_BYTES: usize = 256 << 10;
 
 static PROCESS_BYTES: AtomicIsize = AtomicIsize::new(0);
 
+/// How much of that has been [disowned](disown).
+static DISOWNED_BYTES: AtomicIsize = AtomicIsize::new(0);
+
 struct ThreadCount {
     /// What this thread has added to [`PROCESS_BYTES`].
     flushed: Cell<isize>,
@@ -62,6 +65,11 @@ pub(super) fn process_bytes() -> u64 {
     PROCESS_BYTES.load(Relaxed).max(0) as u64
 }
 
+/// The most that tasks can be holding between them.
+pub(super) fn owned_bytes() -> u64 {
+    (PROCESS_BYTES.load(Relaxed) - DISOWNED_BYTES.load(Relaxed)).max(0) as u64
+}
+
 /// What this thread has allocated, less what it has freed. Only differences between two readings mean anything.
 pub(super) fn thread_bytes() -> isize {
     COUNT.with(|count| count.flushed.get().wrapping_add(count.unflushed.get()))
@@ -69,6 +77,7 @@ pub(super) fn thread_bytes() -> isize {
 
 /// Takes `bytes` off this thread's count, because something else now accounts for them. The process's count stays.
 pub(crate) fn disown(bytes: isize) {
+    DISOWNED_BYTES.fetch_add(bytes, Relaxed);
     COUNT.with(|count| count.flushed.set(count.flushed.get().wrapping_sub(bytes)));
 }
 

@@ -76,7 +76,9 @@ impl Account {
 
 impl Task {
     fn allocated_bytes(&self) -> u64 {
-        heap::thread_bytes().wrapping_sub(self.baseline).max(0) as u64 / GRAIN_BYTES * GRAIN_BYTES
+        // What a task hands to another thread to free stays on its count, which could then grow without limit.
+        let counted_bytes = heap::thread_bytes().wrapping_sub(self.baseline).max(0) as u64;
+        counted_bytes.min(heap::owned_bytes()) / GRAIN_BYTES * GRAIN_BYTES
     }
 
     fn book(&mut self, held_bytes: u64, reserved_bytes: u64) {
