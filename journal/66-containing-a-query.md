@@ -14,7 +14,7 @@ Only the last was built. The others were ruled out by reading.
 | --- | --- |
 | DataFusion's `MemoryPool` | It knows only what operators declare. Expressions and the window operators, where the trouble was, declare nothing. |
 | Fail the allocation | Rust aborts the process on a null pointer, and unwinding out of an allocator is undefined. |
-| A process for each query | It would contain everything, but state, caches and the exchange are shared by design, and a first estimate takes less than a process's start. |
+| A process for each query | It would contain everything, but state, caches and the exchange are shared by design. |
 | A fixed limit for each query | A limit that is safe for 50 queries at once refuses what one could easily do alone. |
 | **Count in the allocator, and check between steps** | Chosen. It sees every allocation, whoever wrote the code. |
 
@@ -41,7 +41,8 @@ the task goes on in 20 ms loans that the scheduler ranks like any errand of its 
 
 ## What the fuzzer and the tests found afterwards
 
-Two runs of the fuzzer, of 80 and 150 queries, each found one harmful query. Cases written by hand found the others.
+Two runs of the fuzzer, of 80 and 150 queries, each found one harmful query, and a third of 130, after those were mended, found none.
+Cases written by hand, and the tests of limits, found the others.
 
 | Found | Cause | Remedy |
 | --- | --- | --- |
