@@ -42,7 +42,7 @@ ID = "CAST(shipment_id AS VARCHAR)"
 TOO_LARGE = {
     "array_agg": f"SELECT array_max(array_agg(shipment_id) OVER (PARTITION BY service)) AS v FROM {DAY}",
     "the same, filtered": (
-        f"SELECT array_max(array_agg(shipment_id) FILTER (WHERE weight_kg > 30) OVER ()) AS v FROM {DAY}"
+        f"SELECT array_max(array_agg(shipment_id) FILTER (WHERE shipment_id % 101 = 0) OVER ()) AS v FROM {DAY}"
     ),
     "running string_agg": f"SELECT string_agg({ID}, ',') OVER (ORDER BY shipment_id) AS v FROM {DAY}",
     "one value for every row": (
