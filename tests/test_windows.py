@@ -236,6 +236,8 @@ def test_a_name_that_is_used_again_numbers_its_windows_on_from_the_last_job(firs
             resume("other", 0, 1)
 
         api.cancel("busy")
+        *_, stopped = api.watch("busy", 6)
+        assert (stopped["type"], stopped["seq"]) == ("stopped", 6)
         wait_until(lambda: not api.json("GET", "/v1/jobs"), "the jobs are collected")
         api.submit(sql, name="busy", since="start")
         assert resume("busy", 6, 3) == [(7, 0), (8, 1), (9, 2)]

@@ -60,7 +60,8 @@ struct Driver {
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
 }
 
-/// Whether the tables' files are as they were indexed. Estimates do not wait for this, but the exact answer does.
+/// Whether the tables' files are as they were indexed. Estimates do not wait for this. Whatever is final does: the
+/// exact answer, an estimate that ends the job, and windows.
 type FileCheck = Shared<BoxFuture<'static, Result<(), Failure>>>;
 
 enum Reply {
@@ -99,13 +100,14 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
     let mut members = context.membership.changes();
     let (version, ledger) = stored.map(|stored| (stored.version, stored.value)).unzip();
     let waits = Waits::of(&job.plan, ledger.as_ref());
+    let has_published = ledger.as_ref().and_then(|it| it.course.as_ref()).is_some_and(|it| it.published.count() > 0);
     let mut suspects = context.suspicion.suspects();
     let mut halts = context.records.halt_changes();
     let mut coordinator =
         Coordinator::new(context.now(), context.id, job.terms.clone(), ledger, &members.borrow_and_update().ids());
     // At the start a node is cheap to do without. Later, a silent one is given a little longer.
     suspects.borrow_and_update().keys().for_each(|&node| coordinator.on_absent(node));
-    let file_check = check_files(context.clone(), job.clone(), version.is_some()).boxed().shared();
+    let file_check = check_files(context.clone(), job.clone(), has_published).boxed().shared();
     let replies = FuturesUnordered::from_iter([file_check.clone().map(Reply::FilesChecked).boxed()]);
     let mut driver = Driver {
         context: context.clone(),
@@ -261,8 +263,11 @@ impl Driver {
             }
             CoordinatorAction::Harvest { commit, yields, first_seq } => {
                 let (seq, epoch) = (commit.seq, self.coordinator.ledger().epoch);
-                let harvesting =
-                    self.steward.clone().map(|steward| steward.harvest(commit, yields, (first_seq, epoch)));
+                let file_check = self.file_check.clone();
+                let harvesting = self.steward.clone().map(|steward| async move {
+                    file_check.await?;
+                    steward.harvest(commit, yields, (first_seq, epoch)).await
+                });
                 self.replies.extend(harvesting.map(|it| it.map(move |outcome| Reply::Harvested(seq, outcome)).boxed()));
             }
             CoordinatorAction::Scout { from, rest } => {
@@ -339,13 +344,20 @@ async fn store(
     Reply::Stored { version, last_event }
 }
 
-async fn check_files(context: Arc<Context>, job: Arc<Job>, is_takeover: bool) -> Result<(), Failure> {
-    // A continuous query keeps the tables that it began with, and the loss of a node is no reason to end it.
-    if is_takeover && job.plan.continuous.is_some() {
+async fn check_files(context: Arc<Context>, job: Arc<Job>, has_published: bool) -> Result<(), Failure> {
+    // A published window shows that an earlier coordinator's check passed. A continuous query keeps the tables that it
+    // began with, and the loss of a node is no reason to end it.
+    if has_published {
         return Ok(());
     }
     let pins = || job.plan.sampled.iter().chain(&job.plan.whole).cloned().collect();
-    persistently(|| context.catalog.check_files(pins())).await
+    // An outage of any length says nothing about the files. The driver drops this future when the job ends.
+    loop {
+        match persistently(|| context.catalog.check_files(pins())).await {
+            Err(Failure::Transient(why)) => tracing::warn!(job = %job.id, why, "cannot check the tables' files yet"),
+            outcome => return outcome,
+        }
+    }
 }
 
 async fn finish(
@@ -371,7 +383,7 @@ async fn finish(
         }
         outcome => outcome?,
     };
-    if commit.complete {
+    if commit.complete || finished.precision == Precision::Sufficient {
         file_check.await?;
     }
     let verdict = match finished.precision {

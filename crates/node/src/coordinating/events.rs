@@ -75,9 +75,10 @@ pub(crate) fn recovery_event(recovering: bool) -> EncodedEvent {
 
 /// What a job that is stopped before its first estimate has to show, and a continuous one after its last window.
 fn no_answer(job: &Job, ledger: &Ledger) -> Answer {
+    let windows_before = job.plan.continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
     Answer {
         job: job.id.to_string(),
-        seq: ledger.course.as_ref().map_or(0, |course| course.published.count()),
+        seq: windows_before + ledger.course.as_ref().map_or(0, |course| course.published.count()),
         coverage: 0.0,
         row_count: 0,
         rows: ArrowRows::default(),
