@@ -40,7 +40,8 @@ impl Stream {
         let mut following = self.watch(partition);
         let decided = following.wait_for(|progress| progress.position.offset > offset || progress.halted.is_some());
         let progress = decided.await.map_err(|_| unseen())?.clone();
-        if let Some(why) = progress.halted {
+        // A batch that was decided before the halt counts, and its sender must be told so.
+        if let Some(why) = progress.halted.filter(|_| progress.position.offset <= offset) {
             return Err(Failure::Permanent(why));
         }
         for seq in (0..progress.position.seq).rev() {

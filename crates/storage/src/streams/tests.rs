@@ -215,3 +215,13 @@ fn a_creation_that_died_neither_holds_the_name_nor_takes_it_back() {
         assert_eq!(streams.named("t").await.unwrap().unwrap().id(), created.id());
     });
 }
+
+#[test]
+fn a_halt_fails_only_the_batches_that_were_not_decided_before_it() {
+    let mut rig = Rig::new();
+    let Decision { from, to, .. } = rig.decide();
+    rig.stream.halt(&firstlight_model::Failure::Permanent("halted".to_owned()));
+    let is_conflict = |offset| rig.runtime.block_on(rig.stream.is_conflict_as_decided(0, offset));
+    assert!(!is_conflict(from.offset).unwrap());
+    assert!(is_conflict(to.offset).unwrap_err().to_string().contains("halted"));
+}
