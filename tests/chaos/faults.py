@@ -337,7 +337,7 @@ def flip_bits_in_checkpoints(it: Strike):
     """A checkpoint is read only when its reducer is lost."""
     checkpoints = it.rig.store_folder / "checkpoints"
     victim = it.coordinator_with_checkpoints(checkpoints)
-    for _ in _rotting(it, lambda: checkpoints.glob("*/*/*")):
+    for _ in _rotting(it, lambda: filter(Path.is_file, checkpoints.rglob("*"))):
         yield from dead(it, [victim])
 
 
