@@ -1,6 +1,8 @@
 //! Early answers: what is scaled, what gets an interval, and receipts.
 
-use firstlight_model::Options;
+use std::ops::RangeInclusive;
+
+use firstlight_model::{Options, Plan};
 use serde_json::{Value, json};
 
 use super::{BLOCKS, ROWS, Warehouse, at, parse, parse_intervals};
@@ -99,20 +101,44 @@ fn a_cut_with_no_answer_does_not_stop_the_reducers() {
     assert_eq!(warehouse.rows(&sql), json!([{"x": ROWS - 1}]));
 }
 
+/// The interval of the column `total` once the first `chunks` are in.
+fn interval_of_total(warehouse: &Warehouse, plan: &Plan, chunks: u32) -> Option<RangeInclusive<f64>> {
+    let interval = &cells(&warehouse.answer(plan, chunks).unwrap())[0].1["total"];
+    Some(interval[0].as_f64()?..=interval[1].as_f64()?)
+}
+
+fn exact_total(warehouse: &Warehouse, sql: &str) -> f64 {
+    let total = &warehouse.rows(sql)[0]["total"];
+    total.as_f64().unwrap_or_else(|| total.as_str().unwrap().parse().unwrap())
+}
+
+/// For a sum that the last block dominates: that block is read early, and intervals wait for it and then hold.
+fn assert_intervals_wait_for_the_last_block(warehouse: &Warehouse, sql: &str) {
+    let (plan, exact) = (warehouse.plan(sql, Options::default()).unwrap(), exact_total(warehouse, sql));
+    let before_it = plan.scan.in_order().position(|chunk| chunk.block == BLOCKS - 1).unwrap() as u32;
+    assert!((16..20).contains(&before_it), "{sql}: the outlier is read after {before_it} blocks");
+    assert_eq!(interval_of_total(warehouse, &plan, before_it), None, "{sql}");
+    for chunks in [20, 40, BLOCKS / 2] {
+        let interval = interval_of_total(warehouse, &plan, chunks);
+        let holds = |it: &RangeInclusive<f64>| it.contains(&exact) && it.end() - it.start() < 0.2 * exact;
+        assert!(interval.as_ref().is_some_and(holds), "{sql}: {interval:?} for {exact} after {chunks} blocks");
+    }
+}
+
+/// For a sum whose filter rejects the last row: nothing is waited for, and the interval makes no room for that row.
+fn assert_intervals_ignore_the_last_block(warehouse: &Warehouse, sql: &str) {
+    let (plan, exact) = (warehouse.plan(sql, Options::default()).unwrap(), exact_total(warehouse, sql));
+    assert!(plan.scan.in_order().take(20).all(|chunk| chunk.block != BLOCKS - 1), "{sql}");
+    let interval = interval_of_total(warehouse, &plan, 20);
+    assert!(interval.as_ref().is_some_and(|it| it.contains(&exact) && *it.end() < 1e6), "{sql}: {interval:?}");
+}
+
 #[test]
-fn an_unread_outlier_that_the_index_knows_of_is_allowed_for_unless_it_is_filtered_out() {
+fn an_unread_outlier_that_the_index_knows_of_is_waited_for_unless_it_is_filtered_out() {
     let outlier = format!("CASE WHEN id = {} THEN 1000000000 ELSE 1 END", ROWS - 1);
-    let warehouse = Warehouse::new();
-    let bounds = |filter: &str| {
-        let plan =
-            warehouse.plan(&format!("SELECT sum({outlier} + id % 2) AS s FROM scans {filter}"), Options::default());
-        let plan = plan.unwrap();
-        let before_it = plan.scan.in_order().position(|chunk| chunk.block == BLOCKS - 1).unwrap();
-        assert!(before_it > 40, "choose a seed that reads the last block later");
-        cells(&warehouse.answer(&plan, 40).unwrap())[0].1["s"][1].as_f64()
-    };
-    assert!(bounds("").is_none_or(|high| high > 1e9));
-    assert!(bounds(&format!("WHERE id < {}", ROWS - 1)).is_some_and(|high| high < 1e6));
+    let (warehouse, sql) = (Warehouse::new(), format!("SELECT sum({outlier} + id % 2) AS total FROM scans"));
+    assert_intervals_wait_for_the_last_block(&warehouse, &sql);
+    assert_intervals_ignore_the_last_block(&warehouse, &format!("{sql} WHERE id < {}", ROWS - 1));
 }
 
 #[test]
@@ -129,13 +155,9 @@ fn outliers_are_also_known_through_products_and_cases() {
     // Only the last row is huge.
     let huge = format!("power(2.0, greatest(id - {}, 0) * 30)", ROWS - 2);
     let warehouse = Warehouse::new();
-    let high = |sql: String| {
-        let plan = warehouse.plan(&sql, Options::default()).unwrap();
-        assert!(plan.scan.in_order().take(20).all(|chunk| chunk.block != BLOCKS - 1));
-        cells(&warehouse.answer(&plan, 20).unwrap())[0].1["total"][1].as_f64()
-    };
-    assert_eq!(high(format!("SELECT sum({huge}) AS total FROM scans")), None);
-    assert_eq!(high(format!("SELECT sum({huge} * kg) AS total FROM scans")), None);
-    assert_eq!(high(format!("SELECT sum(CASE WHEN kg > 1 THEN {huge} ELSE 0 END) AS total FROM scans")), None);
-    assert!(high(format!("SELECT sum({huge}) AS total FROM scans WHERE id % {ROWS} <> {}", ROWS - 1)).is_some());
+    for term in [huge.clone(), format!("{huge} * kg"), format!("CASE WHEN kg > 1 THEN {huge} ELSE 0 END")] {
+        assert_intervals_wait_for_the_last_block(&warehouse, &format!("SELECT sum({term}) AS total FROM scans"));
+    }
+    let filtered = format!("SELECT sum({huge}) AS total FROM scans WHERE id % {ROWS} <> {}", ROWS - 1);
+    assert_intervals_ignore_the_last_block(&warehouse, &filtered);
 }
