@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer;
 
 use super::catalog::Catalog;
-use super::{aggregates, ambiguity, bounds, macros, using};
+use super::{aggregates, ambiguity, bounds, macros, replace, using};
 use crate::sql::error::Error;
 
 /// Each use costs one more attempt at planning.
@@ -31,7 +31,11 @@ pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<Logica
         let outcome = SqlToRel::new(catalog).sql_statement_to_plan(statement.clone());
         let unknown = outcome.as_ref().err().and_then(unknown_name).filter(|_| uses < MOST_USES);
         let found = unknown.and_then(|(place, _)| Visit::visit(&statement, &mut FindAlias(place)).break_value());
-        let Some(alias_use) = found else { return outcome.and_then(|plan| ambiguity::check(&statement, plan)) };
+        let Some(alias_use) = found else {
+            let plan = outcome?;
+            replace::check(&statement, &plan, catalog)?;
+            return ambiguity::check(&statement, plan);
+        };
         alias_use.substitute(&mut statement, catalog)?;
 
         let terms = bounds::terms(&statement)?;

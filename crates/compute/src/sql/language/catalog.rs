@@ -202,6 +202,12 @@ impl TypePlanner for DuckDbTypes {
             ast::DataType::Timestamp(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone)
             | ast::DataType::Datetime(None) => DataType::Timestamp(TimeUnit::Microsecond, None),
             ast::DataType::Timestamp(None, _) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+            // Arrow would truncate, where DuckDB and PostgreSQL round.
+            ast::DataType::Timestamp(Some(digits @ 0..6), _) => {
+                return plan_err!(
+                    "Not supported: TIMESTAMP({digits}); cast to TIMESTAMP, and shorten it with date_trunc()"
+                );
+            }
             ast::DataType::Decimal(ast::ExactNumberInfo::None) | ast::DataType::Numeric(ast::ExactNumberInfo::None) => {
                 DataType::Decimal128(18, 3)
             }

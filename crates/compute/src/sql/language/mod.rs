@@ -23,6 +23,7 @@ mod growth;
 mod intervals;
 mod macros;
 mod nested;
+mod replace;
 mod rewrite;
 mod rows;
 mod swelling;

@@ -36,6 +36,7 @@ pub(in crate::sql) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Bo
     bounds::check_text(sql)?;
     let mut tokens = Tokenizer::new(dialect, sql).tokenize_with_location().map_err(ParserError::from)?;
     bounds::check_tokens(&tokens)?;
+    refuse_hexadecimal_numbers(&tokens)?;
     double_equals_in_brackets(&mut tokens);
     let statements = Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()?;
     bounds::check_tree(&statements)?;
@@ -46,6 +47,19 @@ pub(in crate::sql) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Bo
         (Some(_), None) => Err(Error::refusal(ONLY_QUERIES)),
         (Some(_), Some(next)) => Err(Error::refusal_at(next.span(), "Send one statement at a time")),
     }
+}
+
+/// The tokenizer reads the number `0x10` as the BLOB `X'10'`. Only the length of the token's text tells them apart.
+fn refuse_hexadecimal_numbers(tokens: &[TokenWithSpan]) -> Result<()> {
+    for TokenWithSpan { token, span } in tokens {
+        if let Token::HexStringLiteral(digits) = token
+            && span.end.column == span.start.column + ("0x".len() + digits.len()) as u64
+        {
+            let why = format!("Not supported: 0x{digits}; write a number in decimal, or a BLOB as X'{digits}'");
+            return Err(Error::refusal_at(*span, why));
+        }
+    }
+    Ok(())
 }
 
 /// The parser would take `bool_or(event = 'lost')` for a call with a named argument. `==` can only be a comparison.
