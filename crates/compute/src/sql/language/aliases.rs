@@ -59,6 +59,8 @@ fn unknown_name(error: &DataFusionError) -> Option<(Span, &[Column])> {
 struct AliasUse {
     name: Ident,
     definition: Expr,
+    /// Whether its `SELECT` gives this alias to several columns.
+    is_ambiguous: bool,
     /// Where the `SELECT` that defines the alias starts.
     owner: tokenizer::Span,
     /// The tables of the subquery that the use is in, if it is in one.
@@ -67,6 +69,10 @@ struct AliasUse {
 
 impl AliasUse {
     fn substitute(mut self, statement: &mut Statement, catalog: &Catalog) -> Result<()> {
+        if self.is_ambiguous {
+            let why = format!("The alias {} is given to more than one column; rename one of them", self.name);
+            return Err(Error::refusal_at(self.name.span, why).into());
+        }
         if let Some(inner_tables) = &self.inner_tables {
             let columns = self.owners_columns(statement.clone(), catalog);
             if qualify(&mut self.definition, &columns, inner_tables).is_break() {
@@ -156,7 +162,11 @@ impl Visitor for FindAlias {
                 && alias.value == name.value
             {
                 let inner_tables = is_in_subquery.then_some(search.inner_tables);
+                let namesakes = select.projection.iter().filter(
+                    |other| matches!(other, SelectItem::ExprWithAlias { alias, .. } if alias.value == name.value),
+                );
                 return ControlFlow::Break(AliasUse {
+                    is_ambiguous: namesakes.count() > 1,
                     name,
                     definition: expr.clone(),
                     owner: select.select_token.0.span,

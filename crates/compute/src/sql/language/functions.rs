@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{AsArray, Float64Array};
 use arrow::compute::binary;
 use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit};
-use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::functions::expr_fn::{character_length, replace, round};
 use datafusion::logical_expr::{
@@ -30,6 +30,19 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             let is = |op, bound| nested::with_nulls_last(BinaryExpr::new(value.clone(), op, bound));
             let is_between = is(Operator::GtEq, low).and(is(Operator::LtEq, high));
             if negated { !is_between } else { is_between }
+        }
+        // These would put a NULL inside a list or a struct below every value. `ANY` and `ALL` of a list are planned
+        // with `array_max` and `array_min`.
+        Expr::ScalarFunction(ref call)
+            if matches!(call.name(), "greatest" | "least" | "array_max" | "array_min")
+                && type_of(&expr).is_nested() =>
+        {
+            return plan_err!("{} cannot rank lists or structs; compare them with < or > in a CASE", call.name());
+        }
+        Expr::SetComparison(test)
+            if !matches!(test.op, Operator::Eq | Operator::NotEq) && type_of(&test.expr).is_nested() =>
+        {
+            return plan_err!("ANY and ALL cannot rank lists or structs; compare them with < or > in an EXISTS");
         }
         // A backslash is an ordinary character, unless ESCAPE names it.
         Expr::Like(mut like) if like.escape_char.is_none() => {
