@@ -113,7 +113,7 @@ pub fn on_fault() {
 pub(super) fn on_growth() {
     task::with_account(|Account { budget, charges }| {
         let limit_bytes = budget.0.limit_bytes;
-        if heap::process_bytes() > limit_bytes / 4 * 5 && charges.bytes.load(Relaxed) > limit_bytes / 2 {
+        if heap::process_bytes() > limit_bytes / 4 * 5 && charges.bytes() > limit_bytes / 2 {
             charges.alarms.raise_and_hold(Cause::Memory);
         }
     });

@@ -43,7 +43,7 @@ pub struct Budget(Arc<Shared>);
 
 struct Shared {
     limit_bytes: u64,
-    /// What tasks are about to allocate.
+    /// The sum of the accounts' reservations. It only spares most checks the lock, and decides nothing.
     reserved_bytes: AtomicU64,
     accounts: Mutex<Vec<Weak<Charges>>>,
 }
@@ -57,11 +57,19 @@ pub struct Account {
 
 #[derive(Default)]
 struct Charges {
-    /// What its tasks hold or have reserved, and what its loaded program holds.
-    bytes: AtomicU64,
+    /// What its tasks and its loaded program hold.
+    held_bytes: AtomicU64,
+    /// What its tasks are about to allocate.
+    reserved_bytes: AtomicU64,
     /// Once this is set, every task of the account fails with it.
     failure: OnceLock<Failure>,
     alarms: Alarms,
+}
+
+impl Charges {
+    fn bytes(&self) -> u64 {
+        self.held_bytes.load(Relaxed) + self.reserved_bytes.load(Relaxed)
+    }
 }
 
 impl Budget {
@@ -87,21 +95,23 @@ impl Budget {
     /// Applies the module's rule.
     fn enforce(&self) {
         let Shared { limit_bytes, reserved_bytes, accounts } = &*self.0;
-        let wanted_bytes = heap::process_bytes() + reserved_bytes.load(Relaxed);
-        if wanted_bytes <= *limit_bytes {
+        if heap::process_bytes() + reserved_bytes.load(Relaxed) <= *limit_bytes {
             return;
         }
         // The lock is held throughout, so that two threads do not each fail a query for the same excess.
         let accounts = accounts.lock();
         let (failed, sound): (Vec<_>, Vec<_>) =
             accounts.iter().filter_map(Weak::upgrade).partition(|account| account.failure.get().is_some());
-        let total = |accounts: &[Arc<Charges>]| accounts.iter().map(|account| account.bytes.load(Relaxed)).sum::<u64>();
-        // What failed queries hold is about to be freed.
-        if wanted_bytes.saturating_sub(total(&failed)) > *limit_bytes
-            && total(&sound) > limit_bytes / 4
-            && let Some(largest) = sound.iter().max_by_key(|account| account.bytes.load(Relaxed))
+        // What failed queries hold is about to be freed, and what they reserved will never be allocated. The heap is
+        // read after their accounts, so that memory which they free meanwhile is not taken for someone else's.
+        let doomed_bytes: u64 = failed.iter().map(|account| account.held_bytes.load(Relaxed)).sum();
+        let lasting_bytes = heap::process_bytes().saturating_sub(doomed_bytes);
+        let coming_bytes: u64 = sound.iter().map(|account| account.reserved_bytes.load(Relaxed)).sum();
+        if lasting_bytes + coming_bytes > *limit_bytes
+            && sound.iter().map(|account| account.bytes()).sum::<u64>() > limit_bytes / 4
+            && let Some(largest) = sound.iter().max_by_key(|account| account.bytes())
         {
-            let (needed, limit) = (ByteSize(largest.bytes.load(Relaxed)), ByteSize(*limit_bytes));
+            let (needed, limit) = (ByteSize(largest.bytes()), ByteSize(*limit_bytes));
             _ = largest.failure.set(Failure::Permanent(format!(
                 "This query ran out of memory: it needs at least {needed} at once on one node, more than is free of that \
                  node's {limit}. Look for a join, a window or a function whose output is far larger than its input, and \

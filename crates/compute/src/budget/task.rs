@@ -52,7 +52,7 @@ impl Account {
     /// The same for a result that will live as long as the account, such as a program with its joins' hash tables.
     pub fn run_and_keep<T>(&self, pause: Pause, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let (value, kept_bytes) = self.run_task(pause, work)?;
-        self.charges.bytes.fetch_add(kept_bytes, Relaxed);
+        self.charges.held_bytes.fetch_add(kept_bytes, Relaxed);
         Ok(value)
     }
 
@@ -86,7 +86,8 @@ impl Task {
             (held_bytes.wrapping_sub(self.held_bytes), reserved_bytes.wrapping_sub(self.reserved_bytes));
         if (held, reserved) != (0, 0) {
             (self.held_bytes, self.reserved_bytes) = (held_bytes, reserved_bytes);
-            self.account.charges.bytes.fetch_add(held.wrapping_add(reserved), Relaxed);
+            self.account.charges.reserved_bytes.fetch_add(reserved, Relaxed);
+            self.account.charges.held_bytes.fetch_add(held, Relaxed);
             self.account.budget.0.reserved_bytes.fetch_add(reserved, Relaxed);
         }
     }

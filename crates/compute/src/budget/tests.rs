@@ -41,3 +41,11 @@ fn a_cancel_unwinds_out_of_code_that_cannot_fail() {
     });
     assert!(matches!(outcome, Err(Failure::Transient(why)) if why == "cancelled"));
 }
+
+#[test]
+fn a_reservation_that_is_being_withdrawn_fails_no_other_query() {
+    let budget = Budget::new(512 << 20);
+    // As another thread sees it when a hog's reservation has left its account, but not yet the node's sum.
+    budget.0.reserved_bytes.fetch_add(1 << 40, Relaxed);
+    assert!(budget.account().run(never_pauses(), || reserve(200 * MIB)).is_ok());
+}
