@@ -108,7 +108,11 @@ pub(crate) async fn load(
     let no_input = || Failure::Permanent("the job's plan has no input; submit it again".to_owned());
     let (files, setup) = prepare(context, job, program, tables.into_values().next().ok_or_else(no_input)?).await?;
     let (registry, program) = (context.hosting.registry.clone(), program.clone());
-    context.hosting.pool.run(Lane::Quick, async move { registry.load(&program, &files, setup) }).await
+    context
+        .hosting
+        .pool
+        .run_task(Lane::Quick, job.account(context), move || registry.load(&program, &files, setup))
+        .await
 }
 
 /// The same for a continuous job, whose stream has the columns of `table`.

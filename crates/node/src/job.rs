@@ -61,7 +61,7 @@ impl Job {
             return Ok(self.program(context).await?.schema());
         }
         let (plan, tables) = (self.plan.clone(), self.tables(context).await?);
-        context.pool.run_task(Lane::Quick, context.pool.account(), move || sql::schema_of_plan(&plan, &tables)).await
+        context.pool.run_task(Lane::Quick, self.account(context), move || sql::schema_of_plan(&plan, &tables)).await
     }
 
     async fn tables(&self, context: &Context) -> Result<sql::Tables, Failure> {

@@ -88,3 +88,27 @@ async fn a_call_that_hangs_is_tried_three_times_and_costs_the_node_no_thread() {
         assert_eq!(hangs.load(Relaxed), times.saturating_sub(3), "{method}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn loading_a_program_is_charged_to_its_job() {
+    let folder = tempfile::tempdir().unwrap();
+    let input = folder.path().join("text");
+    std::fs::write(&input, "a line\n").unwrap();
+    let make = |method: &str, setup| {
+        // Outside an account this would succeed.
+        firstlight_compute::budget::reserve(usize::MAX)?;
+        Ok(Troublemaker { method: method.to_owned(), act: Arc::new(|| ()), setup })
+    };
+    let settings = Settings::new("a".into(), folder.path().join("a"), folder.path().into(), "token".into());
+    let node = Node::start_with(settings, Registry::default().with("hog", make));
+    let cluster = Cluster { nodes: vec![node.await.unwrap()], jobs: Vec::new(), _folder: folder };
+
+    let code = Code::Registered { name: "hog".into(), argument: String::new(), timeout: 60 * TIMEOUT };
+    let program = Some(UserProgram { input: Source::Lines(input.to_str().unwrap().into()), code });
+    let (submission, abandoned) = (Submission { program, ..Submission::default() }, Default::default());
+    let ending = match submit::submit(cluster.first(), "ann", None, submission, &abandoned).await {
+        Ok(accepted) => format!("{:?}", cluster.last_ledger(accepted.job.id).await.ending),
+        Err(refusal) => format!("{refusal:?}"),
+    };
+    assert!(ending.contains("ran out of memory"), "{ending}");
+}
