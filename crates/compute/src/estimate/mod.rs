@@ -45,7 +45,7 @@ pub use self::precision::precision;
 pub use self::reason::Reason;
 pub use self::sample::Sample;
 use self::strata::{Extent, Share, Strata};
-use crate::{Reach, Result};
+use crate::{Reach, Result, budget};
 
 /// How many chunks should be observed, given about how many groups one block yields.
 ///
@@ -94,8 +94,18 @@ impl Estimator {
 
     /// The sample that an incomplete cut amounts to.
     pub fn at(&self, reach: &Reach) -> Result<Sample<'_>> {
-        let foresight = self.foresight.get_or_init(|| self.foresee());
-        Sample::new(self, foresight, reach)
+        Sample::new(self, self.foresight()?, reach)
+    }
+
+    /// Computed outside the cell's lock, because it evaluates the query's expressions and so may be preempted.
+    fn foresight(&self) -> Result<&Foresight> {
+        if let Some(foresight) = self.foresight.get() {
+            return Ok(foresight);
+        }
+        let foresight = self.foresee();
+        // A task that was stopped has dropped clues that are sound, and other tasks must not inherit that.
+        budget::check()?;
+        Ok(self.foresight.get_or_init(|| foresight))
     }
 
     fn is_sampled(&self, block: BlockId) -> bool {

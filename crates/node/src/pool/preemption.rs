@@ -3,12 +3,15 @@
 //! A task is deep in some operator when its time is up, so it cannot return. Instead its thread leaves the pool, and a
 //! new thread takes that place. From then on the task computes only while one of the pool's threads stands still for
 //! it, a time slice at a go. To the scheduler each such loan is an errand of the task's job: ranked and charged as one.
-//! So a node never computes on more threads than it was given.
+//! So a node computes on no more threads than it was given.
+//!
+//! The exception is a pool that has stalled. Its threads may all be blocked on a lock that a preempted task holds, and
+//! then none would ever lend a turn. So while no thread begins a turn, preempted tasks run without a loan.
 
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 use firstlight_compute::budget::{Account, Pause};
@@ -22,6 +25,9 @@ const FIRST_SLICE: Duration = Duration::from_millis(250);
 
 const SLICE: Duration = Duration::from_millis(20);
 
+/// The pool has stalled once none of its threads has begun a turn for this long.
+const STALL: Duration = Duration::from_secs(1);
+
 /// Long tasks of no enrolled job, such as planning, take their turns in the background as if they were this job.
 pub(super) const UNLISTED: JobId = JobId(u64::MAX);
 
@@ -33,7 +39,7 @@ pub(super) enum Tenure {
     /// It has been replaced, and ends with the turn that it is in.
     Borrower {
         /// Dropping this lets the lender go on.
-        _loan: Option<Sender<()>>,
+        loan: Option<Sender<()>>,
     },
 }
 
@@ -121,6 +127,9 @@ impl Pool {
         if !(is_borrower() || is_member && self.0.budget.has_room()) {
             return;
         }
+        if TENURE.with_borrow(|tenure| matches!(tenure, Tenure::Borrower { loan: None })) && self.has_stalled() {
+            return;
+        }
         let job = match lane {
             Lane::Of(job) if self.0.state.lock().backlogs.contains_key(&job) => job,
             _ => UNLISTED,
@@ -137,9 +146,62 @@ impl Pool {
         if is_member && self.start_thread().is_err() {
             return;
         }
-        TENURE.set(Tenure::Borrower { _loan: None });
-        TENURE.set(Tenure::Borrower { _loan: loan.recv().ok() });
+        TENURE.set(Tenure::Borrower { loan: None });
+        TENURE.set(Tenure::Borrower { loan: self.wait_for_loan(loan) });
         queued.detach();
         DEADLINE.set(Some(Instant::now() + SLICE));
+    }
+
+    /// Gives up if the pool stalls.
+    fn wait_for_loan(&self, offers: Receiver<Sender<()>>) -> Option<Sender<()>> {
+        loop {
+            match offers.recv_timeout(STALL) {
+                Err(RecvTimeoutError::Timeout) if !self.has_stalled() => {}
+                offer => return offer.ok(),
+            }
+        }
+    }
+
+    fn has_stalled(&self) -> bool {
+        let state = self.0.state.lock();
+        state.idle_threads == 0 && state.last_turn.elapsed() >= STALL
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use firstlight_compute::budget::{self, Budget};
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_task_that_is_preempted_with_a_lock_that_every_thread_wants_still_ends() {
+        let pool = Pool::start(1, Budget::new(1 << 40)).unwrap();
+        let (lock, is_wanted) = (Arc::new(Mutex::new(())), Arc::new(AtomicBool::new(false)));
+        let (locked, is_locked) = tokio::sync::oneshot::channel();
+        let (same_lock, wants) = (lock.clone(), is_wanted.clone());
+        let holder = pool.run_task(Lane::Quick, pool.account(), move || {
+            let _held = lock.lock();
+            locked.send(()).unwrap();
+            while !is_wanted.load(Relaxed) {
+                budget::check()?;
+            }
+            Ok(())
+        });
+        let waiter = async {
+            is_locked.await.unwrap();
+            let wait = move || {
+                wants.store(true, Relaxed);
+                drop(same_lock.lock());
+                Ok(())
+            };
+            pool.run_task(Lane::Quick, pool.account(), wait).await
+        };
+        let both = tokio::time::timeout(Duration::from_secs(60), futures::future::try_join(holder, waiter));
+        both.await.expect("the pool is deadlocked").unwrap();
+        pool.stop();
     }
 }

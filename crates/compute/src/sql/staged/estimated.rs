@@ -77,6 +77,8 @@ impl Estimated {
         }
         let shape = Shape::along(Route { operators, ..route.clone() });
         let answers = Answers::new(&shape, &self.plan, self.columns.clone(), &self.shelf)?;
+        // What a stopped task has made may be incomplete, and must not be kept for others.
+        crate::budget::check()?;
         Ok(self.prepared.get_or_init(|| Prepared { answers, inlets }))
     }
 
