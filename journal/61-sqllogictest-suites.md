@@ -70,6 +70,9 @@ What still differs. The dialect is listed in [the guide](../docs/sql.md#unlike-d
 | `1 = ANY(NULL)` is NULL, as in PostgreSQL | 1 | 1 |
 | All causes | 533 | 303 |
 
+The final build was also given every SELECT that the old one had answered. Four that used to agree now differ on purpose:
+`(a, b) = (c, d)` with NULLs is now the standard's ([entry 60](60-allowed-syntax.md)).
+
 The 2,381 SELECTs on joins, subqueries, windows, aggregates, set operations and order that agreed were also run in stages
 (`--small-rows 1`), and agreed again.
 
@@ -80,7 +83,8 @@ of the coerced plan (`language/casts.rs`) catches it, and with it every other fu
 
 **Intervals are sorted by length, but not grouped.** Looking for cousins of `GROUP BY` showed that `ORDER BY`, `min` and `max`
 compared an interval's parts in turn, which puts `25 hours` before `1 day`. Those now go by length. A group of `1 month` and
-`30 days` would have to show one of the two, and they add differently to a date, so grouping is refused.
+`30 days` would have to show one of the two, and they add differently to a date, so grouping is refused. My first version
+ranked keys in the new way too, which changed their hashes; `hashes_never_change` caught that, and keys keep their old bytes.
 
 **The price.** These refusals also cover 46 SELECTs that used to agree: 23 casts through `JSON`, 8 with an interval as a key,
 7 small shifts of a `HUGEINT`, 7 lists cast to text, and one `BLOB` literal.

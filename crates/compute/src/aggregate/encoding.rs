@@ -41,6 +41,8 @@ enum Scheme {
     ShortDecimal,
     /// Arrow's row format, for wide decimals, intervals and nested types. Floats inside these are compared by bits.
     Row,
+    /// The same format with Arrow's own order, which is not SQL's.
+    KeyRow,
 }
 
 impl Encoding {
@@ -67,12 +69,22 @@ impl Encoding {
         Ok(Encoding { data_type: data_type.clone(), scheme })
     }
 
+    /// For a key, which is matched and hashed but never ranked. Its bytes choose its reducer, so they must be the same
+    /// in every version.
+    pub fn of_key(data_type: &DataType) -> Result<Encoding> {
+        let mut encoding = Encoding::of(data_type)?;
+        if encoding.scheme == Scheme::Row {
+            encoding.scheme = Scheme::KeyRow;
+        }
+        Ok(encoding)
+    }
+
     /// `Int32`, `Int64` or `Binary`.
     pub fn stored_type(&self) -> DataType {
         match &self.scheme {
             Scheme::Retype(stored) | Scheme::Cast(stored) => stored.clone(),
             Scheme::Unsigned | Scheme::Float | Scheme::ShortDecimal => DataType::Int64,
-            Scheme::Row => DataType::Binary,
+            Scheme::Row | Scheme::KeyRow => DataType::Binary,
         }
     }
 
@@ -93,8 +105,8 @@ impl Encoding {
                 let narrow = |value| i64::try_from(value).map_err(|_| self.too_many_digits());
                 Arc::new(typed()?.as_primitive::<Decimal128Type>().try_unary::<_, Int64Type, _>(narrow)?)
             }
-            Scheme::Row => {
-                let rows = self.converter()?.convert_columns(&sort_columns(typed()?)).map_err(failure)?;
+            Scheme::Row | Scheme::KeyRow => {
+                let rows = self.converter()?.convert_columns(&self.row_columns(typed()?)).map_err(failure)?;
                 let (offsets, bytes, _) = rows.try_into_binary().map_err(failure)?.into_parts();
                 Arc::new(BinaryArray::new(offsets, bytes, array.logical_nulls()))
             }
@@ -112,9 +124,10 @@ impl Encoding {
             Scheme::ShortDecimal => {
                 Arc::new(words().unary::<_, Decimal128Type>(i128::from).with_data_type(plain_type.clone()))
             }
-            Scheme::Row => {
+            Scheme::Row | Scheme::KeyRow => {
                 let converter = self.converter()?;
-                let null = converter.convert_columns(&sort_columns(new_null_array(plain_type, 1))).map_err(failure)?;
+                let null =
+                    converter.convert_columns(&self.row_columns(new_null_array(plain_type, 1))).map_err(failure)?;
                 let parser = converter.parser();
                 let rows = stored.as_binary::<i32>().iter().map(|row| row.map_or(null.row(0), |row| parser.parse(row)));
                 let mut columns = converter.convert_rows(rows).map_err(failure)?;
@@ -125,12 +138,19 @@ impl Encoding {
     }
 
     fn converter(&self) -> Result<RowConverter> {
-        // A NULL inside a list or a struct is above every value, as it is for `<`.
+        // Where values are ranked, a NULL inside a list or a struct is above every value, as it is for `<`.
         let field = |column: &ArrayRef| {
-            SortField::new_with_options(column.data_type().clone(), SortOptions::default().nulls_last())
+            SortField::new_with_options(
+                column.data_type().clone(),
+                SortOptions::new(false, self.scheme == Scheme::KeyRow),
+            )
         };
-        let columns = sort_columns(new_empty_array(plain(&self.data_type)));
+        let columns = self.row_columns(new_empty_array(plain(&self.data_type)));
         RowConverter::new(columns.iter().map(field).collect()).map_err(failure)
+    }
+
+    fn row_columns(&self, values: ArrayRef) -> Vec<ArrayRef> {
+        if self.scheme == Scheme::KeyRow { vec![values] } else { sort_columns(values) }
     }
 
     fn too_many_digits(&self) -> Failure {

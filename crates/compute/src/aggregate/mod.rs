@@ -60,7 +60,7 @@ pub struct Aggregation {
 impl Aggregation {
     /// Plans the state. With no keys there is one group; with no calls this is `SELECT DISTINCT`.
     pub fn new(key_types: &[DataType], calls: &[Call]) -> Result<Aggregation> {
-        let keys = key_types.iter().map(Encoding::of).collect::<Result<_>>()?;
+        let keys = key_types.iter().map(Encoding::of_key).collect::<Result<_>>()?;
         let layout = Layout::new(calls)?;
         let observable = layout.formulas.iter().any(Option::is_some);
         Ok(Aggregation::assemble(keys, layout, observable))
@@ -203,7 +203,7 @@ impl Aggregation {
 
 /// The hash that each of `rows` rows would have in a page, with these keys. Keys that SQL groups together hash alike.
 pub fn hash_keys(keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
-    let stored = keys.iter().map(|key| Encoding::of(key.data_type())?.encode(key));
+    let stored = keys.iter().map(|key| Encoding::of_key(key.data_type())?.encode(key));
     Ok(hash::of_keys(&stored.collect::<Result<Vec<_>>>()?, rows))
 }
 
