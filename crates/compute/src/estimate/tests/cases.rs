@@ -41,9 +41,19 @@ fn a_missing_interval_has_its_reason() {
 
     let lone = Query::new(log(&[10; 300], 1, |dice, at| Some(Row { key: (at * 300.0) as i64, ..dice.row(1) })), false);
     assert_eq!(lone.estimate(JOB, 64, &[plain("n", COUNT)], None).1.columns[0].reason, Some(Reason::RareGroup));
-    let wild = Query::new(log(&[100; 3000], 1, |dice, _| Some(Row { amount: dice.pareto(0.5), ..dice.row(4) })), false);
-    let reason = |chunks| wild.estimate(JOB, chunks, &[plain("sum", SUM)], None).1.columns[0].reason;
-    assert_eq!([47, 48].map(reason), [Some(Reason::ExtremeBlocks), Some(Reason::HeavyTail)]);
+    let wild = |groups| {
+        Query::new(log(&[100; 300], 1, |dice, _| Some(Row { amount: dice.pareto(0.5), ..dice.row(groups) })), false)
+    };
+    let sum = [plain("sum", SUM)];
+    // The extreme blocks hold nearly all of such a sum, so it can be bounded once they are in.
+    let few = wild(4);
+    let [before, after] = [47, 48].map(|chunks| few.estimate(JOB, chunks, &sum, None).1.columns.remove(0));
+    assert_eq!([before.reason, after.reason], [Some(Reason::ExtremeBlocks), None]);
+    for (row, exact) in few.exact(&sum).values[0].iter().enumerate() {
+        assert!((after.low.value(row)..=after.high.value(row)).contains(exact));
+    }
+    let blind = wild(16).estimate(Job { has_clues: false, ..JOB }, 48, &sum, None).1;
+    assert_eq!(blind.columns[0].reason, Some(Reason::HeavyTail));
 }
 
 #[test]
