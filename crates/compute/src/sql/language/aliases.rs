@@ -162,11 +162,8 @@ impl Visitor for FindAlias {
                 && alias.value == name.value
             {
                 let inner_tables = is_in_subquery.then_some(search.inner_tables);
-                let namesakes = select.projection.iter().filter(
-                    |other| matches!(other, SelectItem::ExprWithAlias { alias, .. } if alias.value == name.value),
-                );
                 return ControlFlow::Break(AliasUse {
-                    is_ambiguous: namesakes.count() > 1,
+                    is_ambiguous: select.projection.iter().any(|other| redefines(other, alias, expr)),
                     name,
                     definition: expr.clone(),
                     owner: select.select_token.0.span,
@@ -176,6 +173,20 @@ impl Visitor for FindAlias {
         }
         ControlFlow::Continue(())
     }
+}
+
+/// Whether `item` gives `alias` another meaning. Repeated names have been numbered by now, as in `z:1`, and that includes
+/// a column which merely uses the alias, before or after its definition is put in.
+fn redefines(item: &SelectItem, alias: &Ident, definition: &Expr) -> bool {
+    let SelectItem::ExprWithAlias { expr, alias: other } = item else { return false };
+    let mut bare = expr;
+    while let Expr::Nested(inner) = bare
+        && bare != definition
+    {
+        bare = inner;
+    }
+    let is_use = bare == definition || matches!(bare, Expr::Identifier(name) if name.value == alias.value);
+    !is_use && other.value.rsplit_once(':').is_some_and(|(stem, _)| stem == alias.value)
 }
 
 /// Looks for the name at a place, and breaks once it has seen all of the outermost subquery around it.
