@@ -79,7 +79,11 @@ def test_a_file_that_becomes_a_link_to_the_secrets_is_not_read(cluster, tmp_path
     cluster.run("table", "add", "decoy", decoy)
     decoy.unlink()
     decoy.symlink_to(keys)
-    assert "secrets, which no job" in cluster.fail("sql", "SELECT * FROM decoy")
+    done = cluster.firstlight.attempt("sql", "SELECT * FROM decoy", cluster=cluster.urls)
+    # The mapper that opens the link refuses it, and so does the coordinator's check of the files. Either may be first.
+    assert "secrets, which no job" in done.stderr or "has changed" in done.stderr
+    assert done.returncode > 0
+    assert PASSWORD not in done.stdout + done.stderr
 
 
 def test_an_output_stays_below_its_place_and_out_of_the_secrets(cluster, tmp_path):
