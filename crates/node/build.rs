@@ -5,8 +5,17 @@ use std::path::Path;
 use std::process::Command;
 use std::{env, fs, io};
 
-const SOURCES: [&str; 6] =
-    ["../../Cargo.lock", "../model/src", "../protocol/src", "../storage/src", "../compute/src", "../node/src"];
+const SOURCES: &[&str] = &[
+    "../../Cargo.lock",
+    "../model/src",
+    "../protocol/src",
+    "../storage/src",
+    "../compute/src",
+    "../estimator/src",
+    "../sql/src",
+    "../programs/src",
+    "../node/src",
+];
 
 fn main() -> io::Result<()> {
     let mut hasher = DefaultHasher::new();

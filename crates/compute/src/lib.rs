@@ -1,16 +1,14 @@
-//! Map, combine and reduce: SQL on DataFusion, users' programs, and estimates.
+//! What every kind of job computes with: aggregates, sorted runs, windows, and the [`Program`] that the engine calls.
 
 pub mod aggregate;
 pub mod answer;
 pub mod budget;
-pub mod estimate;
 pub mod output;
 mod page;
 mod program;
-pub mod programs;
+mod request;
 pub mod runs;
 mod shelf;
-pub mod sql;
 mod stage;
 pub mod windows;
 
@@ -18,5 +16,6 @@ pub use answer::ArrowRows;
 pub use firstlight_storage::tables::Fetch;
 pub use page::{HashRange, Page};
 pub use program::{Finished, Mapped, Pages, Precision, Program, Reach, Result};
+pub use request::Request;
 pub use shelf::Shelf;
 pub use stage::{Feed, Stage, Task};

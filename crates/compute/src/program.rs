@@ -138,7 +138,8 @@ impl Finished {
         Finished { row_count, written: Some(parts), ..Finished::empty() }
     }
 
-    pub(crate) fn shelved(row_count: u64, key: String) -> Finished {
+    /// An exact answer whose rows were spilled to the shared store, under `key`.
+    pub fn shelved(row_count: u64, key: String) -> Finished {
         Finished { row_count, shelved: Some(key), ..Finished::empty() }
     }
 }

@@ -28,7 +28,7 @@ pub struct Shelf {
 
 impl Shelf {
     /// Stores the frames that `produce` gives. Returns their key.
-    pub(crate) fn write<E: From<Failure>>(
+    pub fn write<E: From<Failure>>(
         &self,
         produce: impl FnOnce(&mut dyn FnMut(Bytes) -> Result<()>) -> Result<(), E>,
     ) -> Result<String, E> {
@@ -43,7 +43,8 @@ impl Shelf {
         Ok(key)
     }
 
-    pub(crate) fn read(&self, key: &str) -> Result<impl Iterator<Item = Result<Bytes>> + Send + use<>> {
+    /// The frames that were stored under `key`.
+    pub fn read(&self, key: &str) -> Result<impl Iterator<Item = Result<Bytes>> + Send + use<>> {
         let gone = || Failure::Transient(format!("{key} is gone from the shared store; run the query again"));
         let (mut reader, runtime) =
             (self.runtime.block_on(self.store.reader(key))?.ok_or_else(gone)?, self.runtime.clone());

@@ -2,7 +2,7 @@
 //!
 //! Invariant: once something has been found to be garbage, its name is never in use again. So a collector may freeze
 //! between any two steps and carry on a day later, and two may run at once. A collected job leaves a tombstone that
-//! keeps its id from being taken, and indexes and files are stored as [`copies`](crate::copies).
+//! keeps its id from being taken, and indexes and files are stored as [`copies`](crate::cluster::copies).
 //!
 //! A node's calendar may be wrong, so nothing goes until this collector has also watched it for a while itself.
 
@@ -14,9 +14,11 @@ use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, JobId, Plan};
 use tokio::time::{Instant, sleep};
 
+use crate::cluster::records::{Ended, PlanRecord, Stored};
+use crate::cluster::{catalog, copies};
+use crate::jobs::{hosting, output};
 use crate::node::Context;
-use crate::records::{Ended, PlanRecord, Stored};
-use crate::{catalog, continuous, copies, hosting, output};
+use crate::streams::continuous;
 
 /// The longest that a submit, or an addition of a table, may take between its writes and still be sure to succeed.
 const GRACE_MAX: Duration = Duration::from_secs(60 * 60);

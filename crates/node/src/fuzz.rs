@@ -27,7 +27,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::wire::{Message, News, Request, decode, encode};
+use crate::cluster::wire::{Message, News, Request, decode, encode};
 
 /// The inputs are a few kilobytes. The most that any decoder takes on trust is one control frame, of 16 MiB.
 const ALLOCATED_BYTES_MAX: u64 = 20 << 20;

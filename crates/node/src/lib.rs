@@ -23,48 +23,30 @@
 //!
 //! Network I/O runs on the caller's tokio runtime. Whatever computes, or waits for a local disk, runs on the pool.
 
-mod access;
 mod api;
-mod catalog;
-mod clock;
+mod cluster;
 mod collection;
-mod continuous;
-mod coordinating;
-mod copies;
+mod coordinator;
 mod draining;
-mod event;
 pub mod exchange;
-mod follow;
 #[cfg(test)]
 mod fuzz;
-mod hosting;
-mod ingest;
-mod job;
-mod lineage;
-mod load;
-mod membership;
+mod jobs;
 mod metrics;
 mod node;
-mod output;
 mod perimeter;
-mod pool;
-mod quarantine;
-mod records;
 mod router;
-mod sequencing;
+mod scheduler;
 mod settings;
-mod submit;
-mod suspicion;
+mod streams;
 mod tls;
-mod versions;
-mod wire;
-mod working;
+mod worker;
 
-pub use access::{digest_of, new_token};
+pub use cluster::access::{digest_of, new_token};
+pub use cluster::versions::BUILD;
 pub use firstlight_compute::budget::Counting;
-pub use firstlight_compute::programs::Registry;
+pub use firstlight_programs::Registry;
 pub use node::Node;
-pub use pool::STACK_BYTES;
+pub use scheduler::STACK_BYTES;
 pub use settings::Settings;
 pub use tls::{Tls, certify};
-pub use versions::BUILD;

@@ -10,9 +10,9 @@ use prometheus_client::metrics::{counter::ConstCounter, gauge::Gauge};
 use prometheus_client::registry::Registry;
 
 use crate::Settings;
+use crate::cluster::versions::BUILD;
 use crate::node::Context;
-use crate::sequencing::StreamMetrics;
-use crate::versions::BUILD;
+use crate::streams::sequencing::StreamMetrics;
 
 /// Counts of what has happened. Levels are read from their owners when they are asked for.
 #[derive(Default)]

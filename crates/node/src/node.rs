@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail, ensure};
 use firstlight_compute::budget::Budget;
-use firstlight_compute::programs::Registry;
 use firstlight_compute::runs::Space;
 use firstlight_model::NodeId;
+use firstlight_programs::Registry;
 use firstlight_protocol::Time;
 use firstlight_storage::meta::{Announcement, MetaStore};
 use firstlight_storage::objects::DiskCache;
@@ -19,23 +19,25 @@ use tokio::net::{TcpListener, lookup_host};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use crate::access::{self, Access};
-use crate::catalog::Catalog;
-use crate::clock::Clock;
-use crate::coordinating::{self, Coordinations};
+use crate::cluster::access::{self, Access};
+use crate::cluster::catalog::Catalog;
+use crate::cluster::clock::Clock;
+use crate::cluster::lineage::{self, Lineage};
+use crate::cluster::membership::{self, Member, Membership};
+use crate::cluster::quarantine;
+use crate::cluster::records::{Records, persistently};
+use crate::cluster::suspicion::{self, Suspicion};
+use crate::cluster::versions::{self, BUILD};
+use crate::coordinator::{self, Coordinations};
 use crate::exchange::Exchange;
-use crate::hosting::Hosting;
-use crate::ingest::Intake;
-use crate::job::Jobs;
-use crate::lineage::{self, Lineage};
-use crate::membership::{self, Member, Membership};
+use crate::jobs::hosting::Hosting;
+use crate::jobs::job::Jobs;
 use crate::metrics::Metrics;
-use crate::pool::Pool;
-use crate::records::{Records, persistently};
-use crate::suspicion::{self, Suspicion};
-use crate::versions::{self, BUILD};
-use crate::working::{Inflow, Workers};
-use crate::{Settings, api, collection, draining, perimeter, quarantine, router, sequencing};
+use crate::scheduler::Pool;
+use crate::streams::ingest::Intake;
+use crate::streams::sequencing;
+use crate::worker::{Inflow, Workers};
+use crate::{Settings, api, collection, draining, perimeter, router};
 
 /// A running node.
 pub struct Node {
@@ -167,8 +169,8 @@ impl Node {
         context.spawn(lineage::keep_beating(context.clone(), lineage.clone()));
         context.spawn(quarantine::record_alarms(context.clone(), budget));
         context.spawn(suspicion::keep_watch(context.clone()));
-        context.spawn(coordinating::adopt_orphans(context.clone()));
-        context.spawn(coordinating::sweep_leftovers(context.clone()));
+        context.spawn(coordinator::adopt_orphans(context.clone()));
+        context.spawn(coordinator::sweep_leftovers(context.clone()));
         context.spawn(collection::collect_garbage(context.clone(), settings.retention));
         let preloader = context.clone();
         context.spawn(async move { preloader.catalog.preload().await });

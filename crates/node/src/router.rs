@@ -7,11 +7,14 @@ use std::sync::Arc;
 use firstlight_model::{Failure, NodeId};
 use tokio::sync::mpsc;
 
-use crate::coordinating::{self, Input};
+use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, Request, decode, encode};
+use crate::cluster::{clock, load};
+use crate::coordinator::{self, Input};
 use crate::exchange::Incoming;
+use crate::jobs::follow;
 use crate::node::Context;
-use crate::wire::{ACKNOWLEDGEMENT, Message, Request, decode, encode};
-use crate::{clock, follow, load, sequencing, working};
+use crate::streams::sequencing;
+use crate::worker;
 
 pub(crate) async fn route(context: Arc<Context>, mut incoming: mpsc::Receiver<Incoming>) {
     while let Some(arrival) = incoming.recv().await {
@@ -27,15 +30,15 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
         Incoming::Call { from, job, header, call } => (from, job, header, call),
     };
     match decode(&header)? {
-        Request::Slice(slice) => context.spawn(working::receive_slice(context.clone(), job, slice, call)),
+        Request::Slice(slice) => context.spawn(worker::receive_slice(context.clone(), job, slice, call)),
         Request::Kept { partition, wanted } => {
             if let Some(working) = context.workers.get(job) {
                 context.spawn(working.serve_kept(from, partition, wanted, call));
             }
         }
-        Request::Pull(pull) => context.spawn(working::serve_pull(context.clone(), job, from, pull, call)),
+        Request::Pull(pull) => context.spawn(worker::serve_pull(context.clone(), job, from, pull, call)),
         Request::Yield { home, seq } => {
-            context.spawn(coordinating::receive_yield(context.clone(), job, home, seq, call))
+            context.spawn(coordinator::receive_yield(context.clone(), job, home, seq, call))
         }
         Request::FollowFor(coordinator) => context.spawn(follow::pass_on(context.clone(), job, coordinator, call)),
         Request::Testify(suspect) => context.spawn(call.reply(encode(&context.suspicion.is_suspected(suspect)))),
@@ -48,21 +51,21 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
             context.spawn(sequencing::tell_conflict(context.clone(), stream, partition, offset, call))
         }
         Request::Time => context.spawn(clock::tell_time(call)),
-        Request::Follow => context.spawn(coordinating::serve_follower(context.clone(), job, call)),
+        Request::Follow => context.spawn(coordinator::serve_follower(context.clone(), job, call)),
     }
     Ok(())
 }
 
 fn on_message(context: &Arc<Context>, from: NodeId, message: Message) {
     match message {
-        Message::Orders(job, orders, plan) => working::on_orders(context, job, *orders, plan),
+        Message::Orders(job, orders, plan) => worker::on_orders(context, job, *orders, plan),
         Message::Collect(job, shift) => {
             if let Some(working) = context.workers.get(job) {
                 working.step(|worker, _| worker.on_collect(shift));
             }
         }
         Message::Report(job, report) => drop(context.coordinations.tell(job, Input::Report(from, report))),
-        Message::HandOver(job) => context.spawn(coordinating::take_over(context.clone(), job)),
+        Message::HandOver(job) => context.spawn(coordinator::take_over(context.clone(), job)),
         Message::Cancel(job) => drop(context.coordinations.tell(job, Input::Cancel)),
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use firstlight_compute::runs::Limits;
 
-use crate::access::digest_of;
+use crate::cluster::access::digest_of;
 
 /// How to run one node.
 #[derive(Clone, clap::Args)]

@@ -8,10 +8,10 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, UInt
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt64Type};
 use bytes::Bytes;
 use clap::Parser;
-use firstlight_compute::programs::Setup;
 use firstlight_compute::{ArrowRows, Finished, Mapped, Page, Pages, Program, Reach, Result};
 use firstlight_model::{Chunk, Failure, mix};
 use firstlight_node::{Node, Registry, Settings};
+use firstlight_programs::Setup;
 
 #[derive(Parser)]
 struct Arguments {

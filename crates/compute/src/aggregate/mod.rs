@@ -44,7 +44,7 @@ use self::encoding::Encoding;
 pub use self::grouper::Grouper;
 use self::layout::Layout;
 pub use self::measures::{Formula, Measure, Observation, Observations};
-pub(crate) use self::percentile::Percentile;
+pub use self::percentile::Percentile;
 use self::state::State;
 use crate::{Page, Result};
 

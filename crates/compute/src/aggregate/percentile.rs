@@ -17,8 +17,9 @@ use crate::Result;
 /// Fractions are held in decimal, as they were written: in binary, 0.07 of 100 values is a little over 7.
 const WHOLE: i128 = 1_000_000_000_000_000;
 
+/// Which percentile is wanted, and of what type of value.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Percentile {
+pub struct Percentile {
     /// Out of [`WHOLE`].
     fraction: i128,
     interpolate: bool,
@@ -34,6 +35,7 @@ struct Neighbours {
 }
 
 impl Percentile {
+    /// The percentile that `call` asks for.
     pub fn new(fraction: f64, interpolate: bool, descending: bool) -> Result<Percentile> {
         if !(0.0..=1.0).contains(&fraction) {
             return Err(Failure::Permanent(format!("a percentile must be from 0 to 1, but this one is {fraction}")));

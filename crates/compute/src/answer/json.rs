@@ -18,7 +18,7 @@ use super::ArrowRows;
 use crate::Result;
 
 /// Values are many times larger than their text, so only this many rows of them exist at a time.
-pub(crate) const ROWS_AT_A_TIME: usize = 1024;
+pub const ROWS_AT_A_TIME: usize = 1024;
 
 /// An array with an object for each row.
 pub fn rows(rows: &ArrowRows) -> Result<Box<RawValue>> {

@@ -53,7 +53,7 @@ impl ArrowRows {
 
     /// The intervals of `count` rows, given each estimated column's name with its low and high ends. Each becomes a
     /// column of `[low, high]`, which is null where a cell has no interval.
-    pub(crate) fn intervals(bounds: &[(&str, [&Float64Array; 2])], count: usize) -> Result<ArrowRows> {
+    pub fn intervals(bounds: &[(&str, [&Float64Array; 2])], count: usize) -> Result<ArrowRows> {
         let end = Arc::new(Field::new_list_field(DataType::Float64, false));
         let (mut fields, mut columns) = (Vec::new(), Vec::<ArrayRef>::new());
         for (name, [low, high]) in bounds {

@@ -22,12 +22,13 @@ use super::description::Rows;
 use super::load::check_room;
 use super::refusal::{Refused, parse};
 use super::{Node, json_lines};
-use crate::access::Caller;
-use crate::follow::{Start, current_ledger, follow};
-use crate::job::{Job, summary};
+use crate::cluster::access::Caller;
+use crate::jobs::follow::{Start, current_ledger, follow};
+use crate::jobs::hosting;
+use crate::jobs::job::{Job, summary};
+use crate::jobs::submit::{self, Accepted};
 use crate::node::Context;
-use crate::submit::{self, Accepted};
-use crate::{continuous, hosting};
+use crate::streams::continuous;
 
 /// While there is no event, a space is sent this often. JSON ignores it, and a client can tell that the node is not frozen.
 const KEEPALIVE: Duration = Duration::from_millis(500);

@@ -15,8 +15,8 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use tokio::sync::mpsc;
 
-use crate::coordinating::error_event;
-use crate::event::{Delivery, EncodedEvent, MoreRows};
+use crate::coordinator::error_event;
+use crate::jobs::event::{Delivery, EncodedEvent, MoreRows};
 
 /// An event of this size is written in a fraction of a millisecond, so it is not worth the hop to another thread.
 const INLINE_BYTES_MAX: usize = 8 << 10;

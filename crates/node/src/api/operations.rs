@@ -18,12 +18,12 @@ use tokio::time::timeout;
 use super::Node;
 use super::jobs::find;
 use super::refusal::Refused;
-use crate::access::Caller;
-use crate::follow::current_ledger;
-use crate::job::summary;
-use crate::load::{self, NO_JOB};
-use crate::membership::{Member, Members};
-use crate::wire::{Request, encode};
+use crate::cluster::access::Caller;
+use crate::cluster::load::{self, NO_JOB};
+use crate::cluster::membership::{Member, Members};
+use crate::cluster::wire::{Request, encode};
+use crate::jobs::follow::current_ledger;
+use crate::jobs::job::summary;
 
 const DRAIN_REPLY_WAIT: Duration = Duration::from_secs(2);
 

@@ -8,8 +8,8 @@ use firstlight_model::api::Refusal;
 use firstlight_postgres::code;
 use serde::de::DeserializeOwned;
 
-use crate::access::Forbidden;
-use crate::submit::SubmitError;
+use crate::cluster::access::Forbidden;
+use crate::jobs::submit::SubmitError;
 
 pub(super) struct Refused {
     status: StatusCode,

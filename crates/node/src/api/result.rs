@@ -25,10 +25,10 @@ use futures::{StreamExt, stream};
 use super::Node;
 use super::jobs::find_to_read;
 use super::refusal::Refused;
-use crate::access::Caller;
-use crate::event::{Delivery, MoreRows};
-use crate::follow::current_ledger;
-use crate::job::Job;
+use crate::cluster::access::Caller;
+use crate::jobs::event::{Delivery, MoreRows};
+use crate::jobs::follow::current_ledger;
+use crate::jobs::job::Job;
 use crate::node::Context;
 
 pub(super) const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";

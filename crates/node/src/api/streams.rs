@@ -13,9 +13,9 @@ use serde::Deserialize;
 use super::Node;
 use super::bodies::{Limits, Unread};
 use super::refusal::{Refused, parse};
-use crate::access::Caller;
-use crate::ingest::{self, Appended, BATCH_BYTES_MAX};
-use crate::sequencing::status_of;
+use crate::cluster::access::Caller;
+use crate::streams::ingest::{self, Appended, BATCH_BYTES_MAX};
+use crate::streams::sequencing::status_of;
 
 const BATCH_LIMITS: Limits = Limits {
     bytes_max: BATCH_BYTES_MAX,

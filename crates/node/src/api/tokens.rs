@@ -8,7 +8,7 @@ use firstlight_model::access::{Grant, NewToken, TokenSummary};
 
 use super::Node;
 use super::refusal::{Refused, parse};
-use crate::access::Caller;
+use crate::cluster::access::Caller;
 
 /// Whose token the request carries, and what it allows.
 #[utoipa::path(get, path = "/v1/me", responses((status = OK, body = Grant)))]

@@ -15,13 +15,13 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use crate::access::Caller;
 use crate::api::jobs;
-use crate::event::{Delivery, MoreRows};
-use crate::follow::{Start, current_ledger, follow};
-use crate::job::Job;
+use crate::cluster::access::Caller;
+use crate::jobs::event::{Delivery, MoreRows};
+use crate::jobs::follow::{Start, current_ledger, follow};
+use crate::jobs::job::Job;
+use crate::jobs::submit::{self, Accepted};
 use crate::node::Context;
-use crate::submit::{self, Accepted};
 
 /// An HTTP client whose node cannot follow a job tries another. A session can only wait for its own.
 const UNFOLLOWED_MAX: Duration = Duration::from_secs(60);

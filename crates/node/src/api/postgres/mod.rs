@@ -29,7 +29,7 @@ use self::session::Session;
 use self::wire::Wire;
 use super::connections::{self, Connection};
 use super::refusal::Refused;
-use crate::access::Caller;
+use crate::cluster::access::Caller;
 use crate::node::Context;
 use crate::tls::Tls;
 

@@ -15,8 +15,9 @@ use tokio::time::{Instant, sleep_until};
 
 use super::answer::{Answer, Piece, check_types};
 use super::session::Session;
-use crate::pool::Lane;
-use crate::{quarantine, submit};
+use crate::cluster::quarantine;
+use crate::jobs::submit;
+use crate::scheduler::Lane;
 
 pub(super) struct Portal {
     kind: Kind,

@@ -17,9 +17,9 @@ use tokio::time::Instant;
 use super::Server;
 use super::portal::Portal;
 use super::wire::Wire;
-use crate::access::Caller;
-use crate::pool::Lane;
-use crate::submit;
+use crate::cluster::access::Caller;
+use crate::jobs::submit;
+use crate::scheduler::Lane;
 
 /// A longer text is split on a compute thread, so as not to hold up the network's.
 const SHORT_TEXT_BYTES: usize = 16 << 10;

@@ -1,0 +1,26 @@
+//! Between SQL's numeric types and the floats that estimates are computed in.
+
+use arrow::array::{ArrayRef, AsArray, Float64Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Float64Type};
+use arrow::error::ArrowError;
+use firstlight_model::Failure;
+
+use firstlight_compute::Result;
+
+pub(super) fn to_floats(array: &ArrayRef) -> Result<Float64Array> {
+    Ok(cast(array, &DataType::Float64).map_err(failure)?.as_primitive::<Float64Type>().clone())
+}
+
+/// The nearest values of a type. One that does not fit becomes NULL.
+pub(super) fn from_floats(floats: &Float64Array, data_type: &DataType) -> Result<ArrayRef> {
+    if data_type.is_integer() {
+        return cast(&floats.unary::<_, Float64Type>(f64::round), data_type).map_err(failure);
+    }
+    cast(floats, data_type).map_err(failure)
+}
+
+/// Arrow's kernels do no I/O, so whatever stops one would stop it anywhere.
+pub(super) fn failure(error: ArrowError) -> Failure {
+    Failure::Permanent(format!("could not estimate: {error}"))
+}

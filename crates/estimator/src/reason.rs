@@ -1,0 +1,55 @@
+//! Why a cell has no interval.
+
+use serde::{Deserialize, Serialize};
+
+use firstlight_compute::aggregate::Function;
+
+/// Why a cell has no interval, as a sentence for an analyst. Of several reasons in one column, show the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's sentence says it all")]
+pub enum Reason {
+    #[error("A minimum or maximum can change with any unread row, so this is the value so far.")]
+    Extreme,
+    #[error("Distinct values cannot be scaled up from a part of the table, so this is the value so far.")]
+    Distinct,
+    #[error("Percentiles are not tracked block by block, so this is the value so far.")]
+    Percentile,
+    #[error("Covariances and correlations are not tracked block by block, so this is the value so far.")]
+    Paired,
+    #[error("An aggregate of aggregates is misleading until its inner groups are whole, so this is the value so far.")]
+    Nested,
+    #[error("Only numbers have intervals.")]
+    NotANumber,
+    #[error("Too few blocks have been read to tell how much they differ.")]
+    FewBlocks,
+    #[error("Some blocks hold extreme values, and have not all been read yet.")]
+    ExtremeBlocks,
+    #[error("A few huge values decide this, and too little has been read to bound the rest.")]
+    HeavyTail,
+    #[error("The expression turns back, or is undefined, close to this estimate.")]
+    Erratic,
+    #[error("The group, or what is counted in it, has been seen in too few blocks.")]
+    RareGroup,
+    #[error("The value so far is NULL, infinite or not a number.")]
+    NoValue,
+}
+
+impl Reason {
+    /// For a function that does not follow from additive measures.
+    pub(super) fn of(function: Function) -> Option<Reason> {
+        match function {
+            Function::Count | Function::Sum | Function::Mean | Function::Variance { .. } => None,
+            Function::Min | Function::Max => Some(Reason::Extreme),
+            Function::Covariance { .. } | Function::Correlation => Some(Reason::Paired),
+            Function::Percentile { .. } => Some(Reason::Percentile),
+            Function::CountDistinct | Function::SumDistinct | Function::MeanDistinct | Function::ApproxDistinct => {
+                Some(Reason::Distinct)
+            }
+        }
+    }
+
+    /// Whether no amount of reading, short of all, will give an interval.
+    pub(super) fn is_lasting(self) -> bool {
+        self <= Reason::NotANumber
+    }
+}

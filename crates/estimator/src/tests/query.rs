@@ -1,0 +1,220 @@
+//! One grouped query over a made-up log, run as a job would run it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, TimestampSecondArray};
+use arrow::compute::cast;
+use arrow::compute::kernels::numeric::div;
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use firstlight_model::{Cut, Options, Plan, Scan, Wiring, Work};
+
+use super::log::{Block, DAY_SECONDS};
+use crate::{Clue, Clues, Estimator, Input, Intervals, Output, Role, Selection, hasten};
+use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function};
+use firstlight_compute::{Page, Reach};
+
+const MAPS: u32 = 16;
+/// The places of the calls.
+pub const COUNT: usize = 0;
+pub const LATE_RATE: usize = 1;
+pub const SUM: usize = 2;
+pub const MEAN: usize = 3;
+pub const STDDEV: usize = 4;
+pub const MAX: usize = 5;
+/// The keys are a row's own, and its day or zero.
+const KEYS: usize = 2;
+
+/// How a job is run.
+#[derive(Clone, Copy)]
+pub struct Job {
+    pub seed: u64,
+    pub observed_ranks: u32,
+    /// Whether the index has bounds.
+    pub has_clues: bool,
+    /// How many times faster a quarter of the maps are than the rest.
+    pub lead: u32,
+    pub until_error: Option<&'static str>,
+}
+
+pub const JOB: Job = Job { seed: 0, observed_ranks: 256, has_clues: true, lead: 1, until_error: None };
+
+pub struct Query {
+    pub aggregation: Aggregation,
+    blocks: Vec<Block>,
+    by_day: bool,
+    /// For each block, its page when unobserved and when observed.
+    pages: Vec<[Page; 2]>,
+    /// The least and the greatest amount of each block.
+    amounts: [ArrayRef; 2],
+}
+
+/// Some outputs' values for each group, as `values[output][row]`.
+pub struct Table {
+    pub groups: Vec<(i64, i64)>,
+    pub rows: Vec<f64>,
+    pub values: Vec<Vec<f64>>,
+}
+
+impl Query {
+    pub fn new(blocks: Vec<Block>, by_day: bool) -> Query {
+        let call = |function, argument: Option<usize>| {
+            let arguments = argument.map(|index| Argument { index, data_type: DataType::Float64 });
+            let output = if argument.is_some() { DataType::Float64 } else { DataType::Int64 };
+            Call { function, arguments: arguments.into_iter().collect(), filter: None, output }
+        };
+        let of_amount = [Function::Sum, Function::Mean, Function::Variance { sample: true, sqrt: true }, Function::Max];
+        let mut calls = vec![call(Function::Count, None), call(Function::Mean, Some(1))];
+        calls.extend(of_amount.map(|function| call(function, Some(0))));
+        let aggregation = Aggregation::new(&[DataType::Int64, DataType::Int64], &calls).unwrap();
+
+        let map = |(block, id): (&Block, u32)| {
+            let rows = || block.rows.iter();
+            let days = rows().map(|(second, _)| if by_day { second / DAY_SECONDS } else { 0 });
+            let keys = [integers(rows().map(|(_, row)| row.key)), integers(days)];
+            let lates = rows().map(|(_, row)| f64::from(row.is_late));
+            let arguments = [floats(rows().map(|(_, row)| row.amount)), floats(lates)];
+            [None, Some(id)].map(|observe| {
+                let mut grouper = aggregation.grouper();
+                grouper.update(block.rows.len(), &keys, &arguments, &[]).unwrap();
+                grouper.finish(observe).unwrap()
+            })
+        };
+        let pages = blocks.iter().zip(0..).map(map).collect();
+        let amounts = [f64::min, f64::max].map(|pick| {
+            let bounds = blocks.iter().map(|block| block.rows.iter().map(|(_, row)| row.amount).reduce(pick));
+            Arc::new(bounds.collect::<Float64Array>()) as ArrayRef
+        });
+        Query { aggregation, blocks, by_day, pages, amounts }
+    }
+
+    pub fn blocks(&self) -> u32 {
+        self.blocks.len() as u32
+    }
+
+    pub fn exact(&self, outputs: &[Output<'_>]) -> Table {
+        let pages: Vec<Page> = self.pages.iter().map(|[page, _]| page.clone()).collect();
+        Table::new(self.aggregation.evaluate(&self.aggregation.combine(&pages).unwrap()).unwrap(), outputs)
+    }
+
+    /// The estimate once `chunks` have been read, of the `top` groups by count or of all.
+    pub fn estimate(&self, job: Job, chunks: u32, outputs: &[Output<'_>], top: Option<usize>) -> (Table, Intervals) {
+        let (estimator, reach, mut state) = self.run(job, chunks);
+        let (sample, mut selection) = (estimator.at(&reach).unwrap(), Selection::default());
+        if let Some(top) = top {
+            let counts = Table::new(sample.evaluate(&self.aggregation, &state).unwrap(), &[]).rows;
+            let mut rows: Vec<usize> = (0..counts.len()).collect();
+            rows.sort_by(|&a, &b| counts[b].total_cmp(&counts[a]));
+            let kept: Vec<Page> = rows[..top].iter().map(|&row| Page::new(state.batch().slice(row, 1))).collect();
+            selection = Selection { candidates: counts.len(), calls: vec![COUNT], keeps_greatest: true };
+            state = self.aggregation.combine(&kept).unwrap();
+        }
+        let table = Table::new(sample.evaluate(&self.aggregation, &state).unwrap(), outputs);
+        (table, sample.intervals(&self.aggregation, &state, outputs, &selection).unwrap())
+    }
+
+    pub fn run(&self, job: Job, chunks: u32) -> (Estimator, Reach, Page) {
+        let weights: Vec<u64> = self.blocks.iter().map(|block| block.weight).collect();
+        let clues = if job.has_clues { self.clues() } else { Clues::default() };
+        let scan = hasten(Scan::new(job.seed, MAPS, 0..self.blocks()), |block| weights[block as usize], &clues);
+        let observed_ranks = job.observed_ranks + scan.take_all().len() as u32;
+        let plan = Plan {
+            nonce: 0,
+            continuous: None,
+            user: String::new(),
+            submitted: Default::default(),
+            work: Work::Sql(String::new()),
+            options: Options { until_error: job.until_error.map(|share| share.parse().unwrap()), ..Options::default() },
+            sampled: None,
+            whole: Vec::new(),
+            scan,
+            weight: weights.iter().sum(),
+            reducers: 1,
+            wiring: Wiring::default(),
+            has_long_lists: false,
+            observed_ranks,
+        };
+        let mut order: Vec<_> = plan.scan.in_order().collect();
+        order.sort_by_key(|chunk| chunk.rank * if chunk.id.map < MAPS / 4 { 1 } else { job.lead });
+        let (mut prefixes, mut weight, mut pages) = (vec![0; MAPS as usize], 0, Vec::new());
+        for chunk in &order[..chunks as usize] {
+            prefixes[chunk.id.map as usize] += 1;
+            weight += weights[chunk.block as usize];
+            pages.push(self.pages[chunk.block as usize][usize::from(chunk.rank < observed_ranks)].clone());
+        }
+        let estimator = Estimator::new(&plan, move |block| weights[block as usize], clues);
+        let reach = Reach { cut: Cut::from(prefixes), weight, complete: false, windows: 0..0 };
+        (estimator, reach, self.aggregation.combine(&pages).unwrap())
+    }
+
+    fn clues(&self) -> Clues {
+        let [min, max] = &self.amounts;
+        let mut clues = Vec::from([SUM, MEAN, STDDEV].map(|call| Clue {
+            role: Role::Argument(call),
+            min: min.clone(),
+            max: max.clone(),
+            evaluate: Box::new(|amounts| Ok(amounts.clone())),
+        }));
+        let times =
+            |end: fn(&Block) -> i64| Arc::new(TimestampSecondArray::from_iter_values(self.blocks.iter().map(end)));
+        clues.extend(self.by_day.then(|| day_clue(times(|block| block.seconds.0), times(|block| block.seconds.1))));
+        let null_counts = self.blocks.iter().map(|_| 0).collect();
+        let amounts = Input { calls: vec![SUM, MEAN, STDDEV], bounds: self.amounts.clone(), null_counts };
+        Clues { expressions: clues, inputs: vec![amounts] }
+    }
+}
+
+impl Table {
+    fn new((keys, values): (Vec<ArrayRef>, Vec<ArrayRef>), outputs: &[Output<'_>]) -> Table {
+        let key = |place: usize| keys[place].as_primitive::<Int64Type>().values().iter().copied();
+        let columns = [&keys[..], &values].concat();
+        Table {
+            groups: key(0).zip(key(1)).collect(),
+            rows: numbers(&values[COUNT]),
+            values: outputs.iter().map(|output| numbers(&(output.evaluate)(&columns).unwrap())).collect(),
+        }
+    }
+
+    pub fn places(&self) -> HashMap<(i64, i64), usize> {
+        self.groups.iter().copied().zip(0..).collect()
+    }
+}
+
+/// The clue to the key that is a row's day, from each block's first and last second.
+pub fn day_clue(min: ArrayRef, max: ArrayRef) -> Clue {
+    let day = |times: &ArrayRef| div(&cast(times, &DataType::Int64).unwrap(), &Int64Array::new_scalar(DAY_SECONDS));
+    Clue { role: Role::Key(1), min, max, evaluate: Box::new(move |times| Ok(day(times).unwrap())) }
+}
+
+/// A column that is just one call.
+pub fn plain(name: &'static str, call: usize) -> Output<'static> {
+    Output {
+        is_decisive: true,
+        name,
+        calls: vec![call],
+        evaluate: Box::new(move |columns| Ok(columns[KEYS + call].clone())),
+    }
+}
+
+/// A column that is a function of some calls.
+pub fn formula(name: &'static str, calls: &[usize], of: fn(&[f64]) -> f64) -> Output<'static> {
+    let used = calls.to_vec();
+    let evaluate = move |columns: &[ArrayRef]| {
+        let inputs: Vec<Vec<f64>> = used.iter().map(|call| numbers(&columns[KEYS + call])).collect();
+        Ok(floats((0..columns[0].len()).map(|row| of(&inputs.iter().map(|input| input[row]).collect::<Vec<_>>()))))
+    };
+    Output { is_decisive: true, name, calls: calls.to_vec(), evaluate: Box::new(evaluate) }
+}
+
+fn numbers(array: &ArrayRef) -> Vec<f64> {
+    let floats = cast(array, &DataType::Float64).unwrap();
+    floats.as_primitive::<Float64Type>().iter().map(|value| value.unwrap_or(f64::NAN)).collect()
+}
+
+fn integers(values: impl Iterator<Item = i64>) -> ArrayRef {
+    Arc::new(Int64Array::from_iter_values(values))
+}
+
+fn floats(values: impl Iterator<Item = f64>) -> ArrayRef {
+    Arc::new(Float64Array::from_iter_values(values))
+}

@@ -1,0 +1,120 @@
+//! Ties the shared store to the metadata store whose decisions it holds.
+//!
+//! | Where | Key | Holds |
+//! | --- | --- | --- |
+//! | metadata | `cluster` | the cluster's id, which its first node draws, and a count of heartbeats |
+//! | shared | `cluster-ID/` | everything that this cluster stores, so clusters may share a `--store` |
+//! | shared | `cluster-ID/heartbeats/COUNT` | nothing: the key is a witness that the metadata store reached that count |
+//!
+//! Invariant: a witness is written only after its count is durable in the metadata store, and the count is raised only
+//! while no witness is ahead of it. So a witness that is ahead proves that the metadata store has gone back in time, as
+//! when it is restored from a backup, and it stays ahead for good. Such a store would hand out epochs a second time,
+//! and has forgotten windows and records that clients were told of, so no node may run on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use firstlight_model::Failure;
+use firstlight_storage::meta::{MetaStore, Put, Version};
+use firstlight_storage::shared::SharedStore;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::records::persistently;
+use crate::cluster::wire::{decode, encode};
+use crate::node::Context;
+
+const CLUSTER_KEY: &str = "cluster";
+const WITNESSES: &str = "heartbeats";
+
+/// A restore that loses less history than this may go unnoticed, if every node was killed before it.
+const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Cluster {
+    id: u64,
+    heartbeats: u64,
+}
+
+/// The two stores of one cluster.
+#[derive(Clone)]
+pub(crate) struct Lineage {
+    meta: MetaStore,
+    store: SharedStore,
+}
+
+impl Lineage {
+    /// Finds this cluster's part of the store at `root`. It fails if the metadata store has gone back in time.
+    pub(crate) async fn open(meta: &MetaStore, root: &SharedStore) -> Result<Lineage, Failure> {
+        let (cluster, _) = persistently(|| read_or_create(meta)).await?;
+        let lineage = Lineage { meta: meta.clone(), store: root.below(&format!("cluster-{:016x}", cluster.id))? };
+        persistently(|| lineage.check()).await?;
+        Ok(lineage)
+    }
+
+    /// The cluster's own part of the shared store.
+    pub(crate) fn store(&self) -> &SharedStore {
+        &self.store
+    }
+
+    /// Completes, with what to tell the operator, once the metadata store is known to have gone back in time.
+    pub(crate) async fn broken(&self) -> Failure {
+        self.meta.rolled_back().await
+    }
+
+    /// Witnesses all that the cluster has done so far, so that no earlier backup passes for the present.
+    pub(crate) async fn beat_before_exit(&self) {
+        let _at_worst_the_last_beat_stands = timeout(HEARTBEAT_PERIOD, self.beat()).await;
+    }
+
+    async fn beat(&self) -> Result<(), Failure> {
+        let (witnesses, mut cluster, version) = self.check().await?;
+        cluster.heartbeats += 1;
+        if self.meta.put_if(CLUSTER_KEY, Some(version), encode(&cluster)).await? == Put::Conflict {
+            return Ok(());
+        }
+        self.store.put_file(&format!("{WITNESSES}/{:020}", cluster.heartbeats), Bytes::new()).await?;
+        // The previous witness stays too, since a listing that is under way may miss the new one.
+        for stale in witnesses.iter().rev().skip(1) {
+            self.store.delete(stale).await?;
+        }
+        Ok(())
+    }
+
+    /// The witnesses are read first, so a heartbeat in between cannot make the count seem to be behind.
+    async fn check(&self) -> Result<(Vec<String>, Cluster, Version), Failure> {
+        let witnesses = self.store.list(WITNESSES).await?;
+        let witnessed = witnesses.iter().filter_map(|key| key.rsplit('/').next()?.parse::<u64>().ok()).max();
+        let (cluster, version) = read_or_create(&self.meta).await?;
+        match witnessed.filter(|&witnessed| witnessed > cluster.heartbeats) {
+            Some(witnessed) => Err(self.meta.report_rollback(&format!(
+                "it is at heartbeat {}, and the shared store has seen heartbeat {witnessed}",
+                cluster.heartbeats
+            ))),
+            None => Ok((witnesses, cluster, version)),
+        }
+    }
+}
+
+/// The first member beats for all, so the stores' load does not grow with the cluster.
+pub(crate) async fn keep_beating(context: Arc<Context>, lineage: Lineage) {
+    loop {
+        if context.is_first_member()
+            && let Err(failure) = lineage.beat().await
+        {
+            tracing::debug!(%failure, "cannot record a heartbeat; will try again");
+        }
+        sleep(HEARTBEAT_PERIOD).await;
+    }
+}
+
+async fn read_or_create(meta: &MetaStore) -> Result<(Cluster, Version), Failure> {
+    loop {
+        if let Some(entry) = meta.get(CLUSTER_KEY).await? {
+            return Ok((decode(&entry.value)?, entry.version));
+        }
+        let cluster = Cluster { id: rand::random(), heartbeats: 0 };
+        let _whoever_was_first = meta.put_if(CLUSTER_KEY, None, encode(&cluster)).await?;
+    }
+}

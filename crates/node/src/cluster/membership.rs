@@ -1,0 +1,151 @@
+//! Which nodes there are. A node is a member while it holds a lease in the metadata store.
+//!
+//! Membership decides only where work is offered. A node that loses its lease keeps what it holds, which is labelled
+//! and so still true, and is a member again as soon as it can reach the store.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use firstlight_model::api::NodeSummary;
+use firstlight_model::{Failure, NodeId};
+use firstlight_storage::meta::{Announcement, DEFAULT_TTL, Listing, MetaStore, Put};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::cluster::records::persistently;
+use crate::cluster::versions::BUILD;
+use crate::cluster::wire::{decode, encode};
+use crate::exchange::Exchange;
+
+const PREFIX: &str = "nodes/";
+
+/// What a node says of itself.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Member {
+    /// This and the name come first, so that any build can read them.
+    pub(crate) build: String,
+    pub(crate) name: String,
+    pub(crate) id: NodeId,
+    pub(crate) is_leaving: bool,
+    pub(crate) url: String,
+    pub(crate) exchange_address: SocketAddr,
+    pub(crate) threads: u32,
+    pub(crate) memory_bytes: u64,
+}
+
+impl Member {
+    pub(crate) fn summary(&self) -> NodeSummary {
+        let Member { id, name, url, threads, memory_bytes, is_leaving: draining, .. } = self.clone();
+        NodeSummary { id: name, incarnation: id.incarnation, url, threads, memory_bytes, draining, load: None }
+    }
+}
+
+/// The members at one moment, by name. It always includes this node.
+pub(crate) struct Members(BTreeMap<String, Member>);
+
+impl Members {
+    /// A restarted node's former life may still hold its lease, but is known to be over.
+    fn of(listing: &Listing, me: &Member) -> Members {
+        let listed = listing.values().filter_map(|entry| decode::<Member>(&entry.value).ok());
+        let mut members: Vec<Member> = listed.filter(|member| member.build == BUILD).chain([me.clone()]).collect();
+        members.sort_by_key(|member| (member.id == me.id, member.id.incarnation, member.is_leaving));
+        Members(members.into_iter().map(|member| (member.name.clone(), member)).collect())
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Member> {
+        self.0.values()
+    }
+
+    pub(crate) fn ids(&self) -> Vec<NodeId> {
+        self.iter().map(|member| member.id).collect()
+    }
+
+    pub(crate) fn leaving(&self) -> Vec<NodeId> {
+        self.iter().filter(|member| member.is_leaving).map(|member| member.id).collect()
+    }
+
+    /// A node's name, or its id if it is no longer a member.
+    pub(crate) fn name_of(&self, id: NodeId) -> String {
+        self.iter()
+            .find(|member| member.id.seat == id.seat)
+            .map_or_else(|| id.to_string(), |member| member.name.clone())
+    }
+}
+
+pub(crate) struct Membership {
+    meta: MetaStore,
+    me: Member,
+    members: watch::Receiver<Arc<Members>>,
+}
+
+impl Membership {
+    /// Takes a lease, and from then on keeps the exchange's directory up to date.
+    pub(crate) async fn join(
+        meta: &MetaStore,
+        me: &Member,
+        exchange: Exchange,
+    ) -> Result<(Self, Announcement), Failure> {
+        let key = key_of(me.id);
+        let lease = persistently(|| meta.announce(&key, encode(me), DEFAULT_TTL)).await?;
+        let mut listings = persistently(|| meta.watch(PREFIX)).await?;
+
+        let myself = me.clone();
+        let digest = move |listing: &Listing| {
+            let members = Members::of(listing, &myself);
+            exchange.set_peers(members.iter().map(|member| (member.id, member.exchange_address)));
+            Arc::new(members)
+        };
+        let (sender, members) = watch::channel(digest(&listings.borrow_and_update()));
+        tokio::spawn(async move {
+            while listings.changed().await.is_ok() && sender.send(digest(&listings.borrow_and_update())).is_ok() {}
+        });
+        Ok((Membership { meta: meta.clone(), me: me.clone(), members }, lease))
+    }
+
+    /// Tells every node that this one is leaving. It has a key of its own, so that the lease is never let go of.
+    pub(crate) async fn give_notice(&self) -> Result<Announcement, Failure> {
+        let (key, me) = (format!("{}-leaving", key_of(self.me.id)), Member { is_leaving: true, ..self.me.clone() });
+        self.meta.announce(&key, encode(&me), DEFAULT_TTL).await
+    }
+
+    /// The members, as of a moment ago.
+    pub(crate) fn members(&self) -> Arc<Members> {
+        self.members.borrow().clone()
+    }
+
+    pub(crate) fn changes(&self) -> watch::Receiver<Arc<Members>> {
+        self.members.clone()
+    }
+
+    /// Asks the store itself, for a decision that should not rest on a view that lags.
+    pub(crate) async fn is_alive(&self, node: NodeId) -> Result<bool, Failure> {
+        let succeeded = self.members().iter().any(|member| member.id.seat == node.seat && member.id > node);
+        Ok(!succeeded && self.meta.get(&key_of(node)).await?.is_some())
+    }
+}
+
+/// An id that no process has had before (rule 5). A write of unknown outcome at worst skips a number.
+pub(crate) async fn claim_id(meta: &MetaStore, name: &str) -> Result<NodeId, Failure> {
+    let seat = xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32;
+    let key = format!("seats/{seat:08x}");
+    loop {
+        let last = persistently(|| meta.get(&key)).await?;
+        let incarnation = last.as_ref().map_or(Ok(0u32), |entry| decode(&entry.value))? + 1;
+        let expected = last.map(|entry| entry.version);
+        if let Put::Written(_) = persistently(|| meta.put_if(&key, expected, encode(&incarnation))).await? {
+            return Ok(NodeId { seat, incarnation });
+        }
+    }
+}
+
+/// The build and the name of a node that holds a lease, and runs another build.
+pub(crate) async fn stranger(meta: &MetaStore) -> Result<Option<(String, String)>, Failure> {
+    let listing = meta.list(PREFIX).await?;
+    let mut listed = listing.values().filter_map(|entry| decode::<(String, String)>(&entry.value).ok());
+    Ok(listed.find(|(build, _)| build != BUILD))
+}
+
+fn key_of(node: NodeId) -> String {
+    format!("{PREFIX}{node}")
+}

@@ -1,0 +1,105 @@
+//! Keeps a query that brings one node down from going on to the others.
+//!
+//! Recovery gives a dead node's work to the next node, and a client sends its statement to the next. So a node that a
+//! query is about to end first stores a [`Halt`] for the job and for the statement, while the guilty thread is held by
+//! its [`Alarm`]. The job then fails with that reason, and every node refuses the statement for a while.
+//!
+//! Invariant: only an alarm leads to a halt. Deaths are never counted, so no number of kills or power cuts fails a job.
+
+mod signals;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use firstlight_compute::budget::{Account, Alarm, Budget, Cause, Owner};
+use firstlight_model::{Failure, JobId};
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use crate::cluster::records::{Halt, QUARANTINE, persistently};
+use crate::node::Context;
+
+/// A thread that raises an alarm cannot wake a task, so alarms are looked for.
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+
+/// Longer than a watch lags. By the time that anyone learns of this node's death, every node knows the reason, so no
+/// submit has to ask the store whether its statement is safe.
+const SPREAD_TIME: Duration = Duration::from_millis(600);
+
+/// One user's statement, whichever node, port and options it is sent with.
+#[derive(Clone, Copy)]
+pub(crate) struct Statement(u128);
+
+impl Statement {
+    pub(crate) fn new(user: &str, text: &str) -> Statement {
+        let mut digest = [0; size_of::<u128>()];
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(user.as_bytes()).update(b"\0").update(text.as_bytes()).finalize_xof().fill(&mut digest);
+        Statement(u128::from_le_bytes(digest))
+    }
+
+    /// A new account, whose alarms are blamed on this statement and on its `job`, if it has one yet.
+    pub(crate) fn account(self, context: &Context, job: Option<JobId>) -> Account {
+        context.pool.account().owned_by(Owner { job, statement: self.0 })
+    }
+
+    /// Runs `work`, unless or until the statement is known to bring nodes down.
+    pub(crate) async fn unless_quarantined<T>(
+        self,
+        context: &Context,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        tokio::select! {
+            biased;
+            reason = context.records.halted(Halt::Statement(self.0)) => {
+                let period = humantime::format_duration(QUARANTINE);
+                Err(Failure::Permanent(format!("{reason}. The same statement is refused for up to {period}")))
+            }
+            outcome = work => outcome,
+        }
+    }
+}
+
+pub(crate) async fn record_alarms(context: Arc<Context>, budget: Budget) {
+    signals::catch_faults();
+    loop {
+        for alarm in budget.take_alarms() {
+            context.spawn(record(context.clone(), budget.clone(), alarm));
+        }
+        sleep(POLL_PERIOD).await;
+    }
+}
+
+async fn record(context: Arc<Context>, budget: Budget, alarm: Alarm) {
+    let (Context { records, name, .. }, Owner { job, statement }, cause) = (&*context, alarm.owner, alarm.cause);
+    let reason = match cause {
+        Cause::Fault => format!(
+            "This query crashed node {name}, and was stopped before it could crash others; this is a bug, please report \
+             it with that node's log"
+        ),
+        Cause::Memory => format!(
+            "This query ran out of memory: it took node {name} far past its budget, and was stopped before it could do \
+             so to others. Make it smaller, or give the nodes more --memory"
+        ),
+    };
+    tracing::error!(job = job.map(|job| job.to_string()), reason, "a query is bringing this node down");
+    alarm.fail_tasks(Failure::Permanent(reason.clone()));
+
+    let halts = [job.map(Halt::Fatal), Some(Halt::Statement(statement))];
+    let store = || try_join_all(halts.iter().flatten().map(|&halt| records.store_halt(halt, &reason)));
+    if let Err(failure) = persistently(store).await {
+        tracing::error!(%failure, "cannot record which query is bringing this node down");
+    }
+    sleep(SPREAD_TIME).await;
+    drop(alarm);
+
+    // If the node lives to see its memory come back, the statement was only too large, and may be tried again.
+    if cause == Cause::Memory {
+        while !budget.has_room() {
+            sleep(POLL_PERIOD).await;
+        }
+        if let Err(failure) = persistently(|| records.lift_halt(Halt::Statement(statement))).await {
+            tracing::warn!(%failure, "cannot end a statement's quarantine early");
+        }
+    }
+}

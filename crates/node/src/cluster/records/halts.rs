@@ -1,0 +1,110 @@
+//! Stored reasons why a job must stop, or a statement must not be planned.
+//!
+//! Only a job's coordinator writes its ledger, and a job may have none just when it has to be stopped. So any node may
+//! write one of these keys instead. Every node watches them, and reads them before it starts, so looking one up costs
+//! no round trip.
+//!
+//! | Key | Means | Deleted |
+//! | --- | --- | --- |
+//! | `halts/cancelled/JOB` | a client cancelled the job | once the job has ended |
+//! | `halts/fatal/JOB` | the job brought a node down | once the job has ended |
+//! | `halts/statement/DIGEST` | so did this user's statement | after [`QUARANTINE`] |
+
+use std::time::Duration;
+
+use chrono::{DateTime, Utc};
+use firstlight_model::{Failure, JobId};
+use firstlight_storage::meta::Snapshot;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::Records;
+use crate::cluster::wire::{decode, encode};
+
+pub(super) const PREFIX: &str = "halts/";
+
+/// How long a statement that brought a node down is refused. It outlasts any client's retries, but is not for ever,
+/// since the cause may have been in a table that has since been replaced.
+pub(crate) const QUARANTINE: Duration = Duration::from_secs(60 * 60);
+
+/// What is halted, and why.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Halt {
+    Cancelled(JobId),
+    Fatal(JobId),
+    /// By the digest of a [`Statement`](crate::cluster::quarantine::Statement).
+    Statement(u128),
+}
+
+#[derive(Serialize, Deserialize)]
+struct HaltRecord {
+    halt: Halt,
+    reason: String,
+    written: DateTime<Utc>,
+}
+
+impl Halt {
+    fn key(self) -> String {
+        match self {
+            Halt::Cancelled(job) => format!("{PREFIX}cancelled/{job}"),
+            Halt::Fatal(job) => format!("{PREFIX}fatal/{job}"),
+            Halt::Statement(digest) => format!("{PREFIX}statement/{digest:032x}"),
+        }
+    }
+}
+
+impl Records {
+    /// Stores a halt. If it is there already, the first reason stands.
+    pub(crate) async fn store_halt(&self, halt: Halt, reason: &str) -> Result<(), Failure> {
+        let record = HaltRecord { halt, reason: reason.to_owned(), written: Utc::now() };
+        self.meta.put_if(&halt.key(), None, encode(&record)).await.map(drop)
+    }
+
+    pub(crate) async fn lift_halt(&self, halt: Halt) -> Result<(), Failure> {
+        let Some(entry) = self.meta.get(&halt.key()).await? else { return Ok(()) };
+        self.meta.delete_if(&halt.key(), entry.version).await.map(drop)
+    }
+
+    /// The reason for a halt, if it was stored as of a moment ago.
+    pub(crate) fn halt_reason(&self, halt: Halt) -> Option<String> {
+        let record: HaltRecord = decode(&self.halts.borrow().get(&halt.key())?.value).ok()?;
+        Some(record.reason)
+    }
+
+    pub(crate) fn halt_changes(&self) -> watch::Receiver<Snapshot> {
+        self.halts.clone()
+    }
+
+    /// Completes, with the reason, once a halt is stored.
+    pub(crate) async fn halted(&self, halt: Halt) -> String {
+        let mut changes = self.halt_changes();
+        loop {
+            if let Some(reason) = self.halt_reason(halt) {
+                return reason;
+            }
+            if changes.changed().await.is_err() {
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    /// Deletes the halts that have served their purpose.
+    pub(crate) async fn sweep_halts(&self) -> Result<(), Failure> {
+        let halts = self.halts.borrow().clone();
+        for (key, entry) in halts.iter() {
+            let HaltRecord { halt, written, .. } = decode(&entry.value)?;
+            let is_spent = match halt {
+                Halt::Statement(_) => (Utc::now() - written).to_std().is_ok_and(|age| age > QUARANTINE),
+                Halt::Cancelled(job) | Halt::Fatal(job) => match self.ledger(job).await? {
+                    Some(ledger) => ledger.value.ending.is_some(),
+                    // It has either not begun, or been collected.
+                    None => self.plan(job).await?.is_none(),
+                },
+            };
+            if is_spent {
+                self.meta.delete_if(key, entry.version).await?;
+            }
+        }
+        Ok(())
+    }
+}

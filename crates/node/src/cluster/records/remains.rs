@@ -1,0 +1,118 @@
+//! What is stored about jobs that have ended or never began, and the steps that delete it.
+//!
+//! Invariant: whatever names a piece of garbage is deleted last, so a collector that dies leaves the rest to the next.
+
+use std::collections::BTreeMap;
+
+use chrono::{DateTime, Utc};
+use firstlight_model::api::JobSummary;
+use firstlight_model::{Failure, JobId, Plan};
+use firstlight_storage::meta::{Put, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{Holder, PlanRecord, Records, Stored, by_job};
+use crate::cluster::wire::{decode, encode};
+use crate::jobs::hosting::log_prefix;
+
+/// A job that has been cleared up after. It is small, so that a day's jobs can be listed without their ledgers.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ended {
+    pub(crate) at: DateTime<Utc>,
+    pub(crate) summary: JobSummary,
+}
+
+impl Records {
+    pub(crate) async fn note_end(&self, job: JobId, summary: JobSummary) -> Result<(), Failure> {
+        self.meta.put_if(&format!("ended/{job}"), None, encode(&Ended { at: Utc::now(), summary })).await.map(drop)
+    }
+
+    pub(crate) async fn ended_jobs(&self) -> Result<BTreeMap<JobId, Stored<Ended>>, Failure> {
+        Ok(by_job(&self.meta.list("ended/").await?))
+    }
+
+    /// A sixteenth of the plans. One that cannot be read is an error, since its pins are unknown.
+    pub(crate) async fn plans_starting_with(&self, digit: u8) -> Result<BTreeMap<JobId, Stored<PlanRecord>>, Failure> {
+        let listing = self.meta.list(&format!("plans/{digit:x}")).await?;
+        let plans = by_job(&listing);
+        let unreadable = || Failure::Transient(format!("a plan below plans/{digit:x} cannot be read"));
+        (plans.len() == listing.len()).then_some(plans).ok_or_else(unreadable)
+    }
+
+    /// Deletes an ended job, and leaves a tombstone. Says whether this call was the one that finished that.
+    pub(crate) async fn collect(&self, job: JobId, ended: Version) -> Result<bool, Failure> {
+        let key = format!("plans/{job}");
+        if let Some(Stored { value: PlanRecord::Made { .. }, version }) = self.get(&key).await? {
+            let has_ended = self.ledger(job).await?.is_some_and(|ledger| ledger.value.ending.is_some());
+            let tombstone = encode(&PlanRecord::Tombstone(Utc::now()));
+            if !has_ended || self.meta.put_if(&key, Some(version), tombstone).await? == Put::Conflict {
+                return Ok(false);
+            }
+        }
+        self.delete_remains(job).await?;
+        self.meta.delete_if(&format!("ended/{job}"), ended).await
+    }
+
+    /// Frees a job's id. A zombie may have written more since the job was collected.
+    pub(crate) async fn remove_tombstone(&self, job: JobId, tombstone: Version) -> Result<(), Failure> {
+        self.delete_remains(job).await?;
+        self.meta.delete_if(&format!("plans/{job}"), tombstone).await.map(drop)
+    }
+
+    async fn delete_remains(&self, job: JobId) -> Result<(), Failure> {
+        self.store.delete_prefix(&format!("results/{job}")).await?;
+        // The events go before the debuts, without which a reader could take a deposed coordinator's copy.
+        self.store.delete_prefix(&format!("windows/{job}/events")).await?;
+        self.store.delete_prefix(&format!("windows/{job}")).await?;
+        self.store.delete_prefix(&log_prefix(job)).await?;
+        self.delete_checkpoints(job).await?;
+        let key = format!("ledgers/{job}");
+        match self.meta.get(&key).await? {
+            Some(ledger) => self.meta.delete_if(&key, ledger.version).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// Takes its name from an ended job, and leaves the count of its windows there. Call it before [`Self::collect`].
+    pub(crate) async fn release_name(&self, job: JobId, summary: &JobSummary) -> Result<(), Failure> {
+        let Some(name) = summary.name.as_deref().map(str::to_lowercase) else { return Ok(()) };
+        while let Some(Stored { value, version }) = self.name(&name).await?.filter(|it| it.value.job == Some(job)) {
+            let windows_before = value.windows_before + summary.windows.unwrap_or(0);
+            self.replace_name(&name, Some(version), &Holder { job: None, windows_before, ..value }).await?;
+        }
+        Ok(())
+    }
+
+    /// A job's plan. If it has none, it is made sure that it never will.
+    pub(crate) async fn plan_or_bury(&self, job: JobId) -> Result<Option<Plan>, Failure> {
+        match self.meta.put_if(&format!("plans/{job}"), None, encode(&PlanRecord::Tombstone(Utc::now()))).await? {
+            Put::Written(_) => Ok(None),
+            Put::Conflict => self.plan(job).await,
+        }
+    }
+
+    /// Gives the intent's key and version, by which it can be withdrawn.
+    pub(crate) async fn declare_output_intent(
+        &self,
+        job: JobId,
+        plan: &Plan,
+    ) -> Result<Option<(String, Version)>, Failure> {
+        let key = format!("outputs/{:032x}", rand::random::<u128>());
+        Ok(match self.meta.put_if(&key, None, encode(&(job, plan))).await? {
+            Put::Written(version) => Some((key, version)),
+            Put::Conflict => None,
+        })
+    }
+
+    pub(crate) async fn output_intents(&self) -> Result<Vec<(String, Stored<(JobId, Plan)>)>, Failure> {
+        let listing = self.meta.list("outputs/").await?.into_iter();
+        listing.map(|(key, it)| Ok((key, Stored { value: decode(&it.value)?, version: it.version }))).collect()
+    }
+
+    pub(crate) async fn withdraw_output_intent(&self, key: &str, version: Version) -> Result<(), Failure> {
+        self.meta.delete_if(key, version).await.map(drop)
+    }
+
+    pub(crate) async fn compact(&self) -> Result<(), Failure> {
+        self.meta.compact().await
+    }
+}

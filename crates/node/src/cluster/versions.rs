@@ -1,0 +1,62 @@
+//! Keeping apart what different builds make.
+//!
+//! Invariant: all of a job's chunks are made by one build. A rerun must give the very same bytes, and any change to the
+//! code or its libraries could break that unseen, so no two builds are taken to be compatible. A node does not start
+//! beside another build, sees only its own build as members, and fails a job that another build planned.
+//!
+//! What is stored outlives builds, and has versions: indexes and stored objects each carry their own, and all other
+//! records share [`FORMAT`].
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use firstlight_storage::meta::{DEFAULT_TTL, MetaStore};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::membership;
+use crate::cluster::records::persistently;
+use crate::cluster::wire::{decode, encode};
+
+/// A digest of the sources, the libraries' versions, the compiler and the kind of machine.
+pub const BUILD: &str = env!("FIRSTLIGHT_BUILD");
+
+/// Raise this in any release that changes the shape of a stored record, such as a plan, a ledger or a catalog's entry.
+const FORMAT: u32 = 2;
+const FORMAT_KEY: &str = "format";
+
+const POLL: Duration = Duration::from_millis(200);
+
+/// Comes before any other use of the stores.
+pub(crate) async fn check(meta: &MetaStore) -> anyhow::Result<()> {
+    let stored: u32 = loop {
+        match persistently(|| meta.get(FORMAT_KEY)).await? {
+            Some(entry) => break decode(&entry.value)?,
+            None => drop(persistently(|| meta.put_if(FORMAT_KEY, None, encode(&FORMAT))).await?),
+        }
+    };
+    ensure!(
+        stored == FORMAT,
+        "this cluster's records are in format {stored}, and this release reads format {FORMAT}; \
+         run the release that wrote them, or start a new cluster with another store"
+    );
+
+    // A node that was killed a moment ago still holds its lease.
+    let deadline = Instant::now() + 2 * DEFAULT_TTL;
+    while let Some((build, name)) = persistently(|| membership::stranger(meta)).await? {
+        if Instant::now() > deadline {
+            bail!(
+                "node {name} runs build {build}, and this is build {BUILD}: different builds cannot share a job. \
+                 Run one binary everywhere; to upgrade, stop every node first"
+            );
+        }
+        sleep(POLL).await;
+    }
+    Ok(())
+}
+
+/// Why a job cannot go on here, if it was planned by another build.
+pub(crate) fn objection(planned_by: &str) -> Option<String> {
+    (planned_by != BUILD).then(|| {
+        format!("the job was begun by build {planned_by}, and the cluster now runs build {BUILD}; submit it again")
+    })
+}

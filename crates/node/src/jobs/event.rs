@@ -1,0 +1,94 @@
+//! Events on their way to clients: between nodes, in the shared store, and from a follower to the API.
+//!
+//! Their rows are Arrow all the way. [`api`](crate::api) makes JSON lines, an Arrow stream or PostgreSQL's rows of them.
+
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use firstlight_compute::ArrowRows;
+use firstlight_model::Failure;
+use firstlight_model::api::Event;
+use firstlight_storage::shared::FrameReader;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::wire;
+
+/// An event as a header and bodies, much as Arrow Flight sends one. A clone shares the bytes.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct EncodedEvent {
+    /// The event, with a place in `bodies` for each set of rows. It is JSON because the API's types leave out their
+    /// empty fields, which only a format that names its fields can read back.
+    header: Bytes,
+    bodies: Vec<ArrowRows>,
+}
+
+impl EncodedEvent {
+    pub(crate) fn new(event: Event<ArrowRows>) -> EncodedEvent {
+        let mut bodies = Vec::new();
+        let Ok(header) = event.try_map_rows(|rows, _| {
+            bodies.push(rows);
+            Ok::<_, Infallible>(bodies.len() - 1)
+        });
+        EncodedEvent { header: serde_json::to_vec(&header).expect("an event is plain data").into(), bodies }
+    }
+
+    pub(crate) fn decode(&self) -> Result<Event<ArrowRows>, Failure> {
+        let header: Event<usize> = serde_json::from_slice(&self.header).map_err(unreadable)?;
+        header.try_map_rows(|place, _| self.bodies.get(place).cloned().ok_or_else(|| unreadable("rows are missing")))
+    }
+
+    /// About how many bytes it takes.
+    pub(crate) fn size(&self) -> usize {
+        self.header.len() + self.bodies.iter().map(|rows| rows.bytes().len()).sum::<usize>()
+    }
+
+    pub(crate) fn to_bytes(&self) -> Bytes {
+        wire::encode(self)
+    }
+
+    /// For bytes from the shared store. They have passed its checksum, so reading them again would not help.
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Result<EncodedEvent, Failure> {
+        postcard::from_bytes(bytes).map_err(unreadable)
+    }
+}
+
+/// An event for one client.
+pub(crate) struct Delivery {
+    pub(crate) event: EncodedEvent,
+    /// The rows of an exact answer that is too large to hold. Its event then has none of its own.
+    pub(crate) more_rows: Option<MoreRows>,
+}
+
+impl From<EncodedEvent> for Delivery {
+    fn from(event: EncodedEvent) -> Delivery {
+        Delivery { event, more_rows: None }
+    }
+}
+
+/// Rows that are read from the shared store a piece at a time, as fast as the client takes them.
+pub(crate) struct MoreRows {
+    first: Option<Bytes>,
+    /// It is never locked. The mutex makes it `Sync`, which a PostgreSQL session needs of all that it holds.
+    rest: Mutex<FrameReader>,
+}
+
+impl MoreRows {
+    /// The rows in the frames that are still unread, unless there are none.
+    pub(crate) async fn in_rest_of(mut frames: FrameReader) -> Result<Option<MoreRows>, Failure> {
+        Ok(frames.next().await?.map(|first| MoreRows { first: Some(first), rest: Mutex::new(frames) }))
+    }
+
+    /// The next piece, which is never empty. It is not safe to cancel.
+    pub(crate) async fn next(&mut self) -> Result<Option<ArrowRows>, Failure> {
+        let frame = match self.first.take() {
+            Some(first) => Some(first),
+            None => self.rest.get_mut().next().await?,
+        };
+        Ok(frame.map(ArrowRows::from))
+    }
+}
+
+fn unreadable(why: impl std::fmt::Display) -> Failure {
+    Failure::Permanent(format!("cannot read an event: {why}; another build may have written it, so run the job again"))
+}

@@ -1,0 +1,269 @@
+//! One client's stream of one job's events, served by any node and across any change of coordinator.
+//!
+//! Every estimate passes the stream's [`Floor`] (rule 6). The last event is either passed on from the coordinator that
+//! has just stored it, or read from where the ledger says that it is.
+//!
+//! A continuous job's news only says how many windows are published. They are read from the store, each in its turn, so
+//! a client misses none however slow it is.
+//!
+//! `sim/src/clients.rs` models these steps and times, to hold them to the longest wait for a refresh. Change both.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use firstlight_model::{Failure, JobId, NodeId};
+use firstlight_protocol::{Ending, Floor, Ledger, Published};
+use futures::TryStreamExt;
+use rand::seq::IndexedRandom;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::cluster::records::persistently;
+use crate::cluster::wire::{News, Request, decode, encode};
+use crate::coordinator::{Subscription, error_event, recovery_event, started_event};
+use crate::exchange::Call;
+use crate::jobs::event::{Delivery, EncodedEvent};
+use crate::jobs::job::Job;
+use crate::jobs::output;
+use crate::node::Context;
+use crate::streams::continuous::windows_after;
+
+/// After this long without news, the ledger is read again: the coordinator may be deposed, and not know it.
+const DOUBT: Duration = Duration::from_millis(1500);
+
+const SUSPECT_DOUBT: Duration = Duration::from_millis(250);
+
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+/// A node that has been unable to reach any coordinator for longer than a lease lasts is itself the one that is cut off.
+const UNREACHED_MAX: Duration = Duration::from_millis(3500);
+
+/// Where a stream begins.
+pub(crate) enum Start {
+    /// At the job's birth, on this node.
+    Birth(Subscription),
+    /// After this window; or after this answer, or later if the ledger is.
+    After(u64, Box<Ledger>),
+}
+
+/// The job's events. They end without a last event if this node cannot go on, so that the client tries another.
+pub(crate) fn follow(context: Arc<Context>, job: Arc<Job>, start: Start) -> mpsc::Receiver<Delivery> {
+    let (events, receiver) = mpsc::channel(1);
+    context.clone().spawn(async move {
+        let follower =
+            Follower { context, job, events: events.clone(), floor: Floor::new(0, 0), windows: 0, lost: None };
+        tokio::select! {
+            () = events.closed() => {}
+            outcome = follower.run(start) => match outcome {
+                Ok(last_event) => drop(events.send(last_event).await),
+                Err(Failure::Permanent(why)) => drop(events.send(error_event(&why).into()).await),
+                Err(Failure::Transient(why)) => tracing::warn!(why, "gave up a client's stream"),
+            }
+        }
+    });
+    receiver
+}
+
+/// The job's ledger, read linearizably. A job that was just submitted gets one within moments.
+pub(crate) async fn current_ledger(context: &Context, job: &Job) -> Result<Ledger, Failure> {
+    for _ in 0..100 {
+        if let Some(ledger) = context.records.ledger(job.id).await? {
+            return Ok(ledger.value);
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+    Err(Failure::Transient(format!("job {} is waiting for a coordinator; try again", job.id)))
+}
+
+/// Relays a coordinator's news to a node that cannot reach it.
+pub(crate) async fn pass_on(context: Arc<Context>, job: JobId, coordinator: NodeId, mut follower: Call) {
+    let mut source = context.exchange.call(coordinator, job, encode(&Request::Follow));
+    loop {
+        let news = tokio::select! {
+            news = source.recv() => news,
+            () = follower.closed() => return,
+        };
+        let Ok(Some(news)) = news else { return };
+        if follower.send(news).await.is_err() {
+            return;
+        }
+    }
+}
+
+struct Follower {
+    context: Arc<Context>,
+    job: Arc<Job>,
+    events: mpsc::Sender<Delivery>,
+    floor: Floor,
+    /// The number of the last window that the client has.
+    windows: u64,
+    lost: Option<Lost>,
+}
+
+/// A stream that has had no news since it lost a coordinator.
+#[derive(Clone, Copy)]
+struct Lost {
+    /// A change of coordinator does not start this again: a node that is cut off reaches the new one no better.
+    since: Instant,
+    /// Whose feed was the last to fail.
+    epoch: u32,
+}
+
+/// News from one coordinator.
+enum Feed {
+    Here(Subscription),
+    From(Call),
+}
+
+impl Follower {
+    /// Sends every event but the last, and returns that.
+    async fn run(mut self, start: Start) -> Result<Delivery, Failure> {
+        let mut ledger = match start {
+            Start::Birth(news) => {
+                self.introduce(self.context.id).await?;
+                if let Some(last_event) = self.relay(Feed::Here(news), self.context.id, 1).await? {
+                    return Ok(last_event);
+                }
+                self.on_feed_lost(1, self.context.id).await?
+            }
+            Start::After(after, ledger) => {
+                self.floor = Floor::new(if ledger.course.is_some() { 0 } else { after }, ledger.commit.seq);
+                self.windows = after;
+                self.introduce(ledger.coordinator).await?;
+                *ledger
+            }
+        };
+        loop {
+            if let Some(course) = &ledger.course {
+                self.catch_up(&course.published).await?;
+            }
+            if ledger.ending.is_some() {
+                output::settle(&self.job.plan, &ledger).await?;
+            }
+            match &ledger.ending {
+                Some(Ending::Failed(why)) => return Ok(error_event(why).into()),
+                Some(_) => return persistently(|| self.context.records.result(&self.job, ledger.epoch)).await,
+                None => {}
+            }
+            let call = self.call(ledger.coordinator, self.lost.is_some_and(|lost| lost.epoch == ledger.epoch));
+            if let Some(last_event) = self.relay(Feed::From(call), ledger.coordinator, ledger.epoch).await? {
+                return Ok(last_event);
+            }
+            ledger = self.on_feed_lost(ledger.epoch, ledger.coordinator).await?;
+        }
+    }
+
+    /// Reads the ledger, to see whom to ask next. It fails if asking from this node is no use.
+    async fn on_feed_lost(&mut self, epoch: u32, coordinator: NodeId) -> Result<Ledger, Failure> {
+        let before = self.lost;
+        let since = before.map_or_else(Instant::now, |lost| lost.since);
+        self.lost = Some(Lost { since, epoch });
+        let ledger = current_ledger(&self.context, &self.job).await?;
+        if ledger.ending.is_some() || ledger.epoch != epoch {
+            return Ok(ledger);
+        }
+        if since.elapsed() > UNREACHED_MAX && self.context.membership.is_alive(ledger.coordinator).await? {
+            return Err(Failure::Transient(format!("cannot reach node {}", ledger.coordinator)));
+        }
+        // A coordinator that named its successor did not fail, and the job needs no recovery.
+        if before.is_some_and(|lost| lost.epoch == epoch) || ledger.coordinator != coordinator {
+            sleep(RECONNECT_PAUSE).await;
+        } else {
+            self.send(recovery_event(true)).await;
+        }
+        Ok(ledger)
+    }
+
+    /// Asks for the coordinator's news. Once that has failed, it asks through any member, in case only a link is down.
+    fn call(&self, coordinator: NodeId, has_failed: bool) -> Call {
+        let members = self.context.membership.members().ids();
+        let others: Vec<NodeId> =
+            members.into_iter().filter(|&node| has_failed && node != coordinator && node != self.context.id).collect();
+        let (to, request) = match others.choose(&mut rand::rng()) {
+            Some(&other) => (other, Request::FollowFor(coordinator)),
+            None => (coordinator, Request::Follow),
+        };
+        self.context.exchange.call(to, self.job.id, encode(&request))
+    }
+
+    async fn introduce(&self, coordinator: NodeId) -> Result<(), Failure> {
+        let name = self.context.membership.members().name_of(coordinator);
+        self.send(started_event(&self.context, &self.job, name).await?).await;
+        Ok(())
+    }
+
+    /// Passes on the news of one epoch, until the job's last event or the loss of that coordinator.
+    ///
+    /// A node that has no news and cannot read the ledger may be cut off, with the job going on elsewhere. It fails, so
+    /// that its client looks there.
+    async fn relay(&mut self, mut feed: Feed, coordinator: NodeId, epoch: u32) -> Result<Option<Delivery>, Failure> {
+        loop {
+            let Some(news) = feed.next_unless_doubted(&self.context, coordinator).await else {
+                let stored = self.context.records.ledger(self.job.id).await?;
+                if stored.is_some_and(|stored| stored.value.epoch != epoch || stored.value.ending.is_some()) {
+                    return Ok(None);
+                }
+                continue;
+            };
+            self.lost.take_if(|_| news.is_some());
+            match news {
+                None => return Ok(None),
+                // Windows may have been published along with the ending, and the ledger has both.
+                Some(News::Ending(_)) if self.job.plan.continuous.is_some() => return Ok(None),
+                Some(News::Windows { published, seq, provisional }) => {
+                    self.catch_up(&published).await?;
+                    if let Some(event) = provisional.filter(|_| published.count() == self.windows)
+                        && self.floor.admit(seq)
+                    {
+                        self.send(event).await;
+                    }
+                }
+                Some(News::Ending(event)) => return Ok(Some(event.into())),
+                Some(News::Status(event)) => self.send(event).await,
+                Some(News::Estimate { seq, event }) => {
+                    if self.floor.admit(seq) {
+                        self.send(event).await;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn catch_up(&mut self, published: &Published) -> Result<(), Failure> {
+        let context = self.context.clone();
+        let job = self.job.clone();
+        let mut windows = pin!(windows_after(&context, &job, published, self.windows));
+        while let Some(event) = windows.try_next().await? {
+            self.send(event).await;
+            self.windows += 1;
+        }
+        Ok(())
+    }
+
+    async fn send(&self, event: EncodedEvent) {
+        // If the client has gone, the task that runs this is about to be dropped.
+        let _ = self.events.send(event.into()).await;
+    }
+}
+
+impl Feed {
+    /// `None` once it is time to read the ledger. That is sooner if the coordinator is silent, for its heir is on the way.
+    async fn next_unless_doubted(&mut self, context: &Context, coordinator: NodeId) -> Option<Option<News>> {
+        let since = Instant::now();
+        loop {
+            match timeout(SUSPECT_DOUBT, self.next()).await {
+                Ok(news) => return Some(news),
+                Err(_) if since.elapsed() >= DOUBT || context.suspicion.is_suspected(coordinator) => return None,
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn next(&mut self) -> Option<News> {
+        match self {
+            Feed::Here(subscription) => subscription.next().await,
+            Feed::From(call) => decode(&call.recv().await.ok()??).ok(),
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! Users' programs on this node: planning one, keeping its files and its log, and lending it a place to run.
+//!
+//! | Key in the shared store | Holds | Written |
+//! | --- | --- | --- |
+//! | `files/DIGEST` | [`copies`] of the files that were sent with a job | before the plan that names them |
+//! | `logs/JOB/TIME-RANDOM` | what one task wrote to standard error | before the task counts as done |
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use anyhow::Context as _;
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use chrono::{SecondsFormat, Utc};
+use firstlight_compute::Program;
+use firstlight_compute::budget::Budget;
+use firstlight_compute::runs::Space;
+use firstlight_compute::windows::PaneProgram;
+use firstlight_model::{Code, Commands, Failure, JobId, Plan, Source, UserProgram, Work};
+use firstlight_programs::{Files, Host, Reader, Registry, Setup};
+use firstlight_sql::{Request, Tables};
+use firstlight_storage::shared::SharedStore;
+use firstlight_storage::tables::Table;
+use futures::{Stream, StreamExt};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use crate::cluster::copies;
+use crate::cluster::wire::{decode, encode};
+use crate::jobs::job::Job;
+use crate::node::Context;
+use crate::scheduler::{Lane, Pool};
+use crate::streams::continuous::Wanted;
+
+pub(crate) const FILES: &str = "files";
+
+/// What one node adds to one job's log.
+const LOG_BYTES_MAX: usize = 16 << 20;
+
+const LOG_READS_AT_ONCE: usize = 16;
+
+/// What this node has for users' programs.
+pub(crate) struct Hosting {
+    /// As many threads again as the node has. Each mostly waits for one process, which is what computes.
+    pub(crate) pool: Pool,
+    registry: Registry,
+    scratch: PathBuf,
+}
+
+impl Hosting {
+    /// Removes the scratch files of the node's last life.
+    pub(crate) fn open(
+        registry: Registry,
+        node_folder: &Path,
+        threads: usize,
+        budget: Budget,
+    ) -> anyhow::Result<Hosting> {
+        let scratch = std::path::absolute(node_folder)?.join("programs");
+        // What cannot be removed is in nobody's way: each task's folder has a new name.
+        if let Err(error) = std::fs::remove_dir_all(&scratch)
+            && error.kind() != ErrorKind::NotFound
+        {
+            tracing::warn!(%error, folder = %scratch.display(), "cannot remove old scratch files");
+        }
+        Ok(Hosting {
+            pool: Pool::start(threads, budget).context("cannot start the threads for programs")?,
+            registry,
+            scratch,
+        })
+    }
+}
+
+/// Pins a program's input as it is now, stores its files, and plans it.
+pub(crate) async fn plan(
+    context: &Context,
+    mut program: UserProgram,
+    files: BTreeMap<String, String>,
+    request: Request,
+    wanted: Option<&Wanted>,
+) -> Result<Plan, Failure> {
+    if let Code::Commands(commands) = &mut program.code {
+        check_text(commands)?;
+        commands.files = store_files(context.records.store(), files).await?;
+    }
+    let table = match (&program.input, wanted) {
+        (_, Some(wanted)) => Arc::new(Table::without_rows((**wanted.stream.schema()).clone())?),
+        (Source::Lines(path), None) => context.catalog.lines(path.clone()).await?,
+        (input, None) => {
+            let name = input.name().to_owned();
+            let unknown = || Failure::Permanent(format!("there is no table {name}; `firstlight table add` adds one"));
+            context.catalog.latest(vec![name.clone()]).await?.into_values().next().ok_or_else(unknown)?
+        }
+    };
+    context.hosting.registry.plan(program, &table, &request)
+}
+
+/// The code of a job that runs `program`.
+pub(crate) async fn load(
+    context: &Context,
+    job: &Job,
+    program: &UserProgram,
+    tables: Tables,
+) -> Result<Arc<dyn Program>, Failure> {
+    let no_input = || Failure::Permanent("the job's plan has no input; submit it again".to_owned());
+    let (files, setup) = prepare(context, job, program, tables.into_values().next().ok_or_else(no_input)?).await?;
+    let (registry, program) = (context.hosting.registry.clone(), program.clone());
+    context
+        .hosting
+        .pool
+        .run_task(Lane::Quick, job.account(context), move || registry.load(&program, &files, setup))
+        .await
+}
+
+/// The same for a continuous job, whose stream has the columns of `table`.
+pub(crate) async fn load_per_window(
+    context: &Context,
+    job: &Job,
+    program: &UserProgram,
+    table: Arc<Table>,
+) -> Result<Arc<dyn PaneProgram>, Failure> {
+    let (files, setup) = prepare(context, job, program, table).await?;
+    Registry::load_per_window(program, &files, setup)
+}
+
+async fn prepare(
+    context: &Context,
+    job: &Job,
+    program: &UserProgram,
+    table: Arc<Table>,
+) -> Result<(Files, Setup), Failure> {
+    let store = context.records.store();
+    let files = match &program.code {
+        Code::Commands(Commands { files: Some(digest), .. }) => {
+            let gone = || Failure::Permanent("the job's files are gone from the store; submit it again".to_owned());
+            decode(&copies::get(store, &files_name(digest)).await?.ok_or_else(gone)?)?
+        }
+        _ => Files::new(),
+    };
+    let host = Arc::new(JobHost {
+        job: job.id,
+        node: context.name.clone(),
+        ended: [job.ended.clone(), context.stopping.clone()],
+        pool: context.hosting.pool.clone(),
+        space: context.space.clone(),
+        scratch: context.hosting.scratch.clone(),
+        store: store.clone(),
+        runtime: Handle::current(),
+        logged_bytes: AtomicUsize::new(0),
+    });
+    Ok((files, Setup { plan: job.plan.clone(), input: Reader::new(table, &program.input)?, host }))
+}
+
+/// A job's log so far, the oldest entry first.
+pub(crate) async fn log(store: SharedStore, job: JobId) -> Result<impl Stream<Item = Result<Bytes, Failure>>, Failure> {
+    let keys = store.list(&log_prefix(job)).await?;
+    let read = move |key: String| {
+        let store = store.clone();
+        async move { store.get(&key).await.map(Option::unwrap_or_default) }
+    };
+    Ok(futures::stream::iter(keys).map(read).buffered(LOG_READS_AT_ONCE))
+}
+
+/// No process can be given a NUL, and no node would do better than another.
+fn check_text(commands: &Commands) -> Result<(), Failure> {
+    let lines = commands.steps.iter().flat_map(|step| [&step.mapper, &step.reducer].into_iter().chain(&step.combiner));
+    let variables = commands.environment.iter().flat_map(|(name, value)| [name, value]);
+    match lines.chain(variables).find(|text| text.contains('\0')) {
+        Some(text) => Err(Failure::Permanent(format!("{text:?} has a NUL in it; take that out"))),
+        None => Ok(()),
+    }
+}
+
+/// Gives the files' digest, if there are any.
+async fn store_files(store: &SharedStore, sent: BTreeMap<String, String>) -> Result<Option<String>, Failure> {
+    if sent.is_empty() {
+        return Ok(None);
+    }
+    let mut files = Files::new();
+    for (name, text) in sent {
+        if name.contains('\0') || Path::new(&name).file_name() != Some(name.as_ref()) {
+            return Err(Failure::Permanent(format!("{name:?} cannot name a file; give a name with no folder in it")));
+        }
+        let not_base64 = |error| Failure::Permanent(format!("the file {name} is not in base64: {error}"));
+        let bytes = BASE64_STANDARD.decode(text).map_err(not_base64)?;
+        files.insert(name, bytes.into());
+    }
+    let bytes = encode(&files);
+    let digest = blake3::hash(&bytes).to_string();
+    copies::put(store, &files_name(&digest), bytes).await.map(|()| Some(digest))
+}
+
+/// The name of the files that were sent with a job.
+pub(crate) fn files_of(plan: &Plan) -> Option<String> {
+    let Work::Program(program) = &plan.work else { return None };
+    let Code::Commands(commands) = &program.code else { return None };
+    commands.files.as_deref().map(files_name)
+}
+
+fn files_name(digest: &str) -> String {
+    format!("{FILES}/{digest}")
+}
+
+pub(crate) fn log_prefix(job: JobId) -> String {
+    format!("logs/{job}")
+}
+
+struct JobHost {
+    job: JobId,
+    node: String,
+    /// The job's end, and the node's.
+    ended: [CancellationToken; 2],
+    pool: Pool,
+    space: Space,
+    scratch: PathBuf,
+    store: SharedStore,
+    runtime: Handle,
+    logged_bytes: AtomicUsize,
+}
+
+impl Host for JobHost {
+    fn pause(&self) -> Result<(), Failure> {
+        self.pool.give_way();
+        match self.ended.iter().any(CancellationToken::is_cancelled) {
+            true => Err(Failure::Transient("the job has ended".to_owned())),
+            false => Ok(()),
+        }
+    }
+
+    fn log(&self, entry: String) {
+        let before = self.logged_bytes.fetch_add(entry.len(), Relaxed);
+        let entry = match before + entry.len() {
+            _ if before > LOG_BYTES_MAX => return,
+            after if after > LOG_BYTES_MAX => "has logged all that it may for this job; the rest is left out",
+            _ => entry.trim_end_matches('\n'),
+        };
+        let now = Utc::now();
+        let text = format!("== {} {} {entry}\n", now.to_rfc3339_opts(SecondsFormat::Millis, true), self.node);
+        let key = format!("{}/{:020}-{:08x}", log_prefix(self.job), now.timestamp_micros(), rand::random::<u32>());
+        // A job is not worth failing for its log.
+        if let Err(failure) = self.runtime.block_on(self.store.put(&key, text.into())) {
+            tracing::warn!(job = %self.job, %failure, "cannot add to the job's log");
+        }
+    }
+
+    fn space(&self) -> &Space {
+        &self.space
+    }
+
+    fn scratch(&self) -> PathBuf {
+        self.scratch.clone()
+    }
+}

@@ -1,0 +1,166 @@
+//! A job's plan and code, as one node holds them. Its worker and its coordinator share one copy.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock, Weak};
+
+use arrow::datatypes::SchemaRef;
+use firstlight_compute::budget::Account;
+use firstlight_compute::{Program, Reach, Shelf};
+use firstlight_model::api::JobSummary;
+use firstlight_model::{Failure, JobId, Plan, Work};
+use firstlight_protocol::{Commit, Ending, Ledger, Terms};
+use firstlight_sql as sql;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::OnceCell;
+use tokio_util::sync::CancellationToken;
+
+use crate::cluster::membership::Members;
+use crate::cluster::quarantine::Statement;
+use crate::cluster::records::shelf_prefix;
+use crate::jobs::hosting;
+use crate::node::Context;
+use crate::scheduler::{Lane, Pool};
+use crate::streams::continuous;
+
+pub(crate) struct Job {
+    pub(crate) id: JobId,
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) terms: Arc<Terms>,
+    /// Cancelled once this node's worker knows that the job is over.
+    pub(crate) ended: CancellationToken,
+    account: OnceLock<Account>,
+    program: OnceCell<Arc<dyn Program>>,
+}
+
+impl Job {
+    /// The job's code, which is loaded when it is first needed.
+    pub(crate) async fn program(&self, context: &Context) -> Result<Arc<dyn Program>, Failure> {
+        let load = async || {
+            let plan = self.plan.clone();
+            let tables = self.tables(context).await?;
+            if let Some(continuous) = &self.plan.continuous {
+                return continuous::load(context, self, continuous, tables).await;
+            }
+            match &self.plan.work {
+                Work::Sql(_) => {
+                    let (space, store) = (context.space.clone(), context.records.store().clone());
+                    let shelf = Shelf { space, store, prefix: shelf_prefix(self), runtime: Handle::current() };
+                    let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
+                    let load = move || sql::load(&plan, &tables, &shelf);
+                    context.pool.run_reading(Lane::Of(self.id), self.account(context), may_wait, load).await
+                }
+                Work::Program(program) => hosting::load(context, self, program, tables).await,
+            }
+        };
+        self.program.get_or_try_init(load).await.cloned()
+    }
+
+    /// The columns of its answer. A query is not loaded for this: loading runs its subqueries, which may never end, and
+    /// a client must learn the job's id to cancel it, and must be able to watch a job that was cancelled.
+    pub(crate) async fn schema(&self, context: &Context) -> Result<SchemaRef, Failure> {
+        if self.program.initialized() || self.plan.work.is_foreign() || self.plan.continuous.is_some() {
+            return Ok(self.program(context).await?.schema());
+        }
+        let (plan, tables) = (self.plan.clone(), self.tables(context).await?);
+        context.pool.run_task(Lane::Quick, self.account(context), move || sql::schema_of_plan(&plan, &tables)).await
+    }
+
+    async fn tables(&self, context: &Context) -> Result<sql::Tables, Failure> {
+        context.catalog.pinned(self.plan.sampled.iter().chain(&self.plan.whole).cloned().collect()).await
+    }
+
+    /// What its working memory on this node is charged to.
+    pub(crate) fn account(&self, context: &Context) -> Account {
+        let open = || Statement::new(&self.plan.user, &self.plan.work.to_string()).account(context, Some(self.id));
+        self.account.get_or_init(open).clone()
+    }
+
+    /// Users' programs have threads of their own, so that one that hangs holds up no query.
+    pub(crate) fn pool<'a>(&self, context: &'a Context) -> &'a Pool {
+        if self.plan.work.is_foreign() { &context.hosting.pool } else { &context.pool }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn preload(&self, program: Arc<dyn Program>) {
+        assert!(self.program.set(program).is_ok());
+    }
+
+    pub(crate) fn loaded_program(&self) -> Option<&Arc<dyn Program>> {
+        self.program.get()
+    }
+
+    /// Whether the job answers at this cut. A blocking job commits as it goes, but answers only once.
+    pub(crate) fn answers_at(&self, commit: &Commit) -> bool {
+        commit.complete || !self.plan.options.blocking
+    }
+}
+
+pub(crate) fn reach_of(commit: &Commit) -> Reach {
+    let windows = commit.closing.as_ref().map_or(0..0, |closing| closing.closed.clone());
+    Reach { cut: commit.cut.clone(), weight: commit.tally.weight, complete: commit.complete, windows }
+}
+
+/// The share of the planned input that a cut holds. A continuous job plans none.
+pub(crate) fn coverage(plan: &Plan, commit: &Commit) -> f64 {
+    match (commit.complete, plan.weight) {
+        (true, _) => 1.0,
+        (false, 0) => 0.0,
+        (false, weight) => commit.tally.weight as f64 / weight as f64,
+    }
+}
+
+pub(crate) fn summary(job: JobId, plan: &Plan, ledger: &Ledger, members: &Members) -> JobSummary {
+    JobSummary {
+        job: job.to_string(),
+        user: plan.user.clone(),
+        submitted: plan.submitted,
+        state: state_of(ledger).to_owned(),
+        coverage: coverage(plan, &ledger.commit),
+        coordinator: ledger.ending.is_none().then(|| members.name_of(ledger.coordinator)),
+        name: plan.options.name.clone(),
+        windows: ledger.course.as_ref().map(|course| course.published.count()),
+        sql: plan.work.to_string(),
+    }
+}
+
+/// What listings say of a job.
+pub(crate) fn state_of(ledger: &Ledger) -> &'static str {
+    match ledger.ending {
+        None => "running",
+        Some(Ending::Finished) => "finished",
+        Some(Ending::Stopped) => "stopped",
+        Some(Ending::Failed(_)) => "failed",
+    }
+}
+
+/// The jobs that some part of this node holds.
+#[derive(Default)]
+pub(crate) struct Jobs(Mutex<HashMap<JobId, Weak<Job>>>);
+
+impl Jobs {
+    /// How many of a user's jobs this node takes part in.
+    pub(crate) fn running_for(&self, user: &str) -> usize {
+        let jobs: Vec<_> = self.0.lock().values().filter_map(Weak::upgrade).collect();
+        jobs.iter().filter(|job| job.plan.user == user && !job.ended.is_cancelled()).count()
+    }
+
+    /// The job with this id. `plan` must be its stored plan.
+    pub(crate) fn share(&self, id: JobId, plan: Arc<Plan>) -> Arc<Job> {
+        let mut jobs = self.0.lock();
+        if let Some(job) = jobs.get(&id).and_then(Weak::upgrade) {
+            return job;
+        }
+        jobs.retain(|_, job| job.strong_count() > 0);
+        let job = Arc::new(Job {
+            id,
+            terms: Arc::new(Terms::from(&*plan)),
+            plan,
+            ended: CancellationToken::new(),
+            account: OnceLock::new(),
+            program: OnceCell::new(),
+        });
+        jobs.insert(id, Arc::downgrade(&job));
+        job
+    }
+}

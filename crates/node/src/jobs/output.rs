@@ -1,0 +1,98 @@
+//! The node's part in committing a job's output. [`firstlight_storage::output`] has the steps, and why they are safe.
+
+use firstlight_model::{Failure, JobId, Plan};
+use firstlight_protocol::{Ending, Ledger};
+use firstlight_storage::output::{Output, Part};
+
+use crate::cluster::records::{Records, persistently};
+use crate::node::Context;
+
+/// Comes before the job's plan is stored. It first declares its intent: to the collector, in case the plan never is
+/// stored, and to other submits. Each declares before it looks, so of two whose outputs nest, at least one sees the other.
+pub(crate) async fn prepare(context: &Context, job: JobId, plan: &Plan) -> Result<(), Failure> {
+    let Some(target) = &plan.options.output else { return Ok(()) };
+    let intent = context.records.declare_output_intent(job, plan).await?;
+    let checked = async {
+        check_unfinished_outputs(&context.records, job, plan).await?;
+        // A job that has finished since the target was first admitted is no longer among those.
+        admit(context, target).await
+    };
+    if let Err(refusal) = checked.await {
+        if let Some((key, version)) = intent {
+            context.records.withdraw_output_intent(&key, version).await?;
+        }
+        return Err(refusal);
+    }
+    with_output(plan, Output::prepare).await
+}
+
+/// The true path of `target`, if a job may create it.
+pub(crate) async fn admit(context: &Context, target: &str) -> Result<String, Failure> {
+    let (places, target) = (context.places.clone(), target.to_owned());
+    let admitted = tokio::task::spawn_blocking(move || places.admit(&target)).await;
+    admitted.map_err(|error| Failure::Transient(error.to_string()))?
+}
+
+/// Fails if the output lies inside or around that of a job which is running, or is being submitted.
+async fn check_unfinished_outputs(records: &Records, job: JobId, plan: &Plan) -> Result<(), Failure> {
+    let nests = |other: &Plan| Output::of(plan).zip(Output::of(other)).is_some_and(|(own, it)| own.nests_with(&it));
+    for (_, intent) in records.output_intents().await? {
+        let (other, its_plan) = intent.value;
+        // An intent with no plan may be a dead submit's. Burying its id makes sure that it never becomes a job.
+        if other == job || !nests(&its_plan) || records.plan_or_bury(other).await?.as_ref() != Some(&its_plan) {
+            continue;
+        }
+        match records.ledger(other).await? {
+            // Its output may be committed and not yet in place.
+            Some(ledger) if ledger.value.ending.is_some() => settle(&its_plan, &ledger.value).await?,
+            _ => {
+                let [own, its] = [plan, &its_plan].map(|plan| plan.options.output.as_deref().unwrap_or_default());
+                return Err(Failure::Permanent(format!(
+                    "cannot write to {own}: job {other} is writing {its}, and one output may not lie inside another; \
+                     name a folder beside it"
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Undoes [`prepare`], and all that was written since. What it cannot remove is hidden, and harms only the disk.
+pub(crate) async fn discard(plan: &Plan) {
+    if let Err(failure) = remove_drafts(plan).await {
+        tracing::warn!(%failure, "cannot remove a job's drafts");
+    }
+}
+
+pub(crate) async fn remove_drafts(plan: &Plan) -> Result<(), Failure> {
+    with_output(plan, Output::discard).await
+}
+
+/// Comes before the ledger that finishes the job in this epoch.
+pub(crate) async fn assemble(plan: &Plan, epoch: u32, parts: Vec<Part>) -> Result<(), Failure> {
+    with_output(plan, move |output| output.assemble(epoch, &parts)).await
+}
+
+/// Makes the files agree with a stored `ledger` that ends the job. No client hears of that ending before this.
+///
+/// It fails only if output that was committed is not in its place.
+pub(crate) async fn settle(plan: &Plan, ledger: &Ledger) -> Result<(), Failure> {
+    if let (Some(Ending::Finished), epoch) = (&ledger.ending, ledger.epoch) {
+        with_output(plan, move |output| output.publish(epoch)).await?;
+    }
+    discard(plan).await;
+    Ok(())
+}
+
+async fn with_output(
+    plan: &Plan,
+    step: impl Fn(&Output) -> Result<(), Failure> + Clone + Send + 'static,
+) -> Result<(), Failure> {
+    let Some(output) = Output::of(plan) else { return Ok(()) };
+    let attempt = || {
+        let (step, output) = (step.clone(), output.clone());
+        let outcome = tokio::task::spawn_blocking(move || step(&output));
+        async { outcome.await.unwrap_or_else(|error| Err(Failure::Transient(error.to_string()))) }
+    };
+    persistently(attempt).await
+}

@@ -1,0 +1,146 @@
+//! Where a job's code runs: mapping a chunk into its parcel, and evaluating a partition at a cut.
+
+use std::num::Wrapping;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use bytes::Bytes;
+use firstlight_compute::runs::{Pile, Purpose, Run, Snapshot};
+use firstlight_compute::windows::forget_before;
+use firstlight_compute::{HashRange, Mapped, Program};
+use firstlight_model::{Failure, Label};
+use firstlight_protocol::{Assignment, Commit, Home, Output, Tally, Worker};
+
+use super::courtesy::Courteous;
+use super::{Data, Working};
+use crate::jobs::job::reach_of;
+use crate::scheduler::{Backlog, Lane, crashed};
+
+/// State of this size is merged in about the time of one chunk.
+const QUICK_BYTES: u64 = 2 << 20;
+
+impl Backlog for Working {
+    fn run_chunk(self: Arc<Self>) {
+        let Some(program) = self.job.loaded_program().cloned() else { return };
+        let next = |worker: &mut Worker<Data>, _| {
+            // A user's chunk may take a hundred times a stage's turn, so taking turns would starve the stage.
+            let stage_first =
+                if self.job.plan.work.is_foreign() { self.relay.is_waiting() } else { self.relay.goes_first() };
+            let maps = !stage_first && worker.urgency().is_some_and(|next| self.may_map(worker, next));
+            maps.then(|| self.next_chunk(worker)).flatten()
+        };
+        let Some(assignment) = self.step(next).flatten() else { return self.relay.lend() };
+        let program = Courteous { program, working: self.clone() };
+        let fetched = self.arrivals.take(assignment.chunk.block);
+        let began = Instant::now();
+        let (account, pause) =
+            (self.job.account(&self.context), self.pool().pause(Lane::Of(self.job.id), self.ended.clone()));
+        let task = || account.run(pause, || fetched.and_then(|()| map(&assignment, &program)));
+        let output = catch_unwind(AssertUnwindSafe(task));
+        self.relay.on_chunk(began.elapsed());
+        self.context.metrics.chunks_mapped.inc();
+        self.step(|worker, _| {
+            worker.on_mapped(assignment.parcel, output.unwrap_or_else(|panic| Err(crashed(&*panic))))
+        });
+    }
+}
+
+impl Working {
+    /// Loads the job's code. If that fails, so does the chunk that was waiting for it.
+    pub(super) async fn load(self: Arc<Self>) {
+        let loaded = self.job.program(&self.context).await;
+        self.step(|worker, _| {
+            self.loading.store(false, Relaxed);
+            if let Err(failure) = loaded
+                && let Some(assignment) = self.next_chunk(worker)
+            {
+                worker.on_mapped(assignment.parcel, Err(failure));
+            }
+        });
+    }
+
+    pub(super) async fn evaluate(self: Arc<Self>, home: Home, commit: Commit, pieces: Vec<Data>) {
+        let bytes = pieces.iter().map(|piece| piece.snapshot().bytes()).sum();
+        self.step(|worker, _| worker.on_weighed(home, bytes));
+        let outcome = self.reduce(commit, pieces).await;
+        self.step(|worker, _| worker.on_evaluated(home, outcome));
+    }
+
+    async fn reduce(self: &Arc<Self>, commit: Commit, pieces: Vec<Data>) -> Result<(Data, Bytes), Failure> {
+        let state = Arc::new(Pile::new(&self.context.space, Purpose::Reducing));
+        // The old state comes first and has by far the longest label, which each later piece would have to rewrite.
+        pieces.into_iter().rev().try_for_each(|piece| state.absorb(&piece.snapshot()))?;
+        if let Some(closing) = &commit.closing {
+            // What the base adds to open windows is nothing, which is what a rebuilt partition was given for it.
+            let nothing = Run::write(&self.context.space, Purpose::Reducing, [])?;
+            state.add(&closing.base.cut.label().minus(&state.label()), nothing)?;
+        }
+        let lane = self.lane_for(snapshot_of(&state, &commit.cut.label())?.bytes());
+        let lane = if self.job.plan.work.is_foreign() { Lane::Of(self.job.id) } else { lane };
+        if self.job.terms.runs_stages_at(&commit) {
+            return Ok((state, Bytes::new()));
+        }
+        let (program, answers) = (self.program().await?, self.job.answers_at(&commit));
+
+        let (space, continuous) = (self.context.space.clone(), self.job.plan.continuous.as_ref());
+        let first_pane = continuous
+            .zip(commit.closing.as_ref())
+            .map(|(it, closing)| it.windowing.panes_of(closing.closed.start).start);
+
+        let task = move || {
+            if let Some(first_pane) = first_pane {
+                let pages = state.snapshot().read(HashRange::ALL, &program);
+                let run = Run::write(&space, Purpose::Reducing, pages.map(|page| forget_before(first_pane, page?)))?;
+                let (bytes, rest) = (
+                    program.reduce(run.read(HashRange::ALL), &reach_of(&commit))?,
+                    Pile::new(&space, Purpose::Reducing),
+                );
+                return rest.add(&state.label(), run).map(|()| (Arc::new(rest), bytes));
+            }
+            if !answers {
+                return state.compact(&program).map(|()| (state.clone(), Bytes::new()));
+            }
+            let pages = match commit.complete {
+                true => state.snapshot().read(HashRange::ALL, &program),
+                false => state.read_and_compact(&program).1,
+            };
+            program.reduce(pages, &reach_of(&commit)).map(|bytes| (state.clone(), bytes))
+        };
+        self.pool().run_task(lane, self.job.account(&self.context), task).await
+    }
+
+    /// Where to queue the merging of this much state.
+    pub(super) fn lane_for(&self, bytes: u64) -> Lane {
+        if bytes <= QUICK_BYTES { Lane::Quick } else { Lane::Of(self.job.id) }
+    }
+
+    fn next_chunk(&self, worker: &mut Worker<Data>) -> Option<Assignment<Data>> {
+        // Reruns use the room that is reserved for reducers, or a recovery could wait on the backlog that waits on it.
+        let open =
+            |rerun| Arc::new(Pile::new(&self.context.space, if rerun { Purpose::Reducing } else { Purpose::Mapping }));
+        worker.next_chunk(open)
+    }
+}
+
+fn map(Assignment { chunk, into, .. }: &Assignment<Data>, program: &dyn Program) -> Result<Output, Failure> {
+    let Mapped { page, weight, skipped_records } = program.map(chunk)?;
+    let bytes = page.batch().get_array_memory_size() as u64;
+    let digest = Wrapping(program.digest(&page)?);
+    into.add_page(&chunk.id.into(), page)?;
+    into.compact(program)?;
+    Ok(Output { tally: Tally { weight, skipped_records, digest }, bytes, repeats: into.repeats() })
+}
+
+/// The contents of `data`, once it is checked that they are what the protocol takes them for (rule 2).
+pub(super) fn snapshot_of(data: &Pile, label: &Label) -> Result<Snapshot, Failure> {
+    let snapshot = data.snapshot();
+    if snapshot.label() != label {
+        let found = snapshot.label();
+        return Err(Failure::Permanent(format!(
+            "state for {label:?} holds {found:?}; this is a bug, please report it"
+        )));
+    }
+    Ok(snapshot)
+}

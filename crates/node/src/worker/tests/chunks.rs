@@ -1,0 +1,68 @@
+//! A rerun must give the identical chunk, wherever it happens.
+
+use std::fs::File;
+
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
+use firstlight_compute::runs::encode;
+use firstlight_model::api::TableDefinition;
+use firstlight_model::mix;
+use firstlight_sql::{self as sql, Request};
+use parquet::arrow::ArrowWriter;
+
+use super::*;
+use crate::scheduler::Lane;
+
+const ROWS: u64 = 100_000;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chunk_has_the_same_bytes_on_nodes_with_different_threads_and_memory() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut nodes = Vec::new();
+    for (name, threads, memory) in [("small", 1, ByteSize::mib(128)), ("large", 7, ByteSize::gib(8))] {
+        let settings = Settings::new(name.into(), folder.path().join(name), folder.path().into(), "token".into());
+        nodes.push(Node::start(Settings { threads: Some(threads), memory, ..settings }).await.unwrap());
+    }
+    let catalog = &nodes[0].context.catalog;
+    let path = write_table(&folder);
+    catalog.add("t", TableDefinition { path, ..TableDefinition::default() }).await.unwrap();
+    let request = Request {
+        in_haste: false,
+        sql: "SELECT k, s, sum(x), stddev(x), median(x), count(DISTINCT x) FROM t GROUP BY k, s".to_owned(),
+        user: "analyst".to_owned(),
+        submitted: Utc::now(),
+        options: Options::default(),
+        nodes: 2,
+        threads: 8,
+    };
+    let plan = Arc::new(sql::plan(&request, &catalog.latest(vec!["t".to_owned()]).await.unwrap()).unwrap());
+    let chunk = plan.scan.in_order().next().unwrap();
+
+    let mut outputs = Vec::new();
+    for Node { context, .. } in &nodes {
+        // By the third time, the large node reads columns that it has kept decoded.
+        for _ in 0..3 {
+            let program = context.jobs.share(JobId(1), plan.clone()).program(context).await.unwrap();
+            let page = context.pool.run(Lane::Quick, async move { program.map(&chunk) }).await.unwrap().page;
+            assert!(page.rows() > 1_000);
+            outputs.push(encode(&page).unwrap());
+        }
+    }
+    assert!(nodes[1].context.catalog.decoded().bytes() > 8 * ROWS);
+    assert!(outputs.iter().all(|output| *output == outputs[0]));
+}
+
+/// One block, with many keys, and floats whose plain sum would depend on their order.
+fn write_table(folder: &TempDir) -> String {
+    let draws = |salt| (0..ROWS).map(move |row| mix(salt, row));
+    let floats = draws(3).map(|it| (it % 9 != 0).then(|| (it as i32 as f64) * 10f64.powi((it % 40) as i32 - 20)));
+    let columns: [(&str, ArrayRef); 3] = [
+        ("k", Arc::new(Int64Array::from_iter_values(draws(1).map(|it| (it % 3_000) as i64)))),
+        ("s", Arc::new(StringArray::from_iter_values(draws(2).map(|it| format!("s{}", it % 5))))),
+        ("x", Arc::new(Float64Array::from_iter(floats))),
+    ];
+    let (batch, path) = (RecordBatch::try_from_iter(columns).unwrap(), folder.path().join("t.parquet"));
+    let mut writer = ArrowWriter::try_new(File::create(&path).unwrap(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.close().unwrap();
+    path.to_str().unwrap().to_owned()
+}

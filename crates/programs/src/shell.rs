@@ -1,0 +1,207 @@
+//! Running a job's commands: in a clean place, with its files at hand, and again if they fail.
+//!
+//! Invariant: a task's output and counters are those of one attempt that succeeded. A failed one leaves only a log.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{OpenOptionsExt, symlink};
+use std::process::Command;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use firstlight_model::api::Counters;
+use firstlight_model::{Commands, Failure};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+
+use super::pairs::{count, count_all};
+use super::process::{Conversation, Fault, Process, SHELL, Sink};
+use super::veil::Veil;
+use super::{Files, Host};
+use firstlight_compute::Result;
+
+/// A command that fails this many times on one input fails the job.
+const ATTEMPTS: u32 = 3;
+
+/// How much of the end of a task's standard error is kept for the log, and how much is shown when it fails the job.
+const LOGGED_BYTES: usize = 64 << 10;
+const SHOWN_LINES: usize = 20;
+
+/// Lets other work go first, and fails if this work is no longer wanted.
+pub(super) type Pause<'a> = &'a (dyn Fn() -> Result<()> + Send + Sync);
+
+/// One run of one command.
+pub(super) struct Task<'a> {
+    /// `mapper`, `combiner` or `reducer`.
+    pub(super) role: &'static str,
+    pub(super) command: &'a str,
+    /// What it reads, for people.
+    pub(super) subject: &'a str,
+    /// What it reads, for the command.
+    pub(super) variables: &'a BTreeMap<&'static str, String>,
+    /// Whether the job needs it. An early answer can be done without, so its tasks get one attempt.
+    pub(super) is_needed: bool,
+    pub(super) pause: Pause<'a>,
+}
+
+/// Where one job's commands run on one node.
+pub(super) struct Shell {
+    commands: Commands,
+    host: Arc<dyn Host>,
+    /// Resident processes that have no task, by their command.
+    idle: Mutex<HashMap<String, Vec<Process>>>,
+    files: Files,
+    /// Where the files are, once a task has needed them.
+    unpacked: Mutex<Option<Arc<TempDir>>>,
+    /// Drawn for the first task, if this machine allows it.
+    veil: OnceLock<Option<Veil>>,
+}
+
+impl Shell {
+    pub(super) fn new(commands: Commands, files: Files, host: Arc<dyn Host>) -> Shell {
+        Shell { commands, host, idle: Mutex::default(), files, unpacked: Mutex::default(), veil: OnceLock::new() }
+    }
+
+    /// Runs a task, and adds to `counters`. `begin` gives each attempt its input, and somewhere to put its output.
+    pub(super) fn run<Input: Iterator<Item = Result<Bytes>>, Output: Sink>(
+        &self,
+        task: Task<'_>,
+        counters: &mut Counters,
+        begin: impl Fn() -> Result<(Input, Output)>,
+    ) -> Result<(Input, Output)> {
+        let Task { role, command, subject, .. } = task;
+        let mut attempt = 1;
+        loop {
+            let ((mut input, mut output), mut stderr) = (begin()?, Stderr::default());
+            let outcome = self.attempt(&task, &mut input, &mut output, &mut stderr);
+            let what = match outcome {
+                Ok(()) => {
+                    if !stderr.lines.is_empty() {
+                        self.host.log(format!("{role} on {subject}\n{}", stderr.last(usize::MAX)));
+                    }
+                    count_all(counters, &stderr.counters);
+                    return Ok((input, output));
+                }
+                Err(Fault::Engine(failure)) => return Err(failure),
+                Err(Fault::Program(what)) => what,
+            };
+            self.host.log(format!("{role} on {subject}: attempt {attempt} {what}\n{}", stderr.last(usize::MAX)));
+            if attempt == ATTEMPTS || !task.is_needed {
+                let last_words = match stderr.last(SHOWN_LINES).trim_end() {
+                    "" => "It wrote nothing to standard error".to_owned(),
+                    lines => format!("The end of its standard error:\n{lines}"),
+                };
+                return Err(Failure::Permanent(format!(
+                    "the {role} `{command}` failed {attempt} times on {subject}. The last time, it {what}. {last_words}"
+                )));
+            }
+            attempt += 1;
+        }
+    }
+
+    fn attempt(
+        &self,
+        task: &Task<'_>,
+        input: &mut dyn Iterator<Item = Result<Bytes>>,
+        stdout: &mut dyn Sink,
+        stderr: &mut Stderr,
+    ) -> Result<(), Fault> {
+        let Commands { timeout, resident, .. } = self.commands;
+        let idle = self.idle.lock().get_mut(task.command).and_then(Vec::pop);
+        let mut process = idle.map_or_else(|| self.start(task), Ok)?;
+        // A resident process has its environment already, so a task's own variables are its first frame.
+        let variables = resident.then(|| Ok(serde_json::json!(task.variables).to_string().into()));
+        let input = &mut variables.into_iter().chain(input);
+        process.converse(Conversation { input, stdout, stderr, timeout, pause: task.pause })?;
+        if resident {
+            self.idle.lock().entry(task.command.to_owned()).or_default().push(process);
+        }
+        Ok(())
+    }
+
+    fn start(&self, task: &Task<'_>) -> io::Result<Process> {
+        let (unpacked, folder) = (self.unpacked()?, self.new_folder()?);
+        self.files.keys().try_for_each(|name| symlink(unpacked.path().join(name), folder.path().join(name)))?;
+
+        let mut path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/local/bin:/usr/bin:/bin".into());
+        path = [folder.path().as_os_str(), &path].join(":".as_ref());
+        let mut command = Command::new(SHELL);
+        command.args(["-c", task.command]).env_clear();
+        command.env("PATH", path).env("HOME", folder.path()).env("TMPDIR", folder.path());
+        // Whatever the node's own settings, text sorts and sets iterate in the same order everywhere.
+        command.envs([("LANG", "C.UTF-8"), ("PYTHONHASHSEED", "0"), ("PERL_HASH_SEED", "0")]);
+        command.envs(task.variables).envs(&self.commands.environment);
+        let unveiled = |error: &io::Error| {
+            tracing::warn!(%error, "a user's commands can read this node's secrets; install util-linux, and allow user namespaces");
+        };
+        if let Some(veil) = self.veil.get_or_init(|| Veil::draw().inspect_err(unveiled).ok()) {
+            command = veil.cover(&command, folder.path());
+        }
+        Process::start(command, folder, self.commands.resident)
+    }
+
+    fn unpacked(&self) -> io::Result<Arc<TempDir>> {
+        let mut unpacked = self.unpacked.lock();
+        // The node's own folder may be lost at any time.
+        if let Some(folder) = unpacked.as_ref().filter(|folder| folder.path().exists()) {
+            return Ok(folder.clone());
+        }
+        let folder = self.new_folder()?;
+        for (name, bytes) in &self.files {
+            File::options()
+                .write(true)
+                .create_new(true)
+                .mode(0o555)
+                .open(folder.path().join(name))?
+                .write_all(bytes)?;
+        }
+        Ok(unpacked.insert(Arc::new(folder)).clone())
+    }
+
+    fn new_folder(&self) -> io::Result<TempDir> {
+        let scratch = self.host.scratch();
+        fs::create_dir_all(&scratch).and_then(|()| tempfile::Builder::new().prefix("task-").tempdir_in(scratch))
+    }
+}
+
+/// What one attempt wrote to standard error: its counters, and the end of the rest.
+#[derive(Default)]
+struct Stderr {
+    counters: Counters,
+    lines: VecDeque<String>,
+    bytes: usize,
+    lines_dropped: u64,
+}
+
+impl Sink for Stderr {
+    fn take(&mut self, line: &[u8]) -> Result<()> {
+        let line = String::from_utf8_lossy(&line[..line.len().min(LOGGED_BYTES / 8)]);
+        if let Some((group, name, amount)) = counter(&line) {
+            count(&mut self.counters, group.as_bytes(), name.as_bytes(), amount);
+        } else if !line.starts_with("reporter:status:") {
+            self.bytes += line.len() + 1;
+            self.lines.push_back(line.into_owned());
+            while let Some(oldest) = self.lines.pop_front_if(|_| self.bytes > LOGGED_BYTES) {
+                (self.bytes, self.lines_dropped) = (self.bytes - oldest.len() - 1, self.lines_dropped + 1);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Stderr {
+    fn last(&self, lines: usize) -> String {
+        let skipped = self.lines.len().saturating_sub(lines);
+        let left_out = self.lines_dropped + skipped as u64;
+        let notice = (left_out > 0).then(|| format!("({left_out} earlier lines are left out)"));
+        notice.iter().chain(self.lines.iter().skip(skipped)).flat_map(|line| [line, "\n"]).collect()
+    }
+}
+
+/// Reads `reporter:counter:GROUP,NAME,AMOUNT`.
+fn counter(line: &str) -> Option<(&str, &str, i64)> {
+    let (names, amount) = line.strip_prefix("reporter:counter:")?.rsplit_once(',')?;
+    let (group, name) = names.split_once(',')?;
+    Some((group.trim(), name.trim(), amount.trim().parse().ok()?))
+}

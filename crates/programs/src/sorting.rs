@@ -1,0 +1,147 @@
+//! From a partition's pages, which are in the order of their hashes, to what a reducer reads: lines in the order of
+//! their keys, and then of their values, as bytes.
+//!
+//! This is an external merge sort. It holds one load of pages, or one blob of each spool, whatever the keys are.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::iter;
+
+use bytes::{Buf, Bytes};
+use firstlight_model::api::Counters;
+
+use super::pairs::{self, Entry, Pair};
+use super::shell::Pause;
+use super::spool::{BLOB_BYTES, Spool, Spooler};
+use firstlight_compute::runs::Space;
+use firstlight_compute::{Page, Pages, Result};
+
+/// How much is sorted at a time, counting what the sort itself needs for each pair.
+pub(super) const LOAD_BYTES: usize = 16 << 20;
+
+/// How many spools are merged at once.
+const FAN_IN: usize = 128;
+
+/// A partition's pairs, ready to be read any number of times.
+pub(super) struct Sorted {
+    spools: Vec<Spool>,
+    pub(super) counters: Counters,
+}
+
+impl Sorted {
+    pub(super) fn new(pages: Pages<'_>, load_bytes: usize, space: &Space, pause: Pause) -> Result<Sorted> {
+        let mut sorted = Sorted { spools: Vec::new(), counters: Counters::new() };
+        let (mut load, mut bytes) = (Vec::new(), 0);
+        for page in pages {
+            let page = page?;
+            let used_bytes = page.batch().column(1).to_data().get_slice_memory_size().unwrap_or(load_bytes);
+            bytes += used_bytes + page.rows() * size_of::<Pair<&[u8]>>();
+            load.push(page);
+            if bytes >= load_bytes {
+                sorted.add(&std::mem::take(&mut load), space)?;
+                bytes = 0;
+            }
+        }
+        sorted.add(&load, space)?;
+
+        while sorted.spools.len() > FAN_IN {
+            let oldest: Vec<Spool> = sorted.spools.drain(..FAN_IN).collect();
+            let mut spooler = Spooler::new(space);
+            for (pair, number) in Merge::new(&oldest)?.zip(0u64..) {
+                if number.is_multiple_of(1 << 14) {
+                    pause()?;
+                }
+                write(&mut spooler, &pair?)?;
+            }
+            sorted.spools.push(spooler.finish()?);
+        }
+        Ok(sorted)
+    }
+
+    pub(super) fn lines(&self) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
+        Merge::new(&self.spools).map(lines)
+    }
+
+    fn add(&mut self, load: &[Page], space: &Space) -> Result<()> {
+        let mut pairs = Vec::with_capacity(load.iter().map(Page::rows).sum());
+        for entry in load.iter().flat_map(pairs::entries) {
+            match entry {
+                Entry::Pair(pair) => pairs.push(pair),
+                Entry::Counter { group, name, amount } => pairs::count(&mut self.counters, group, name, amount),
+            }
+        }
+        pairs.sort_unstable();
+        let mut spooler = Spooler::new(space);
+        pairs.iter().try_for_each(|pair| write(&mut spooler, pair))?;
+        self.spools.push(spooler.finish()?);
+        Ok(())
+    }
+}
+
+/// Pairs as blobs of whole lines. As in Hadoop, a line has its tab even if its value is empty.
+pub(super) fn lines<Text: AsRef<[u8]>>(
+    mut pairs: impl Iterator<Item = Result<Pair<Text>>>,
+) -> impl Iterator<Item = Result<Bytes>> {
+    let mut unfinished: Option<Pair<Text>> = None;
+    let mut next_blob = move || {
+        let mut blob = Vec::with_capacity(2 * BLOB_BYTES);
+        while blob.len() < BLOB_BYTES {
+            if unfinished.as_ref().is_none_or(|pair| pair.repeats == 0) {
+                unfinished = pairs.next().transpose()?;
+            }
+            let Some(Pair { key, value, repeats }) = &mut unfinished else { break };
+            [key.as_ref(), b"\t", value.as_ref(), b"\n"].iter().for_each(|piece| blob.extend_from_slice(piece));
+            *repeats -= 1;
+        }
+        Ok((!blob.is_empty()).then(|| blob.into()))
+    };
+    iter::from_fn(move || next_blob().transpose())
+}
+
+fn write(spooler: &mut Spooler, Pair { key, value, repeats }: &Pair<impl AsRef<[u8]>>) -> Result<()> {
+    let (key, value) = (key.as_ref(), value.as_ref());
+    let [key_bytes, value_bytes] = [key, value].map(|text| (text.len() as u32).to_le_bytes());
+    spooler.push(&[&key_bytes, &value_bytes, &repeats.to_le_bytes(), key, value])
+}
+
+/// The pairs of several spools, in order.
+struct Merge {
+    cursors: Vec<Cursor>,
+    /// The next pair of each cursor that has one.
+    heads: BinaryHeap<Reverse<(Pair<Bytes>, usize)>>,
+}
+
+struct Cursor {
+    blobs: Box<dyn Iterator<Item = Result<Bytes>>>,
+    unread: Bytes,
+}
+
+impl Merge {
+    fn new(spools: &[Spool]) -> Result<Merge> {
+        let cursor = |spool: &Spool| Cursor { blobs: Box::new(spool.read(0, spool.len())), unread: Bytes::new() };
+        let mut merge = Merge { cursors: spools.iter().map(cursor).collect(), heads: BinaryHeap::new() };
+        (0..spools.len()).try_for_each(|cursor| merge.advance(cursor))?;
+        Ok(merge)
+    }
+
+    fn advance(&mut self, cursor: usize) -> Result<()> {
+        let Cursor { blobs, unread } = &mut self.cursors[cursor];
+        if unread.is_empty() {
+            let Some(blob) = blobs.next() else { return Ok(()) };
+            *unread = blob?;
+        }
+        let (key_bytes, value_bytes, repeats) = (unread.get_u32_le(), unread.get_u32_le(), unread.get_i64_le());
+        let (key, value) = (unread.split_to(key_bytes as usize), unread.split_to(value_bytes as usize));
+        self.heads.push(Reverse((Pair { key, value, repeats }, cursor)));
+        Ok(())
+    }
+}
+
+impl Iterator for Merge {
+    type Item = Result<Pair<Bytes>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let Reverse((pair, cursor)) = self.heads.pop()?;
+        Some(self.advance(cursor).map(|()| pair))
+    }
+}

@@ -1,0 +1,195 @@
+//! A query over `TUMBLE` or `HOP`, as a [`PaneProgram`].
+//!
+//! It is planned as any other, over a table that has the stream's columns, `window_start` and `window_end`, and no rows.
+//! A pane of tumbling windows is a window, and is mapped with its own bounds. One of hopping windows is in many, so it
+//! is mapped with the bounds of window zero, and the keys that hold them are moved when a window is reduced.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, TimestampMicrosecondArray};
+use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimeUnit};
+use bytes::Bytes;
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use firstlight_model::{Chunk, Failure, Pane, Plan, Windowing};
+use firstlight_storage::tables::Table;
+
+use super::error::{Error, Result};
+use super::glimpse;
+use super::language::{Query, WINDOWED};
+use super::lineage::{Lineage, Origin};
+use super::mapper::Mapper;
+use super::operators::whole::{self, MOST_ROWS};
+use super::program::Answers;
+use super::route::Route;
+use super::shape::{Shape, can_be_sampled, whole_routes};
+use super::{Request, Tables, sizing};
+use firstlight_compute::windows::PaneProgram;
+use firstlight_compute::{Finished, Mapped, Page, Pages, Program, Reach};
+
+const BOUNDS: [&str; 2] = ["window_start", "window_end"];
+
+/// The table to plan with, as [`WINDOWED`], for a stream that has these columns.
+pub fn table_of_a_window(stream: &Schema) -> firstlight_compute::Result<Arc<Table>> {
+    if let Some(field) = stream.fields().iter().find(|field| BOUNDS.contains(&&*field.name().to_lowercase())) {
+        return Err(Failure::Permanent(format!("the stream has a column {}, which windows need", field.name())));
+    }
+    let bounds = BOUNDS.map(|name| Arc::new(Field::new(name, DataType::Timestamp(TimeUnit::Microsecond, None), true)));
+    Table::without_rows(Schema::new(stream.fields().iter().cloned().chain(bounds).collect::<Vec<_>>())).map(Arc::new)
+}
+
+/// A plan that lacks only its stream. Whatever the query joins to is pinned, so that a replay agrees.
+pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing: Windowing) -> Result<Plan> {
+    let shape = shape_of(&query.plan)?;
+    let whole = whole_routes(&query.plan, Some(&shape.route))?;
+    if let Some(large) = whole.iter().find(|route| route.rows_in(route.needed_blocks()) > MOST_ROWS) {
+        return Err(Error::refusal(format!("Windows can be joined only to small tables, and {} is not", large.name)));
+    }
+    let mut plan = sizing::outline(request, query, tables, None, &whole);
+    plan.whole.retain(|table| table.name != WINDOWED);
+    // What cannot be prepared is refused now, rather than at the first record.
+    glimpse::briefly(|| PerWindow::new(query, &plan, windowing))?;
+    Ok(plan)
+}
+
+pub(super) fn shape_of(plan: &LogicalPlan) -> Result<Shape> {
+    let is_windowed = |route: &Route| route.name == WINDOWED;
+    let route = Route::all_in(plan).into_iter().find(is_windowed).filter(can_be_sampled).ok_or_else(|| {
+        Error::refusal(
+            "Windows must be read in FROM, and aggregated before any UNION or join that keeps unmatched rows",
+        )
+    })?;
+    if whole_routes(plan, Some(&route))?.iter().any(is_windowed) {
+        return Err(Error::refusal(
+            "A query can read its windows only once; compare a group to the others with OVER ()",
+        ));
+    }
+    Ok(Shape::along(route))
+}
+
+pub(super) struct PerWindow {
+    mapper: Mapper,
+    answers: Answers,
+    schema: SchemaRef,
+    windowing: Windowing,
+    /// The first of the table's two last columns, which are the bounds.
+    first_bound: usize,
+    /// The columns of a page that hold window zero's bounds.
+    moving_keys: Vec<usize>,
+}
+
+impl PerWindow {
+    pub(super) fn new(query: &Query, plan: &Plan, windowing: Windowing) -> Result<PerWindow> {
+        let shape = shape_of(&whole::settle_subqueries(query.plan.clone())?)?;
+        let first_bound = shape.route.table.schema().fields().len() - BOUNDS.len();
+        Ok(PerWindow {
+            moving_keys: if windowing.hops() { keys_that_are_bounds(&shape, first_bound)? } else { Vec::new() },
+            mapper: Mapper::new(&shape, plan)?,
+            answers: Answers::unscaled(&shape, plan, query.columns.clone())?,
+            schema: query.answer_schema(),
+            windowing,
+            first_bound,
+        })
+    }
+
+    /// The columns that the mapper reads: those that were given, and any bounds in their places.
+    fn with_bounds(&self, pane: Pane, batch: &RecordBatch) -> Result<RecordBatch> {
+        let bounds = self.windowing.bounds(if self.windowing.hops() { 0 } else { pane });
+        let (mut given, rows) = (batch.columns().iter().cloned(), batch.num_rows());
+        let column = |&place: &usize| match place.checked_sub(self.first_bound) {
+            None => given.next(),
+            Some(bound) => {
+                Some(Arc::new(TimestampMicrosecondArray::from_value([bounds.start, bounds.end][bound], rows))
+                    as ArrayRef)
+            }
+        };
+        let columns: Vec<ArrayRef> = self.mapper.columns().iter().filter_map(column).collect();
+        let fields: Vec<Field> =
+            columns.iter().map(|column| Field::new("", column.data_type().clone(), true)).collect();
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        Ok(RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options)?)
+    }
+
+    fn moved_by(&self, micros: i64, page: Page) -> Result<Page> {
+        let (schema, mut columns, _) = page.batch().clone().into_parts();
+        for &key in &self.moving_keys {
+            columns[key] = Arc::new(columns[key].as_primitive::<Int64Type>().unary::<_, Int64Type>(|at| at + micros));
+        }
+        Ok(Page::new(RecordBatch::try_new(schema, columns)?))
+    }
+}
+
+impl PaneProgram for PerWindow {
+    fn input_columns(&self) -> Vec<usize> {
+        self.mapper.columns().iter().copied().filter(|&place| place < self.first_bound).collect()
+    }
+
+    fn map_pane(&self, pane: Pane, batches: &[RecordBatch]) -> firstlight_compute::Result<Page> {
+        Ok(self.mapper.map_batches(batches.iter().map(|batch| self.with_bounds(pane, batch)))?)
+    }
+}
+
+impl Program for PerWindow {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<Mapped> {
+        Err(Failure::Permanent(format!("{:?} has no block, and is mapped a pane at a time", chunk.id)))
+    }
+
+    fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
+        self.mapper.grouping.aggregation.combine(pages)
+    }
+
+    fn reduce(&self, state: Pages<'_>, reach: &Reach) -> firstlight_compute::Result<Bytes> {
+        let start = self.windowing.bounds(reach.windows.start).start;
+        let state = state.map(move |page| Ok(self.moved_by(start, page?)?));
+        self.answers.reduce(&self.mapper.grouping, Box::new(state), reach)
+    }
+
+    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> firstlight_compute::Result<Finished> {
+        self.answers.finish(&self.mapper.grouping, partitions, reach)
+    }
+}
+
+/// Where in a page the bounds are. Mappers may copy them into keys, and do nothing else with them.
+fn keys_that_are_bounds(shape: &Shape, first_bound: usize) -> Result<Vec<usize>> {
+    let Route { columns, schema, .. } = &shape.route;
+    let mut lineage = Lineage::new(schema);
+    // Whether `expr` is a bound as it stands. It fails if it is worked out from one.
+    let is_bound = |lineage: &Lineage, expr: &Expr, may_be: bool| {
+        let origin = lineage.origin(expr);
+        let reads_bound = lineage.sources(&origin).iter().any(|&source| columns[source] >= first_bound);
+        if reads_bound && !(may_be && matches!(origin, Origin::Formula(Expr::Column(_)))) {
+            return Err(Error::refusal(
+                "A record is in several windows of a HOP, so before the aggregate window_start and window_end can \
+                 only be grouped by; use them in the SELECT list, or use TUMBLE",
+            ));
+        }
+        Ok(reads_bound)
+    };
+    for operator in shape.route.row_wise() {
+        let is_projection = matches!(operator.plan, LogicalPlan::Projection(_));
+        for expr in operator.plan.expressions() {
+            is_bound(&lineage, &expr, is_projection)?;
+        }
+        lineage.pass(operator);
+    }
+    let keys: Vec<Expr> = match &shape.grouping {
+        Some(node) => {
+            node.aggr_expr.iter().try_for_each(|call| is_bound(&lineage, call, false).map(drop))?;
+            match &node.group_expr[..] {
+                [Expr::GroupingSet(_)] => grouping_set_to_exprlist(&node.group_expr)?.into_iter().cloned().collect(),
+                keys => keys.to_vec(),
+            }
+        }
+        None => shape.mapped_schema().columns().into_iter().map(Expr::Column).collect(),
+    };
+    let mut places = Vec::new();
+    for (key, place) in keys.iter().zip(1..) {
+        places.extend(is_bound(&lineage, key, true)?.then_some(place));
+    }
+    Ok(places)
+}

@@ -1,0 +1,197 @@
+//! The aggregate functions of SQL, and which of the engine's each one is.
+//!
+//! DataFusion only plans these. Where its own signature would cast exact numbers to floats, or give another type than
+//! DuckDB does, ours takes its place.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::functions_aggregate::{approx_distinct, average, median, percentile_cont, sum};
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::function::AccumulatorArgs;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr};
+use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, Volatility};
+
+use super::catalog::FUNCTIONS;
+use super::macros;
+use firstlight_compute::aggregate::Function;
+
+/// Whether a function, named in lower case, is an aggregate or a macro that stands for one.
+pub(super) fn is_aggregate(name: &str) -> bool {
+    FUNCTIONS.aggregate.contains_key(name) || macros::AGGREGATES.contains(&name)
+}
+
+/// Why an aggregate cannot be used outside a window, if it cannot.
+pub(super) fn why_refused(name: &str) -> Option<String> {
+    match name {
+        "first_value" | "last_value" | "nth_value" | "any_value" => Some(format!(
+            "{name}() depends on the order in which rows arrive, which differs from run to run; use min() or max()"
+        )),
+        "array_agg" | "string_agg" => {
+            Some(format!("{name}() depends on the order in which rows arrive, which differs from run to run"))
+        }
+        _ => None,
+    }
+}
+
+/// The engine's function for a call, and the arguments that it takes from each row.
+pub(crate) fn function_of(call: &AggregateFunction) -> Result<(Function, &[Expr])> {
+    let (name, arguments) = (call.func.name(), &call.params.args[..]);
+    let percentile = |fraction, interpolate| {
+        let descending = call.params.order_by.first().is_some_and(|order| !order.asc);
+        (Function::Percentile { fraction, interpolate, descending }, &arguments[..1])
+    };
+    let function = match (name, call.params.distinct, arguments) {
+        ("count", false, [Expr::Literal(value, _)]) if !value.is_null() => return Ok((Function::Count, &[])),
+        ("count", false, [_]) => Function::Count,
+        ("count", true, [_]) => Function::CountDistinct,
+        ("sum", false, _) => Function::Sum,
+        ("sum", true, _) => Function::SumDistinct,
+        ("avg", false, _) => Function::Mean,
+        ("avg", true, _) => Function::MeanDistinct,
+        ("min" | "bool_and", ..) => Function::Min,
+        ("max" | "bool_or", ..) => Function::Max,
+        ("approx_distinct", ..) => Function::ApproxDistinct,
+        ("var", false, _) => Function::Variance { sample: true, sqrt: false },
+        ("var_pop", false, _) => Function::Variance { sample: false, sqrt: false },
+        ("stddev", false, _) => Function::Variance { sample: true, sqrt: true },
+        ("stddev_pop", false, _) => Function::Variance { sample: false, sqrt: true },
+        ("covar_samp", false, _) => Function::Covariance { sample: true },
+        ("covar_pop", false, _) => Function::Covariance { sample: false },
+        ("corr", false, _) => Function::Correlation,
+        ("median", false, _) => return Ok(percentile(0.5, true)),
+        ("percentile_cont", false, [_, at]) => return Ok(percentile(fraction(at)?, true)),
+        ("percentile_disc", false, [_, at]) => return Ok(percentile(fraction(at)?, false)),
+        (_, distinct, _) => {
+            let call = format!("{name}({})", if distinct { "DISTINCT ..." } else { "" });
+            let why =
+                why_refused(name).unwrap_or_else(|| format!("This use of {call} is not supported; see docs/sql.md"));
+            return plan_err!("{why}");
+        }
+    };
+    Ok((function, arguments))
+}
+
+fn fraction(expr: &Expr) -> Result<f64> {
+    match expr.clone().unalias() {
+        Expr::Literal(ScalarValue::Float64(Some(fraction)), _) if (0.0..=1.0).contains(&fraction) => Ok(fraction),
+        _ => plan_err!("A percentile's fraction must be a constant from 0 to 1, and not {expr}"),
+    }
+}
+
+/// DataFusion's own form of a function declared here, for use over a window, and the type that it must be given.
+pub(crate) fn window_counterpart(name: &str, argument: DataType) -> Option<(Arc<AggregateUDF>, DataType)> {
+    let as_float = if argument.is_numeric() { DataType::Float64 } else { argument.clone() };
+    Some(match name {
+        // Its sum of integers would wrap.
+        "sum" if argument.is_integer() => (sum::sum_udaf(), DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0)),
+        "sum" => (sum::sum_udaf(), argument),
+        "avg" => (average::avg_udaf(), as_float),
+        "median" => (median::median_udaf(), as_float),
+        "percentile_cont" => (percentile_cont::percentile_cont_udaf(), as_float),
+        "approx_distinct" => (approx_distinct::approx_distinct_udaf(), argument),
+        _ => return None,
+    })
+}
+
+/// DataFusion leaves casts and brackets out of names, and so would take `sum(x)` and `sum(x::DOUBLE)` for one column.
+#[derive(Debug)]
+pub(super) struct NameCasts;
+
+impl ExprPlanner for NameCasts {
+    fn plan_aggregate(&self, mut call: RawAggregateExpr) -> Result<PlannerResult<RawAggregateExpr>> {
+        for argument in call.args.iter_mut().filter(|argument| argument.any_column_refs()) {
+            if argument.schema_name().to_string() != argument.to_string() {
+                *argument = argument.clone().alias(argument.to_string());
+            }
+        }
+        Ok(PlannerResult::Original(call))
+    }
+}
+
+/// The functions whose signatures replace or add to DataFusion's.
+pub(super) fn declarations() -> Vec<Arc<AggregateUDF>> {
+    let declare = |name, aliases: &[&str]| {
+        let aliases = aliases.iter().map(|&alias| alias.to_owned()).collect();
+        Arc::new(AggregateUDF::from(Declared {
+            name,
+            aliases,
+            signature: Signature::user_defined(Volatility::Immutable),
+        }))
+    };
+    let variance = datafusion::functions_aggregate::variance::var_samp_udaf();
+    vec![
+        declare("sum", &[]),
+        declare("avg", &["mean"]),
+        declare("approx_distinct", &["approx_count_distinct"]),
+        // The exact percentile is a fine approximation of itself, and does not depend on the order of the rows.
+        declare("median", &["approx_median"]),
+        declare("percentile_cont", &["quantile_cont", "approx_percentile_cont"]),
+        declare("percentile_disc", &["quantile_disc", "quantile", "approx_quantile"]),
+        Arc::new(AggregateUDF::clone(&variance).with_aliases(["variance"])),
+    ]
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Declared {
+    name: &'static str,
+    aliases: Vec<String>,
+    signature: Signature,
+}
+
+impl AggregateUDFImpl for Declared {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn aliases(&self) -> &[String] {
+        &self.aliases
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn coerce_types(&self, arguments: &[DataType]) -> Result<Vec<DataType>> {
+        use DataType::*;
+        Ok(match (self.name, arguments) {
+            ("sum" | "avg", [Boolean | Null]) => vec![Int8],
+            ("sum" | "avg", [value]) if value.is_floating() => vec![Float64],
+            ("sum" | "avg", [value]) if value.is_numeric() || matches!(value, Duration(_)) => vec![value.clone()],
+            ("sum" | "avg", _) => return plan_err!("{}() takes one number or length of time", self.name),
+            ("approx_distinct" | "median", [value]) => vec![value.clone()],
+            ("approx_distinct" | "median", _) => return plan_err!("{}() takes one value", self.name),
+            (_, [value, fraction]) if fraction.is_numeric() => vec![value.clone(), Float64],
+            _ => return plan_err!("{}() takes a value and one fraction", self.name),
+        })
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        use DataType::*;
+        Ok(match (self.name, &self.coerce_types(arguments)?[0]) {
+            ("approx_distinct", _) => Int64,
+            ("sum", UInt64) => UInt64,
+            ("sum", value) if value.is_integer() => Int64,
+            ("sum", Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale)) => {
+                Decimal128(DECIMAL128_MAX_PRECISION, *scale)
+            }
+            ("avg", value) if value.is_numeric() => Float64,
+            ("median" | "percentile_cont", value) if value.is_integer() => Float64,
+            (_, value) => value.clone(),
+        })
+    }
+
+    fn default_value(&self, data_type: &DataType) -> Result<ScalarValue> {
+        if self.name == "approx_distinct" { ScalarValue::new_zero(data_type) } else { ScalarValue::try_from(data_type) }
+    }
+
+    fn supports_within_group_clause(&self) -> bool {
+        self.name.starts_with("percentile")
+    }
+
+    fn accumulator(&self, _arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        // The engine computes these itself, so DataFusion asks only for a window that has no `window_counterpart`.
+        plan_err!("{}() cannot be used over a window; percentile_cont() and median() can", self.name)
+    }
+}

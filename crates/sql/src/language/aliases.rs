@@ -1,0 +1,231 @@
+//! Lets a column's alias be used later in the same `SELECT` list, and in `WHERE`, as DuckDB does.
+//!
+//! Invariant: a real column always wins, because a name is taken for an alias only once planning has failed on it. And
+//! a definition keeps its meaning wherever it is copied to: no subquery's table captures its columns.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use datafusion::common::{Column, DataFusionError, Result, SchemaError, Span};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::planner::SqlToRel;
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, Query, Select, SelectItem, Spanned, Statement, TableFactor, Visit, VisitMut, Visitor, VisitorMut,
+    visit_expressions_mut,
+};
+use datafusion::sql::sqlparser::tokenizer;
+
+use super::catalog::Catalog;
+use super::{aggregates, ambiguity, bounds, macros, replace, using};
+use crate::error::Error;
+
+/// Each use costs one more attempt at planning.
+const MOST_USES: usize = 200;
+
+/// Each use is written out, so aliases that are made of aliases can double at every step.
+const MOST_ADDED_TERMS: usize = 5_000;
+
+pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<LogicalPlan> {
+    let (mut uses, mut first_terms) = (0, None);
+    loop {
+        let outcome = SqlToRel::new(catalog).sql_statement_to_plan(statement.clone());
+        let unknown = outcome.as_ref().err().and_then(unknown_name).filter(|_| uses < MOST_USES);
+        let found = unknown.and_then(|(place, _)| Visit::visit(&statement, &mut FindAlias(place)).break_value());
+        let Some(alias_use) = found else {
+            let plan = outcome?;
+            replace::check(&statement, &plan, catalog)?;
+            return ambiguity::check(&statement, plan);
+        };
+        alias_use.substitute(&mut statement, catalog)?;
+
+        let terms = bounds::terms(&statement)?;
+        if terms > *first_terms.get_or_insert(terms) + MOST_ADDED_TERMS {
+            let why = "The aliases here build on one another too much; define some of them in a subquery";
+            return Err(Error::refusal_at(statement.span(), why).into());
+        }
+        uses += 1;
+    }
+}
+
+/// Where a name is that no column has, and the columns that are in scope there.
+fn unknown_name(error: &DataFusionError) -> Option<(Span, &[Column])> {
+    let first = error.iter().next()?;
+    let DataFusionError::SchemaError(cause, _) = first.find_root() else { return None };
+    let SchemaError::FieldNotFound { valid_fields, .. } = &**cause else { return None };
+    Some((first.diagnostic()?.span?, valid_fields))
+}
+
+/// One use of an alias.
+struct AliasUse {
+    name: Ident,
+    definition: Expr,
+    /// Whether its `SELECT` gives this alias to several columns.
+    is_ambiguous: bool,
+    /// Where the `SELECT` that defines the alias starts.
+    owner: tokenizer::Span,
+    /// The tables of the subquery that the use is in, if it is in one.
+    inner_tables: Option<HashSet<String>>,
+}
+
+impl AliasUse {
+    fn substitute(mut self, statement: &mut Statement, catalog: &Catalog) -> Result<()> {
+        if self.is_ambiguous {
+            let why = format!("The alias {} is given to more than one column; rename one of them", self.name);
+            return Err(Error::refusal_at(self.name.span, why).into());
+        }
+        if let Some(inner_tables) = &self.inner_tables {
+            let columns = self.owners_columns(statement.clone(), catalog);
+            if qualify(&mut self.definition, &columns, inner_tables).is_break() {
+                let why = format!(
+                    "The alias {} cannot be used in this subquery, where its definition could mean something else; \
+                     define it in a subquery in FROM",
+                    self.name
+                );
+                return Err(Error::refusal_at(self.name.span, why).into());
+            }
+        }
+        let _: ControlFlow<()> = visit_expressions_mut(statement, |expr| {
+            if matches!(expr, Expr::Identifier(name) if name.span == self.name.span && *name == self.name) {
+                *expr = Expr::Nested(Box::new(self.definition.clone()));
+            }
+            ControlFlow::Continue(())
+        });
+        Ok(())
+    }
+
+    /// The columns of the owner's `FROM`. The planner lists them when it fails on a `WHERE` that names none of them,
+    /// which saves us from resolving `WITH`, `*` and joins a second time.
+    fn owners_columns(&self, mut statement: Statement, catalog: &Catalog) -> Vec<Column> {
+        struct Probe<'a>(&'a AliasUse);
+        impl VisitorMut for Probe<'_> {
+            type Break = ();
+
+            fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+                if select.select_token.0.span == self.0.owner {
+                    // A query's own names are in lower case.
+                    let unknown = Ident::with_quote_and_span('"', self.0.name.span, "UNKNOWN");
+                    select.selection = Some(Expr::Identifier(unknown));
+                }
+                ControlFlow::Continue(())
+            }
+        }
+        let _ = VisitMut::visit(&mut statement, &mut Probe(self));
+        let error = SqlToRel::new(catalog).sql_statement_to_plan(statement).err();
+        let probed = Span::try_from_sqlparser_span(self.name.span);
+        let failure = error.as_ref().and_then(unknown_name).filter(|(place, _)| Some(*place) == probed);
+        failure.map_or_else(Vec::new, |(_, columns)| columns.to_vec())
+    }
+}
+
+/// Names the table of each column in a definition. Breaks if that cannot keep its meaning among `inner_tables`, or if
+/// it has an aggregate or a window function, which would range over the subquery's rows, or a subquery of its own.
+fn qualify(definition: &mut Expr, columns: &[Column], inner_tables: &HashSet<String>) -> ControlFlow<()> {
+    visit_expressions_mut(definition, |expr| {
+        let (table, name) = match &*expr {
+            Expr::Identifier(name) => (None, name),
+            Expr::CompoundIdentifier(path) if let [table, name] = &path[..] => (Some(&*table.value), name),
+            Expr::Function(call) if call.over.is_some() || aggregates::is_aggregate(&macros::last_part(&call.name)) => {
+                return ControlFlow::Break(());
+            }
+            Expr::CompoundIdentifier(_) | Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => {
+                return ControlFlow::Break(());
+            }
+            _ => return ControlFlow::Continue(()),
+        };
+        let named = columns.iter().filter(|column| column.name == name.value);
+        let tables = named.map(|column| column.relation.as_ref().map(|relation| relation.table()));
+        match tables.filter(|found| table.is_none() || *found == table).collect::<Vec<_>>()[..] {
+            [Some(table)] if !inner_tables.contains(table) => {
+                *expr = Expr::CompoundIdentifier(vec![Ident::with_quote('"', table), name.clone()]);
+                ControlFlow::Continue(())
+            }
+            _ => ControlFlow::Break(()),
+        }
+    })
+}
+
+/// Breaks at the innermost `SELECT` that has an alias for the name at this place.
+struct FindAlias(Span);
+
+impl Visitor for FindAlias {
+    type Break = AliasUse;
+
+    fn post_visit_select(&mut self, select: &Select) -> ControlFlow<AliasUse> {
+        let mut search = FindName { place: self.0, depth: 0, name: None, inner_tables: HashSet::new() };
+        let holder = select.projection.iter().position(|item| item.visit(&mut search).is_break());
+        if holder.is_none() {
+            let _ = Visit::visit(&select.selection, &mut search);
+        }
+        let Some((name, is_in_subquery)) = search.name else { return ControlFlow::Continue(()) };
+        for item in &select.projection[..holder.unwrap_or(select.projection.len())] {
+            if let SelectItem::ExprWithAlias { expr, alias } = item
+                && alias.value == name.value
+            {
+                let inner_tables = is_in_subquery.then_some(search.inner_tables);
+                return ControlFlow::Break(AliasUse {
+                    is_ambiguous: select.projection.iter().any(|other| redefines(other, alias, expr)),
+                    name,
+                    definition: expr.clone(),
+                    owner: select.select_token.0.span,
+                    inner_tables,
+                });
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Whether `item` gives `alias` another meaning. Repeated names have been numbered by now, as in `z:1`, and that includes
+/// a column which merely uses the alias, before or after its definition is put in.
+fn redefines(item: &SelectItem, alias: &Ident, definition: &Expr) -> bool {
+    let SelectItem::ExprWithAlias { expr, alias: other } = item else { return false };
+    let mut bare = expr;
+    while let Expr::Nested(inner) = bare
+        && bare != definition
+    {
+        bare = inner;
+    }
+    let is_use = bare == definition || matches!(bare, Expr::Identifier(name) if name.value == alias.value);
+    !is_use && other.value.rsplit_once(':').is_some_and(|(stem, _)| stem == alias.value)
+}
+
+/// Looks for the name at a place, and breaks once it has seen all of the outermost subquery around it.
+struct FindName {
+    place: Span,
+    /// How many subqueries down the visit is.
+    depth: usize,
+    /// The name, and whether it is in a subquery.
+    name: Option<(Ident, bool)>,
+    inner_tables: HashSet<String>,
+}
+
+impl Visitor for FindName {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _query: &Query) -> ControlFlow<()> {
+        if self.depth == 0 {
+            self.inner_tables.clear();
+        }
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _query: &Query) -> ControlFlow<()> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
+        self.inner_tables.extend(using::name_of(factor).map(|name| name.value.clone()));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        if let Expr::Identifier(name) = expr
+            && Span::try_from_sqlparser_span(name.span) == Some(self.place)
+        {
+            self.name = Some((name.clone(), self.depth > 0));
+        }
+        if self.name.is_some() && self.depth == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+}

@@ -1,0 +1,64 @@
+//! The allow-list of syntax. The parser reads many dialects, and DataFusion's planner skips some of what it is given
+//! without a word, so that `TABLESAMPLE` on a subquery would sample nothing.
+//!
+//! Invariant: a query passes only if the planner is known to honour every part of it. Structs are destructured without
+//! `..`, so a field that a new parser adds breaks the build until someone has read what the planner does with it. A new
+//! variant of an enum is refused.
+
+mod clauses;
+mod expressions;
+
+use std::fmt::Display;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{Expr, OrderByExpr, Query, Select, Spanned, TableFactor, Visit, Visitor};
+
+use crate::error::{Error, Result};
+
+pub(super) const ONLY_QUERIES: &str =
+    "Only SELECT queries can be run: tables are read-only, and are added with `firstlight table add`";
+
+/// Checks a query as it was parsed, before any rewriting.
+pub(super) fn check(query: &Query) -> Result<()> {
+    query.visit(&mut AllowList).break_value().map_or(Ok(()), Err)
+}
+
+/// Each check looks at one node, and leaves the node's children to the visit.
+struct AllowList;
+
+impl Visitor for AllowList {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
+        stop_on_error(clauses::check_query(query))
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Error> {
+        stop_on_error(clauses::check_select(select))
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<Error> {
+        stop_on_error(clauses::check_table(factor))
+    }
+
+    fn pre_visit_order_by_expr(&mut self, key: &OrderByExpr) -> ControlFlow<Error> {
+        stop_on_error(clauses::check_sort_key(key))
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
+        stop_on_error(expressions::check(expr))
+    }
+}
+
+fn stop_on_error(outcome: Result<()>) -> ControlFlow<Error> {
+    outcome.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+/// Refuses the first of these pieces of syntax that is present, by its name.
+fn refuse_any(place: &impl Spanned, syntax: &[(bool, &str)]) -> Result<()> {
+    syntax.iter().find(|(is_present, _)| *is_present).map_or(Ok(()), |(_, name)| Err(unsupported(place, name)))
+}
+
+fn unsupported(place: &impl Spanned, name: impl Display) -> Error {
+    Error::refusal_at(place.span(), format!("Not supported: {name}. See docs/sql.md for what runs"))
+}

@@ -1,0 +1,231 @@
+//! How large a query may be.
+//!
+//! Invariant: no text can overflow a thread's stack, which would end the node, and then each node that its client tried
+//! next. The parser limits brackets, but builds `1 + 1 + …` in a loop, as a tree that all else walks by recursion. And
+//! a short text can stand for a huge plan, if each step names the last one twice.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::BinaryOperator::{PGRegexIMatch, PGRegexMatch, PGRegexNotIMatch, PGRegexNotMatch};
+use datafusion::sql::sqlparser::ast::{
+    CastKind, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select, SetExpr, TableFactor, Visit,
+    Visitor,
+};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use crate::error::{Error, Result};
+
+/// The plan holds the text, and etcd takes 1.5 MiB at most.
+const TEXT_BYTES_MAX: usize = 512 << 10;
+
+/// Each level of a tree takes at least one, so a tree that is refused is still shallow enough to be dropped.
+const OPERATORS_MAX: usize = 20_000;
+
+const DEPTH_MAX: usize = 500;
+
+/// DataFusion works out the types of a call's arguments anew at each level, so calls may not nest as deeply as operators.
+const CALL_DEPTH_MAX: usize = 100;
+
+/// It does so twice where the argument is an operator, which doubles the time at each such level.
+const ALTERNATIONS_MAX: usize = 16;
+
+pub(super) const TYPE_DEPTH_MAX: usize = 32;
+const REPEATS_MAX: usize = 8;
+const COLUMNS_MAX: usize = 2_000;
+const RELATIONS_MAX: usize = 400;
+const TERMS_MAX: usize = 300_000;
+
+pub(super) fn check_text(sql: &str) -> Result<()> {
+    check(sql.len(), TEXT_BYTES_MAX, "bytes").break_value().map_or(Ok(()), Err)
+}
+
+pub(super) fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
+    let (mut operators, mut subscripts) = (0, 0);
+    for TokenWithSpan { token, .. } in tokens {
+        match token {
+            Token::Whitespace(_) | Token::Number(..) | Token::RBracket => {}
+            // `INT[][]…` is a tree too, but not one that a visitor sees.
+            Token::LBracket => (operators, subscripts) = (operators + 1, subscripts + 1),
+            Token::Comma | Token::SingleQuotedString(_) => subscripts = 0,
+            Token::Word(word) if word.keyword == Keyword::NoKeyword => subscripts = 0,
+            _ => (operators, subscripts) = (operators + 1, 0),
+        }
+        check(subscripts, TYPE_DEPTH_MAX, "`[` in a row").break_value().map_or(Ok(()), Err)?;
+    }
+    check(operators, OPERATORS_MAX, "keywords, operators and brackets").break_value().map_or(Ok(()), Err)
+}
+
+/// Checks a query, or an expression that has been rewritten.
+pub(super) fn check_tree(tree: &impl Visit) -> Result<()> {
+    terms(tree).map(drop)
+}
+
+/// How many expressions there are in a tree, if it is within bounds.
+pub(super) fn terms(tree: &impl Visit) -> Result<usize> {
+    let mut measure = Measure::default();
+    tree.visit(&mut measure).break_value().map_or(Ok(measure.size.terms), Err)
+}
+
+fn check(count: usize, max: usize, things: &str) -> ControlFlow<Error> {
+    if count <= max {
+        return ControlFlow::Continue(());
+    }
+    let advice = "Split it up, write long chains of OR as IN, or join to a table of the values";
+    ControlFlow::Break(Error::refusal(format!("The query is too large: it has over {max} {things}. {advice}")))
+}
+
+/// How much there is of a tree, once each use of a `WITH` is written out.
+#[derive(Clone, Copy, Default)]
+struct Size {
+    relations: usize,
+    terms: usize,
+}
+
+/// How deep an expression is in calls, counting casts and `CASE` as calls.
+#[derive(Clone, Copy, Default)]
+struct Nesting {
+    is_call: bool,
+    calls: usize,
+    /// How often a call has an operator for its argument, on the way down to this expression.
+    alternations: usize,
+}
+
+impl Nesting {
+    fn enter(self, expr: &Expr) -> Nesting {
+        match expr {
+            Expr::Nested(_) => self,
+            Expr::BinaryOp { .. } | Expr::Like { .. } | Expr::ILike { .. } | Expr::SimilarTo { .. } => {
+                Nesting { is_call: false, alternations: self.alternations + usize::from(self.is_call), ..self }
+            }
+            _ => Nesting { is_call: true, calls: self.calls + 1, ..self },
+        }
+    }
+}
+
+#[derive(Default)]
+struct Measure {
+    /// One for each enclosing expression, the innermost last.
+    nestings: Vec<Nesting>,
+    /// The expressions that the optimiser will write out twice, and how many of them enclose this one.
+    repeated: HashSet<*const Expr>,
+    repeats: usize,
+    size: Size,
+    /// The size when each of the enclosing queries began.
+    starts: Vec<Size>,
+    /// The name of each `WITH` whose query is still to be measured.
+    unmeasured: HashMap<*const Query, String>,
+    named: HashMap<String, Size>,
+}
+
+impl Measure {
+    fn add(&mut self, Size { relations, terms }: Size) -> ControlFlow<Error> {
+        self.size = Size { relations: self.size.relations + relations, terms: self.size.terms + terms };
+        check(self.size.relations, RELATIONS_MAX, "SELECTs and tables, counting each use of a WITH")?;
+        check(self.size.terms, TERMS_MAX, "terms")
+    }
+}
+
+impl Visitor for Measure {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
+        let named = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.unmeasured.extend(named.map(|it| (&raw const *it.query, it.alias.name.value.to_lowercase())));
+        self.starts.push(self.size);
+        self.add(Size { relations: operands(&query.body), terms: 0 })
+    }
+
+    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
+        let start = self.starts.pop().unwrap_or_default();
+        if let Some(name) = self.unmeasured.remove(&(&raw const *query)) {
+            // Where an inner name hides an outer one, the larger stands for both.
+            let size = self.named.entry(name).or_default();
+            size.relations = size.relations.max(self.size.relations - start.relations);
+            size.terms = size.terms.max(self.size.terms - start.terms);
+            // It counts where it is used.
+            self.size = Size { relations: start.relations + 1, ..self.size };
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<Error> {
+        let name = match factor {
+            TableFactor::Table { name, .. } => name.0.last().and_then(|part| part.as_ident()),
+            _ => None,
+        };
+        let named = name.and_then(|name| self.named.get(&name.value.to_lowercase()));
+        self.add(named.copied().unwrap_or(Size { relations: 1, terms: 0 }))
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Error> {
+        check(select.projection.len(), COLUMNS_MAX, "columns")
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
+        let path = match expr {
+            Expr::CompoundIdentifier(path) => path.len(),
+            Expr::CompoundFieldAccess { access_chain, .. } => access_chain.len(),
+            _ => 0,
+        };
+        check(self.nestings.len() + 1 + path, DEPTH_MAX, "operators applied one to another")?;
+        let nesting = self.nestings.last().copied().unwrap_or_default().enter(expr);
+        self.nestings.push(nesting);
+        check(nesting.calls, CALL_DEPTH_MAX, "calls and casts, one inside another")?;
+        check(nesting.alternations, ALTERNATIONS_MAX, "levels of an operator inside a call")?;
+        self.repeats += usize::from(self.repeated.contains(&(&raw const *expr)));
+        check(self.repeats, REPEATS_MAX, "uses of BETWEEN, IN, coalesce, substr and their like, one inside another")?;
+        self.repeated.extend(repeated_parts(expr).into_iter().map(std::ptr::from_ref));
+        self.add(Size { relations: 0, terms: 1 << self.repeats })
+    }
+
+    fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
+        self.nestings.pop();
+        self.repeats -= usize::from(self.repeated.remove(&(&raw const *expr)));
+        ControlFlow::Continue(())
+    }
+}
+
+/// The operands that planning writes out, or visits, more than once. For example, `x BETWEEN a AND b` becomes
+/// `x >= a AND x <= b`, and `coalesce(x, y)` a `CASE` that names `x` twice.
+fn repeated_parts(expr: &Expr) -> Vec<&Expr> {
+    let is_coalesce = |name: String| ["coalesce", "ifnull", "nvl"].contains(&name.to_lowercase().as_str());
+    match expr {
+        Expr::Between { expr, .. } | Expr::InList { expr, .. } => vec![expr],
+        Expr::Cast { kind: CastKind::TryCast | CastKind::SafeCast, expr, .. } => vec![expr],
+        Expr::Substring { expr, substring_from, .. } => {
+            [&**expr].into_iter().chain(substring_from.as_deref()).collect()
+        }
+        Expr::AnyOp { left, right, .. } | Expr::AllOp { left, right, .. } => match &**right {
+            // The list is written out about five times.
+            Expr::Array(list) => [&**left, right].into_iter().chain(&list.elem).collect(),
+            _ => vec![left, right],
+        },
+        Expr::BinaryOp { left, op: PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch, .. } => {
+            vec![left]
+        }
+        Expr::Function(call) if is_coalesce(call.name.to_string()) => {
+            let FunctionArguments::List(list) = &call.args else { return Vec::new() };
+            let all_but_the_last = list.args.iter().rev().skip(1);
+            let parts = all_but_the_last.filter_map(|argument| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(part)) => Some(part),
+                _ => None,
+            });
+            parts.collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// How many things `UNION` and its like combine.
+fn operands(body: &SetExpr) -> usize {
+    let (mut count, mut unseen) = (0, vec![body]);
+    while let Some(body) = unseen.pop() {
+        match body {
+            SetExpr::SetOperation { left, right, .. } => unseen.extend([&**left, &**right]),
+            _ => count += 1,
+        }
+    }
+    count
+}

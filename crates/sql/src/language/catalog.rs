@@ -1,0 +1,228 @@
+//! What names mean: one query's tables, and the functions and settings that all queries share.
+
+use std::any::Any;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::{Result, TableReference, plan_datafusion_err, plan_err};
+use datafusion::execution::SessionStateDefaults;
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
+use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF};
+use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
+use datafusion::sql::sqlparser::tokenizer::Span;
+use firstlight_storage::tables::Table;
+
+use super::{aggregates, arithmetic, distinct_names, formats, growth, swelling};
+use crate::Tables;
+use crate::error::Error;
+
+/// DataFusion's settings. None may depend on the machine.
+pub(crate) static CONFIG: LazyLock<Arc<ConfigOptions>> = LazyLock::new(|| {
+    let mut config = ConfigOptions::new();
+    config.sql_parser.collect_spans = true;
+    config.sql_parser.default_null_ordering = "nulls_last".to_owned();
+    config.sql_parser.map_string_types_to_utf8view = false;
+    config.sql_parser.parse_float_as_decimal = true;
+    config.execution.enable_recursive_ctes = false;
+    config.execution.planning_concurrency = 1;
+    config.execution.target_partitions = 1;
+    Arc::new(config)
+});
+
+/// Built once for the process, since that takes longer than planning a query does.
+pub(super) static FUNCTIONS: LazyLock<Functions> = LazyLock::new(Functions::new);
+
+/// Every function, under each of its names.
+pub(super) struct Functions {
+    pub scalar: HashMap<String, Arc<ScalarUDF>>,
+    pub aggregate: HashMap<String, Arc<AggregateUDF>>,
+    pub window: HashMap<String, Arc<WindowUDF>>,
+    planners: Vec<Arc<dyn ExprPlanner>>,
+}
+
+impl Functions {
+    fn new() -> Functions {
+        fn by_name<F>(all: Vec<Arc<F>>, names: fn(&F) -> (&str, &[String])) -> HashMap<String, Arc<F>> {
+            let mut table = HashMap::new();
+            for function in &all {
+                let (name, aliases) = names(function);
+                table.insert(name.to_owned(), function.clone());
+                table.extend(aliases.iter().map(|alias| (alias.clone(), function.clone())));
+            }
+            table
+        }
+        let mut scalar = SessionStateDefaults::default_scalar_functions();
+        // These parse a type out of a string, by unbounded recursion and out of sight of every limit on types.
+        scalar.retain(|function| !["arrow_cast", "arrow_try_cast"].contains(&function.name()));
+        let scalar = scalar.into_iter().map(swelling::restrain).chain(formats::functions()).collect();
+        let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
+        let ours: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(arithmetic::Division), Arc::new(aggregates::NameCasts)];
+        let planners = [ours, SessionStateDefaults::default_expr_planners()].concat();
+        Functions {
+            scalar: by_name(scalar, |f| (f.name(), f.aliases())),
+            aggregate: by_name(aggregate, |f| (f.name(), f.aliases())),
+            window: by_name(SessionStateDefaults::default_window_functions(), |f| (f.name(), f.aliases())),
+            planners,
+        }
+    }
+}
+
+/// A table, as a leaf of a logical plan.
+pub(crate) struct Source {
+    pub name: String,
+    pub table: Arc<Table>,
+    /// The table's schema, with its names in lower case.
+    schema: SchemaRef,
+}
+
+impl Source {
+    fn new(name: &str, table: &Arc<Table>) -> Source {
+        let fields = table.schema().fields();
+        let names = distinct_names(fields.iter().map(|field| field.name().to_lowercase()));
+        let fields =
+            names.into_iter().zip(fields).map(|(name, field)| Field::new(name, field.data_type().clone(), true));
+        Source {
+            name: name.to_owned(),
+            table: table.clone(),
+            schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())),
+        }
+    }
+
+    /// The table that `plan` reads, if it is a scan.
+    pub(crate) fn of(plan: &LogicalPlan) -> Option<&Source> {
+        let LogicalPlan::TableScan(scan) = plan else { return None };
+        (&*scan.source as &dyn Any).downcast_ref()
+    }
+}
+
+impl TableSource for Source {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+}
+
+/// The tables that one query mentions.
+pub(super) struct Catalog {
+    sources: BTreeMap<String, Arc<Source>>,
+    relation_planners: [Arc<dyn RelationPlanner>; 1],
+}
+
+impl Catalog {
+    pub(super) fn new(mentioned: &BTreeMap<String, Span>, tables: &Tables) -> Result<Catalog, Error> {
+        let sources = mentioned.iter().map(|(name, &place)| match tables.get(name) {
+            Some(table) => Ok((name.clone(), Arc::new(Source::new(name, table)))),
+            None => Err(Error::refusal_at(
+                place,
+                format!(
+                    "There is no table named {name}; see `firstlight table list`, or add it with `firstlight table add`"
+                ),
+            )),
+        });
+        Ok(Catalog { sources: sources.collect::<Result<_, _>>()?, relation_planners: [growth::type_limiter()] })
+    }
+
+    /// Each column's name in plans, and in its table.
+    pub(super) fn spellings(&self) -> impl Iterator<Item = (String, String)> {
+        let columns =
+            self.sources.values().flat_map(|source| source.schema.fields().iter().zip(source.table.schema().fields()));
+        columns.map(|(planned, stored)| (planned.name().clone(), stored.name().clone()))
+    }
+}
+
+impl ContextProvider for Catalog {
+    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        let source =
+            self.sources.get(name.table()).ok_or_else(|| plan_datafusion_err!("There is no table named {name}"))?;
+        Ok(source.clone())
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        &FUNCTIONS.planners
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        &self.relation_planners
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        Some(Arc::new(DuckDbTypes))
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        FUNCTIONS.scalar.get(name).cloned()
+    }
+
+    fn get_higher_order_meta(&self, _name: &str) -> Option<Arc<HigherOrderUDF>> {
+        None
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        FUNCTIONS.aggregate.get(name).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        FUNCTIONS.window.get(name).cloned()
+    }
+
+    fn get_variable_type(&self, _names: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        &CONFIG
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        FUNCTIONS.scalar.keys().cloned().collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        FUNCTIONS.aggregate.keys().cloned().collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        FUNCTIONS.window.keys().cloned().collect()
+    }
+}
+
+/// The type names to which DuckDB gives another meaning than DataFusion does.
+#[derive(Debug)]
+struct DuckDbTypes;
+
+impl TypePlanner for DuckDbTypes {
+    fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
+        growth::check_fixed_size(sql_type)?;
+        let data_type = match sql_type {
+            ast::DataType::Timestamp(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone)
+            | ast::DataType::Datetime(None) => DataType::Timestamp(TimeUnit::Microsecond, None),
+            ast::DataType::Timestamp(None, _) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+            // Arrow would truncate, where DuckDB and PostgreSQL round.
+            ast::DataType::Timestamp(Some(digits @ 0..6), _) => {
+                return plan_err!(
+                    "Not supported: TIMESTAMP({digits}); cast to TIMESTAMP, and shorten it with date_trunc()"
+                );
+            }
+            ast::DataType::Decimal(ast::ExactNumberInfo::None) | ast::DataType::Numeric(ast::ExactNumberInfo::None) => {
+                DataType::Decimal128(18, 3)
+            }
+            ast::DataType::Time(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+                DataType::Time64(TimeUnit::Microsecond)
+            }
+            ast::DataType::JSON => return Err(plan_datafusion_err!("There is no JSON type; keep JSON as VARCHAR")),
+            // The precision is in bits, and a single has 24.
+            ast::DataType::Float(ast::ExactNumberInfo::Precision(25..=53)) => DataType::Float64,
+            ast::DataType::Float(
+                ast::ExactNumberInfo::Precision(0 | 54..) | ast::ExactNumberInfo::PrecisionAndScale(..),
+            ) => return plan_err!("The precision of a FLOAT is one number of bits, from 1 to 53"),
+            ast::DataType::HugeInt => arithmetic::HUGEINT,
+            _ => return Ok(None),
+        };
+        Ok(Some(Arc::new(Field::new("", data_type, true))))
+    }
+}

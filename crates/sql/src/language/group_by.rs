@@ -1,0 +1,66 @@
+//! The keys of `GROUP BY` that DataFusion would misread: a row, which is a list of keys and not one struct; an ordinal
+//! in a grouping set, which is a column and not a constant; and the constants that `ALL` would include.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Value, visit_expressions};
+
+use super::rows::is_row;
+use super::{aggregates, macros};
+use crate::error::{Error, Result};
+
+/// Rewrites them as plain keys. Names must be in lower case by now.
+pub(super) fn spell_out(select: &mut Select) -> Result<()> {
+    if matches!(select.group_by, GroupByExpr::All(_)) && has_only_aggregates_and_constants(&select.projection) {
+        // DataFusion would group by the constants, and so give no row at all for an empty input.
+        select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
+    }
+    let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return Ok(()) };
+    *keys = std::mem::take(keys).into_iter().flat_map(flatten).collect();
+    for key in keys {
+        let (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets)) = key else { continue };
+        for member in sets.iter_mut().flatten() {
+            if let Expr::Value(literal) = &*member
+                && let Value::Number(ordinal, _) = &literal.value
+            {
+                let why = "An ordinal here must be that of a column of the SELECT, with no * before it";
+                let column = column_at(&select.projection, ordinal);
+                *member = column.ok_or_else(|| Error::refusal_at(literal.span, why))?.clone();
+            }
+        }
+    }
+    Ok(())
+}
+
+fn flatten(key: Expr) -> Vec<Expr> {
+    match key {
+        Expr::Tuple(keys) if keys.is_empty() => vec![Expr::GroupingSets(vec![Vec::new()])],
+        Expr::Tuple(keys) => keys.into_iter().flat_map(flatten).collect(),
+        Expr::Nested(inner) if is_row(&inner) => flatten(*inner),
+        other => vec![other],
+    }
+}
+
+fn column_at<'a>(projection: &'a [SelectItem], ordinal: &str) -> Option<&'a Expr> {
+    let columns = projection.iter().map_while(|item| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    });
+    columns.into_iter().nth(ordinal.parse::<usize>().ok()?.checked_sub(1)?)
+}
+
+fn has_only_aggregates_and_constants(projection: &[SelectItem]) -> bool {
+    let has = |item: &SelectItem, test: fn(&Expr) -> bool| {
+        visit_expressions(item, |expr| if test(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            .is_break()
+    };
+    let is_aggregate = |expr: &Expr| matches!(expr, Expr::Function(call) if call.over.is_none() && aggregates::is_aggregate(&macros::last_part(&call.name)));
+    let is_column = |expr: &Expr| matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+    let is_subquery = |expr: &Expr| matches!(expr, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. });
+    let is_expression =
+        |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. });
+    // An aggregate in a subquery may be the subquery's own.
+    projection.iter().all(|item| is_expression(item) && !has(item, is_subquery))
+        && projection.iter().any(|item| has(item, is_aggregate))
+        && projection.iter().all(|item| has(item, is_aggregate) || !has(item, is_column))
+}

@@ -1,0 +1,134 @@
+//! Functions that analysts know from DuckDB, written in terms of DataFusion's.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, ObjectName, Query, Value,
+    visit_expressions_mut,
+};
+use datafusion::sql::sqlparser::dialect::DuckDbDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+
+use crate::error::Result;
+
+/// The macros that stand for aggregates.
+pub(super) const AGGREGATES: [&str; 2] = ["count_if", "countif"];
+
+/// The definition of a function, given its name and its arguments.
+fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
+    let text = match (name, arguments) {
+        (_, [_]) if AGGREGATES.contains(&name) => "sum(CAST($1 AS TINYINT))",
+        ("if", [_, _, _]) => "CASE WHEN $1 THEN $2 ELSE $3 END",
+        ("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute" | "second" | "epoch" | "isodow", [_]) => {
+            return Some(format!("date_part('{name}', $1)"));
+        }
+        ("dayofweek", [_]) => "date_part('dow', $1)",
+        ("dayofmonth", [_]) => "date_part('day', $1)",
+        ("dayofyear", [_]) => "date_part('doy', $1)",
+        ("dayname", [_]) => "strftime($1, '%A')",
+        ("monthname", [_]) => "strftime($1, '%B')",
+        ("date", [_]) => "CAST($1 AS DATE)",
+        // SQLite has the format first, and DuckDB takes either order.
+        ("strftime", [format, time]) if is_format(format) && !is_format(time) => "strftime($2, $1)",
+        // DuckDB's buckets start on the first of a month, or else on a Monday.
+        ("time_bucket", [width, _]) if is_in_months(width) => "date_bin($1, $2, TIMESTAMP '2000-01-01')",
+        ("time_bucket", [_, _]) => "date_bin($1, $2, TIMESTAMP '2000-01-03')",
+        ("date_diff" | "datediff", [Expr::Value(unit), _, _]) => return date_diff(&unit.value.clone().into_string()?),
+        ("sign", [_]) => "CASE WHEN isnan($1) OR $1 = 0 THEN 0 WHEN $1 > 0 THEN 1 WHEN $1 < 0 THEN -1 END",
+        ("regexp_matches", [_, _]) => "regexp_like($1, $2)",
+        ("isfinite", [_]) => "NOT isnan($1) AND abs($1) <> CAST('inf' AS DOUBLE)",
+        _ => return None,
+    };
+    Some(text.to_owned())
+}
+
+fn is_format(argument: &Expr) -> bool {
+    matches!(argument, Expr::Value(literal) if matches!(&literal.value, Value::SingleQuotedString(text) if text.contains('%')))
+}
+
+fn is_in_months(interval: &Expr) -> bool {
+    let text = interval.to_string().to_lowercase();
+    ["mon", "year", "decade", "centur"].iter().any(|unit| text.contains(unit))
+}
+
+/// How many boundaries of `unit` lie between two times.
+fn date_diff(unit: &str) -> Option<String> {
+    let months = "date_part('year', $) * 12 + date_part('month', $)";
+    let whole = |seconds: u32| format!("CAST(floor(date_part('epoch', CAST($ AS TIMESTAMP)) / {seconds}) AS BIGINT)");
+    let position = match unit.to_lowercase().trim_end_matches('s') {
+        "year" => "date_part('year', $)".to_owned(),
+        "month" => months.to_owned(),
+        "day" => whole(86_400),
+        "hour" => whole(3_600),
+        "minute" => whole(60),
+        "second" => whole(1),
+        _ => return None,
+    };
+    Some(format!("({}) - ({})", position.replace('$', "$3"), position.replace('$', "$2")))
+}
+
+/// What a call stands for, if it is a call of one of these functions.
+pub(super) fn expand(call: &Function) -> Result<Option<Expr>> {
+    // DataFusion's are unsigned, and so would become decimals as soon as they met another integer.
+    if call.over.is_some() && ["row_number", "rank", "dense_rank", "ntile"].contains(&&*call.name.to_string()) {
+        let mut signed = parse("CAST(0 AS BIGINT)")?;
+        if let Expr::Cast { expr, .. } = &mut signed {
+            **expr = Expr::Function(call.clone());
+        }
+        return Ok(Some(signed));
+    }
+    let Some(arguments) = plain_arguments(call) else { return Ok(None) };
+    let Some(definition) = definition(&call.name.to_string(), &arguments) else { return Ok(None) };
+
+    let mut expansion = parse(&definition)?;
+    match &mut expansion {
+        Expr::Function(outer) => (outer.filter, outer.over) = (call.filter.clone(), call.over.clone()),
+        _ if call.filter.is_some() || call.over.is_some() => return Ok(None),
+        _ => {}
+    }
+    Ok(Some(substitute(expansion, &arguments)))
+}
+
+/// `value = ANY(list)` and its like. If no item matches and one is NULL, the answer is NULL; DataFusion's is false.
+pub(super) fn any_in_list(value: &Expr, comparison: &BinaryOperator, list: &Expr) -> Result<Expr> {
+    // For a constant list without a NULL this folds to the plain test, which a table's statistics can decide.
+    let definition = format!("(($1 {comparison} ANY($2)) OR (array_position($2, NULL) IS NOT NULL AND NULL))");
+    Ok(substitute(parse(&definition)?, &[value, list]))
+}
+
+/// Puts the arguments in the places of `$1`, `$2` and so on.
+fn substitute(mut expansion: Expr, arguments: &[&Expr]) -> Expr {
+    let _: ControlFlow<()> = visit_expressions_mut(&mut expansion, |expr| {
+        if let Expr::Value(literal) = expr
+            && let Value::Placeholder(name) = &literal.value
+            && let Some((argument, _)) = arguments.iter().zip(1..).find(|(_, number)| *name == format!("${number}"))
+        {
+            *expr = Expr::Nested(Box::new((*argument).clone()));
+        }
+        ControlFlow::Continue(())
+    });
+    expansion
+}
+
+/// The arguments of a call, if they are all expressions, with no names or clauses.
+pub(super) fn plain_arguments(call: &Function) -> Option<Vec<&Expr>> {
+    let FunctionArguments::List(list) = &call.args else { return None };
+    let arguments = list.args.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    arguments.collect::<Option<_>>().filter(|_| list.duplicate_treatment.is_none() && list.clauses.is_empty())
+}
+
+/// A name without its qualifiers and quotes.
+pub(super) fn last_part(name: &ObjectName) -> String {
+    name.0.last().and_then(|part| part.as_ident()).map(|ident| ident.value.clone()).unwrap_or_default()
+}
+
+pub(super) fn parse_query(query: &str) -> Result<Box<Query>> {
+    Ok(Parser::new(&DuckDbDialect).try_with_sql(query)?.parse_query()?)
+}
+
+pub(super) fn parse(expression: &str) -> Result<Expr> {
+    Ok(Parser::new(&DuckDbDialect).try_with_sql(expression)?.parse_expr()?)
+}

@@ -1,0 +1,151 @@
+//! From a query's text to DataFusion's optimised logical plan.
+//!
+//! Invariant: the plan depends only on the text, the tables' indexes and the time of submission. Whatever could give
+//! another answer on another run is refused here.
+
+mod aggregates;
+mod aliases;
+mod allowed;
+mod ambiguity;
+mod arithmetic;
+mod blame;
+mod bounds;
+mod casts;
+mod catalog;
+mod checks;
+mod copies;
+mod correlation;
+mod floats;
+mod formats;
+mod functions;
+mod group_by;
+mod growth;
+mod intervals;
+mod macros;
+mod nested;
+mod replace;
+mod rewrite;
+mod rows;
+mod swelling;
+mod syntax;
+mod using;
+mod windows;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use chrono::{DateTime, SubsecRound, Utc};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::execution::context::SQLOptions;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::optimizer::{Analyzer, Optimizer, OptimizerContext};
+
+use firstlight_model::api::Column;
+use firstlight_storage::tables::sql_type_name;
+
+pub(super) use self::aggregates::{function_of, window_counterpart};
+use self::catalog::Catalog;
+pub(super) use self::catalog::{CONFIG, Source};
+pub(super) use self::floats::{comparable, unguarded};
+pub use self::growth::{check_inlining, type_limiter};
+pub(super) use self::rewrite::rewrite_expressions;
+pub(super) use self::syntax::{Syntax, parse_query};
+pub use self::windows::{WINDOWED, WindowCall};
+use super::error::Result;
+use super::{Tables, distinct};
+use firstlight_compute::budget::check_or_unwind;
+
+/// DataFusion's rules, but for those that only suit its own executor.
+static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
+    let unwanted =
+        ["single_distinct_aggregation_to_group_by", "extract_leaf_expressions", "push_down_leaf_projections"];
+    let mut optimizer = Optimizer::new();
+    optimizer.rules.retain(|rule| !unwanted.contains(&rule.name()));
+    optimizer
+});
+
+/// A query that has been understood.
+pub(super) struct Query {
+    pub plan: LogicalPlan,
+    /// The answer's columns: distinct names, spelled as the query or the table spells them.
+    pub columns: Vec<Column>,
+    /// Every table that the text mentions, even if the plan turned out not to need it.
+    pub mentioned: Vec<String>,
+    /// Its `TUMBLE` or `HOP`, if it is continuous.
+    pub window_call: Option<WindowCall>,
+}
+
+impl Query {
+    pub(super) fn new(sql: &str, tables: &Tables, now: DateTime<Utc>) -> Result<Query> {
+        let syntax = Syntax::parse(sql)?;
+        Query::of(syntax.clone(), tables, now).map_err(|error| {
+            let is_sound = |statement| Query::of(Syntax { statement, ..syntax.clone() }, tables, now).is_ok();
+            error.or_at(|| blame::culprit(&syntax.statement, is_sound))
+        })
+    }
+
+    fn of(
+        Syntax { statement, mentioned, mut spellings, window_call }: Syntax,
+        tables: &Tables,
+        now: DateTime<Utc>,
+    ) -> Result<Query> {
+        let catalog = Catalog::new(&mentioned, tables)?;
+        for (name, spelled) in catalog.spellings() {
+            spellings.entry(name).or_insert(spelled);
+        }
+
+        let plan = correlation::into_joins(copies::number(aliases::plan(statement, &catalog)?)?)?;
+        SQLOptions::new()
+            .with_allow_ddl(false)
+            .with_allow_dml(false)
+            .with_allow_statements(false)
+            .verify_plan(&plan)?;
+        let plan = Analyzer::new()
+            .execute_and_check(arithmetic::mix_as_duckdb_does(plan)?, &CONFIG, |_, _| check_or_unwind())?;
+        growth::check_inlining(&plan)?;
+        checks::check_types(&plan)?;
+        arithmetic::check_constant_arithmetic(&plan)?;
+        // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
+        let context = OptimizerContext::new_with_config_options(CONFIG.clone())
+            .with_query_execution_start_time(now.trunc_subsecs(6));
+        let plan =
+            floats::guard_all(OPTIMIZER.optimize(floats::guard_constants(plan)?, &context, |_, _| check_or_unwind())?)?;
+        let plan = plan.transform_up(distinct::spread)?.data;
+
+        let fields = plan.schema().fields();
+        let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());
+        let columns = distinct_names(names).into_iter().zip(fields);
+        let columns = columns.map(|(name, field)| Column { name, sql_type: sql_type_name(field.data_type()) });
+        Ok(Query { columns: columns.collect(), plan, mentioned: mentioned.into_keys().collect(), window_call })
+    }
+
+    /// The answer's columns, with their Arrow types.
+    pub(super) fn answer_schema(&self) -> SchemaRef {
+        let typed = self.columns.iter().zip(self.plan.schema().fields());
+        let fields = typed.map(|(column, field)| Field::new(&column.name, field.data_type().clone(), true));
+        Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+    }
+}
+
+/// The SQL types of those parameters whose places in the query give them one, by their names.
+pub(super) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<String, String>> {
+    let Syntax { statement, mentioned, .. } = Syntax::parse(sql)?;
+    let types = aliases::plan(statement, &Catalog::new(&mentioned, tables)?)?.get_parameter_types()?;
+    Ok(types.into_iter().filter_map(|(name, data_type)| Some((name, sql_type_name(&data_type?)))).collect())
+}
+
+/// Renames repeats as DuckDB does in JSON: `a`, `a:1`, `a:2`.
+fn distinct_names(names: impl IntoIterator<Item = String>) -> Vec<String> {
+    let mut taken = HashSet::new();
+    let distinct = |name: String| {
+        let mut candidate = name.clone();
+        let mut repeats = 0;
+        while !taken.insert(candidate.clone()) {
+            repeats += 1;
+            candidate = format!("{name}:{repeats}");
+        }
+        candidate
+    };
+    names.into_iter().map(distinct).collect()
+}

@@ -1,0 +1,241 @@
+//! Parses a query, and settles what can be settled from its words alone.
+//!
+//! Invariant: every name in the statement ends up in lower case, quoted or not, because names match in any case.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::ControlFlow;
+
+use datafusion::sql::parser;
+use datafusion::sql::resolve::resolve_table_references;
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, Ident, JoinOperator, Select, SelectItem, SetExpr, Spanned, TableFactor, Value, VisitMut, VisitorMut,
+    WildcardAdditionalOptions,
+};
+use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect};
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
+
+use super::allowed::{self, ONLY_QUERIES};
+use super::{WindowCall, bounds, distinct_names, group_by, macros, rows, using, windows};
+use crate::error::{Error, Result};
+
+/// One query, parsed.
+#[derive(Clone)]
+pub(crate) struct Syntax {
+    pub statement: ast::Statement,
+    /// The tables that it reads, and where each is first named.
+    pub mentioned: BTreeMap<String, Span>,
+    /// How its column aliases were written.
+    pub spellings: HashMap<String, String>,
+    /// Its `TUMBLE` or `HOP`, which the statement now has a table for.
+    pub window_call: Option<WindowCall>,
+}
+
+/// The one query in `sql`, unless it is too large to be planned safely.
+pub(crate) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
+    bounds::check_text(sql)?;
+    let mut tokens = Tokenizer::new(dialect, sql).tokenize_with_location().map_err(ParserError::from)?;
+    bounds::check_tokens(&tokens)?;
+    refuse_hexadecimal_numbers(&tokens)?;
+    double_equals_in_brackets(&mut tokens);
+    let statements = Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()?;
+    bounds::check_tree(&statements)?;
+    let mut statements = statements.into_iter();
+    match (statements.next(), statements.next()) {
+        (Some(ast::Statement::Query(query)), None) => Ok(query),
+        (None, _) => Err(Error::refusal("The query is empty; write a SELECT")),
+        (Some(_), None) => Err(Error::refusal(ONLY_QUERIES)),
+        (Some(_), Some(next)) => Err(Error::refusal_at(next.span(), "Send one statement at a time")),
+    }
+}
+
+/// The tokenizer reads the number `0x10` as the BLOB `X'10'`. Only the length of the token's text tells them apart.
+fn refuse_hexadecimal_numbers(tokens: &[TokenWithSpan]) -> Result<()> {
+    for TokenWithSpan { token, span } in tokens {
+        if let Token::HexStringLiteral(digits) = token
+            && span.end.column == span.start.column + ("0x".len() + digits.len()) as u64
+        {
+            let why = format!("Not supported: 0x{digits}; write a number in decimal, or a BLOB as X'{digits}'");
+            return Err(Error::refusal_at(*span, why));
+        }
+    }
+    Ok(())
+}
+
+/// The parser would take `bool_or(event = 'lost')` for a call with a named argument. `==` can only be a comparison.
+fn double_equals_in_brackets(tokens: &mut [TokenWithSpan]) {
+    let mut depth = 0;
+    for TokenWithSpan { token, .. } in tokens {
+        match token {
+            Token::LParen => depth += 1,
+            Token::RParen => depth -= 1,
+            Token::Eq if depth > 0 => *token = Token::DoubleEq,
+            _ => {}
+        }
+    }
+}
+
+impl Syntax {
+    pub(crate) fn parse(sql: &str) -> Result<Syntax> {
+        let mut query = parse_query(&DuckDbDialect, sql)?;
+        allowed::check(&query)?;
+        let mut review = Review::default();
+        if let ControlFlow::Break(error) = query.visit(&mut review) {
+            return Err(error);
+        }
+        bounds::check_tree(&query)?;
+        let statement = ast::Statement::Query(query);
+        let wrapped = parser::Statement::Statement(Box::new(statement.clone()));
+        let mentioned = resolve_table_references(&wrapped, true)?.0.into_iter().map(|table| {
+            let place = review.places.get(table.table()).copied().unwrap_or(Span::empty());
+            (table.table().to_owned(), place)
+        });
+        Ok(Syntax {
+            mentioned: mentioned.collect(),
+            statement,
+            spellings: review.spellings,
+            window_call: review.window_call,
+        })
+    }
+}
+
+#[derive(Default)]
+struct Review {
+    places: HashMap<String, Span>,
+    spellings: HashMap<String, String>,
+    window_call: Option<WindowCall>,
+}
+
+impl VisitorMut for Review {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        name_columns_of(&mut query.body);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        let spelled_out = using::spell_out(query).and_then(|()| rows::count_table_rows(query));
+        spelled_out.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        group_by::spell_out(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        for join in select.from.iter_mut().flat_map(|from| &mut from.joins) {
+            match &join.join_operator {
+                JoinOperator::Semi(on) => join.join_operator = JoinOperator::LeftSemi(on.clone()),
+                JoinOperator::Anti(on) => join.join_operator = JoinOperator::LeftAnti(on.clone()),
+                _ => {}
+            }
+        }
+        if select.projection.is_empty() {
+            select.projection.push(SelectItem::Wildcard(WildcardAdditionalOptions::default()));
+        }
+        for item in &select.projection {
+            if let SelectItem::ExprWithAlias { alias, .. } = item {
+                self.spellings.entry(alias.value.to_lowercase()).or_insert_with(|| alias.value.clone());
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        match windows::replace(factor) {
+            Ok(call) => self.window_call = call.or(self.window_call.take()),
+            Err(error) => return ControlFlow::Break(error),
+        }
+        if let TableFactor::Table { name, .. } = factor {
+            self.places.entry(macros::last_part(name).to_lowercase()).or_insert(name.span());
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        let rewritten = match expr {
+            Expr::Function(function) => macros::expand(function),
+            Expr::Value(literal) => match &literal.value {
+                Value::Number(digits, _) if digits.contains(['e', 'E']) => {
+                    macros::parse(&format!("CAST('{digits}' AS DOUBLE)")).map(Some)
+                }
+                _ => Ok(None),
+            },
+            Expr::AnyOp { left, compare_op, right, .. } if !matches!(**right, Expr::Subquery(_)) => {
+                macros::any_in_list(left, compare_op, right).map(Some)
+            }
+            // The parser takes a unit that it does not know for an alias, so `INTERVAL 3 decades` would be 3 seconds.
+            Expr::Interval(ast::Interval { value, leading_field: None, .. })
+                if value.to_string().trim_matches('\'').trim().parse::<f64>().is_ok() =>
+            {
+                Err(Error::refusal_at(
+                    value.span(),
+                    "Put this interval's unit in its quotes, as in INTERVAL '3 decades'",
+                ))
+            }
+            // DataFusion would put the sign in front of the interval's text, and so negate only its first part.
+            Expr::UnaryOp { op: op @ ast::UnaryOperator::Minus, expr } if matches!(**expr, Expr::Interval(_)) => {
+                Ok(Some(Expr::UnaryOp { op: *op, expr: Box::new(Expr::Nested(expr.clone())) }))
+            }
+            _ => rows::expand_comparison(expr),
+        };
+        // A macro may repeat its argument, which may be a macro.
+        match rewritten.and_then(|it| bounds::check_tree(&it).map(|()| it)) {
+            Ok(Some(rewritten)) => *expr = rewritten,
+            Ok(None) => {}
+            Err(error) => return ControlFlow::Break(error),
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_ident(&mut self, ident: &mut Ident) -> ControlFlow<Error> {
+        ident.value = ident.value.to_lowercase();
+        ControlFlow::Continue(())
+    }
+}
+
+/// Gives each computed column the name that DuckDB would, and makes repeated names distinct, as DataFusion requires.
+fn name_columns_of(body: &mut SetExpr) {
+    match body {
+        SetExpr::SetOperation { left, right, .. } => [left, right].into_iter().for_each(|side| name_columns_of(side)),
+        SetExpr::Select(select) => {
+            let names = distinct_names(select.projection.iter().filter_map(name_of));
+            for (item, name) in select.projection.iter_mut().filter(|item| name_of(item).is_some()).zip(names) {
+                match item {
+                    SelectItem::ExprWithAlias { alias, .. } => alias.value = name,
+                    SelectItem::UnnamedExpr(expr) if column_name(expr) != Some(&name) => {
+                        *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+                    }
+                    _ => {}
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+fn name_of(item: &SelectItem) -> Option<String> {
+    match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(alias.value.clone()),
+        SelectItem::UnnamedExpr(expr) => Some(match (column_name(expr), expr) {
+            (Some(name), _) => name.clone(),
+            (None, Expr::Function(function)) => {
+                let text = function.to_string();
+                let (name, rest) = text.split_at(function.name.to_string().len());
+                format!("{}{rest}", name.to_lowercase()).replace("count(*)", "count_star()")
+            }
+            (None, _) => expr.to_string(),
+        }),
+        _ => None,
+    }
+}
+
+fn column_name(expr: &Expr) -> Option<&String> {
+    match expr {
+        Expr::Identifier(column) => Some(&column.value),
+        Expr::CompoundIdentifier(path) => path.last().map(|column| &column.value),
+        Expr::Nested(inner) => column_name(inner),
+        _ => None,
+    }
+}

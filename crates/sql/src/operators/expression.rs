@@ -1,0 +1,228 @@
+//! DataFusion's physical expressions, made to fail on overflow, to keep to the memory budget, and to take advantage of dictionaries.
+//!
+//! Invariant: whether a column arrives as a dictionary changes how fast an expression is, never its value. DataFusion
+//! plans for plain values, so every use of a column that [`may_be_coded`] is wrapped in an [`OfOneColumn`].
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, DictionaryArray, PrimitiveArray, RecordBatch, new_null_array,
+};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::concat;
+use arrow::datatypes::{ArrowDictionaryKeyType, ArrowNativeType, DataType, FieldRef, Int32Type, Schema, UInt16Type};
+use datafusion::common::cast::as_boolean_array;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::execution_props::ExecutionProps;
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::{ColumnarValue, Expr};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column};
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+
+use super::metered::meter;
+use super::rows::{Rows, decode, may_be_coded};
+use super::sizes::{reserve, scalar_bytes, take};
+use crate::language::CONFIG;
+
+type Physical = Arc<dyn PhysicalExpr>;
+
+/// An expression, ready to be evaluated.
+#[derive(Clone, Debug)]
+pub(crate) struct Expression(Physical);
+
+impl Expression {
+    pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Expression> {
+        let checked = Expression::physical(expr, schema)?.transform_up(|node| {
+            let checked = node.downcast_ref::<BinaryExpr>().map(|binary| binary.clone().with_fail_on_overflow(true));
+            meter(checked.map_or(node, |binary| Arc::new(binary))).map(Transformed::yes)
+        })?;
+        Ok(Expression(checked.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data))
+    }
+
+    /// The expression just as DataFusion plans it.
+    pub(crate) fn physical(expr: &Expr, schema: &DFSchema) -> Result<Physical> {
+        let mut properties = ExecutionProps::new();
+        properties.config_options = Some(CONFIG.clone());
+        create_physical_expr(expr, schema, &properties, &PhysicalPlanningContext::default())
+    }
+
+    /// Marks the columns that it reads.
+    pub(crate) fn mark_inputs(&self, live: &mut [bool]) {
+        collect_columns(&self.0).iter().for_each(|column| live[column.index()] = true);
+    }
+
+    /// Its value for each row. It may come as a dictionary, as [`Rows`] says, whose values need not be distinct.
+    pub(crate) fn evaluate(&self, rows: &Rows) -> Result<ArrayRef> {
+        reserve(0)?;
+        match self.0.downcast_ref::<OfOneColumn>() {
+            Some(root) => root.encoded(&rows.batch()?),
+            None => column_of(self.0.evaluate(&rows.batch()?)?, rows.count),
+        }
+    }
+
+    /// The value of a condition for each row.
+    pub(crate) fn test(&self, rows: &Rows) -> Result<BooleanArray> {
+        let value = self.evaluate(rows)?;
+        let value = value.as_dictionary_opt::<UInt16Type>().map_or(Ok(value.clone()), spread)?;
+        match value.data_type() {
+            DataType::Null => Ok(BooleanArray::new_null(rows.count)),
+            _ => as_boolean_array(&value).cloned(),
+        }
+    }
+}
+
+fn column_of(value: ColumnarValue, rows: usize) -> Result<ArrayRef> {
+    if let ColumnarValue::Scalar(constant) = &value {
+        reserve(scalar_bytes(constant) * rows)?;
+    }
+    value.into_array(rows)
+}
+
+/// A function of one column, worked out once for each entry of its dictionary instead of once for each row.
+#[derive(Debug, Eq)]
+struct OfOneColumn {
+    column: Physical,
+    /// Reads the values as column 0.
+    function: Physical,
+    field: FieldRef,
+}
+
+impl OfOneColumn {
+    fn wrap(node: Physical, schema: &Schema) -> Result<Transformed<Physical>> {
+        let columns = Vec::from_iter(collect_columns(&node));
+        let [column] = &columns[..] else { return Ok(Transformed::no(node)) };
+        if !may_be_coded(schema.field(column.index()).data_type()) {
+            return Ok(Transformed::no(node));
+        }
+        let field = node.return_field(schema)?;
+        let function = node.transform_up(|node| {
+            Ok(if node.is::<Column>() { Transformed::yes(Arc::new(Column::new("", 0))) } else { Transformed::no(node) })
+        })?;
+        let wrapped = OfOneColumn { column: Arc::new(column.clone()), function: function.data, field };
+        Ok(Transformed::new(Arc::new(wrapped), true, TreeNodeRecursion::Jump))
+    }
+
+    fn encoded(&self, batch: &RecordBatch) -> Result<ArrayRef> {
+        let values = self.column.evaluate(batch)?.into_array(batch.num_rows())?;
+        if self.function.is::<Column>() {
+            return Ok(values);
+        }
+        let results = values.as_dictionary_opt::<UInt16Type>().and_then(|coded| self.through_codes(coded));
+        let results = results.or_else(|| self.through_codes(values.as_dictionary_opt::<Int32Type>()?));
+        results.map_or_else(|| self.apply(decode(&values)?), Ok)
+    }
+
+    /// A dictionary may hold entries that no row uses. If one of those fails, say in a cast, the rows decide.
+    fn through_codes<K: ArrowDictionaryKeyType>(&self, coded: &DictionaryArray<K>) -> Option<ArrayRef> {
+        let (codes, entries) = (coded.keys(), coded.values());
+        if entries.len() >= coded.len() {
+            return None;
+        }
+        let results = match codes.nulls().filter(|nulls| nulls.null_count() > 0) {
+            None => coded.with_values(self.apply(entries.clone()).ok()?),
+            // A function of NULL need not be NULL, so NULL gets an entry of its own.
+            Some(nulls) => {
+                let results = self.apply(concat(&[entries, &new_null_array(entries.data_type(), 1)]).ok()?).ok()?;
+                if results.is_null(entries.len()) {
+                    coded.with_values(results.slice(0, entries.len()))
+                } else {
+                    let (mut codes, null) = (codes.values().to_vec(), K::Native::from_usize(entries.len())?);
+                    (!nulls.inner()).set_indices().for_each(|row| codes[row] = null);
+                    DictionaryArray::try_new(PrimitiveArray::new(codes.into(), None), results).ok()?
+                }
+            }
+        };
+        match results.values().data_type() {
+            DataType::Utf8 => Some(Arc::new(results)),
+            other if other.is_primitive() && K::DATA_TYPE == DataType::UInt16 => Some(Arc::new(results)),
+            _ => spread(&results).ok(),
+        }
+    }
+
+    fn apply(&self, values: ArrayRef) -> Result<ArrayRef> {
+        let count = values.len();
+        column_of(self.function.evaluate(&Rows::new(vec![values], count).batch()?)?, count)
+    }
+}
+
+/// Each row's value. For conditions, this is the inner loop of most filters.
+pub(super) fn spread<K: ArrowDictionaryKeyType>(coded: &DictionaryArray<K>) -> Result<ArrayRef> {
+    let Some(verdicts) = coded.values().as_boolean_opt() else { return Ok(take(coded.values(), coded.keys())?) };
+    let codes = coded.keys().values();
+    let nulls = verdicts.nulls().filter(|nulls| nulls.null_count() > 0);
+    let nulls = nulls.map(|nulls| NullBuffer::new(gather_bits(nulls.inner(), codes)));
+    let nulls = NullBuffer::union(nulls.as_ref(), coded.keys().nulls());
+    Ok(Arc::new(BooleanArray::new(gather_bits(verdicts.values(), codes), nulls)))
+}
+
+/// For each code, its bit.
+fn gather_bits<Code: ArrowNativeType>(bits: &BooleanBuffer, codes: &[Code]) -> BooleanBuffer {
+    let mut chosen = bits.set_indices();
+    match (chosen.next().and_then(Code::from_usize), chosen.next()) {
+        (None, _) => BooleanBuffer::new_unset(codes.len()),
+        _ if bits.count_set_bits() == bits.len() => BooleanBuffer::new_set(codes.len()),
+        (Some(only), None) => pack(codes, |code| u8::from(code == only)),
+        _ => {
+            let table: Vec<u8> = bits.iter().map(u8::from).collect();
+            pack(codes, |code| table.get(code.as_usize()).copied().unwrap_or(0))
+        }
+    }
+}
+
+/// Makes a byte for each code, which the compiler can do many at a time, and gathers eight into bits by multiplying.
+fn pack<Code: Copy + Default>(codes: &[Code], bit: impl Fn(Code) -> u8) -> BooleanBuffer {
+    let word = |codes: &[Code; 64]| {
+        let bytes: [u8; 64] = std::array::from_fn(|row| bit(codes[row]));
+        let eights = bytes.as_chunks::<8>().0.iter().map(|&eight| u64::from_le_bytes(eight));
+        eights.rfold(0, |word, eight| word << 8 | eight.wrapping_mul(0x0102_0408_1020_4080) >> 56)
+    };
+    let (whole, rest) = codes.as_chunks::<64>();
+    let last = std::array::from_fn(|row| rest.get(row).copied().unwrap_or_default());
+    let words: Vec<u64> = whole.iter().chain([&last]).map(word).collect();
+    BooleanBuffer::new(words.into(), 0, codes.len())
+}
+
+impl PhysicalExpr for OfOneColumn {
+    fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
+        Ok(ColumnarValue::Array(decode(&self.encoded(batch)?)?))
+    }
+
+    fn return_field(&self, _input: &Schema) -> Result<FieldRef> {
+        Ok(self.field.clone())
+    }
+
+    fn children(&self) -> Vec<&Physical> {
+        vec![&self.column]
+    }
+
+    fn with_new_children(self: Arc<Self>, children: Vec<Physical>) -> Result<Physical> {
+        let (function, field) = (self.function.clone(), self.field.clone());
+        Ok(Arc::new(OfOneColumn { column: children[0].clone(), function, field }))
+    }
+
+    fn fmt_sql(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.function.fmt_sql(f)
+    }
+}
+
+impl fmt::Display for OfOneColumn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} of {}", self.function, self.column)
+    }
+}
+
+impl PartialEq for OfOneColumn {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.column, &self.function) == (&other.column, &other.function)
+    }
+}
+
+impl Hash for OfOneColumn {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.column, &self.function).hash(state);
+    }
+}

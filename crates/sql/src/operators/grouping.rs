@@ -1,0 +1,213 @@
+//! An `Aggregate` node of a plan, in the terms of [`firstlight_compute::aggregate`].
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, UInt32Array, new_null_array};
+use arrow::datatypes::{DataType, Int64Type};
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet};
+
+use super::sizes::{decoded_bytes, reserve};
+use super::whole::MOST_ROWS;
+use super::{Expression, Rows};
+use crate::error::{Error, Result};
+use crate::language::function_of;
+use firstlight_compute::Page;
+use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function, Grouper};
+
+pub(crate) struct Grouping {
+    pub aggregation: Aggregation,
+    keys: Vec<Expression>,
+    arguments: Vec<Expression>,
+    filters: Vec<Expression>,
+    mode: Mode,
+}
+
+enum Mode {
+    Plain,
+    /// `ROLLUP`, `CUBE` or `GROUPING SETS`: each row counts once in each set. A last key tells the sets apart.
+    Sets {
+        key_types: Vec<DataType>,
+        sets: Vec<KeySet>,
+        values_of_no_rows: Vec<ArrayRef>,
+    },
+    /// The query has no aggregate here. Its rows are the keys, and each stands for as many as were counted.
+    RowsAsKeys,
+}
+
+struct KeySet {
+    included: Vec<bool>,
+    id: ScalarValue,
+}
+
+impl Grouping {
+    /// With `observed`, the state has room for what the estimator needs.
+    pub(crate) fn new(node: &Aggregate, observed: bool) -> Result<Grouping> {
+        let input = node.input.schema();
+        let types: Vec<DataType> = node.schema.fields().iter().map(|field| field.data_type().clone()).collect();
+        let (key_types, outputs) = types.split_at(types.len() - node.aggr_expr.len());
+
+        let (mut arguments, mut filters, mut calls) = (Vec::new(), Vec::new(), Vec::new());
+        for (expr, output) in node.aggr_expr.iter().zip(outputs) {
+            let Expr::AggregateFunction(call) = expr.clone().unalias_nested().data else {
+                return Err(Error::refusal(format!("{expr} is not supported as an aggregate")));
+            };
+            let (function, values) = function_of(&call)?;
+            let values = values.iter().map(|value| {
+                Ok(Argument { index: place_in(&mut arguments, value), data_type: value.get_type(input)? })
+            });
+            let filter = call.params.filter.as_deref().map(|filter| place_in(&mut filters, filter));
+            calls.push(Call { function, arguments: values.collect::<Result<_>>()?, filter, output: output.clone() });
+        }
+
+        let keys: Vec<Expr> = match &node.group_expr[..] {
+            [Expr::GroupingSet(_)] => grouping_set_to_exprlist(&node.group_expr)?.into_iter().cloned().collect(),
+            keys => keys.to_vec(),
+        };
+        let mode = match &node.group_expr[..] {
+            [Expr::GroupingSet(sets)] => Mode::Sets {
+                sets: key_sets(sets, &keys, &key_types[keys.len()])?,
+                key_types: key_types.to_vec(),
+                values_of_no_rows: Aggregation::new(&[], &calls)?.empty_result()?.1,
+            },
+            _ => Mode::Plain,
+        };
+        let aggregation = Aggregation::new(key_types, &calls)?;
+        Ok(Grouping {
+            aggregation: if observed { aggregation } else { aggregation.without_observations() },
+            keys: compile_all(&keys, input)?,
+            arguments: compile_all(&arguments, input)?,
+            filters: compile_all(&filters, input)?,
+            mode,
+        })
+    }
+
+    /// Carries rows of `schema` to the reducers unchanged.
+    pub(crate) fn of_rows(schema: &DFSchema) -> Result<Grouping> {
+        let types: Vec<DataType> = schema.fields().iter().map(|field| field.data_type().clone()).collect();
+        let count = Call { function: Function::Count, arguments: Vec::new(), filter: None, output: DataType::Int64 };
+        Ok(Grouping {
+            aggregation: Aggregation::new(&types, &[count])?.without_observations(),
+            keys: compile_all(&schema.columns().into_iter().map(Expr::Column).collect::<Vec<_>>(), schema)?,
+            arguments: Vec::new(),
+            filters: Vec::new(),
+            mode: Mode::RowsAsKeys,
+        })
+    }
+
+    /// Which of its `width` input columns it reads.
+    pub(crate) fn inputs(&self, width: usize) -> Vec<bool> {
+        let mut live = vec![false; width];
+        self.keys.iter().chain(&self.arguments).chain(&self.filters).for_each(|input| input.mark_inputs(&mut live));
+        live
+    }
+
+    pub(crate) fn update(&self, grouper: &mut Grouper<'_>, rows: &Rows) -> Result<()> {
+        let evaluate =
+            |inputs: &[Expression]| inputs.iter().map(|input| input.evaluate(rows)).collect::<Result<Vec<_>, _>>();
+        let (keys, arguments) = (evaluate(&self.keys)?, evaluate(&self.arguments)?);
+        let filters = self.filters.iter().map(|filter| filter.test(rows)).collect::<Result<Vec<_>, _>>()?;
+        // At worst each row is a new group, and every value is kept.
+        let most_bytes = keys.iter().chain(&arguments).map(|column| decoded_bytes(column)).sum();
+        let Mode::Sets { key_types, sets, .. } = &self.mode else {
+            reserve(most_bytes)?;
+            return Ok(grouper.update(rows.count, &keys, &arguments, &filters)?);
+        };
+        for set in sets {
+            reserve(most_bytes)?;
+            grouper.update(rows.count, &set.keys(&keys, key_types, rows.count)?, &arguments, &filters)?;
+        }
+        Ok(())
+    }
+
+    /// The state of one batch.
+    pub(crate) fn page_of(&self, rows: &Rows) -> Result<Page> {
+        let mut grouper = self.aggregation.grouper();
+        self.update(&mut grouper, rows)?;
+        Ok(grouper.finish(None)?)
+    }
+
+    /// Adds `rows` to `pages`, and merges those whenever that would about halve them.
+    pub(crate) fn fold(&self, pages: &mut Vec<Page>, rows: &Rows) -> Result<()> {
+        pages.push(self.page_of(rows)?);
+        if pages[1..].iter().map(Page::rows).sum::<usize>() >= pages[0].rows() && pages.len() >= 8 {
+            *pages = vec![self.aggregation.combine(pages)?];
+        }
+        Ok(())
+    }
+
+    /// The node's output for the groups of one page.
+    pub(crate) fn evaluate(&self, page: &Page) -> Result<Rows> {
+        let (keys, values) = self.aggregation.evaluate(page)?;
+        let Mode::RowsAsKeys = self.mode else { return Ok(Rows::new([keys, values].concat(), page.rows())) };
+        let counts = values[0].as_primitive::<Int64Type>().values();
+        if counts.iter().sum::<i64>() as u64 > MOST_ROWS {
+            return Err(too_many_rows());
+        }
+        let copies = counts.iter().zip(0..).flat_map(|(&count, row)| std::iter::repeat_n(row, count as usize));
+        Ok(Rows::new(keys, page.rows()).take(&UInt32Array::from_iter_values(copies))?)
+    }
+
+    /// The node's whole output, given all of its state.
+    pub(crate) fn conclude(&self, pages: &[Page]) -> Result<Rows> {
+        let page = self.aggregation.combine(pages)?;
+        match &self.mode {
+            Mode::Plain if page.rows() == 0 && self.keys.is_empty() => {
+                Ok(Rows::new(self.aggregation.empty_result()?.1, 1))
+            }
+            Mode::Sets { key_types, sets, values_of_no_rows } if page.rows() == 0 => {
+                let grand_totals = sets.iter().filter(|set| !set.included.contains(&true)).map(|set| {
+                    let keys: Vec<ArrayRef> = key_types.iter().map(|key| new_null_array(key, 1)).collect();
+                    Ok(Rows::new([set.keys(&keys, key_types, 1)?, values_of_no_rows.clone()].concat(), 1))
+                });
+                Rows::concat(&grand_totals.collect::<Result<Vec<_>>>()?)?.map_or_else(|| self.evaluate(&page), Ok)
+            }
+            _ => self.evaluate(&page),
+        }
+    }
+}
+
+pub(crate) fn too_many_rows() -> Error {
+    Error::refusal("The result is too large to return; aggregate it further, or add a LIMIT")
+}
+
+impl KeySet {
+    fn keys(&self, keys: &[ArrayRef], types: &[DataType], count: usize) -> Result<Vec<ArrayRef>> {
+        let keys = keys.iter().zip(types).zip(&self.included);
+        let keys = keys.map(
+            |((key, data_type), &included)| if included { Arc::clone(key) } else { new_null_array(data_type, count) },
+        );
+        Ok(keys.chain([self.id.to_array_of_size(count)?]).collect())
+    }
+}
+
+/// Numbers the sets as `grouping()` expects: a bit for each key left out, below a count of earlier equal sets.
+fn key_sets(sets: &GroupingSet, keys: &[Expr], id_type: &DataType) -> Result<Vec<KeySet>> {
+    let sets: Vec<Vec<&Expr>> = match sets {
+        GroupingSet::Rollup(keys) => (0..=keys.len()).map(|length| keys[..length].iter().collect()).collect(),
+        GroupingSet::Cube(keys) if keys.len() <= 8 => datafusion::logical_expr::utils::powerset(keys)?,
+        GroupingSet::Cube(_) => return Err(Error::refusal("A CUBE can have at most 8 keys; use GROUPING SETS")),
+        GroupingSet::GroupingSets(sets) => sets.iter().map(|set| set.iter().collect()).collect(),
+    };
+    let mut numbered: Vec<KeySet> = Vec::new();
+    for set in sets {
+        let included: Vec<bool> = keys.iter().map(|key| set.contains(&key)).collect();
+        let repeats = numbered.iter().filter(|earlier| earlier.included == included).count() as u64;
+        let id = included.iter().fold(repeats, |id, &included| id << 1 | u64::from(!included));
+        numbered.push(KeySet { included, id: ScalarValue::UInt64(Some(id)).cast_to(id_type)? });
+    }
+    Ok(numbered)
+}
+
+/// Where `expr` is in `list`, once it has been added if it is new. Calls with the same argument share their state.
+fn place_in(list: &mut Vec<Expr>, expr: &Expr) -> usize {
+    list.iter().position(|known| known == expr).unwrap_or_else(|| {
+        list.push(expr.clone());
+        list.len() - 1
+    })
+}
+
+fn compile_all(exprs: &[Expr], schema: &DFSchema) -> Result<Vec<Expression>> {
+    Ok(exprs.iter().map(|expr| Expression::compile(expr, schema)).collect::<Result<_, _>>()?)
+}

@@ -1,0 +1,264 @@
+//! Joins a stream of rows (the *probe* side) to a side that was read whole and indexed once.
+//!
+//! Invariant: only joins whose result for a probe row depends on no other probe row are run here. That is what makes
+//! it sound to sample the probe side, and to join it block by block.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, NullArray, UInt32Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::{cast, not};
+use arrow::datatypes::{DataType, UInt16Type};
+use datafusion::common::{DFSchema, JoinType, NullEquality};
+use datafusion::logical_expr::{Expr, Join};
+
+use super::expression::spread;
+use super::join_index::{JoinIndex, any_null};
+use super::rows::{decode, may_be_coded};
+use super::{Expression, Rows, Sink, whole};
+use crate::error::{Error, Result};
+
+/// Pairs are passed on in batches of about this many, so that a join that multiplies rows needs little memory.
+const PAIRS_IN_A_BATCH: usize = 1 << 17;
+
+/// What a join does with a probe row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// Pairs it with each match.
+    Inner,
+    /// The same, or with NULLs if it has none.
+    Outer,
+    /// Keeps it if it has a match.
+    Semi,
+    /// Keeps it if it has none.
+    Anti,
+    /// Adds a column that says whether it has one.
+    Mark,
+}
+
+impl Kind {
+    /// How `join` treats the rows of one side, unless that side cannot be the probe side.
+    pub(super) fn of(join: &Join, side: usize) -> Option<Kind> {
+        if join.null_aware && (join.on.len() != 1 || join.filter.is_some()) {
+            return None;
+        }
+        match (join.join_type, side) {
+            (JoinType::Inner, _) => Some(Kind::Inner),
+            (JoinType::Left, 0) | (JoinType::Right, 1) => Some(Kind::Outer),
+            (JoinType::LeftSemi, 0) | (JoinType::RightSemi, 1) => Some(Kind::Semi),
+            (JoinType::LeftAnti, 0) | (JoinType::RightAnti, 1) => Some(Kind::Anti),
+            (JoinType::LeftMark, 0) | (JoinType::RightMark, 1) => Some(Kind::Mark),
+            _ => None,
+        }
+    }
+}
+
+pub(super) struct Probe {
+    kind: Kind,
+    probe_is_left: bool,
+    keys: Vec<Expression>,
+    whole: Rows,
+    index: JoinIndex,
+    /// What a pair must meet besides equal keys, and the columns that it reads.
+    residual: Option<(Expression, Columns)>,
+    output: Columns,
+    unknown: Unknown,
+}
+
+/// Some of the columns of each side.
+struct Columns {
+    probe: Vec<bool>,
+    whole: Vec<bool>,
+}
+
+/// When the lack of a match is NULL rather than false, as it can be for `IN`.
+enum Unknown {
+    Never,
+    ForNullKeys,
+    Always,
+}
+
+impl Probe {
+    /// Reads and indexes the other side than `side`. `live` says which columns of the join's output will be read.
+    pub(super) fn new(join: &Join, side: usize, live: &[bool]) -> Result<Probe> {
+        let kind = Kind::of(join, side).ok_or_else(|| Error::refusal("This join cannot be run block by block"))?;
+        let probe_is_left = side == 0;
+        let (probe_plan, whole_plan) =
+            if probe_is_left { (&join.left, &join.right) } else { (&join.right, &join.left) };
+        let (left_keys, right_keys): (Vec<&Expr>, Vec<&Expr>) =
+            join.on.iter().map(|(left, right)| (left, right)).unzip();
+        let (keys, whole_keys) = if probe_is_left { (left_keys, right_keys) } else { (right_keys, left_keys) };
+        let compile = |keys: Vec<&Expr>, schema: &DFSchema| {
+            keys.into_iter().map(|key| Expression::compile(key, schema)).collect::<Result<Vec<_>, _>>()
+        };
+        let by_side = |both: &[bool]| {
+            let (left, right) = both.split_at(join.left.schema().fields().len());
+            let (probe, whole) = if probe_is_left { (left, right) } else { (right, left) };
+            Columns { probe: probe.to_vec(), whole: whole.to_vec() }
+        };
+
+        let mut whole = whole::evaluate(whole_plan)?;
+        let whole_keys = compile(whole_keys, whole_plan.schema())?;
+        let whole_keys =
+            whole_keys.iter().map(|key| Ok(decode(&key.evaluate(&whole)?)?)).collect::<Result<Vec<_>>>()?;
+        let index = JoinIndex::new(&whole_keys, whole.count, join.null_equality == NullEquality::NullEqualsNull)?;
+        let unknown = match any_null(&whole_keys) {
+            _ if !join.null_aware || whole.count == 0 => Unknown::Never,
+            Some(nulls) if nulls.null_count() > 0 => Unknown::Always,
+            _ => Unknown::ForNullKeys,
+        };
+        // Joined strings are then copied, and grouped by, as codes.
+        for column in whole.columns.iter_mut().filter(|column| column.data_type() == &DataType::Utf8) {
+            *column = cast(column, &DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8)))?;
+        }
+
+        let residual = join.filter.as_ref().map(|filter| {
+            let both = join.left.schema().join(join.right.schema())?;
+            let (condition, mut read) = (Expression::compile(filter, &both)?, vec![false; both.fields().len()]);
+            condition.mark_inputs(&mut read);
+            Ok::<_, Error>((condition, by_side(&read)))
+        });
+        let output = match kind {
+            Kind::Inner | Kind::Outer => by_side(live),
+            _ => Columns { probe: live[..probe_plan.schema().fields().len()].to_vec(), whole: Vec::new() },
+        };
+        let keys = compile(keys, probe_plan.schema())?;
+        Ok(Probe { kind, probe_is_left, keys, whole, index, residual: residual.transpose()?, output, unknown })
+    }
+
+    /// The columns of the probe side that it reads or passes on.
+    pub(super) fn inputs(&self) -> Vec<bool> {
+        let mut live = self.output.probe.clone();
+        self.keys.iter().for_each(|key| key.mark_inputs(&mut live));
+        if let Some((_, read)) = &self.residual {
+            live.iter_mut().zip(&read.probe).for_each(|(live, read)| *live |= read);
+        }
+        live
+    }
+
+    pub(super) fn run(&self, rows: Rows, sink: Sink<'_>) -> Result<()> {
+        let keys = self.keys.iter().map(|key| key.evaluate(&rows)).collect::<Result<Vec<_>, _>>()?;
+        if let Some(joined) = self.through_codes(&rows, &keys)? {
+            return sink(joined);
+        }
+        let matched = self.pair_up(&rows, &self.index.look_up(&keys, rows.count)?, sink)?;
+        if self.kind == Kind::Inner {
+            return Ok(());
+        }
+        let found = self.three_valued(matched.into(), &keys);
+        let mut rows = rows.keep(&self.output.probe);
+        match self.kind {
+            Kind::Semi => sink(rows.filter(&found)?),
+            Kind::Anti => sink(rows.filter(&not(&found)?)?),
+            Kind::Mark => {
+                rows.columns.push(Arc::new(found));
+                sink(rows)
+            }
+            Kind::Inner | Kind::Outer => {
+                let lonely = rows.filter(&not(&found)?)?;
+                let nulls = self.whole.clone().keep(&self.output.whole).take(&UInt32Array::new_null(lonely.count))?;
+                sink(self.side_by_side(lonely, nulls))
+            }
+        }
+    }
+
+    /// The usual join, of a coded key to a table that has each key once, is a join of the key's entries. The columns that
+    /// it adds borrow the key's codes, so they cost nothing for each row.
+    fn through_codes(&self, rows: &Rows, keys: &[ArrayRef]) -> Result<Option<Rows>> {
+        let ([key], Kind::Inner, None) = (keys, self.kind, &self.residual) else { return Ok(None) };
+        let key = key.as_dictionary_opt::<UInt16Type>();
+        let Some(key) = key.filter(|key| key.values().len() < rows.count && key.keys().null_count() == 0) else {
+            return Ok(None);
+        };
+        let buckets = self.index.look_up(std::slice::from_ref(key.values()), key.values().len())?;
+        let partners: Vec<&[u32]> = buckets.iter().map(|&bucket| self.index.rows_in(bucket)).collect();
+        if self.whole.count == 0 || partners.iter().any(|partners| partners.len() > 1) {
+            return Ok(None);
+        }
+        let places = UInt32Array::from_iter_values(partners.iter().map(|it| it.first().copied().unwrap_or(0)));
+        let entries = self.whole.clone().keep(&self.output.whole).take(&places)?.decoded()?.columns;
+        if !entries.iter().all(|column| column.data_type().is_null() || may_be_coded(column.data_type())) {
+            return Ok(None);
+        }
+        let matched = BooleanBuffer::from_iter(partners.iter().map(|partners| !partners.is_empty()));
+        let matched = spread(&key.with_values(Arc::new(BooleanArray::from(matched))))?;
+
+        let mut probe = rows.clone().keep(&self.output.probe);
+        probe.columns.push(Arc::new(key.clone()));
+        let mut probe = probe.filter(matched.as_boolean())?;
+        let Some(key) = probe.columns.pop().filter(|_| probe.count > 0) else { return Ok(None) };
+        let of_rows = |entries: ArrayRef| match entries.data_type() {
+            DataType::Null => Arc::new(NullArray::new(key.len())) as ArrayRef,
+            _ => key.as_any_dictionary().with_values(entries),
+        };
+        let whole = Rows::new(entries.into_iter().map(of_rows).collect(), probe.count);
+        Ok(Some(self.side_by_side(probe, whole)))
+    }
+
+    /// Says which rows have a match. If this kind of join yields the pairs themselves, they go to `sink`.
+    fn pair_up(&self, rows: &Rows, buckets: &[u32], sink: Sink<'_>) -> Result<Vec<bool>> {
+        let yields_pairs = matches!(self.kind, Kind::Inner | Kind::Outer);
+        if !yields_pairs && self.residual.is_none() {
+            return Ok(buckets.iter().map(|&bucket| !self.index.rows_in(bucket).is_empty()).collect());
+        }
+        let mut matched = vec![false; rows.count];
+        let mut next = 0;
+        while next < rows.count {
+            let mut pairs = Pairs { probe: Vec::with_capacity(rows.count), whole: Vec::with_capacity(rows.count) };
+            while next < rows.count && pairs.probe.len() < PAIRS_IN_A_BATCH {
+                for &partner in self.index.rows_in(buckets[next]) {
+                    pairs.probe.push(next as u32);
+                    pairs.whole.push(partner);
+                }
+                next += 1;
+            }
+            if let Some((condition, read)) = &self.residual {
+                pairs.retain(&condition.test(&self.gather(rows, &pairs, read)?)?);
+            }
+            pairs.probe.iter().for_each(|&row| matched[row as usize] = true);
+            if yields_pairs {
+                sink(self.gather(rows, &pairs, &self.output)?)?;
+            }
+        }
+        Ok(matched)
+    }
+
+    fn gather(&self, rows: &Rows, pairs: &Pairs, columns: &Columns) -> Result<Rows> {
+        let mut probe = rows.clone().keep(&columns.probe);
+        // Usually each row has exactly one match, and stays where it is.
+        if !pairs.probe.iter().copied().eq(0..rows.count as u32) {
+            probe = probe.take(&pairs.probe.clone().into())?;
+        }
+        Ok(self.side_by_side(probe, self.whole.clone().keep(&columns.whole).take(&pairs.whole.clone().into())?))
+    }
+
+    fn side_by_side(&self, mut probe: Rows, whole: Rows) -> Rows {
+        let place = if self.probe_is_left { probe.columns.len() } else { 0 };
+        probe.columns.splice(place..place, whole.columns);
+        probe
+    }
+
+    fn three_valued(&self, matched: BooleanBuffer, keys: &[ArrayRef]) -> BooleanArray {
+        let known = match self.unknown {
+            Unknown::Never => None,
+            Unknown::ForNullKeys => any_null(keys),
+            Unknown::Always => Some(NullBuffer::new(matched.clone())),
+        };
+        BooleanArray::new(matched, known)
+    }
+}
+
+/// Row numbers on each side.
+struct Pairs {
+    probe: Vec<u32>,
+    whole: Vec<u32>,
+}
+
+impl Pairs {
+    fn retain(&mut self, passed: &BooleanArray) {
+        for side in [&mut self.probe, &mut self.whole] {
+            let mut verdicts = passed.iter();
+            side.retain(|_| verdicts.next() == Some(Some(true)));
+        }
+    }
+}

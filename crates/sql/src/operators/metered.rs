@@ -1,0 +1,299 @@
+//! Runs the costly nodes of an expression in steps, with a [check](firstlight_compute::budget::check) before each.
+//!
+//! A kernel cannot be interrupted, so it must never be given too much at once. The arguments of each function, cast,
+//! concatenation and pattern match are evaluated first. They bound its output and its work, and it is then called on as
+//! many rows at a time as keep both small. An ordinary batch is one step.
+//!
+//! Invariant: these nodes treat each row by itself, so where the steps end changes no value.
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::{partition, sort_to_indices};
+use arrow::datatypes::{FieldRef, Schema};
+use datafusion::common::{Result, exec_err};
+use datafusion::logical_expr::{ColumnarValue, Operator};
+use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, Column, LikeExpr, Literal, TryCastExpr};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
+
+use super::Rows;
+use super::sizes::{self, bytes_in, fixed_width, reserve, scalar_bytes, widest};
+
+type Physical = Arc<dyn PhysicalExpr>;
+
+/// The most bytes, or comparisons, in a step of more than one row.
+const STEP_MAX: usize = 16 << 20;
+
+/// What a kernel may allocate for each byte of its arguments: a buffer that doubles as it grows, or wider encodings.
+const LINEAR_GROWTH: usize = 3;
+
+/// One row cannot be split, and this many comparisons take about half a second.
+const ROW_COMPARISONS_MAX: usize = 1 << 28;
+
+/// What a pattern costs cannot be told from its length, so a first step of one row is timed, and the next are sized to
+/// take this long.
+const STEP_TIME: Duration = Duration::from_millis(50);
+
+/// A step keeps each regular expression that it compiles, and a short one can take 10 MB.
+const PATTERNS_IN_A_STEP: usize = 4;
+
+/// A constant of up to this size may be copied for each row of a batch unannounced.
+const SMALL_CONSTANT_BYTES: usize = 64;
+
+/// How a node's cost follows from its arguments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Cost {
+    /// In proportion to their bytes.
+    Linear,
+    /// The output may have a copy of the argument at this place for each byte or item of the first.
+    Substitutes(usize),
+    /// The output has a copy of the first argument for each of the others.
+    Separates,
+    /// It may compare each part of the first argument with each part of the second.
+    Compares,
+    /// It matches the regular expression that is its second argument. `substitutes` is as above.
+    Matches { substitutes: Option<usize> },
+    /// It is a `LIKE` whose pattern is long, or differs between rows.
+    Like,
+    /// It is a branch of a `CASE`, which copies a constant for each row.
+    Branch,
+}
+
+impl Cost {
+    fn of(node: &Physical) -> Option<Cost> {
+        if let Some(call) = node.downcast_ref::<ScalarFunctionExpr>() {
+            return Some(match call.name() {
+                "replace" | "array_replace_all" | "array_replace_n" => Cost::Substitutes(2),
+                "array_to_string" => Cost::Substitutes(1),
+                "concat_ws" => Cost::Separates,
+                "levenshtein" | "btrim" | "ltrim" | "rtrim" | "array_has_all" | "array_has_any" => Cost::Compares,
+                "regexp_replace" => Cost::Matches { substitutes: Some(2) },
+                "regexp_match" => Cost::Matches { substitutes: Some(1) },
+                name if name.starts_with("regexp_") => Cost::Matches { substitutes: None },
+                _ => Cost::Linear,
+            });
+        }
+        if let Some(like) = node.downcast_ref::<LikeExpr>() {
+            let is_plain = like.pattern().downcast_ref::<Literal>().is_some_and(is_small);
+            return Some(if is_plain { Cost::Linear } else { Cost::Like });
+        }
+        if let Some(binary) = node.downcast_ref::<BinaryExpr>() {
+            return match binary.op() {
+                Operator::StringConcat => Some(Cost::Linear),
+                Operator::RegexMatch | Operator::RegexIMatch | Operator::RegexNotMatch | Operator::RegexNotIMatch => {
+                    Some(Cost::Matches { substitutes: None })
+                }
+                _ => None,
+            };
+        }
+        let target = node.downcast_ref::<CastExpr>().map(CastExpr::cast_type);
+        let target = target.or_else(|| node.downcast_ref::<TryCastExpr>().map(TryCastExpr::cast_type))?;
+        fixed_width(target).is_none().then_some(Cost::Linear)
+    }
+}
+
+fn is_small(constant: &Literal) -> bool {
+    scalar_bytes(constant.value()) <= SMALL_CONSTANT_BYTES
+}
+
+/// `node`, metered if it may be costly. Its children have been seen to already.
+pub(super) fn meter(node: Physical) -> Result<Physical> {
+    if node.is::<CaseExpr>() {
+        let branch = |child: &Physical| match child.downcast_ref::<Literal>().is_some_and(is_small) {
+            true => child.clone(),
+            false if child.is::<Column>() => child.clone(),
+            false => Arc::new(Metered { node: child.clone(), cost: Cost::Branch }),
+        };
+        let branches = node.children().into_iter().map(branch).collect();
+        return node.with_new_children(branches);
+    }
+    Ok(match Cost::of(&node) {
+        Some(cost) => Arc::new(Metered { node, cost }),
+        None => node,
+    })
+}
+
+/// Stands in the place of its node: it has the same children and the same value.
+#[derive(Debug, Eq)]
+struct Metered {
+    node: Physical,
+    cost: Cost,
+}
+
+/// A node's arguments, for one batch.
+struct Arguments {
+    values: Vec<ColumnarValue>,
+    cost: Cost,
+    /// The most that the bytes of the first argument are multiplied by, in output or in comparisons.
+    factor: usize,
+}
+
+impl Arguments {
+    fn new(values: Vec<ColumnarValue>, cost: Cost) -> Arguments {
+        let widest_from = |place: usize| {
+            let width = |value: &ColumnarValue| match value {
+                ColumnarValue::Array(array) => widest(array),
+                ColumnarValue::Scalar(scalar) => scalar_bytes(scalar),
+            };
+            // Less an offset, which is no part of the value.
+            values.iter().skip(place).map(|value| width(value).saturating_sub(4)).max().unwrap_or(0)
+        };
+        let factor = match cost {
+            Cost::Substitutes(place) | Cost::Matches { substitutes: Some(place) } => widest_from(place),
+            Cost::Compares => widest_from(1),
+            Cost::Separates => values.len(),
+            Cost::Linear | Cost::Matches { .. } | Cost::Like | Cost::Branch => 0,
+        };
+        Arguments { values, cost, factor }
+    }
+
+    /// Each row's regular expression, if there is one and it is not a constant.
+    fn patterns(&self) -> Option<&ArrayRef> {
+        match (self.cost, self.values.get(1)) {
+            (Cost::Matches { .. }, Some(ColumnarValue::Array(patterns))) => Some(patterns),
+            _ => None,
+        }
+    }
+
+    /// At most how many bytes a step allocates, and how many comparisons it makes.
+    fn weigh(&self, rows: Range<usize>) -> (usize, usize) {
+        let bytes = |value: &ColumnarValue| match value {
+            ColumnarValue::Array(array) => bytes_in(array, rows.clone()),
+            ColumnarValue::Scalar(scalar) => scalar_bytes(scalar) * rows.len(),
+        };
+        let linear = LINEAR_GROWTH * self.values.iter().map(bytes).sum::<usize>();
+        let product = self.values.first().map_or(0, bytes).saturating_mul(self.factor);
+        if self.cost == Cost::Compares { (linear, product) } else { (linear.saturating_add(product), 0) }
+    }
+
+    /// Reserves for as many of `rows` as make one step, and says which those are.
+    fn admit(&self, mut rows: Range<usize>) -> Result<Range<usize>> {
+        loop {
+            let (bytes, comparisons) = self.weigh(rows.clone());
+            if rows.len() > 1 && bytes.max(comparisons) > STEP_MAX {
+                rows.end = rows.start + rows.len() / 2;
+            } else if comparisons > ROW_COMPARISONS_MAX {
+                return exec_err!(
+                    "A function would compare each part of one long value with each part of another, {comparisons} \
+                     times for one row. Shorten the values first"
+                );
+            } else {
+                return Ok(reserve(bytes).map(|()| rows)?);
+            }
+        }
+    }
+}
+
+impl Metered {
+    fn evaluate_arguments_first(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
+        let values = self.node.children().into_iter().map(|child| child.evaluate(batch)).collect::<Result<_>>()?;
+        let (mut arguments, count) = (Arguments::new(values, self.cost), batch.num_rows());
+        let Some(patterns) = arguments.patterns() else { return self.evaluate_in_steps(&arguments, count) };
+
+        // Rows with the same pattern are brought together, or every step would compile every pattern again.
+        let order = sort_to_indices(patterns, None, None)?;
+        for value in &mut arguments.values {
+            if let ColumnarValue::Array(array) = value {
+                *array = sizes::take(array, &order)?;
+            }
+        }
+        let mut places = vec![0; count];
+        order.values().iter().zip(0..).for_each(|(&row, place)| places[row as usize] = place);
+        let results = self.evaluate_in_steps(&arguments, count)?.into_array(count)?;
+        Ok(ColumnarValue::Array(sizes::take(&results, &UInt32Array::from(places))?))
+    }
+
+    fn evaluate_in_steps(&self, arguments: &Arguments, count: usize) -> Result<ColumnarValue> {
+        let mut columns = Vec::new();
+        let leaf = |value: &ColumnarValue| -> Physical {
+            match value {
+                ColumnarValue::Scalar(scalar) => Arc::new(Literal::new(scalar.clone())),
+                ColumnarValue::Array(array) => {
+                    columns.push(array.clone());
+                    Arc::new(Column::new("", columns.len() - 1))
+                }
+            }
+        };
+        let kernel = self.node.clone().with_new_children(arguments.values.iter().map(leaf).collect())?;
+        let input = Rows::new(columns, count).batch()?;
+        if input.num_columns() == 0 {
+            arguments.admit(0..1)?;
+            return kernel.evaluate(&input);
+        }
+
+        let same_pattern =
+            arguments.patterns().map(|patterns| partition(std::slice::from_ref(patterns))).transpose()?;
+        let same_pattern = same_pattern.map(|partitions| partitions.ranges()).unwrap_or_default();
+        let mut most_rows = if matches!(self.cost, Cost::Matches { .. } | Cost::Like) { 1 } else { count };
+        let (mut parts, mut start, mut step_time) = (Vec::new(), 0, STEP_TIME);
+        while start < count || parts.is_empty() {
+            let last_pattern = same_pattern.partition_point(|rows| rows.end <= start) + PATTERNS_IN_A_STEP - 1;
+            let end = same_pattern.get(last_pattern).map_or(count, |rows| rows.end);
+            let rows = arguments.admit(start..end.min(start + most_rows))?;
+            if rows.len() == count {
+                return kernel.evaluate(&input);
+            }
+            let began = Instant::now();
+            parts.push(kernel.evaluate(&input.slice(start, rows.len()))?.into_array(rows.len())?);
+            let took = began.elapsed().max(Duration::from_micros(1));
+            if rows.len() == 1 {
+                // Each step compiles its pattern again. If that is slow, steps must be longer or it is all they do.
+                step_time = step_time.max(2 * took);
+            }
+            most_rows = ((rows.len() as f64 * step_time.div_duration_f64(took)).ceil() as usize).clamp(1, count);
+            start = rows.end;
+        }
+        Ok(ColumnarValue::Array(sizes::concat(&parts.iter().map(Arc::as_ref).collect::<Vec<&dyn Array>>())?))
+    }
+}
+
+impl PhysicalExpr for Metered {
+    fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
+        if self.cost != Cost::Branch {
+            return self.evaluate_arguments_first(batch);
+        }
+        let value = self.node.evaluate(batch)?;
+        if let ColumnarValue::Scalar(constant) = &value {
+            reserve(scalar_bytes(constant) * batch.num_rows())?;
+        }
+        Ok(value)
+    }
+
+    fn return_field(&self, input: &Schema) -> Result<FieldRef> {
+        self.node.return_field(input)
+    }
+
+    fn children(&self) -> Vec<&Physical> {
+        self.node.children()
+    }
+
+    fn with_new_children(self: Arc<Self>, children: Vec<Physical>) -> Result<Physical> {
+        Ok(Arc::new(Metered { node: self.node.clone().with_new_children(children)?, cost: self.cost }))
+    }
+
+    fn fmt_sql(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.node.fmt_sql(f)
+    }
+}
+
+impl fmt::Display for Metered {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.node.fmt(f)
+    }
+}
+
+impl PartialEq for Metered {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.node, self.cost) == (&other.node, other.cost)
+    }
+}
+
+impl Hash for Metered {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.node.hash(state);
+    }
+}

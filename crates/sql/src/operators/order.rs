@@ -1,0 +1,90 @@
+//! `ORDER BY` and `LIMIT`.
+//!
+//! Invariant: sorting is stable, so ties never leave the order to chance.
+
+use std::cell::Cell;
+
+use arrow::array::UInt32Array;
+use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions};
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr};
+
+use super::{Expression, Rows};
+use crate::error::{Error, Result};
+use crate::language::comparable;
+use firstlight_compute::budget;
+
+pub(crate) struct Order(Vec<(Expression, SortOptions)>);
+
+impl Order {
+    pub(crate) fn new(keys: &[SortExpr], schema: &DFSchema) -> Result<Order> {
+        let keys = keys
+            .iter()
+            .map(|key| Ok((Expression::compile(&key.expr, schema)?, SortOptions::new(!key.asc, key.nulls_first))));
+        keys.collect::<Result<_>>().map(Order)
+    }
+
+    /// By `keys`, and then by every column from the left: rows that still tie cannot be told apart.
+    pub(crate) fn canonical(keys: &[SortExpr], schema: &DFSchema) -> Result<Order> {
+        let columns = schema.columns().into_iter().map(|column| Expr::Column(column).sort(true, false));
+        Order::new(&keys.iter().cloned().chain(columns).collect::<Vec<_>>(), schema)
+    }
+
+    pub(crate) fn keys(&self, rows: &Rows) -> Result<Vec<SortColumn>> {
+        let (mut keys, mut bits) = (Vec::new(), Vec::new());
+        for (key, options) in &self.0 {
+            let values = key.evaluate(rows)?;
+            // The two zeros are equal, but are shown differently, so as a last resort their signs decide.
+            bits.extend(values.data_type().is_floating().then(|| SortColumn { values: values.clone(), options: None }));
+            keys.push(SortColumn { values: comparable(values), options: Some(*options) });
+        }
+        Ok([keys, bits].concat())
+    }
+
+    /// The first `most` of `rows`, in order.
+    pub(crate) fn first(&self, rows: &Rows, most: usize) -> Result<Rows> {
+        let comparator = LexicographicalComparator::try_new(&self.keys(rows)?)?;
+        let comparisons = Cell::new(0_u16);
+        let compare = |a: &u32, b: &u32| {
+            if comparisons.replace(comparisons.get().wrapping_add(1)) == u16::MAX {
+                budget::check_or_unwind();
+            }
+            comparator.compare(*a as usize, *b as usize).then(a.cmp(b))
+        };
+
+        let mut indices: Vec<u32> = (0..rows.count as u32).collect();
+        if most < indices.len() {
+            indices.select_nth_unstable_by(most, compare);
+            indices.truncate(most);
+        }
+        indices.sort_unstable_by(compare);
+        Ok(rows.take(&UInt32Array::from(indices))?)
+    }
+}
+
+/// The rows that a `LIMIT`, or a sort that was given one, lets through.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Slice {
+    pub skip: usize,
+    pub fetch: usize,
+}
+
+impl Slice {
+    /// Any other node lets everything through.
+    pub(crate) fn of(plan: &LogicalPlan) -> Result<Slice> {
+        let (skip, fetch) = match plan {
+            LogicalPlan::Sort(sort) => (0, sort.fetch),
+            LogicalPlan::Limit(limit) => match (limit.get_skip_type()?, limit.get_fetch_type()?) {
+                (SkipType::Literal(skip), FetchType::Literal(fetch)) => (skip, fetch),
+                _ => return Err(Error::refusal("LIMIT and OFFSET must be constants")),
+            },
+            _ => (0, None),
+        };
+        Ok(Slice { skip, fetch: fetch.unwrap_or(usize::MAX) })
+    }
+
+    /// How many rows from the start it looks at.
+    pub(crate) fn end(self) -> usize {
+        self.skip.saturating_add(self.fetch)
+    }
+}

@@ -1,0 +1,94 @@
+//! A chain of row-wise operators: filters, projections and probes of tables that were read whole.
+//!
+//! Invariant: no step copies a column that no later step reads.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, NullArray};
+use datafusion::logical_expr::LogicalPlan;
+
+use super::join::Probe;
+use super::{Expression, Operator, Rows, Sink};
+use crate::error::Result;
+use firstlight_compute::budget;
+
+pub(crate) struct Pipeline {
+    steps: Vec<Step>,
+    /// The columns of its input that it, or whatever it feeds, reads.
+    pub inputs: Vec<bool>,
+}
+
+enum Step {
+    Filter { condition: Expression, live: Vec<bool> },
+    Project(Vec<Option<Expression>>),
+    Join(Box<Probe>),
+}
+
+impl Pipeline {
+    /// Prepares row-wise `operators`, the first to run first. This reads whatever they join to.
+    pub(crate) fn new(operators: &[Operator]) -> Result<Pipeline> {
+        let width = operators.last().map_or(0, |last| last.plan.schema().fields().len());
+        Pipeline::feeding(operators, vec![true; width])
+    }
+
+    /// The same, when only the `live` columns of its output will be read.
+    pub(crate) fn feeding(operators: &[Operator], mut live: Vec<bool>) -> Result<Pipeline> {
+        let mut steps = Vec::new();
+        for operator in operators.iter().rev() {
+            let input = operator.input().schema();
+            match &operator.plan {
+                LogicalPlan::Filter(filter) => {
+                    let condition = Expression::compile(&filter.predicate, input)?;
+                    steps.push(Step::Filter { condition: condition.clone(), live: live.clone() });
+                    condition.mark_inputs(&mut live);
+                }
+                LogicalPlan::Projection(projection) => {
+                    let columns = projection.expr.iter().zip(&live);
+                    let columns =
+                        columns.map(|(expr, live)| live.then(|| Expression::compile(expr, input)).transpose());
+                    let columns = columns.collect::<Result<Vec<_>, _>>()?;
+                    live = vec![false; input.fields().len()];
+                    columns.iter().flatten().for_each(|column| column.mark_inputs(&mut live));
+                    steps.push(Step::Project(columns));
+                }
+                LogicalPlan::Join(join) => {
+                    let probe = Probe::new(join, operator.side, &live)?;
+                    live = probe.inputs();
+                    steps.push(Step::Join(Box::new(probe)));
+                }
+                // An alias only renames.
+                _ => {}
+            }
+        }
+        steps.reverse();
+        Ok(Pipeline { steps, inputs: live })
+    }
+
+    /// Gives `sink` what becomes of `rows`, in any number of batches, none of them empty.
+    pub(crate) fn run(&self, rows: Rows, sink: Sink<'_>) -> Result<()> {
+        run_steps(&self.steps, rows, sink)
+    }
+}
+
+fn run_steps(steps: &[Step], rows: Rows, sink: Sink<'_>) -> Result<()> {
+    budget::check()?;
+    if rows.count == 0 {
+        return Ok(());
+    }
+    let Some((step, later)) = steps.split_first() else { return sink(rows) };
+    match step {
+        Step::Filter { condition, live } => {
+            let passed = condition.test(&rows)?;
+            run_steps(later, rows.keep(live).filter(&passed)?, sink)
+        }
+        Step::Project(columns) => {
+            let columns = columns.iter().map(|column| match column {
+                Some(expression) => expression.evaluate(&rows),
+                None => Ok(Arc::new(NullArray::new(rows.count)) as ArrayRef),
+            });
+            let columns = columns.collect::<Result<_, _>>()?;
+            run_steps(later, Rows { columns, ..rows }, sink)
+        }
+        Step::Join(probe) => probe.run(rows, &mut |joined| run_steps(later, joined, sink)),
+    }
+}

@@ -1,0 +1,155 @@
+//! An exact answer that is too large to hold. Each partition sorts its rows onto the [`Shelf`], and the coordinator
+//! merges them from there.
+//!
+//! Invariant: the rows are those that the [`Shortlist`] would have given, in the same order.
+
+use std::sync::Arc;
+
+use datafusion::common::DFSchema;
+use datafusion::logical_expr::LogicalPlan;
+use firstlight_model::api::Column;
+
+use super::error::Result;
+use super::operators::sorter::{Batches, Keys, Sorter, merge};
+use super::operators::{Operator, Sink, Slice, page_of, rows_of, whole};
+use super::program::{Destination, encoded, named};
+use super::reducer::Listing;
+use super::shortlist::Shortlist;
+use firstlight_compute::output::PartWriter;
+use firstlight_compute::{Finished, Shelf, runs};
+
+/// What all the partitions together may put in their yields. As JSON for a client it grows several times.
+const LISTED_BYTES: usize = 2 << 20;
+
+/// Rows that compete under a `LIMIT` are held for longer, since they spare the sorting of all that lose to them.
+const CONTEST_BYTES: usize = 8 << 20;
+
+const FRAME_BYTES: usize = 128 << 10;
+
+pub(super) struct Overflow {
+    shortlist: Arc<Shortlist>,
+    operators: Vec<Operator>,
+    listed_bytes: usize,
+    shelf: Shelf,
+}
+
+impl Overflow {
+    /// For rows of `schema` that are to go through `operators`, unless one of those needs them all at once.
+    pub(super) fn before(
+        operators: &[Operator],
+        schema: &DFSchema,
+        partitions: u32,
+        shelf: &Shelf,
+    ) -> Result<Option<Overflow>> {
+        let (shortlist, listed_bytes) = (Shortlist::before(operators, schema)?, LISTED_BYTES / partitions as usize);
+        let (operators, shelf) = (operators.to_vec(), shelf.clone());
+        Ok(shortlist.keeps_order().then(|| Overflow { shortlist: Arc::new(shortlist), operators, listed_bytes, shelf }))
+    }
+
+    /// One partition's rows, which `produce` gives.
+    pub(super) fn list(&self, produce: impl FnOnce(Sink<'_>) -> Result<()>) -> Result<Listing> {
+        let held_bytes = if self.shortlist.is_limited() { CONTEST_BYTES } else { self.listed_bytes };
+        let (mut best, mut sorter) = (self.shortlist.start(true), Sorter::new(self.keys(), &self.shelf.space));
+        let (mut offered, mut overflows) = (0, false);
+        produce(&mut |rows| {
+            offered += rows.count;
+            best.offer(rows, Ok)?;
+            if best.held_bytes > held_bytes {
+                overflows = true;
+                let full = std::mem::replace(&mut best, self.shortlist.start(true));
+                full.into_rows()?.into_iter().try_for_each(|rows| sorter.push(rows))?;
+            }
+            Ok(())
+        })?;
+        let rest = best.into_rows()?;
+        if !overflows && rest.as_ref().is_none_or(|rows| rows.bytes() <= self.listed_bytes) {
+            return Listing::new(offered, rest);
+        }
+        rest.into_iter().try_for_each(|rows| sorter.push(rows))?;
+        sorter.finish(&|| Ok(()))?;
+        let key = self.shelf.write(|put| {
+            in_frames(first(sorter.read(), self.shortlist.length(true)), &mut |rows| {
+                Ok(put(runs::encode(&page_of(vec![0; rows.count], rows)?)?)?)
+            })
+        })?;
+        Ok(Listing::shelved(offered, key))
+    }
+
+    /// The answer, if any partition has shelved its rows.
+    pub(super) fn finish(
+        &self,
+        listings: Vec<&Listing>,
+        columns: &[Column],
+        destination: &Destination,
+    ) -> Result<Option<Finished>> {
+        if listings.iter().all(|listing| listing.shelved.is_none()) {
+            return Ok(None);
+        }
+        let sources = listings.into_iter().map(|listing| self.open(listing)).collect::<Result<Vec<_>>>()?;
+        let rows = self.operators.iter().try_fold(merge(self.keys(), sources.into_iter()), pass)?;
+        let mut count = 0;
+        let Some((output, format)) = destination else {
+            let key = self.shelf.write(|put| {
+                in_frames(rows, &mut |rows| {
+                    count += rows.count as u64;
+                    Ok(put(encoded(columns, &rows)?.bytes().clone())?)
+                })
+            })?;
+            return Ok(Some(Finished::shelved(count, key)));
+        };
+        let mut writer = None;
+        for rows in rows {
+            let batch = named(columns, &rows?)?;
+            count += batch.num_rows() as u64;
+            let writer = match &mut writer {
+                Some(writer) => writer,
+                None => writer.insert(PartWriter::new(output, *format, batch.schema())?),
+            };
+            writer.write(&batch)?;
+        }
+        Ok(Some(Finished::written(count, Vec::from_iter(writer.map(PartWriter::finish).transpose()?))))
+    }
+
+    fn keys(&self) -> Keys {
+        let shortlist = self.shortlist.clone();
+        Arc::new(move |rows| shortlist.order.keys(rows))
+    }
+
+    fn open(&self, listing: &Listing) -> Result<Batches> {
+        Ok(match &listing.shelved {
+            Some(key) => Box::new(self.shelf.read(key)?.map(|frame| Ok(rows_of(&runs::decode(frame?)?)))),
+            None => {
+                let rows = listing.rows()?.filter(|rows| rows.count > 0);
+                Box::new(rows.map(|rows| self.shortlist.rank(&rows, true)).into_iter())
+            }
+        })
+    }
+}
+
+/// What `operator` makes of rows that are already in order.
+fn pass(batches: Batches, operator: &Operator) -> Result<Batches> {
+    let plan = operator.plan.clone();
+    if !matches!(plan, LogicalPlan::Sort(_) | LogicalPlan::Limit(_)) {
+        return Ok(Box::new(batches.map(move |rows| whole::apply(&plan, vec![rows?]))));
+    }
+    let slice = Slice::of(&plan)?;
+    let mut skip = slice.skip;
+    Ok(Box::new(first(batches, slice.end()).map(move |rows| {
+        let rows = rows?;
+        let skipped = skip.min(rows.count);
+        skip -= skipped;
+        Ok(rows.slice(skipped, usize::MAX))
+    })))
+}
+
+fn first(mut batches: Batches, mut count: usize) -> Batches {
+    Box::new(std::iter::from_fn(move || {
+        let rows = (count > 0).then(|| batches.next())??.map(|rows| rows.slice(0, count));
+        count -= rows.as_ref().map_or(0, |rows| rows.count);
+        Some(rows)
+    }))
+}
+
+fn in_frames(mut batches: Batches, sink: Sink<'_>) -> Result<()> {
+    batches.try_for_each(|rows| rows?.pieces(FRAME_BYTES).try_for_each(&mut *sink))
+}
