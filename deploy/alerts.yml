@@ -3,7 +3,7 @@ groups:
   - name: firstlight
     rules:
       - alert: EstimatesAreSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(firstlight_settled_estimate_seconds_bucket[10m]))) > 20
+        expr: histogram_quantile(0.99, sum by (le) (rate(firstlight_usable_estimate_seconds_bucket[10m]))) > 20
         for: 5m
       - alert: RefreshIsLate
         expr: firstlight_refresh_delay_seconds > 10
@@ -15,13 +15,13 @@ groups:
         expr: max(firstlight_nodes) != min(firstlight_nodes)
         for: 2m
       - alert: MetadataIsSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(firstlight_ledger_write_seconds_bucket[5m]))) > 0.5
+        expr: histogram_quantile(0.99, sum by (le) (rate(firstlight_job_state_write_seconds_bucket[5m]))) > 0.5
         for: 5m
       - alert: JobsKeepRecovering
         expr: sum(rate(firstlight_recoveries_total[5m])) > 0
         for: 30m
       - alert: NodeGivesUpWork
-        expr: rate(firstlight_setbacks_total[5m]) > 0
+        expr: rate(firstlight_task_failures_total[5m]) > 0
         for: 15m
       - alert: SpillsAreNearTheirBudget
         expr: >

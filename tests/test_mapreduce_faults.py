@@ -101,7 +101,7 @@ def test_any_node_finishes_a_commit_before_it_says_final(cluster, text, output, 
     gate.open()
     answer = final(job.end())
 
-    # This is what a coordinator leaves if it dies between its ledger and its rename.
+    # This is what a coordinator leaves if it dies between its job state and its rename.
     kill(job.coordinator.pid)
     shutil.copytree(output, tmp_path / "staging" / "1")
     shutil.rmtree(output)

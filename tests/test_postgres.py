@@ -320,7 +320,7 @@ def test_a_query_outlives_its_coordinator_and_a_node_keeps_its_port(firstlight, 
             assert job["coordinator"] == first.id
             os.kill(first.pid, signal.SIGSTOP)
             progress = f"/v1/jobs/{job['job']}"
-            wait_until(lambda: cluster.nodes[1].api.json("GET", progress)["takeovers"], "an heir")
+            wait_until(lambda: cluster.nodes[1].api.json("GET", progress)["takeovers"], "an successor")
             os.kill(first.pid, signal.SIGCONT)
             kill(last.pid)
             assert query.result().fetchall() == exact

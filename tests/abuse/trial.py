@@ -103,7 +103,7 @@ def _run_and_cancel(cluster: Cluster, outcome: Outcome, allowed_cpu_s: float, op
 
 
 def _state(api, job: str) -> str:
-    """A job is not listed until its first ledger is stored."""
+    """A job is not listed until its first job state is stored."""
     return next((listed["state"] for listed in api.json("GET", "/v1/jobs") if listed["job"] == job), "running")
 
 

@@ -7,15 +7,15 @@ pub mod output;
 mod page;
 mod program;
 mod request;
+mod result_spill;
 pub mod runs;
-mod shelf;
 mod stage;
 pub mod windows;
 
 pub use answer::ArrowRows;
 pub use firstlight_storage::tables::Fetch;
 pub use page::{HashRange, Page};
-pub use program::{Finished, Mapped, Pages, Precision, Program, Reach, Result};
+pub use program::{Coverage, Finished, Mapped, Pages, Precision, Program, Result};
 pub use request::Request;
-pub use shelf::Shelf;
+pub use result_spill::ResultSpill;
 pub use stage::{Feed, Stage, Task};

@@ -52,13 +52,13 @@ pub trait Program: Send + Sync {
     }
 
     /// What one partition adds to the answer at a cut, given its whole state, or else what its last stage gives.
-    fn reduce(&self, state: Pages<'_>, reach: &Reach) -> Result<Bytes>;
+    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> Result<Bytes>;
 
     /// Makes the answer from what `reduce` gave for every partition, in order, at the same cut.
     ///
     /// At an incomplete cut, a permanent failure means only that this cut has no answer. A partial sum may overflow, or
     /// a partial count be a zero divisor, in a query whose exact answer is sound.
-    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished>;
+    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished>;
 }
 
 /// A chunk's output.
@@ -74,7 +74,7 @@ pub struct Mapped {
 
 /// How much of the input some state stands for.
 #[derive(Clone, Debug)]
-pub struct Reach {
+pub struct Coverage {
     /// Which chunks.
     pub cut: Cut,
     /// The sum of their weights.
@@ -102,9 +102,9 @@ pub struct Finished {
     pub precision: Precision,
     /// The files that hold an exact answer's rows, in order, if the plan has an output: see [`crate::output`].
     pub written: Option<Vec<Part>>,
-    /// Where on the [`Shelf`](crate::Shelf) an exact answer's rows are, if they are too many for `rows`. Each frame is
+    /// Where on the [`ResultSpill`](crate::Result spill) an exact answer's rows are, if they are too many for `rows`. Each frame is
     /// an [`ArrowRows`].
-    pub shelved: Option<String>,
+    pub spilled: Option<String>,
     /// What the program has counted.
     pub counters: Counters,
     /// A continuous job's answers, which it has in place of rows.
@@ -120,9 +120,9 @@ impl Finished {
             intervals: None,
             no_interval: BTreeMap::new(),
             unscaled_rows: None,
-            precision: Precision::Settled,
+            precision: Precision::Usable,
             written: None,
-            shelved: None,
+            spilled: None,
             counters: Counters::new(),
             windows: windows::Answers::default(),
         }
@@ -139,8 +139,8 @@ impl Finished {
     }
 
     /// An exact answer whose rows were spilled to the shared store, under `key`.
-    pub fn shelved(row_count: u64, key: String) -> Finished {
-        Finished { row_count, shelved: Some(key), ..Finished::empty() }
+    pub fn spilled(row_count: u64, key: String) -> Finished {
+        Finished { row_count, spilled: Some(key), ..Finished::empty() }
     }
 }
 
@@ -148,9 +148,9 @@ impl Finished {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Precision {
     /// More data would soon make it more useful, so the job goes ahead of settled ones.
-    Rough,
+    Imprecise,
     /// An analyst could act on it, or no estimate of this query will ever have intervals.
-    Settled,
+    Usable,
     /// It meets the job's `until_error`.
     Sufficient,
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use firstlight_model::Partition;
 
 use crate::runs::Space;
-use crate::{HashRange, Page, Pages, Reach, Result};
+use crate::{Coverage, HashRange, Page, Pages, Result};
 
 /// The code of one stage. Its methods may be called from many threads at once.
 ///
@@ -52,7 +52,7 @@ pub struct Task {
     /// How many there are.
     pub partitions: u32,
     /// The cut that the inputs stand for. A constant stage has none.
-    pub reach: Option<Reach>,
+    pub reach: Option<Coverage>,
     /// What the stage reads, in the order in which it was wired.
     pub inputs: Vec<Arc<dyn Feed>>,
     /// The node's memory and disk, for runs of the stage's own.

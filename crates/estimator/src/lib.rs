@@ -45,7 +45,7 @@ pub use self::precision::precision;
 pub use self::reason::Reason;
 pub use self::sample::Sample;
 use self::strata::{Extent, Share, Strata};
-use firstlight_compute::{Reach, Result, budget};
+use firstlight_compute::{Coverage, Result, budget};
 
 /// How many chunks should be observed, given about how many groups one block yields.
 ///
@@ -93,7 +93,7 @@ impl Estimator {
     }
 
     /// The sample that an incomplete cut amounts to.
-    pub fn at(&self, reach: &Reach) -> Result<Sample<'_>> {
+    pub fn at(&self, reach: &Coverage) -> Result<Sample<'_>> {
         Sample::new(self, self.foresight()?, reach)
     }
 

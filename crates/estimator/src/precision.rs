@@ -27,17 +27,17 @@ const MIN_BLOCKS: u32 = 32;
 pub fn precision(grades: &UInt64Array, top_k: bool) -> Precision {
     let mut grades: Vec<Grade> = grades.values().iter().map(|&bits| Grade::from(bits)).collect();
     if grades.is_empty() {
-        return Precision::Rough;
+        return Precision::Imprecise;
     }
     if grades.iter().all(|grade| !grade.can_have_intervals) {
-        return Precision::Settled;
+        return Precision::Usable;
     }
     let least = MATTERS * grades.iter().map(|grade| f64::from(grade.rows)).sum::<f64>();
     if !top_k && grades.iter().any(|grade| f64::from(grade.rows) >= least) {
         grades.retain(|grade| f64::from(grade.rows) >= least);
     }
     if grades.iter().any(|grade| !grade.is_established) || grades.iter().all(|grade| grade.cells == 0) {
-        return Precision::Rough;
+        return Precision::Imprecise;
     }
     if grades.iter().all(|grade| grade.is_sufficient) {
         return Precision::Sufficient;
@@ -49,9 +49,9 @@ pub fn precision(grades: &UInt64Array, top_k: bool) -> Precision {
         (all - narrow) + (UNSURE_RISK * (narrow - sure)).max(largest_unsure) <= BAD_SHARE * all
     };
     if is_settled_by(|_| 1.0) && is_settled_by(|grade| grade.rows.into()) {
-        Precision::Settled
+        Precision::Usable
     } else {
-        Precision::Rough
+        Precision::Imprecise
     }
 }
 

@@ -12,7 +12,7 @@ use super::peaks::Peaks;
 use super::strata::{Extent, Share};
 use super::{Estimator, Foresight};
 use firstlight_compute::aggregate::Aggregation;
-use firstlight_compute::{Page, Reach, Result};
+use firstlight_compute::{Coverage, Page, Result};
 
 /// Strata take a pass over the cut for each answer. Past this many blocks, one scale serves every group as well.
 const MAX_STRATIFIED_BLOCKS: u32 = 1 << 18;
@@ -50,7 +50,7 @@ pub(super) struct Totals {
 }
 
 impl<'a> Sample<'a> {
-    pub(super) fn new(estimator: &Estimator, foresight: &'a Foresight, reach: &Reach) -> Result<Sample<'a>> {
+    pub(super) fn new(estimator: &Estimator, foresight: &'a Foresight, reach: &Coverage) -> Result<Sample<'a>> {
         let chunks_read: u32 = reach.cut.prefixes().iter().sum();
         let take_all = estimator.scan.take_all();
         let take_all_chunks =

@@ -28,5 +28,5 @@ pub use mix::mix;
 pub use plan::{Options, OutputFormat, PinnedTable, Plan, Share, TableVersion, Work};
 pub use programs::{Code, Commands, Source, Step, UserProgram};
 pub use scan::{Chunk, Scan};
-pub use windows::{Continuous, Milestone, Pane, Since, WindowId, Windowing};
+pub use windows::{Continuous, Pane, Since, TargetFrontier, WindowId, Windowing};
 pub use wiring::{Input, StageId, Wiring};

@@ -16,7 +16,7 @@ pub struct Progress {
     /// The number of its latest cut.
     pub seq: u64,
     /// Whether its estimate is good enough that it no longer goes first.
-    pub settled: bool,
+    pub usable: bool,
     /// How often it has changed its coordinator.
     pub takeovers: u32,
     /// What it has cost, recoveries included.

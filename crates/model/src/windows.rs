@@ -102,7 +102,7 @@ pub struct Continuous {
     /// Its windows.
     pub windowing: Windowing,
     /// The first window, and the chunks that it and all later ones can do without.
-    pub start: Milestone,
+    pub start: TargetFrontier,
     /// How many windows were published by earlier jobs under this job's name. Readers see its own numbered on from
     /// there, so that a name and a `seq` never stand for two windows.
     pub windows_before: u64,
@@ -110,7 +110,7 @@ pub struct Continuous {
 
 /// How far a continuous job is to read, and what that will complete.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Milestone {
+pub struct TargetFrontier {
     /// The chunks.
     pub end: Cut,
     /// No later chunk adds to a window before this one.

@@ -28,7 +28,7 @@ const TOMBSTONE_LIFE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 const PERIOD_MAX: Duration = Duration::from_secs(10 * 60);
 
-/// Eighty jobs' ledgers can fill etcd's usual quota in a quarter of an hour.
+/// Eighty jobs' job states can fill etcd's usual quota in a quarter of an hour.
 const COMPACTION_PERIOD_MAX: Duration = Duration::from_secs(60);
 
 /// The first member collects for all. It does no harm if, for a while, two believe that they are first.

@@ -26,7 +26,7 @@ pub(crate) async fn drain(context: &Context) -> Option<Announcement> {
         return None;
     }
     tracing::info!("draining");
-    let saving = join_all(context.workers.all().into_iter().map(|working| working.save_homes()));
+    let saving = join_all(context.workers.all().into_iter().map(|working| working.save_reduce_tasks()));
     if timeout(SAVING_MAX, saving).await.is_err() {
         tracing::warn!("some reducers were not saved in time; they will be rebuilt");
     }

@@ -15,7 +15,7 @@ use firstlight_compute::{Page, runs};
 use firstlight_model::api::Submission;
 use firstlight_model::stream::Position;
 use firstlight_model::{Failure, Options, Plan, Work};
-use firstlight_protocol::Ledger;
+use firstlight_protocol::JobState;
 use firstlight_storage::meta::MetaStore;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::spill::SpillFolder;
@@ -84,7 +84,7 @@ fn what_nodes_send_and_store() {
     (0..4).for_each(|kind| fuzz_value::<Message>(&[kind]));
     fuzz_value::<Request>(&[]);
     fuzz_value::<News>(&[]);
-    fuzz_value::<Ledger>(&[]);
+    fuzz_value::<JobState>(&[]);
     fuzz_value::<Plan>(&encode(&("ana", "2027-01-04T12:00:00Z", Work::Sql("SELECT 1".into()), Options::default())));
 }
 

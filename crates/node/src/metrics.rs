@@ -18,20 +18,20 @@ use crate::streams::sequencing::StreamMetrics;
 #[derive(Default)]
 pub(crate) struct Metrics {
     pub(crate) first_estimate_seconds: Timings,
-    pub(crate) settled_estimate_seconds: Timings,
-    pub(crate) ledger_write_seconds: Timings,
+    pub(crate) usable_estimate_seconds: Timings,
+    pub(crate) job_state_write_seconds: Timings,
     pub(crate) jobs_ended: Family<[(&'static str, &'static str); 1], Counter>,
     pub(crate) recoveries: Counter,
-    pub(crate) setbacks: Counter,
+    pub(crate) task_failures: Counter,
     pub(crate) jobs_collected: Counter,
     pub(crate) collection_failures: Counter,
     memory_budget_bytes: u64,
     disk_budget_bytes: u64,
     pub(crate) jobs_submitted: Counter,
-    pub(crate) jobs_adopted: Counter,
+    pub(crate) jobs_taken_over: Counter,
     pub(crate) estimates: Counter,
     pub(crate) windows_saved: Counter,
-    pub(crate) ledger_writes: Counter,
+    pub(crate) job_state_writes: Counter,
     pub(crate) chunks_mapped: Counter,
     pub(crate) shuffle_bytes: Counter,
     pub(crate) checkpoint_bytes: Counter,
@@ -74,14 +74,18 @@ pub(crate) fn render(context: &Context) -> String {
     let mut registry = Registry::with_prefix("firstlight");
     for (name, help, count) in [
         ("jobs_submitted", "Jobs that were submitted to this node", metrics.jobs_submitted.get()),
-        ("jobs_adopted", "Jobs that this node took over from another", metrics.jobs_adopted.get()),
+        ("jobs_taken_over", "Jobs that this node took over from another", metrics.jobs_taken_over.get()),
         ("recoveries", "Times that a job's answers began to wait for a recovery", metrics.recoveries.get()),
-        ("setbacks", "Reports of a role given up here, as for a full or failing disk", metrics.setbacks.get()),
+        (
+            "task failures",
+            "Reports of a role given up here, as for a full or failing disk",
+            metrics.task_failures.get(),
+        ),
         ("jobs_collected", "Old jobs that this node deleted", metrics.jobs_collected.get()),
         ("collection_failures", "Collections that failed here", metrics.collection_failures.get()),
         ("estimates", "Estimates that this node's coordinators showed", metrics.estimates.get()),
         ("windows_saved", "Windows that this node's coordinators made and stored", metrics.windows_saved.get()),
-        ("ledger_writes", "Ledgers that this node's coordinators stored", metrics.ledger_writes.get()),
+        ("job_state_writes", "Job states that this node's coordinators stored", metrics.job_state_writes.get()),
         ("chunks_mapped", "Chunks mapped here, reruns included", metrics.chunks_mapped.get()),
         ("shuffle_bytes", "Bytes given to reducers, resends included", metrics.shuffle_bytes.get()),
         ("checkpoint_bytes", "Bytes written to checkpoints", metrics.checkpoint_bytes.get()),
@@ -110,8 +114,8 @@ pub(crate) fn render(context: &Context) -> String {
 
     for (name, help, Timings(histogram)) in [
         ("first_estimate_seconds", "From a submit to its first estimate", &metrics.first_estimate_seconds),
-        ("settled_estimate_seconds", "From a submit to a good estimate", &metrics.settled_estimate_seconds),
-        ("ledger_write_seconds", "Storing a ledger, outages included", &metrics.ledger_write_seconds),
+        ("usable_estimate_seconds", "From a submit to a good estimate", &metrics.usable_estimate_seconds),
+        ("job_state_write_seconds", "Storing a job state, outages included", &metrics.job_state_write_seconds),
     ] {
         registry.register(name, help, histogram.clone());
     }

@@ -157,8 +157,8 @@ impl Node {
             draining: CancellationToken::new(),
             stopping: CancellationToken::new(),
         });
-        if settings.has_room_for_a_courier() {
-            context.pool.start_courier().context("cannot start the compute threads")?;
+        if settings.has_room_for_a_shuffle_thread() {
+            context.pool.start_shuffle_thread().context("cannot start the compute threads")?;
         }
         let (stopping, watched) = (context.stopping.clone(), lineage.clone());
         context.spawn(async move {
@@ -169,7 +169,7 @@ impl Node {
         context.spawn(lineage::keep_beating(context.clone(), lineage.clone()));
         context.spawn(quarantine::record_alarms(context.clone(), budget));
         context.spawn(suspicion::keep_watch(context.clone()));
-        context.spawn(coordinator::adopt_orphans(context.clone()));
+        context.spawn(coordinator::take_over_orphans(context.clone()));
         context.spawn(coordinator::sweep_leftovers(context.clone()));
         context.spawn(collection::collect_garbage(context.clone(), settings.retention));
         let preloader = context.clone();

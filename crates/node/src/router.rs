@@ -37,8 +37,8 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
             }
         }
         Request::Pull(pull) => context.spawn(worker::serve_pull(context.clone(), job, from, pull, call)),
-        Request::Yield { home, seq } => {
-            context.spawn(coordinator::receive_yield(context.clone(), job, home, seq, call))
+        Request::PartialResult { reduce_task, seq } => {
+            context.spawn(coordinator::receive_partial_result(context.clone(), job, reduce_task, seq, call))
         }
         Request::FollowFor(coordinator) => context.spawn(follow::pass_on(context.clone(), job, coordinator, call)),
         Request::Testify(suspect) => context.spawn(call.reply(encode(&context.suspicion.is_suspected(suspect)))),
@@ -58,10 +58,10 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
 
 fn on_message(context: &Arc<Context>, from: NodeId, message: Message) {
     match message {
-        Message::Orders(job, orders, plan) => worker::on_orders(context, job, *orders, plan),
-        Message::Collect(job, shift) => {
+        Message::Assignment(job, assignment, plan) => worker::on_assignment(context, job, *assignment, plan),
+        Message::Collect(job, map_task) => {
             if let Some(working) = context.workers.get(job) {
-                working.step(|worker, _| worker.on_collect(shift));
+                working.step(|worker, _| worker.on_collect(map_task));
             }
         }
         Message::Report(job, report) => drop(context.coordinations.tell(job, Input::Report(from, report))),

@@ -172,7 +172,7 @@ impl Settings {
     }
 
     /// Whether a merge may run beside every thread's chunk. A small node has no memory to spare for that.
-    pub(crate) fn has_room_for_a_courier(&self) -> bool {
+    pub(crate) fn has_room_for_a_shuffle_thread(&self) -> bool {
         self.memory >= ByteSize::mib(512)
     }
 

@@ -48,13 +48,13 @@ type Identity = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
 /// Makes an authority in the folder `secrets`, unless it has one. Returns the file that clients are to trust.
 pub fn certify(secrets: &Path) -> Result<PathBuf> {
     let make = || -> Result<()> {
-        let (mut terms, key) = (CertificateParams::default(), KeyPair::generate()?);
-        terms.distinguished_name.push(DnType::CommonName, format!("Firstlight cluster {:08x}", rand::random::<u32>()));
-        terms.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        terms.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let (mut spec, key) = (CertificateParams::default(), KeyPair::generate()?);
+        spec.distinguished_name.push(DnType::CommonName, format!("Firstlight cluster {:08x}", rand::random::<u32>()));
+        spec.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        spec.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         std::fs::DirBuilder::new().recursive(true).mode(0o700).create(secrets)?;
         // The certificate comes last, since it is what says that the work is done.
-        for (name, pem) in [(AUTHORITY_KEY, key.serialize_pem()), (AUTHORITY, terms.self_signed(&key)?.pem())] {
+        for (name, pem) in [(AUTHORITY_KEY, key.serialize_pem()), (AUTHORITY, spec.self_signed(&key)?.pem())] {
             let mut for_its_owner_only = tempfile::NamedTempFile::new_in(secrets)?;
             for_its_owner_only.write_all(pem.as_bytes())?;
             for_its_owner_only.as_file().sync_all()?;
@@ -128,11 +128,11 @@ fn encrypted(stream: impl Into<TlsStream<TcpStream>>) -> Channel {
 fn certify_self(secrets: &Path, hosts: Vec<String>) -> Result<Identity> {
     let authority_key = KeyPair::from_pem(&read(&secrets.join(AUTHORITY_KEY))?)?;
     let authority = Issuer::from_ca_cert_pem(&read(&secrets.join(AUTHORITY))?, authority_key)?;
-    let (mut terms, key) = (CertificateParams::new(hosts)?, KeyPair::generate()?);
-    terms.distinguished_name.push(DnType::CommonName, "Firstlight node");
-    terms.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    terms.use_authority_key_identifier_extension = true;
-    Ok((vec![terms.signed_by(&key, &authority)?.into()], PrivateKeyDer::Pkcs8(key.serialize_der().into())))
+    let (mut spec, key) = (CertificateParams::new(hosts)?, KeyPair::generate()?);
+    spec.distinguished_name.push(DnType::CommonName, "Firstlight node");
+    spec.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    spec.use_authority_key_identifier_extension = true;
+    Ok((vec![spec.signed_by(&key, &authority)?.into()], PrivateKeyDer::Pkcs8(key.serialize_der().into())))
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {

@@ -16,7 +16,7 @@ use super::chain;
 use super::pairs::{count, count_all, split};
 use super::process::Sink;
 use firstlight_compute::output::{Draft, Output, Part};
-use firstlight_compute::{ArrowRows, Finished, Reach, Result};
+use firstlight_compute::{ArrowRows, Coverage, Finished, Result};
 
 const ROWS_IN_AN_ESTIMATE: usize = 10_000;
 
@@ -65,7 +65,7 @@ struct Row {
 }
 
 impl<'a> Listing<'a> {
-    pub(super) fn new(output: Option<&'a Output>, reach: &Reach) -> Result<Listing<'a>> {
+    pub(super) fn new(output: Option<&'a Output>, reach: &Coverage) -> Result<Listing<'a>> {
         let file = output.filter(|_| reach.complete).map(|output| output.draft("").map(|draft| (draft, output)));
         Ok(Listing { share: Share::default(), file: file.transpose()?, is_exact: reach.complete, bytes: 0 })
     }
@@ -97,7 +97,7 @@ impl Sink for Listing<'_> {
     }
 }
 
-pub(super) fn finish(partitions: &[Bytes], reach: &Reach, receipt: bool) -> Result<Finished> {
+pub(super) fn finish(partitions: &[Bytes], reach: &Coverage, receipt: bool) -> Result<Finished> {
     let (mut all, mut parts) = (Share::default(), Vec::new());
     for bytes in partitions {
         let share: Share = postcard::from_bytes(bytes).map_err(garbled)?;

@@ -18,7 +18,7 @@ use super::{Batches, Files, Reader, Setup, chain};
 use firstlight_compute::output::Output;
 use firstlight_compute::runs::Space;
 use firstlight_compute::windows::PaneProgram;
-use firstlight_compute::{Fetch, Finished, Mapped, Page, Pages, Program, Reach, Result, Stage};
+use firstlight_compute::{Coverage, Fetch, Finished, Mapped, Page, Pages, Program, Result, Stage};
 
 pub(super) struct MapReduce {
     setup: Setup,
@@ -100,7 +100,7 @@ impl Program for MapReduce {
         &self.stages
     }
 
-    fn reduce(&self, state: Pages<'_>, reach: &Reach) -> Result<Bytes> {
+    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> Result<Bytes> {
         let (last, pause) = (self.steps.len() - 1, &|| self.setup.host.pause());
         let listing = || Listing::new(self.output.as_ref(), reach);
         match self.steps.reduce(last, state, reach.complete, pause, listing) {
@@ -109,7 +109,7 @@ impl Program for MapReduce {
         }
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
+    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
         answer::finish(partitions, reach, self.setup.plan.options.receipt)
     }
 }

@@ -20,7 +20,7 @@ use firstlight_model::{Chunk, Failure};
 use super::{Factory, Host, Setup};
 use firstlight_compute::budget;
 use firstlight_compute::runs::Space;
-use firstlight_compute::{Fetch, Finished, Mapped, Page, Pages, Program, Reach, Result};
+use firstlight_compute::{Coverage, Fetch, Finished, Mapped, Page, Pages, Program, Result};
 
 const TRIES: u32 = 3;
 
@@ -95,12 +95,12 @@ impl Program for Watched {
         self.watchdog.run("combine", move || program.combine(&pages))
     }
 
-    fn reduce(&self, state: Pages<'_>, reach: &Reach) -> Result<Bytes> {
+    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> Result<Bytes> {
         let (program, reach) = (self.program.clone(), reach.clone());
         self.watchdog.feed("reduce", state, move |state| program.reduce(state, &reach))
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
+    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
         let (program, partitions, reach) = (self.program.clone(), partitions.to_vec(), reach.clone());
         self.watchdog.run("finish", move || program.finish(&partitions, &reach))
     }

@@ -5,7 +5,7 @@
 //! Each partition of a stream has a [`Sequencer`].
 //!
 //! ```text
-//!                 Ledger ── stored first ──► Orders
+//!                 Job state ── stored first ──► Orders
 //!                   ▲                          │
 //!   Coordinator ────┘                          ▼
 //!     ▲      ▲                  Worker: mapper ── slices ──► Worker: reducer
@@ -13,7 +13,7 @@
 //!     └─────────────────────────── yield at the cut ──────────────────┘
 //! ```
 //!
-//! Every decision is first written to the job's [`Ledger`], and [`Orders`] are only ever a view of a stored ledger.
+//! Every decision is first written to the job's [`JobState`], and [`Assignment`] are only ever a view of a stored job state.
 //! Orders and [`Report`]s state everything, never a difference. So any message may be lost, repeated or late, and a
 //! deposed coordinator can only repeat what was once true.
 //!
@@ -23,33 +23,35 @@
 //! | --- | --- |
 //! | 1. Disjoint | `Reducer::fold`, `Intake::on_pulled`, and `Label::join` wherever data is merged |
 //! | 2. Label equals cut | `Reducer::poll`, `Staging::start` |
-//! | 3. Same cut | [`Coordinator::on_yield`]; between stages, the cut is part of an [`Edition`]'s label |
-//! | 4. Write ahead | [`Coordinator::poll`] says nothing while a ledger is being stored |
-//! | 5. Fence | [`CoordinatorAction::Store`] replaces exactly the ledger before it; [`Ledger::taken_over_by`] |
+//! | 3. Same cut | [`Coordinator::on_partial_result`]; between stages, the cut is part of an [`StageOutputId`]'s label |
+//! | 4. Write ahead | [`Coordinator::poll`] says nothing while a job state is being stored |
+//! | 5. Fence | [`CoordinatorAction::Store`] replaces exactly the job state before it; [`JobState::taken_over_by`] |
 //! | 6. Reader's floor | [`Floor`] |
 //!
-//! A continuous job keeps the same rules, and its [`Course`] adds one: a window is forgotten only once it is published.
+//! A continuous job keeps the same rules, and its [`WindowProgress`] adds one: a window is forgotten only once it is published.
 //!
 //! Nothing else in this crate can make an answer wrong. The rest decides how soon it comes.
 
 mod coordinator;
-mod course;
-mod edition;
 mod floor;
-mod ledger;
+mod job_state;
 mod message;
 mod sequencer;
-mod terms;
+mod spec;
+mod stage_output;
+mod window_progress;
 mod worker;
 
-pub use coordinator::{Coordinator, CoordinatorAction, Verdict, heir};
-pub use course::{Base, Closing, Course, Debut, Harvest, Published};
-pub use edition::{Edition, Lap, Portion, Progress, Pull, StageRun};
+pub use coordinator::{Coordinator, CoordinatorAction, Verdict, successor};
 pub use floor::Floor;
-pub use ledger::{Commit, Costs, Digest, Duty, Ending, Home, Ledger, ParcelId, Shift, ShiftId, Tally};
-pub use message::{Offer, Orders, RebuildReport, Report, Role, Setback, ShiftReport, Slice};
+pub use job_state::{
+    Commit, Costs, Digest, Ending, JobState, MapPurpose, MapTask, MapTaskId, ParcelId, ReduceTask, Tally,
+};
+pub use message::{Assignment, MapTaskReport, Offer, RebuildReport, Report, Role, Slice, TaskFailure};
 pub use sequencer::{Probe, Sequencer};
-pub use terms::{Terms, Time};
+pub use spec::{JobSpec, Time};
+pub use stage_output::{Portion, Progress, Pull, StageOutputId, StageReport, StageRun};
+pub use window_progress::{Base, Closing, EmitWindows, EpochStart, Published, WindowProgress};
 pub use worker::{
-    Assignment, Delivery, Gathered, Holdup, Made, Output, Piece, Pulled, Source, Urgency, Worker, WorkerAction,
+    ChunkWork, Delivery, Gathered, Holdup, Made, Output, Piece, Pulled, Source, Urgency, Worker, WorkerAction,
 };

@@ -3,33 +3,33 @@
 use firstlight_model::{Cut, Failure, Label, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::terms::SENDERS_MAX;
-use crate::{Commit, Costs, Digest, Home, Lap, Ledger, ParcelId, Shift, ShiftId, Tally};
+use crate::spec::SENDERS_MAX;
+use crate::{Commit, Costs, Digest, JobState, MapTask, MapTaskId, ParcelId, ReduceTask, StageReport, Tally};
 
-/// One node's view of a stored ledger.
+/// One node's view of a stored job state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Orders {
-    /// The ledger's revision. A worker obeys only the highest that it has seen.
+pub struct Assignment {
+    /// The job state's revision. A worker obeys only the highest that it has seen.
     pub revision: u64,
-    /// The ledger's epoch.
+    /// The job state's epoch.
     pub epoch: u32,
     /// Where reports and yields go.
     pub coordinator: NodeId,
     /// Where slices go.
-    pub homes: Vec<Home>,
-    /// This node's shifts.
-    pub shifts: Vec<Shift>,
+    pub reduce_tasks: Vec<ReduceTask>,
+    /// This node's map tasks.
+    pub map_tasks: Vec<MapTask>,
     /// The latest cut's number.
     pub seq: u64,
-    /// The cut to reach, if this node is a home.
+    /// The cut to reach, if this node is a reducer.
     pub commit: Option<Commit>,
-    /// The nodes worth asking for kept runs, if this node is a home.
-    pub keepers: Vec<NodeId>,
+    /// The nodes worth asking for kept runs, if this node is a reducer.
+    pub shuffle_holders: Vec<NodeId>,
     /// Whether the job has a good estimate.
-    pub settled: bool,
+    pub usable: bool,
     /// Whether so many nodes map that they must take turns to send.
     pub is_crowded: bool,
-    /// The ledger's horizon.
+    /// The job state's horizon.
     pub horizon: Option<u32>,
     /// The chunks that a continuous job no longer needs.
     pub base: Option<Cut>,
@@ -39,24 +39,27 @@ pub struct Orders {
     pub ended: bool,
 }
 
-impl Orders {
-    pub(crate) fn new(ledger: &Ledger, node: NodeId, keepers: &[NodeId]) -> Orders {
-        let is_home = ledger.homes.iter().any(|home| home.node == node);
-        Orders {
-            revision: ledger.revision,
-            epoch: ledger.epoch,
-            coordinator: ledger.coordinator,
-            homes: ledger.homes.clone(),
-            shifts: ledger.shifts.iter().filter(|shift| shift.node == node).cloned().collect(),
-            seq: ledger.commit.seq,
-            commit: is_home.then(|| ledger.commit.clone()),
-            keepers: if is_home { keepers.to_vec() } else { Vec::new() },
-            settled: ledger.settled,
-            is_crowded: ledger.shifts.len() > SENDERS_MAX,
-            horizon: ledger.horizon,
-            base: ledger.commit.closing.as_ref().map(|closing| closing.base.cut.clone()),
-            is_live: ledger.course.as_ref().is_some_and(|course| !course.milestone.is_behind),
-            ended: ledger.ending.is_some(),
+impl Assignment {
+    pub(crate) fn new(job_state: &JobState, node: NodeId, shuffle_holders: &[NodeId]) -> Assignment {
+        let is_reduce_task = job_state.reduce_tasks.iter().any(|reduce_task| reduce_task.node == node);
+        Assignment {
+            revision: job_state.revision,
+            epoch: job_state.epoch,
+            coordinator: job_state.coordinator,
+            reduce_tasks: job_state.reduce_tasks.clone(),
+            map_tasks: job_state.map_tasks.iter().filter(|map_task| map_task.node == node).cloned().collect(),
+            seq: job_state.commit.seq,
+            commit: is_reduce_task.then(|| job_state.commit.clone()),
+            shuffle_holders: if is_reduce_task { shuffle_holders.to_vec() } else { Vec::new() },
+            usable: job_state.usable,
+            is_crowded: job_state.map_tasks.len() > SENDERS_MAX,
+            horizon: job_state.horizon,
+            base: job_state.commit.closing.as_ref().map(|closing| closing.base.cut.clone()),
+            is_live: job_state
+                .window_progress
+                .as_ref()
+                .is_some_and(|window_progress| !window_progress.target_frontier.is_behind),
+            ended: job_state.ending.is_some(),
         }
     }
 }
@@ -68,18 +71,18 @@ pub struct Report {
     pub number: u64,
     /// The revision of the orders that the worker follows.
     pub revision: u64,
-    /// Its shifts, by id.
-    pub shifts: Vec<ShiftReport>,
+    /// Its map tasks, by id.
+    pub map_tasks: Vec<MapTaskReport>,
     /// Its reducers that are short of the cut.
     pub rebuilds: Vec<RebuildReport>,
     /// Its runs of stages, for the current cut and constant.
-    pub laps: Vec<Lap>,
-    /// Homes that do not take its slices or give their stages' output, or do so far more slowly than the others.
-    pub stuck_on: Vec<Home>,
-    /// Homes that lost the last slice that it sent them. Alone, that may be only a hiccup.
-    pub unreached: Vec<Home>,
+    pub laps: Vec<StageReport>,
+    /// Reducers that do not take its slices or give their stages' output, or do so far more slowly than the others.
+    pub stuck_on: Vec<ReduceTask>,
+    /// Reducers that lost the last slice that it sent them. Alone, that may be only a hiccup.
+    pub unreached: Vec<ReduceTask>,
     /// Roles that it has had to give up.
-    pub setbacks: Vec<Setback>,
+    pub task_failures: Vec<TaskFailure>,
     /// How many chunks it has mapped in all.
     pub chunks_mapped: u64,
     /// Whether its mapping waits for room, which a commit would free.
@@ -96,11 +99,11 @@ pub struct Report {
     pub costs: Costs,
 }
 
-/// How one shift is getting on.
+/// How one map task is getting on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ShiftReport {
-    /// The shift.
-    pub id: ShiftId,
+pub struct MapTaskReport {
+    /// The map task.
+    pub id: MapTaskId,
     /// Its chunks that are not yet mapped.
     pub unmapped: u32,
     /// Its chunks in the open parcel, which would be sent if the coordinator collected now.
@@ -112,33 +115,33 @@ pub struct ShiftReport {
 /// A parcel that can be committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
-    /// Its place in its shift.
+    /// Its place in its map task.
     pub index: u32,
     /// Its chunks.
     pub label: Label,
     /// Their totals.
     pub tally: Tally,
-    /// [`placement`] of the homes that hold it. If a home has moved since, it must be delivered there first.
+    /// [`placement`] of the reducers that hold it. If a reducer has moved since, it must be delivered there first.
     pub placement: u32,
 }
 
-/// Identifies a set of homes: it rises whenever one moves.
-pub(crate) fn placement(homes: &[Home]) -> u32 {
-    homes.iter().map(|home| home.moves).sum()
+/// Identifies a set of reducers: it rises whenever one moves.
+pub(crate) fn placement(reduce_tasks: &[ReduceTask]) -> u32 {
+    reduce_tasks.iter().map(|reduce_task| reduce_task.moves).sum()
 }
 
 /// A reducer that is short of the cut.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RebuildReport {
     /// The reducer.
-    pub home: Home,
+    pub reduce_task: ReduceTask,
     /// The chunks that must be run again for it. Unknown while it still looks for checkpoints and kept runs.
     pub lacking: Option<Label>,
 }
 
 /// A role that a worker could not carry out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Setback {
+pub struct TaskFailure {
     /// Which.
     pub role: Role,
     /// Why.
@@ -148,23 +151,23 @@ pub struct Setback {
 /// One of the things that a worker does for a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
-    /// Mapping a shift.
-    Shift(ShiftId),
+    /// Mapping a map task.
+    MapTask(MapTaskId),
     /// Reducing a partition.
-    Home(Home),
+    ReduceTask(ReduceTask),
 }
 
 /// Says what one reducer's share of a parcel is. The data follows it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Slice {
     /// The reducer that it is for.
-    pub home: Home,
+    pub reduce_task: ReduceTask,
     /// The parcel.
     pub parcel: ParcelId,
     /// The parcel's chunks.
     pub label: Label,
     /// The sum of their digests.
     pub digest: Digest,
-    /// The revision of the sender's orders. A node with older ones may not yet know that it is this home.
+    /// The revision of the sender's orders. A node with older ones may not yet know that it is this reducer.
     pub revision: u64,
 }

@@ -9,7 +9,7 @@ use std::{fmt, slice};
 
 use bytes::Bytes;
 use firstlight_model::{ChunkId, Cut};
-use firstlight_protocol::{Commit, Ending, Ledger, Published, Tally, Terms, Time};
+use firstlight_protocol::{Commit, Ending, JobSpec, JobState, Published, Tally, Time};
 
 use crate::dice::millis;
 use crate::staging::clean_run;
@@ -71,7 +71,7 @@ impl fmt::Display for Violation {
 #[derive(Clone)]
 pub(crate) struct Answer {
     pub(crate) commit: Commit,
-    pub(crate) yields: Vec<Bytes>,
+    pub(crate) partial_results: Vec<Bytes>,
     /// The windows that are shown with it.
     pub(crate) published: Published,
 }
@@ -88,9 +88,9 @@ pub(crate) struct Judge {
 }
 
 impl Judge {
-    pub(crate) fn new(scenario: &Scenario, terms: &Terms) -> Judge {
+    pub(crate) fn new(scenario: &Scenario, spec: &JobSpec) -> Judge {
         Judge {
-            end: terms.scan.end(),
+            end: spec.scan.end(),
             stored_cuts: BTreeMap::new(),
             calm_from: scenario.hazards.until,
             time_allowed: scenario.time_allowed(),
@@ -108,23 +108,23 @@ impl World {
         (100 * commit.cut.prefixes().iter().sum::<u32>()).checked_div(self.scenario.chunks).unwrap_or(100)
     }
 
-    pub(crate) fn on_ledger_stored(&mut self, before: Option<&Ledger>, ledger: &Ledger) {
-        trace!(self, "stored {ledger:?}");
-        let cuts = self.judge.stored_cuts.entry(ledger.commit.seq).or_default();
-        if !cuts.contains(&ledger.commit.cut) {
-            cuts.push(ledger.commit.cut.clone());
+    pub(crate) fn on_job_state_stored(&mut self, before: Option<&JobState>, job_state: &JobState) {
+        trace!(self, "stored {job_state:?}");
+        let cuts = self.judge.stored_cuts.entry(job_state.commit.seq).or_default();
+        if !cuts.contains(&job_state.commit.cut) {
+            cuts.push(job_state.commit.cut.clone());
         }
         if let Some(before) = before {
-            self.mark_decisions(before, ledger);
+            self.mark_decisions(before, job_state);
             if let Some(ending) = &before.ending {
                 self.violate(Check::ExactResult, format!("a job that had ended as {ending:?} was written again"));
             }
         }
-        self.check_publication(ledger);
-        let percent = self.percent_of(&ledger.commit);
+        self.check_publication(job_state);
+        let percent = self.percent_of(&job_state.commit);
         self.reach(|moment| matches!(moment, Moment::Coverage(due) if due <= percent));
-        if let Some(ending) = &ledger.ending {
-            self.check_ending(ending, ledger.epoch);
+        if let Some(ending) = &job_state.ending {
+            self.check_ending(ending, job_state.epoch);
             self.outcome.ended_at = Some(self.now);
             self.heal_everything();
         }
@@ -157,7 +157,7 @@ impl World {
 
     /// How `answer` differs from one that counts each chunk of `cut` once.
     fn flaw_in(&self, answer: &Answer, cut: &Cut) -> Option<String> {
-        let skipped = self.terms.continuous.as_ref().map(|it| it.start.end.label()).unwrap_or_default();
+        let skipped = self.spec.continuous.as_ref().map(|it| it.start.end.label()).unwrap_or_default();
         let expected: Vec<ChunkId> = cut.label().minus(&skipped).chunks().collect();
         let digest = match self.scenario.fickle {
             true => answer.commit.tally.digest,
@@ -169,10 +169,10 @@ impl World {
             return Some(format!("it claims {:?}, and its cut has {tally:?}", answer.commit.tally));
         }
         let expected = self.forget(&answer.commit, self.output_of(expected.into_iter()));
-        let last_stage = clean_run(&self.terms.wiring, self.terms.reducers, cut).pop();
+        let last_stage = clean_run(&self.spec.wiring, self.spec.reducers, cut).pop();
         (0..self.scenario.reducers).find_map(|partition| {
             let expected = last_stage.as_ref().map_or(&expected[..], |made| slice::from_ref(&made[partition as usize]));
-            let found = answer.yields.get(partition as usize).map(|bytes| data::decode(bytes));
+            let found = answer.partial_results.get(partition as usize).map(|bytes| data::decode(bytes));
             let Some((_, chunks)) = found.filter(|(number, _)| *number == partition) else {
                 return Some(format!("partition {partition} is missing"));
             };

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use firstlight_model::NodeId;
-use firstlight_protocol::{Ending, Floor, Ledger, Published, Time};
+use firstlight_protocol::{Ending, Floor, JobState, Published, Time};
 
 use crate::Mark;
 use crate::checks::Answer;
@@ -28,7 +28,7 @@ const CLIENT_PATIENCE: Duration = millis(1500);
 /// How often a stream looks at its feed.
 const RECONNECT_PAUSE: Duration = millis(100);
 
-/// After this long without news, a stream reads the ledger again.
+/// After this long without news, a stream reads the job state again.
 const DOUBT: Duration = millis(1500);
 const SUSPECT_DOUBT: Duration = millis(250);
 
@@ -43,7 +43,7 @@ const STORE_GRACE: Duration = millis(1000);
 
 pub(crate) struct Client {
     stream: Stream,
-    /// The stream's floor, once its node has read the ledger.
+    /// The stream's floor, once its node has read the job state.
     floor: Option<Floor>,
     feed: Option<Feed>,
     /// Since when the stream has reached no coordinator.
@@ -73,7 +73,7 @@ struct Feed {
     via: NodeId,
     /// When the way there was last whole.
     whole_at: Time,
-    /// When there was last news, or the ledger was read for lack of it.
+    /// When there was last news, or the job state was read for lack of it.
     doubted_at: Time,
     /// When the coordinator was last asked. Asking may be lost here, so it is repeated.
     asked_at: Time,
@@ -148,7 +148,7 @@ impl World {
     }
 
     fn cancel(&mut self, node: NodeId) {
-        let read = |world: &mut World| world.store.ledger().map(|ledger| ledger.coordinator);
+        let read = |world: &mut World| world.store.job_state().map(|job_state| job_state.coordinator);
         self.ask_store(node, read, move |world, owner| {
             let Some(owner) = owner.flatten() else { return };
             world.judge.may_stop = true;
@@ -166,9 +166,9 @@ impl World {
         let after = if self.dice.percent(50) { seen.0 } else { 0 };
         self.on(node, Duration::ZERO, move |world| {
             world.tend(stream);
-            world.read_ledger(stream, move |world, ledger, _| {
-                world.clients[client].floor = Some(Floor::new(after, ledger.commit.seq));
-                world.open_feed(stream, ledger.epoch, ledger.coordinator, node);
+            world.read_job_state(stream, move |world, job_state, _| {
+                world.clients[client].floor = Some(Floor::new(after, job_state.commit.seq));
+                world.open_feed(stream, job_state.epoch, job_state.coordinator, node);
             });
         });
     }
@@ -178,27 +178,29 @@ impl World {
         (!others.is_empty()).then(|| self.dice.pick(&others))
     }
 
-    /// Ends the stream if the store is away or the job is over. Or else `then` gets the ledger, and whether its
+    /// Ends the stream if the store is away or the job is over. Or else `then` gets the job state, and whether its
     /// coordinator holds a lease.
-    fn read_ledger(&mut self, stream: Stream, then: impl FnOnce(&mut World, &Ledger, bool) + 'static) {
+    fn read_job_state(&mut self, stream: Stream, then: impl FnOnce(&mut World, &JobState, bool) + 'static) {
         let read = |world: &mut World| {
-            let ledger = world.store.ledger()?;
-            Some((ledger.clone(), world.store.holds_lease(world.now, ledger.coordinator)))
+            let job_state = world.store.job_state()?;
+            Some((job_state.clone(), world.store.holds_lease(world.now, job_state.coordinator)))
         };
         self.ask_store(stream.node, read, move |world, found| {
-            if let Some(course) = found.iter().flatten().find_map(|(ledger, _)| ledger.course.as_ref()) {
-                world.catch_up(stream, &course.published);
+            if let Some(window_progress) =
+                found.iter().flatten().find_map(|(job_state, _)| job_state.window_progress.as_ref())
+            {
+                world.catch_up(stream, &window_progress.published);
             }
             let Some(client) = world.client_of(stream) else { return };
-            let Some((ledger, holds_lease)) = found.flatten() else {
+            let Some((job_state, holds_lease)) = found.flatten() else {
                 return world.on(stream.node, STORE_GRACE, move |world| world.end_stream(stream));
             };
-            client.has_ending = ledger.ending.is_some();
-            match ledger.ending {
-                None => then(world, &ledger, holds_lease),
+            client.has_ending = job_state.ending.is_some();
+            match job_state.ending {
+                None => then(world, &job_state, holds_lease),
                 Some(Ending::Failed(_)) => {}
-                Some(_) if ledger.course.is_some() => {}
-                Some(_) => world.give_answer(stream.client, world.store.results[&ledger.epoch].clone().as_deref()),
+                Some(_) if job_state.window_progress.is_some() => {}
+                Some(_) => world.give_answer(stream.client, world.store.results[&job_state.epoch].clone().as_deref()),
             }
         });
     }
@@ -248,8 +250,8 @@ impl World {
         let doubt = if self.suspects(stream.node, feed.owner) { SUSPECT_DOUBT } else { DOUBT };
         if now - feed.doubted_at >= doubt {
             feed.doubted_at = now;
-            self.read_ledger(stream, move |world, ledger, _| {
-                let is_deposed = |open: &mut Feed| open.epoch == feed.epoch && open.epoch != ledger.epoch;
+            self.read_job_state(stream, move |world, job_state, _| {
+                let is_deposed = |open: &mut Feed| open.epoch == feed.epoch && open.epoch != job_state.epoch;
                 if world.clients[stream.client].feed.take_if(is_deposed).is_some() {
                     world.on_feed_lost(stream, feed.epoch);
                 }
@@ -260,14 +262,14 @@ impl World {
 
     fn on_feed_lost(&mut self, stream: Stream, epoch: u32) {
         let lost_at = *self.clients[stream.client].lost_at.get_or_insert(self.now);
-        self.read_ledger(stream, move |world, ledger, holds_lease| {
-            let (owner, has_failed) = (ledger.coordinator, ledger.epoch == epoch);
+        self.read_job_state(stream, move |world, job_state, holds_lease| {
+            let (owner, has_failed) = (job_state.coordinator, job_state.epoch == epoch);
             if has_failed && holds_lease && world.now - lost_at > UNREACHED_MAX {
                 return world.end_stream(stream);
             }
             let members = world.process(stream.node).members.clone();
             let via = if has_failed { world.pick_other(&members, &[owner, stream.node]) } else { None };
-            world.open_feed(stream, ledger.epoch, owner, via.unwrap_or(stream.node));
+            world.open_feed(stream, job_state.epoch, owner, via.unwrap_or(stream.node));
         });
     }
 

@@ -5,8 +5,10 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use firstlight_model::{Failure, JobId, Milestone, NodeId};
-use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ledger, Published, Report, Time, Verdict, heir};
+use firstlight_model::{Failure, JobId, NodeId, TargetFrontier};
+use firstlight_protocol::{
+    Commit, Coordinator, CoordinatorAction, JobState, Published, Report, Time, Verdict, successor,
+};
 
 use crate::checks::{Answer, POISONED};
 use crate::clients::Stream;
@@ -22,7 +24,7 @@ const BATCH_PER_NODE: Duration = Duration::from_micros(10);
 
 pub(crate) struct Coordinating {
     coordinator: Coordinator,
-    /// The version of the last ledger that it read or wrote.
+    /// The version of the last job state that it read or wrote.
     version: Version,
     poll_at: Time,
     /// The answer that was made last.
@@ -36,7 +38,7 @@ pub(crate) struct Coordinating {
 
 impl Coordinating {
     pub(crate) fn epoch(&self) -> u32 {
-        self.coordinator.ledger().epoch
+        self.coordinator.job_state().epoch
     }
 }
 
@@ -77,13 +79,15 @@ impl World {
         }
     }
 
-    /// The job is looked after by the node that its hint names, or once that is absent, by its heir.
-    pub(crate) fn adopt_if_orphaned(&mut self, id: NodeId, named: NodeId) {
+    /// The job is looked after by the node that its hint names, or once that is absent, by its successor.
+    pub(crate) fn take_over_if_orphaned(&mut self, id: NodeId, named: NodeId) {
         let members = self.process(id).members.clone();
         let responds = |&node: &NodeId| !self.is_refused(id, node) && !self.suspects(id, node);
         let guardian = match members.binary_search(&named).is_ok() && responds(&named) {
             true => Some(named),
-            false => heir(JobId(self.scenario.seed), &members.iter().copied().filter(responds).collect::<Vec<_>>()),
+            false => {
+                successor(JobId(self.scenario.seed), &members.iter().copied().filter(responds).collect::<Vec<_>>())
+            }
         };
         if guardian != Some(id) {
             return;
@@ -95,12 +99,13 @@ impl World {
             id,
             |world| world.store.read(),
             move |world, stored| {
-                let Some((version, ledger)) = stored else { return };
-                if ledger.as_ref().is_some_and(|ledger| ledger.ending.is_some()) {
+                let Some((version, job_state)) = stored else { return };
+                if job_state.as_ref().is_some_and(|job_state| job_state.ending.is_some()) {
                     return world.replace_hint(id, named, None);
                 }
-                let owner = ledger.as_ref().map_or(named, |ledger| ledger.coordinator);
-                let is_early = ledger.as_ref().is_some_and(|it| it.may_be_taken_early()) && world.is_absent(id, owner);
+                let owner = job_state.as_ref().map_or(named, |job_state| job_state.coordinator);
+                let is_early =
+                    job_state.as_ref().is_some_and(|it| it.may_be_taken_early()) && world.is_absent(id, owner);
                 let holds_lease = move |world: &World| world.store.holds_lease(world.now, owner);
                 if is_early && holds_lease(world) {
                     world.mark(Mark::EarlyTakeover);
@@ -108,7 +113,7 @@ impl World {
                 let is_taken = move |world: &mut World| owner != id && !is_early && holds_lease(world);
                 world.ask_store(id, is_taken, move |world, is_taken| match is_taken {
                     Some(true) => world.replace_hint(id, named, Some(owner)),
-                    Some(false) if world.process(id).coordinating.is_none() => world.coordinate(id, version, ledger),
+                    Some(false) if world.process(id).coordinating.is_none() => world.coordinate(id, version, job_state),
                     _ => {}
                 });
             },
@@ -137,11 +142,11 @@ impl World {
         }
     }
 
-    fn coordinate(&mut self, id: NodeId, version: Version, stored: Option<Rc<Ledger>>) {
+    fn coordinate(&mut self, id: NodeId, version: Version, stored: Option<Rc<JobState>>) {
         trace!(self, "{id} takes the job on");
-        let (now, terms) = (self.clock(id), self.terms.clone());
+        let (now, spec) = (self.clock(id), self.spec.clone());
         let mut coordinator =
-            Coordinator::new(now, id, terms, stored.map(Rc::unwrap_or_clone), &self.process(id).members);
+            Coordinator::new(now, id, spec, stored.map(Rc::unwrap_or_clone), &self.process(id).members);
         coordinator.on_leaving(&self.leaving);
         self.process(id).coordinating = Some(Coordinating {
             coordinator,
@@ -184,25 +189,29 @@ impl World {
 
     fn perform_for_coordinator(&mut self, id: NodeId, action: CoordinatorAction) {
         match action {
-            CoordinatorAction::Store(ledger) => {
-                if ledger.ending.is_some() {
+            CoordinatorAction::Store(job_state) => {
+                if job_state.ending.is_some() {
                     let answer = self.coordinating(id).answer.take();
-                    self.store.results.insert(ledger.epoch, answer);
+                    self.store.results.insert(job_state.epoch, answer);
                     self.reach(|moment| moment == Moment::FinalCommit);
                 }
-                self.store_ledger(id, Rc::from(ledger));
+                self.store_job_state(id, Rc::from(job_state));
             }
-            CoordinatorAction::Order { to, orders, introduce } => {
-                self.send(id, to, move |world| world.on_orders(to, orders, introduce));
+            CoordinatorAction::Assign { to, assignment, introduce } => {
+                self.send(id, to, move |world| world.on_assignment(to, assignment, introduce));
             }
-            CoordinatorAction::Collect { to, shift } => {
-                self.send(id, to, move |world| _ = world.tell_worker(to, |worker, _| worker.on_collect(shift)));
+            CoordinatorAction::Collect { to, map_task } => {
+                self.send(id, to, move |world| _ = world.tell_worker(to, |worker, _| worker.on_collect(map_task)));
             }
-            CoordinatorAction::Finish { commit, yields } => self.finish(id, commit, yields),
-            CoordinatorAction::Harvest { commit, yields, first_seq } => {
-                self.harvest(id, Rc::new(Answer { commit, yields, published: Published::default() }), first_seq);
+            CoordinatorAction::Finish { commit, partial_results } => self.finish(id, commit, partial_results),
+            CoordinatorAction::EmitWindows { commit, partial_results, first_seq } => {
+                self.harvest(
+                    id,
+                    Rc::new(Answer { commit, partial_results, published: Published::default() }),
+                    first_seq,
+                );
             }
-            CoordinatorAction::Scout { from, .. } => self.scout(id, from),
+            CoordinatorAction::FindFrontier { from, .. } => self.scout(id, from),
             CoordinatorAction::Show => self.show(id),
             CoordinatorAction::Recovering(false) => {}
             CoordinatorAction::Recovering(true) => {
@@ -210,23 +219,23 @@ impl World {
                 self.reach(|moment| moment == Moment::Recovery);
             }
             CoordinatorAction::Retire => {
-                let successor = self.coordinating(id).coordinator.ledger().coordinator;
+                let successor = self.coordinating(id).coordinator.job_state().coordinator;
                 self.process(id).coordinating = None;
                 if successor != id {
-                    self.send(id, successor, move |world| world.adopt_if_orphaned(successor, successor));
+                    self.send(id, successor, move |world| world.take_over_if_orphaned(successor, successor));
                 }
             }
         }
     }
 
     /// Tries until the store says what became of the write. A conflict may be with an earlier try of the same one.
-    fn store_ledger(&mut self, id: NodeId, ledger: Rc<Ledger>) {
+    fn store_job_state(&mut self, id: NodeId, job_state: Rc<JobState>) {
         let Coordinating { version: previous, life, .. } = self.coordinating(id);
-        let (previous, life, written) = (*previous, Rc::downgrade(life), ledger.clone());
+        let (previous, life, written) = (*previous, Rc::downgrade(life), job_state.clone());
         let write = move |world: &mut World| {
-            let before = world.store.ledger().cloned();
+            let before = world.store.job_state().cloned();
             if world.store.replace(previous, written.clone()) {
-                world.on_ledger_stored(before.as_deref(), &written);
+                world.on_job_state_stored(before.as_deref(), &written);
             } else if before.as_ref() == Some(&written) {
                 world.mark(Mark::DoubtfulWriteFound);
             } else {
@@ -236,7 +245,7 @@ impl World {
         };
         self.ask_store(id, write, move |world, outcome| match outcome {
             _ if life.upgrade().is_none() => {}
-            None => world.on(id, RETRY_PAUSE, move |world| world.store_ledger(id, ledger)),
+            None => world.on(id, RETRY_PAUSE, move |world| world.store_job_state(id, job_state)),
             Some(Some(version)) => {
                 world.coordinating(id).version = version;
                 world.tell_coordinator(id, |coordinator, _| coordinator.on_stored());
@@ -249,18 +258,19 @@ impl World {
         });
     }
 
-    fn finish(&mut self, id: NodeId, commit: Commit, yields: Vec<Bytes>) {
+    fn finish(&mut self, id: NodeId, commit: Commit, partial_results: Vec<Bytes>) {
         let life = Rc::downgrade(&self.coordinating(id).life);
-        let answer = Rc::new(Answer { commit, yields, published: Published::default() });
-        let is_unmoved = self.coordinating(id).coordinator.ledger().homes.iter().all(|home| home.moves == 0);
-        let verdict = match self.scenario.spoils_yields && answer.commit.complete && is_unmoved {
-            true => Err(Failure::Transient("shelved rows are damaged".to_owned())),
+        let answer = Rc::new(Answer { commit, partial_results, published: Published::default() });
+        let is_unmoved =
+            self.coordinating(id).coordinator.job_state().reduce_tasks.iter().all(|reduce_task| reduce_task.moves == 0);
+        let verdict = match self.scenario.spoils_partial_results && answer.commit.complete && is_unmoved {
+            true => Err(Failure::Transient("spilled rows are damaged".to_owned())),
             false => self.verdict_on(&answer),
         };
         let delay = self.dice.about(self.scenario.reduce_time);
         self.on(id, delay, move |world| {
             if life.upgrade().is_some() {
-                if verdict.as_ref().is_ok_and(|&verdict| verdict != Verdict::Barren) {
+                if verdict.as_ref().is_ok_and(|&verdict| verdict != Verdict::NoAnswer) {
                     world.coordinating(id).answer = Some(answer);
                 }
                 world.tell_coordinator(id, |coordinator, now| coordinator.on_finished(now, verdict));
@@ -278,20 +288,20 @@ impl World {
             None => world.harvest(id, answer, first_seq),
             Some(harvest) => {
                 world.coordinating(id).answer = Some(answer);
-                world.tell_coordinator(id, |coordinator, _| coordinator.on_harvested(Ok(harvest)));
+                world.tell_coordinator(id, |coordinator, _| coordinator.on_windows_emitted(Ok(harvest)));
             }
         });
     }
 
-    fn scout(&mut self, id: NodeId, from: Milestone) {
+    fn scout(&mut self, id: NodeId, from: TargetFrontier) {
         let (life, last) = (Rc::downgrade(&self.coordinating(id).life), from.clone());
         let look = move |world: &mut World| world.look_past(&last);
         self.ask_store(id, look, move |world, found| {
             world.on(id, RETRY_PAUSE / 2, move |world| match found.flatten() {
                 _ if life.upgrade().is_none() => {}
                 None => world.scout(id, from),
-                Some(milestone) => {
-                    _ = world.tell_coordinator(id, |coordinator, _| coordinator.on_scouted(Ok(milestone)))
+                Some(target_frontier) => {
+                    _ = world.tell_coordinator(id, |coordinator, _| coordinator.on_frontier_found(Ok(target_frontier)))
                 }
             });
         });
@@ -307,22 +317,22 @@ impl World {
         if self.scenario.poison == Some(Poison::Finishing) && answer.commit.complete {
             Err(Failure::Permanent(POISONED.to_owned()))
         } else if self.has_no_answer(&answer.commit) {
-            Ok(Verdict::Barren)
+            Ok(Verdict::NoAnswer)
         } else if self.scenario.sufficient_percent.is_some_and(|enough| percent >= enough) {
             self.judge.may_stop = true;
             Ok(Verdict::Sufficient)
         } else if percent >= self.scenario.settled_percent {
-            Ok(Verdict::Settled)
+            Ok(Verdict::Usable)
         } else {
-            Ok(Verdict::Rough)
+            Ok(Verdict::Imprecise)
         }
     }
 
     fn show(&mut self, id: NodeId) {
         let coordinating = self.coordinating(id);
         let Some(mut answer) = coordinating.answer.clone() else { return };
-        if let Some(course) = &coordinating.coordinator.ledger().course {
-            Rc::make_mut(&mut answer).published = course.published.clone();
+        if let Some(window_progress) = &coordinating.coordinator.job_state().window_progress {
+            Rc::make_mut(&mut answer).published = window_progress.published.clone();
         }
         coordinating.shown = Some(answer.clone());
         let followers = coordinating.followers.clone();

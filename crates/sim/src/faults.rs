@@ -45,15 +45,15 @@ pub enum Moment {
     Publication(u32),
 }
 
-/// Some nodes. Roles are as the stored ledger has them when the fault strikes.
+/// Some nodes. Roles are as the stored job state has them when the fault strikes.
 #[derive(Clone, Debug)]
 pub enum Victim {
     /// The nodes in these seats.
     Seats(Range<u32>),
     /// The job's coordinator.
     Coordinator,
-    /// The homes of these partitions.
-    Homes(Range<Partition>),
+    /// The reducers of these partitions.
+    ReduceTasks(Range<Partition>),
 }
 
 /// What is done to a fault's victims.
@@ -134,13 +134,16 @@ impl World {
     }
 
     fn seats_of(&self, victim: &Victim) -> Vec<u32> {
-        let ledger = self.store.ledger();
+        let job_state = self.store.job_state();
         match victim {
             Victim::Seats(seats) => seats.clone().collect(),
-            Victim::Coordinator => vec![ledger.map_or(0, |ledger| ledger.coordinator.seat)],
-            Victim::Homes(partitions) => {
-                let homes = ledger.iter().flat_map(|ledger| &ledger.homes);
-                homes.filter(|home| partitions.contains(&home.partition)).map(|home| home.node.seat).collect()
+            Victim::Coordinator => vec![job_state.map_or(0, |job_state| job_state.coordinator.seat)],
+            Victim::ReduceTasks(partitions) => {
+                let reduce_tasks = job_state.iter().flat_map(|job_state| &job_state.reduce_tasks);
+                reduce_tasks
+                    .filter(|reduce_task| partitions.contains(&reduce_task.partition))
+                    .map(|reduce_task| reduce_task.node.seat)
+                    .collect()
             }
         }
     }

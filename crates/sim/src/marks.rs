@@ -2,7 +2,7 @@
 //!
 //! The protocol has no counters for this. Each mark is inferred from what it stores, asks for or frees.
 
-use firstlight_protocol::{Duty, Ledger, Shift};
+use firstlight_protocol::{JobState, MapPurpose, MapTask};
 
 use crate::world::World;
 
@@ -36,7 +36,7 @@ marks! {
     Takeover,
     /// That happened after its last cut was stored.
     TakeoverAtLastCut,
-    /// An heir did not wait for the lease of a coordinator that was gone or silent.
+    /// A successor did not wait for the lease of a coordinator that was gone or silent.
     EarlyTakeover,
     /// A coordinator that was cut off named its successor.
     Handover,
@@ -44,9 +44,9 @@ marks! {
     Deposed,
     /// A write of unknown outcome turned out to have happened.
     DoubtfulWriteFound,
-    /// A partition was given a new home.
+    /// A partition was given a new reducer.
     ReducerMoved,
-    /// Its old home was alive, but slow.
+    /// Its old reducer was alive, but slow.
     SlowReducerMoved,
     /// A reducer was given its checkpoint.
     CheckpointRestored,
@@ -55,9 +55,9 @@ marks! {
     /// A kept run was wanted, and had been evicted.
     KeptRunEvicted,
     /// Committed chunks were given out again.
-    Refill,
-    /// One refill served several reducers.
-    SharedRefill,
+    Recompute,
+    /// One recompute served several reducers.
+    SharedRecompute,
     /// A straggler's chunks were given to other nodes too.
     Race,
     /// The straggler's work was committed.
@@ -78,7 +78,7 @@ marks! {
     StaleAnswerRefused,
     /// A pull was held for as long as it could be, and the output was still not made.
     OutputAwaited,
-    /// A constant stage was run at a home that had moved.
+    /// A constant stage was run at a reducer that had moved.
     ConstantStageRedone,
     /// The last cut was stored while the stages of the one before were still running.
     EstimateGivenUp,
@@ -103,16 +103,29 @@ impl Mark {
 }
 
 impl World {
-    /// Marks what was decided between two stored ledgers.
-    pub(crate) fn mark_decisions(&mut self, before: &Ledger, after: &Ledger) {
-        let mut moved = before.homes.iter().zip(&after.homes).filter(|(old, new)| old != new).map(|(old, _)| old.node);
+    /// Marks what was decided between two stored job states.
+    pub(crate) fn mark_decisions(&mut self, before: &JobState, after: &JobState) {
+        let mut moved = before
+            .reduce_tasks
+            .iter()
+            .zip(&after.reduce_tasks)
+            .filter(|(old, new)| old != new)
+            .map(|(old, _)| old.node);
         let is_slow = |node| self.is_alive(node) && self.now < self.node(node).ailments.slow_reducing;
-        let refilled = || after.shifts.iter().filter(|shift| shift.id >= before.next_shift).map(|shift| &shift.duty);
-        let is_raced = |shift: &&Shift| matches!(shift.duty, Duty::Advance { raced: true, .. });
-        let raced = || before.shifts.iter().filter(is_raced);
+        let recomputed = || {
+            after
+                .map_tasks
+                .iter()
+                .filter(|map_task| map_task.id >= before.next_map_task)
+                .map(|map_task| &map_task.purpose)
+        };
+        let is_speculated =
+            |map_task: &&MapTask| matches!(map_task.purpose, MapPurpose::Advance { speculated: true, .. });
+        let speculated = || before.map_tasks.iter().filter(is_speculated);
         let is_new_cut = after.commit.seq > before.commit.seq;
-        let is_committed = |shift: &Shift| after.commit.parcels.iter().any(|parcel| parcel.shift == shift.id);
-        let is_overtaken = |shift: &Shift| shift.todo.chunks().any(|chunk| after.commit.cut.contains(chunk));
+        let is_committed =
+            |map_task: &MapTask| after.commit.parcels.iter().any(|parcel| parcel.map_task == map_task.id);
+        let is_overtaken = |map_task: &MapTask| map_task.todo.chunks().any(|chunk| after.commit.cut.contains(chunk));
 
         let marks = [
             (Mark::Takeover, after.epoch > before.epoch),
@@ -127,11 +140,18 @@ impl World {
             ),
             (Mark::ReducerMoved, moved.clone().next().is_some()),
             (Mark::SlowReducerMoved, moved.any(is_slow)),
-            (Mark::Refill, refilled().any(|duty| matches!(duty, Duty::Refill(_)))),
-            (Mark::SharedRefill, refilled().any(|duty| matches!(duty, Duty::Refill(homes) if homes.len() > 1))),
-            (Mark::Race, after.shifts.iter().filter(is_raced).count() > raced().count()),
-            (Mark::RaceWonByStraggler, is_new_cut && raced().any(is_committed)),
-            (Mark::RaceWonByHelpers, is_new_cut && raced().any(|shift| !is_committed(shift) && is_overtaken(shift))),
+            (Mark::Recompute, recomputed().any(|purpose| matches!(purpose, MapPurpose::Recompute(_)))),
+            (
+                Mark::SharedRecompute,
+                recomputed()
+                    .any(|purpose| matches!(purpose, MapPurpose::Recompute(reduce_tasks) if reduce_tasks.len() > 1)),
+            ),
+            (Mark::Race, after.map_tasks.iter().filter(is_speculated).count() > speculated().count()),
+            (Mark::RaceWonByStraggler, is_new_cut && speculated().any(is_committed)),
+            (
+                Mark::RaceWonByHelpers,
+                is_new_cut && speculated().any(|map_task| !is_committed(map_task) && is_overtaken(map_task)),
+            ),
         ];
         marks.into_iter().filter(|&(_, happened)| happened).for_each(|(mark, _)| self.mark(mark));
     }

@@ -190,7 +190,7 @@ impl World {
             let Some((members, hint)) = view else { return };
             world.on_members(id, members);
             match hint {
-                Some(named) => world.adopt_if_orphaned(id, named),
+                Some(named) => world.take_over_if_orphaned(id, named),
                 None => world.end_work(id),
             }
         });

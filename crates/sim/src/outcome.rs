@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use firstlight_protocol::{Ledger, Time};
+use firstlight_protocol::{JobState, Time};
 use rayon::prelude::*;
 
 use crate::{Check, Mark, Scenario, Violation};
@@ -15,8 +15,8 @@ use crate::{Check, Mark, Scenario, Violation};
 pub struct Outcome {
     /// The first check that failed.
     pub violation: Option<Violation>,
-    /// The last ledger that was stored.
-    pub ledger: Option<Ledger>,
+    /// The last job state that was stored.
+    pub job_state: Option<JobState>,
     /// When the job ended.
     pub ended_at: Option<Time>,
     /// When each fault struck.

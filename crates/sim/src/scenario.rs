@@ -88,8 +88,8 @@ pub struct Scenario {
     pub shows_slowdown: bool,
     /// Whether a crash leaves the machine up, to refuse connections.
     pub refuses: bool,
-    /// Whether the last cut's yields are of no use, if they come from homes that have never moved.
-    pub spoils_yields: bool,
+    /// Whether the last cut's yields are of no use, if they come from reducers that have never moved.
+    pub spoils_partial_results: bool,
     /// What fails wherever it is tried.
     pub poison: Option<Poison>,
     /// What goes wrong by chance.
@@ -165,7 +165,7 @@ impl Scenario {
             fickle: false,
             shows_slowdown: false,
             refuses: false,
-            spoils_yields: false,
+            spoils_partial_results: false,
             poison: None,
             hazards: Hazards::default(),
             faults: Vec::new(),
@@ -216,7 +216,7 @@ impl Scenario {
             fickle: false,
             shows_slowdown: seed.is_multiple_of(2),
             refuses: seed.is_multiple_of(3),
-            spoils_yields: seed.is_multiple_of(11),
+            spoils_partial_results: seed.is_multiple_of(11),
             poison: (chunks > 0 && dice.percent(3)).then(|| dice.pick(&poisons)),
             hazards: Hazards::random(dice, length),
             faults: Vec::new(),
@@ -262,7 +262,7 @@ impl Scenario {
         let (seat, partition) = (dice.within(0..=self.nodes - 1), dice.within(0..=self.reducers - 1));
         let victim = match dice.within(0..=9) {
             0..=2 => Victim::Coordinator,
-            3..=4 => Victim::Homes(partition..partition + 1),
+            3..=4 => Victim::ReduceTasks(partition..partition + 1),
             5..=6 => Victim::Seats(seat..seat + 1),
             7..=8 => Victim::Seats(seat..dice.within(seat + 1..=self.nodes)),
             _ => Victim::Seats(0..self.nodes),
@@ -314,7 +314,7 @@ impl Scenario {
         // With no room, each chunk waits for the one before it to be committed.
         let waiting =
             if self.cramped { (self.map_time + answering + 4 * self.every) * self.chunks } else { Time::ZERO };
-        // A stream is waited for, and at worst each of its chunks has a milestone to itself.
+        // A stream is waited for, and at worst each of its chunks has a target frontier to itself.
         let round = self.map_time + answering + 6 * (self.store_latency + self.latency) + millis(200);
         let waiting =
             waiting + self.stream.map_or(Time::ZERO, |stream| stream.lasts + round * (self.chunks + self.maps));

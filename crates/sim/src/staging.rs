@@ -66,40 +66,43 @@ fn record(stage: StageId, partition: Partition, inputs: &[Vec<ChunkId>]) -> Chun
 
 impl World {
     pub(crate) fn run_stage(&mut self, run: StageRun, commit: Option<Commit>, inputs: Vec<Gathered<Data>>) {
-        let (home, stage, wiring) = (run.home, run.edition.stage, &self.terms.wiring);
+        let (reduce_task, stage, wiring) = (run.reduce_task, run.stage_output.stage, &self.spec.wiring);
         let read = |(input, gathered): (&Input, &Gathered<Data>)| {
-            data::read(&gathered.pieces, if matches!(input, Input::Whole(_)) { UNSLICED } else { home.partition })
+            data::read(
+                &gathered.pieces,
+                if matches!(input, Input::Whole(_)) { UNSLICED } else { reduce_task.partition },
+            )
         };
         let read: Vec<Vec<ChunkId>> = wiring.inputs(stage).iter().zip(&inputs).map(read).collect();
-        let (made, is_last) = (record(stage, home.partition, &read), wiring.is_last(stage));
+        let (made, is_last) = (record(stage, reduce_task.partition, &read), wiring.is_last(stage));
         let reads_shares = wiring.inputs(stage).iter().any(|input| matches!(input, Input::Share(_)));
-        let size = if reads_shares && self.scenario.hot_partition == Some(home.partition) { HUGE } else { 1 };
-        trace!(self, "  {} runs {run:?}", home.node);
+        let size = if reads_shares && self.scenario.hot_partition == Some(reduce_task.partition) { HUGE } else { 1 };
+        trace!(self, "  {} runs {run:?}", reduce_task.node);
         self.check_stage(run, commit.as_ref(), made, &read);
-        if home.moves > 0 && commit.is_none() {
+        if reduce_task.moves > 0 && commit.is_none() {
             self.mark(Mark::ConstantStageRedone);
         }
 
         let poisoned = commit.is_some_and(|commit| match commit.complete {
-            true => is_last && self.scenario.poison == Some(Poison::Partition(home.partition)),
+            true => is_last && self.scenario.poison == Some(Poison::Partition(reduce_task.partition)),
             false => self.is_barren(run, commit.seq),
         });
-        let delay = self.time_to_reduce(home, self.scenario.stage_time * size);
-        self.compute(home.node, delay, move |world| {
+        let delay = self.time_to_reduce(reduce_task, self.scenario.stage_time * size);
+        self.compute(reduce_task.node, delay, move |world| {
             drop(inputs);
             let outcome = world.try_work(poisoned).map(|()| match is_last {
-                true => Made::Yield(data::encode(home.partition, &[made])),
+                true => Made::PartialResult(data::encode(reduce_task.partition, &[made])),
                 false => Made::Output(world.heap.pile(None, vec![made])),
             });
-            world.tell_worker(home.node, |worker, now| worker.on_stage_run(now, run, outcome));
+            world.tell_worker(reduce_task.node, |worker, now| worker.on_stage_run(now, run, outcome));
         });
     }
 
     fn is_barren(&mut self, run: StageRun, seq: u64) -> bool {
         let dice = &mut Dice::new(mix(self.scenario.seed, seq));
-        let culprit = (dice.within(0..=self.terms.wiring.stages().end - 1), dice.within(0..=self.terms.reducers - 1));
-        let is_barren =
-            dice.percent(self.scenario.barren_percent) && culprit == (run.edition.stage, run.home.partition);
+        let culprit = (dice.within(0..=self.spec.wiring.stages().end - 1), dice.within(0..=self.spec.reducers - 1));
+        let is_barren = dice.percent(self.scenario.barren_percent)
+            && culprit == (run.stage_output.stage, run.reduce_task.partition);
         if is_barren {
             self.mark(Mark::BarrenCut);
         }
@@ -108,8 +111,8 @@ impl World {
 
     fn check_stage(&mut self, run: StageRun, commit: Option<&Commit>, made: ChunkId, read: &[Vec<ChunkId>]) {
         let cut = commit.map_or_else(|| Cut::start(0), |commit| commit.cut.clone());
-        let expected = clean_run(&self.terms.wiring, self.terms.reducers, &cut);
-        if made != expected[run.edition.stage as usize][run.home.partition as usize] {
+        let expected = clean_run(&self.spec.wiring, self.spec.reducers, &cut);
+        if made != expected[run.stage_output.stage as usize][run.reduce_task.partition as usize] {
             self.violate(Check::WholeInputs, format!("{run:?} read {read:?}, and a clean run gives {expected:?}"));
         }
     }

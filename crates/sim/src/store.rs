@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use firstlight_model::{ChunkId, Label, NodeId};
-use firstlight_protocol::{Debut, Digest, Home, Ledger, Time};
+use firstlight_protocol::{Digest, EpochStart, JobState, ReduceTask, Time};
 
 use crate::checks::Answer;
 use crate::dice::millis;
@@ -19,12 +19,12 @@ const LEASE: Duration = millis(3000);
 /// How long a node waits for the store before it gives a request up.
 const REQUEST_TIMEOUT: Duration = millis(1000);
 
-/// Counts the writes of the ledger. Zero is before the first.
+/// Counts the writes of the job state. Zero is before the first.
 pub(crate) type Version = u64;
 
 #[derive(Default)]
 pub(crate) struct Store {
-    ledger: Option<Rc<Ledger>>,
+    job_state: Option<Rc<JobState>>,
     version: Version,
     /// Who was last known to coordinate the job, until that is known to have ended.
     pub(crate) hint: Option<NodeId>,
@@ -37,9 +37,9 @@ pub(crate) struct Store {
     /// By number and epoch.
     pub(crate) windows: BTreeMap<(u64, u32), Saved>,
     /// In order.
-    pub(crate) debuts: Vec<Debut>,
-    /// For each home, its whole state at some cut, and then what it has gained since.
-    pub(crate) checkpoints: BTreeMap<Home, Vec<Checkpoint>>,
+    pub(crate) epoch_starts: Vec<EpochStart>,
+    /// For each reducer, its whole state at some cut, and then what it has gained since.
+    pub(crate) checkpoints: BTreeMap<ReduceTask, Vec<Checkpoint>>,
 }
 
 #[derive(Clone)]
@@ -50,20 +50,20 @@ pub(crate) struct Checkpoint {
 }
 
 impl Store {
-    pub(crate) fn ledger(&self) -> Option<&Rc<Ledger>> {
-        self.ledger.as_ref()
+    pub(crate) fn job_state(&self) -> Option<&Rc<JobState>> {
+        self.job_state.as_ref()
     }
 
-    pub(crate) fn read(&self) -> (Version, Option<Rc<Ledger>>) {
-        (self.version, self.ledger.clone())
+    pub(crate) fn read(&self) -> (Version, Option<Rc<JobState>>) {
+        (self.version, self.job_state.clone())
     }
 
-    /// Rule 5: stores `ledger` only in place of `previous`. Says whether it did.
-    pub(crate) fn replace(&mut self, previous: Version, ledger: Rc<Ledger>) -> bool {
+    /// Rule 5: stores `job_state` only in place of `previous`. Says whether it did.
+    pub(crate) fn replace(&mut self, previous: Version, job_state: Rc<JobState>) -> bool {
         if self.version != previous {
             return false;
         }
-        (self.version, self.ledger) = (self.version + 1, Some(ledger));
+        (self.version, self.job_state) = (self.version + 1, Some(job_state));
         true
     }
 

@@ -1,15 +1,15 @@
 //! Continuous jobs: a stream whose chunks are decided as time passes, its windows, and the checks of promises 4 and 5.
 //!
 //! A chunk holds a few *records*, each named as a chunk is and with a time of its own. The log is trimmed the instant
-//! that a stored ledger allows it, and no two coordinators write a window alike, as with a user's fickle reducer. The
+//! that a stored job state allows it, and no two coordinators write a window alike, as with a user's fickle reducer. The
 //! stream ends with a chunk that closes everything, and clients cancel the job once its last window is published.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use firstlight_model::stream::StreamId;
-use firstlight_model::{ChunkId, Continuous, Cut, MapId, Milestone, WindowId, Windowing, mix};
-use firstlight_protocol::{Commit, Debut, Harvest, Ledger, Published, Time};
+use firstlight_model::{ChunkId, Continuous, Cut, MapId, TargetFrontier, WindowId, Windowing, mix};
+use firstlight_protocol::{Commit, EmitWindows, EpochStart, JobState, Published, Time};
 
 use crate::checks::Answer;
 use crate::dice::{Dice, millis};
@@ -31,7 +31,7 @@ pub struct Stream {
     pub disorder_micros: i64,
     /// How long it takes until the last chunk is decided. With none, all is backlog.
     pub lasts: Duration,
-    /// The most chunks of one map that a milestone adds.
+    /// The most chunks of one map that a target frontier adds.
     pub stride: u32,
 }
 
@@ -70,12 +70,12 @@ impl Stream {
 }
 
 impl Fault {
-    /// Harm to the coordinator, or a home, about when a window is saved, stored and shown.
+    /// Harm to the coordinator, or a reducer, about when a window is saved, stored and shown.
     pub(crate) fn at_a_publication(dice: &mut Dice, scenario: &Scenario) -> Fault {
         Fault {
             moment: Moment::Publication(dice.within(1..=4)),
             delay: dice.up_to(3 * scenario.store_latency),
-            victim: if dice.percent(75) { Victim::Coordinator } else { Victim::Homes(0..1) },
+            victim: if dice.percent(75) { Victim::Coordinator } else { Victim::ReduceTasks(0..1) },
             harm: dice.pick(&[Harm::Crash, Harm::Freeze, Harm::Freeze, Harm::Isolate, Harm::CutFromStore]),
             lasts: dice.up_to(millis(10_000)),
         }
@@ -97,7 +97,7 @@ impl Log {
         let is_early = |chunk| self.records_of(chunk).all(|record| !self.matters(record, self.stream.first));
         let skipped = |(&length, map)| (0..length - 1).take_while(|&seq| is_early(ChunkId { map, seq })).count() as u32;
         let end = Vec::from_iter(self.lengths.iter().zip(0..).map(skipped)).into();
-        let start = Milestone { end, first_open: self.stream.first, is_behind: false };
+        let start = TargetFrontier { end, first_open: self.stream.first, is_behind: false };
         Continuous {
             name: String::new(),
             stream: StreamId(self.seed),
@@ -137,15 +137,15 @@ impl Log {
         windows
     }
 
-    /// The next milestone, if anything past `from` has been decided.
-    fn milestone(&self, now: Time, from: &Cut) -> Option<Milestone> {
+    /// The next target frontier, if anything past `from` has been decided.
+    fn target_frontier(&self, now: Time, from: &Cut) -> Option<TargetFrontier> {
         let share = if now >= self.stream.lasts { 1.0 } else { now.div_duration_f64(self.stream.lasts) };
         let decided: Vec<u32> = self.lengths.iter().map(|&length| (f64::from(length) * share) as u32).collect();
         let reach = |(&from, &decided): (&u32, &u32)| decided.clamp(from, from + self.stream.stride);
         let end: Vec<u32> = from.prefixes().iter().zip(&decided).map(reach).collect();
         let watermark = end.iter().zip(0..).map(|(&chunks, map)| self.watermark(map, chunks)).min()?;
         let (first_open, is_behind) = (self.stream.windowing.first_open_at(watermark), end < decided);
-        (end != from.prefixes()).then(|| Milestone { end: end.into(), first_open, is_behind })
+        (end != from.prefixes()).then(|| TargetFrontier { end: end.into(), first_open, is_behind })
     }
 }
 
@@ -154,13 +154,13 @@ impl World {
         self.log.as_ref().expect("only a continuous job asks")
     }
 
-    /// The next milestone, as the store would give it.
-    pub(crate) fn look_past(&self, from: &Milestone) -> Option<Milestone> {
-        self.log().milestone(self.now, &from.end)
+    /// The next target frontier, as the store would give it.
+    pub(crate) fn look_past(&self, from: &TargetFrontier) -> Option<TargetFrontier> {
+        self.log().target_frontier(self.now, &from.end)
     }
 
     pub(crate) fn is_trimmed(&self, chunk: ChunkId) -> bool {
-        let closing = self.store.ledger().and_then(|ledger| ledger.commit.closing.as_ref());
+        let closing = self.store.job_state().and_then(|job_state| job_state.commit.closing.as_ref());
         closing.is_some_and(|closing| closing.base.cut.contains(chunk))
     }
 
@@ -182,31 +182,31 @@ impl World {
 
     pub(crate) fn save_windows(
         &mut self,
-        Answer { commit, yields, .. }: &Answer,
+        Answer { commit, partial_results, .. }: &Answer,
         first_seq: u64,
         epoch: u32,
-    ) -> Harvest {
+    ) -> EmitWindows {
         let closed = commit.closing.as_ref().map_or(0..0, |closing| closing.closed.clone());
-        let shares: Vec<_> = yields.iter().map(|bytes| self.log().by_window(data::decode(bytes).1)).collect();
+        let shares: Vec<_> = partial_results.iter().map(|bytes| self.log().by_window(data::decode(bytes).1)).collect();
         let held: BTreeSet<WindowId> = shares.iter().flat_map(BTreeMap::keys).copied().collect();
         for (&window, seq) in held.range(closed.clone()).zip(first_seq..) {
             let records = shares.iter().map(|share| share.get(&window).cloned().unwrap_or_default()).collect();
             self.store.windows.insert((seq, epoch), Saved { window, records, epoch });
         }
         let saved = held.range(closed).count() as u64;
-        if saved > 0 && self.store.debuts.iter().all(|debut| debut.epoch != epoch) {
-            self.store.debuts.push(Debut { seq: first_seq, epoch });
-            self.store.debuts.sort_unstable();
+        if saved > 0 && self.store.epoch_starts.iter().all(|epoch_start| epoch_start.epoch != epoch) {
+            self.store.epoch_starts.push(EpochStart { seq: first_seq, epoch });
+            self.store.epoch_starts.sort_unstable();
         }
         self.reach(|moment| matches!(moment, Moment::Publication(due) if u64::from(due) < first_seq + saved));
-        Harvest { saved, last_held: held.last().copied() }
+        EmitWindows { saved, last_held: held.last().copied() }
     }
 
     /// Promise 5, for each window at the moment that it is published.
-    pub(crate) fn check_publication(&mut self, ledger: &Ledger) {
-        let Some(course) = &ledger.course else { return };
-        for seq in self.log().published.len() as u64 + 1..=course.published.count() {
-            let Some(saved) = self.read_window(&course.published, seq) else { return };
+    pub(crate) fn check_publication(&mut self, job_state: &JobState) {
+        let Some(window_progress) = &job_state.window_progress else { return };
+        for seq in self.log().published.len() as u64 + 1..=window_progress.published.count() {
+            let Some(saved) = self.read_window(&window_progress.published, seq) else { return };
             let expected = self.log().expected.get(seq as usize - 1);
             let is_right = |(window, records): &(WindowId, Vec<ChunkId>)| {
                 *window == saved.window && saved.records.iter().all(|share| share == records)
@@ -220,9 +220,9 @@ impl World {
             self.outcome.published_at.push(self.now);
             self.log.iter_mut().for_each(|log| log.published.push(saved.clone()));
         }
-        let unpublished = self.log().expected.get(course.published.count() as usize);
+        let unpublished = self.log().expected.get(window_progress.published.count() as usize);
         match unpublished.map(|&(window, _)| window) {
-            Some(window) if window < course.first_unpublished => {
+            Some(window) if window < window_progress.first_unpublished => {
                 self.violate(Check::RightWindows, format!("window {window} has records, and was passed over"));
             }
             Some(_) => {}
@@ -247,7 +247,7 @@ impl World {
     }
 
     fn read_window(&mut self, published: &Published, seq: u64) -> Option<Saved> {
-        let author = published.author(seq, &self.store.debuts);
+        let author = published.author(seq, &self.store.epoch_starts);
         let saved = author.and_then(|epoch| self.store.windows.get(&(seq, epoch))).cloned();
         if saved.is_none() {
             self.violate(Check::FinalWindows, format!("window {seq} is published, and cannot be read"));

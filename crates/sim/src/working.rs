@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use firstlight_model::{ChunkId, Failure, Label, NodeId, Partition};
 use firstlight_protocol::{
-    Assignment, Commit, Delivery, Digest, Home, Orders, Output, Piece, Slice, Source, Tally, Time, Urgency, Worker,
-    WorkerAction,
+    Assignment, ChunkWork, Commit, Delivery, Digest, Output, Piece, ReduceTask, Slice, Source, Tally, Time, Urgency,
+    Worker, WorkerAction,
 };
 
 use crate::checks::POISONED;
@@ -20,9 +20,9 @@ use crate::{Mark, Poison};
 
 const TICK: Duration = millis(100);
 
-/// How long a slice may wait for the orders that make a node its home, and how often it looks.
-const ORDERS_WAIT: Duration = millis(1000);
-const ORDERS_LOOK: Duration = millis(20);
+/// How long a slice may wait for the orders that make a node its reducer, and how often it looks.
+const ASSIGNMENT_WAIT: Duration = millis(1000);
+const ASSIGNMENT_LOOK: Duration = millis(20);
 
 /// How long an ended job is remembered.
 const MOURNING: Duration = millis(10_000);
@@ -37,15 +37,15 @@ pub(crate) struct Working {
     worker: Worker<Data>,
     busy_threads: u32,
     /// Computing that is under way. It is cancelled, and its data freed, when the job ends here.
-    errands: BTreeMap<u64, Task>,
-    errands_begun: u64,
+    tasks: BTreeMap<u64, Task>,
+    tasks_begun: u64,
     /// The slices that each reducer was given and has not folded, to see which it drops.
-    unfolded: BTreeMap<Home, Vec<Weak<Pile>>>,
+    unfolded: BTreeMap<ReduceTask, Vec<Weak<Pile>>>,
 }
 
 impl Working {
     pub(crate) fn coordinator(&self) -> NodeId {
-        self.worker.orders().coordinator
+        self.worker.assignment().coordinator
     }
 }
 
@@ -53,20 +53,20 @@ impl Working {
 type Found = (Label, Digest, Vec<ChunkId>);
 
 impl World {
-    pub(crate) fn on_orders(&mut self, id: NodeId, orders: Orders, has_plan: bool) {
-        let (now, terms) = (self.now, self.terms.clone());
+    pub(crate) fn on_assignment(&mut self, id: NodeId, assignment: Assignment, has_plan: bool) {
+        let (now, spec) = (self.now, self.spec.clone());
         let process = self.process(id);
-        if orders.ended {
+        if assignment.ended {
             self.end_work(id);
         } else if process.working.is_some() {
-            self.tell_worker(id, |worker, _| worker.on_orders(orders));
+            self.tell_worker(id, |worker, _| worker.on_assignment(assignment));
         } else if has_plan && now >= process.mourning_until {
-            let worker = Worker::new(id, terms, orders);
+            let worker = Worker::new(id, spec, assignment);
             process.working = Some(Working {
                 worker,
                 busy_threads: 0,
-                errands: BTreeMap::new(),
-                errands_begun: 0,
+                tasks: BTreeMap::new(),
+                tasks_begun: 0,
                 unfolded: BTreeMap::new(),
             });
             self.tick(id);
@@ -83,8 +83,8 @@ impl World {
     pub(crate) fn tell_worker<T>(&mut self, id: NodeId, event: impl FnOnce(&mut Worker<Data>, Time) -> T) -> Option<T> {
         let now = self.clock(id);
         let outcome = event(&mut self.process(id).working.as_mut()?.worker, now);
-        while let Some(assignment) = self.next_chunk(id) {
-            self.map(id, assignment);
+        while let Some(chunk_work) = self.next_chunk(id) {
+            self.map(id, chunk_work);
         }
         for action in self.process(id).working.as_mut()?.worker.poll(now) {
             self.perform_for_worker(id, action);
@@ -101,18 +101,18 @@ impl World {
 
     pub(crate) fn compute(&mut self, id: NodeId, takes: Duration, then: impl FnOnce(&mut World) + 'static) {
         let Some(working) = &mut self.process(id).working else { return };
-        working.errands_begun += 1;
-        let number = working.errands_begun;
-        working.errands.insert(number, Box::new(then));
+        working.tasks_begun += 1;
+        let number = working.tasks_begun;
+        working.tasks.insert(number, Box::new(then));
         self.on(id, takes, move |world| {
-            if let Some(then) = world.process(id).working.as_mut().and_then(|it| it.errands.remove(&number)) {
+            if let Some(then) = world.process(id).working.as_mut().and_then(|it| it.tasks.remove(&number)) {
                 then(world);
             }
         });
     }
 
     /// A node with no room maps only reruns, or while the job holds nothing there.
-    fn next_chunk(&mut self, id: NodeId) -> Option<Assignment<Data>> {
+    fn next_chunk(&mut self, id: NodeId) -> Option<ChunkWork<Data>> {
         let node = &mut self.nodes[id.seat as usize];
         let Working { worker, busy_threads, .. } = node.process.as_mut()?.working.as_mut()?;
         let has_room = !self.scenario.cramped && node.ailments.no_room <= self.now;
@@ -124,12 +124,12 @@ impl World {
         if *busy_threads == self.scenario.threads {
             return None;
         }
-        let assignment = worker.next_chunk(|_| self.heap.pile(None, Vec::new()))?;
+        let chunk_work = worker.next_chunk(|_| self.heap.pile(None, Vec::new()))?;
         *busy_threads += 1;
-        Some(assignment)
+        Some(chunk_work)
     }
 
-    fn map(&mut self, id: NodeId, Assignment { chunk, parcel, into, .. }: Assignment<Data>) {
+    fn map(&mut self, id: NodeId, ChunkWork { chunk, parcel, into, .. }: ChunkWork<Data>) {
         let size = if self.scenario.huge_block == Some(chunk.block) { HUGE } else { 1 };
         let delay = self.time_for(id, self.scenario.map_time * size, self.node(id).ailments.slow_mapping);
         self.compute(id, delay, move |world| {
@@ -167,9 +167,9 @@ impl World {
         Ok(())
     }
 
-    pub(crate) fn time_to_reduce(&mut self, home: Home, usual: Duration) -> Duration {
-        let size = if self.scenario.huge_partition == Some(home.partition) { HUGE } else { 1 };
-        self.time_for(home.node, usual * size, self.node(home.node).ailments.slow_reducing)
+    pub(crate) fn time_to_reduce(&mut self, reduce_task: ReduceTask, usual: Duration) -> Duration {
+        let size = if self.scenario.huge_partition == Some(reduce_task.partition) { HUGE } else { 1 };
+        self.time_for(reduce_task.node, usual * size, self.node(reduce_task.node).ailments.slow_reducing)
     }
 
     fn perform_for_worker(&mut self, id: NodeId, action: WorkerAction<Data>) {
@@ -184,85 +184,91 @@ impl World {
                 }
             }
             WorkerAction::Deliver { slice, parcel } => self.deliver(id, slice, &parcel),
-            WorkerAction::Evaluate { home, commit, pieces } => self.evaluate(home, commit, pieces),
+            WorkerAction::Evaluate { reduce_task, commit, pieces } => self.evaluate(reduce_task, commit, pieces),
             WorkerAction::RunStage { run, commit, inputs } => self.run_stage(run, commit, inputs),
             WorkerAction::Pull { from, pull } => self.pull(id, from, pull),
-            WorkerAction::Yield { to, home, seq, bytes } => {
-                trace!(self, "  {id} yields partition {} at cut {seq}", home.partition);
+            WorkerAction::PartialResult { to, reduce_task, seq, bytes } => {
+                trace!(self, "  {id} yields partition {} at cut {seq}", reduce_task.partition);
                 let receive = move |world: &mut World, call| {
-                    let taken =
-                        world.tell_coordinator(to, |coordinator, now| coordinator.on_yield(now, home, seq, bytes));
+                    let taken = world.tell_coordinator(to, |coordinator, now| {
+                        coordinator.on_partial_result(now, reduce_task, seq, bytes)
+                    });
                     world.reply(call, taken.then_some(()));
                 };
                 self.call(id, to, receive, move |world, reply| {
-                    world.tell_worker(id, |worker, now| worker.on_yielded(now, home, reply.is_some()));
+                    world.tell_worker(id, |worker, now| {
+                        worker.on_partial_result_sent(now, reduce_task, reply.is_some())
+                    });
                 });
             }
-            WorkerAction::Checkpoint { home, state, gain } => self.checkpoint(home, state, gain),
-            WorkerAction::Fetch { home, source, wanted } => self.fetch(home, source, wanted),
+            WorkerAction::Checkpoint { reduce_task, state, gain } => self.checkpoint(reduce_task, state, gain),
+            WorkerAction::Fetch { reduce_task, source, wanted } => self.fetch(reduce_task, source, wanted),
         }
     }
 
     fn deliver(&mut self, id: NodeId, slice: Slice, parcel: &Data) {
-        let Slice { home, parcel: name, .. } = slice;
+        let Slice { reduce_task, parcel: name, .. } = slice;
         let end = move |world: &mut World, delivery| {
             world.tell_worker(id, |worker, now| {
                 worker.on_shuffled(0, 1);
-                worker.on_delivered(now, name, home, delivery);
+                worker.on_delivered(now, name, reduce_task, delivery);
             });
         };
         if let Err(failure) = self.try_work(false) {
             return self.on(id, Duration::ZERO, move |world| end(world, Delivery::Unreadable(failure)));
         }
-        let chunks = data::read([parcel], home.partition);
-        let receive = move |world: &mut World, call| world.receive_slice(slice, chunks, call, ORDERS_WAIT);
-        self.call(id, home.node, receive, move |world, reply| {
+        let chunks = data::read([parcel], reduce_task.partition);
+        let receive = move |world: &mut World, call| world.receive_slice(slice, chunks, call, ASSIGNMENT_WAIT);
+        self.call(id, reduce_task.node, receive, move |world, reply| {
             end(world, reply.map_or(Delivery::Lost, |()| Delivery::Held))
         });
     }
 
     fn receive_slice(&mut self, slice: Slice, chunks: Vec<ChunkId>, call: Rc<Call<()>>, patience: Duration) {
-        let (home, id) = (slice.home, slice.home.node);
-        let orders = self.process(id).working.as_ref().map(|working| working.worker.orders());
-        if orders.is_none_or(|orders| orders.revision < slice.revision && !orders.homes.contains(&home)) {
-            return match patience.checked_sub(ORDERS_LOOK) {
-                Some(left) => self.on(id, ORDERS_LOOK, move |world| world.receive_slice(slice, chunks, call, left)),
+        let (reduce_task, id) = (slice.reduce_task, slice.reduce_task.node);
+        let assignment = self.process(id).working.as_ref().map(|working| working.worker.assignment());
+        if assignment.is_none_or(|assignment| {
+            assignment.revision < slice.revision && !assignment.reduce_tasks.contains(&reduce_task)
+        }) {
+            return match patience.checked_sub(ASSIGNMENT_LOOK) {
+                Some(left) => self.on(id, ASSIGNMENT_LOOK, move |world| world.receive_slice(slice, chunks, call, left)),
                 None => self.reply(call, None),
             };
         }
-        let delay = self.time_to_reduce(home, self.scenario.reduce_time / 4);
+        let delay = self.time_to_reduce(reduce_task, self.scenario.reduce_time / 4);
         self.on(id, delay, move |world| {
-            let data = world.try_work(false).map(|()| world.heap.pile(Some(home.partition), chunks));
+            let data = world.try_work(false).map(|()| world.heap.pile(Some(reduce_task.partition), chunks));
             if let (Ok(data), Some(working)) = (&data, &mut world.process(id).working) {
-                working.unfolded.entry(home).or_default().push(Rc::downgrade(data));
+                working.unfolded.entry(reduce_task).or_default().push(Rc::downgrade(data));
             }
             let held = world.tell_worker(id, |worker, _| worker.on_slice(slice, data));
             world.reply(call, (held == Some(true)).then_some(()));
         });
     }
 
-    fn evaluate(&mut self, home: Home, commit: Commit, pieces: Vec<Data>) {
-        self.note_dropped_slices(home, &pieces);
-        if let (bytes, Some(working)) = (self.scenario.partition_bytes, &mut self.process(home.node).working) {
-            working.worker.on_weighed(home, bytes);
+    fn evaluate(&mut self, reduce_task: ReduceTask, commit: Commit, pieces: Vec<Data>) {
+        self.note_dropped_slices(reduce_task, &pieces);
+        if let (bytes, Some(working)) = (self.scenario.partition_bytes, &mut self.process(reduce_task.node).working) {
+            working.worker.on_weighed(reduce_task, bytes);
         }
-        let reduces = !self.terms.runs_stages_at(&commit);
-        let poisoned = reduces && self.scenario.poison == Some(Poison::Partition(home.partition)) && commit.complete;
-        let delay = if reduces { self.time_to_reduce(home, self.scenario.reduce_time) } else { Duration::ZERO };
-        self.compute(home.node, delay, move |world| {
+        let reduces = !self.spec.runs_stages_at(&commit);
+        let poisoned =
+            reduces && self.scenario.poison == Some(Poison::Partition(reduce_task.partition)) && commit.complete;
+        let delay = if reduces { self.time_to_reduce(reduce_task, self.scenario.reduce_time) } else { Duration::ZERO };
+        self.compute(reduce_task.node, delay, move |world| {
             let outcome = world.try_work(poisoned).map(|()| {
-                let chunks = world.forget(&commit, data::read(&pieces, home.partition));
-                let bytes = data::encode(home.partition, &chunks);
-                (world.heap.pile(Some(home.partition), chunks), bytes)
+                let chunks = world.forget(&commit, data::read(&pieces, reduce_task.partition));
+                let bytes = data::encode(reduce_task.partition, &chunks);
+                (world.heap.pile(Some(reduce_task.partition), chunks), bytes)
             });
-            world.tell_worker(home.node, |worker, _| worker.on_evaluated(home, outcome));
+            world.tell_worker(reduce_task.node, |worker, _| worker.on_evaluated(reduce_task, outcome));
         });
     }
 
-    fn note_dropped_slices(&mut self, home: Home, folded: &[Data]) {
+    fn note_dropped_slices(&mut self, reduce_task: ReduceTask, folded: &[Data]) {
         folded.iter().for_each(|pile| pile.folded.set(true));
-        let working = self.process(home.node).working.as_mut();
-        let Some(slices) = working.and_then(|working| working.unfolded.get_mut(&home)) else { return };
+        let working = self.process(reduce_task.node).working.as_mut();
+        let Some(slices) = working.and_then(|working| working.unfolded.get_mut(&reduce_task)) else { return };
         let any_dropped = slices.iter().any(|slice| slice.strong_count() == 0);
         slices.retain(|slice| slice.upgrade().is_some_and(|pile| !pile.folded.get()));
         if any_dropped {
@@ -270,29 +276,29 @@ impl World {
         }
     }
 
-    fn checkpoint(&mut self, home: Home, state: Piece<Data>, gain: Option<Piece<Vec<Data>>>) {
+    fn checkpoint(&mut self, reduce_task: ReduceTask, state: Piece<Data>, gain: Option<Piece<Vec<Data>>>) {
         let gain = gain.filter(|_| !self.dice.percent(WHOLE_CHECKPOINT_PERCENT));
         let is_whole = gain.is_none();
         let Piece { label, digest, data } =
             gain.unwrap_or(Piece { label: state.label, digest: state.digest, data: vec![state.data] });
-        let link = Checkpoint { label, digest, chunks: data::read(&data, home.partition) };
+        let link = Checkpoint { label, digest, chunks: data::read(&data, reduce_task.partition) };
         let write = move |world: &mut World| {
-            let chain = world.store.checkpoints.entry(home).or_default();
+            let chain = world.store.checkpoints.entry(reduce_task).or_default();
             if is_whole {
                 chain.clear();
             }
             chain.push(link);
         };
-        self.ask_store(home.node, write, move |world, written| {
-            world.tell_worker(home.node, |worker, _| worker.on_checkpointed(home, written.is_some()));
+        self.ask_store(reduce_task.node, write, move |world, written| {
+            world.tell_worker(reduce_task.node, |worker, _| worker.on_checkpointed(reduce_task, written.is_some()));
         });
     }
 
     /// Each link of the newest chain may turn out to be damaged.
     fn restore(&mut self, partition: Partition, mut wanted: Label) -> Found {
-        let chains = self.store.checkpoints.iter().filter(|(home, _)| home.partition == partition);
+        let chains = self.store.checkpoints.iter().filter(|(reduce_task, _)| reduce_task.partition == partition);
         let mut found = Found::default();
-        for link in chains.max_by_key(|(home, _)| home.moves).into_iter().flat_map(|(_, chain)| chain) {
+        for link in chains.max_by_key(|(reduce_task, _)| reduce_task.moves).into_iter().flat_map(|(_, chain)| chain) {
             if wanted.covers(&link.label) && !self.dice.percent(self.scenario.eviction_percent) {
                 wanted = wanted.minus(&link.label);
                 found.0 = found.0.join(&link.label).expect("it was still wanted");
@@ -303,8 +309,8 @@ impl World {
         found
     }
 
-    fn fetch(&mut self, home: Home, source: Source, wanted: Label) {
-        let (id, partition) = (home.node, home.partition);
+    fn fetch(&mut self, reduce_task: ReduceTask, source: Source, wanted: Label) {
+        let (id, partition) = (reduce_task.node, reduce_task.partition);
         let end = move |world: &mut World, found: Option<Option<Found>>| {
             let found = found.flatten().filter(|(label, ..)| !label.is_empty());
             trace!(world, "  {id} finds {:?} in {source:?}", found.as_ref().map(|(label, ..)| label));
@@ -316,22 +322,26 @@ impl World {
                 digest,
                 data: world.heap.pile(Some(partition), chunks),
             });
-            world.tell_worker(id, |worker, now| worker.on_fetched(now, home, source, piece));
+            world.tell_worker(id, |worker, now| worker.on_fetched(now, reduce_task, source, piece));
         };
-        let Source::Kept(keeper) = source else {
+        let Source::Kept(shuffle_holder) = source else {
             return self.ask_store(id, move |world| Some(world.restore(partition, wanted)), end);
         };
         let serve = move |world: &mut World, call| {
-            let mut kept = world.tell_worker(keeper, |worker, _| worker.kept(&wanted)).unwrap_or_default();
+            let mut kept = world.tell_worker(shuffle_holder, |worker, _| worker.kept(&wanted)).unwrap_or_default();
             if kept.extract_if(.., |piece| piece.data.is_evicted()).count() > 0 {
                 world.mark(Mark::KeptRunEvicted);
             }
             let label = kept.iter().flat_map(|piece| piece.label.spans()).copied().collect();
             let digest = kept.iter().map(|piece| piece.digest).sum();
             let found = (label, digest, data::read(kept.iter().map(|piece| &piece.data), partition));
-            let delay = world.time_for(keeper, world.scenario.reduce_time, world.node(keeper).ailments.slow_mapping);
-            world.on(keeper, delay, move |world| world.reply(call, Some(Some(found))));
+            let delay = world.time_for(
+                shuffle_holder,
+                world.scenario.reduce_time,
+                world.node(shuffle_holder).ailments.slow_mapping,
+            );
+            world.on(shuffle_holder, delay, move |world| world.reply(call, Some(Some(found))));
         };
-        self.call(id, keeper, serve, end);
+        self.call(id, shuffle_holder, serve, end);
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::{NodeId, Scan};
-use firstlight_protocol::{Terms, Time};
+use firstlight_protocol::{JobSpec, Time};
 
 use crate::checks::Judge;
 use crate::clients::Client;
@@ -35,7 +35,7 @@ pub(crate) type Task = Box<dyn FnOnce(&mut World)>;
 
 pub(crate) struct World {
     pub(crate) scenario: Scenario,
-    pub(crate) terms: Arc<Terms>,
+    pub(crate) spec: Arc<JobSpec>,
     pub(crate) now: Time,
     pub(crate) dice: Dice,
     pub(crate) heap: Heap,
@@ -82,8 +82,8 @@ impl World {
         let Scenario { seed, maps, chunks, reducers, every, blocking, .. } = scenario;
         let (scan, wiring) = (Scan::new(seed, maps, 0..chunks), scenario.wiring.clone());
         let log = scenario.stream.map(|stream| Log::new(stream, seed, &scan.end()));
-        let terms =
-            Arc::new(Terms { scan, reducers, wiring, every, blocking, continuous: log.as_ref().map(Log::plan) });
+        let spec =
+            Arc::new(JobSpec { scan, reducers, wiring, every, blocking, continuous: log.as_ref().map(Log::plan) });
         let mut dice = Dice::new(!seed);
         World {
             now: Time::ZERO,
@@ -95,12 +95,12 @@ impl World {
             lurking: Vec::new(),
             leaving: Vec::new(),
             last_shown: 0,
-            judge: Judge::new(&scenario, &terms),
+            judge: Judge::new(&scenario, &spec),
             outcome: Outcome::default(),
             events: BinaryHeap::new(),
             events_planned: 0,
             scenario,
-            terms,
+            spec,
             dice,
             tracing,
         }
@@ -121,7 +121,7 @@ impl World {
             let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
             self.violate(Check::Assertion, text.unwrap_or("a panic").to_owned());
         }
-        self.outcome.ledger = self.store.ledger().map(|ledger| (**ledger).clone());
+        self.outcome.job_state = self.store.job_state().map(|job_state| (**job_state).clone());
         self.outcome
     }
 

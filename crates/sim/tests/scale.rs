@@ -32,9 +32,9 @@ fn finish(name: &str, faults: &[(u32, Victim, Harm)]) -> Outcome {
     .run();
     assert_eq!(outcome.violation, None);
     assert_eq!(outcome.struck_at.len(), faults.len());
-    let ledger = outcome.ledger.as_ref().expect("the job began");
-    assert_eq!(ledger.ending, Some(Ending::Finished));
-    println!("{name}: ended at {:.1?}, {:?}", outcome.ended_at.expect("the job ended"), ledger.stats());
+    let job_state = outcome.job_state.as_ref().expect("the job began");
+    assert_eq!(job_state.ending, Some(Ending::Finished));
+    println!("{name}: ended at {:.1?}, {:?}", outcome.ended_at.expect("the job ended"), job_state.stats());
     println!(
         "  a refresh at least every {:.1?}; {} chunks mapped",
         outcome.longest_refresh_gap(),
@@ -47,8 +47,8 @@ fn finish(name: &str, faults: &[(u32, Victim, Harm)]) -> Outcome {
 
 #[test]
 fn a_reducer_that_dies_at_80_percent_is_rebuilt_alone_with_one_fetch_a_node() {
-    let outcome = finish("a reducer dies", &[(80, Victim::Homes(77..78), Harm::Crash)]);
-    let stats = outcome.ledger.as_ref().unwrap().stats();
+    let outcome = finish("a reducer dies", &[(80, Victim::ReduceTasks(77..78), Harm::Crash)]);
+    let stats = outcome.job_state.as_ref().unwrap().stats();
     assert_eq!(stats.partitions_rebuilt, 1);
     assert!(stats.recovery_fetches <= u64::from(NODES));
     assert!(outcome.mapped_at.len() as u32 <= CHUNKS + CHUNKS / 100);
@@ -59,12 +59,12 @@ fn a_job_outlives_its_coordinator_and_then_a_rack() {
     let faults = [(20, Victim::Coordinator, Harm::Freeze), (50, Victim::Seats(180..220), Harm::Isolate)];
     let outcome = finish("a coordinator and a rack", &faults);
     assert_eq!(outcome.count(Mark::Takeover), 1);
-    assert_eq!(outcome.ledger.unwrap().stats().partitions_rebuilt, 1 + 20, "only the homes that were lost");
+    assert_eq!(outcome.job_state.unwrap().stats().partitions_rebuilt, 1 + 20, "only the reducers that were lost");
 }
 
 #[test]
 fn slow_reducers_and_slow_mappers_are_worked_around() {
-    let faults = [(10, Victim::Homes(50..60), Harm::SlowReducing), (10, Victim::Seats(900..920), Harm::Slow)];
+    let faults = [(10, Victim::ReduceTasks(50..60), Harm::SlowReducing), (10, Victim::Seats(900..920), Harm::Slow)];
     assert!(finish("slow nodes", &faults).count(Mark::RaceWonByHelpers) > 0);
 }
 
@@ -74,9 +74,9 @@ fn a_first_estimate_costs_the_same_on_any_large_cluster() {
         let scenario = Scenario { nodes, maps: 8 * nodes, chunks: 100 * nodes, reducers: 1, ..Scenario::calm(1) };
         let outcome = Scenario { sufficient_percent: Some(0), map_time: Duration::from_millis(10), ..scenario }.run();
         assert_eq!((outcome.violation, outcome.mapped_at.len()), (None, 128));
-        let ledger = outcome.ledger.expect("the job began");
-        assert_eq!(ledger.commit.cut.prefixes().iter().sum::<u32>(), 128, "the first cut is a whole round");
-        assert!(ledger.costs.len() <= 128 + 1, "{} nodes took part", ledger.costs.len());
+        let job_state = outcome.job_state.expect("the job began");
+        assert_eq!(job_state.commit.cut.prefixes().iter().sum::<u32>(), 128, "the first cut is a whole round");
+        assert!(job_state.costs.len() <= 128 + 1, "{} nodes took part", job_state.costs.len());
     }
 }
 

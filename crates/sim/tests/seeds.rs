@@ -24,7 +24,7 @@ fn so_does_every_seed_with_stages() {
 fn so_does_every_continuous_seed() {
     let survey = Survey::of(FIRST_CONTINUOUS_SEED..FIRST_CONTINUOUS_SEED + 3_000);
     assert!(survey.violations.is_empty(), "{survey}");
-    let of_recovery = [Mark::Deposed, Mark::CheckpointRestored, Mark::KeptRunFetched, Mark::Refill, Mark::Race];
+    let of_recovery = [Mark::Deposed, Mark::CheckpointRestored, Mark::KeptRunFetched, Mark::Recompute, Mark::Race];
     for mark in Mark::ALL.iter().filter(|mark| mark.needs_stream()).chain(&of_recovery) {
         assert!(survey.marks.get(mark).is_some_and(|&seeds| seeds >= 10), "{mark:?} is hardly tested\n{survey}");
     }
@@ -42,7 +42,7 @@ fn a_seed_replays_exactly() {
     for seed in [0, FIRST_STAGED_SEED, FIRST_CONTINUOUS_SEED].into_iter().flat_map(|first| first..first + 100) {
         let [first, second] = [(); 2].map(|()| {
             let outcome = Scenario::random(seed).run();
-            (outcome.steps, outcome.ledger, outcome.mapped_at, outcome.refreshed_at, outcome.marks)
+            (outcome.steps, outcome.job_state, outcome.mapped_at, outcome.refreshed_at, outcome.marks)
         });
         assert_eq!(first, second, "seed {seed}");
     }

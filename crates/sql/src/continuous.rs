@@ -16,17 +16,17 @@ use firstlight_model::{Chunk, Failure, Pane, Plan, Windowing};
 use firstlight_storage::tables::Table;
 
 use super::error::{Error, Result};
-use super::glimpse;
 use super::language::{Query, WINDOWED};
 use super::lineage::{Lineage, Origin};
 use super::mapper::Mapper;
 use super::operators::whole::{self, MOST_ROWS};
+use super::planning_sample;
 use super::program::Answers;
 use super::route::Route;
 use super::shape::{Shape, can_be_sampled, whole_routes};
 use super::{Request, Tables, sizing};
 use firstlight_compute::windows::PaneProgram;
-use firstlight_compute::{Finished, Mapped, Page, Pages, Program, Reach};
+use firstlight_compute::{Coverage, Finished, Mapped, Page, Pages, Program};
 
 const BOUNDS: [&str; 2] = ["window_start", "window_end"];
 
@@ -49,7 +49,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing:
     let mut plan = sizing::outline(request, query, tables, None, &whole);
     plan.whole.retain(|table| table.name != WINDOWED);
     // What cannot be prepared is refused now, rather than at the first record.
-    glimpse::briefly(|| PerWindow::new(query, &plan, windowing))?;
+    planning_sample::briefly(|| PerWindow::new(query, &plan, windowing))?;
     Ok(plan)
 }
 
@@ -143,13 +143,13 @@ impl Program for PerWindow {
         self.mapper.grouping.aggregation.combine(pages)
     }
 
-    fn reduce(&self, state: Pages<'_>, reach: &Reach) -> firstlight_compute::Result<Bytes> {
+    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> firstlight_compute::Result<Bytes> {
         let start = self.windowing.bounds(reach.windows.start).start;
         let state = state.map(move |page| Ok(self.moved_by(start, page?)?));
         self.answers.reduce(&self.mapper.grouping, Box::new(state), reach)
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> firstlight_compute::Result<Finished> {
+    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> firstlight_compute::Result<Finished> {
         self.answers.finish(&self.mapper.grouping, partitions, reach)
     }
 }

@@ -1,6 +1,6 @@
 //! From the reducers' shares to the rows of an answer.
 //!
-//! Invariant: the coordinator's operators get their rows in the shortlist's order, which depends only on the rows'
+//! Invariant: the coordinator's operators get their rows in the top-k's order, which depends only on the rows'
 //! values. So even a window function, or a `LIMIT` among ties, gives the same result under any partitioning.
 
 use arrow::array::RecordBatch;
@@ -11,7 +11,7 @@ use super::error::Result;
 use super::operators::{Grouping, Operator, Rows, Sink, whole};
 use super::reducer::{Listing, Reducer};
 use super::shape::Shape;
-use super::shortlist::ROWS_IN_AN_ESTIMATE;
+use super::top_k::ROWS_IN_AN_ESTIMATE;
 use firstlight_compute::Page;
 
 pub(super) struct Finisher {
@@ -29,7 +29,7 @@ pub(super) struct Shown {
 impl Finisher {
     pub(super) fn new(shape: &Shape) -> Result<Finisher> {
         let operators = match &shape.on_coordinator[..] {
-            // The shortlist sorts as this would.
+            // The top-k sorts as this would.
             [Operator { plan: LogicalPlan::Sort(_), .. }, rest @ ..] => rest,
             all => all,
         };
@@ -76,13 +76,13 @@ impl Finisher {
     }
 
     fn conclude(&self, reducer: &Reducer, rows: &Rows, offered: usize, exact: bool) -> Result<Shown> {
-        let mut rows = reducer.shortlist.rank(rows, exact)?;
+        let mut rows = reducer.top_k.rank(rows, exact)?;
         for (operator, others) in &self.operators {
             let mut inputs = others.clone();
             inputs.insert(operator.side, rows);
             rows = whole::apply(&operator.plan, inputs)?;
         }
-        let row_count = reducer.shortlist.rows_in_answer(offered).unwrap_or(rows.count);
+        let row_count = reducer.top_k.rows_in_answer(offered).unwrap_or(rows.count);
         Ok(Shown { rows: if exact { rows } else { rows.slice(0, ROWS_IN_AN_ESTIMATE) }, row_count })
     }
 }

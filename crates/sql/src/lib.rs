@@ -19,23 +19,23 @@ mod distinct;
 mod error;
 mod explain;
 mod finisher;
-mod glimpse;
 mod language;
 mod lineage;
 mod mapper;
 mod operators;
 mod outlook;
 mod overflow;
+mod planning_sample;
 mod program;
 mod reducer;
 mod route;
+mod scan_filter;
 mod shape;
-mod shortlist;
-mod sieve;
 mod sizing;
 mod staged;
 #[cfg(test)]
 mod tests;
+mod top_k;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -53,7 +53,7 @@ pub use self::continuous::table_of_a_window;
 use self::language::{Query, Syntax};
 pub use self::language::{WINDOWED, WindowCall, check_inlining, type_limiter};
 use firstlight_compute::windows::PaneProgram;
-use firstlight_compute::{Program, Result, Shelf};
+use firstlight_compute::{Program, Result, ResultSpill};
 
 /// Tables by their names in the catalog.
 pub type Tables = BTreeMap<String, Arc<Table>>;
@@ -103,11 +103,11 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
 }
 
 /// The program of a plan. `tables` holds those that the plan pins (`sampled` and `whole`), at those versions.
-pub fn load(plan: &Plan, tables: &Tables, shelf: &Shelf) -> Result<Arc<dyn Program>> {
+pub fn load(plan: &Plan, tables: &Tables, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
     let load = if plan.wiring.is_empty() { program::load } else { staged::load };
     Query::new(sql, tables, plan.submitted)
-        .and_then(|query| load(query, plan, shelf))
+        .and_then(|query| load(query, plan, result_spill))
         .map_err(|error| error.pointing_into(sql))
 }
 

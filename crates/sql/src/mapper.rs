@@ -8,17 +8,17 @@ use firstlight_storage::tables::Table;
 
 use super::error::Result;
 use super::operators::{Grouping, Pipeline, Sink};
+use super::scan_filter::{Mesh, ScanFilter};
 use super::shape::Shape;
-use super::shortlist::Shortlist;
-use super::sieve::{Mesh, Sieve};
+use super::top_k::TopK;
 use firstlight_compute::{Fetch, Mapped, Page};
 
 pub(super) struct Mapper {
     table: Arc<Table>,
-    sieve: Sieve,
+    scan_filter: ScanFilter,
     pipeline: Pipeline,
     /// When rows go to the reducers as they are, a `LIMIT` applies to each chunk too.
-    limit: Option<Shortlist>,
+    limit: Option<TopK>,
     pub grouping: Grouping,
     observed_ranks: u32,
 }
@@ -27,15 +27,13 @@ impl Mapper {
     pub(super) fn new(shape: &Shape, plan: &Plan) -> Result<Mapper> {
         let (grouping, limit) = match &shape.grouping {
             Some(node) => (Grouping::new(node, plan.observed_ranks > 0)?, None),
-            None => {
-                (Grouping::of_rows(shape.mapped_schema())?, Some(Shortlist::new(shape)?).filter(Shortlist::is_limited))
-            }
+            None => (Grouping::of_rows(shape.mapped_schema())?, Some(TopK::new(shape)?).filter(TopK::is_limited)),
         };
         let live = grouping.inputs(shape.mapped_schema().fields().len());
-        let pipeline = Pipeline::feeding(Sieve::operators_after(&shape.route), live)?;
+        let pipeline = Pipeline::feeding(ScanFilter::operators_after(&shape.route), live)?;
         Ok(Mapper {
             table: shape.route.table.clone(),
-            sieve: Sieve::new(&shape.route, &plan.scan, &pipeline.inputs)?,
+            scan_filter: ScanFilter::new(&shape.route, &plan.scan, &pipeline.inputs)?,
             pipeline,
             limit,
             grouping,
@@ -44,7 +42,7 @@ impl Mapper {
     }
 
     pub(super) fn fetch(&self, block: BlockId) -> Option<Fetch> {
-        self.table.fetch(block, &self.sieve.mesh_for(block).columns)
+        self.table.fetch(block, &self.scan_filter.mesh_for(block).columns)
     }
 
     pub(super) fn map(&self, chunk: &Chunk) -> Result<Mapped> {
@@ -56,20 +54,20 @@ impl Mapper {
 
     /// The table's columns that [`Mapper::map_batches`] is to be given.
     pub(super) fn columns(&self) -> &[usize] {
-        &self.sieve.whole.columns
+        &self.scan_filter.whole.columns
     }
 
     /// The state of rows that are in no block.
     pub(super) fn map_batches(&self, batches: impl Iterator<Item = Result<RecordBatch>>) -> Result<Page> {
         let mut grouper = self.grouping.aggregation.grouper();
-        self.pass(&self.sieve.whole, batches, &mut |rows| self.grouping.update(&mut grouper, &rows))?;
+        self.pass(&self.scan_filter.whole, batches, &mut |rows| self.grouping.update(&mut grouper, &rows))?;
         Ok(grouper.finish(None)?)
     }
 
     /// Gives `sink` the rows of a block that are to be grouped. Says how many bad records were skipped.
     pub(super) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
-        let mesh = self.sieve.mesh_for(block);
-        let mut batches = self.table.coded_batches(block, &mesh.columns)?;
+        let mesh = self.scan_filter.mesh_for(block);
+        let mut batches = self.table.dictionary_batches(block, &mesh.columns)?;
         self.pass(mesh, batches.by_ref().map(|batch| Ok(batch?)), sink)?;
         Ok(batches.skipped_records())
     }
@@ -78,8 +76,8 @@ impl Mapper {
         let mut run = |sink: Sink<'_>| batches.try_for_each(|batch| self.pipeline.run(mesh.sift(batch?)?, sink));
         match &self.limit {
             None => run(sink)?,
-            Some(shortlist) => {
-                let mut best = shortlist.start(true);
+            Some(top_k) => {
+                let mut best = top_k.start(true);
                 run(&mut |rows| best.offer(rows, Ok))?;
                 best.into_rows()?.map_or(Ok(()), sink)?;
             }

@@ -155,7 +155,7 @@ impl Outlook {
 
     pub(super) fn precision(&self, rows: &Rows) -> Precision {
         if self.estimated.is_empty() {
-            return Precision::Settled;
+            return Precision::Usable;
         }
         // A row that an outer join made up has no grade.
         let grades = rows.carried.last().into_iter().flat_map(|grades| grades.as_primitive::<UInt64Type>()).flatten();

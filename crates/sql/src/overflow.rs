@@ -1,7 +1,7 @@
-//! An exact answer that is too large to hold. Each partition sorts its rows onto the [`Shelf`], and the coordinator
+//! An exact answer that is too large to hold. Each partition sorts its rows onto the [`ResultSpill`], and the coordinator
 //! merges them from there.
 //!
-//! Invariant: the rows are those that the [`Shortlist`] would have given, in the same order.
+//! Invariant: the rows are those that the [`TopK`] would have given, in the same order.
 
 use std::sync::Arc;
 
@@ -14,9 +14,9 @@ use super::operators::sorter::{Batches, Keys, Sorter, merge};
 use super::operators::{Operator, Sink, Slice, page_of, rows_of, whole};
 use super::program::{Destination, encoded, named};
 use super::reducer::Listing;
-use super::shortlist::Shortlist;
+use super::top_k::TopK;
 use firstlight_compute::output::PartWriter;
-use firstlight_compute::{Finished, Shelf, runs};
+use firstlight_compute::{Finished, ResultSpill, runs};
 
 /// What all the partitions together may put in their yields. As JSON for a client it grows several times.
 const LISTED_BYTES: usize = 2 << 20;
@@ -27,10 +27,10 @@ const CONTEST_BYTES: usize = 8 << 20;
 const FRAME_BYTES: usize = 128 << 10;
 
 pub(super) struct Overflow {
-    shortlist: Arc<Shortlist>,
+    top_k: Arc<TopK>,
     operators: Vec<Operator>,
     listed_bytes: usize,
-    shelf: Shelf,
+    result_spill: ResultSpill,
 }
 
 impl Overflow {
@@ -39,24 +39,24 @@ impl Overflow {
         operators: &[Operator],
         schema: &DFSchema,
         partitions: u32,
-        shelf: &Shelf,
+        result_spill: &ResultSpill,
     ) -> Result<Option<Overflow>> {
-        let (shortlist, listed_bytes) = (Shortlist::before(operators, schema)?, LISTED_BYTES / partitions as usize);
-        let (operators, shelf) = (operators.to_vec(), shelf.clone());
-        Ok(shortlist.keeps_order().then(|| Overflow { shortlist: Arc::new(shortlist), operators, listed_bytes, shelf }))
+        let (top_k, listed_bytes) = (TopK::before(operators, schema)?, LISTED_BYTES / partitions as usize);
+        let (operators, result_spill) = (operators.to_vec(), result_spill.clone());
+        Ok(top_k.keeps_order().then(|| Overflow { top_k: Arc::new(top_k), operators, listed_bytes, result_spill }))
     }
 
     /// One partition's rows, which `produce` gives.
     pub(super) fn list(&self, produce: impl FnOnce(Sink<'_>) -> Result<()>) -> Result<Listing> {
-        let held_bytes = if self.shortlist.is_limited() { CONTEST_BYTES } else { self.listed_bytes };
-        let (mut best, mut sorter) = (self.shortlist.start(true), Sorter::new(self.keys(), &self.shelf.space));
+        let held_bytes = if self.top_k.is_limited() { CONTEST_BYTES } else { self.listed_bytes };
+        let (mut best, mut sorter) = (self.top_k.start(true), Sorter::new(self.keys(), &self.result_spill.space));
         let (mut offered, mut overflows) = (0, false);
         produce(&mut |rows| {
             offered += rows.count;
             best.offer(rows, Ok)?;
             if best.held_bytes > held_bytes {
                 overflows = true;
-                let full = std::mem::replace(&mut best, self.shortlist.start(true));
+                let full = std::mem::replace(&mut best, self.top_k.start(true));
                 full.into_rows()?.into_iter().try_for_each(|rows| sorter.push(rows))?;
             }
             Ok(())
@@ -67,35 +67,35 @@ impl Overflow {
         }
         rest.into_iter().try_for_each(|rows| sorter.push(rows))?;
         sorter.finish(&|| Ok(()))?;
-        let key = self.shelf.write(|put| {
-            in_frames(first(sorter.read(), self.shortlist.length(true)), &mut |rows| {
+        let key = self.result_spill.write(|put| {
+            in_frames(first(sorter.read(), self.top_k.length(true)), &mut |rows| {
                 Ok(put(runs::encode(&page_of(vec![0; rows.count], rows)?)?)?)
             })
         })?;
-        Ok(Listing::shelved(offered, key))
+        Ok(Listing::spilled(offered, key))
     }
 
-    /// The answer, if any partition has shelved its rows.
+    /// The answer, if any partition has spilled its rows.
     pub(super) fn finish(
         &self,
         listings: Vec<&Listing>,
         columns: &[Column],
         destination: &Destination,
     ) -> Result<Option<Finished>> {
-        if listings.iter().all(|listing| listing.shelved.is_none()) {
+        if listings.iter().all(|listing| listing.spilled.is_none()) {
             return Ok(None);
         }
         let sources = listings.into_iter().map(|listing| self.open(listing)).collect::<Result<Vec<_>>>()?;
         let rows = self.operators.iter().try_fold(merge(self.keys(), sources.into_iter()), pass)?;
         let mut count = 0;
         let Some((output, format)) = destination else {
-            let key = self.shelf.write(|put| {
+            let key = self.result_spill.write(|put| {
                 in_frames(rows, &mut |rows| {
                     count += rows.count as u64;
                     Ok(put(encoded(columns, &rows)?.bytes().clone())?)
                 })
             })?;
-            return Ok(Some(Finished::shelved(count, key)));
+            return Ok(Some(Finished::spilled(count, key)));
         };
         let mut writer = None;
         for rows in rows {
@@ -111,16 +111,16 @@ impl Overflow {
     }
 
     fn keys(&self) -> Keys {
-        let shortlist = self.shortlist.clone();
-        Arc::new(move |rows| shortlist.order.keys(rows))
+        let top_k = self.top_k.clone();
+        Arc::new(move |rows| top_k.order.keys(rows))
     }
 
     fn open(&self, listing: &Listing) -> Result<Batches> {
-        Ok(match &listing.shelved {
-            Some(key) => Box::new(self.shelf.read(key)?.map(|frame| Ok(rows_of(&runs::decode(frame?)?)))),
+        Ok(match &listing.spilled {
+            Some(key) => Box::new(self.result_spill.read(key)?.map(|frame| Ok(rows_of(&runs::decode(frame?)?)))),
             None => {
                 let rows = listing.rows()?.filter(|rows| rows.count > 0);
-                Box::new(rows.map(|rows| self.shortlist.rank(&rows, true)).into_iter())
+                Box::new(rows.map(|rows| self.top_k.rank(&rows, true)).into_iter())
             }
         })
     }

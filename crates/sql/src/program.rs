@@ -21,7 +21,7 @@ use super::reducer::{Listing, Reducer, Share};
 use super::shape::Shape;
 use firstlight_compute::answer::json::ROWS_AT_A_TIME;
 use firstlight_compute::output::{Output, PartWriter};
-use firstlight_compute::{ArrowRows, Fetch, Finished, Mapped, Page, Pages, Program, Reach, Shelf};
+use firstlight_compute::{ArrowRows, Coverage, Fetch, Finished, Mapped, Page, Pages, Program, ResultSpill};
 use firstlight_estimator::Estimator;
 
 /// About how many times larger a value is while it is written for a client, as a JSON value and then as text.
@@ -32,7 +32,7 @@ const ENCODING_COPIES: usize = 3;
 
 const NOTHING_YET: &str = "no row has qualified yet";
 
-pub(super) fn load(query: Query, plan: &Plan, shelf: &Shelf) -> Result<Arc<dyn Program>> {
+pub(super) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
     let schema = query.answer_schema();
     let columns = query.columns;
     if plan.sampled.is_none() {
@@ -46,7 +46,7 @@ pub(super) fn load(query: Query, plan: &Plan, shelf: &Shelf) -> Result<Arc<dyn P
     Ok(Arc::new(Sampled {
         schema,
         mapper: Mapper::new(&shape, plan)?,
-        answers: Answers::new(&shape, plan, columns, shelf)?,
+        answers: Answers::new(&shape, plan, columns, result_spill)?,
     }))
 }
 
@@ -74,11 +74,11 @@ impl Program for Sampled {
         self.mapper.grouping.aggregation.combine(pages)
     }
 
-    fn reduce(&self, state: Pages<'_>, reach: &Reach) -> firstlight_compute::Result<Bytes> {
+    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> firstlight_compute::Result<Bytes> {
         self.answers.reduce(&self.mapper.grouping, state, reach)
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> firstlight_compute::Result<Finished> {
+    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> firstlight_compute::Result<Finished> {
         self.answers.finish(&self.mapper.grouping, partitions, reach)
     }
 }
@@ -97,7 +97,7 @@ pub(super) struct Answers {
 }
 
 impl Answers {
-    pub(super) fn new(shape: &Shape, plan: &Plan, columns: Vec<Column>, shelf: &Shelf) -> Result<Answers> {
+    pub(super) fn new(shape: &Shape, plan: &Plan, columns: Vec<Column>, result_spill: &ResultSpill) -> Result<Answers> {
         let estimator = match shape.is_estimated() && !plan.options.blocking {
             true => {
                 let table = shape.route.table.clone();
@@ -105,7 +105,7 @@ impl Answers {
             }
             false => None,
         };
-        let overflow = Overflow::before(&shape.on_coordinator, shape.reduced_schema(), plan.reducers, shelf)?;
+        let overflow = Overflow::before(&shape.on_coordinator, shape.reduced_schema(), plan.reducers, result_spill)?;
         let overflow = overflow.filter(|_| shape.regrouping.is_none());
         Ok(Answers { estimator, overflow, ..Answers::unscaled(shape, plan, columns)? })
     }
@@ -128,7 +128,7 @@ impl Answers {
         &self,
         grouping: &Grouping,
         state: Pages<'_>,
-        reach: &Reach,
+        reach: &Coverage,
     ) -> firstlight_compute::Result<Bytes> {
         match self.share(grouping, state, reach).map_err(Failure::from) {
             // The partition is sound, so its reducer carries on. It is `finish` that declines to answer.
@@ -143,7 +143,7 @@ impl Answers {
         &self,
         grouping: &Grouping,
         partitions: &[Bytes],
-        reach: &Reach,
+        reach: &Coverage,
     ) -> firstlight_compute::Result<Finished> {
         let shares =
             partitions.iter().map(|bytes| Share::from_bytes(bytes)).collect::<firstlight_compute::Result<Vec<_>>>()?;
@@ -170,7 +170,7 @@ impl Answers {
         Ok(self.early_answer(grouping, &shares)?)
     }
 
-    fn share(&self, grouping: &Grouping, mut state: Pages<'_>, reach: &Reach) -> Result<Share> {
+    fn share(&self, grouping: &Grouping, mut state: Pages<'_>, reach: &Coverage) -> Result<Share> {
         if let Some(overflow) = self.overflow.as_ref().filter(|_| reach.complete) {
             let mut groups = 0;
             let plain = overflow.list(|sink| {
@@ -250,11 +250,11 @@ impl Program for Unsampled {
         firstlight_compute::aggregate::Aggregation::new(&[], &[])?.combine(&[])
     }
 
-    fn reduce(&self, _state: Pages<'_>, _reach: &Reach) -> firstlight_compute::Result<Bytes> {
+    fn reduce(&self, _state: Pages<'_>, _reach: &Coverage) -> firstlight_compute::Result<Bytes> {
         Ok(Bytes::new())
     }
 
-    fn finish(&self, _partitions: &[Bytes], _reach: &Reach) -> firstlight_compute::Result<Finished> {
+    fn finish(&self, _partitions: &[Bytes], _reach: &Coverage) -> firstlight_compute::Result<Finished> {
         let rows = whole::evaluate(&whole::settle_subqueries(self.plan.clone())?)?;
         Ok(exact(&self.columns, &Shown { row_count: rows.count, rows }, &self.destination)?)
     }

@@ -19,7 +19,7 @@ use super::operators::whole::MOST_BYTES;
 use super::operators::{Grouping, Pipeline, Rows, too_many_rows};
 use super::outlook::Outlook;
 use super::shape::Shape;
-use super::shortlist::{Contest, Shortlist};
+use super::top_k::{Contest, TopK};
 use firstlight_compute::{Page, Pages};
 use firstlight_estimator::{Reason, Sample};
 
@@ -59,7 +59,7 @@ pub(super) struct Listing {
     /// An Arrow stream of one batch, or nothing.
     encoded: Bytes,
     /// Where the rows are instead, in order, if they [overflowed](super::overflow).
-    pub shelved: Option<String>,
+    pub spilled: Option<String>,
 }
 
 impl Listing {
@@ -69,11 +69,11 @@ impl Listing {
         let batch = Rows::new([rows.columns, rows.carried].concat(), rows.count).batch()?;
         let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema())?;
         writer.write(&batch)?;
-        Ok(Listing { offered, visible_columns, encoded: writer.into_inner()?.into(), shelved: None })
+        Ok(Listing { offered, visible_columns, encoded: writer.into_inner()?.into(), spilled: None })
     }
 
-    pub(super) fn shelved(offered: usize, key: String) -> Listing {
-        Listing { offered, shelved: Some(key), ..Listing::default() }
+    pub(super) fn spilled(offered: usize, key: String) -> Listing {
+        Listing { offered, spilled: Some(key), ..Listing::default() }
     }
 
     pub(super) fn rows(&self) -> Result<Option<Rows>> {
@@ -91,7 +91,7 @@ impl Listing {
 pub(super) struct Reducer {
     pub pipeline: Pipeline,
     pub regrouping: Option<Grouping>,
-    pub shortlist: Shortlist,
+    pub top_k: TopK,
     /// The coordinator holds every share at once, so each has a part of its allowance, with room for some skew.
     most_bytes: usize,
 }
@@ -101,14 +101,14 @@ impl Reducer {
         Ok(Reducer {
             pipeline: Pipeline::new(&shape.on_reducers)?,
             regrouping: shape.regrouping.as_ref().map(|node| Grouping::new(node, false)).transpose()?,
-            shortlist: Shortlist::new(shape)?,
+            top_k: TopK::new(shape)?,
             most_bytes: (MOST_BYTES / reducers as usize * 2).clamp(MOST_BYTES / 32, MOST_BYTES),
         })
     }
 
     /// The share of an answer in which nothing is scaled.
     pub(super) fn plain(&self, grouping: &Grouping, state: Pages<'_>, exact: bool) -> Result<Share> {
-        let (mut groups, mut best, mut regrouped) = (0, self.shortlist.start(exact), Vec::new());
+        let (mut groups, mut best, mut regrouped) = (0, self.top_k.start(exact), Vec::new());
         for page in state {
             let page = page?;
             groups += page.rows();
@@ -137,7 +137,7 @@ impl Reducer {
         (outlook, sample): (&Outlook, &Sample<'_>),
         receipt: bool,
     ) -> Result<Share> {
-        let (mut groups, mut best, mut best_plain) = (0, self.shortlist.start(false), self.shortlist.start(false));
+        let (mut groups, mut best, mut best_plain) = (0, self.top_k.start(false), self.top_k.start(false));
         for page in state {
             let page = page?;
             groups += page.rows();

@@ -16,7 +16,7 @@ use super::operators::whole::{self, MOST_ROWS};
 use super::operators::{Rows, too_many_rows};
 use super::route::Route;
 use super::shape::{Shape, whole_routes};
-use super::{Request, Tables, glimpse};
+use super::{Request, Tables, planning_sample};
 use firstlight_compute::Page;
 use firstlight_estimator::Role;
 
@@ -54,7 +54,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     let (options, mut plan) = (&request.options, outline(request, query, tables, sampled, &whole));
     let Some(shape) = shape else { return Ok(plan) };
 
-    let needed = glimpse::needed_blocks(&query.plan, &shape)?;
+    let needed = planning_sample::needed_blocks(&query.plan, &shape)?;
     if shape.passes_every_row() && !shape.is_limited()? && shape.route.rows_in(needed.clone()) > MOST_ROWS {
         return Err(too_many_rows());
     }
@@ -68,7 +68,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         Ok((forecast, !mapper.grouping.aggregation.measures().is_empty()))
     };
     let may_pilot = whole_rows <= MOST_WHOLE_ROWS_FOR_A_PILOT && !request.in_haste;
-    let piloted = if may_pilot { glimpse::briefly(run_pilot)? } else { None };
+    let piloted = if may_pilot { planning_sample::briefly(run_pilot)? } else { None };
     let (forecast, estimable) = piloted.unwrap_or((Forecast::MIDDLING, true));
     let reducers_for = |bytes: f64| (bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
     let mut wanted = reducers_for(forecast.state_bytes);

@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, UInt
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt64Type};
 use bytes::Bytes;
 use clap::Parser;
-use firstlight_compute::{ArrowRows, Finished, Mapped, Page, Pages, Program, Reach, Result};
+use firstlight_compute::{ArrowRows, Coverage, Finished, Mapped, Page, Pages, Program, Result};
 use firstlight_model::{Chunk, Failure, mix};
 use firstlight_node::{Node, Registry, Settings};
 use firstlight_programs::Setup;
@@ -63,7 +63,7 @@ impl Program for LineLengths {
         page_of(sum(pages.iter().flat_map(buckets)))
     }
 
-    fn reduce(&self, state: Pages<'_>, _reach: &Reach) -> Result<Bytes> {
+    fn reduce(&self, state: Pages<'_>, _reach: &Coverage) -> Result<Bytes> {
         let mut histogram = Histogram::new();
         for page in state {
             histogram.extend(buckets(&page?));
@@ -71,7 +71,7 @@ impl Program for LineLengths {
         serde_json::to_vec(&histogram).map(Bytes::from).map_err(failure)
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
+    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
         let mut histogram = Histogram::new();
         for bytes in partitions {
             histogram.extend(serde_json::from_slice::<Histogram>(bytes).map_err(failure)?);

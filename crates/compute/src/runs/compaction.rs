@@ -1,4 +1,4 @@
-//! Which of a pile's runs are worth merging now. The choice affects only cost, never the result.
+//! Which of a run set's runs are worth merging now. The choice affects only cost, never the result.
 //!
 //! There are two reasons to merge. One is that the runs would shrink to half: such a merge removes one of every
 //! two rows that it reads, so all of them together read each added row twice at most. The other is that there
@@ -11,7 +11,7 @@ use super::merge::mergeable_at_once;
 use super::run::{Run, SAMPLED_HASHES};
 use crate::HashRange;
 
-/// By how much a merge must shrink its runs, and so the most that a pile holds in relation to its combined state.
+/// By how much a merge must shrink its runs, and so the most that a run set holds in relation to its combined state.
 const WORTHWHILE_SHRINKAGE: u64 = 2;
 
 /// Runs that together fill less than a page wait until they are this many, to share a merge's fixed costs.

@@ -5,16 +5,16 @@
 //!
 //! - A [`Space`] is a node's memory and disk. Whoever needs room makes it, by spilling any job's runs.
 //! - A [`Run`] is immutable pages in hash order. A [`RunWriter`] makes one, a page at a time.
-//! - A [`Pile`] is a label and the runs that stand for it. It grows, under rule 1, and is compacted when that pays.
-//! - A [`Snapshot`] is a pile at one moment, and is what gets read.
+//! - A [`RunSet`] is a label and the runs that stand for it. It grows, under rule 1, and is compacted when that pays.
+//! - A [`Snapshot`] is a run set at one moment, and is what gets read.
 //! - [`encode`] and [`decode`] turn a page into checksummed bytes and back, for the wire, spills and checkpoints.
 //!
 //! | Who | Does |
 //! | --- | --- |
-//! | A map, for each chunk | [`Pile::add_page`], then [`Pile::compact`] |
-//! | A sender | [`Pile::take`], [`Snapshot::read`] and [`Pile::note_slice`] for each reducer's range, and at last [`Snapshot::kept`] |
+//! | A map, for each chunk | [`RunSet::add_page`], then [`RunSet::compact`] |
+//! | A sender | [`RunSet::take`], [`Snapshot::read`] and [`RunSet::note_slice`] for each reducer's range, and at last [`Snapshot::kept`] |
 //! | A reducer, for each slice | [`RunWriter::push_encoded`] for each page, then [`RunWriter::finish`] |
-//! | A reducer, at a cut | [`Pile::add`] for each slice, then [`Pile::read_and_compact`] |
+//! | A reducer, at a cut | [`RunSet::add`] for each slice, then [`RunSet::read_and_compact`] |
 //! | A node that serves a recovery | [`Snapshot::join`] over what it kept, then [`Snapshot::read`] |
 //!
 //! Every call is synchronous, and knows nothing of a page beyond its hashes and [`Program::combine`]. A read never
@@ -26,10 +26,10 @@ mod codec;
 mod compaction;
 mod ledger;
 mod merge;
-mod pile;
 mod planes;
 mod residence;
 mod run;
+mod run_set;
 mod sizing;
 mod snapshot;
 mod space;
@@ -39,8 +39,8 @@ mod tests;
 pub use codec::{decode, encode};
 pub use ledger::{Limits, Purpose, Usage};
 pub use merge::Combine;
-pub use pile::Pile;
 pub use run::{Run, RunWriter};
+pub use run_set::RunSet;
 pub(crate) use sizing::copy;
 pub use snapshot::Snapshot;
 pub use space::Space;

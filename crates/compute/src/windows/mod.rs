@@ -29,7 +29,7 @@ pub use self::panes::forget_before;
 use self::records::Records;
 pub use self::table::TableFile;
 use crate::runs::{Purpose, Run, RunWriter, Snapshot, Space};
-use crate::{Finished, HashRange, Mapped, Page, Pages, Program, Reach, Result};
+use crate::{Coverage, Finished, HashRange, Mapped, Page, Pages, Program, Result};
 
 /// An early answer shows this many of the open windows, from the oldest.
 const OPEN_WINDOWS_SHOWN: usize = 4;
@@ -92,7 +92,7 @@ impl Windowed {
         writers.into_iter().map(|(pane, writer)| Ok((pane, writer.finish()?))).collect()
     }
 
-    fn reduce_window(&self, window: WindowId, runs: &BTreeMap<Pane, Run>, reach: &Reach) -> Result<Bytes> {
+    fn reduce_window(&self, window: WindowId, runs: &BTreeMap<Pane, Run>, reach: &Coverage) -> Result<Bytes> {
         let mut panes = runs.range(self.windowing.panes_of(window));
         let join = |all: Snapshot, (_, run): (_, &Run)| all.join(&Snapshot::new(Label::default(), run.clone()));
         let state = panes.try_fold(Snapshot::default(), join)?;
@@ -132,7 +132,7 @@ impl Program for Windowed {
         panes::join(by_pane.iter().map(|(&pane, parts)| Ok((pane, self.inner.combine(parts)?))), &*self.inner)
     }
 
-    fn reduce(&self, state: Pages<'_>, reach: &Reach) -> Result<Bytes> {
+    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> Result<Bytes> {
         let runs = self.runs_by_pane(state)?;
         let last_held = runs.last_key_value().map(|(&pane, _)| self.windowing.windows_of(pane).end - 1);
         let mut share = Share { last_held, ..Share::default() };
@@ -149,7 +149,7 @@ impl Program for Windowed {
         postcard::to_stdvec(&share).map(Bytes::from).map_err(garbled)
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
+    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
         let shares = partitions.iter().map(|bytes| postcard::from_bytes(bytes).map_err(garbled));
         let shares: Vec<Share> = shares.collect::<Result<_>>()?;
         let held: BTreeSet<WindowId> = shares.iter().flat_map(|share| share.yields.keys()).copied().collect();
@@ -179,8 +179,8 @@ fn shown(held: impl Iterator<Item = WindowId>, closed: &Range<WindowId>) -> impl
 }
 
 /// What the inner program is told: that a closed window is all there is.
-fn reach_within(reach: &Reach, window: WindowId) -> Reach {
-    Reach { complete: reach.windows.contains(&window), windows: window..window + 1, ..reach.clone() }
+fn reach_within(reach: &Coverage, window: WindowId) -> Coverage {
+    Coverage { complete: reach.windows.contains(&window), windows: window..window + 1, ..reach.clone() }
 }
 
 fn garbled(error: postcard::Error) -> Failure {

@@ -110,9 +110,9 @@ fn precision_rises_with_the_blocks_read() {
         precision(&query.estimate(Job { until_error, ..JOB }, chunks, outputs, None).1.grades, false)
     };
     let outputs = [plain("sum", SUM), plain("max", MAX)];
-    assert_eq!(at(8, Some("50%"), &outputs), Precision::Rough);
-    assert_eq!(at(64, Some("1%"), &outputs), Precision::Settled);
+    assert_eq!(at(8, Some("50%"), &outputs), Precision::Imprecise);
+    assert_eq!(at(64, Some("1%"), &outputs), Precision::Usable);
     assert_eq!(at(280, Some("1%"), &outputs), Precision::Sufficient);
-    assert_eq!(at(280, None, &outputs), Precision::Settled);
-    assert_eq!(at(1, Some("50%"), &outputs[1..]), Precision::Settled, "nothing to wait for, and nothing to stop at");
+    assert_eq!(at(280, None, &outputs), Precision::Usable);
+    assert_eq!(at(1, Some("50%"), &outputs[1..]), Precision::Usable, "nothing to wait for, and nothing to stop at");
 }

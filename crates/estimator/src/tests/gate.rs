@@ -87,7 +87,8 @@ fn check(name: &str, queries: &[Query], job: Job, outputs: &[Output<'_>], top: O
             let usable = answers.iter().rposition(|answer| !is_usable(answer)).map_or(0, |at| at + 1);
             waits.push(CUTS.get(usable).copied().unwrap_or(query.blocks()));
             let precision = |(_, intervals): &(Table, Intervals)| precision(&intervals.grades, top.is_some());
-            settled_too_soon += u64::from(answers[..usable].iter().any(|answer| precision(answer) > Precision::Rough));
+            settled_too_soon +=
+                u64::from(answers[..usable].iter().any(|answer| precision(answer) > Precision::Imprecise));
 
             let stopping = Job { seed, ..job };
             let mut stopping = CUTS.iter().map(|&chunks| query.estimate(stopping, chunks, outputs, top));

@@ -12,7 +12,7 @@ use firstlight_model::{Cut, Options, Plan, Scan, Wiring, Work};
 use super::log::{Block, DAY_SECONDS};
 use crate::{Clue, Clues, Estimator, Input, Intervals, Output, Role, Selection, hasten};
 use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function};
-use firstlight_compute::{Page, Reach};
+use firstlight_compute::{Coverage, Page};
 
 const MAPS: u32 = 16;
 /// The places of the calls.
@@ -113,7 +113,7 @@ impl Query {
         (table, sample.intervals(&self.aggregation, &state, outputs, &selection).unwrap())
     }
 
-    pub fn run(&self, job: Job, chunks: u32) -> (Estimator, Reach, Page) {
+    pub fn run(&self, job: Job, chunks: u32) -> (Estimator, Coverage, Page) {
         let weights: Vec<u64> = self.blocks.iter().map(|block| block.weight).collect();
         let clues = if job.has_clues { self.clues() } else { Clues::default() };
         let scan = hasten(Scan::new(job.seed, MAPS, 0..self.blocks()), |block| weights[block as usize], &clues);
@@ -143,7 +143,7 @@ impl Query {
             pages.push(self.pages[chunk.block as usize][usize::from(chunk.rank < observed_ranks)].clone());
         }
         let estimator = Estimator::new(&plan, move |block| weights[block as usize], clues);
-        let reach = Reach { cut: Cut::from(prefixes), weight, complete: false, windows: 0..0 };
+        let reach = Coverage { cut: Cut::from(prefixes), weight, complete: false, windows: 0..0 };
         (estimator, reach, self.aggregation.combine(&pages).unwrap())
     }
 

@@ -23,7 +23,7 @@ use super::load::check_room;
 use super::refusal::{Refused, parse};
 use super::{Node, json_lines};
 use crate::cluster::access::Caller;
-use crate::jobs::follow::{Start, current_ledger, follow};
+use crate::jobs::follow::{Start, current_job_state, follow};
 use crate::jobs::hosting;
 use crate::jobs::job::{Job, summary};
 use crate::jobs::submit::{self, Accepted};
@@ -169,7 +169,7 @@ pub(super) async fn list(State(context): Node) -> Result<Json<Vec<JobSummary>>, 
     // In this order, a job that ends meanwhile is in both lists rather than in neither.
     let (current, ended) = (context.records.current_jobs().await?, context.records.ended_jobs().await?);
     let current = current.iter().filter(|(job, ..)| !ended.contains_key(job));
-    let mut jobs: Vec<_> = current.map(|(job, plan, ledger)| summary(*job, plan, ledger, &members)).collect();
+    let mut jobs: Vec<_> = current.map(|(job, plan, job_state)| summary(*job, plan, job_state, &members)).collect();
     jobs.extend(ended.into_values().map(|ended| ended.value.summary));
     jobs.sort_by_key(|job| job.submitted);
     Ok(Json(jobs))
@@ -201,8 +201,8 @@ pub(super) async fn find_to_read(context: &Context, caller: &Caller, id: &str) -
 }
 
 async fn attach(context: Arc<Context>, job: Arc<Job>, after: u64, omit_large: bool) -> Result<Response, Refused> {
-    let ledger = current_ledger(&context, &job).await?;
-    Ok(stream(context, job, Start::After(after, Box::new(ledger)), omit_large))
+    let job_state = current_job_state(&context, &job).await?;
+    Ok(stream(context, job, Start::After(after, Box::new(job_state)), omit_large))
 }
 
 fn stream(context: Arc<Context>, job: Arc<Job>, start: Start, omit_large: bool) -> Response {

@@ -10,7 +10,7 @@ use firstlight_model::access::Role;
 use firstlight_model::api::NodeSummary;
 use firstlight_model::progress::{MapProgress, NodeProgress, Progress, ReducerProgress};
 use firstlight_model::{Failure, NodeId, Plan};
-use firstlight_protocol::{Duty, Ending, Ledger};
+use firstlight_protocol::{Ending, JobState, MapPurpose};
 use futures::future::join_all;
 use serde::Deserialize;
 use tokio::time::timeout;
@@ -22,7 +22,7 @@ use crate::cluster::access::Caller;
 use crate::cluster::load::{self, NO_JOB};
 use crate::cluster::membership::{Member, Members};
 use crate::cluster::wire::{Request, encode};
-use crate::jobs::follow::current_ledger;
+use crate::jobs::follow::current_job_state;
 use crate::jobs::job::summary;
 
 const DRAIN_REPLY_WAIT: Duration = Duration::from_secs(2);
@@ -98,41 +98,56 @@ pub(super) async fn progress(
         // Its error may quote files that are in no table.
         caller.require(Role::Programmer, "looking into a program")?;
     }
-    let (ledger, members) = (current_ledger(&context, &job).await?, context.membership.members());
-    let holders = ledger.homes.iter().map(|home| home.node).chain(ledger.shifts.iter().map(|shift| shift.node));
-    let nodes: BTreeSet<NodeId> = holders.chain(ledger.costs.keys().copied()).collect();
+    let (job_state, members) = (current_job_state(&context, &job).await?, context.membership.members());
+    let holders = job_state
+        .reduce_tasks
+        .iter()
+        .map(|reduce_task| reduce_task.node)
+        .chain(job_state.map_tasks.iter().map(|map_task| map_task.node));
+    let nodes: BTreeSet<NodeId> = holders.chain(job_state.costs.keys().copied()).collect();
     let nodes = nodes.into_iter().map(async |node| {
-        let reply = if ledger.ending.is_none() { load::ask(&context, node, job.id).await } else { None };
+        let reply = if job_state.ending.is_none() { load::ask(&context, node, job.id).await } else { None };
         NodeProgress {
             node: members.name_of(node),
-            chunks_left: ledger.shifts.iter().filter(|shift| shift.node == node).map(|shift| shift.todo.len()).sum(),
-            shuffle_bytes: ledger.costs.get(&node).map_or(0, |costs| costs.shuffle_bytes),
+            chunks_left: job_state
+                .map_tasks
+                .iter()
+                .filter(|map_task| map_task.node == node)
+                .map(|map_task| map_task.todo.len())
+                .sum(),
+            shuffle_bytes: job_state.costs.get(&node).map_or(0, |costs| costs.shuffle_bytes),
             held: reply.map(|(_, held)| held),
         }
     });
     let nodes = join_all(nodes.collect::<Vec<_>>()).await;
-    let reducers =
-        ledger.homes.iter().map(|home| ReducerProgress { node: members.name_of(home.node), moves: home.moves });
+    let reducers = job_state
+        .reduce_tasks
+        .iter()
+        .map(|reduce_task| ReducerProgress { node: members.name_of(reduce_task.node), moves: reduce_task.moves });
     Ok(Json(Progress {
-        summary: summary(job.id, &job.plan, &ledger, &members),
-        error: if let Some(Ending::Failed(why)) = &ledger.ending { Some(why.clone()) } else { None },
-        seq: ledger.commit.seq,
-        settled: ledger.settled,
-        takeovers: ledger.epoch.saturating_sub(1),
-        stats: ledger.stats(),
-        maps: maps(&job.plan, &ledger, &members),
+        summary: summary(job.id, &job.plan, &job_state, &members),
+        error: if let Some(Ending::Failed(why)) = &job_state.ending { Some(why.clone()) } else { None },
+        seq: job_state.commit.seq,
+        usable: job_state.usable,
+        takeovers: job_state.epoch.saturating_sub(1),
+        stats: job_state.stats(),
+        maps: maps(&job.plan, &job_state, &members),
         reducers: reducers.collect(),
         nodes,
     }))
 }
 
-fn maps(plan: &Plan, ledger: &Ledger, members: &Members) -> Vec<MapProgress> {
-    let end = ledger.course.as_ref().map_or_else(|| plan.scan.end(), |course| course.milestone.end.clone());
-    let counts = end.prefixes().iter().zip(ledger.commit.cut.prefixes());
+fn maps(plan: &Plan, job_state: &JobState, members: &Members) -> Vec<MapProgress> {
+    let end = job_state
+        .window_progress
+        .as_ref()
+        .map_or_else(|| plan.scan.end(), |window_progress| window_progress.target_frontier.end.clone());
+    let counts = end.prefixes().iter().zip(job_state.commit.cut.prefixes());
     let mut maps: Vec<_> = counts.map(|(&chunks, &committed)| MapProgress { chunks, committed, node: None }).collect();
-    for shift in ledger.shifts.iter().filter(|shift| matches!(shift.duty, Duty::Advance { .. })) {
-        let name = members.name_of(shift.node);
-        for span in shift.todo.spans() {
+    for map_task in job_state.map_tasks.iter().filter(|map_task| matches!(map_task.purpose, MapPurpose::Advance { .. }))
+    {
+        let name = members.name_of(map_task.node);
+        for span in map_task.todo.spans() {
             maps[span.map as usize].node = Some(name.clone());
         }
     }

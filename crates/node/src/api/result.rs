@@ -27,7 +27,7 @@ use super::jobs::find_to_read;
 use super::refusal::Refused;
 use crate::cluster::access::Caller;
 use crate::jobs::event::{Delivery, MoreRows};
-use crate::jobs::follow::current_ledger;
+use crate::jobs::follow::current_job_state;
 use crate::jobs::job::Job;
 use crate::node::Context;
 
@@ -86,12 +86,12 @@ fn accepts_arrow(headers: &HeaderMap) -> bool {
 }
 
 async fn stored_result(context: &Context, job: &Job) -> Result<Delivery, Refused> {
-    let (id, ledger) = (job.id, current_ledger(context, job).await?);
-    let why_not = match ledger.ending {
+    let (id, job_state) = (job.id, current_job_state(context, job).await?);
+    let why_not = match job_state.ending {
         _ if job.plan.continuous.is_some() => format!("job {id} is continuous; query its table, windows_{id}"),
         None => format!("job {id} is still running; follow /v1/jobs/{id}/events until it ends"),
         Some(Ending::Failed(why)) => format!("job {id} failed: {why}"),
-        Some(Ending::Finished | Ending::Stopped) => return Ok(context.records.result(job, ledger.epoch).await?),
+        Some(Ending::Finished | Ending::Stopped) => return Ok(context.records.result(job, job_state.epoch).await?),
     };
     Err(Refused::new(StatusCode::CONFLICT, why_not))
 }

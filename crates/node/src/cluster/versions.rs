@@ -20,7 +20,7 @@ use crate::cluster::wire::{decode, encode};
 /// A digest of the sources, the libraries' versions, the compiler and the kind of machine.
 pub const BUILD: &str = env!("FIRSTLIGHT_BUILD");
 
-/// Raise this in any release that changes the shape of a stored record, such as a plan, a ledger or a catalog's entry.
+/// Raise this in any release that changes the shape of a stored record, such as a plan, a job state or a catalog's entry.
 const FORMAT: u32 = 2;
 const FORMAT_KEY: &str = "format";
 

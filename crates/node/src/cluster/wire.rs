@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use firstlight_model::stream::StreamId;
 use firstlight_model::{Failure, JobId, Label, NodeId, Partition, Plan};
-use firstlight_protocol::{Home, Orders, Published, Pull, Report, ShiftId, Slice};
+use firstlight_protocol::{Assignment, MapTaskId, Published, Pull, ReduceTask, Report, Slice};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,11 +15,11 @@ use crate::jobs::event::EncodedEvent;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
     /// With the plan, until the worker is known to have it.
-    Orders(JobId, Box<Orders>, Option<Arc<Plan>>),
-    Collect(JobId, ShiftId),
+    Assignment(JobId, Box<Assignment>, Option<Arc<Plan>>),
+    Collect(JobId, MapTaskId),
     Report(JobId, Box<Report>),
     Cancel(JobId),
-    /// The stored ledger names the receiver as the coordinator.
+    /// The stored job state names the receiver as the coordinator.
     HandOver(JobId),
 }
 
@@ -29,7 +29,7 @@ pub(crate) enum Request {
     /// The caller sends a slice's pages. The reply is an [`ACKNOWLEDGEMENT`].
     Slice(Slice),
     /// The caller sends a partition's yield. The reply is an [`ACKNOWLEDGEMENT`].
-    Yield { home: Home, seq: u64 },
+    PartialResult { reduce_task: ReduceTask, seq: u64 },
     /// The reply is a label within `wanted` and its digest, then that partition's pages of it.
     Kept { partition: Partition, wanted: Label },
     /// The reply is the label that was asked for, then its pages; or nothing, if they are not yet made.

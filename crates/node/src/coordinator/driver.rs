@@ -1,4 +1,4 @@
-//! Drives one [`Coordinator`]: stores its ledgers, sends its orders, and makes and shows its answers.
+//! Drives one [`Coordinator`]: stores its job states, sends its orders, and makes and shows its answers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_compute::Precision;
 use firstlight_model::api::Event;
-use firstlight_model::{Failure, Milestone};
-use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ending, Ledger, Time, Verdict};
+use firstlight_model::{Failure, TargetFrontier};
+use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ending, JobState, Time, Verdict};
 use firstlight_storage::meta::Version;
 use firstlight_storage::output::Part;
 use futures::future::{BoxFuture, Shared};
@@ -22,11 +22,11 @@ use crate::cluster::records::{Halt, Stored, persistently};
 use crate::cluster::wire::{Message, News, encode};
 use crate::exchange::Trouble;
 use crate::jobs::event::EncodedEvent;
-use crate::jobs::job::{Job, reach_of, state_of};
+use crate::jobs::job::{Job, coverage_of, state_of};
 use crate::jobs::output;
 use crate::node::Context;
-use crate::scheduler::Lane;
-use crate::streams::continuous::{Reaped, Steward};
+use crate::scheduler::Priority;
+use crate::streams::continuous::{Reaped, WindowDriver};
 
 /// A poll takes time in proportion to the cluster, and so does the number of reports. So after one that came to nothing,
 /// they gather for this many times as long. A small cluster's polls are too quick for that to be worth a timer.
@@ -43,18 +43,18 @@ struct Driver {
     claim: Claim,
     job: Arc<Job>,
     coordinator: Coordinator,
-    /// The version of the last ledger that this coordinator read or wrote.
+    /// The version of the last job state that this coordinator read or wrote.
     version: Option<Version>,
     /// The answer that was made last. It is not yet shown, if the coordinator has not said to.
     answer: Option<Answer>,
     elsewhere: Elsewhere,
-    /// The job's last event, once the ledger that ends it is stored.
+    /// The job's last event, once the job state that ends it is stored.
     last_event: Option<EncodedEvent>,
     waits: Waits,
-    /// When the first ledger was stored after the job was cancelled. Time without the store does not count against it.
+    /// When the first job state was stored after the job was cancelled. Time without the store does not count against it.
     stopping_since: Option<Time>,
-    /// For a continuous job: who does its errands, and its last early answer with the number of that cut.
-    steward: Option<Arc<Steward>>,
+    /// For a continuous job: who does its tasks, and its last early answer with the number of that cut.
+    window_driver: Option<Arc<WindowDriver>>,
     provisional: (u64, Option<EncodedEvent>),
     file_check: FileCheck,
     replies: FuturesUnordered<BoxFuture<'static, Reply>>,
@@ -69,7 +69,7 @@ enum Reply {
     Deposed,
     FilesChecked(Result<(), Failure>),
     Finished(Box<Result<Made, Failure>>),
-    Scouted(Result<Milestone, Failure>),
+    Scouted(Result<TargetFrontier, Failure>),
     Harvested(u64, Result<Reaped, Failure>),
 }
 
@@ -84,27 +84,28 @@ struct Made {
 #[derive(Clone)]
 struct Elsewhere {
     parts: Vec<Part>,
-    shelved: Option<String>,
+    spilled: Option<String>,
 }
 
 impl Elsewhere {
-    const NOWHERE: Elsewhere = Elsewhere { parts: Vec::new(), shelved: None };
+    const NOWHERE: Elsewhere = Elsewhere { parts: Vec::new(), spilled: None };
 }
 
 impl Made {
-    const NOTHING: Made = Made { answer: None, elsewhere: Elsewhere::NOWHERE, verdict: Verdict::Barren };
+    const NOTHING: Made = Made { answer: None, elsewhere: Elsewhere::NOWHERE, verdict: Verdict::NoAnswer };
 }
 
-pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Ledger>>) {
+pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<JobState>>) {
     let context = claim.context.clone();
     let mut members = context.membership.changes();
-    let (version, ledger) = stored.map(|stored| (stored.version, stored.value)).unzip();
-    let waits = Waits::of(&job.plan, ledger.as_ref());
-    let has_published = ledger.as_ref().and_then(|it| it.course.as_ref()).is_some_and(|it| it.published.count() > 0);
+    let (version, job_state) = stored.map(|stored| (stored.version, stored.value)).unzip();
+    let waits = Waits::of(&job.plan, job_state.as_ref());
+    let has_published =
+        job_state.as_ref().and_then(|it| it.window_progress.as_ref()).is_some_and(|it| it.published.count() > 0);
     let mut suspects = context.suspicion.suspects();
     let mut halts = context.records.halt_changes();
     let mut coordinator =
-        Coordinator::new(context.now(), context.id, job.terms.clone(), ledger, &members.borrow_and_update().ids());
+        Coordinator::new(context.now(), context.id, job.spec.clone(), job_state, &members.borrow_and_update().ids());
     // At the start a node is cheap to do without. Later, a silent one is given a little longer.
     suspects.borrow_and_update().keys().for_each(|&node| coordinator.on_absent(node));
     let file_check = check_files(context.clone(), job.clone(), has_published).boxed().shared();
@@ -112,7 +113,7 @@ pub(super) async fn drive(claim: Claim, job: Arc<Job>, stored: Option<Stored<Led
     let mut driver = Driver {
         context: context.clone(),
         claim,
-        steward: Steward::new(&context, &job),
+        window_driver: WindowDriver::new(&context, &job),
         provisional: (0, None),
         job,
         coordinator,
@@ -180,7 +181,7 @@ impl Driver {
         self.context.records.halt_reason(Halt::Cancelled(self.job.id)).is_some()
     }
 
-    /// Called at each write of the ledger, of which there is one every few seconds at least.
+    /// Called at each write of the job state, of which there is one every few seconds at least.
     fn limit_time_to_stop(&mut self) {
         let now = self.context.now();
         if self.is_cancelled() && now - *self.stopping_since.get_or_insert(now) > STOP_TIME_MAX {
@@ -197,7 +198,9 @@ impl Driver {
     fn on_input(&mut self, input: Input) {
         match input {
             Input::Report(from, report) => self.coordinator.on_report(self.context.now(), from, *report),
-            Input::Yield(home, seq, bytes) => self.coordinator.on_yield(self.context.now(), home, seq, bytes),
+            Input::PartialResult(reduce_task, seq, bytes) => {
+                self.coordinator.on_partial_result(self.context.now(), reduce_task, seq, bytes)
+            }
             Input::Cancel => self.coordinator.cancel(),
             Input::Fail(why) => self.coordinator.fail(why),
         }
@@ -217,10 +220,10 @@ impl Driver {
             }
             Reply::FilesChecked(Ok(())) => {}
             Reply::FilesChecked(Err(failure)) => self.coordinator.fail(failure.to_string()),
-            Reply::Scouted(outcome) => self.coordinator.on_scouted(outcome),
+            Reply::Scouted(outcome) => self.coordinator.on_frontier_found(outcome),
             Reply::Harvested(seq, outcome) => {
                 self.expect_refresh();
-                self.coordinator.on_harvested(outcome.map(|Reaped { harvest, provisional }| {
+                self.coordinator.on_windows_emitted(outcome.map(|Reaped { harvest, provisional }| {
                     self.context.metrics.windows_saved.inc_by(harvest.saved);
                     self.provisional = (seq, provisional);
                     harvest
@@ -230,7 +233,7 @@ impl Driver {
                 let verdict = outcome.map(|Made { answer, elsewhere, verdict }| {
                     self.answer = answer.or(self.answer.take());
                     self.elsewhere = elsewhere;
-                    let is_exact = self.coordinator.ledger().commit.complete;
+                    let is_exact = self.coordinator.job_state().commit.complete;
                     self.waits.on_answer(verdict, is_exact, &self.job.plan, &self.context.metrics);
                     self.expect_refresh();
                     verdict
@@ -245,42 +248,46 @@ impl Driver {
     fn perform(&mut self, action: CoordinatorAction) -> bool {
         let (context, job) = (&self.context, &self.job);
         match action {
-            CoordinatorAction::Order { to, orders, introduce } => {
+            CoordinatorAction::Assign { to, assignment, introduce } => {
                 let plan = introduce.then(|| job.plan.clone());
-                context.exchange.send(to, encode(&Message::Orders(job.id, Box::new(orders), plan)));
+                context.exchange.send(to, encode(&Message::Assignment(job.id, Box::new(assignment), plan)));
             }
-            CoordinatorAction::Collect { to, shift } => {
-                context.exchange.send(to, encode(&Message::Collect(job.id, shift)))
+            CoordinatorAction::Collect { to, map_task } => {
+                context.exchange.send(to, encode(&Message::Collect(job.id, map_task)))
             }
-            CoordinatorAction::Store(ledger) => {
-                let answer = if ledger.ending.is_some() { self.answer.take() } else { None };
+            CoordinatorAction::Store(job_state) => {
+                let answer = if job_state.ending.is_some() { self.answer.take() } else { None };
                 let rows = self.elsewhere.clone();
-                self.replies.push(store(context.clone(), job.clone(), self.version, *ledger, answer, rows).boxed());
+                self.replies.push(store(context.clone(), job.clone(), self.version, *job_state, answer, rows).boxed());
             }
-            CoordinatorAction::Finish { commit, yields } => {
-                let finishing = finish(context.clone(), job.clone(), commit, yields, self.file_check.clone());
+            CoordinatorAction::Finish { commit, partial_results } => {
+                let finishing = finish(context.clone(), job.clone(), commit, partial_results, self.file_check.clone());
                 self.replies.push(finishing.map(|outcome| Reply::Finished(Box::new(outcome))).boxed());
             }
-            CoordinatorAction::Harvest { commit, yields, first_seq } => {
-                let (seq, epoch) = (commit.seq, self.coordinator.ledger().epoch);
+            CoordinatorAction::EmitWindows { commit, partial_results, first_seq } => {
+                let (seq, epoch) = (commit.seq, self.coordinator.job_state().epoch);
                 let file_check = self.file_check.clone();
-                let harvesting = self.steward.clone().map(|steward| async move {
+                let harvesting = self.window_driver.clone().map(|window_driver| async move {
                     file_check.await?;
-                    steward.harvest(commit, yields, (first_seq, epoch)).await
+                    window_driver.harvest(commit, partial_results, (first_seq, epoch)).await
                 });
                 self.replies.extend(harvesting.map(|it| it.map(move |outcome| Reply::Harvested(seq, outcome)).boxed()));
             }
-            CoordinatorAction::Scout { from, rest } => {
-                let scouting = self.steward.clone().map(|steward| steward.scout(from, rest));
+            CoordinatorAction::FindFrontier { from, rest } => {
+                let scouting = self.window_driver.clone().map(|window_driver| window_driver.scout(from, rest));
                 self.replies.extend(scouting.map(|it| it.map(Reply::Scouted).boxed()));
             }
             CoordinatorAction::Show => {
-                if let Some(course) = &self.coordinator.ledger().course {
+                if let Some(window_progress) = &self.coordinator.job_state().window_progress {
                     let (seq, provisional) = self.provisional.clone();
-                    self.claim.publish(News::Windows { published: course.published.clone(), seq, provisional });
+                    self.claim.publish(News::Windows {
+                        published: window_progress.published.clone(),
+                        seq,
+                        provisional,
+                    });
                 }
                 if let Some(answer) = &mut self.answer {
-                    answer.stats = self.coordinator.ledger().stats();
+                    answer.stats = self.coordinator.job_state().stats();
                     context.metrics.estimates.inc();
                     self.claim.publish(News::Estimate {
                         seq: answer.seq,
@@ -293,9 +300,9 @@ impl Driver {
                 self.claim.publish(News::Status(events::recovery_event(recovering)))
             }
             CoordinatorAction::Retire => {
-                let ledger = self.coordinator.ledger();
-                if ledger.ending.is_none() {
-                    context.exchange.send(ledger.coordinator, encode(&Message::HandOver(job.id)));
+                let job_state = self.coordinator.job_state();
+                if job_state.ending.is_none() {
+                    context.exchange.send(job_state.coordinator, encode(&Message::HandOver(job.id)));
                 }
                 self.last_event.take().into_iter().for_each(|event| self.claim.publish(News::Ending(event)));
                 return false;
@@ -305,40 +312,42 @@ impl Driver {
     }
 }
 
-/// Stores a ledger. If it ends the job, the result is saved first, and this write is what commits it.
+/// Stores a job state. If it ends the job, the result is saved first, and this write is what commits it.
 async fn store(
     context: Arc<Context>,
     job: Arc<Job>,
     previous: Option<Version>,
-    mut ledger: Ledger,
+    mut job_state: JobState,
     answer: Option<Answer>,
-    Elsewhere { parts, shelved }: Elsewhere,
+    Elsewhere { parts, spilled }: Elsewhere,
 ) -> Reply {
-    tracing::debug!(job = %job.id, ledger.revision, ledger.commit.seq, shifts = ledger.shifts.len(), "storing a ledger");
-    if ledger.ending == Some(Ending::Finished)
-        && let Err(failure) = output::assemble(&job.plan, ledger.epoch, parts).await
+    tracing::debug!(job = %job.id, job_state.revision, job_state.commit.seq, map_tasks = job_state.map_tasks.len(), "storing a job state");
+    if job_state.ending == Some(Ending::Finished)
+        && let Err(failure) = output::assemble(&job.plan, job_state.epoch, parts).await
     {
-        ledger.ending = Some(Ending::Failed(failure.to_string()));
+        job_state.ending = Some(Ending::Failed(failure.to_string()));
     }
-    let mut last_event = events::last_event(&job, &ledger, answer);
-    if let (Some(Ending::Finished | Ending::Stopped), Some(event)) = (&ledger.ending, &last_event)
+    let mut last_event = events::last_event(&job, &job_state, answer);
+    if let (Some(Ending::Finished | Ending::Stopped), Some(event)) = (&job_state.ending, &last_event)
         && let Err(failure) =
-            persistently(|| context.records.save_result(&job, ledger.epoch, event, shelved.as_deref())).await
+            persistently(|| context.records.save_result(&job, job_state.epoch, event, spilled.as_deref())).await
     {
         last_event = Some(events::error_event(&failure));
-        ledger.ending = Some(Ending::Failed(failure.to_string()));
+        job_state.ending = Some(Ending::Failed(failure.to_string()));
     }
-    context.metrics.ledger_writes.inc();
+    context.metrics.job_state_writes.inc();
     let began = context.now();
-    let Some(version) = context.records.replace_ledger(job.id, previous, &ledger).await else { return Reply::Deposed };
-    context.metrics.ledger_write_seconds.observe((context.now() - began).as_secs_f64());
-    if let Some(ending) = &ledger.ending {
+    let Some(version) = context.records.replace_job_state(job.id, previous, &job_state).await else {
+        return Reply::Deposed;
+    };
+    context.metrics.job_state_write_seconds.observe((context.now() - began).as_secs_f64());
+    if let Some(ending) = &job_state.ending {
         let why = if let Ending::Failed(why) = ending { Some(why) } else { None };
-        tracing::info!(job = %job.id, user = job.plan.user, state = state_of(&ledger), why, "a job has ended");
-        context.metrics.jobs_ended.get_or_create(&[("state", state_of(&ledger))]).inc();
+        tracing::info!(job = %job.id, user = job.plan.user, state = state_of(&job_state), why, "a job has ended");
+        context.metrics.jobs_ended.get_or_create(&[("state", state_of(&job_state))]).inc();
     }
-    if shelved.is_some() || ledger.ending.is_some() && output::settle(&job.plan, &ledger).await.is_err() {
-        // Each follower then reads the ledger, and the result, for itself.
+    if spilled.is_some() || job_state.ending.is_some() && output::settle(&job.plan, &job_state).await.is_err() {
+        // Each follower then reads the job state, and the result, for itself.
         last_event = None;
     }
     Reply::Stored { version, last_event }
@@ -364,7 +373,7 @@ async fn finish(
     context: Arc<Context>,
     job: Arc<Job>,
     commit: Commit,
-    yields: Vec<Bytes>,
+    partial_results: Vec<Bytes>,
     file_check: FileCheck,
 ) -> Result<Made, Failure> {
     if !job.answers_at(&commit) {
@@ -373,8 +382,9 @@ async fn finish(
     let program = persistently(|| job.program(&context)).await?;
     // It may write the job's output, and a disk's hiccup must not cost the whole job.
     let attempt = || {
-        let (program, yields, reach) = (program.clone(), yields.clone(), reach_of(&commit));
-        job.pool(&context).run_task(Lane::Quick, job.account(&context), move || program.finish(&yields, &reach))
+        let (program, partial_results, reach) = (program.clone(), partial_results.clone(), coverage_of(&commit));
+        job.pool(&context)
+            .run_task(Priority::Quick, job.account(&context), move || program.finish(&partial_results, &reach))
     };
     let mut finished = match persistently(attempt).await {
         Err(Failure::Permanent(why)) if !commit.complete => {
@@ -387,13 +397,13 @@ async fn finish(
         file_check.await?;
     }
     let verdict = match finished.precision {
-        Precision::Rough => Verdict::Rough,
-        Precision::Settled => Verdict::Settled,
+        Precision::Imprecise => Verdict::Imprecise,
+        Precision::Usable => Verdict::Usable,
         Precision::Sufficient => Verdict::Sufficient,
     };
     if commit.complete && job.plan.options.output.is_some() && finished.written.is_none() {
         return Err(Failure::Permanent("this program writes no files; run it without an output".to_owned()));
     }
-    let elsewhere = Elsewhere { parts: finished.written.take().unwrap_or_default(), shelved: finished.shelved.take() };
+    let elsewhere = Elsewhere { parts: finished.written.take().unwrap_or_default(), spilled: finished.spilled.take() };
     Ok(Made { answer: Some(events::answer(&job, &commit, finished)), elsewhere, verdict })
 }

@@ -5,14 +5,14 @@ use std::fmt::Display;
 use firstlight_compute::{ArrowRows, Finished};
 use firstlight_model::Failure;
 use firstlight_model::api::{self, Column, Event, Receipt, Started, Stats};
-use firstlight_protocol::{Commit, Ending, Ledger};
+use firstlight_protocol::{Commit, Ending, JobState};
 use firstlight_sql as sql;
 use firstlight_storage::tables::sql_type_name;
 
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage};
 use crate::node::Context;
-use crate::scheduler::Lane;
+use crate::scheduler::Priority;
 
 pub(super) type Answer = api::Answer<ArrowRows>;
 
@@ -27,11 +27,11 @@ pub(crate) async fn started_event(context: &Context, job: &Job, coordinator: Str
         return Ok(EncodedEvent::new(Event::Started(started)));
     };
     let (plan, tables) = (job.plan.clone(), context.catalog.pinned(vec![sampled.clone()]).await?);
-    let errand = async move {
+    let task = async move {
         started.plan = tables.values().next().map(|table| sql::plan_receipt(&plan, table));
         Ok(EncodedEvent::new(Event::Started(started)))
     };
-    context.pool.run(Lane::Quick, errand).await
+    context.pool.run(Priority::Quick, task).await
 }
 
 pub(super) fn answer(job: &Job, commit: &Commit, finished: Finished) -> Answer {
@@ -52,10 +52,10 @@ pub(super) fn answer(job: &Job, commit: &Commit, finished: Finished) -> Answer {
     }
 }
 
-/// The event that ends the job, if `ledger` does. `answer` is the last one made.
-pub(super) fn last_event(job: &Job, ledger: &Ledger, answer: Option<Answer>) -> Option<EncodedEvent> {
-    let answer = || Answer { stats: ledger.stats(), ..answer.unwrap_or_else(|| no_answer(job, ledger)) };
-    Some(match ledger.ending.as_ref()? {
+/// The event that ends the job, if `job_state` does. `answer` is the last one made.
+pub(super) fn last_event(job: &Job, job_state: &JobState, answer: Option<Answer>) -> Option<EncodedEvent> {
+    let answer = || Answer { stats: job_state.stats(), ..answer.unwrap_or_else(|| no_answer(job, job_state)) };
+    Some(match job_state.ending.as_ref()? {
         Ending::Finished => EncodedEvent::new(Event::Final(answer())),
         Ending::Stopped => EncodedEvent::new(Event::Stopped(answer())),
         Ending::Failed(message) => error_event(message),
@@ -75,11 +75,12 @@ pub(crate) fn recovery_event(recovering: bool) -> EncodedEvent {
 }
 
 /// What a job that is stopped before its first estimate has to show, and a continuous one after its last window.
-fn no_answer(job: &Job, ledger: &Ledger) -> Answer {
+fn no_answer(job: &Job, job_state: &JobState) -> Answer {
     let windows_before = job.plan.continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
     Answer {
         job: job.id.to_string(),
-        seq: windows_before + ledger.course.as_ref().map_or(0, |course| course.published.count()),
+        seq: windows_before
+            + job_state.window_progress.as_ref().map_or(0, |window_progress| window_progress.published.count()),
         coverage: 0.0,
         row_count: 0,
         rows: ArrowRows::default(),

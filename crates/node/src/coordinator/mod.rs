@@ -1,8 +1,8 @@
 //! The jobs that this node coordinates: how to reach one, and how it reaches its followers.
 
-mod adoption;
 mod driver;
 mod events;
+mod takeover;
 mod timing;
 
 use std::collections::HashMap;
@@ -12,12 +12,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use firstlight_model::{JobId, NodeId};
-use firstlight_protocol::{Home, Ledger, Report};
+use firstlight_protocol::{JobState, ReduceTask, Report};
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, mpsc};
 
-pub(crate) use self::adoption::{adopt_orphans, sweep_leftovers, take_over};
 pub(crate) use self::events::{error_event, recovery_event, started_event};
+pub(crate) use self::takeover::{sweep_leftovers, take_over, take_over_orphans};
 use crate::cluster::records::Stored;
 use crate::cluster::wire::{ACKNOWLEDGEMENT, News, encode};
 use crate::exchange::Call;
@@ -33,7 +33,7 @@ const NEWS_MAX: usize = 32;
 /// Something for a coordinator.
 pub(crate) enum Input {
     Report(NodeId, Box<Report>),
-    Yield(Home, u64, Bytes),
+    PartialResult(ReduceTask, u64, Bytes),
     Cancel,
     Fail(String),
 }
@@ -112,7 +112,7 @@ impl Claim {
     }
 
     /// Coordinates the job in a new epoch, until it ends or another node takes it.
-    pub(crate) fn coordinate(self, job: Arc<Job>, stored: Option<Stored<Ledger>>) {
+    pub(crate) fn coordinate(self, job: Arc<Job>, stored: Option<Stored<JobState>>) {
         self.context.coordinations.0.lock().entry(self.job).and_modify(|handle| handle.is_coordinating = true);
         self.context.clone().spawn(driver::drive(self, job, stored));
     }
@@ -158,9 +158,15 @@ impl Subscription {
     }
 }
 
-pub(crate) async fn receive_yield(context: Arc<Context>, job: JobId, home: Home, seq: u64, mut call: Call) {
+pub(crate) async fn receive_partial_result(
+    context: Arc<Context>,
+    job: JobId,
+    reduce_task: ReduceTask,
+    seq: u64,
+    mut call: Call,
+) {
     if let Ok(Some(bytes)) = call.recv().await
-        && context.coordinations.tell(job, Input::Yield(home, seq, bytes))
+        && context.coordinations.tell(job, Input::PartialResult(reduce_task, seq, bytes))
         && call.send(ACKNOWLEDGEMENT).await.is_ok()
     {
         call.finish();

@@ -1,7 +1,7 @@
 //! One client's stream of one job's events, served by any node and across any change of coordinator.
 //!
 //! Every estimate passes the stream's [`Floor`] (rule 6). The last event is either passed on from the coordinator that
-//! has just stored it, or read from where the ledger says that it is.
+//! has just stored it, or read from where the job state says that it is.
 //!
 //! A continuous job's news only says how many windows are published. They are read from the store, each in its turn, so
 //! a client misses none however slow it is.
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::{Failure, JobId, NodeId};
-use firstlight_protocol::{Ending, Floor, Ledger, Published};
+use firstlight_protocol::{Ending, Floor, JobState, Published};
 use futures::TryStreamExt;
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
@@ -29,7 +29,7 @@ use crate::jobs::output;
 use crate::node::Context;
 use crate::streams::continuous::windows_after;
 
-/// After this long without news, the ledger is read again: the coordinator may be deposed, and not know it.
+/// After this long without news, the job state is read again: the coordinator may be deposed, and not know it.
 const DOUBT: Duration = Duration::from_millis(1500);
 
 const SUSPECT_DOUBT: Duration = Duration::from_millis(250);
@@ -43,8 +43,8 @@ const UNREACHED_MAX: Duration = Duration::from_millis(3500);
 pub(crate) enum Start {
     /// At the job's birth, on this node.
     Birth(Subscription),
-    /// After this window; or after this answer, or later if the ledger is.
-    After(u64, Box<Ledger>),
+    /// After this window; or after this answer, or later if the job state is.
+    After(u64, Box<JobState>),
 }
 
 /// The job's events. They end without a last event if this node cannot go on, so that the client tries another.
@@ -65,11 +65,11 @@ pub(crate) fn follow(context: Arc<Context>, job: Arc<Job>, start: Start) -> mpsc
     receiver
 }
 
-/// The job's ledger, read linearizably. A job that was just submitted gets one within moments.
-pub(crate) async fn current_ledger(context: &Context, job: &Job) -> Result<Ledger, Failure> {
+/// The job's job state, read linearizably. A job that was just submitted gets one within moments.
+pub(crate) async fn current_job_state(context: &Context, job: &Job) -> Result<JobState, Failure> {
     for _ in 0..100 {
-        if let Some(ledger) = context.records.ledger(job.id).await? {
-            return Ok(ledger.value);
+        if let Some(job_state) = context.records.job_state(job.id).await? {
+            return Ok(job_state.value);
         }
         sleep(Duration::from_millis(10)).await;
     }
@@ -119,7 +119,7 @@ enum Feed {
 impl Follower {
     /// Sends every event but the last, and returns that.
     async fn run(mut self, start: Start) -> Result<Delivery, Failure> {
-        let mut ledger = match start {
+        let mut job_state = match start {
             Start::Birth(news) => {
                 self.introduce(self.context.id).await?;
                 if let Some(last_event) = self.relay(Feed::Here(news), self.context.id, 1).await? {
@@ -127,52 +127,53 @@ impl Follower {
                 }
                 self.on_feed_lost(1, self.context.id).await?
             }
-            Start::After(after, ledger) => {
-                self.floor = Floor::new(if ledger.course.is_some() { 0 } else { after }, ledger.commit.seq);
+            Start::After(after, job_state) => {
+                self.floor =
+                    Floor::new(if job_state.window_progress.is_some() { 0 } else { after }, job_state.commit.seq);
                 self.windows = after;
-                self.introduce(ledger.coordinator).await?;
-                *ledger
+                self.introduce(job_state.coordinator).await?;
+                *job_state
             }
         };
         loop {
-            if let Some(course) = &ledger.course {
-                self.catch_up(&course.published).await?;
+            if let Some(window_progress) = &job_state.window_progress {
+                self.catch_up(&window_progress.published).await?;
             }
-            if ledger.ending.is_some() {
-                output::settle(&self.job.plan, &ledger).await?;
+            if job_state.ending.is_some() {
+                output::settle(&self.job.plan, &job_state).await?;
             }
-            match &ledger.ending {
+            match &job_state.ending {
                 Some(Ending::Failed(why)) => return Ok(error_event(why).into()),
-                Some(_) => return persistently(|| self.context.records.result(&self.job, ledger.epoch)).await,
+                Some(_) => return persistently(|| self.context.records.result(&self.job, job_state.epoch)).await,
                 None => {}
             }
-            let call = self.call(ledger.coordinator, self.lost.is_some_and(|lost| lost.epoch == ledger.epoch));
-            if let Some(last_event) = self.relay(Feed::From(call), ledger.coordinator, ledger.epoch).await? {
+            let call = self.call(job_state.coordinator, self.lost.is_some_and(|lost| lost.epoch == job_state.epoch));
+            if let Some(last_event) = self.relay(Feed::From(call), job_state.coordinator, job_state.epoch).await? {
                 return Ok(last_event);
             }
-            ledger = self.on_feed_lost(ledger.epoch, ledger.coordinator).await?;
+            job_state = self.on_feed_lost(job_state.epoch, job_state.coordinator).await?;
         }
     }
 
-    /// Reads the ledger, to see whom to ask next. It fails if asking from this node is no use.
-    async fn on_feed_lost(&mut self, epoch: u32, coordinator: NodeId) -> Result<Ledger, Failure> {
+    /// Reads the job state, to see whom to ask next. It fails if asking from this node is no use.
+    async fn on_feed_lost(&mut self, epoch: u32, coordinator: NodeId) -> Result<JobState, Failure> {
         let before = self.lost;
         let since = before.map_or_else(Instant::now, |lost| lost.since);
         self.lost = Some(Lost { since, epoch });
-        let ledger = current_ledger(&self.context, &self.job).await?;
-        if ledger.ending.is_some() || ledger.epoch != epoch {
-            return Ok(ledger);
+        let job_state = current_job_state(&self.context, &self.job).await?;
+        if job_state.ending.is_some() || job_state.epoch != epoch {
+            return Ok(job_state);
         }
-        if since.elapsed() > UNREACHED_MAX && self.context.membership.is_alive(ledger.coordinator).await? {
-            return Err(Failure::Transient(format!("cannot reach node {}", ledger.coordinator)));
+        if since.elapsed() > UNREACHED_MAX && self.context.membership.is_alive(job_state.coordinator).await? {
+            return Err(Failure::Transient(format!("cannot reach node {}", job_state.coordinator)));
         }
         // A coordinator that named its successor did not fail, and the job needs no recovery.
-        if before.is_some_and(|lost| lost.epoch == epoch) || ledger.coordinator != coordinator {
+        if before.is_some_and(|lost| lost.epoch == epoch) || job_state.coordinator != coordinator {
             sleep(RECONNECT_PAUSE).await;
         } else {
             self.send(recovery_event(true)).await;
         }
-        Ok(ledger)
+        Ok(job_state)
     }
 
     /// Asks for the coordinator's news. Once that has failed, it asks through any member, in case only a link is down.
@@ -195,12 +196,12 @@ impl Follower {
 
     /// Passes on the news of one epoch, until the job's last event or the loss of that coordinator.
     ///
-    /// A node that has no news and cannot read the ledger may be cut off, with the job going on elsewhere. It fails, so
+    /// A node that has no news and cannot read the job state may be cut off, with the job going on elsewhere. It fails, so
     /// that its client looks there.
     async fn relay(&mut self, mut feed: Feed, coordinator: NodeId, epoch: u32) -> Result<Option<Delivery>, Failure> {
         loop {
             let Some(news) = feed.next_unless_doubted(&self.context, coordinator).await else {
-                let stored = self.context.records.ledger(self.job.id).await?;
+                let stored = self.context.records.job_state(self.job.id).await?;
                 if stored.is_some_and(|stored| stored.value.epoch != epoch || stored.value.ending.is_some()) {
                     return Ok(None);
                 }
@@ -209,7 +210,7 @@ impl Follower {
             self.lost.take_if(|_| news.is_some());
             match news {
                 None => return Ok(None),
-                // Windows may have been published along with the ending, and the ledger has both.
+                // Windows may have been published along with the ending, and the job state has both.
                 Some(News::Ending(_)) if self.job.plan.continuous.is_some() => return Ok(None),
                 Some(News::Windows { published, seq, provisional }) => {
                     self.catch_up(&published).await?;
@@ -248,7 +249,7 @@ impl Follower {
 }
 
 impl Feed {
-    /// `None` once it is time to read the ledger. That is sooner if the coordinator is silent, for its heir is on the way.
+    /// `None` once it is time to read the job state. That is sooner if the coordinator is silent, for its successor is on the way.
     async fn next_unless_doubted(&mut self, context: &Context, coordinator: NodeId) -> Option<Option<News>> {
         let since = Instant::now();
         loop {

@@ -33,7 +33,7 @@ use crate::cluster::copies;
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::job::Job;
 use crate::node::Context;
-use crate::scheduler::{Lane, Pool};
+use crate::scheduler::{Pool, Priority};
 use crate::streams::continuous::Wanted;
 
 pub(crate) const FILES: &str = "files";
@@ -111,7 +111,7 @@ pub(crate) async fn load(
     context
         .hosting
         .pool
-        .run_task(Lane::Quick, job.account(context), move || registry.load(&program, &files, setup))
+        .run_task(Priority::Quick, job.account(context), move || registry.load(&program, &files, setup))
         .await
 }
 

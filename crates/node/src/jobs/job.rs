@@ -5,10 +5,10 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::datatypes::SchemaRef;
 use firstlight_compute::budget::Account;
-use firstlight_compute::{Program, Reach, Shelf};
+use firstlight_compute::{Coverage, Program, ResultSpill};
 use firstlight_model::api::JobSummary;
 use firstlight_model::{Failure, JobId, Plan, Work};
-use firstlight_protocol::{Commit, Ending, Ledger, Terms};
+use firstlight_protocol::{Commit, Ending, JobSpec, JobState};
 use firstlight_sql as sql;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -17,16 +17,16 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cluster::membership::Members;
 use crate::cluster::quarantine::Statement;
-use crate::cluster::records::shelf_prefix;
+use crate::cluster::records::result_spill_prefix;
 use crate::jobs::hosting;
 use crate::node::Context;
-use crate::scheduler::{Lane, Pool};
+use crate::scheduler::{Pool, Priority};
 use crate::streams::continuous;
 
 pub(crate) struct Job {
     pub(crate) id: JobId,
     pub(crate) plan: Arc<Plan>,
-    pub(crate) terms: Arc<Terms>,
+    pub(crate) spec: Arc<JobSpec>,
     /// Cancelled once this node's worker knows that the job is over.
     pub(crate) ended: CancellationToken,
     account: OnceLock<Account>,
@@ -45,10 +45,11 @@ impl Job {
             match &self.plan.work {
                 Work::Sql(_) => {
                     let (space, store) = (context.space.clone(), context.records.store().clone());
-                    let shelf = Shelf { space, store, prefix: shelf_prefix(self), runtime: Handle::current() };
+                    let result_spill =
+                        ResultSpill { space, store, prefix: result_spill_prefix(self), runtime: Handle::current() };
                     let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
-                    let load = move || sql::load(&plan, &tables, &shelf);
-                    context.pool.run_reading(Lane::Of(self.id), self.account(context), may_wait, load).await
+                    let load = move || sql::load(&plan, &tables, &result_spill);
+                    context.pool.run_reading(Priority::Of(self.id), self.account(context), may_wait, load).await
                 }
                 Work::Program(program) => hosting::load(context, self, program, tables).await,
             }
@@ -63,7 +64,7 @@ impl Job {
             return Ok(self.program(context).await?.schema());
         }
         let (plan, tables) = (self.plan.clone(), self.tables(context).await?);
-        context.pool.run_task(Lane::Quick, self.account(context), move || sql::schema_of_plan(&plan, &tables)).await
+        context.pool.run_task(Priority::Quick, self.account(context), move || sql::schema_of_plan(&plan, &tables)).await
     }
 
     async fn tables(&self, context: &Context) -> Result<sql::Tables, Failure> {
@@ -96,9 +97,9 @@ impl Job {
     }
 }
 
-pub(crate) fn reach_of(commit: &Commit) -> Reach {
+pub(crate) fn coverage_of(commit: &Commit) -> Coverage {
     let windows = commit.closing.as_ref().map_or(0..0, |closing| closing.closed.clone());
-    Reach { cut: commit.cut.clone(), weight: commit.tally.weight, complete: commit.complete, windows }
+    Coverage { cut: commit.cut.clone(), weight: commit.tally.weight, complete: commit.complete, windows }
 }
 
 /// The share of the planned input that a cut holds. A continuous job plans none.
@@ -110,23 +111,23 @@ pub(crate) fn coverage(plan: &Plan, commit: &Commit) -> f64 {
     }
 }
 
-pub(crate) fn summary(job: JobId, plan: &Plan, ledger: &Ledger, members: &Members) -> JobSummary {
+pub(crate) fn summary(job: JobId, plan: &Plan, job_state: &JobState, members: &Members) -> JobSummary {
     JobSummary {
         job: job.to_string(),
         user: plan.user.clone(),
         submitted: plan.submitted,
-        state: state_of(ledger).to_owned(),
-        coverage: coverage(plan, &ledger.commit),
-        coordinator: ledger.ending.is_none().then(|| members.name_of(ledger.coordinator)),
+        state: state_of(job_state).to_owned(),
+        coverage: coverage(plan, &job_state.commit),
+        coordinator: job_state.ending.is_none().then(|| members.name_of(job_state.coordinator)),
         name: plan.options.name.clone(),
-        windows: ledger.course.as_ref().map(|course| course.published.count()),
+        windows: job_state.window_progress.as_ref().map(|window_progress| window_progress.published.count()),
         sql: plan.work.to_string(),
     }
 }
 
 /// What listings say of a job.
-pub(crate) fn state_of(ledger: &Ledger) -> &'static str {
-    match ledger.ending {
+pub(crate) fn state_of(job_state: &JobState) -> &'static str {
+    match job_state.ending {
         None => "running",
         Some(Ending::Finished) => "finished",
         Some(Ending::Stopped) => "stopped",
@@ -154,7 +155,7 @@ impl Jobs {
         jobs.retain(|_, job| job.strong_count() > 0);
         let job = Arc::new(Job {
             id,
-            terms: Arc::new(Terms::from(&*plan)),
+            spec: Arc::new(JobSpec::from(&*plan)),
             plan,
             ended: CancellationToken::new(),
             account: OnceLock::new(),

@@ -1,7 +1,7 @@
 //! The node's part in committing a job's output. [`firstlight_storage::output`] has the steps, and why they are safe.
 
 use firstlight_model::{Failure, JobId, Plan};
-use firstlight_protocol::{Ending, Ledger};
+use firstlight_protocol::{Ending, JobState};
 use firstlight_storage::output::{Output, Part};
 
 use crate::cluster::records::{Records, persistently};
@@ -42,9 +42,9 @@ async fn check_unfinished_outputs(records: &Records, job: JobId, plan: &Plan) ->
         if other == job || !nests(&its_plan) || records.plan_or_bury(other).await?.as_ref() != Some(&its_plan) {
             continue;
         }
-        match records.ledger(other).await? {
+        match records.job_state(other).await? {
             // Its output may be committed and not yet in place.
-            Some(ledger) if ledger.value.ending.is_some() => settle(&its_plan, &ledger.value).await?,
+            Some(job_state) if job_state.value.ending.is_some() => settle(&its_plan, &job_state.value).await?,
             _ => {
                 let [own, its] = [plan, &its_plan].map(|plan| plan.options.output.as_deref().unwrap_or_default());
                 return Err(Failure::Permanent(format!(
@@ -68,16 +68,16 @@ pub(crate) async fn remove_drafts(plan: &Plan) -> Result<(), Failure> {
     with_output(plan, Output::discard).await
 }
 
-/// Comes before the ledger that finishes the job in this epoch.
+/// Comes before the job state that finishes the job in this epoch.
 pub(crate) async fn assemble(plan: &Plan, epoch: u32, parts: Vec<Part>) -> Result<(), Failure> {
     with_output(plan, move |output| output.assemble(epoch, &parts)).await
 }
 
-/// Makes the files agree with a stored `ledger` that ends the job. No client hears of that ending before this.
+/// Makes the files agree with a stored `job_state` that ends the job. No client hears of that ending before this.
 ///
 /// It fails only if output that was committed is not in its place.
-pub(crate) async fn settle(plan: &Plan, ledger: &Ledger) -> Result<(), Failure> {
-    if let (Some(Ending::Finished), epoch) = (&ledger.ending, ledger.epoch) {
+pub(crate) async fn settle(plan: &Plan, job_state: &JobState) -> Result<(), Failure> {
+    if let (Some(Ending::Finished), epoch) = (&job_state.ending, job_state.epoch) {
         with_output(plan, move |output| output.publish(epoch)).await?;
     }
     discard(plan).await;

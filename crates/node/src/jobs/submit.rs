@@ -20,7 +20,7 @@ use crate::coordinator::{Claim, Subscription};
 use crate::jobs::job::Job;
 use crate::jobs::{hosting, output};
 use crate::node::Context;
-use crate::scheduler::Lane;
+use crate::scheduler::Priority;
 use crate::streams::continuous::{self, Wanted};
 
 const MAPS_MAX: u32 = 20_000;
@@ -151,10 +151,10 @@ pub(crate) async fn cancel(context: &Context, job: JobId) -> Result<(), Failure>
     let mut pause = Duration::from_millis(5);
     in_a_rush(|| context.records.store_halt(Halt::Cancelled(job), "a client cancelled it")).await?;
     while Instant::now() < deadline {
-        match context.records.ledger(job).await?.map(|stored| stored.value) {
-            Some(ledger) if ledger.ending.is_some() => return Ok(()),
+        match context.records.job_state(job).await?.map(|stored| stored.value) {
+            Some(job_state) if job_state.ending.is_some() => return Ok(()),
             // The coordinator watches for the stored cancel, but a message is quicker.
-            Some(ledger) => context.exchange.send(ledger.coordinator, encode(&Message::Cancel(job))),
+            Some(job_state) => context.exchange.send(job_state.coordinator, encode(&Message::Cancel(job))),
             None => {}
         }
         sleep(pause).await;
@@ -258,7 +258,8 @@ async fn with_tables<T: Send + 'static>(
 ) -> Result<(T, Option<Wanted>), Failure> {
     let statement = Statement::new(&request.user, &request.sql);
     let account = statement.account(context, None);
-    let parsing = context.pool.run_task(Lane::Quick, account.clone(), || Ok((sql::sources(&request.sql)?, request)));
+    let parsing =
+        context.pool.run_task(Priority::Quick, account.clone(), || Ok((sql::sources(&request.sql)?, request)));
     let ((names, call), request) = statement.unless_quarantined(context, parsing).await?;
     let looking_up = || async {
         let mut tables = context.catalog.latest(names.clone()).await?;
@@ -275,7 +276,8 @@ async fn with_tables<T: Send + 'static>(
         let (request, tables) = (Request { in_haste, ..request.clone() }, tables.clone());
         let task =
             move || budget::within(PLANNING_TIME_MAX, || planner(&request, &tables))?.ok_or_else(too_intricate)?;
-        statement.unless_quarantined(context, context.pool.run_reading(Lane::Quick, account.clone(), may_wait, task))
+        statement
+            .unless_quarantined(context, context.pool.run_reading(Priority::Quick, account.clone(), may_wait, task))
     };
     let hastily = async {
         sleep(PILOT_WAIT).await;

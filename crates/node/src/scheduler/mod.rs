@@ -1,11 +1,11 @@
 //! The compute threads.
 //!
 //! A map holds no thread. Whenever a thread is free it asks [`turns`] what matters most, and runs one chunk of that
-//! job, or one step of an *errand*: any other computation, as a future, so that it can wait for the network between
+//! job, or one step of an *task*: any other computation, as a future, so that it can wait for the network between
 //! steps without holding a thread either. A turn that goes on for too long is [preempted](preemption).
 
-mod courier;
 mod preemption;
+mod shuffle_thread;
 mod turns;
 
 use std::any::Any;
@@ -26,7 +26,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 
 use self::preemption::{TENURE, Tenure, UNLISTED};
-pub(crate) use self::turns::{Demand, Lane};
+pub(crate) use self::turns::{Demand, Priority};
 use self::turns::{Turn, Turns};
 
 /// The stack that a node's threads need, since planning recurses as deeply as the query nests.
@@ -55,7 +55,7 @@ struct Shared {
     runtime: Handle,
     state: Mutex<State>,
     work_arrived: Condvar,
-    errand_arrived: Condvar,
+    task_arrived: Condvar,
 }
 
 struct State {
@@ -64,7 +64,7 @@ struct State {
     idle_threads: usize,
     /// When a thread last began a turn.
     last_turn: Instant,
-    wants_courier: bool,
+    wants_shuffle_thread: bool,
     stopped: bool,
 }
 
@@ -72,13 +72,13 @@ impl Pool {
     pub(crate) fn start(threads: usize, budget: Budget) -> std::io::Result<Pool> {
         let mut turns = Turns::new(threads as u32);
         turns.enrol(UNLISTED, String::new(), DateTime::UNIX_EPOCH);
-        turns.set_demand(UNLISTED, Demand { urgency: Urgency::Settled, ..Demand::NOTHING_YET });
+        turns.set_demand(UNLISTED, Demand { urgency: Urgency::Usable, ..Demand::NOTHING_YET });
         let state = State {
             turns,
             backlogs: HashMap::new(),
             idle_threads: 0,
             last_turn: Instant::now(),
-            wants_courier: false,
+            wants_shuffle_thread: false,
             stopped: false,
         };
         let pool = Pool(Arc::new(Shared {
@@ -87,7 +87,7 @@ impl Pool {
             runtime: Handle::current(),
             state: Mutex::new(state),
             work_arrived: Condvar::new(),
-            errand_arrived: Condvar::new(),
+            task_arrived: Condvar::new(),
         }));
         (0..threads).try_for_each(|_| pool.start_thread())?;
         Ok(pool)
@@ -96,7 +96,7 @@ impl Pool {
     fn start_thread(&self) -> std::io::Result<()> {
         let pool = self.clone();
         let work = move || {
-            // Errands use the runtime's timers and files.
+            // Tasks use the runtime's timers and files.
             let _entered = pool.0.runtime.enter();
             pool.work();
         };
@@ -116,28 +116,28 @@ impl Pool {
         self.0.work_arrived.notify_all();
     }
 
-    /// Runs an errand. Dropping the future abandons it.
+    /// Runs a task. Dropping the future abandons it.
     pub(crate) async fn run<T: Send + 'static>(
         &self,
-        lane: Lane,
-        errand: impl Future<Output = Result<T, Failure>> + Send + 'static,
+        priority: Priority,
+        task: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
-        self.spawn(lane, AssertUnwindSafe(errand).catch_unwind()).await.unwrap_or_else(|panic| Err(crashed(&*panic)))
+        self.spawn(priority, AssertUnwindSafe(task).catch_unwind()).await.unwrap_or_else(|panic| Err(crashed(&*panic)))
     }
 
-    fn spawn<T: Send + 'static>(&self, lane: Lane, errand: impl Future<Output = T> + Send + 'static) -> Task<T> {
+    fn spawn<T: Send + 'static>(&self, priority: Priority, task: impl Future<Output = T> + Send + 'static) -> Task<T> {
         let shared = self.0.clone();
         let schedule = move |step| {
-            let wants_courier = {
+            let wants_shuffle_thread = {
                 let mut state = shared.state.lock();
-                state.turns.push(lane, step);
-                state.wants_courier
+                state.turns.push(priority, step);
+                state.wants_shuffle_thread
             };
-            if !shared.work_arrived.notify_one() && wants_courier {
-                shared.errand_arrived.notify_one();
+            if !shared.work_arrived.notify_one() && wants_shuffle_thread {
+                shared.task_arrived.notify_one();
             }
         };
-        let (first_step, outcome) = async_task::spawn(errand, schedule);
+        let (first_step, outcome) = async_task::spawn(task, schedule);
         first_step.schedule();
         outcome
     }
@@ -199,9 +199,9 @@ fn take(turn: Turn<Runnable>, state: &mut MutexGuard<'_, State>) {
     preemption::begin_turn(began);
     match turn {
         Turn::Quick(step) => _ = MutexGuard::unlocked(state, || step.run()),
-        Turn::Job { job, errand, background } => {
+        Turn::Job { job, task, background } => {
             let (backlog, given_before) = (state.backlogs.get(&job).cloned(), GIVEN_AWAY.get());
-            MutexGuard::unlocked(state, || match errand {
+            MutexGuard::unlocked(state, || match task {
                 Some(step) => _ = step.run(),
                 None => backlog.expect("only an enrolled job has chunks").run_chunk(),
             });
@@ -213,7 +213,7 @@ fn take(turn: Turn<Runnable>, state: &mut MutexGuard<'_, State>) {
     }
 }
 
-/// Ends an errand's step, and queues the next behind whatever else is waiting.
+/// Ends a task's step, and queues the next behind whatever else is waiting.
 pub(crate) async fn next_turn() {
     let mut waited = false;
     std::future::poll_fn(|context| {

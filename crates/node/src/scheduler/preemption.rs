@@ -2,7 +2,7 @@
 //!
 //! A task is deep in some operator when its time is up, so it cannot return. Instead its thread leaves the pool, and a
 //! new thread takes that place. From then on the task computes only while one of the pool's threads stands still for
-//! it, a time slice at a go. To the scheduler each such loan is an errand of the task's job: ranked and charged as one.
+//! it, a time slice at a go. To the scheduler each such loan is a task of the task's job: ranked and charged as one.
 //! So a node computes on no more threads than it was given.
 //!
 //! The exception is a pool that has stalled. Its threads may all be blocked on a lock that a preempted task holds, and
@@ -18,7 +18,7 @@ use firstlight_compute::budget::{Account, Pause};
 use firstlight_model::{Failure, JobId};
 use tokio_util::sync::CancellationToken;
 
-use super::{Lane, Pool, STACK_BYTES, crashed};
+use super::{Pool, Priority, STACK_BYTES, crashed};
 
 /// Far longer than an ordinary chunk, since a task that is preempted keeps its memory while others start.
 const FIRST_SLICE: Duration = Duration::from_millis(250);
@@ -33,7 +33,7 @@ pub(super) const UNLISTED: JobId = JobId(u64::MAX);
 
 /// On what terms a thread computes.
 pub(super) enum Tenure {
-    /// It is not the pool's, or it is the courier.
+    /// It is not the pool's, or it is the shuffle thread.
     Outsider,
     Member,
     /// It has been replaced, and ends with the turn that it is in.
@@ -64,12 +64,12 @@ impl Pool {
         self.0.budget.account()
     }
 
-    /// What a task of `lane` does at each check: it yields if its time is up, and fails once `unwanted` is cancelled.
-    pub(crate) fn pause(&self, lane: Lane, unwanted: CancellationToken) -> Pause {
+    /// What a task of `priority` does at each check: it yields if its time is up, and fails once `unwanted` is cancelled.
+    pub(crate) fn pause(&self, priority: Priority, unwanted: CancellationToken) -> Pause {
         let pool = self.clone();
         Arc::new(move || {
             if DEADLINE.get().is_some_and(|deadline| Instant::now() >= deadline) {
-                pool.preempt(lane);
+                pool.preempt(priority);
             }
             if unwanted.is_cancelled() { Err(Failure::Transient("the query was cancelled".to_owned())) } else { Ok(()) }
         })
@@ -78,35 +78,35 @@ impl Pool {
     /// Runs a task of `account`. Dropping the future stops it at its next check.
     pub(crate) async fn run_task<T: Send + 'static>(
         &self,
-        lane: Lane,
+        priority: Priority,
         account: Account,
         task: impl FnOnce() -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
-        self.run_stoppable(lane, false, move |pause| account.run(pause, task)).await
+        self.run_stoppable(priority, false, move |pause| account.run(pause, task)).await
     }
 
     /// Runs a task that reads tables, and whose result stays charged to `account`. Dropping the future stops it at its
     /// next check. If it may wait for an object store, it gets a thread of its own.
     pub(crate) async fn run_reading<T: Send + 'static>(
         &self,
-        lane: Lane,
+        priority: Priority,
         account: Account,
         may_wait: bool,
         task: impl FnOnce() -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
-        self.run_stoppable(lane, may_wait, move |pause| account.run_and_keep(pause, task)).await
+        self.run_stoppable(priority, may_wait, move |pause| account.run_and_keep(pause, task)).await
     }
 
     async fn run_stoppable<T: Send + 'static>(
         &self,
-        lane: Lane,
+        priority: Priority,
         own_thread: bool,
         task: impl FnOnce(Pause) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
         let dropped = CancellationToken::new();
-        let (pause, _cancel_on_drop) = (self.pause(lane, dropped.clone()), dropped.drop_guard());
+        let (pause, _cancel_on_drop) = (self.pause(priority, dropped.clone()), dropped.drop_guard());
         if !own_thread {
-            return self.run(lane, async move { task(pause) }).await;
+            return self.run(priority, async move { task(pause) }).await;
         }
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let runtime = self.0.runtime.clone();
@@ -120,7 +120,7 @@ impl Pool {
     }
 
     /// Queues the calling thread behind whatever matters more, and returns when its turn has come again.
-    fn preempt(&self, lane: Lane) {
+    fn preempt(&self, priority: Priority) {
         DEADLINE.set(Some(Instant::now() + SLICE));
         let is_member = TENURE.with_borrow(|tenure| matches!(tenure, Tenure::Member));
         // On a node that is nearly full, to finish is the best that a task can do for the others.
@@ -130,8 +130,8 @@ impl Pool {
         if TENURE.with_borrow(|tenure| matches!(tenure, Tenure::Borrower { loan: None })) && self.has_stalled() {
             return;
         }
-        let job = match lane {
-            Lane::Of(job) if self.0.state.lock().backlogs.contains_key(&job) => job,
+        let job = match priority {
+            Priority::Of(job) if self.0.state.lock().backlogs.contains_key(&job) => job,
             _ => UNLISTED,
         };
         let (lender, loan) = channel();
@@ -142,7 +142,7 @@ impl Pool {
             }
         };
         // It queues before it lets go, or the thread that comes free would start another of the same job's chunks.
-        let queued = self.spawn(Lane::Of(job), lend);
+        let queued = self.spawn(Priority::Of(job), lend);
         if is_member && self.start_thread().is_err() {
             return;
         }
@@ -183,7 +183,7 @@ mod tests {
         let (lock, is_wanted) = (Arc::new(Mutex::new(())), Arc::new(AtomicBool::new(false)));
         let (locked, is_locked) = tokio::sync::oneshot::channel();
         let (same_lock, wants) = (lock.clone(), is_wanted.clone());
-        let holder = pool.run_task(Lane::Quick, pool.account(), move || {
+        let holder = pool.run_task(Priority::Quick, pool.account(), move || {
             let _held = lock.lock();
             locked.send(()).unwrap();
             while !is_wanted.load(Relaxed) {
@@ -198,7 +198,7 @@ mod tests {
                 drop(same_lock.lock());
                 Ok(())
             };
-            pool.run_task(Lane::Quick, pool.account(), wait).await
+            pool.run_task(Priority::Quick, pool.account(), wait).await
         };
         let both = tokio::time::timeout(Duration::from_secs(60), futures::future::try_join(holder, waiter));
         both.await.expect("the pool is deadlocked").unwrap();

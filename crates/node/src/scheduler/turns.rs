@@ -1,13 +1,13 @@
 //! Whose turn it is. This is the whole of the node's scheduling policy, with no threads in it.
 //!
-//! 1. Quick errands, in order: they stand between finished work and an analyst.
+//! 1. Quick tasks, in order: they stand between finished work and an analyst.
 //! 2. The foreground: jobs with no good estimate yet, by the round that they are in and then by age. A new query
 //!    therefore starts within one chunk, however busy the node is, and one that is hard to estimate delays only its
 //!    like. Every node sees the same order, so they finish a job's round together without a word between them.
 //! 3. The background: every other job, in equal shares. It always gets a small part of the time, so nothing starves.
 //!    While a job's refresh is overdue, as in a recovery, that part is half, and is that job's.
 //!
-//! A job spends its turn on its own errands before it maps any more, since they turn what is mapped into an answer.
+//! A job spends its turn on its own tasks before it maps any more, since they turn what is mapped into an answer.
 //! Background time is charged multiplied by the number of jobs that the user is running, so it is users who get equal
 //! shares. `journal/18-scheduling.md` has the measurements.
 
@@ -33,9 +33,9 @@ const ROUND_ALLOWANCE: Duration = Duration::from_millis(50);
 /// Reruns stand in the foreground as if in this round: behind new queries only.
 const RERUN_ROUND: u32 = 8;
 
-/// Which queue an errand joins.
+/// Which queue a task joins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
+pub(crate) enum Priority {
     /// It takes about as long as a chunk, or less.
     Quick,
     /// It may take seconds, so it waits for this job's turn, and must give way now and then.
@@ -53,17 +53,17 @@ pub(crate) struct Demand {
 
 impl Demand {
     pub(crate) const NOTHING_YET: Demand =
-        Demand { urgency: Urgency::Rough { round: 0 }, has_chunk: false, is_overdue: false };
+        Demand { urgency: Urgency::Imprecise { round: 0 }, has_chunk: false, is_overdue: false };
 }
 
 /// Something to run.
 #[derive(Debug)]
 pub(super) enum Turn<E> {
     Quick(E),
-    /// A step of one of the job's errands, or else one of its chunks.
+    /// A step of one of the job's tasks, or else one of its chunks.
     Job {
         job: JobId,
-        errand: Option<E>,
+        task: Option<E>,
         background: bool,
     },
 }
@@ -82,7 +82,7 @@ struct Standing<E> {
     user: String,
     submitted: DateTime<Utc>,
     demand: Demand,
-    errands: VecDeque<E>,
+    tasks: VecDeque<E>,
     foreground_time: Duration,
     background_time: Duration,
 }
@@ -93,23 +93,23 @@ impl<E> Turns<E> {
         Turns { threads, quick, jobs, owed_to_background: Duration::ZERO, background_clock: Duration::ZERO }
     }
 
-    pub(super) fn push(&mut self, lane: Lane, errand: E) {
-        let standing = match lane {
-            Lane::Quick => None,
-            Lane::Of(job) => self.jobs.get_mut(&job),
+    pub(super) fn push(&mut self, priority: Priority, task: E) {
+        let standing = match priority {
+            Priority::Quick => None,
+            Priority::Of(job) => self.jobs.get_mut(&job),
         };
-        standing.map_or(&mut self.quick, |standing| &mut standing.errands).push_back(errand);
+        standing.map_or(&mut self.quick, |standing| &mut standing.tasks).push_back(task);
     }
 
     pub(super) fn enrol(&mut self, job: JobId, user: String, submitted: DateTime<Utc>) {
-        let (demand, errands, none) = (Demand::NOTHING_YET, VecDeque::new(), Duration::ZERO);
+        let (demand, tasks, none) = (Demand::NOTHING_YET, VecDeque::new(), Duration::ZERO);
         self.jobs
-            .insert(job, Standing { user, submitted, demand, errands, foreground_time: none, background_time: none });
+            .insert(job, Standing { user, submitted, demand, tasks, foreground_time: none, background_time: none });
     }
 
-    /// The job's errands still run, if only to find that they are no longer wanted.
+    /// The job's tasks still run, if only to find that they are no longer wanted.
     pub(super) fn dismiss(&mut self, job: JobId) {
-        self.quick.extend(self.jobs.remove(&job).into_iter().flat_map(|standing| standing.errands));
+        self.quick.extend(self.jobs.remove(&job).into_iter().flat_map(|standing| standing.tasks));
     }
 
     pub(super) fn set_demand(&mut self, job: JobId, demand: Demand) {
@@ -124,8 +124,8 @@ impl<E> Turns<E> {
 
     /// The next turn, unless it is the background's.
     pub(super) fn next_urgent(&mut self) -> Option<Turn<E>> {
-        if let Some(errand) = self.quick.pop_front() {
-            return Some(Turn::Quick(errand));
+        if let Some(task) = self.quick.pop_front() {
+            return Some(Turn::Quick(task));
         }
         if self.owed_to_background >= INSTALMENT && self.background_has_work() {
             self.owed_to_background -= INSTALMENT;
@@ -133,21 +133,21 @@ impl<E> Turns<E> {
         }
         let waiting = self.jobs.iter().filter(|(_, standing)| standing.has_work());
         let (_, job) = waiting.filter_map(|(&job, standing)| Some((self.foreground_place(standing)?, job))).min()?;
-        Some(Turn::Job { job, errand: self.jobs.get_mut(&job)?.errands.pop_front(), background: false })
+        Some(Turn::Job { job, task: self.jobs.get_mut(&job)?.tasks.pop_front(), background: false })
     }
 
-    /// The errand that matters most, passing over all chunks. It is not to give way, or it would come to run one.
-    pub(super) fn next_errand(&mut self) -> Option<Turn<E>> {
-        if let Some(errand) = self.quick.pop_front() {
-            return Some(Turn::Quick(errand));
+    /// The task that matters most, passing over all chunks. It is not to give way, or it would come to run one.
+    pub(super) fn next_task(&mut self) -> Option<Turn<E>> {
+        if let Some(task) = self.quick.pop_front() {
+            return Some(Turn::Quick(task));
         }
         let place = |standing: &Standing<E>| {
             let place = self.foreground_place(standing);
             (place.is_none(), place, !standing.demand.is_overdue, standing.background_time)
         };
-        let waiting = self.jobs.iter().filter(|(_, standing)| !standing.errands.is_empty());
+        let waiting = self.jobs.iter().filter(|(_, standing)| !standing.tasks.is_empty());
         let (_, job) = waiting.map(|(&job, standing)| (place(standing), job)).min()?;
-        Some(Turn::Job { job, errand: self.jobs.get_mut(&job)?.errands.pop_front(), background: false })
+        Some(Turn::Job { job, task: self.jobs.get_mut(&job)?.tasks.pop_front(), background: false })
     }
 
     /// Accounts for a job's turn.
@@ -172,17 +172,17 @@ impl<E> Turns<E> {
         let standing = self.jobs.get_mut(&job)?;
         standing.background_time = standing.background_time.max(self.background_clock);
         self.background_clock = standing.background_time;
-        Some(Turn::Job { job, errand: standing.errands.pop_front(), background: true })
+        Some(Turn::Job { job, task: standing.tasks.pop_front(), background: true })
     }
 
     fn foreground_place(&self, standing: &Standing<E>) -> Option<(u32, DateTime<Utc>)> {
         let time = standing.foreground_time / self.threads;
         let round = match standing.demand.urgency {
             Urgency::Rerun => RERUN_ROUND,
-            Urgency::Rough { round } if time < FOREGROUND_ALLOWANCE => {
+            Urgency::Imprecise { round } if time < FOREGROUND_ALLOWANCE => {
                 round.max(time.div_duration_f32(ROUND_ALLOWANCE) as u32)
             }
-            Urgency::Rough { .. } | Urgency::Settled => return None,
+            Urgency::Imprecise { .. } | Urgency::Usable => return None,
         };
         Some((round, standing.submitted))
     }
@@ -198,7 +198,7 @@ impl<E> Turns<E> {
 
 impl<E> Standing<E> {
     fn has_work(&self) -> bool {
-        self.demand.has_chunk || !self.errands.is_empty()
+        self.demand.has_chunk || !self.tasks.is_empty()
     }
 }
 
@@ -206,7 +206,7 @@ impl<E> Standing<E> {
 mod tests {
     use super::*;
 
-    const ROUGH: Urgency = Urgency::Rough { round: 0 };
+    const ROUGH: Urgency = Urgency::Imprecise { round: 0 };
 
     fn busy_with<E>(jobs: &[(&str, Urgency)]) -> Turns<E> {
         let mut turns = Turns::new(8);
@@ -230,13 +230,13 @@ mod tests {
 
     #[test]
     fn rough_jobs_go_first_but_starve_nobody() {
-        assert_eq!(shares(&[("ann", Urgency::Settled), ("bob", ROUGH)], 120), [20, 100]);
+        assert_eq!(shares(&[("ann", Urgency::Usable), ("bob", ROUGH)], 120), [20, 100]);
     }
 
     #[test]
     fn a_stream_of_new_queries_leaves_half_the_time_to_a_job_that_is_overdue() {
-        for urgency in [Urgency::Settled, Urgency::Rerun] {
-            let mut turns = busy_with::<()>(&[("ann", urgency), ("bob", ROUGH), ("cy", Urgency::Settled)]);
+        for urgency in [Urgency::Usable, Urgency::Rerun] {
+            let mut turns = busy_with::<()>(&[("ann", urgency), ("bob", ROUGH), ("cy", Urgency::Usable)]);
             turns.set_demand(JobId(0), Demand { urgency, has_chunk: true, is_overdue: true });
             let mut counts = [0; 3];
             for _ in 0..100 {
@@ -250,37 +250,37 @@ mod tests {
 
     #[test]
     fn rough_jobs_go_by_round_and_then_by_age() {
-        assert_eq!(shares(&[("ann", Urgency::Rough { round: 1 }), ("bob", ROUGH), ("cy", ROUGH)], 10), [0, 10, 0]);
+        assert_eq!(shares(&[("ann", Urgency::Imprecise { round: 1 }), ("bob", ROUGH), ("cy", ROUGH)], 10), [0, 10, 0]);
     }
 
     #[test]
     fn users_share_equally_however_many_jobs_they_run() {
-        let jobs = [("ann", Urgency::Settled), ("bob", Urgency::Settled), ("bob", Urgency::Settled)];
+        let jobs = [("ann", Urgency::Usable), ("bob", Urgency::Usable), ("bob", Urgency::Usable)];
         assert_eq!(shares(&jobs, 400), [200, 100, 100]);
     }
 
     #[test]
     fn a_job_that_stays_rough_loses_its_head_start() {
-        let counts = shares(&[("ann", Urgency::Settled), ("bob", ROUGH)], 20_000);
+        let counts = shares(&[("ann", Urgency::Usable), ("bob", ROUGH)], 20_000);
         assert!(counts[0] > 9_000, "{counts:?}");
     }
 
     #[test]
-    fn the_courier_is_given_errands_in_their_jobs_order_and_never_a_chunk() {
-        let mut turns = busy_with(&[("ann", Urgency::Settled), ("bob", ROUGH), ("cy", ROUGH)]);
-        turns.push(Lane::Of(JobId(0)), "ann's merge");
-        turns.push(Lane::Of(JobId(2)), "cy's merge");
-        assert!(matches!(turns.next_errand(), Some(Turn::Job { errand: Some("cy's merge"), .. })));
-        assert!(matches!(turns.next_errand(), Some(Turn::Job { errand: Some("ann's merge"), .. })));
-        assert!(turns.next_errand().is_none());
+    fn the_shuffle_thread_is_given_tasks_in_their_jobs_order_and_never_a_chunk() {
+        let mut turns = busy_with(&[("ann", Urgency::Usable), ("bob", ROUGH), ("cy", ROUGH)]);
+        turns.push(Priority::Of(JobId(0)), "ann's merge");
+        turns.push(Priority::Of(JobId(2)), "cy's merge");
+        assert!(matches!(turns.next_task(), Some(Turn::Job { task: Some("cy's merge"), .. })));
+        assert!(matches!(turns.next_task(), Some(Turn::Job { task: Some("ann's merge"), .. })));
+        assert!(turns.next_task().is_none());
     }
 
     #[test]
-    fn an_errand_has_its_jobs_place_and_goes_before_its_chunks() {
-        let mut turns = busy_with(&[("ann", Urgency::Settled), ("bob", ROUGH)]);
-        turns.push(Lane::Of(JobId(0)), "ann's merge");
-        turns.push(Lane::Of(JobId(1)), "bob's merge");
-        assert!(matches!(turns.next(), Some(Turn::Job { errand: Some("bob's merge"), .. })));
-        assert!(matches!(turns.next(), Some(Turn::Job { job: JobId(1), errand: None, .. })));
+    fn an_task_has_its_jobs_place_and_goes_before_its_chunks() {
+        let mut turns = busy_with(&[("ann", Urgency::Usable), ("bob", ROUGH)]);
+        turns.push(Priority::Of(JobId(0)), "ann's merge");
+        turns.push(Priority::Of(JobId(1)), "bob's merge");
+        assert!(matches!(turns.next(), Some(Turn::Job { task: Some("bob's merge"), .. })));
+        assert!(matches!(turns.next(), Some(Turn::Job { job: JobId(1), task: None, .. })));
     }
 }

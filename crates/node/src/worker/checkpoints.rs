@@ -1,16 +1,16 @@
 //! A partition's state in the shared store: a *chain* whose first link is the whole state at some cut, and whose other
 //! links are what it has gained since.
 //!
-//! Each home has a chain of its own, and starts it over in the same keys, so a checkpoint is one request. Every link
+//! Each reducer has a chain of its own, and starts it over in the same keys, so a checkpoint is one request. Every link
 //! carries its label, and one that does not fit is passed over. So a link that is stale, missing or damaged costs only
 //! the mapping of its chunks.
 
 use std::sync::Arc;
 
 use firstlight_compute::HashRange;
-use firstlight_compute::runs::{Pile, Purpose, Snapshot};
+use firstlight_compute::runs::{Purpose, RunSet, Snapshot};
 use firstlight_model::{Failure, Label, Partition};
-use firstlight_protocol::{Digest, Home, Piece, Time};
+use firstlight_protocol::{Digest, Piece, ReduceTask, Time};
 use futures::StreamExt;
 
 use super::computing::snapshot_of;
@@ -29,7 +29,7 @@ const LINKS_MAX: u32 = 32;
 const LINKS_READ_AT_ONCE: usize = 8;
 const FIRST_LINK: &str = "-00";
 
-/// What each of a job's homes here may have written by now.
+/// What each of a job's reducers here may have written by now.
 pub(super) struct Allowance {
     bytes: u64,
     until: Time,
@@ -41,7 +41,7 @@ impl Allowance {
     }
 }
 
-/// What one home has written.
+/// What one reducer has written.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Chain {
     links: u32,
@@ -66,19 +66,28 @@ impl Chain {
 }
 
 impl Working {
-    pub(super) async fn checkpoint(self: Arc<Self>, home: Home, state: Piece<Data>, gain: Option<Piece<Vec<Data>>>) {
-        let written = self.save(home, state, gain).await.unwrap_or_else(|failure| {
-            tracing::warn!(job = %self.job.id, home.partition, %failure, "skipped a checkpoint");
+    pub(super) async fn checkpoint(
+        self: Arc<Self>,
+        reduce_task: ReduceTask,
+        state: Piece<Data>,
+        gain: Option<Piece<Vec<Data>>>,
+    ) {
+        let written = self.save(reduce_task, state, gain).await.unwrap_or_else(|failure| {
+            tracing::warn!(job = %self.job.id, reduce_task.partition, %failure, "skipped a checkpoint");
             false
         });
-        self.step(|worker, _| worker.on_checkpointed(home, written));
+        self.step(|worker, _| worker.on_checkpointed(reduce_task, written));
     }
 
     /// Replaces the first link, whatever that costs.
-    pub(super) async fn save_whole(self: &Arc<Self>, home: Home, state: Piece<Data>) -> Result<(), Failure> {
+    pub(super) async fn save_whole(
+        self: &Arc<Self>,
+        reduce_task: ReduceTask,
+        state: Piece<Data>,
+    ) -> Result<(), Failure> {
         let (snapshot, digest) = (snapshot_of(&state.data, &state.label)?, state.digest);
         drop(state);
-        self.write_link(home, 0, snapshot, digest).await
+        self.write_link(reduce_task, 0, snapshot, digest).await
     }
 
     /// All that the newest chain has of `wanted`.
@@ -90,31 +99,32 @@ impl Working {
         let gains = futures::stream::iter(keys[first + 1..].to_vec()).map(|key| self.read_link(key, &rest));
         let gains: Vec<_> = gains.buffered(LINKS_READ_AT_ONCE).collect().await;
 
-        let (pile, mut digest) = (Pile::new(&self.context.space, Purpose::Reducing), Digest::default());
+        let (run_set, mut digest) = (RunSet::new(&self.context.space, Purpose::Reducing), Digest::default());
         for link in whole.into_iter().chain(gains.into_iter().flatten()) {
             // A chain that was started over while it was being read may give some chunks twice.
-            if pile.absorb(&link.data.snapshot()).is_ok() {
+            if run_set.absorb(&link.data.snapshot()).is_ok() {
                 digest += link.digest;
             }
         }
-        Ok(Some(Piece { label: pile.label(), digest, data: Arc::new(pile) }).filter(|found| !found.label.is_empty()))
+        Ok(Some(Piece { label: run_set.label(), digest, data: Arc::new(run_set) })
+            .filter(|found| !found.label.is_empty()))
     }
 
     /// Says whether it was worth it.
     async fn save(
         self: &Arc<Self>,
-        home: Home,
+        reduce_task: ReduceTask,
         state: Piece<Data>,
         gain: Option<Piece<Vec<Data>>>,
     ) -> Result<bool, Failure> {
-        let before = self.chains.lock().get(&home).copied().unwrap_or_default();
+        let before = self.chains.lock().get(&reduce_task).copied().unwrap_or_default();
         let Some((chain, snapshot, digest)) = self.next_link(before, state, gain)? else { return Ok(false) };
-        self.write_link(home, chain.links - 1, snapshot, digest).await?;
-        self.chains.lock().insert(home, chain);
+        self.write_link(reduce_task, chain.links - 1, snapshot, digest).await?;
+        self.chains.lock().insert(reduce_task, chain);
 
-        if before.links == 0 && home.moves > 0 {
-            let (store, own) = (self.context.records.store(), self.key_of(home, 0));
-            let keys = store.list(&checkpoint_prefix(&self.job, home.partition)).await?;
+        if before.links == 0 && reduce_task.moves > 0 {
+            let (store, own) = (self.context.records.store(), self.key_of(reduce_task, 0));
+            let keys = store.list(&checkpoint_prefix(&self.job, reduce_task.partition)).await?;
             for former in keys.iter().filter(|&key| *key < own) {
                 store.delete(former).await?;
             }
@@ -129,9 +139,9 @@ impl Working {
         gain: Option<Piece<Vec<Data>>>,
     ) -> Result<Option<(Chain, Snapshot, Digest)>, Failure> {
         let joined = |gain: Piece<Vec<Data>>| {
-            let pile = Pile::new(&self.context.space, Purpose::Reducing);
-            gain.data.iter().try_for_each(|piece| pile.absorb(&piece.snapshot()))?;
-            Ok::<_, Failure>((snapshot_of(&pile, &gain.label)?, gain.digest))
+            let run_set = RunSet::new(&self.context.space, Purpose::Reducing);
+            gain.data.iter().try_for_each(|piece| run_set.absorb(&piece.snapshot()))?;
+            Ok::<_, Failure>((snapshot_of(&run_set, &gain.label)?, gain.digest))
         };
         let (whole, gain) = (snapshot_of(&state.data, &state.label)?, gain.map(joined).transpose()?);
         let chain = chain.next(whole.bytes(), gain.as_ref().map(|(gain, _)| gain.bytes()));
@@ -154,12 +164,12 @@ impl Working {
 
     async fn write_link(
         self: &Arc<Self>,
-        home: Home,
+        reduce_task: ReduceTask,
         link: u32,
         snapshot: Snapshot,
         digest: Digest,
     ) -> Result<(), Failure> {
-        let mut writer = self.context.records.store().writer(&self.key_of(home, link))?;
+        let mut writer = self.context.records.store().writer(&self.key_of(reduce_task, link))?;
         writer.write(encode(&(snapshot.label(), digest))).await?;
         let mut saving = Saving { writer, working: self.clone() };
         self.pour(snapshot, Reading::of_state(HashRange::ALL), &mut saving, None)
@@ -168,8 +178,8 @@ impl Working {
         saving.writer.finish().await
     }
 
-    fn key_of(&self, home: Home, link: u32) -> String {
-        format!("{}/{:010}-{link:02}", checkpoint_prefix(&self.job, home.partition), home.moves)
+    fn key_of(&self, reduce_task: ReduceTask, link: u32) -> String {
+        format!("{}/{:010}-{link:02}", checkpoint_prefix(&self.job, reduce_task.partition), reduce_task.moves)
     }
 
     async fn read_link(&self, key: String, wanted: &Label) -> Option<Piece<Data>> {

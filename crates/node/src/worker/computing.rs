@@ -7,16 +7,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
-use firstlight_compute::runs::{Pile, Purpose, Run, Snapshot};
+use firstlight_compute::runs::{Purpose, Run, RunSet, Snapshot};
 use firstlight_compute::windows::forget_before;
 use firstlight_compute::{HashRange, Mapped, Program};
 use firstlight_model::{Failure, Label};
-use firstlight_protocol::{Assignment, Commit, Home, Output, Tally, Worker};
+use firstlight_protocol::{ChunkWork, Commit, Output, ReduceTask, Tally, Worker};
 
 use super::courtesy::Courteous;
 use super::{Data, Working};
-use crate::jobs::job::reach_of;
-use crate::scheduler::{Backlog, Lane, crashed};
+use crate::jobs::job::coverage_of;
+use crate::scheduler::{Backlog, Priority, crashed};
 
 /// State of this size is merged in about the time of one chunk.
 const QUICK_BYTES: u64 = 2 << 20;
@@ -31,18 +31,18 @@ impl Backlog for Working {
             let maps = !stage_first && worker.urgency().is_some_and(|next| self.may_map(worker, next));
             maps.then(|| self.next_chunk(worker)).flatten()
         };
-        let Some(assignment) = self.step(next).flatten() else { return self.relay.lend() };
+        let Some(chunk_work) = self.step(next).flatten() else { return self.relay.lend() };
         let program = Courteous { program, working: self.clone() };
-        let fetched = self.arrivals.take(assignment.chunk.block);
+        let fetched = self.arrivals.take(chunk_work.chunk.block);
         let began = Instant::now();
         let (account, pause) =
-            (self.job.account(&self.context), self.pool().pause(Lane::Of(self.job.id), self.ended.clone()));
-        let task = || account.run(pause, || fetched.and_then(|()| map(&assignment, &program)));
+            (self.job.account(&self.context), self.pool().pause(Priority::Of(self.job.id), self.ended.clone()));
+        let task = || account.run(pause, || fetched.and_then(|()| map(&chunk_work, &program)));
         let output = catch_unwind(AssertUnwindSafe(task));
         self.relay.on_chunk(began.elapsed());
         self.context.metrics.chunks_mapped.inc();
         self.step(|worker, _| {
-            worker.on_mapped(assignment.parcel, output.unwrap_or_else(|panic| Err(crashed(&*panic))))
+            worker.on_mapped(chunk_work.parcel, output.unwrap_or_else(|panic| Err(crashed(&*panic))))
         });
     }
 }
@@ -54,22 +54,22 @@ impl Working {
         self.step(|worker, _| {
             self.loading.store(false, Relaxed);
             if let Err(failure) = loaded
-                && let Some(assignment) = self.next_chunk(worker)
+                && let Some(chunk_work) = self.next_chunk(worker)
             {
-                worker.on_mapped(assignment.parcel, Err(failure));
+                worker.on_mapped(chunk_work.parcel, Err(failure));
             }
         });
     }
 
-    pub(super) async fn evaluate(self: Arc<Self>, home: Home, commit: Commit, pieces: Vec<Data>) {
+    pub(super) async fn evaluate(self: Arc<Self>, reduce_task: ReduceTask, commit: Commit, pieces: Vec<Data>) {
         let bytes = pieces.iter().map(|piece| piece.snapshot().bytes()).sum();
-        self.step(|worker, _| worker.on_weighed(home, bytes));
+        self.step(|worker, _| worker.on_weighed(reduce_task, bytes));
         let outcome = self.reduce(commit, pieces).await;
-        self.step(|worker, _| worker.on_evaluated(home, outcome));
+        self.step(|worker, _| worker.on_evaluated(reduce_task, outcome));
     }
 
     async fn reduce(self: &Arc<Self>, commit: Commit, pieces: Vec<Data>) -> Result<(Data, Bytes), Failure> {
-        let state = Arc::new(Pile::new(&self.context.space, Purpose::Reducing));
+        let state = Arc::new(RunSet::new(&self.context.space, Purpose::Reducing));
         // The old state comes first and has by far the longest label, which each later piece would have to rewrite.
         pieces.into_iter().rev().try_for_each(|piece| state.absorb(&piece.snapshot()))?;
         if let Some(closing) = &commit.closing {
@@ -77,9 +77,9 @@ impl Working {
             let nothing = Run::write(&self.context.space, Purpose::Reducing, [])?;
             state.add(&closing.base.cut.label().minus(&state.label()), nothing)?;
         }
-        let lane = self.lane_for(snapshot_of(&state, &commit.cut.label())?.bytes());
-        let lane = if self.job.plan.work.is_foreign() { Lane::Of(self.job.id) } else { lane };
-        if self.job.terms.runs_stages_at(&commit) {
+        let priority = self.priority_for(snapshot_of(&state, &commit.cut.label())?.bytes());
+        let priority = if self.job.plan.work.is_foreign() { Priority::Of(self.job.id) } else { priority };
+        if self.job.spec.runs_stages_at(&commit) {
             return Ok((state, Bytes::new()));
         }
         let (program, answers) = (self.program().await?, self.job.answers_at(&commit));
@@ -94,8 +94,8 @@ impl Working {
                 let pages = state.snapshot().read(HashRange::ALL, &program);
                 let run = Run::write(&space, Purpose::Reducing, pages.map(|page| forget_before(first_pane, page?)))?;
                 let (bytes, rest) = (
-                    program.reduce(run.read(HashRange::ALL), &reach_of(&commit))?,
-                    Pile::new(&space, Purpose::Reducing),
+                    program.reduce(run.read(HashRange::ALL), &coverage_of(&commit))?,
+                    RunSet::new(&space, Purpose::Reducing),
                 );
                 return rest.add(&state.label(), run).map(|()| (Arc::new(rest), bytes));
             }
@@ -106,25 +106,26 @@ impl Working {
                 true => state.snapshot().read(HashRange::ALL, &program),
                 false => state.read_and_compact(&program).1,
             };
-            program.reduce(pages, &reach_of(&commit)).map(|bytes| (state.clone(), bytes))
+            program.reduce(pages, &coverage_of(&commit)).map(|bytes| (state.clone(), bytes))
         };
-        self.pool().run_task(lane, self.job.account(&self.context), task).await
+        self.pool().run_task(priority, self.job.account(&self.context), task).await
     }
 
     /// Where to queue the merging of this much state.
-    pub(super) fn lane_for(&self, bytes: u64) -> Lane {
-        if bytes <= QUICK_BYTES { Lane::Quick } else { Lane::Of(self.job.id) }
+    pub(super) fn priority_for(&self, bytes: u64) -> Priority {
+        if bytes <= QUICK_BYTES { Priority::Quick } else { Priority::Of(self.job.id) }
     }
 
-    fn next_chunk(&self, worker: &mut Worker<Data>) -> Option<Assignment<Data>> {
+    fn next_chunk(&self, worker: &mut Worker<Data>) -> Option<ChunkWork<Data>> {
         // Reruns use the room that is reserved for reducers, or a recovery could wait on the backlog that waits on it.
-        let open =
-            |rerun| Arc::new(Pile::new(&self.context.space, if rerun { Purpose::Reducing } else { Purpose::Mapping }));
+        let open = |rerun| {
+            Arc::new(RunSet::new(&self.context.space, if rerun { Purpose::Reducing } else { Purpose::Mapping }))
+        };
         worker.next_chunk(open)
     }
 }
 
-fn map(Assignment { chunk, into, .. }: &Assignment<Data>, program: &dyn Program) -> Result<Output, Failure> {
+fn map(ChunkWork { chunk, into, .. }: &ChunkWork<Data>, program: &dyn Program) -> Result<Output, Failure> {
     let Mapped { page, weight, skipped_records } = program.map(chunk)?;
     let bytes = page.batch().get_array_memory_size() as u64;
     let digest = Wrapping(program.digest(&page)?);
@@ -134,7 +135,7 @@ fn map(Assignment { chunk, into, .. }: &Assignment<Data>, program: &dyn Program)
 }
 
 /// The contents of `data`, once it is checked that they are what the protocol takes them for (rule 2).
-pub(super) fn snapshot_of(data: &Pile, label: &Label) -> Result<Snapshot, Failure> {
+pub(super) fn snapshot_of(data: &RunSet, label: &Label) -> Result<Snapshot, Failure> {
     let snapshot = data.snapshot();
     if snapshot.label() != label {
         let found = snapshot.label();

@@ -6,7 +6,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use firstlight_compute::budget::Pause;
 use firstlight_compute::runs::Combine;
-use firstlight_compute::{Finished, Mapped, Page, Pages, Program, Reach, Result, Stage};
+use firstlight_compute::{Coverage, Finished, Mapped, Page, Pages, Program, Result, Stage};
 use firstlight_model::{Chunk, Failure, StageId};
 
 use super::Working;
@@ -60,11 +60,11 @@ impl Program for Courteous {
         self.program.stages()
     }
 
-    fn reduce(&self, state: Pages<'_>, reach: &Reach) -> Result<Bytes> {
+    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> Result<Bytes> {
         self.program.reduce(Box::new(state.map(|page| self.pause().and(page))), reach)
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
+    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
         self.program.finish(partitions, reach)
     }
 }

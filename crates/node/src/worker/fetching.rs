@@ -31,13 +31,13 @@ const GROWTH: u32 = 4;
 pub(crate) struct Inflow {
     blocks_ahead: usize,
     urgent: Semaphore,
-    settled: Semaphore,
+    usable: Semaphore,
 }
 
 impl Inflow {
     pub(crate) fn new(threads: usize) -> Inflow {
         let blocks_ahead = (BLOCKS_FOR_A_THREAD * threads).clamp(BLOCKS_MIN, BLOCKS_MAX);
-        Inflow { blocks_ahead, urgent: Semaphore::new(2 * blocks_ahead), settled: Semaphore::new(blocks_ahead) }
+        Inflow { blocks_ahead, urgent: Semaphore::new(2 * blocks_ahead), usable: Semaphore::new(blocks_ahead) }
     }
 }
 
@@ -55,7 +55,7 @@ impl Arrivals {
     /// How the fetching went, of a block whose chunk is starting.
     pub(super) fn take(&self, block: BlockId) -> Result<(), Failure> {
         let mut blocks = self.blocks.lock();
-        // A failure ends the shift. If its chunks come back, the store may be back too.
+        // A failure ends the map task. If its chunks come back, the store may be back too.
         blocks.remove(&block).flatten().unwrap_or(Ok(())).inspect_err(|_| blocks.clear())
     }
 }
@@ -95,7 +95,7 @@ impl Working {
 
     async fn bring(self: Arc<Self>, wanted: Vec<(BlockId, Fetch)>, urgency: Urgency) {
         let inflow = &self.context.inflow;
-        let room = if urgency == Urgency::Settled { &inflow.settled } else { &inflow.urgent };
+        let room = if urgency == Urgency::Usable { &inflow.usable } else { &inflow.urgent };
         let bring_one = |(block, fetch): (BlockId, Fetch)| {
             let this = &self;
             async move {

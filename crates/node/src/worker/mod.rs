@@ -22,9 +22,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use firstlight_compute::runs::{Pile, Purpose, Usage};
+use firstlight_compute::runs::{Purpose, RunSet, Usage};
 use firstlight_model::{JobId, Plan};
-use firstlight_protocol::{Home, Orders, Terms, Time, Urgency, Worker, WorkerAction};
+use firstlight_protocol::{Assignment, JobSpec, ReduceTask, Time, Urgency, Worker, WorkerAction};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
@@ -57,8 +57,8 @@ const MOURNING: Duration = Duration::from_secs(10);
 /// A job that holds less than this is not why the node is short of room, and is not paused for it.
 const HARMLESS_BYTES: u64 = 1 << 20;
 
-/// The protocol's handle on data. The pile checks rule 1 again, on the data's own labels.
-type Data = Arc<Pile>;
+/// The protocol's handle on data. The run set checks rule 1 again, on the data's own labels.
+type Data = Arc<RunSet>;
 
 /// This node's workers, by job. `None` is a job that has just ended.
 #[derive(Default)]
@@ -88,7 +88,7 @@ pub(crate) struct Working {
     express_outlets: Outlets,
     /// Bounds how many loads of pages are being gathered from other nodes.
     loading_bays: Semaphore,
-    chains: Mutex<BTreeMap<Home, Chain>>,
+    chains: Mutex<BTreeMap<ReduceTask, Chain>>,
     relay: Relay,
     arrivals: Arrivals,
     stage_ended: Notify,
@@ -108,19 +108,19 @@ struct State {
 }
 
 /// Passes orders on, or starts a worker with them.
-pub(crate) fn on_orders(context: &Arc<Context>, id: JobId, orders: Orders, plan: Option<Arc<Plan>>) {
+pub(crate) fn on_assignment(context: &Arc<Context>, id: JobId, assignment: Assignment, plan: Option<Arc<Plan>>) {
     let known = context.workers.0.lock().get(&id).cloned();
     match (known, plan) {
-        (Some(Some(working)), _) if orders.ended => working.end(),
-        (Some(Some(working)), _) => drop(working.step(|worker, _| worker.on_orders(orders))),
-        (None, Some(plan)) if !orders.ended => Working::start(context, context.jobs.share(id, plan), orders),
+        (Some(Some(working)), _) if assignment.ended => working.end(),
+        (Some(Some(working)), _) => drop(working.step(|worker, _| worker.on_assignment(assignment))),
+        (None, Some(plan)) if !assignment.ended => Working::start(context, context.jobs.share(id, plan), assignment),
         _ => {}
     }
 }
 
 impl Working {
-    fn start(context: &Arc<Context>, job: Arc<Job>, orders: Orders) {
-        let worker = Worker::new(context.id, job.terms.clone(), orders);
+    fn start(context: &Arc<Context>, job: Arc<Job>, assignment: Assignment) {
+        let worker = Worker::new(context.id, job.spec.clone(), assignment);
         let outlets = || Outlets::new(context.pool.threads(), context.membership.members().iter().count());
         let working = Arc::new(Working {
             context: context.clone(),
@@ -156,8 +156,8 @@ impl Working {
             let State { worker, demand, last_cut } = &mut *guard;
             let (worker, now) = (worker.as_mut()?, self.context.now());
             let outcome = event(worker, now);
-            if last_cut.0 != worker.orders().seq {
-                *last_cut = (worker.orders().seq, now);
+            if last_cut.0 != worker.assignment().seq {
+                *last_cut = (worker.assignment().seq, now);
             }
             let wanted = self.demand(worker, now - last_cut.1);
             if std::mem::replace(demand, wanted) != wanted {
@@ -172,7 +172,7 @@ impl Working {
     /// The room that its open parcels and its reducers take.
     pub(crate) fn usage(self: &Arc<Self>) -> Vec<Usage> {
         let held = self.step(|worker, _| worker.held().cloned().collect::<Vec<_>>()).unwrap_or_default();
-        held.iter().flat_map(|pile| pile.snapshot().usage()).collect()
+        held.iter().flat_map(|run_set| run_set.snapshot().usage()).collect()
     }
 
     fn pool(&self) -> &Pool {
@@ -181,13 +181,13 @@ impl Working {
 
     fn demand(self: &Arc<Self>, worker: &mut Worker<Data>, since_cut: Duration) -> Demand {
         let next = worker.urgency();
-        let otherwise = if worker.orders().settled { Urgency::Settled } else { Demand::NOTHING_YET.urgency };
+        let otherwise = if worker.assignment().usable { Urgency::Usable } else { Demand::NOTHING_YET.urgency };
         let has_chunk = next.is_some_and(|next| self.may_map(worker, next)) || self.relay.is_waiting();
         // A user's code may block for minutes. Only work in the background gives way meanwhile.
-        let urgency = if self.job.plan.work.is_foreign() { Urgency::Settled } else { next.unwrap_or(otherwise) };
-        let Terms { blocking, every, .. } = *self.job.terms;
+        let urgency = if self.job.plan.work.is_foreign() { Urgency::Usable } else { next.unwrap_or(otherwise) };
+        let JobSpec { blocking, every, .. } = *self.job.spec;
         // A continuous job that keeps up has little to do, and its windows cannot wait. With a backlog it takes its turn.
-        let is_overdue = worker.orders().is_live || !blocking && since_cut > every + LATENESS;
+        let is_overdue = worker.assignment().is_live || !blocking && since_cut > every + LATENESS;
         Demand { urgency, has_chunk, is_overdue }
     }
 
@@ -202,7 +202,7 @@ impl Working {
             }
             return false;
         };
-        let held_bytes = || worker.uncommitted().map(|pile| pile.snapshot().bytes()).sum::<u64>();
+        let held_bytes = || worker.uncommitted().map(|run_set| run_set.snapshot().bytes()).sum::<u64>();
         if urgency != Urgency::Rerun && !self.context.space.has_room_to_map() && held_bytes() > HARMLESS_BYTES {
             worker.on_no_room();
             return false;
@@ -214,20 +214,26 @@ impl Working {
         let this = self.clone();
         match action {
             WorkerAction::Report { to, report } => {
-                for setback in &report.setbacks {
-                    self.context.metrics.setbacks.inc();
-                    tracing::warn!(job = %self.job.id, role = ?setback.role, failure = %setback.failure, "gave up a role");
+                for task_failure in &report.task_failures {
+                    self.context.metrics.task_failures.inc();
+                    tracing::warn!(job = %self.job.id, role = ?task_failure.role, failure = %task_failure.failure, "gave up a role");
                 }
                 self.context.exchange.send(to, encode(&Message::Report(self.job.id, Box::new(report))));
             }
             WorkerAction::Keep(parcel) => parcel.keep(),
             WorkerAction::Deliver { slice, parcel } => self.spawn(this.deliver(slice, parcel)),
-            WorkerAction::Evaluate { home, commit, pieces } => self.spawn(this.evaluate(home, commit, pieces)),
+            WorkerAction::Evaluate { reduce_task, commit, pieces } => {
+                self.spawn(this.evaluate(reduce_task, commit, pieces))
+            }
             WorkerAction::RunStage { run, commit, inputs } => self.spawn(this.run_stage(run, commit, inputs)),
             WorkerAction::Pull { from, pull } => self.spawn(this.pull(from, pull)),
-            WorkerAction::Yield { to, home, seq, bytes } => self.spawn(this.send_yield(to, home, seq, bytes)),
-            WorkerAction::Checkpoint { home, state, gain } => self.spawn(this.checkpoint(home, state, gain)),
-            WorkerAction::Fetch { home, source, wanted } => self.spawn(this.fetch(home, source, wanted)),
+            WorkerAction::PartialResult { to, reduce_task, seq, bytes } => {
+                self.spawn(this.send_partial_result(to, reduce_task, seq, bytes))
+            }
+            WorkerAction::Checkpoint { reduce_task, state, gain } => {
+                self.spawn(this.checkpoint(reduce_task, state, gain))
+            }
+            WorkerAction::Fetch { reduce_task, source, wanted } => self.spawn(this.fetch(reduce_task, source, wanted)),
         }
     }
 
@@ -262,9 +268,9 @@ impl Working {
     }
 
     async fn end_if_over(self: Arc<Self>) {
-        // Orders follow a stored ledger, so a job that has none has been collected.
-        if let Ok(ledger) = self.context.records.ledger(self.job.id).await
-            && ledger.is_none_or(|ledger| ledger.value.ending.is_some())
+        // Orders follow a stored job state, so a job that has none has been collected.
+        if let Ok(job_state) = self.context.records.job_state(self.job.id).await
+            && job_state.is_none_or(|job_state| job_state.value.ending.is_some())
         {
             self.end();
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_compute::HashRange;
-use firstlight_compute::runs::{self, Pile, Purpose, Run, RunWriter, Snapshot};
+use firstlight_compute::runs::{self, Purpose, Run, RunSet, RunWriter, Snapshot};
 use firstlight_model::{Failure, Label, StageId};
 use firstlight_storage::shared::{FrameReader, FrameWriter};
 use futures::TryFutureExt;
@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 
 use super::{Data, Working};
 use crate::exchange::Call;
-use crate::scheduler::{Lane, next_turn};
+use crate::scheduler::{Priority, next_turn};
 
 /// Encoded, a load is the size of this many pages. It takes about as long to make as a chunk.
 const LOAD_PAGES: usize = 8;
@@ -73,9 +73,9 @@ impl Working {
         mut copy: Option<RunWriter>,
     ) -> Result<Option<Run>, Mishap> {
         let merger = self.program().await.map_err(Mishap::Here)?.merger(stage);
-        let lane = if S::IS_AWAITED { self.lane_for(snapshot.bytes()) } else { Lane::Of(self.job.id) };
+        let priority = if S::IS_AWAITED { self.priority_for(snapshot.bytes()) } else { Priority::Of(self.job.id) };
         let (load_bytes, (loads, mut loaded)) = (self.load_bytes(), mpsc::channel(1));
-        let errand = async move {
+        let task = async move {
             let mut pages = snapshot.read(range, merger).peekable();
             while pages.peek().is_some()
                 && let Ok(place) = loads.reserve().await
@@ -90,7 +90,7 @@ impl Working {
                     copy.take_if(|copy| copy.push_encoded(page, &record).is_err());
                 }
                 place.send(load);
-                if lane != Lane::Quick {
+                if priority != Priority::Quick {
                     next_turn().await;
                 }
             }
@@ -104,7 +104,7 @@ impl Working {
             }
             Ok(())
         };
-        Ok(try_join(self.pool().run(lane, errand).map_err(Mishap::Here), unload).await?.0)
+        Ok(try_join(self.pool().run(priority, task).map_err(Mishap::Here), unload).await?.0)
     }
 
     /// Stores all that `spring` gives, as the data of `label`. Each load is a short step, so this is always quick work.
@@ -120,12 +120,12 @@ impl Working {
                 (bytes, is_dry) = (bytes + record.as_ref().map_or(0, Bytes::len), record.is_none());
                 load.extend(record);
             }
-            let errand = async move { Ok(store(load, &mut writer).map(|()| writer)) };
-            writer = context.pool.run(Lane::Quick, errand).await.map_err(Mishap::Here)??;
+            let task = async move { Ok(store(load, &mut writer).map(|()| writer)) };
+            writer = context.pool.run(Priority::Quick, task).await.map_err(Mishap::Here)??;
         }
-        let pile = Pile::new(&context.space, Purpose::Reducing);
-        writer.finish().and_then(|run| pile.add(label, run)).map_err(Mishap::Here)?;
-        Ok(Arc::new(pile))
+        let run_set = RunSet::new(&context.space, Purpose::Reducing);
+        writer.finish().and_then(|run| run_set.add(label, run)).map_err(Mishap::Here)?;
+        Ok(Arc::new(run_set))
     }
 
     fn load_bytes(&self) -> usize {

@@ -1,4 +1,4 @@
-//! Stages' output, from the homes that made it to those that read it.
+//! Stages' output, from the reducers that made it to those that read it.
 //!
 //! The reader asks, and the other node holds the call until it has the output. So nothing needs to announce that a
 //! stage is done, and what a node does not yet want is never sent to it.
@@ -54,7 +54,10 @@ impl Working {
         let range = pull.portion.share.map_or(HashRange::ALL, |partition| self.range_of(partition));
         let label = encode(snapshot.label());
         let open = async move { call.send(label).await.map(|()| call) };
-        Ok(self.shuffle(snapshot, Reading { range, stage: Some(pull.portion.edition.stage) }, to, None, open).await?.0)
+        Ok(self
+            .shuffle(snapshot, Reading { range, stage: Some(pull.portion.stage_output.stage) }, to, None, open)
+            .await?
+            .0)
     }
 }
 

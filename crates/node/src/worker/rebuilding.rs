@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use firstlight_compute::runs::Snapshot;
 use firstlight_model::{Failure, Label, NodeId, Partition};
-use firstlight_protocol::{Digest, Home, Piece, Source};
+use firstlight_protocol::{Digest, Piece, ReduceTask, Source};
 
 use super::pages::{Mishap, Reading, Spring};
 use super::{Data, Working};
@@ -14,14 +14,14 @@ use crate::cluster::wire::{Request, decode, encode};
 use crate::exchange::Call;
 
 impl Working {
-    pub(super) async fn fetch(self: Arc<Self>, home: Home, source: Source, wanted: Label) {
+    pub(super) async fn fetch(self: Arc<Self>, reduce_task: ReduceTask, source: Source, wanted: Label) {
         let found = match source {
-            Source::Checkpoint => self.restore(home.partition, &wanted).await,
-            Source::Kept(node) => self.fetch_kept(node, home.partition, &wanted).await,
+            Source::Checkpoint => self.restore(reduce_task.partition, &wanted).await,
+            Source::Kept(node) => self.fetch_kept(node, reduce_task.partition, &wanted).await,
         };
         let found =
             found.inspect_err(|failure| tracing::info!(job = %self.job.id, ?source, %failure, "found no state"));
-        self.step(|worker, now| worker.on_fetched(now, home, source, found.ok().flatten()));
+        self.step(|worker, now| worker.on_fetched(now, reduce_task, source, found.ok().flatten()));
     }
 
     /// Answers with everything kept here that fits within `wanted`, merged into one run.

@@ -84,7 +84,8 @@ impl Working {
         let (runner, runtime) =
             (Arc::new(Runner { working: self.clone(), run, baton: Mutex::new(None) }), Handle::current());
         let (report, outcome) = oneshot::channel();
-        let thread = std::thread::Builder::new().name(format!("stage-{}", run.edition.stage)).stack_size(STACK_BYTES);
+        let thread =
+            std::thread::Builder::new().name(format!("stage-{}", run.stage_output.stage)).stack_size(STACK_BYTES);
         let started = thread.spawn(move || {
             let (_place, _entered) = (place, runtime.enter());
             let outcome = catch_unwind(AssertUnwindSafe(|| runner.run(work)));

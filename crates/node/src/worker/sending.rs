@@ -9,7 +9,7 @@ use bytes::Bytes;
 use firstlight_compute::HashRange;
 use firstlight_compute::runs::{Purpose, Run, RunWriter, Snapshot};
 use firstlight_model::{Failure, JobId, NodeId, Partition};
-use firstlight_protocol::{Delivery, Holdup, Home, ParcelId, Slice};
+use firstlight_protocol::{Delivery, Holdup, ParcelId, ReduceTask, Slice};
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use parking_lot::Mutex;
@@ -22,10 +22,10 @@ use super::{Data, Working};
 use crate::cluster::wire::{ACKNOWLEDGEMENT, Request, encode};
 use crate::exchange::Call;
 use crate::node::Context;
-use crate::scheduler::Lane;
+use crate::scheduler::Priority;
 
-/// How long a slice may wait for the orders that make this node its home. They are usually a millisecond behind.
-const ORDERS_WAIT: Duration = Duration::from_secs(1);
+/// How long a slice may wait for the orders that make this node its reducer. They are usually a millisecond behind.
+const ASSIGNMENT_WAIT: Duration = Duration::from_secs(1);
 
 /// A receiver that takes this long over one page is slow, and must not keep slices from the others.
 const STALL: Duration = Duration::from_millis(250);
@@ -62,7 +62,7 @@ struct Shuffling {
     working: Arc<Working>,
     outlet: Option<OwnedSemaphorePermit>,
     /// Whose slice the pages are, if they are one.
-    slice: Option<(ParcelId, Home)>,
+    slice: Option<(ParcelId, ReduceTask)>,
 }
 
 type LazyCall = MaybeDone<BoxFuture<'static, Result<Call, Failure>>>;
@@ -86,33 +86,33 @@ impl Sink for Shuffling {
 
 impl Working {
     pub(super) async fn deliver(self: Arc<Self>, slice: Slice, parcel: Data) {
-        let Slice { parcel: id, home, .. } = slice;
+        let Slice { parcel: id, reduce_task, .. } = slice;
         let attempt = async {
             let snapshot = snapshot_of(&parcel, &slice.label).map_err(Mishap::Here)?;
             let (this, label) = (self.clone(), slice.label.clone());
-            let open = async move { Ok(this.call(home.node, &Request::Slice(slice))) };
-            let reading = Reading::of_state(self.range_of(home.partition));
-            self.step(|worker, _| worker.on_holdup(id, home, Holdup::Sender));
-            let (call, copy) = self.shuffle(snapshot, reading, home.node, Some((id, home)), open).await?;
+            let open = async move { Ok(this.call(reduce_task.node, &Request::Slice(slice))) };
+            let reading = Reading::of_state(self.range_of(reduce_task.partition));
+            self.step(|worker, _| worker.on_holdup(id, reduce_task, Holdup::Sender));
+            let (call, copy) = self.shuffle(snapshot, reading, reduce_task.node, Some((id, reduce_task)), open).await?;
             if let Some(copy) = copy {
                 // The last slice frees the parcel's runs, which takes too long for a network thread.
-                let errand = async move { parcel.note_slice(&label, reading.range, copy) };
-                self.pool().run(Lane::Quick, errand.map(Ok)).await.map_err(Mishap::Here)?;
+                let task = async move { parcel.note_slice(&label, reading.range, copy) };
+                self.pool().run(Priority::Quick, task.map(Ok)).await.map_err(Mishap::Here)?;
             }
-            self.await_receiver(Some((id, home)), &mut None, acknowledgement(call)).await.map_err(Mishap::There)
+            self.await_receiver(Some((id, reduce_task)), &mut None, acknowledgement(call)).await.map_err(Mishap::There)
         };
         let delivery = match attempt.await {
             Ok(()) => Delivery::Held,
             Err(Mishap::Here(failure)) => Delivery::Unreadable(failure),
             Err(Mishap::There(_)) => Delivery::Lost,
         };
-        self.step(|worker, now| worker.on_delivered(now, id, home, delivery));
+        self.step(|worker, now| worker.on_delivered(now, id, reduce_task, delivery));
     }
 
     /// Waits for the other node's `reply`. If that stalls, the outlet is given up, and the delay is the receiver's.
     async fn await_receiver<T>(
         self: &Arc<Self>,
-        slice: Option<(ParcelId, Home)>,
+        slice: Option<(ParcelId, ReduceTask)>,
         outlet: &mut Option<OwnedSemaphorePermit>,
         reply: impl Future<Output = T>,
     ) -> T {
@@ -121,7 +121,9 @@ impl Working {
             return reply;
         }
         *outlet = None;
-        let blame = |holdup| slice.and_then(|(id, home)| self.step(|worker, _| worker.on_holdup(id, home, holdup)));
+        let blame = |holdup| {
+            slice.and_then(|(id, reduce_task)| self.step(|worker, _| worker.on_holdup(id, reduce_task, holdup)))
+        };
         blame(Holdup::Reducer);
         let reply = reply.await;
         blame(Holdup::Sender);
@@ -135,15 +137,15 @@ impl Working {
         snapshot: Snapshot,
         reading: Reading,
         node: NodeId,
-        slice: Option<(ParcelId, Home)>,
+        slice: Option<(ParcelId, ReduceTask)>,
         open: impl Future<Output = Result<Call, Failure>> + Send + 'static,
     ) -> Result<(Call, Option<Run>), Mishap> {
         let outlets = if snapshot.is_parcel() { &self.outlets } else { &self.express_outlets };
         let share = (reading.range.end - reading.range.start) as f64 / HashRange::ALL.end as f64;
         let bytes = (snapshot.bytes() as f64 * share) as u64;
-        let (_toward_node, outlet) = match self.lane_for(snapshot.bytes()) {
-            Lane::Quick => (None, None),
-            Lane::Of(_) => {
+        let (_toward_node, outlet) = match self.priority_for(snapshot.bytes()) {
+            Priority::Quick => (None, None),
+            Priority::Of(_) => {
                 let parts = bytes.div_ceil(PART_BYTES).clamp(1, OUTLET_PARTS);
                 let toward_node = outlets.toward(node).acquire_owned().await.ok();
                 (toward_node, outlets.all.clone().acquire_many_owned(parts as u32).await.ok())
@@ -163,10 +165,16 @@ impl Working {
         HashRange::of(partition, self.job.plan.reducers)
     }
 
-    pub(super) async fn send_yield(self: Arc<Self>, to: NodeId, home: Home, seq: u64, bytes: Bytes) {
-        let mut call = self.call(to, &Request::Yield { home, seq });
+    pub(super) async fn send_partial_result(
+        self: Arc<Self>,
+        to: NodeId,
+        reduce_task: ReduceTask,
+        seq: u64,
+        bytes: Bytes,
+    ) {
+        let mut call = self.call(to, &Request::PartialResult { reduce_task, seq });
         let received = call.send(bytes).await.is_ok() && acknowledgement(call).await.is_ok();
-        self.step(|worker, now| worker.on_yielded(now, home, received));
+        self.step(|worker, now| worker.on_partial_result_sent(now, reduce_task, received));
     }
 
     pub(super) fn call(&self, to: NodeId, request: &Request) -> Call {
@@ -176,7 +184,7 @@ impl Working {
 
 /// Takes in a slice. If anything goes wrong the call is dropped, and its sender tries again.
 pub(crate) async fn receive_slice(context: Arc<Context>, job: JobId, slice: Slice, mut call: Call) {
-    let Some(working) = once_home(&context, job, &slice).await else { return };
+    let Some(working) = once_reduce_task(&context, job, &slice).await else { return };
     let data = match working.draw(&slice.label, &mut call).await {
         Ok(data) => Ok(data),
         Err(Mishap::Here(failure)) => Err(failure),
@@ -188,22 +196,22 @@ pub(crate) async fn receive_slice(context: Arc<Context>, job: JobId, slice: Slic
     }
 }
 
-/// The job's worker, once it knows itself to be the slice's home.
-async fn once_home(context: &Context, job: JobId, slice: &Slice) -> Option<Arc<Working>> {
-    let (deadline, mut pause) = (Instant::now() + ORDERS_WAIT, Duration::from_millis(1));
+/// The job's worker, once it knows itself to be the slice's reducer.
+async fn once_reduce_task(context: &Context, job: JobId, slice: &Slice) -> Option<Arc<Working>> {
+    let (deadline, mut pause) = (Instant::now() + ASSIGNMENT_WAIT, Duration::from_millis(1));
     while Instant::now() < deadline {
         if let Some(working) = context.workers.get(job) {
-            let orders = |worker: &mut firstlight_protocol::Worker<Data>, _| {
-                (worker.orders().homes.contains(&slice.home), worker.orders().revision)
+            let assignment = |worker: &mut firstlight_protocol::Worker<Data>, _| {
+                (worker.assignment().reduce_tasks.contains(&slice.reduce_task), worker.assignment().revision)
             };
-            match working.step(orders)? {
+            match working.step(assignment)? {
                 (true, _) => return Some(working),
                 (false, revision) if revision >= slice.revision => return None,
                 (false, _) => {}
             }
         }
         sleep(pause).await;
-        pause = (pause * 2).min(ORDERS_WAIT / 16);
+        pause = (pause * 2).min(ASSIGNMENT_WAIT / 16);
     }
     None
 }

@@ -1,9 +1,9 @@
-//! Running one stage on one partition: from its gathered inputs to a pile of output, or to the partition's yield.
+//! Running one stage on one partition: from its gathered inputs to a run set of output, or to the partition's yield.
 
 use std::sync::Arc;
 
 use firstlight_compute::budget::Pause;
-use firstlight_compute::runs::{Pile, Purpose, RunWriter, Snapshot, Space};
+use firstlight_compute::runs::{Purpose, RunSet, RunWriter, Snapshot, Space};
 use firstlight_compute::{Feed, HashRange, Pages, Program, Result, Task};
 use firstlight_model::{Failure, Input, Label};
 use firstlight_protocol::{Commit, Gathered, Made, StageRun};
@@ -11,7 +11,7 @@ use firstlight_protocol::{Commit, Gathered, Made, StageRun};
 use super::computing::snapshot_of;
 use super::courtesy::{Merger, stage_of};
 use super::{Data, Working};
-use crate::jobs::job::reach_of;
+use crate::jobs::job::coverage_of;
 
 impl Working {
     pub(super) async fn run_stage(self: Arc<Self>, run: StageRun, commit: Option<Commit>, inputs: Vec<Gathered<Data>>) {
@@ -35,7 +35,7 @@ impl Working {
         inputs: Vec<Gathered<Data>>,
         pause: Pause,
     ) -> Result<Made<Data>> {
-        let (plan, space, stage) = (&self.job.plan, &self.context.space, run.edition.stage);
+        let (plan, space, stage) = (&self.job.plan, &self.context.space, run.stage_output.stage);
         let merger = |stage| Merger { program: program.clone(), stage, pause: pause.clone() };
         let is_read_again = |input: Input| input == Input::State && commit.as_ref().is_some_and(|it| !it.complete);
         let feed = |(&input, gathered): (&Input, Gathered<Data>)| -> Result<Arc<dyn Feed>> {
@@ -45,9 +45,9 @@ impl Working {
             Ok(Arc::new(HeldInput { snapshot: joined(space, &gathered)?, merger: merger(input.stage()) }))
         };
         let task = Task {
-            partition: run.home.partition,
+            partition: run.reduce_task.partition,
             partitions: plan.reducers,
-            reach: commit.as_ref().map(reach_of),
+            reach: commit.as_ref().map(coverage_of),
             inputs: plan.wiring.inputs(stage).iter().zip(inputs).map(feed).collect::<Result<_>>()?,
             space: space.clone(),
             pause: pause.clone(),
@@ -55,7 +55,7 @@ impl Working {
 
         let pages = pausing(stage_of(&*program, stage)?.run(task)?, pause.clone());
         match commit.filter(|_| plan.wiring.is_last(stage)) {
-            Some(commit) => program.reduce(pages, &reach_of(&commit)).map(Made::Yield),
+            Some(commit) => program.reduce(pages, &coverage_of(&commit)).map(Made::PartialResult),
             None => pile_up(space, &run.label(), pages, &merger(Some(stage))).map(Made::Output),
         }
     }
@@ -63,27 +63,27 @@ impl Working {
 
 /// All of an input, once its own labels show that it has each chunk or source exactly once (rules 1 to 3).
 pub(super) fn joined(space: &Space, Gathered { label, pieces }: &Gathered<Data>) -> Result<Snapshot> {
-    let whole = Pile::new(space, Purpose::Reducing);
+    let whole = RunSet::new(space, Purpose::Reducing);
     pieces.iter().try_for_each(|piece| whole.absorb(&piece.snapshot()))?;
     snapshot_of(&whole, label)
 }
 
 /// Holds a stage's pages. Those that rise one after another make one run. The label is added with the last.
 fn pile_up(space: &Space, label: &Label, pages: Pages<'_>, merger: &Merger) -> Result<Data> {
-    let pile = Pile::new(space, Purpose::Reducing);
+    let run_set = RunSet::new(space, Purpose::Reducing);
     let (mut writer, mut reached) = (RunWriter::new(space, Purpose::Reducing), None);
     for page in pages {
         let page = page?;
         let (Some(&first), Some(&last)) = (page.hashes().first(), page.hashes().last()) else { continue };
         if reached.replace(last).is_some_and(|reached| first <= reached) {
             let ended = std::mem::replace(&mut writer, RunWriter::new(space, Purpose::Reducing));
-            pile.add(&Label::default(), ended.finish()?)?;
-            pile.compact(merger.clone())?;
+            run_set.add(&Label::default(), ended.finish()?)?;
+            run_set.compact(merger.clone())?;
         }
         writer.push(page)?;
     }
-    pile.add(label, writer.finish()?)?;
-    Ok(Arc::new(pile))
+    run_set.add(label, writer.finish()?)?;
+    Ok(Arc::new(run_set))
 }
 
 fn pausing<'a>(pages: Pages<'a>, pause: Pause) -> Pages<'a> {

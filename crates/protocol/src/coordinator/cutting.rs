@@ -13,13 +13,13 @@ use std::time::Duration;
 
 use super::{Answer, Coordinator, CoordinatorAction};
 use crate::message::placement;
-use crate::terms::{HEARTBEAT, SENDERS_MAX};
-use crate::{Duty, Home, Offer, ParcelId, Shift, ShiftId, Time};
+use crate::spec::{HEARTBEAT, SENDERS_MAX};
+use crate::{MapPurpose, MapTask, MapTaskId, Offer, ParcelId, ReduceTask, Time};
 
-/// When state is large, one shift in this many sends for each refresh.
+/// When state is large, one map task in this many sends for each refresh.
 const TURNS: usize = 8;
 
-/// No more than one shift in this many is left out of a round, or else this few. On a large cluster a shift's part of
+/// No more than one map task in this many is left out of a round, or else this few. On a large cluster a map task's part of
 /// a round is a single block, so the first to offer would be the blocks that are quick to read.
 const LAGGARDS: (usize, usize) = (16, 3);
 
@@ -46,18 +46,18 @@ pub(super) struct Refresh {
     /// Until then, only the last cut may be made.
     resting_until: Time,
     due: Time,
-    /// When shifts were last asked to send for it, and which.
-    asked: Option<(Time, BTreeSet<ShiftId>)>,
+    /// When map tasks were last asked to send for it, and which.
+    asked: Option<(Time, BTreeSet<MapTaskId>)>,
     /// When it is strange that none of them has.
     doubt_at: Option<Time>,
-    /// When to stop waiting for the shifts that have not offered yet.
+    /// When to stop waiting for the map tasks that have not offered yet.
     impatient_at: Option<Time>,
-    /// What the last answer means for the ledger, until that is stored.
+    /// What the last answer means for the job state, until that is stored.
     answered: Option<Answered>,
 }
 
 struct Answered {
-    settled: bool,
+    usable: bool,
 }
 
 impl Refresh {
@@ -65,7 +65,7 @@ impl Refresh {
         Refresh { resting_until: Time::ZERO, due, asked: None, doubt_at: None, impatient_at: None, answered: None }
     }
 
-    pub(super) fn on_answered(&mut self, now: Time, effort: Duration, every: Duration, recovered: bool, settled: bool) {
+    pub(super) fn on_answered(&mut self, now: Time, effort: Duration, every: Duration, recovered: bool, usable: bool) {
         let rest = every.max((effort * REST_PER_EFFORT).min(REST_MAX).min(4 * every));
         let rest = rest.max((effort * 3).min(COSTLY_REST_MAX).min(8 * every));
         // Answers made back to back would take all the threads, and each would add only a few chunks.
@@ -76,7 +76,7 @@ impl Refresh {
         };
         // After a recovery the client has waited long enough, and the time that it took says nothing of the next.
         self.due = if recovered { now } else { now + rest.saturating_sub(effort) };
-        self.answered = Some(Answered { settled });
+        self.answered = Some(Answered { usable });
     }
 
     pub(super) fn rest_after_stages(&mut self, now: Time, effort: Duration) {
@@ -91,30 +91,30 @@ impl Refresh {
 impl Coordinator {
     pub(super) fn extend_cut(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
         let answered = self.refresh.answered.take();
-        if let Some(Answered { settled }) = answered {
+        if let Some(Answered { usable }) = answered {
             // More data can also show that an estimate was not as good as it seemed.
-            self.changed |= std::mem::replace(&mut self.ledger.settled, settled) != settled;
-            (self.ledger.setbacks, self.ledger.resigned) = (0, Vec::new());
+            self.changed |= std::mem::replace(&mut self.job_state.usable, usable) != usable;
+            (self.job_state.task_failures, self.job_state.resigned) = (0, Vec::new());
         }
         self.move_horizon(now, answered.is_some());
         let is_answered = matches!(self.answer, Answer::Made);
-        if !(is_answered || self.may_give_up_estimate(now)) || self.ledger.commit.complete {
+        if !(is_answered || self.may_give_up_estimate(now)) || self.job_state.commit.complete {
             return;
         }
-        let offers: BTreeMap<ShiftId, &[Offer]> = self
+        let offers: BTreeMap<MapTaskId, &[Offer]> = self
             .advancing()
-            .filter(|shift| self.is_due(shift))
-            .map(|shift| (shift.id, self.offers_of(shift)))
+            .filter(|map_task| self.is_due(map_task))
+            .map(|map_task| (map_task.id, self.offers_of(map_task)))
             .collect();
         let offered: u64 = offers.values().flat_map(|offers| offers.iter()).map(|offer| offer.label.len()).sum();
-        let waiting: BTreeSet<ShiftId> =
+        let waiting: BTreeSet<MapTaskId> =
             offers.iter().filter(|(_, offers)| offers.is_empty()).map(|(&id, _)| id).collect();
         let finishes = offered >= self.uncommitted_chunks();
         if !finishes && (!is_answered || self.is_resting(now)) {
             return;
         }
-        if self.ledger.course.is_some() {
-            // Short of its milestone, a cut closes no window, so it is made only to free room.
+        if self.job_state.window_progress.is_some() {
+            // Short of its target frontier, a cut closes no window, so it is made only to free room.
             if finishes || self.mapping_lacks_room() {
                 self.commit_offers(now, usize::MAX);
             }
@@ -124,7 +124,7 @@ impl Coordinator {
         let few_lag = waiting.len() <= (offers.len() / LAGGARDS.0).max(LAGGARDS.1);
         let due = now >= self.refresh.due;
 
-        if due && !finishes && !self.terms.blocking && (offered == 0 || !bulky) {
+        if due && !finishes && !self.spec.blocking && (offered == 0 || !bulky) {
             self.collect(now, &waiting, bulky, actions);
         }
         if offered == 0 {
@@ -137,15 +137,16 @@ impl Coordinator {
             _ if finishes => true,
             Some((_, asked)) => asked.is_disjoint(&waiting) || self.is_impatient(now),
             None if due => true,
-            None if self.ledger.settled => waiting.is_empty() && !bulky && !self.terms.blocking,
+            None if self.job_state.usable => waiting.is_empty() && !bulky && !self.spec.blocking,
             None => waiting.is_empty() || few_lag && self.is_impatient(now),
         };
-        // A home that has gone quiet cannot answer. If it is dead, what is not yet committed need not be recovered.
-        // A job that is opening has little to lose, and among hundreds of homes one is always a little late.
-        let is_quiet = |home: &Home| home.node != self.me && self.peers.is_overdue(now, home.node);
-        if ready && !(self.opening.is_none() && self.ledger.homes.iter().any(is_quiet)) {
+        // A reducer that has gone quiet cannot answer. If it is dead, what is not yet committed need not be recovered.
+        // A job that is opening has little to lose, and among hundreds of reducers one is always a little late.
+        let is_quiet =
+            |reduce_task: &ReduceTask| reduce_task.node != self.me && self.peers.is_overdue(now, reduce_task.node);
+        if ready && !(self.opening.is_none() && self.job_state.reduce_tasks.iter().any(is_quiet)) {
             // However quick the job, its first answer is an estimate.
-            let first_only = finishes && self.ledger.commit.seq == 0 && !self.terms.blocking;
+            let first_only = finishes && self.job_state.commit.seq == 0 && !self.spec.blocking;
             self.commit_offers(now, if first_only { 1 } else { usize::MAX });
         }
     }
@@ -156,76 +157,81 @@ impl Coordinator {
     }
 
     fn mapping_lacks_room(&self) -> bool {
-        self.advancing().any(|shift| self.peers.report(shift.node).is_some_and(|report| report.lacks_room))
+        self.advancing().any(|map_task| self.peers.report(map_task.node).is_some_and(|report| report.lacks_room))
     }
 
     /// That is safe, for a reducer reaches the newest cut from any that came before, and drops what it made for those.
     fn may_give_up_estimate(&self, now: Time) -> bool {
-        self.terms.runs_stages_at(&self.ledger.commit)
+        self.spec.runs_stages_at(&self.job_state.commit)
             && matches!(self.answer, Answer::Gathering { since, .. } if now - since > STAGED_ESTIMATE_GRACE)
     }
 
-    pub(super) fn advancing(&self) -> impl Iterator<Item = &Shift> {
-        self.ledger.shifts.iter().filter(|shift| matches!(shift.duty, Duty::Advance { .. }))
+    pub(super) fn advancing(&self) -> impl Iterator<Item = &MapTask> {
+        self.job_state.map_tasks.iter().filter(|map_task| matches!(map_task.purpose, MapPurpose::Advance { .. }))
     }
 
-    pub(super) fn unraced(&self) -> impl Iterator<Item = &Shift> {
-        self.ledger.shifts.iter().filter(|shift| matches!(shift.duty, Duty::Advance { raced: false, .. }))
+    pub(super) fn unraced(&self) -> impl Iterator<Item = &MapTask> {
+        self.job_state
+            .map_tasks
+            .iter()
+            .filter(|map_task| matches!(map_task.purpose, MapPurpose::Advance { speculated: false, .. }))
     }
 
     pub(super) fn uncommitted_chunks(&self) -> u64 {
-        let lengths = self.end.prefixes().iter().zip(self.ledger.commit.cut.prefixes());
+        let lengths = self.end.prefixes().iter().zip(self.job_state.commit.cut.prefixes());
         lengths.map(|(end, committed)| u64::from(end - committed)).sum()
     }
 
-    /// The parcels of `shift` that could be committed now.
-    pub(super) fn offers_of(&self, shift: &Shift) -> &[Offer] {
-        let reported = self.peers.shift_report(shift).map_or(&[][..], |report| &report.offers);
-        let fresh = &reported[reported.partition_point(|offer| offer.index < shift.committed_parcels)..];
-        let held = fresh.first().is_some_and(|offer| offer.placement == placement(&self.ledger.homes));
-        // Part of a straggler's work would only spoil that of the shifts that race it.
-        let raced = matches!(shift.duty, Duty::Advance { raced: true, .. });
-        let whole = || fresh.iter().map(|offer| offer.label.len()).sum::<u64>() == shift.todo.len();
-        if held && (!raced || whole()) { fresh } else { &[] }
+    /// The parcels of `map_task` that could be committed now.
+    pub(super) fn offers_of(&self, map_task: &MapTask) -> &[Offer] {
+        let reported = self.peers.map_task_report(map_task).map_or(&[][..], |report| &report.offers);
+        let fresh = &reported[reported.partition_point(|offer| offer.index < map_task.committed_parcels)..];
+        let held = fresh.first().is_some_and(|offer| offer.placement == placement(&self.job_state.reduce_tasks));
+        // Part of a straggler's work would only spoil that of the map tasks that race it.
+        let speculated = matches!(map_task.purpose, MapPurpose::Advance { speculated: true, .. });
+        let whole = || fresh.iter().map(|offer| offer.label.len()).sum::<u64>() == map_task.todo.len();
+        if held && (!speculated || whole()) { fresh } else { &[] }
     }
 
-    /// Asks shifts for what they have: all of them, or when state or the cluster is large, those that hold the most.
-    fn collect(&mut self, now: Time, waiting: &BTreeSet<ShiftId>, bulky: bool, actions: &mut Vec<CoordinatorAction>) {
-        let ask_again_after = self.terms.every.clamp(Duration::from_millis(500), Duration::from_secs(2));
+    /// Asks map tasks for what they have: all of them, or when state or the cluster is large, those that hold the most.
+    fn collect(&mut self, now: Time, waiting: &BTreeSet<MapTaskId>, bulky: bool, actions: &mut Vec<CoordinatorAction>) {
+        let ask_again_after = self.spec.every.clamp(Duration::from_millis(500), Duration::from_secs(2));
         if self.refresh.asked.as_ref().is_some_and(|(at, _)| now - *at < ask_again_after) {
             return;
         }
         let mut asked = self.refresh.asked.take().map(|(_, asked)| asked).unwrap_or_default();
-        let mut shifts: Vec<&Shift> = self.unraced().filter(|shift| waiting.contains(&shift.id)).collect();
-        let unsent = |shift: &Shift| self.peers.shift_report(shift).map_or(0, |report| report.unsent);
-        shifts.sort_by_cached_key(|shift| (asked.contains(&shift.id), Reverse(unsent(shift))));
-        shifts.truncate(SENDERS_MAX.min(if bulky { shifts.len().div_ceil(TURNS) } else { shifts.len() }));
-        asked.extend(shifts.iter().map(|shift| shift.id));
-        actions.extend(shifts.iter().map(|shift| CoordinatorAction::Collect { to: shift.node, shift: shift.id }));
+        let mut map_tasks: Vec<&MapTask> = self.unraced().filter(|map_task| waiting.contains(&map_task.id)).collect();
+        let unsent = |map_task: &MapTask| self.peers.map_task_report(map_task).map_or(0, |report| report.unsent);
+        map_tasks.sort_by_cached_key(|map_task| (asked.contains(&map_task.id), Reverse(unsent(map_task))));
+        map_tasks.truncate(SENDERS_MAX.min(if bulky { map_tasks.len().div_ceil(TURNS) } else { map_tasks.len() }));
+        asked.extend(map_tasks.iter().map(|map_task| map_task.id));
+        actions.extend(
+            map_tasks.iter().map(|map_task| CoordinatorAction::Collect { to: map_task.node, map_task: map_task.id }),
+        );
         (self.refresh.asked, self.refresh.doubt_at) = (Some((now, asked)), Some(now + HEARTBEAT));
     }
 
     /// Whether enough time has passed since the first offer. The wait adds at most a quarter to the job's age.
     fn is_impatient(&mut self, now: Time) -> bool {
-        let patience = (now - self.began).min(self.terms.every) / 4;
+        let patience = (now - self.began).min(self.spec.every) / 4;
         now >= *self.refresh.impatient_at.get_or_insert(now + patience)
     }
 
-    fn commit_offers(&mut self, now: Time, most_per_shift: usize) {
-        let taken = |shift| self.offers_of(shift).iter().take(most_per_shift).cloned().collect::<Vec<_>>();
-        let mut offers: BTreeMap<ShiftId, Vec<Offer>> =
-            self.advancing().map(|shift| (shift.id, taken(shift))).collect();
-        let commit = &mut self.ledger.commit;
+    fn commit_offers(&mut self, now: Time, most_per_map_task: usize) {
+        let taken = |map_task| self.offers_of(map_task).iter().take(most_per_map_task).cloned().collect::<Vec<_>>();
+        let mut offers: BTreeMap<MapTaskId, Vec<Offer>> =
+            self.advancing().map(|map_task| (map_task.id, taken(map_task))).collect();
+        let commit = &mut self.job_state.commit;
         let mut parcels = Vec::new();
-        for shift in &mut self.ledger.shifts {
-            for offer in offers.remove(&shift.id).unwrap_or_default() {
-                if offer.index != shift.committed_parcels || !commit.cut.extend(&offer.label) {
+        for map_task in &mut self.job_state.map_tasks {
+            for offer in offers.remove(&map_task.id).unwrap_or_default() {
+                if offer.index != map_task.committed_parcels || !commit.cut.extend(&offer.label) {
                     break;
                 }
                 commit.tally += offer.tally;
-                parcels.push(ParcelId { shift: shift.id, index: offer.index });
-                shift.committed_parcels += 1;
-                shift.todo = shift.todo.minus(&offer.label);
+                parcels.push(ParcelId { map_task: map_task.id, index: offer.index });
+                map_task.committed_parcels += 1;
+                map_task.todo = map_task.todo.minus(&offer.label);
             }
         }
         if parcels.is_empty() {
@@ -236,17 +242,19 @@ impl Coordinator {
 
         // What is left overlapping the cut lost a race.
         let cut = commit.cut.clone();
-        let continues_cut = |shift: &Shift| shift.todo.spans().iter().all(|span| span.start == cut.prefix(span.map));
-        for shift in self.ledger.shifts.iter().filter(|_| self.terms.continuous.is_some()) {
-            // The next milestone's chunks would go to the same straggler, and wait for another race.
-            if matches!(shift.duty, Duty::Advance { raced: true, .. }) && !continues_cut(shift) {
-                self.peers.shun(now, shift.node);
+        let continues_cut =
+            |map_task: &MapTask| map_task.todo.spans().iter().all(|span| span.start == cut.prefix(span.map));
+        for map_task in self.job_state.map_tasks.iter().filter(|_| self.spec.continuous.is_some()) {
+            // The next target frontier's chunks would go to the same straggler, and wait for another race.
+            if matches!(map_task.purpose, MapPurpose::Advance { speculated: true, .. }) && !continues_cut(map_task) {
+                self.peers.exclude(now, map_task.node);
             }
         }
-        self.withdraw(|shift| {
-            !matches!(shift.duty, Duty::Refill(_)) && (shift.todo.is_empty() || !continues_cut(shift))
+        self.withdraw(|map_task| {
+            !matches!(map_task.purpose, MapPurpose::Recompute(_))
+                && (map_task.todo.is_empty() || !continues_cut(map_task))
         });
-        self.answer = Answer::Gathering { since: now, yields: BTreeMap::new() };
+        self.answer = Answer::Gathering { since: now, partial_results: BTreeMap::new() };
         (self.refresh, self.changed) = (Refresh::new(self.refresh.due), true);
         self.close_windows();
     }

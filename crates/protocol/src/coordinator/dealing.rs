@@ -4,10 +4,10 @@
 use firstlight_model::stream::StreamId;
 use firstlight_model::{JobId, Label, NodeId, Span, mix};
 
-use crate::{Duty, Ledger, Shift};
+use crate::{JobState, MapPurpose, MapTask};
 
 /// Which of `members` should take over a job whose coordinator is gone. Every node reaches the same answer.
-pub fn heir(job: JobId, members: &[NodeId]) -> Option<NodeId> {
+pub fn successor(job: JobId, members: &[NodeId]) -> Option<NodeId> {
     members.iter().copied().max_by_key(|&node| affinity(job.0, node))
 }
 
@@ -63,10 +63,10 @@ fn labelled(nodes: &[NodeId], hands: Vec<Vec<Span>>) -> Vec<(NodeId, Label)> {
     nodes.iter().zip(hands).filter(|(_, hand)| !hand.is_empty()).map(|(&node, hand)| (node, hand.into())).collect()
 }
 
-impl Ledger {
-    pub(super) fn add_shift(&mut self, node: NodeId, todo: Label, duty: Duty) {
-        self.shifts.push(Shift { id: self.next_shift, node, todo, committed_parcels: 0, duty });
-        self.next_shift += 1;
+impl JobState {
+    pub(super) fn add_map_task(&mut self, node: NodeId, todo: Label, purpose: MapPurpose) {
+        self.map_tasks.push(MapTask { id: self.next_map_task, node, todo, committed_parcels: 0, purpose });
+        self.next_map_task += 1;
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a coordinator makes of a job's stages: above all, which node holds them up.
 //!
-//! Yields cannot show it: every home waits for the slowest at each stage, so they all yield late together. Instead each
-//! run is timed from when its inputs were there, and compared with the same stage's runs at the other homes. Stages are
+//! Yields cannot show it: every reducer waits for the slowest at each stage, so they all yield late together. Instead each
+//! run is timed from when its inputs were there, and compared with the same stage's runs at the other reducers. Stages are
 //! often lopsided by design, so only runs that had about as much to read count as a comparison.
 
 use std::time::Duration;
@@ -9,8 +9,8 @@ use std::time::Duration;
 use firstlight_model::NodeId;
 
 use super::{Answer, Coordinator, Verdict};
-use crate::terms::stage_timeout;
-use crate::{Lap, Progress, Report, Time};
+use crate::spec::stage_timeout;
+use crate::{Progress, Report, StageReport, Time};
 
 /// Inputs that differ by less than this take about as long.
 const NEGLIGIBLE_BYTES: u64 = 1 << 20;
@@ -20,9 +20,9 @@ impl Coordinator {
     pub(super) fn pass_over_barren_cut(&mut self, now: Time) {
         let Answer::Gathering { since, .. } = self.answer else { return };
         let laps = || self.peers.reports().flat_map(|(_, report)| self.current_laps(report));
-        if self.terms.runs_stages_at(&self.ledger.commit) && laps().any(|lap| lap.progress == Progress::Barren) {
+        if self.spec.runs_stages_at(&self.job_state.commit) && laps().any(|lap| lap.progress == Progress::NoAnswer) {
             self.answer = Answer::Made;
-            self.on_answered(now, now - since, Verdict::Barren);
+            self.on_answered(now, now - since, Verdict::NoAnswer);
         }
     }
 
@@ -36,29 +36,31 @@ impl Coordinator {
         self.peers.reports().filter(move |(_, report)| is_slow(report)).map(|(node, _)| node)
     }
 
-    fn is_overdue(&self, lap: &Lap) -> bool {
-        let is_past = |usual| matches!(lap.progress, Progress::Stalled(time) if time > stage_timeout(usual, lap.run.home.excuses()));
+    fn is_overdue(&self, lap: &StageReport) -> bool {
+        let is_past = |usual| matches!(lap.progress, Progress::Stalled(time) if time > stage_timeout(usual, lap.run.reduce_task.excuses()));
         is_past(Duration::ZERO) && self.usual_time(lap).is_some_and(is_past)
     }
 
-    /// The time within which most homes did the like of `lap`, if they have.
-    fn usual_time(&self, lap: &Lap) -> Option<Duration> {
-        let is_like = |other: &&Lap| {
-            other.run.edition == lap.run.edition && 2 * other.input_bytes + NEGLIGIBLE_BYTES >= lap.input_bytes
+    /// The time within which most reducers did the like of `lap`, if they have.
+    fn usual_time(&self, lap: &StageReport) -> Option<Duration> {
+        let is_like = |other: &&StageReport| {
+            other.run.stage_output == lap.run.stage_output
+                && 2 * other.input_bytes + NEGLIGIBLE_BYTES >= lap.input_bytes
         };
-        let took = |other: &Lap| match other.progress {
+        let took = |other: &StageReport| match other.progress {
             Progress::Took(time) => Some(time),
-            Progress::Stalled(_) | Progress::Barren => None,
+            Progress::Stalled(_) | Progress::NoAnswer => None,
         };
         let laps = self.peers.reports().flat_map(|(_, report)| self.current_laps(report));
         let mut times: Vec<Duration> = laps.filter(is_like).filter_map(took).collect();
         times.sort_unstable();
-        times.get(self.ledger.homes.len() / 2).copied()
+        times.get(self.job_state.reduce_tasks.len() / 2).copied()
     }
 
-    fn current_laps<'a>(&'a self, report: &'a Report) -> impl Iterator<Item = &'a Lap> {
-        report.laps.iter().filter(|Lap { run, .. }| {
-            self.ledger.has_home(run.home) && run.edition.seq.is_none_or(|seq| seq == self.ledger.commit.seq)
+    fn current_laps<'a>(&'a self, report: &'a Report) -> impl Iterator<Item = &'a StageReport> {
+        report.laps.iter().filter(|StageReport { run, .. }| {
+            self.job_state.has_reduce_task(run.reduce_task)
+                && run.stage_output.seq.is_none_or(|seq| seq == self.job_state.commit.seq)
         })
     }
 }

@@ -4,7 +4,7 @@
 //! the planned order are mapped, and a node that has none of those does not hear of the job. The horizon moves out until
 //! the estimate is good, or nearly every node has a part. `journal/35-the-opening.md` has the measurements.
 //!
-//! All shifts are dealt from the start. The horizon decides only when their nodes are told.
+//! All map tasks are dealt from the start. The horizon decides only when their nodes are told.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use firstlight_model::{Label, NodeId};
 
 use super::Coordinator;
-use crate::{Duty, Shift, Terms, Time};
+use crate::{JobSpec, MapPurpose, MapTask, Time};
 
 /// Most estimates are usable after this many blocks, and on a large cluster they take no longer than one.
 const FIRST_HORIZON: u32 = 128;
@@ -25,7 +25,7 @@ const CHUNKS_FOR_A_NODE_MAX: u32 = 4;
 /// Chunks that take longer than this are not worth keeping most of the cluster idle for.
 const HORIZON_LIFE: Duration = Duration::from_secs(2);
 
-/// The ledger's horizon, as the coordinator works with it.
+/// The job state's horizon, as the coordinator works with it.
 pub(super) struct Opening {
     /// The chunks below it.
     within: Label,
@@ -34,26 +34,26 @@ pub(super) struct Opening {
 }
 
 impl Opening {
-    pub(super) fn new(now: Time, terms: &Terms, horizon: u32) -> Opening {
-        let within = terms.scan.in_order().take(horizon as usize).map(|chunk| chunk.id).collect();
+    pub(super) fn new(now: Time, spec: &JobSpec, horizon: u32) -> Opening {
+        let within = spec.scan.in_order().take(horizon as usize).map(|chunk| chunk.id).collect();
         Opening { within, ends_at: now + HORIZON_LIFE }
     }
 }
 
-pub(super) fn first_horizon(terms: &Terms, nodes: usize) -> Option<u32> {
-    let is_estimated = !terms.blocking && terms.continuous.is_none();
-    Some(FIRST_HORIZON).filter(|&horizon| is_estimated && spares_nodes(horizon, terms, nodes))
+pub(super) fn first_horizon(spec: &JobSpec, nodes: usize) -> Option<u32> {
+    let is_estimated = !spec.blocking && spec.continuous.is_none();
+    Some(FIRST_HORIZON).filter(|&horizon| is_estimated && spares_nodes(horizon, spec, nodes))
 }
 
-fn spares_nodes(horizon: u32, terms: &Terms, nodes: usize) -> bool {
-    horizon < terms.scan.len().min(CHUNKS_FOR_A_NODE_MAX * nodes as u32)
+fn spares_nodes(horizon: u32, spec: &JobSpec, nodes: usize) -> bool {
+    horizon < spec.scan.len().min(CHUNKS_FOR_A_NODE_MAX * nodes as u32)
 }
 
 impl Coordinator {
-    /// Whether `shift` has anything to do yet.
-    pub(super) fn is_due(&self, shift: &Shift) -> bool {
-        matches!(shift.duty, Duty::Refill(_))
-            || self.opening.as_ref().is_none_or(|opening| !shift.todo.intersection(&opening.within).is_empty())
+    /// Whether `map_task` has anything to do yet.
+    pub(super) fn is_due(&self, map_task: &MapTask) -> bool {
+        matches!(map_task.purpose, MapPurpose::Recompute(_))
+            || self.opening.as_ref().is_none_or(|opening| !map_task.todo.intersection(&opening.within).is_empty())
     }
 
     /// Brings in the nodes that have something to do. Once the job has opened, that is all: any may be needed.
@@ -61,8 +61,10 @@ impl Coordinator {
         if self.opening.is_none() {
             return self.peers.enlist(|_| true);
         }
-        let mappers = self.ledger.shifts.iter().filter(|shift| self.is_due(shift)).map(|shift| shift.node);
-        let wanted: BTreeSet<NodeId> = mappers.chain(self.ledger.homes.iter().map(|home| home.node)).collect();
+        let mappers =
+            self.job_state.map_tasks.iter().filter(|map_task| self.is_due(map_task)).map(|map_task| map_task.node);
+        let wanted: BTreeSet<NodeId> =
+            mappers.chain(self.job_state.reduce_tasks.iter().map(|reduce_task| reduce_task.node)).collect();
         self.peers.enlist(|node| node == self.me || wanted.contains(&node));
     }
 
@@ -71,9 +73,10 @@ impl Coordinator {
         if self.opening.as_ref().is_none_or(|opening| now < opening.ends_at && !was_answered) {
             return;
         }
-        let further = self.ledger.horizon.map(|horizon| horizon * GROWTH).filter(|_| !self.ledger.settled);
-        self.ledger.horizon = further.filter(|&horizon| spares_nodes(horizon, &self.terms, self.ledger.shifts.len()));
-        self.opening = self.ledger.horizon.map(|horizon| Opening::new(now, &self.terms, horizon));
+        let further = self.job_state.horizon.map(|horizon| horizon * GROWTH).filter(|_| !self.job_state.usable);
+        self.job_state.horizon =
+            further.filter(|&horizon| spares_nodes(horizon, &self.spec, self.job_state.map_tasks.len()));
+        self.opening = self.job_state.horizon.map(|horizon| Opening::new(now, &self.spec, horizon));
         self.changed = true;
     }
 }

@@ -22,11 +22,14 @@ pub(super) struct Pace {
 impl Pace {
     pub(super) fn on_report(&mut self, now: Time, last: Option<&Report>, report: &Report) {
         let elapsed = now - std::mem::replace(&mut self.reported, now);
-        let progress = |it: &Report| (it.chunks_mapped, it.costs.shuffle_bytes, it.shifts.last().map(|shift| shift.id));
+        let progress =
+            |it: &Report| (it.chunks_mapped, it.costs.shuffle_bytes, it.map_tasks.last().map(|map_task| map_task.id));
         if last.map(progress) != Some(progress(report)) {
             self.progressed = now;
         }
-        let Some(last) = last.filter(|last| last.shifts.iter().any(|shift| shift.unmapped > 0)) else { return };
+        let Some(last) = last.filter(|last| last.map_tasks.iter().any(|map_task| map_task.unmapped > 0)) else {
+            return;
+        };
         self.busy += elapsed;
         self.chunks += report.chunks_mapped.saturating_sub(last.chunks_mapped) as f64;
         if self.chunks > RECENT_CHUNKS {

@@ -9,11 +9,11 @@ use std::time::Duration;
 use firstlight_model::NodeId;
 
 use super::pace::Pace;
-use crate::terms::{HEARTBEAT, SILENCE};
-use crate::{Report, Shift, ShiftReport, Time};
+use crate::spec::{HEARTBEAT, SILENCE};
+use crate::{MapTask, MapTaskReport, Report, Time};
 
 /// How long a node that failed or lagged is given no work in this job. It doubles with each offence.
-const SHUNNING: Duration = Duration::from_secs(30);
+const EXCLUSION: Duration = Duration::from_secs(30);
 
 /// A heartbeat, and the tick by which it may be late.
 const OVERDUE: Duration = Duration::from_millis(500);
@@ -42,7 +42,7 @@ struct Peer {
     /// The oldest revision that it has been sent and has not confirmed.
     unconfirmed: Option<u64>,
     offences: u32,
-    shunned_until: Time,
+    excluded_until: Time,
 }
 
 impl Peers {
@@ -132,9 +132,9 @@ impl Peers {
         self.peers.iter().filter_map(|(&node, peer)| Some((node, peer.report.as_ref()?)))
     }
 
-    pub(super) fn shift_report(&self, shift: &Shift) -> Option<&ShiftReport> {
-        let reports = &self.report(shift.node)?.shifts;
-        reports.binary_search_by_key(&shift.id, |report| report.id).ok().map(|at| &reports[at])
+    pub(super) fn map_task_report(&self, map_task: &MapTask) -> Option<&MapTaskReport> {
+        let reports = &self.report(map_task.node)?.map_tasks;
+        reports.binary_search_by_key(&map_task.id, |report| report.id).ok().map(|at| &reports[at])
     }
 
     /// How long `node` will take over `chunks` more.
@@ -163,7 +163,7 @@ impl Peers {
     }
 
     /// The nodes that should be sent `revision` now: for the first time, or because they have not confirmed it.
-    pub(super) fn take_due_for_orders(&mut self, now: Time, revision: u64) -> Vec<NodeId> {
+    pub(super) fn take_due_for_assignment(&mut self, now: Time, revision: u64) -> Vec<NodeId> {
         let mut due = Vec::new();
         for (&node, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_enlisted) {
             let confirmed = peer.report.as_ref().is_some_and(|report| report.revision >= revision);
@@ -178,7 +178,7 @@ impl Peers {
     }
 
     /// The nodes that are heard from, and may have kept something.
-    pub(super) fn keepers(&self, now: Time) -> Vec<NodeId> {
+    pub(super) fn shuffle_holders(&self, now: Time) -> Vec<NodeId> {
         self.heard(now).filter(|(_, peer)| peer.is_enlisted).map(|(&node, _)| node).collect()
     }
 
@@ -193,7 +193,8 @@ impl Peers {
 
     /// Whether `node` is heard from, and `sender` alone has lost a slice on the way there.
     pub(super) fn is_unreached_only_by(&self, now: Time, node: NodeId, sender: NodeId) -> bool {
-        let losers = self.reports().filter(|(_, report)| report.unreached.iter().any(|home| home.node == node));
+        let losers =
+            self.reports().filter(|(_, report)| report.unreached.iter().any(|reduce_task| reduce_task.node == node));
         !self.is_overdue(now, node) && losers.map(|(loser, _)| loser).eq([sender])
     }
 
@@ -201,7 +202,7 @@ impl Peers {
     /// this node could be the one that is cut off.
     pub(super) fn give_up_on_the_unreached(&mut self, now: Time) {
         let witnesses = self.reports().filter(|&(node, _)| node != self.me && !self.is_overdue(now, node));
-        let unreached = witnesses.flat_map(|(_, report)| &report.unreached).map(|home| home.node);
+        let unreached = witnesses.flat_map(|(_, report)| &report.unreached).map(|reduce_task| reduce_task.node);
         for node in unreached.collect::<BTreeSet<_>>() {
             self.peers
                 .entry(node)
@@ -211,18 +212,18 @@ impl Peers {
 
     /// The nodes to give work to, in order. There is always at least one.
     pub(super) fn trusted(&self, now: Time) -> Vec<NodeId> {
-        let flaws = |node: NodeId, peer: &Peer| (self.is_leaving(node), peer.shunned_until > now);
+        let flaws = |node: NodeId, peer: &Peer| (self.is_leaving(node), peer.excluded_until > now);
         let least = self.heard(now).map(|(&node, peer)| flaws(node, peer)).min();
         self.heard(now).filter(|&(&node, peer)| Some(flaws(node, peer)) == least).map(|(&node, _)| node).collect()
     }
 
     /// If that would leave nobody, the others are pardoned. Blame that falls on everyone could steer no work away.
-    pub(super) fn shun(&mut self, now: Time, node: NodeId) {
-        if self.heard(now).all(|(&other, peer)| other == node || peer.shunned_until > now) {
-            self.peers.values_mut().for_each(|peer| peer.shunned_until = now);
+    pub(super) fn exclude(&mut self, now: Time, node: NodeId) {
+        if self.heard(now).all(|(&other, peer)| other == node || peer.excluded_until > now) {
+            self.peers.values_mut().for_each(|peer| peer.excluded_until = now);
         }
-        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.shunned_until <= now) {
-            peer.shunned_until = now + SHUNNING * 2u32.pow(peer.offences.min(8));
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.excluded_until <= now) {
+            peer.excluded_until = now + EXCLUSION * 2u32.pow(peer.offences.min(8));
             peer.offences += 1;
         }
     }

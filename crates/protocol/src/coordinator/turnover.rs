@@ -1,7 +1,7 @@
 //! Making use of nodes that join, and letting go of those that leave.
 //!
 //! Neither needs a rule of its own. A leaving node is not trusted, so its roles move as a dead node's do, while it still
-//! serves what it kept. A newcomer gets its share when the shifts are withdrawn and dealt again.
+//! serves what it kept. A newcomer gets its share when the map tasks are withdrawn and dealt again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,12 +10,12 @@ use firstlight_model::NodeId;
 
 use super::Coordinator;
 use super::dealing::affinity;
-use crate::{Shift, Time};
+use crate::{MapTask, Time};
 
 /// Dealing again is not worth it for less.
 const GAIN_MIN: Duration = Duration::from_secs(2);
 
-/// Nodes come back one after another, and a move delays windows. So homes are spread only after this long without one.
+/// Nodes come back one after another, and a move delays windows. So reducers are spread only after this long without one.
 const CALM: Duration = Duration::from_secs(10);
 
 impl Coordinator {
@@ -31,52 +31,58 @@ impl Coordinator {
         }
         let staying = self.peers.trusted(now).into_iter().filter(|&node| !self.peers.is_leaving(node));
         let awake = staying.filter(|&node| !self.peers.is_overdue(now, node));
-        let Some(successor) = awake.max_by_key(|&node| affinity(self.ledger.revision, node)) else { return false };
-        (self.ledger.coordinator, self.changed) = (successor, true);
+        let Some(successor) = awake.max_by_key(|&node| affinity(self.job_state.revision, node)) else { return false };
+        (self.job_state.coordinator, self.changed) = (successor, true);
         true
     }
 
-    /// Homes leave nodes that fail, so those of a job that never ends would in time all gather on the luckiest node.
-    pub(super) fn spread_homes(&mut self, now: Time, trusted: &[NodeId]) {
-        if self.terms.continuous.is_none() || self.recovering || now - self.last_rebuilding < CALM {
+    /// Reducers leave nodes that fail, so those of a job that never ends would in time all gather on the luckiest node.
+    pub(super) fn spread_reduce_tasks(&mut self, now: Time, trusted: &[NodeId]) {
+        if self.spec.continuous.is_none() || self.recovering || now - self.last_rebuilding < CALM {
             return;
         }
         let awake: Vec<NodeId> = trusted.iter().copied().filter(|&node| !self.peers.is_overdue(now, node)).collect();
         if awake.is_empty() {
             return;
         }
-        let (share, mut held) = (self.ledger.homes.len().div_ceil(awake.len()), BTreeMap::<NodeId, usize>::new());
-        let mut surplus = self.ledger.homes.clone();
-        surplus.retain(|home| *held.entry(home.node).and_modify(|homes| *homes += 1).or_insert(1) > share);
-        self.rehome(now, &awake, &BTreeSet::new(), |home| surplus.contains(home));
+        let (share, mut held) =
+            (self.job_state.reduce_tasks.len().div_ceil(awake.len()), BTreeMap::<NodeId, usize>::new());
+        let mut surplus = self.job_state.reduce_tasks.clone();
+        surplus.retain(|reduce_task| {
+            *held.entry(reduce_task.node).and_modify(|reduce_tasks| *reduce_tasks += 1).or_insert(1) > share
+        });
+        self.rehome(now, &awake, &BTreeSet::new(), |reduce_task| surplus.contains(reduce_task));
     }
 
-    /// Withdraws the shifts, if sharing them with nodes that have yet to map anything would save more than it wastes.
+    /// Withdraws the map tasks, if sharing them with nodes that have yet to map anything would save more than it wastes.
     pub(super) fn make_room_for_newcomers(&mut self, now: Time, trusted: &[NodeId]) {
-        let busy: BTreeSet<NodeId> = self.ledger.shifts.iter().map(|shift| shift.node).collect();
+        let busy: BTreeSet<NodeId> = self.job_state.map_tasks.iter().map(|map_task| map_task.node).collect();
         let is_new = |node: NodeId| self.peers.report(node).is_some_and(|report| report.chunks_mapped == 0);
         // A stream's maps go to their sequencers, so dealing them again would change nothing, time after time.
         if self.recovering
-            || self.terms.continuous.is_some()
+            || self.spec.continuous.is_some()
             || !trusted.iter().any(|&node| !busy.contains(&node) && is_new(node))
         {
             return;
         }
         let Some(usual) = self.usual_pace(now) else { return };
-        let unmapped = |shift: &Shift| self.peers.shift_report(shift).map_or(0, |report| u64::from(report.unmapped));
+        let unmapped =
+            |map_task: &MapTask| self.peers.map_task_report(map_task).map_or(0, |report| u64::from(report.unmapped));
         // A blocking job commits only whole maps, so those that are begun stay where they are.
-        let movable: Vec<&Shift> =
-            self.unraced().filter(|shift| !self.terms.blocking || unmapped(shift) == shift.todo.len()).collect();
+        let movable: Vec<&MapTask> = self
+            .unraced()
+            .filter(|map_task| !self.spec.blocking || unmapped(map_task) == map_task.todo.len())
+            .collect();
         // With a map for every node, no newcomer is left after the deal.
-        if movable.iter().map(|shift| shift.todo.spans().len()).sum::<usize>() < trusted.len() {
+        if movable.iter().map(|map_task| map_task.todo.spans().len()).sum::<usize>() < trusted.len() {
             return;
         }
         let time = |chunks: u64, nodes: usize| usual.mul_f64(chunks as f64 / nodes as f64);
-        let as_it_is = time(movable.iter().map(|shift| unmapped(shift)).sum(), busy.len());
-        let afresh = time(movable.iter().map(|shift| shift.todo.len()).sum(), trusted.len());
+        let as_it_is = time(movable.iter().map(|map_task| unmapped(map_task)).sum(), busy.len());
+        let afresh = time(movable.iter().map(|map_task| map_task.todo.len()).sum(), trusted.len());
         if as_it_is > afresh + GAIN_MIN {
-            let ids: BTreeSet<_> = movable.iter().map(|shift| shift.id).collect();
-            self.withdraw(|shift| ids.contains(&shift.id));
+            let ids: BTreeSet<_> = movable.iter().map(|map_task| map_task.id).collect();
+            self.withdraw(|map_task| ids.contains(&map_task.id));
         }
     }
 }

@@ -1,9 +1,9 @@
-//! Gathering one portion of an edition from the homes that made it.
+//! Gathering one portion of a stage output from the reducers that made it.
 //!
 //! Invariant: the pieces stand for exactly the sources that are not `missing`. A piece is taken only if all of it is
 //! missing (rule 1), and nothing is given out until nothing is (rule 2).
 //!
-//! Each node is asked for all the missing sources that it is now the home of. So a home that moves needs no handling of
+//! Each node is asked for all the missing sources that it is now the reducer of. So a reducer that moves needs no handling of
 //! its own: its new node is asked, and has nothing to give until it has caught up.
 
 use std::collections::BTreeMap;
@@ -12,8 +12,8 @@ use std::time::Duration;
 use firstlight_model::{Failure, Label, NodeId, Partition};
 
 use super::WorkerAction;
-use crate::terms::{SILENCE, patience};
-use crate::{Home, Portion, Pull, Time};
+use crate::spec::{SILENCE, patience};
+use crate::{Portion, Pull, ReduceTask, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -57,7 +57,7 @@ struct Ask {
 
 impl<D: Clone> Intake<D> {
     pub(super) fn new(portion: Portion, partitions: u32) -> Self {
-        let missing = portion.edition.label(0..partitions);
+        let missing = portion.stage_output.label(0..partitions);
         Intake { missing, pieces: Vec::new(), bytes: 0, asks: BTreeMap::new(), times: Vec::new() }
     }
 
@@ -89,38 +89,45 @@ impl<D: Clone> Intake<D> {
         &mut self,
         now: Time,
         portion: Portion,
-        homes: &[Home],
+        reduce_tasks: &[ReduceTask],
         actions: &mut Vec<WorkerAction<D>>,
     ) -> Option<Time> {
         let mut sources: BTreeMap<NodeId, Vec<Partition>> = BTreeMap::new();
-        for home in self.awaited(homes) {
-            sources.entry(home.node).or_default().push(home.partition);
+        for reduce_task in self.awaited(reduce_tasks) {
+            sources.entry(reduce_task.node).or_default().push(reduce_task.partition);
         }
         self.asks.retain(|node, _| sources.contains_key(node));
         for (from, sources) in sources {
             let ask = self.asks.entry(from).or_insert(Ask { at: now, flying: false, failing_since: None });
             if !ask.flying && ask.at <= now {
                 (ask.at, ask.flying) = (now, true);
-                actions
-                    .push(WorkerAction::Pull { from, pull: Pull { portion, wanted: portion.edition.label(sources) } });
+                actions.push(WorkerAction::Pull {
+                    from,
+                    pull: Pull { portion, wanted: portion.stage_output.label(sources) },
+                });
             }
         }
         self.asks.values().filter(|ask| !ask.flying).map(|ask| ask.at).min()
     }
 
-    /// The homes that cannot be reached, or whose output comes far more slowly than most did. One that only has nothing
+    /// The reducers that cannot be reached, or whose output comes far more slowly than most did. One that only has nothing
     /// to give yet is not among them. The rest get extra patience, since some sources simply give more.
-    pub(super) fn stuck_on<'a>(&'a self, now: Time, homes: &'a [Home]) -> impl Iterator<Item = Home> + 'a {
+    pub(super) fn stuck_on<'a>(
+        &'a self,
+        now: Time,
+        reduce_tasks: &'a [ReduceTask],
+    ) -> impl Iterator<Item = ReduceTask> + 'a {
         let usual = self.times.get((self.times.len() + self.asks.len()) / 2);
-        self.awaited(homes).filter(move |home| {
-            self.asks.get(&home.node).is_some_and(|ask| {
-                let lags = ask.flying && usual.is_some_and(|&usual| now - ask.at > patience(usual, home.excuses() + 1));
+        self.awaited(reduce_tasks).filter(move |reduce_task| {
+            self.asks.get(&reduce_task.node).is_some_and(|ask| {
+                let lags =
+                    ask.flying && usual.is_some_and(|&usual| now - ask.at > patience(usual, reduce_task.excuses() + 1));
                 lags || ask.failing_since.is_some_and(|since| now - since > 2 * SILENCE)
             })
         })
     }
 
-    fn awaited<'a>(&'a self, homes: &'a [Home]) -> impl Iterator<Item = Home> + 'a {
-        self.missing.chunks().map(|source| homes[source.seq as usize])
+    fn awaited<'a>(&'a self, reduce_tasks: &'a [ReduceTask]) -> impl Iterator<Item = ReduceTask> + 'a {
+        self.missing.chunks().map(|source| reduce_tasks[source.seq as usize])
     }
 }

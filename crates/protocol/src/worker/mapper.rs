@@ -1,6 +1,6 @@
-//! A node's shifts: cursors over chunks, each filling a chain of parcels.
+//! A node's map tasks: cursors over chunks, each filling a chain of parcels.
 //!
-//! Invariant: a shift starts its chunks in the planned order, and its parcels take them in turn. So each parcel begins,
+//! Invariant: a map task starts its chunks in the planned order, and its parcels take them in turn. So each parcel begins,
 //! in every map, where the one before it ended, and a committed chain is always a whole prefix.
 //!
 //! Mapping never waits for the network. While too many parcels are in flight, the open one simply stays open, and
@@ -13,9 +13,9 @@ use firstlight_model::{Chunk, Label};
 
 use super::parcel::Parcel;
 use super::rounds::{Pace, round_of};
-use super::{Assignment, Holdup, Output, Piece, Urgency, WorkerAction};
+use super::{ChunkWork, Holdup, Output, Piece, Urgency, WorkerAction};
 use crate::message::placement;
-use crate::{Duty, Home, Offer, Orders, ParcelId, Shift, ShiftId, ShiftReport, Terms, Time};
+use crate::{Assignment, JobSpec, MapPurpose, MapTask, MapTaskId, MapTaskReport, Offer, ParcelId, ReduceTask, Time};
 
 const PARCELS_IN_FLIGHT_MAX: usize = 2;
 
@@ -23,9 +23,9 @@ const PARCELS_IN_FLIGHT_MAX: usize = 2;
 const BULKY_CHUNK_BYTES: u64 = 256 << 10;
 
 pub(super) struct Mapper<D> {
-    terms: Arc<Terms>,
-    cursors: BTreeMap<ShiftId, Cursor<D>>,
-    /// Parcels that have left their shifts, held for reducers that lose their state.
+    spec: Arc<JobSpec>,
+    cursors: BTreeMap<MapTaskId, Cursor<D>>,
+    /// Parcels that have left their map tasks, held for reducers that lose their state.
     kept: Vec<Piece<D>>,
     /// How many of `kept` the node has been told may be evicted.
     evictable: usize,
@@ -34,8 +34,8 @@ pub(super) struct Mapper<D> {
 }
 
 struct Cursor<D> {
-    /// For a rerun, the only homes that need it.
-    refill: Option<Vec<Home>>,
+    /// For a rerun, the only reducers that need it.
+    recompute: Option<Vec<ReduceTask>>,
     unstarted: VecDeque<Chunk>,
     /// Unstarted chunks that come after those, and are put in order only once those have run out.
     deferred: Label,
@@ -45,25 +45,26 @@ struct Cursor<D> {
     /// Whether the open parcel should close as soon as the window allows.
     close_wanted: bool,
     /// Whether other nodes have its chunks too, so that it is committed only if it finishes first.
-    raced: bool,
+    speculated: bool,
 }
 
 impl<D: Clone> Mapper<D> {
-    pub(super) fn new(terms: Arc<Terms>) -> Self {
-        Mapper { terms, cursors: BTreeMap::new(), kept: Vec::new(), evictable: 0, chunks_mapped: 0, bytes_mapped: 0 }
+    pub(super) fn new(spec: Arc<JobSpec>) -> Self {
+        Mapper { spec, cursors: BTreeMap::new(), kept: Vec::new(), evictable: 0, chunks_mapped: 0, bytes_mapped: 0 }
     }
 
-    pub(super) fn obey<'a>(&mut self, shifts: impl Iterator<Item = &'a Shift>) {
+    pub(super) fn obey<'a>(&mut self, map_tasks: impl Iterator<Item = &'a MapTask>) {
         let mut former = std::mem::take(&mut self.cursors);
-        for shift in shifts {
-            let mut cursor = former.remove(&shift.id).unwrap_or_else(|| Cursor::new(&self.terms, shift));
-            while let Some(parcel) = cursor.parcels.pop_front_if(|parcel| parcel.id.index < shift.committed_parcels) {
+        for map_task in map_tasks {
+            let mut cursor = former.remove(&map_task.id).unwrap_or_else(|| Cursor::new(&self.spec, map_task));
+            while let Some(parcel) = cursor.parcels.pop_front_if(|parcel| parcel.id.index < map_task.committed_parcels)
+            {
                 self.kept.extend(parcel.piece());
             }
-            cursor.raced = matches!(shift.duty, Duty::Advance { raced: true, .. });
-            self.cursors.insert(shift.id, cursor);
+            cursor.speculated = matches!(map_task.purpose, MapPurpose::Advance { speculated: true, .. });
+            self.cursors.insert(map_task.id, cursor);
         }
-        // A shift that is gone was finished or withdrawn. Its delivered parcels are true either way.
+        // A map task that is gone was finished or withdrawn. Its delivered parcels are true either way.
         let delivered = former.values().flat_map(|cursor| &cursor.parcels).filter(|parcel| !parcel.is_in_flight());
         self.kept.extend(delivered.filter_map(Parcel::piece));
     }
@@ -75,75 +76,75 @@ impl<D: Clone> Mapper<D> {
         self.kept.retain(is_wanted);
     }
 
-    pub(super) fn abandon(&mut self, shift: ShiftId) -> bool {
-        self.cursors.remove(&shift).is_some()
+    pub(super) fn abandon(&mut self, map_task: MapTaskId) -> bool {
+        self.cursors.remove(&map_task).is_some()
     }
 
-    pub(super) fn collect(&mut self, shift: ShiftId) {
-        if let Some(cursor) = self.cursors.get_mut(&shift) {
+    pub(super) fn collect(&mut self, map_task: MapTaskId) {
+        if let Some(cursor) = self.cursors.get_mut(&map_task) {
             cursor.close_wanted = true;
         }
     }
 
     /// Sends what is open. A straggler drops out of its race instead, for no commit would free the part that it has.
     pub(super) fn make_room(&mut self) {
-        for cursor in self.cursors.values_mut().filter(|cursor| cursor.refill.is_none()) {
-            if cursor.raced && !cursor.unstarted.is_empty() {
+        for cursor in self.cursors.values_mut().filter(|cursor| cursor.recompute.is_none()) {
+            if cursor.speculated && !cursor.unstarted.is_empty() {
                 (cursor.unstarted, cursor.deferred, cursor.parcels) = Default::default();
             }
             cursor.close();
         }
     }
 
-    pub(super) fn urgency(&self, orders: &Orders) -> Option<Urgency> {
-        let (_, cursor) = self.foremost(orders.horizon)?;
+    pub(super) fn urgency(&self, assignment: &Assignment) -> Option<Urgency> {
+        let (_, cursor) = self.foremost(assignment.horizon)?;
         // All that lies below a horizon is one round.
-        let rank = orders.horizon.unwrap_or(cursor.unstarted.front()?.rank);
-        Some(match (&cursor.refill, orders.settled) {
+        let rank = assignment.horizon.unwrap_or(cursor.unstarted.front()?.rank);
+        Some(match (&cursor.recompute, assignment.usable) {
             (Some(_), _) => Urgency::Rerun,
-            (None, false) => Urgency::Rough { round: round_of(self.terms.scan.len(), rank) },
-            (None, true) => Urgency::Settled,
+            (None, false) => Urgency::Imprecise { round: round_of(self.spec.scan.len(), rank) },
+            (None, true) => Urgency::Usable,
         })
     }
 
-    pub(super) fn upcoming(&self, orders: &Orders, count: usize) -> impl Iterator<Item = Chunk> {
-        let next = self.foremost(orders.horizon).and_then(|(_, cursor)| cursor.unstarted.front());
+    pub(super) fn upcoming(&self, assignment: &Assignment, count: usize) -> impl Iterator<Item = Chunk> {
+        let next = self.foremost(assignment.horizon).and_then(|(_, cursor)| cursor.unstarted.front());
         let queues = self.cursors.values().map(|cursor| &cursor.unstarted).filter(|queue| !queue.is_empty());
         let share = count.div_ceil(queues.clone().count().max(1));
         next.into_iter().chain(queues.flat_map(move |queue| queue.iter().take(share))).copied()
     }
 
-    pub(super) fn next_chunk(&mut self, orders: &Orders, open: impl FnOnce(bool) -> D) -> Option<Assignment<D>> {
-        let pace = match orders.horizon {
-            _ if self.terms.blocking || self.terms.continuous.is_some() => Pace::OnRequest,
+    pub(super) fn next_chunk(&mut self, assignment: &Assignment, open: impl FnOnce(bool) -> D) -> Option<ChunkWork<D>> {
+        let pace = match assignment.horizon {
+            _ if self.spec.blocking || self.spec.continuous.is_some() => Pace::OnRequest,
             Some(horizon) => Pace::At(horizon),
-            None => Pace::of(orders.settled, self.is_bulky() || orders.is_crowded),
+            None => Pace::of(assignment.usable, self.is_bulky() || assignment.is_crowded),
         };
-        let (shift, _) = self.foremost(orders.horizon)?;
-        let cursor = self.cursors.get_mut(&shift)?;
+        let (map_task, _) = self.foremost(assignment.horizon)?;
+        let cursor = self.cursors.get_mut(&map_task)?;
         let chunk = cursor.unstarted.pop_front()?;
         if cursor.unstarted.is_empty() {
-            cursor.unstarted = self.terms.chunks_in(&std::mem::take(&mut cursor.deferred)).into();
+            cursor.unstarted = self.spec.chunks_in(&std::mem::take(&mut cursor.deferred)).into();
         }
-        let rerun = cursor.refill.is_some();
+        let rerun = cursor.recompute.is_some();
 
         if cursor.open_chunks().is_none() {
-            cursor.parcels.push_back(Parcel::open(ParcelId { shift, index: cursor.next_index }, open(rerun)));
+            cursor.parcels.push_back(Parcel::open(ParcelId { map_task, index: cursor.next_index }, open(rerun)));
             cursor.next_index += 1;
         }
         let parcel = cursor.parcels.back_mut()?;
         parcel.start(chunk.id);
-        let assignment = Assignment { chunk, parcel: parcel.id, into: parcel.data.clone(), rerun };
+        let chunk_work = ChunkWork { chunk, parcel: parcel.id, into: parcel.data.clone(), rerun };
         cursor.close_wanted |= parcel.open_chunks().zip(parcel.repeats).is_some_and(|(chunks, repeats)| {
-            pace.is_full(chunks, repeats, self.terms.scan.len().div_ceil(self.terms.scan.maps()))
+            pace.is_full(chunks, repeats, self.spec.scan.len().div_ceil(self.spec.scan.maps()))
         });
 
         match cursor.unstarted.front() {
             None => cursor.close(),
-            Some(next) => cursor.close_wanted |= pace.ends_round(self.terms.scan.len(), chunk.rank, next.rank),
+            Some(next) => cursor.close_wanted |= pace.ends_round(self.spec.scan.len(), chunk.rank, next.rank),
         }
         cursor.close_if_wanted();
-        Some(assignment)
+        Some(chunk_work)
     }
 
     pub(super) fn on_mapped(&mut self, parcel: ParcelId, output: Output) {
@@ -155,28 +156,28 @@ impl<D: Clone> Mapper<D> {
     }
 
     /// Says whether every reducer now holds the parcel.
-    pub(super) fn on_held(&mut self, now: Time, parcel: ParcelId, home: Home) -> bool {
-        self.parcel(parcel).is_some_and(|parcel| parcel.on_held(now, home))
+    pub(super) fn on_held(&mut self, now: Time, parcel: ParcelId, reduce_task: ReduceTask) -> bool {
+        self.parcel(parcel).is_some_and(|parcel| parcel.on_held(now, reduce_task))
     }
 
-    pub(super) fn on_lost(&mut self, now: Time, parcel: ParcelId, home: Home) {
+    pub(super) fn on_lost(&mut self, now: Time, parcel: ParcelId, reduce_task: ReduceTask) {
         if let Some(parcel) = self.parcel(parcel) {
-            parcel.on_lost(now, home);
+            parcel.on_lost(now, reduce_task);
         }
     }
 
-    pub(super) fn on_holdup(&mut self, parcel: ParcelId, home: Home, holdup: Holdup) {
+    pub(super) fn on_holdup(&mut self, parcel: ParcelId, reduce_task: ReduceTask, holdup: Holdup) {
         if let Some(parcel) = self.parcel(parcel) {
-            parcel.on_holdup(home, holdup);
+            parcel.on_holdup(reduce_task, holdup);
         }
     }
 
-    pub(super) fn poll(&mut self, now: Time, orders: &Orders, actions: &mut Vec<WorkerAction<D>>) {
+    pub(super) fn poll(&mut self, now: Time, assignment: &Assignment, actions: &mut Vec<WorkerAction<D>>) {
         for cursor in self.cursors.values_mut() {
             cursor.close_if_wanted();
-            let homes = cursor.refill.as_ref().unwrap_or(&orders.homes);
+            let reduce_tasks = cursor.recompute.as_ref().unwrap_or(&assignment.reduce_tasks);
             for parcel in &mut cursor.parcels {
-                parcel.deliver(now, homes, orders.revision, actions);
+                parcel.deliver(now, reduce_tasks, assignment.revision, actions);
             }
         }
         actions.extend(self.kept[self.evictable..].iter().map(|piece| WorkerAction::Keep(piece.data.clone())));
@@ -201,12 +202,12 @@ impl<D: Clone> Mapper<D> {
         self.cursors.values().flat_map(|cursor| &cursor.parcels).map(|parcel| &parcel.data)
     }
 
-    pub(super) fn reports(&self, homes: &[Home]) -> Vec<ShiftReport> {
+    pub(super) fn reports(&self, reduce_tasks: &[ReduceTask]) -> Vec<MapTaskReport> {
         let offer = |parcel: &Parcel<D>| {
-            let label = parcel.sealed().filter(|_| parcel.is_held_by(homes))?.clone();
-            Some(Offer { index: parcel.id.index, label, tally: parcel.tally, placement: placement(homes) })
+            let label = parcel.sealed().filter(|_| parcel.is_held_by(reduce_tasks))?.clone();
+            Some(Offer { index: parcel.id.index, label, tally: parcel.tally, placement: placement(reduce_tasks) })
         };
-        let report = |(&id, cursor): (&ShiftId, &Cursor<D>)| ShiftReport {
+        let report = |(&id, cursor): (&MapTaskId, &Cursor<D>)| MapTaskReport {
             id,
             unmapped: cursor.unstarted.len() as u32
                 + cursor.deferred.len() as u32
@@ -217,11 +218,11 @@ impl<D: Clone> Mapper<D> {
         self.cursors.iter().map(report).collect()
     }
 
-    pub(super) fn stuck_on(&self, now: Time) -> Vec<Home> {
+    pub(super) fn stuck_on(&self, now: Time) -> Vec<ReduceTask> {
         distinct(self.in_flight().flat_map(|parcel| parcel.stuck_on(now)))
     }
 
-    pub(super) fn unreached(&self) -> Vec<Home> {
+    pub(super) fn unreached(&self) -> Vec<ReduceTask> {
         distinct(self.in_flight().flat_map(Parcel::unreached))
     }
 
@@ -237,41 +238,41 @@ impl<D: Clone> Mapper<D> {
         self.bytes_mapped > self.chunks_mapped * BULKY_CHUNK_BYTES
     }
 
-    /// The shift to take a chunk from: a rerun, or else the one that is furthest behind in the planned order.
+    /// The map task to take a chunk from: a rerun, or else the one that is furthest behind in the planned order.
     /// A blocking job takes its maps one after another instead, as a batch engine would.
-    fn foremost(&self, horizon: Option<u32>) -> Option<(ShiftId, &Cursor<D>)> {
-        let place = |(&id, cursor): (&ShiftId, &Cursor<D>)| {
+    fn foremost(&self, horizon: Option<u32>) -> Option<(MapTaskId, &Cursor<D>)> {
+        let place = |(&id, cursor): (&MapTaskId, &Cursor<D>)| {
             let rank = cursor.unstarted.front()?.rank;
-            let is_due = cursor.refill.is_some() || horizon.is_none_or(|horizon| rank < horizon);
-            is_due.then_some((cursor.refill.is_none(), if self.terms.blocking { 0 } else { rank }, id))
+            let is_due = cursor.recompute.is_some() || horizon.is_none_or(|horizon| rank < horizon);
+            is_due.then_some((cursor.recompute.is_none(), if self.spec.blocking { 0 } else { rank }, id))
         };
         let (.., id) = self.cursors.iter().filter_map(place).min()?;
         Some((id, &self.cursors[&id]))
     }
 
     fn parcel(&mut self, id: ParcelId) -> Option<&mut Parcel<D>> {
-        self.cursors.get_mut(&id.shift)?.parcels.iter_mut().find(|parcel| parcel.id == id)
+        self.cursors.get_mut(&id.map_task)?.parcels.iter_mut().find(|parcel| parcel.id == id)
     }
 }
 
-fn distinct(homes: impl Iterator<Item = Home>) -> Vec<Home> {
-    homes.collect::<BTreeSet<_>>().into_iter().collect()
+fn distinct(reduce_tasks: impl Iterator<Item = ReduceTask>) -> Vec<ReduceTask> {
+    reduce_tasks.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 impl<D: Clone> Cursor<D> {
-    fn new(terms: &Terms, shift: &Shift) -> Self {
-        let (unstarted, deferred) = terms.first_chunks_in(&shift.todo);
+    fn new(spec: &JobSpec, map_task: &MapTask) -> Self {
+        let (unstarted, deferred) = spec.first_chunks_in(&map_task.todo);
         Cursor {
-            refill: match &shift.duty {
-                Duty::Advance { .. } => None,
-                Duty::Refill(homes) => Some(homes.clone()),
+            recompute: match &map_task.purpose {
+                MapPurpose::Advance { .. } => None,
+                MapPurpose::Recompute(reduce_tasks) => Some(reduce_tasks.clone()),
             },
             unstarted: unstarted.into(),
             deferred,
             parcels: VecDeque::new(),
-            next_index: shift.committed_parcels,
+            next_index: map_task.committed_parcels,
             close_wanted: false,
-            raced: false,
+            speculated: false,
         }
     }
 
@@ -280,7 +281,7 @@ impl<D: Clone> Cursor<D> {
     }
 
     fn close_if_wanted(&mut self) {
-        if !self.close_wanted || self.refill.is_some() || self.open_chunks().is_none() {
+        if !self.close_wanted || self.recompute.is_some() || self.open_chunks().is_none() {
             return;
         }
         if self.parcels.iter().filter(|parcel| parcel.is_in_flight()).count() < PARCELS_IN_FLIGHT_MAX {

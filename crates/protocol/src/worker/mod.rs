@@ -1,4 +1,4 @@
-//! One node's part in one job: its shifts, its reducers and their stages.
+//! One node's part in one job: its map tasks, its reducers and their stages.
 //!
 //! The worker holds data only as handles, of a type `D` that it never looks into. Dropping the last handle frees the
 //! data, so nothing outlives the role that it belongs to.
@@ -22,10 +22,10 @@ use self::mapper::Mapper;
 use self::reducer::Reducer;
 use self::staging::Staging;
 pub use self::staging::{Gathered, Made};
-use crate::terms::HEARTBEAT;
+use crate::spec::HEARTBEAT;
 use crate::{
-    Commit, Costs, Digest, Home, Orders, ParcelId, Pull, Report, Role, Setback, ShiftId, Slice, StageRun, Tally, Terms,
-    Time,
+    Assignment, Commit, Costs, Digest, JobSpec, MapTaskId, ParcelId, Pull, ReduceTask, Report, Role, Slice, StageRun,
+    Tally, TaskFailure, Time,
 };
 
 const NOT_DETERMINISTIC: &str = "the program is not deterministic: input that was mapped again, after a failure or a \
@@ -53,10 +53,10 @@ pub enum WorkerAction<D> {
     Keep(D),
     /// Merge pieces that together are exactly the cut, and reduce them. Reply: [`Worker::on_evaluated`].
     ///
-    /// If [`Terms::runs_stages_at`] this cut, only gather them, which must take no I/O: the stages do the rest.
+    /// If [`JobSpec::runs_stages_at`] this cut, only gather them, which must take no I/O: the stages do the rest.
     Evaluate {
         /// The reducer.
-        home: Home,
+        reduce_task: ReduceTask,
         /// The cut.
         commit: Commit,
         /// Its state.
@@ -78,12 +78,12 @@ pub enum WorkerAction<D> {
         /// What to ask for.
         pull: Pull,
     },
-    /// Give the coordinator a partition's yield. Reply: [`Worker::on_yielded`].
-    Yield {
+    /// Give the coordinator a partition's yield. Reply: [`Worker::on_partial_result_sent`].
+    PartialResult {
         /// The coordinator.
         to: NodeId,
         /// The reducer.
-        home: Home,
+        reduce_task: ReduceTask,
         /// The cut that it is for.
         seq: u64,
         /// What the partition adds to the answer.
@@ -92,16 +92,16 @@ pub enum WorkerAction<D> {
     /// Save a partition's state where any node can find it. Reply: [`Worker::on_checkpointed`].
     Checkpoint {
         /// The reducer.
-        home: Home,
+        reduce_task: ReduceTask,
         /// The state.
         state: Piece<D>,
-        /// What it has gained since this home's last checkpoint, if that was written. It is enough to save this.
+        /// What it has gained since this reducer's last checkpoint, if that was written. It is enough to save this.
         gain: Option<Piece<Vec<D>>>,
     },
     /// Look for saved state that fits within `wanted`. Reply: [`Worker::on_fetched`].
     Fetch {
         /// The reducer.
-        home: Home,
+        reduce_task: ReduceTask,
         /// Where to look.
         source: Source,
         /// The chunks that the reducer is short of.
@@ -131,7 +131,7 @@ pub enum Source {
 
 /// A chunk to map now. Reply: [`Worker::on_mapped`].
 #[derive(Debug)]
-pub struct Assignment<D> {
+pub struct ChunkWork<D> {
     /// The chunk.
     pub chunk: Chunk,
     /// The parcel that it belongs to.
@@ -179,26 +179,26 @@ pub enum Urgency {
     /// A reducer waits for it, and with it every answer.
     Rerun,
     /// The job has no good estimate yet.
-    Rough {
+    Imprecise {
         /// How far the scan has got here. Every node numbers the rounds alike.
         round: u32,
     },
     /// The job has a good estimate.
-    Settled,
+    Usable,
 }
 
 /// One node's part in one job.
 pub struct Worker<D> {
     me: NodeId,
-    terms: Arc<Terms>,
-    orders: Orders,
+    spec: Arc<JobSpec>,
+    assignment: Assignment,
     mapper: Mapper<D>,
-    reducers: BTreeMap<Home, Reducer<D>>,
+    reducers: BTreeMap<ReduceTask, Reducer<D>>,
     staging: Staging<D>,
     lacks_room: bool,
     slowdown: u32,
     reads_from_afar: bool,
-    setbacks: Vec<Setback>,
+    task_failures: Vec<TaskFailure>,
     costs: Costs,
     reports_sent: u64,
     report_due: Time,
@@ -206,18 +206,18 @@ pub struct Worker<D> {
 
 impl<D: Clone> Worker<D> {
     /// A worker that has just had its first orders.
-    pub fn new(me: NodeId, terms: Arc<Terms>, orders: Orders) -> Self {
+    pub fn new(me: NodeId, spec: Arc<JobSpec>, assignment: Assignment) -> Self {
         let mut worker = Worker {
             me,
-            orders,
-            mapper: Mapper::new(terms.clone()),
+            assignment,
+            mapper: Mapper::new(spec.clone()),
             reducers: BTreeMap::new(),
-            staging: Staging::new(terms.clone()),
-            terms,
+            staging: Staging::new(spec.clone()),
+            spec,
             lacks_room: false,
             slowdown: 1,
             reads_from_afar: false,
-            setbacks: Vec::new(),
+            task_failures: Vec::new(),
             costs: Costs::default(),
             reports_sent: 0,
             report_due: Time::ZERO,
@@ -227,29 +227,29 @@ impl<D: Clone> Worker<D> {
     }
 
     /// The newest orders that it has had.
-    pub fn orders(&self) -> &Orders {
-        &self.orders
+    pub fn assignment(&self) -> &Assignment {
+        &self.assignment
     }
 
     /// Takes orders, unless it has newer ones.
-    pub fn on_orders(&mut self, orders: Orders) {
-        if orders.revision <= self.orders.revision {
+    pub fn on_assignment(&mut self, assignment: Assignment) {
+        if assignment.revision <= self.assignment.revision {
             return;
         }
-        if orders.epoch != self.orders.epoch {
+        if assignment.epoch != self.assignment.epoch {
             self.reducers.values_mut().for_each(Reducer::yield_again);
             self.report_at_once();
         }
-        if let Some(base) = orders.base.as_ref().filter(|_| orders.base != self.orders.base) {
+        if let Some(base) = assignment.base.as_ref().filter(|_| assignment.base != self.assignment.base) {
             self.mapper.forget(&base.label());
         }
-        self.orders = orders;
+        self.assignment = assignment;
         self.obey();
     }
 
-    /// The coordinator wants a refresh, and asks for what this shift has mapped so far.
-    pub fn on_collect(&mut self, shift: ShiftId) {
-        self.mapper.collect(shift);
+    /// The coordinator wants a refresh, and asks for what this map task has mapped so far.
+    pub fn on_collect(&mut self, map_task: MapTaskId) {
+        self.mapper.collect(map_task);
     }
 
     /// The node has no room to map. Whatever is open is sent, so that a paused map holds nothing.
@@ -270,27 +270,27 @@ impl<D: Clone> Worker<D> {
 
     /// How much its next chunk matters, if it has one.
     pub fn urgency(&self) -> Option<Urgency> {
-        self.mapper.urgency(&self.orders)
+        self.mapper.urgency(&self.assignment)
     }
 
     /// Its next chunk, and then about `count` that it expects to start soon.
     pub fn upcoming(&self, count: usize) -> impl Iterator<Item = Chunk> {
-        self.mapper.upcoming(&self.orders, count)
+        self.mapper.upcoming(&self.assignment, count)
     }
 
     /// Its next chunk. `open` makes the empty data of a new parcel, and is told whether that is for a rerun.
-    pub fn next_chunk(&mut self, open: impl FnOnce(bool) -> D) -> Option<Assignment<D>> {
+    pub fn next_chunk(&mut self, open: impl FnOnce(bool) -> D) -> Option<ChunkWork<D>> {
         self.lacks_room = false;
-        let assignment = self.mapper.next_chunk(&self.orders, open)?;
-        self.costs.chunks_recomputed += u64::from(assignment.rerun);
-        Some(assignment)
+        let chunk_work = self.mapper.next_chunk(&self.assignment, open)?;
+        self.costs.chunks_recomputed += u64::from(chunk_work.rerun);
+        Some(chunk_work)
     }
 
     /// A chunk's output has been added to its parcel, or could not be.
     pub fn on_mapped(&mut self, parcel: ParcelId, output: Result<Output, Failure>) {
         match output {
             Ok(output) => self.mapper.on_mapped(parcel, output),
-            Err(failure) => self.give_up(Role::Shift(parcel.shift), failure),
+            Err(failure) => self.give_up(Role::MapTask(parcel.map_task), failure),
         }
     }
 
@@ -301,17 +301,17 @@ impl<D: Clone> Worker<D> {
     }
 
     /// A slice that is being delivered now waits for something else.
-    pub fn on_holdup(&mut self, parcel: ParcelId, home: Home, holdup: Holdup) {
-        self.mapper.on_holdup(parcel, home, holdup);
+    pub fn on_holdup(&mut self, parcel: ParcelId, reduce_task: ReduceTask, holdup: Holdup) {
+        self.mapper.on_holdup(parcel, reduce_task, holdup);
     }
 
     /// The reply to [`WorkerAction::Deliver`].
-    pub fn on_delivered(&mut self, now: Time, parcel: ParcelId, home: Home, delivery: Delivery) {
+    pub fn on_delivered(&mut self, now: Time, parcel: ParcelId, reduce_task: ReduceTask, delivery: Delivery) {
         match delivery {
-            Delivery::Unreadable(failure) => self.give_up(Role::Shift(parcel.shift), failure),
-            Delivery::Lost => self.mapper.on_lost(now, parcel, home),
+            Delivery::Unreadable(failure) => self.give_up(Role::MapTask(parcel.map_task), failure),
+            Delivery::Lost => self.mapper.on_lost(now, parcel, reduce_task),
             Delivery::Held => {
-                if self.mapper.on_held(now, parcel, home) {
+                if self.mapper.on_held(now, parcel, reduce_task) {
                     self.report_at_once();
                 }
             }
@@ -320,47 +320,47 @@ impl<D: Clone> Worker<D> {
 
     /// A slice has arrived, or could not be stored. Says whether the sender may count it as held.
     pub fn on_slice(&mut self, slice: Slice, data: Result<D, Failure>) -> bool {
-        let Some(reducer) = self.reducers.get_mut(&slice.home) else { return false };
+        let Some(reducer) = self.reducers.get_mut(&slice.reduce_task) else { return false };
         match data {
             Ok(data) => reducer.hold(slice.parcel, Piece { label: slice.label, digest: slice.digest, data }),
-            Err(failure) => self.give_up(Role::Home(slice.home), failure),
+            Err(failure) => self.give_up(Role::ReduceTask(slice.reduce_task), failure),
         }
-        self.reducers.contains_key(&slice.home)
+        self.reducers.contains_key(&slice.reduce_task)
     }
 
     /// The pieces that a reducer is about to evaluate come to this size.
-    pub fn on_weighed(&mut self, home: Home, bytes: u64) {
-        self.reducers.entry(home).and_modify(|reducer| reducer.bytes = bytes);
+    pub fn on_weighed(&mut self, reduce_task: ReduceTask, bytes: u64) {
+        self.reducers.entry(reduce_task).and_modify(|reducer| reducer.bytes = bytes);
     }
 
     /// The reply to [`WorkerAction::Evaluate`]: the merged state, and its yield.
-    pub fn on_evaluated(&mut self, home: Home, outcome: Result<(D, Bytes), Failure>) {
+    pub fn on_evaluated(&mut self, reduce_task: ReduceTask, outcome: Result<(D, Bytes), Failure>) {
         self.staging.wake();
-        match (self.reducers.get_mut(&home), outcome) {
+        match (self.reducers.get_mut(&reduce_task), outcome) {
             (None, _) => {}
             (Some(reducer), Ok((state, bytes))) => reducer.on_evaluated(state, bytes),
-            (Some(_), Err(failure)) => self.give_up(Role::Home(home), failure),
+            (Some(_), Err(failure)) => self.give_up(Role::ReduceTask(reduce_task), failure),
         }
     }
 
-    /// The reply to [`WorkerAction::Yield`].
-    pub fn on_yielded(&mut self, now: Time, home: Home, received: bool) {
-        if let Some(reducer) = self.reducers.get_mut(&home).filter(|_| !received) {
+    /// The reply to [`WorkerAction::PartialResult`].
+    pub fn on_partial_result_sent(&mut self, now: Time, reduce_task: ReduceTask, received: bool) {
+        if let Some(reducer) = self.reducers.get_mut(&reduce_task).filter(|_| !received) {
             reducer.yield_again_after_a_pause(now);
         }
     }
 
     /// The reply to [`WorkerAction::Checkpoint`]. It need not have been written: a checkpoint only saves time.
-    pub fn on_checkpointed(&mut self, home: Home, written: bool) {
-        if let Some(reducer) = self.reducers.get_mut(&home) {
+    pub fn on_checkpointed(&mut self, reduce_task: ReduceTask, written: bool) {
+        if let Some(reducer) = self.reducers.get_mut(&reduce_task) {
             reducer.on_checkpointed(written);
         }
     }
 
     /// The reply to [`WorkerAction::Fetch`].
-    pub fn on_fetched(&mut self, now: Time, home: Home, source: Source, found: Option<Piece<D>>) {
+    pub fn on_fetched(&mut self, now: Time, reduce_task: ReduceTask, source: Source, found: Option<Piece<D>>) {
         self.costs.fetches += u64::from(source != Source::Checkpoint);
-        if let Some(reducer) = self.reducers.get_mut(&home) {
+        if let Some(reducer) = self.reducers.get_mut(&reduce_task) {
             reducer.on_fetched(now, source, found);
         }
     }
@@ -371,8 +371,8 @@ impl<D: Clone> Worker<D> {
     }
 
     /// The state of one of its reducers, unless it is between two cuts.
-    pub fn state_of(&self, home: Home) -> Option<Piece<D>> {
-        self.reducers.get(&home)?.state()
+    pub fn state_of(&self, reduce_task: ReduceTask) -> Option<Piece<D>> {
+        self.reducers.get(&reduce_task)?.state()
     }
 
     /// The data of its parcels that are not yet committed.
@@ -388,18 +388,18 @@ impl<D: Clone> Worker<D> {
     /// What to do now. Call it after every event, and at least every 100 ms.
     pub fn poll(&mut self, now: Time) -> Vec<WorkerAction<D>> {
         let mut actions = Vec::new();
-        self.mapper.poll(now, &self.orders, &mut actions);
+        self.mapper.poll(now, &self.assignment, &mut actions);
         let mut news = false;
         for reducer in self.reducers.values_mut() {
-            news |= reducer.poll(now, &self.terms, &self.orders, &mut actions);
+            news |= reducer.poll(now, &self.spec, &self.assignment, &mut actions);
         }
-        while let Some((&home, _)) = self.reducers.iter().find(|(_, reducer)| reducer.holds_another_attempt()) {
-            self.give_up(Role::Home(home), Failure::Permanent(NOT_DETERMINISTIC.to_owned()));
+        while let Some((&reduce_task, _)) = self.reducers.iter().find(|(_, reducer)| reducer.holds_another_attempt()) {
+            self.give_up(Role::ReduceTask(reduce_task), Failure::Permanent(NOT_DETERMINISTIC.to_owned()));
         }
-        self.staging.poll(now, &self.orders, &self.reducers, &mut actions);
+        self.staging.poll(now, &self.assignment, &self.reducers, &mut actions);
         if news || now >= self.report_due {
             self.report_due = now + HEARTBEAT;
-            actions.push(WorkerAction::Report { to: self.orders.coordinator, report: self.report(now) });
+            actions.push(WorkerAction::Report { to: self.assignment.coordinator, report: self.report(now) });
         }
         actions
     }
@@ -407,24 +407,28 @@ impl<D: Clone> Worker<D> {
     /// Starts the roles that the orders give, and drops those that they no longer do.
     fn obey(&mut self) {
         self.staging.wake();
-        let Worker { me, orders, setbacks, .. } = self;
-        setbacks.retain(|setback| match setback.role {
-            Role::Shift(id) => orders.shifts.iter().any(|shift| shift.id == id),
-            Role::Home(home) => orders.homes.contains(&home),
+        let Worker { me, assignment, task_failures, .. } = self;
+        task_failures.retain(|task_failure| match task_failure.role {
+            Role::MapTask(id) => assignment.map_tasks.iter().any(|map_task| map_task.id == id),
+            Role::ReduceTask(reduce_task) => assignment.reduce_tasks.contains(&reduce_task),
         });
-        let able = |role| setbacks.iter().all(|setback| setback.role != role);
+        let able = |role| task_failures.iter().all(|task_failure| task_failure.role != role);
 
-        self.mapper.obey(orders.shifts.iter().filter(|shift| able(Role::Shift(shift.id))));
-        self.reducers.retain(|home, _| orders.homes.contains(home));
-        for &home in orders.homes.iter().filter(|home| home.node == *me && able(Role::Home(**home))) {
-            self.reducers.entry(home).or_insert_with(|| Reducer::new(home));
+        self.mapper.obey(assignment.map_tasks.iter().filter(|map_task| able(Role::MapTask(map_task.id))));
+        self.reducers.retain(|reduce_task, _| assignment.reduce_tasks.contains(reduce_task));
+        for &reduce_task in assignment
+            .reduce_tasks
+            .iter()
+            .filter(|reduce_task| reduce_task.node == *me && able(Role::ReduceTask(**reduce_task)))
+        {
+            self.reducers.entry(reduce_task).or_insert_with(|| Reducer::new(reduce_task));
         }
     }
 
     fn give_up(&mut self, role: Role, failure: Failure) {
         let held = match role {
-            Role::Shift(id) => self.mapper.abandon(id),
-            Role::Home(home) => self.reducers.remove(&home).is_some(),
+            Role::MapTask(id) => self.mapper.abandon(id),
+            Role::ReduceTask(reduce_task) => self.reducers.remove(&reduce_task).is_some(),
         };
         if !held {
             return;
@@ -434,7 +438,7 @@ impl<D: Clone> Worker<D> {
             self.report_at_once();
         }
         self.staging.wake();
-        self.setbacks.push(Setback { role, failure });
+        self.task_failures.push(TaskFailure { role, failure });
     }
 
     fn report_at_once(&mut self) {
@@ -445,13 +449,13 @@ impl<D: Clone> Worker<D> {
         self.reports_sent += 1;
         Report {
             number: self.reports_sent,
-            revision: self.orders.revision,
-            shifts: self.mapper.reports(&self.orders.homes),
+            revision: self.assignment.revision,
+            map_tasks: self.mapper.reports(&self.assignment.reduce_tasks),
             rebuilds: self.reducers.values().filter_map(Reducer::report).collect(),
             laps: self.staging.laps(now),
-            stuck_on: [self.mapper.stuck_on(now), self.staging.stuck_on(now, &self.orders.homes)].concat(),
+            stuck_on: [self.mapper.stuck_on(now), self.staging.stuck_on(now, &self.assignment.reduce_tasks)].concat(),
             unreached: self.mapper.unreached(),
-            setbacks: self.setbacks.clone(),
+            task_failures: self.task_failures.clone(),
             chunks_mapped: self.mapper.chunks_mapped(),
             lacks_room: self.lacks_room,
             bulky: self.mapper.is_bulky(),

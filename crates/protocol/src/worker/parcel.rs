@@ -10,8 +10,8 @@ use firstlight_model::{ChunkId, Label, Partition};
 
 use super::{Holdup, Output, Piece, WorkerAction};
 use crate::message::placement;
-use crate::terms::{SILENCE, patience};
-use crate::{Home, ParcelId, Slice, Tally, Time};
+use crate::spec::{SILENCE, patience};
+use crate::{ParcelId, ReduceTask, Slice, Tally, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -38,7 +38,7 @@ enum Contents {
 
 /// The delivery of one slice.
 struct Send {
-    home: Home,
+    reduce_task: ReduceTask,
     since: Time,
     lost_before: bool,
     holdup: Holdup,
@@ -115,27 +115,39 @@ impl<D: Clone> Parcel<D> {
         self.sealed().is_some() && (self.sends.is_empty() || self.unheld > 0)
     }
 
-    pub(super) fn is_held_by(&self, homes: &[Home]) -> bool {
-        self.unheld == 0 && self.sends.values().map(|send| &send.home).eq(homes)
+    pub(super) fn is_held_by(&self, reduce_tasks: &[ReduceTask]) -> bool {
+        self.unheld == 0 && self.sends.values().map(|send| &send.reduce_task).eq(reduce_tasks)
     }
 
-    /// Sends each of `homes` its slice, unless it has it or is getting it.
-    pub(super) fn deliver(&mut self, now: Time, homes: &[Home], revision: u64, actions: &mut Vec<WorkerAction<D>>) {
-        let placement = placement(homes);
+    /// Sends each of `reduce_tasks` its slice, unless it has it or is getting it.
+    pub(super) fn deliver(
+        &mut self,
+        now: Time,
+        reduce_tasks: &[ReduceTask],
+        revision: u64,
+        actions: &mut Vec<WorkerAction<D>>,
+    ) {
+        let placement = placement(reduce_tasks);
         if self.sealed().is_none() || self.looked.is_some_and(|(seen, due)| seen == placement && now < due) {
             return;
         }
         let Contents::Closed(label) = &self.contents else { return };
-        for &home in homes {
-            let fresh =
-                || Send { home, since: now, lost_before: false, holdup: Holdup::Reducer, state: SendState::Due(now) };
-            let send = self.sends.entry(home.partition).or_insert_with(fresh);
-            if send.home != home {
+        for &reduce_task in reduce_tasks {
+            let fresh = || Send {
+                reduce_task,
+                since: now,
+                lost_before: false,
+                holdup: Holdup::Reducer,
+                state: SendState::Due(now),
+            };
+            let send = self.sends.entry(reduce_task.partition).or_insert_with(fresh);
+            if send.reduce_task != reduce_task {
                 *send = fresh();
             }
             if matches!(send.state, SendState::Due(at) if at <= now) {
                 send.state = SendState::Flying;
-                let slice = Slice { home, parcel: self.id, label: label.clone(), digest: self.tally.digest, revision };
+                let slice =
+                    Slice { reduce_task, parcel: self.id, label: label.clone(), digest: self.tally.digest, revision };
                 actions.push(WorkerAction::Deliver { slice, parcel: self.data.clone() });
             }
         }
@@ -145,29 +157,29 @@ impl<D: Clone> Parcel<D> {
     }
 
     /// Says whether that was the last slice.
-    pub(super) fn on_held(&mut self, now: Time, home: Home) -> bool {
-        let Some(send) = self.flying_to(home) else { return false };
+    pub(super) fn on_held(&mut self, now: Time, reduce_task: ReduceTask) -> bool {
+        let Some(send) = self.flying_to(reduce_task) else { return false };
         send.state = SendState::Held { took: now - send.since };
         self.unheld -= 1;
         self.unheld == 0
     }
 
-    pub(super) fn on_lost(&mut self, now: Time, home: Home) {
-        if let Some(send) = self.flying_to(home) {
+    pub(super) fn on_lost(&mut self, now: Time, reduce_task: ReduceTask) {
+        if let Some(send) = self.flying_to(reduce_task) {
             send.state = SendState::Due(now + RETRY_PAUSE);
             send.lost_before = true;
             self.looked = self.looked.map(|(seen, due)| (seen, due.min(now + RETRY_PAUSE)));
         }
     }
 
-    pub(super) fn on_holdup(&mut self, home: Home, holdup: Holdup) {
-        if let Some(send) = self.flying_to(home) {
+    pub(super) fn on_holdup(&mut self, reduce_task: ReduceTask, holdup: Holdup) {
+        if let Some(send) = self.flying_to(reduce_task) {
             send.holdup = holdup;
         }
     }
 
-    /// The homes that keep losing it, or that are far slower to take it than most were.
-    pub(super) fn stuck_on(&self, now: Time) -> Vec<Home> {
+    /// The reducers that keep losing it, or that are far slower to take it than most were.
+    pub(super) fn stuck_on(&self, now: Time) -> Vec<ReduceTask> {
         let took = |send: &Send| match send.state {
             SendState::Held { took } => Some(took),
             _ => None,
@@ -178,19 +190,21 @@ impl<D: Clone> Parcel<D> {
         let is_stuck = |send: &&Send| {
             let waited = now - send.since;
             let lags = send.holdup == Holdup::Reducer
-                && usual.is_some_and(|&usual| waited > patience(usual, send.home.excuses()));
+                && usual.is_some_and(|&usual| waited > patience(usual, send.reduce_task.excuses()));
             took(send).is_none() && (lags || send.lost_before && waited > 2 * SILENCE)
         };
-        self.sends.values().filter(is_stuck).map(|send| send.home).collect()
+        self.sends.values().filter(is_stuck).map(|send| send.reduce_task).collect()
     }
 
-    /// The homes that lost it, and do not have it yet.
-    pub(super) fn unreached(&self) -> impl Iterator<Item = Home> {
+    /// The reducers that lost it, and do not have it yet.
+    pub(super) fn unreached(&self) -> impl Iterator<Item = ReduceTask> {
         let is_unreached = |send: &&Send| send.lost_before && !matches!(send.state, SendState::Held { .. });
-        self.sends.values().filter(is_unreached).map(|send| send.home)
+        self.sends.values().filter(is_unreached).map(|send| send.reduce_task)
     }
 
-    fn flying_to(&mut self, home: Home) -> Option<&mut Send> {
-        self.sends.get_mut(&home.partition).filter(|send| send.home == home && send.state == SendState::Flying)
+    fn flying_to(&mut self, reduce_task: ReduceTask) -> Option<&mut Send> {
+        self.sends
+            .get_mut(&reduce_task.partition)
+            .filter(|send| send.reduce_task == reduce_task && send.state == SendState::Flying)
     }
 }

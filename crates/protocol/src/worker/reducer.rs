@@ -21,13 +21,13 @@ use firstlight_model::{Label, Span};
 
 use super::saving::Saving;
 use super::{Piece, Source, WorkerAction};
-use crate::terms::{HEARTBEAT, patience};
-use crate::{Base, Commit, Digest, Home, Orders, ParcelId, RebuildReport, Terms, Time};
+use crate::spec::{HEARTBEAT, patience};
+use crate::{Assignment, Base, Commit, Digest, JobSpec, ParcelId, RebuildReport, ReduceTask, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Reducer<D> {
-    home: Home,
+    reduce_task: ReduceTask,
     label: Label,
     digest: Digest,
     /// The folded state, as pieces that the next evaluation will merge.
@@ -71,17 +71,17 @@ enum Phase {
 
 struct Search {
     since: Time,
-    /// Whether the checkpoint has been looked at, and these are the keepers.
-    among_keepers: bool,
+    /// Whether the checkpoint has been looked at, and these are the holders of shuffle data.
+    among_shuffle_holders: bool,
     awaited: BTreeSet<Source>,
     /// How long each reply took.
     replies: Vec<Duration>,
 }
 
 impl<D: Clone> Reducer<D> {
-    pub(super) fn new(home: Home) -> Self {
+    pub(super) fn new(reduce_task: ReduceTask) -> Self {
         Reducer {
-            home,
+            reduce_task,
             label: Label::default(),
             digest: Digest::default(),
             folded: Vec::new(),
@@ -157,27 +157,29 @@ impl<D: Clone> Reducer<D> {
 
     pub(super) fn report(&self) -> Option<RebuildReport> {
         match self.phase {
-            Phase::Searching(_) => Some(RebuildReport { home: self.home, lacking: None }),
-            Phase::Lacking => Some(RebuildReport { home: self.home, lacking: Some(self.missing.clone()) }),
+            Phase::Searching(_) => Some(RebuildReport { reduce_task: self.reduce_task, lacking: None }),
+            Phase::Lacking => {
+                Some(RebuildReport { reduce_task: self.reduce_task, lacking: Some(self.missing.clone()) })
+            }
             _ => None,
         }
     }
 
-    /// Moves toward the cut in `orders`. Says whether the coordinator should hear of it at once.
+    /// Moves toward the cut in `assignment`. Says whether the coordinator should hear of it at once.
     pub(super) fn poll(
         &mut self,
         now: Time,
-        terms: &Terms,
-        orders: &Orders,
+        spec: &JobSpec,
+        assignment: &Assignment,
         actions: &mut Vec<WorkerAction<D>>,
     ) -> bool {
-        let Some(commit) = orders.commit.as_ref().filter(|commit| commit.seq > 0) else { return false };
+        let Some(commit) = assignment.commit.as_ref().filter(|commit| commit.seq > 0) else { return false };
         if matches!(self.phase, Phase::Evaluating) {
             return false;
         }
         if commit.seq > self.seq {
             (self.seq, self.missing) = (commit.seq, commit.cut.label().minus(&self.label));
-            self.staged = terms.runs_stages_at(commit);
+            self.staged = spec.runs_stages_at(commit);
             // A rebuild that is under way carries on toward the new cut.
             if matches!(self.phase, Phase::Merged | Phase::Evaluated { .. }) {
                 self.phase = Phase::Behind;
@@ -189,18 +191,18 @@ impl<D: Clone> Reducer<D> {
         }
         // Nobody waits for a blocking job's next refresh.
         if !commit.complete
-            && !terms.blocking
+            && !spec.blocking
             && self.saving.is_due(now)
             && let Some(state) = self.state()
         {
-            actions.push(self.saving.begin(now, self.home, terms.reducers, state));
+            actions.push(self.saving.begin(now, self.reduce_task, spec.reducers, state));
         }
 
         match &mut self.phase {
             Phase::Evaluated { bytes, send_at } => {
                 if send_at.take_if(|at| *at <= now).is_some() {
-                    let (to, home, seq) = (orders.coordinator, self.home, self.seq);
-                    actions.push(WorkerAction::Yield { to, home, seq, bytes: bytes.clone() });
+                    let (to, reduce_task, seq) = (assignment.coordinator, self.reduce_task, self.seq);
+                    actions.push(WorkerAction::PartialResult { to, reduce_task, seq, bytes: bytes.clone() });
                 }
                 false
             }
@@ -214,13 +216,15 @@ impl<D: Clone> Reducer<D> {
                 self.phase = Phase::Evaluating;
                 self.unmerged.clear();
                 let pieces = std::mem::take(&mut self.folded);
-                actions.push(WorkerAction::Evaluate { home: self.home, commit: commit.clone(), pieces });
+                actions.push(WorkerAction::Evaluate { reduce_task: self.reduce_task, commit: commit.clone(), pieces });
                 was_rebuilding
             }
             Phase::Behind if self.label.is_empty() => self.search(now, false, [Source::Checkpoint], actions),
-            Phase::Searching(search) if !search.is_over(now, orders, self.missing.len() > self.label.len()) => false,
-            Phase::Behind | Phase::Searching(Search { among_keepers: false, .. }) => {
-                self.search(now, true, orders.keepers.iter().map(|&node| Source::Kept(node)), actions)
+            Phase::Searching(search) if !search.is_over(now, assignment, self.missing.len() > self.label.len()) => {
+                false
+            }
+            Phase::Behind | Phase::Searching(Search { among_shuffle_holders: false, .. }) => {
+                self.search(now, true, assignment.shuffle_holders.iter().map(|&node| Source::Kept(node)), actions)
             }
             Phase::Searching(_) => {
                 self.phase = Phase::Lacking;
@@ -239,7 +243,7 @@ impl<D: Clone> Reducer<D> {
     }
 
     /// Takes the base as a piece. State that has only part of it is dropped, since digests cannot be split. What lies
-    /// past the base is folded again, for a refill is delivered only once.
+    /// past the base is folded again, for a recompute is delivered only once.
     fn reach_base(&mut self, base: &Base, commit: &Commit) {
         let label = base.cut.label();
         if self.label.covers(&label) {
@@ -297,14 +301,15 @@ impl<D: Clone> Reducer<D> {
     fn search(
         &mut self,
         now: Time,
-        among_keepers: bool,
+        among_shuffle_holders: bool,
         sources: impl IntoIterator<Item = Source>,
         actions: &mut Vec<WorkerAction<D>>,
     ) -> bool {
         let awaited: BTreeSet<Source> = sources.into_iter().collect();
-        let fetch = |&source| WorkerAction::Fetch { home: self.home, source, wanted: self.missing.clone() };
+        let fetch =
+            |&source| WorkerAction::Fetch { reduce_task: self.reduce_task, source, wanted: self.missing.clone() };
         actions.extend(awaited.iter().map(fetch));
-        self.phase = Phase::Searching(Search { since: now, among_keepers, awaited, replies: Vec::new() });
+        self.phase = Phase::Searching(Search { since: now, among_shuffle_holders, awaited, replies: Vec::new() });
         true
     }
 
@@ -327,10 +332,10 @@ impl Search {
     /// A holder that is merely late is waited for, like any other slow node: to map its chunks again would add load just
     /// when the cluster is short of time. But if most of the cut is still missing when three quarters of the holders have
     /// replied, the rest cannot avert a long recomputation, and it had better start.
-    fn is_over(&self, now: Time, orders: &Orders, is_most_missing: bool) -> bool {
+    fn is_over(&self, now: Time, assignment: &Assignment, is_most_missing: bool) -> bool {
         let is_present = |source: &Source| match source {
             Source::Checkpoint => true,
-            Source::Kept(node) => orders.keepers.contains(node),
+            Source::Kept(node) => assignment.shuffle_holders.contains(node),
         };
         let waited = now - self.since;
         let median = self.replies.get((self.replies.len() + self.awaited.len()) / 2);

@@ -13,7 +13,7 @@ const FULL_PARCEL_CHUNKS: u32 = 64;
 /// The most that sending parcels when they are full may add to the rows that sending whole maps would shuffle.
 const COMBINING_FORGONE: f32 = 0.2;
 
-/// How eagerly a shift sends.
+/// How eagerly a map task sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Pace {
     /// At the job's horizon.
@@ -30,8 +30,8 @@ pub(super) enum Pace {
 
 impl Pace {
     /// A send is `costly` if the state is large, or the senders many.
-    pub(super) fn of(settled: bool, costly: bool) -> Pace {
-        match (settled, costly) {
+    pub(super) fn of(usable: bool, costly: bool) -> Pace {
+        match (usable, costly) {
             (false, false) => Pace::Eager,
             (false, true) | (true, false) => Pace::Doubling,
             (true, true) => Pace::Sparing,

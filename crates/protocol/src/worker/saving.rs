@@ -8,7 +8,7 @@ use std::time::Duration;
 use firstlight_model::Label;
 
 use super::{Piece, WorkerAction};
-use crate::{Digest, Home, Time};
+use crate::{Digest, ReduceTask, Time};
 
 /// A job shorter than this is cheaper to redo than to checkpoint.
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
@@ -54,9 +54,15 @@ impl<D: Clone> Saving<D> {
         !self.is_writing && !is_saved && now >= *self.due.get_or_insert(now + FIRST_PAUSE)
     }
 
-    pub(super) fn begin(&mut self, now: Time, home: Home, partitions: u32, state: Piece<D>) -> WorkerAction<D> {
+    pub(super) fn begin(
+        &mut self,
+        now: Time,
+        reduce_task: ReduceTask,
+        partitions: u32,
+        state: Piece<D>,
+    ) -> WorkerAction<D> {
         (self.is_writing, self.due) = (true, Some(now + PAUSE_MIN.max(PAUSE_PER_PARTITION * partitions)));
         let gain = self.gain.replace(Piece { label: Label::default(), digest: Digest::default(), data: Vec::new() });
-        WorkerAction::Checkpoint { home, state, gain }
+        WorkerAction::Checkpoint { reduce_task, state, gain }
     }
 }

@@ -22,7 +22,7 @@ fn four_nodes_of_five_die_at_once() {
 
 #[test]
 fn a_reducers_death_costs_little_more_than_what_its_node_had_not_committed() {
-    let faults = vec![for_good(80, Victim::Homes(1..2), Harm::Crash)];
+    let faults = vec![for_good(80, Victim::ReduceTasks(1..2), Harm::Crash)];
     for outcome in tell(|calm| Scenario { faults: faults.clone(), ..calm }) {
         // It had mapped 320 chunks, about 20 in each second.
         assert!(outcome.mapped_at.len() <= 3200 + 40, "{}", outcome.mapped_at.len());
@@ -74,7 +74,7 @@ fn chunks_that_are_mapped_twice_in_a_race_are_counted() {
         let twice = outcome.mapped_at.len() as u64 - 3200;
         assert!(outcome.count(Mark::Race) > 0 && twice > 4);
         // Each thread may finish a chunk after its last report.
-        assert!(outcome.ledger.unwrap().stats().chunks_rerun.abs_diff(twice) <= 2);
+        assert!(outcome.job_state.unwrap().stats().chunks_rerun.abs_diff(twice) <= 2);
     }
 }
 
@@ -94,15 +94,15 @@ fn a_survivor_that_pauses_during_a_rebuild_causes_no_more_mapping() {
     assert_eq!(twice(&paused), twice(&unpaused));
 }
 
-/// Refills are taken back from a node that turns slow or dies, and dealt again.
+/// Recomputes are taken back from a node that turns slow or dies, and dealt again.
 #[test]
 fn chunks_that_are_mapped_again_for_a_rebuild_are_counted_once_for_each_time() {
     for harm in [Harm::Slow, Harm::Crash] {
         let second = Fault { moment: Moment::Recovery, delay: seconds(2), ..for_good(0, Victim::Seats(7..8), harm) };
-        let faults = vec![for_good(20, Victim::Homes(1..2), Harm::Crash), second];
+        let faults = vec![for_good(20, Victim::ReduceTasks(1..2), Harm::Crash), second];
         for outcome in tell(|calm| Scenario { eviction_percent: 100, faults: faults.clone(), ..calm }) {
             let (twice, reported) =
-                (outcome.mapped_at.len() as u64 - 3200, outcome.ledger.unwrap().stats().chunks_rerun);
+                (outcome.mapped_at.len() as u64 - 3200, outcome.job_state.unwrap().stats().chunks_rerun);
             // A node maps up to ten chunks between two reports, so each of the two may die with as many unreported.
             assert!(reported.abs_diff(twice) <= 2 * 10, "{harm:?}: {reported} were reported, of {twice}");
         }

@@ -16,10 +16,13 @@ fn a_fickle_job_finishes_if_only_uncommitted_chunks_are_mapped_again() {
 #[test]
 fn a_fickle_job_fails_rather_than_rebuild_a_reducer_from_other_output() {
     for seed in 0..TELLINGS {
-        let outcome = fickle(seed, vec![for_good(40, Victim::Homes(1..2), Harm::Crash)]).run();
+        let outcome = fickle(seed, vec![for_good(40, Victim::ReduceTasks(1..2), Harm::Crash)]).run();
         assert_eq!(outcome.violation, None);
-        let ledger = outcome.ledger.unwrap();
-        assert!(matches!(&ledger.ending, Some(Ending::Failed(why)) if why.contains("not deterministic")), "{ledger:?}");
-        assert!(!ledger.commit.complete, "it fails at once, and not only at its end");
+        let job_state = outcome.job_state.unwrap();
+        assert!(
+            matches!(&job_state.ending, Some(Ending::Failed(why)) if why.contains("not deterministic")),
+            "{job_state:?}"
+        );
+        assert!(!job_state.commit.complete, "it fails at once, and not only at its end");
     }
 }

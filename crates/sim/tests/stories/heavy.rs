@@ -11,9 +11,11 @@ fn heavy(calm: Scenario) -> Scenario {
 }
 
 #[test]
-fn homes_that_stall_in_turn_for_less_than_a_rebuild_stay_where_they_are() {
-    let stall =
-        |home| Fault { lasts: seconds(6), ..for_good(20 * (home + 1), Victim::Homes(home..home + 1), Harm::Slow) };
+fn reduce_tasks_that_stall_in_turn_for_less_than_a_rebuild_stay_where_they_are() {
+    let stall = |reduce_task| Fault {
+        lasts: seconds(6),
+        ..for_good(20 * (reduce_task + 1), Victim::ReduceTasks(reduce_task..reduce_task + 1), Harm::Slow)
+    };
     for blocking in [false, true] {
         let job = |calm| Scenario { blocking, faults: (0..4).map(stall).collect(), ..heavy(calm) };
         assert!(tell(job).iter().all(|outcome| moves(outcome) == 0));
@@ -22,11 +24,12 @@ fn homes_that_stall_in_turn_for_less_than_a_rebuild_stay_where_they_are() {
 }
 
 #[test]
-fn a_heavy_home_that_stays_slow_is_moved_in_the_end_and_one_that_is_lost_at_once() {
+fn a_heavy_reduce_task_that_stays_slow_is_moved_in_the_end_and_one_that_is_lost_at_once() {
     for (harm, limit) in [(Harm::Slow, 15), (Harm::SlowReducing, 15), (Harm::Freeze, 6), (Harm::CutFrom(2), 10)] {
-        let outcomes = tell(|calm| Scenario { faults: vec![for_good(40, Victim::Homes(1..2), harm)], ..heavy(calm) });
+        let outcomes =
+            tell(|calm| Scenario { faults: vec![for_good(40, Victim::ReduceTasks(1..2), harm)], ..heavy(calm) });
         let gap = longest(&outcomes, Outcome::longest_refresh_gap);
-        println!("a heavy home, {harm:?}: refreshes at most {gap:.1?} apart");
+        println!("a heavy reducer, {harm:?}: refreshes at most {gap:.1?} apart");
         assert!(gap < seconds(limit), "{harm:?}: {gap:?}");
     }
 }
@@ -50,7 +53,7 @@ fn answers_that_cannot_be_on_time_leave_half_of_it_to_the_maps() {
 
 #[test]
 fn an_exact_answer_whose_rows_are_damaged_is_made_again_without_mapping_again() {
-    for outcome in tell(|calm| Scenario { spoils_yields: true, ..calm }) {
-        assert_eq!((moves(&outcome), outcome.count(Mark::Refill)), (4, 0));
+    for outcome in tell(|calm| Scenario { spoils_partial_results: true, ..calm }) {
+        assert_eq!((moves(&outcome), outcome.count(Mark::Recompute)), (4, 0));
     }
 }

@@ -31,7 +31,7 @@ fn for_good(percent: u32, victim: Victim, harm: Harm) -> Fault {
 fn finish(scenario: &Scenario) -> Outcome {
     let outcome = scenario.run();
     assert_eq!(outcome.violation, None, "{scenario:?}");
-    assert_eq!(outcome.ledger.as_ref().expect("the job began").ending, Some(Ending::Finished), "{scenario:?}");
+    assert_eq!(outcome.job_state.as_ref().expect("the job began").ending, Some(Ending::Finished), "{scenario:?}");
     assert_eq!(outcome.struck_at.len(), scenario.faults.len(), "a fault missed the job: {scenario:?}");
     outcome
 }
@@ -45,7 +45,7 @@ fn tell_often(tellings: u64, story: impl Fn(Scenario) -> Scenario + Sync) -> Vec
 }
 
 fn moves(outcome: &Outcome) -> u64 {
-    outcome.ledger.as_ref().expect("the job began").stats().partitions_rebuilt
+    outcome.job_state.as_ref().expect("the job began").stats().partitions_rebuilt
 }
 
 fn longest(outcomes: &[Outcome], time: impl Fn(&Outcome) -> Duration) -> Duration {
@@ -78,12 +78,12 @@ fn a_clean_run_suspects_nobody_and_repeats_nothing() {
 fn a_block_that_takes_ten_seconds_is_raced_at_most_once_and_moves_nothing() {
     for outcome in tell(|calm| Scenario { huge_block: Some(7), ..calm }) {
         assert!(outcome.count(Mark::Race) <= 1);
-        for mark in [Mark::Recovering, Mark::Takeover, Mark::ReducerMoved, Mark::Refill] {
+        for mark in [Mark::Recovering, Mark::Takeover, Mark::ReducerMoved, Mark::Recompute] {
             assert_eq!(outcome.count(mark), 0, "{mark:?}");
         }
         assert!(outcome.mapped_at.len() <= 3200 + 200 * outcome.count(Mark::Race) as usize);
         assert!(
-            outcome.ledger.unwrap().stats().chunks_rerun <= outcome.mapped_at.len() as u64 - 3200,
+            outcome.job_state.unwrap().stats().chunks_rerun <= outcome.mapped_at.len() as u64 - 3200,
             "nothing was lost"
         );
     }
@@ -106,7 +106,7 @@ fn no_fault_holds_up_a_refresh_for_ten_seconds() {
         [Crash, Freeze, Slow, SlowReducing, NoRoom, Isolate, CutFromStore, CutFromNodes, Mute, Deafen, CutFrom(2)];
     for eviction_percent in [0, 30] {
         for harm in harms {
-            let gaps = [Victim::Coordinator, Victim::Homes(1..2), Victim::Seats(7..8)].map(|victim| {
+            let gaps = [Victim::Coordinator, Victim::ReduceTasks(1..2), Victim::Seats(7..8)].map(|victim| {
                 let faults = vec![for_good(40, victim, harm)];
                 let tellings =
                     |bulky| tell(|calm| Scenario { bulky, eviction_percent, faults: faults.clone(), ..calm });
@@ -125,7 +125,7 @@ fn losing_one_node_of_sixteen_late_in_a_job_adds_at_most_a_quarter() {
     for bulky in [false, true] {
         let job = |calm| Scenario { bulky, nodes: 16, maps: 240, chunks: 19_200, reducers: 16, ..calm };
         let clean = tell(job);
-        for victim in [Victim::Coordinator, Victim::Homes(5..6)] {
+        for victim in [Victim::Coordinator, Victim::ReduceTasks(5..6)] {
             let harmed = tell(|calm| Scenario { faults: vec![for_good(80, victim.clone(), Harm::Crash)], ..job(calm) });
             let ratio = |(a, b): (&Outcome, &Outcome)| a.ended_at.unwrap().div_duration_f64(b.ended_at.unwrap());
             let worst = harmed.iter().zip(&clean).map(ratio).fold(0.0, f64::max);
@@ -138,7 +138,7 @@ fn losing_one_node_of_sixteen_late_in_a_job_adds_at_most_a_quarter() {
 #[test]
 fn mapping_keeps_its_pace_while_one_reducer_in_twenty_is_stuck() {
     for harm in [Harm::Freeze, Harm::SlowReducing] {
-        let faults = vec![for_good(20, Victim::Homes(10..12), harm)];
+        let faults = vec![for_good(20, Victim::ReduceTasks(10..12), harm)];
         let (calm, reduce_time) = (Scenario::calm(0), seconds(1) / 5);
         let outcome =
             finish(&Scenario { nodes: 40, maps: 200, chunks: 24_000, reducers: 40, reduce_time, faults, ..calm });
@@ -156,16 +156,16 @@ fn mapping_keeps_its_pace_while_one_reducer_in_twenty_is_stuck() {
 
 /// Nothing was saved, so all of the job so far is mapped again, which alone takes seven seconds.
 #[test]
-fn a_node_that_turns_slow_or_dies_does_not_hold_up_a_refill_for_ten_seconds() {
+fn a_node_that_turns_slow_or_dies_does_not_hold_up_a_recompute_for_ten_seconds() {
     let [slow, dead] = [Harm::Slow, Harm::Crash].map(|harm| {
         let second =
             Fault { moment: Moment::Recovery, delay: Duration::ZERO, ..for_good(0, Victim::Seats(7..8), harm) };
-        let faults = vec![for_good(20, Victim::Homes(1..2), Harm::Crash), second];
+        let faults = vec![for_good(20, Victim::ReduceTasks(1..2), Harm::Crash), second];
         // In one telling of a hundred, the slow node used to be made a helper in a later race.
         let outcomes = tell_often(100, |calm| Scenario { eviction_percent: 100, faults: faults.clone(), ..calm });
         outcomes.iter().map(Outcome::longest_refresh_gap).max().unwrap()
     });
-    println!("a refill with a slow node: a gap of {slow:.1?}; with a dead one: {dead:.1?}");
+    println!("a recompute with a slow node: a gap of {slow:.1?}; with a dead one: {dead:.1?}");
     assert!(slow < seconds(10) && dead < seconds(10));
 }
 
@@ -174,7 +174,7 @@ fn a_reducer_that_turns_slow_during_a_recovery_is_moved_too() {
     let slow = Fault {
         moment: Moment::Recovery,
         delay: Duration::ZERO,
-        ..for_good(0, Victim::Homes(2..3), Harm::SlowReducing)
+        ..for_good(0, Victim::ReduceTasks(2..3), Harm::SlowReducing)
     };
     let faults = vec![for_good(40, Victim::Coordinator, Harm::Crash), slow];
     for outcome in tell(|calm| Scenario { reduce_time: seconds(1) / 5, faults: faults.clone(), ..calm }) {

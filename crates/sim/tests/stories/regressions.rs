@@ -15,11 +15,11 @@ fn after(delay: Duration, lasts: Duration, victim: Victim, harm: Harm) -> Fault 
 #[test]
 fn a_coordinator_with_nothing_to_decide_still_meets_the_fence() {
     for outcome in tell(|calm| Scenario { blocking: true, maps: 16, chunks: 16, map_time: seconds(60), ..calm }) {
-        assert!(outcome.ledger.unwrap().revision >= outcome.ended_at.unwrap().as_secs() * 10 / 32);
+        assert!(outcome.job_state.unwrap().revision >= outcome.ended_at.unwrap().as_secs() * 10 / 32);
     }
 }
 
-/// Bug 4. What it has mapped of its raced shift holds all its room, and then its helper's chunks come back to it.
+/// Bug 4. What it has mapped of its raced map task holds all its room, and then its helper's chunks come back to it.
 #[test]
 fn a_straggler_with_no_room_outlives_its_helper() {
     let outcomes = tell_often(40, |calm| {
@@ -34,7 +34,7 @@ fn a_straggler_with_no_room_outlives_its_helper() {
 
 /// Bug 5. Alone, the first node to come back would need three minutes.
 #[test]
-fn a_refill_is_shared_with_nodes_that_come_back_later() {
+fn a_recompute_is_shared_with_nodes_that_come_back_later() {
     let down = |seats, lasts| Fault { lasts: seconds(lasts), ..for_good(50, Victim::Seats(seats), Harm::Crash) };
     let faults = vec![down(0..1, 1), down(1..8, 12)];
     let outcomes = tell(|calm| Scenario { eviction_percent: 100, faults: faults.clone(), ..calm });

@@ -45,18 +45,18 @@ fn a_partition_that_takes_twenty_seconds_over_its_part_of_a_table_is_moved_at_mo
 
 /// Its node cannot tell that it is slow, so only the times of its stages show it. If it can, see `starvation`.
 #[test]
-fn a_slow_home_is_moved_and_none_of_those_that_wait_for_it() {
-    let faults = vec![for_good(30, Victim::Homes(3..4), Harm::SlowReducing)];
+fn a_slow_reduce_task_is_moved_and_none_of_those_that_wait_for_it() {
+    let faults = vec![for_good(30, Victim::ReduceTasks(3..4), Harm::SlowReducing)];
     let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
     let gap = longest(&outcomes, Outcome::longest_refresh_gap);
-    println!("a slow home: refreshes at most {gap:.1?} apart");
+    println!("a slow reducer: refreshes at most {gap:.1?} apart");
     assert!(gap < seconds(10));
     assert!(outcomes.iter().all(|outcome| moves(outcome) == 1));
 }
 
 #[test]
-fn a_home_that_dies_at_the_last_cut_redoes_only_its_own_part() {
-    let faults = vec![for_good(100, Victim::Homes(3..4), Harm::Crash)];
+fn a_reduce_task_that_dies_at_the_last_cut_redoes_only_its_own_part() {
+    let faults = vec![for_good(100, Victim::ReduceTasks(3..4), Harm::Crash)];
     let clean = tell(|calm| staged(calm, seconds(1) / 2));
     let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
     let [clean, harmed] = [&clean, &outcomes].map(|all| longest(all, |outcome| outcome.ended_at.unwrap()));
@@ -68,7 +68,7 @@ fn a_home_that_dies_at_the_last_cut_redoes_only_its_own_part() {
 
 /// The coordinator hears both, and no mapper is left to complain.
 #[test]
-fn two_homes_that_cannot_reach_each_other_are_worked_around() {
+fn two_reduce_tasks_that_cannot_reach_each_other_are_worked_around() {
     let faults = vec![for_good(100, Victim::Seats(3..4), Harm::CutFrom(5))];
     let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
     assert!(outcomes.iter().all(|outcome| (1..=2).contains(&moves(outcome))));

@@ -1,4 +1,4 @@
-//! Stories of a home on a slow node, where too few others can be compared with it, or patience has worn long.
+//! Stories of a reducer on a slow node, where too few others can be compared with it, or patience has worn long.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ fn with_large_state(calm: Scenario) -> Scenario {
 fn a_lone_reducer_is_moved_off_a_slow_node() {
     for harm in [Harm::Slow, Harm::SlowReducing] {
         for moment in [Moment::Start, Moment::Coverage(10)] {
-            let faults = vec![Fault { moment, ..for_good(0, Victim::Homes(0..1), harm) }];
+            let faults = vec![Fault { moment, ..for_good(0, Victim::ReduceTasks(0..1), harm) }];
             let outcomes = tell(|calm| Scenario { reducers: 1, faults: faults.clone(), ..with_large_state(calm) });
             assert_moved_in_time(&format!("a lone reducer, {harm:?} from {moment:?}"), &outcomes, 1);
         }
@@ -44,15 +44,15 @@ fn nothing_moves_while_every_node_is_slow() {
 
 #[test]
 fn a_partition_that_meets_a_second_slow_node_is_moved_again() {
-    let faults = [20, 60].map(|percent| for_good(percent, Victim::Homes(1..2), Harm::SlowReducing)).to_vec();
+    let faults = [20, 60].map(|percent| for_good(percent, Victim::ReduceTasks(1..2), Harm::SlowReducing)).to_vec();
     let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..with_large_state(calm) });
     assert_moved_in_time("two slow nodes", &outcomes, 2);
 }
 
 #[test]
-fn a_home_of_stages_is_moved_off_a_slow_node_even_if_there_is_only_one_other() {
+fn a_reduce_task_of_stages_is_moved_off_a_slow_node_even_if_there_is_only_one_other() {
     for reducers in [2, 8] {
-        let faults = vec![for_good(30, Victim::Homes(1..2), Harm::SlowReducing)];
+        let faults = vec![for_good(30, Victim::ReduceTasks(1..2), Harm::SlowReducing)];
         let job = |calm| staged(calm, Duration::from_millis(500));
         let outcomes = tell(|calm| Scenario { reducers, shows_slowdown: true, faults: faults.clone(), ..job(calm) });
         assert_moved_in_time(&format!("stages on {reducers} partitions"), &outcomes, 1);

@@ -4,15 +4,15 @@ use super::*;
 
 #[test]
 fn a_node_that_drains_costs_no_recovery() {
-    for victim in [Victim::Coordinator, Victim::Homes(1..2), Victim::Seats(7..8), Victim::Seats(0..4)] {
+    for victim in [Victim::Coordinator, Victim::ReduceTasks(1..2), Victim::Seats(7..8), Victim::Seats(0..4)] {
         let gap = |harm| {
             let outcomes = tell(|calm| Scenario { faults: vec![for_good(40, victim.clone(), harm)], ..calm });
-            let refills: u64 = outcomes.iter().map(|it| it.count(Mark::Refill)).sum();
-            (outcomes.iter().map(Outcome::longest_refresh_gap).max().unwrap(), refills)
+            let recomputes: u64 = outcomes.iter().map(|it| it.count(Mark::Recompute)).sum();
+            (outcomes.iter().map(Outcome::longest_refresh_gap).max().unwrap(), recomputes)
         };
-        let ((drained, refills), (crashed, _)) = (gap(Harm::Drain), gap(Harm::Crash));
+        let ((drained, recomputes), (crashed, _)) = (gap(Harm::Drain), gap(Harm::Crash));
         println!("{victim:?}: a gap of {drained:.1?} if drained, and of {crashed:.1?} if crashed");
-        assert_eq!(refills, 0);
+        assert_eq!(recomputes, 0);
         assert!(drained < Duration::from_millis(2500));
     }
 }
@@ -20,7 +20,7 @@ fn a_node_that_drains_costs_no_recovery() {
 #[test]
 fn any_fault_may_strike_during_a_drain() {
     for harm in [Harm::Crash, Harm::Freeze, Harm::Isolate, Harm::Deafen, Harm::Drain] {
-        for victim in [Victim::Coordinator, Victim::Homes(0..1), Victim::Seats(0..1)] {
+        for victim in [Victim::Coordinator, Victim::ReduceTasks(0..1), Victim::Seats(0..1)] {
             tell_often(30, |calm| {
                 let second =
                     Fault { delay: Duration::from_millis(300 + 60 * calm.seed), ..for_good(40, victim.clone(), harm) };

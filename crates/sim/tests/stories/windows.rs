@@ -17,7 +17,7 @@ fn live(seed: u64) -> Scenario {
 fn run_out(scenario: &Scenario) -> Outcome {
     let outcome = scenario.run();
     assert_eq!(outcome.violation, None, "{scenario:?}");
-    assert_eq!(outcome.ledger.as_ref().expect("the job began").ending, Some(Ending::Stopped), "{scenario:?}");
+    assert_eq!(outcome.job_state.as_ref().expect("the job began").ending, Some(Ending::Stopped), "{scenario:?}");
     assert_eq!(outcome.struck_at.len(), scenario.faults.len(), "a fault missed the job: {scenario:?}");
     assert!(outcome.published_at.len() >= 60, "{scenario:?}");
     outcome
@@ -41,7 +41,7 @@ fn a_calm_stream_has_prompt_windows_and_holds_only_the_last_few() {
 
 #[test]
 fn a_window_is_under_fifteen_seconds_late_whichever_node_is_lost() {
-    for victim in [Victim::Coordinator, Victim::Homes(1..2), Victim::Seats(7..8)] {
+    for victim in [Victim::Coordinator, Victim::ReduceTasks(1..2), Victim::Seats(7..8)] {
         for (harm, seed) in [Harm::Crash, Harm::Freeze, Harm::Isolate].into_iter().cycle().zip(0..TELLINGS) {
             let outcome = run_out(&Scenario { faults: vec![for_good(40, victim.clone(), harm)], ..live(seed) });
             assert!(longest_delay(&outcome) < seconds(15), "{victim:?} {harm:?}: {:?}", longest_delay(&outcome));
@@ -50,17 +50,20 @@ fn a_window_is_under_fifteen_seconds_late_whichever_node_is_lost() {
 }
 
 #[test]
-fn homes_that_gathered_on_a_lone_survivor_spread_out_once_the_others_are_back() {
+fn reduce_tasks_that_gathered_on_a_lone_survivor_spread_out_once_the_others_are_back() {
     let outage = Fault { lasts: seconds(10), ..for_good(20, Victim::Seats(1..8), Harm::Crash) };
     for outcome in (0..TELLINGS).map(|seed| run_out(&Scenario { faults: vec![outage.clone()], ..live(seed) })) {
-        let homes = &outcome.ledger.as_ref().unwrap().homes;
-        assert_eq!(homes.iter().map(|home| home.node).collect::<BTreeSet<_>>().len(), homes.len());
-        assert!(homes.iter().all(|home| home.moves <= 3), "{homes:?}");
+        let reduce_tasks = &outcome.job_state.as_ref().unwrap().reduce_tasks;
+        assert_eq!(
+            reduce_tasks.iter().map(|reduce_task| reduce_task.node).collect::<BTreeSet<_>>().len(),
+            reduce_tasks.len()
+        );
+        assert!(reduce_tasks.iter().all(|reduce_task| reduce_task.moves <= 3), "{reduce_tasks:?}");
     }
 }
 
 #[test]
-fn a_ledger_does_not_grow_with_the_nodes_that_it_outlives() {
+fn a_job_state_does_not_grow_with_the_nodes_that_it_outlives() {
     let crash = |nth: u32| Fault {
         moment: Moment::Start,
         delay: seconds(5 + 10 * u64::from(nth)),
@@ -69,24 +72,24 @@ fn a_ledger_does_not_grow_with_the_nodes_that_it_outlives() {
         lasts: seconds(5),
     };
     let stream = live(0).stream.map(|stream| Stream { lasts: seconds(520), ..stream });
-    let ledger = run_out(&Scenario { faults: (0..50).map(crash).collect(), stream, ..live(0) }).ledger.unwrap();
-    assert!(ledger.epoch > 50);
-    assert!(ledger.costs.len() <= 16 + live(0).nodes as usize, "{} nodes are listed", ledger.costs.len());
-    assert!(ledger.costs_of_the_gone.shuffle_rows > 0);
+    let job_state = run_out(&Scenario { faults: (0..50).map(crash).collect(), stream, ..live(0) }).job_state.unwrap();
+    assert!(job_state.epoch > 50);
+    assert!(job_state.costs.len() <= 16 + live(0).nodes as usize, "{} nodes are listed", job_state.costs.len());
+    assert!(job_state.costs_of_the_gone.shuffle_rows > 0);
 }
 
 #[test]
-fn a_query_outlives_a_long_run_of_setbacks() {
+fn a_query_outlives_a_long_run_of_task_failures() {
     let hazards = Hazards { until: seconds(120), failure_percent: 100, ..Hazards::default() };
     run_out(&Scenario { hazards, ..live(0) });
 }
 
 #[test]
-fn a_home_that_has_moved_often_over_the_years_is_waited_for_no_longer() {
+fn a_reduce_task_that_has_moved_often_over_the_years_is_waited_for_no_longer() {
     let strike = |nth: u64, harm, lasts| Fault {
         moment: Moment::Start,
         delay: seconds(30 * nth),
-        victim: Victim::Homes(1..2),
+        victim: Victim::ReduceTasks(1..2),
         harm,
         lasts,
     };

@@ -23,9 +23,9 @@ use crate::operators::{Rows, rows_of, too_many_rows, whole};
 use crate::overflow::Overflow;
 use crate::program::{Destination, destination, encoded, exact};
 use crate::reducer::Listing;
-use crate::shortlist::{ROWS_IN_AN_ESTIMATE, Shortlist};
+use crate::top_k::{ROWS_IN_AN_ESTIMATE, TopK};
 use firstlight_compute::output::{Output, Part, PartWriter};
-use firstlight_compute::{ArrowRows, Finished, Pages, Reach, Shelf};
+use firstlight_compute::{ArrowRows, Coverage, Finished, Pages, ResultSpill};
 
 /// What one partition adds to an answer.
 #[derive(Serialize, Deserialize)]
@@ -37,7 +37,7 @@ struct Yield {
 
 pub(super) struct Answerer {
     ending: Ending,
-    shortlist: Shortlist,
+    top_k: TopK,
     overflow: Option<Overflow>,
     most_bytes: usize,
     columns: Vec<Column>,
@@ -52,11 +52,11 @@ impl Answerer {
         plan: &Plan,
         columns: Vec<Column>,
         no_interval: BTreeMap<String, String>,
-        shelf: &Shelf,
+        result_spill: &ResultSpill,
     ) -> Result<Answerer> {
         Ok(Answerer {
-            shortlist: Shortlist::before(&ending.operators, &ending.schema)?,
-            overflow: Overflow::before(&ending.operators, &ending.schema, plan.reducers, shelf)?,
+            top_k: TopK::before(&ending.operators, &ending.schema)?,
+            overflow: Overflow::before(&ending.operators, &ending.schema, plan.reducers, result_spill)?,
             ending,
             most_bytes: most_bytes_of_one(plan.reducers),
             columns,
@@ -66,14 +66,14 @@ impl Answerer {
         })
     }
 
-    pub(super) fn reduce(&self, pages: Pages<'_>, reach: &Reach) -> Result<Bytes> {
+    pub(super) fn reduce(&self, pages: Pages<'_>, reach: &Coverage) -> Result<Bytes> {
         encode(&match &self.destination {
             Some(to) if reach.complete && self.ending.arrival == Arrival::Ranged => self.write(pages, to)?,
             _ => self.list(pages, reach.complete)?,
         })
     }
 
-    pub(super) fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
+    pub(super) fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
         let yields = partitions.iter().map(|bytes| decode(bytes)).collect::<Result<Vec<Yield>>>()?;
         if yields.iter().any(|it| it.part.is_some()) {
             let row_count = yields.iter().map(|it| it.listing.offered as u64).sum();
@@ -109,7 +109,7 @@ impl Answerer {
             let listing = overflow.list(|sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
             return Ok(Yield { listing, part: None });
         }
-        let mut best = self.shortlist.start(exact);
+        let mut best = self.top_k.start(exact);
         for page in pages {
             best.offer(rows_of(&page?), Ok)?;
             if best.held_bytes > self.most_bytes {
@@ -138,10 +138,10 @@ impl Answerer {
         let batches = yields.iter().filter_map(|it| it.listing.rows().transpose()).collect::<Result<Vec<_>>>()?;
         let mut rows = Rows::concat(&batches)?.unwrap_or_else(|| Rows::empty(&self.ending.schema));
         if self.ending.arrival != Arrival::Whole {
-            rows = self.after_sorting(self.shortlist.rank(&rows, exact)?)?;
+            rows = self.after_sorting(self.top_k.rank(&rows, exact)?)?;
         }
         let offered = yields.iter().map(|it| it.listing.offered).sum();
-        let row_count = self.shortlist.rows_in_answer(offered).unwrap_or(rows.count);
+        let row_count = self.top_k.rows_in_answer(offered).unwrap_or(rows.count);
         Ok(Shown { rows: if exact { rows } else { rows.slice(0, ROWS_IN_AN_ESTIMATE) }, row_count })
     }
 

@@ -10,8 +10,8 @@ use super::lists::{VALUE, counted_values, ranked_values};
 use super::planner::shared_partition_keys;
 use crate::distinct::may_have_long_lists;
 use crate::error::Result;
-use crate::glimpse::{Glimpse, briefly};
 use crate::operators::{Grouping, Operator, Pipeline, Sink};
+use crate::planning_sample::{PlanningSample, briefly};
 use crate::route::Route;
 use crate::shape::{Shape, whole_routes};
 use firstlight_compute::Page;
@@ -81,8 +81,8 @@ pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
         return Ok(true);
     }
     let look = || {
-        let Some(glimpse) = Glimpse::of(plan)? else { return Ok(false) };
-        Ok(groups_reaching_coordinator(&glimpse)? > small)
+        let Some(planning_sample) = PlanningSample::of(plan)? else { return Ok(false) };
+        Ok(groups_reaching_coordinator(&planning_sample)? > small)
     };
     Ok(briefly(look)?.unwrap_or(true))
 }
@@ -118,11 +118,13 @@ fn lists(node: &Aggregate) -> impl Iterator<Item = (Expr, u64)> {
 }
 
 fn sees_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
-    let Some(glimpse) = Glimpse::of(plan)? else { return Ok(false) };
-    let Some(node) = &glimpse.shape.grouping else { return Ok(false) };
+    let Some(planning_sample) = PlanningSample::of(plan)? else { return Ok(false) };
+    let Some(node) = &planning_sample.shape.grouping else { return Ok(false) };
     let groups_by = |extra: Expr| {
         let keys = node.group_expr.iter().cloned().chain([extra.alias(VALUE)]).collect();
-        count_groups(&glimpse, &Aggregate::try_new(node.input.clone(), keys, Vec::new())?, |page| Ok(page.clone()))
+        count_groups(&planning_sample, &Aggregate::try_new(node.input.clone(), keys, Vec::new())?, |page| {
+            Ok(page.clone())
+        })
     };
     let groups = groups_by(lit(0))?;
     for (value, longest) in lists(node) {
@@ -133,12 +135,14 @@ fn sees_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     Ok(false)
 }
 
-fn groups_reaching_coordinator(glimpse: &Glimpse) -> Result<u64> {
-    let Some(first) = &glimpse.shape.grouping else { return Ok(0) };
-    let Some(second) = &glimpse.shape.regrouping else { return count_groups(glimpse, first, |page| Ok(page.clone())) };
+fn groups_reaching_coordinator(planning_sample: &PlanningSample) -> Result<u64> {
+    let Some(first) = &planning_sample.shape.grouping else { return Ok(0) };
+    let Some(second) = &planning_sample.shape.regrouping else {
+        return count_groups(planning_sample, first, |page| Ok(page.clone()));
+    };
     let (first_grouping, second) = (Grouping::new(first, false)?, Grouping::new(second, false)?);
-    let pipeline = Pipeline::new(&glimpse.shape.on_reducers)?;
-    count_groups(glimpse, first, |page| {
+    let pipeline = Pipeline::new(&planning_sample.shape.on_reducers)?;
+    count_groups(planning_sample, first, |page| {
         // A query may fail on part of its input, as at an early cut. That says nothing of its size.
         page_of(&second, |sink| pipeline.run(first_grouping.evaluate(page)?, sink))
             .or_else(|_| page_of(&second, |_| Ok(())))
@@ -147,9 +151,13 @@ fn groups_reaching_coordinator(glimpse: &Glimpse) -> Result<u64> {
 
 /// Estimates how many keys the whole table would give, as one counts fish: from how many of those in one block are
 /// seen again in another. `then` makes the page whose keys are counted out of `node`'s.
-fn count_groups(glimpse: &Glimpse, node: &Aggregate, then: impl Fn(&Page) -> Result<Page>) -> Result<u64> {
-    let (grouping, blocks) = (Grouping::new(node, false)?, glimpse.shape.needed_blocks()?);
-    let seen_in = |place: usize| then(&page_of(&grouping, |sink| glimpse.read(blocks[place], sink))?);
+fn count_groups(
+    planning_sample: &PlanningSample,
+    node: &Aggregate,
+    then: impl Fn(&Page) -> Result<Page>,
+) -> Result<u64> {
+    let (grouping, blocks) = (Grouping::new(node, false)?, planning_sample.shape.needed_blocks()?);
+    let seen_in = |place: usize| then(&page_of(&grouping, |sink| planning_sample.read(blocks[place], sink))?);
     let (here, there) = (seen_in(blocks.len() / 4)?, seen_in(blocks.len() * 3 / 4)?);
     let again = here.hashes().iter().filter(|hash| there.hashes().binary_search(hash).is_ok()).count();
     let if_none_recur = here.rows().max(there.rows()) * blocks.len();

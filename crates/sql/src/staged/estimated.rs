@@ -18,7 +18,7 @@ use crate::program::Answers;
 use crate::reducer::Listing;
 use crate::route::Route;
 use crate::shape::Shape;
-use firstlight_compute::{Finished, HashRange, Pages, Reach, Shelf, Stage, Task};
+use firstlight_compute::{Coverage, Finished, HashRange, Pages, ResultSpill, Stage, Task};
 
 /// The last stage, which hands on the aggregate's state, and what `reduce` and `finish` then make of it.
 pub(super) struct Estimated {
@@ -26,7 +26,7 @@ pub(super) struct Estimated {
     plan: Plan,
     columns: Vec<Column>,
     grouping: Grouping,
-    shelf: Shelf,
+    result_spill: ResultSpill,
     /// It has to wait for the values of the subqueries above the aggregate.
     prepared: OnceLock<Prepared>,
 }
@@ -38,25 +38,30 @@ struct Prepared {
 }
 
 impl Estimated {
-    pub(super) fn new(summit: Summit, plan: &Plan, columns: Vec<Column>, shelf: &Shelf) -> Result<Arc<Estimated>> {
+    pub(super) fn new(
+        summit: Summit,
+        plan: &Plan,
+        columns: Vec<Column>,
+        result_spill: &ResultSpill,
+    ) -> Result<Arc<Estimated>> {
         let grouping = Grouping::new(&summit.node, plan.observed_ranks > 0)?;
         Ok(Arc::new(Estimated {
             summit,
             plan: plan.clone(),
             columns,
             grouping,
-            shelf: shelf.clone(),
+            result_spill: result_spill.clone(),
             prepared: OnceLock::new(),
         }))
     }
 
-    pub(super) fn reduce(&self, state: Pages<'_>, reach: &Reach) -> Result<Bytes> {
+    pub(super) fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> Result<Bytes> {
         let unprepared = || Error::refusal("a partition was reduced before its last stage; please report this bug");
         let Prepared { answers, inlets } = self.prepared.get().ok_or_else(unprepared)?;
         encode(&(inlets, answers.reduce(&self.grouping, state, reach)?))
     }
 
-    pub(super) fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
+    pub(super) fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
         let (inlets, shares): (Vec<Bytes>, Vec<Bytes>) =
             partitions.iter().map(|bytes| decode::<(Bytes, Bytes)>(bytes)).collect::<Result<_>>()?;
         let prepared = self.prepare(|| Ok(inlets.first().cloned().unwrap_or_default()))?;
@@ -76,7 +81,7 @@ impl Estimated {
             operators.push(Operator { plan: inlet::fill_from(plan, rows)?, side: *side });
         }
         let shape = Shape::along(Route { operators, ..route.clone() });
-        let answers = Answers::new(&shape, &self.plan, self.columns.clone(), &self.shelf)?;
+        let answers = Answers::new(&shape, &self.plan, self.columns.clone(), &self.result_spill)?;
         // What a stopped task has made may be incomplete, and must not be kept for others.
         firstlight_compute::budget::check()?;
         Ok(self.prepared.get_or_init(|| Prepared { answers, inlets }))

@@ -1,7 +1,7 @@
 //! Plans an aggregate in which one group would list too many distinct values for one reducer to hold.
 //!
 //! A lone distinct count has been [spread](crate::distinct) already. One that stands beside other calls, and a
-//! percentile, cost far more to spread and take the others' intervals away, so it is done only on the evidence of a glimpse.
+//! percentile, cost far more to spread and take the others' intervals away, so it is done only on the evidence of a planning sample.
 //!
 //! Invariant: every part groups the same stored rows by the same keys, so none has two rows for a group.
 

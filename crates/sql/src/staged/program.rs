@@ -23,11 +23,11 @@ use crate::language::Query;
 use crate::lineage::Lineage;
 use crate::operators::{Operator, Rows, page_of};
 use crate::route::Route;
-use firstlight_compute::{Fetch, Finished, HashRange, Mapped, Page, Pages, Program, Reach, Shelf, Stage};
+use firstlight_compute::{Coverage, Fetch, Finished, HashRange, Mapped, Page, Pages, Program, ResultSpill, Stage};
 
 const SO_FAR: &str = "Nothing is scaled up through the stages that lead to this, so it is the value so far.";
 
-pub(crate) fn load(query: Query, plan: &Plan, shelf: &Shelf) -> Result<Arc<dyn Program>> {
+pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
     let (layout, sampled) = lay_out(&query.plan, &plan.options, plan.has_long_lists)?;
     if layout.wiring()? != plan.wiring {
         return Err(Error::refusal(
@@ -40,10 +40,10 @@ pub(crate) fn load(query: Query, plan: &Plan, shelf: &Shelf) -> Result<Arc<dyn P
     let concluder = match layout.conclusion {
         Conclusion::Rows(ending) => {
             let no_interval = sampled.map(|route| unscaled(&route, &query.columns)).unwrap_or_default();
-            Concluder::Rows(Box::new(Answerer::new(ending, plan, query.columns.clone(), no_interval, shelf)?))
+            Concluder::Rows(Box::new(Answerer::new(ending, plan, query.columns.clone(), no_interval, result_spill)?))
         }
         Conclusion::Groups(summit) => {
-            let estimated = Estimated::new(summit, plan, query.columns.clone(), shelf)?;
+            let estimated = Estimated::new(summit, plan, query.columns.clone(), result_spill)?;
             stages.push(estimated.clone());
             Concluder::Groups(estimated)
         }
@@ -166,14 +166,14 @@ impl Program for Staged {
         &self.stages
     }
 
-    fn reduce(&self, pages: Pages<'_>, reach: &Reach) -> firstlight_compute::Result<Bytes> {
+    fn reduce(&self, pages: Pages<'_>, reach: &Coverage) -> firstlight_compute::Result<Bytes> {
         Ok(match &self.concluder {
             Concluder::Rows(answerer) => answerer.reduce(pages, reach),
             Concluder::Groups(estimated) => estimated.reduce(pages, reach),
         }?)
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> firstlight_compute::Result<Finished> {
+    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> firstlight_compute::Result<Finished> {
         Ok(match &self.concluder {
             Concluder::Rows(answerer) => answerer.finish(partitions, reach),
             Concluder::Groups(estimated) => estimated.finish(partitions, reach),

@@ -6,7 +6,7 @@ use firstlight_model::{Options, Plan};
 use serde_json::{Value, json};
 
 use super::{BLOCKS, ROWS, Warehouse, at, parse, parse_intervals};
-use firstlight_compute::{Finished, Precision, Reach};
+use firstlight_compute::{Coverage, Finished, Precision};
 
 fn halfway(sql: &str, reducers: u32) -> Finished {
     let warehouse = Warehouse::new();
@@ -73,7 +73,7 @@ fn an_aggregate_of_aggregates_is_shown_so_far() {
     let answer = halfway("SELECT sum(n) AS total FROM (SELECT id // 10, count(*) AS n FROM scans GROUP BY 1)", 3);
     assert_eq!(cells(&answer), [(json!({"total": ROWS / 2}), json!({}))]);
     assert!(answer.no_interval.contains_key("total"));
-    assert_eq!(answer.precision, Precision::Settled);
+    assert_eq!(answer.precision, Precision::Usable);
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn a_cut_with_no_answer_does_not_stop_the_reducers() {
     let chunk = plan.scan.in_order().find(|chunk| chunk.id.seq == 0 && chunk.block != BLOCKS - 1).unwrap();
     let mapped = program.map(&chunk).unwrap();
     let cut = (0..plan.scan.maps()).map(|map| u32::from(map == chunk.id.map)).collect::<Vec<_>>().into();
-    let reach = Reach { cut, weight: mapped.weight, complete: false, windows: 0..0 };
+    let reach = Coverage { cut, weight: mapped.weight, complete: false, windows: 0..0 };
 
     let share = program.reduce(Box::new([Ok(mapped.page)].into_iter()), &reach).unwrap();
     assert!(program.finish(&[share], &reach).unwrap_err().to_string().contains("Divide by zero"));

@@ -27,7 +27,7 @@ use tokio::runtime::Runtime;
 use super::{Request, Tables};
 use firstlight_compute::answer::json;
 use firstlight_compute::runs::{Limits, Space};
-use firstlight_compute::{ArrowRows, Finished, HashRange, Page, Program, Reach, Result, Shelf};
+use firstlight_compute::{ArrowRows, Coverage, Finished, HashRange, Page, Program, Result, ResultSpill};
 
 const BLOCKS: u32 = 240;
 const ROWS_IN_A_BLOCK: u64 = 100;
@@ -79,7 +79,7 @@ fn depots_batch() -> RecordBatch {
 struct Warehouse {
     _folder: TempDir,
     tables: Tables,
-    shelf: Shelf,
+    result_spill: ResultSpill,
 }
 
 impl Warehouse {
@@ -101,13 +101,13 @@ impl Warehouse {
         };
         static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
         let limits = Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 };
-        let shelf = Shelf {
+        let result_spill = ResultSpill {
             space: Space::new(&folder.path().join("spills"), limits).unwrap(),
             store: SharedStore::open(folder.path().join("store").to_str().unwrap()).unwrap(),
-            prefix: "shelf".to_owned(),
+            prefix: "result spill".to_owned(),
             runtime: RUNTIME.handle().clone(),
         };
-        Warehouse { tables: BATCHES.iter().map(store).collect(), shelf, _folder: folder }
+        Warehouse { tables: BATCHES.iter().map(store).collect(), result_spill, _folder: folder }
     }
 
     fn plan(&self, sql: &str, options: Options) -> Result<Plan> {
@@ -118,7 +118,7 @@ impl Warehouse {
     fn load(&self, plan: &Plan) -> Result<Arc<dyn Program>> {
         let pinned = plan.sampled.iter().chain(&plan.whole);
         let tables = pinned.map(|table| (table.name.clone(), self.tables[&table.name].clone())).collect();
-        super::load(plan, &tables, &self.shelf)
+        super::load(plan, &tables, &self.result_spill)
     }
 
     /// The answer once the first `chunks` of the planned order are in.
@@ -131,7 +131,7 @@ impl Warehouse {
             prefixes[chunk.id.map as usize] += 1;
             weight += mapped.weight;
         }
-        let reach = Reach { cut: Cut::from(prefixes), weight, complete: chunks >= plan.scan.len(), windows: 0..0 };
+        let reach = Coverage { cut: Cut::from(prefixes), weight, complete: chunks >= plan.scan.len(), windows: 0..0 };
         if !plan.wiring.is_empty() {
             let state = (!pages.is_empty()).then(|| program.combine(&pages)).transpose()?;
             return program.finish(&stages::run(&*program, plan, state, &reach)?, &reach);

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use super::{BLOCKS, ROWS, Warehouse, count, parse};
 use firstlight_compute::runs::{Limits, Space};
-use firstlight_compute::{Feed, HashRange, Page, Pages, Program, Reach, Result, Task};
+use firstlight_compute::{Coverage, Feed, HashRange, Page, Pages, Program, Result, Task};
 
 /// `depot` is a hot key with a flood of NULLs; `kg` has NULLs; `id` is unique.
 const QUERIES: &[&str] = &[
@@ -86,7 +86,7 @@ impl Feed for Paged {
 }
 
 /// Runs a plan's stages on `state`. Gives every partition's yield.
-pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, reach: &Reach) -> Result<Vec<Bytes>> {
+pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, reach: &Coverage) -> Result<Vec<Bytes>> {
     let folder = TempDir::new().unwrap();
     let space = Space::new(folder.path(), Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 })?;
     let mut outputs: Vec<Option<Page>> = Vec::new();
@@ -187,7 +187,7 @@ fn an_aggregate_of_a_shuffled_join_has_the_estimates_and_intervals_of_one_stage(
 }
 
 #[test]
-fn neither_a_hot_key_nor_null_keys_pile_up_under_one_hash() {
+fn neither_a_hot_key_nor_null_keys_run_set_up_under_one_hash() {
     let warehouse = Warehouse::new();
     let sql = "SELECT count(*) FROM scans a LEFT JOIN (SELECT DISTINCT depot, id % 2 FROM scans) b USING (depot)";
     let plan = warehouse.plan(sql, in_stages(4)).unwrap();

@@ -1,15 +1,15 @@
 //! A job's output folder, which appears whole or not at all.
 //!
 //! Invariant: the only thing that ever touches the target is one rename, of a folder that was complete and durable
-//! before the ledger that chose it was stored. Everything else happens in a hidden folder beside the target.
+//! before the job state that chose it was stored. Everything else happens in a hidden folder beside the target.
 //!
 //! | Step | Who | In `.TARGET.TAG/` |
 //! | --- | --- | --- |
 //! | [`Output::prepare`] | the node that takes the submit | creates it, empty |
 //! | [`Output::draft`] | any attempt at any partition | writes `draft-RANDOM` |
 //! | [`Output::assemble`] | the coordinator of an epoch | links its chosen drafts into `EPOCH/`, beside `_SUCCESS` |
-//! | the commit | that coordinator | nothing: it stores the ledger that ends the job in that epoch |
-//! | [`Output::publish`] | whoever learns of that ledger | renames `EPOCH/` to the target |
+//! | the commit | that coordinator | nothing: it stores the job state that ends the job in that epoch |
+//! | [`Output::publish`] | whoever learns of that job state | renames `EPOCH/` to the target |
 //! | [`Output::discard`] | whoever learns of any ending | removes it |
 //!
 //! A retry or a zombie can only add a draft that nobody chose, or the folder of an epoch that never commits. Once the

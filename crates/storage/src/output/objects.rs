@@ -1,6 +1,6 @@
 //! Output in an object store, where there are no links, and perhaps no renames.
 //!
-//! Invariant: nothing but the parts that a stored ledger chose is ever put in the target, and `_SUCCESS` comes last.
+//! Invariant: nothing but the parts that a stored job state chose is ever put in the target, and `_SUCCESS` comes last.
 //! Every step can be repeated, by any node, at any time.
 //!
 //! An epoch's folder is a list of its drafts. On HDFS they are then gathered by renames, and the folder is renamed to

@@ -24,7 +24,7 @@ const CODED_BATCH_ROWS: usize = 1 << 17;
 pub(super) enum Form {
     /// As [`Table::batches`] says.
     Plain,
-    /// As [`Table::coded_batches`] says.
+    /// As [`Table::dictionary_batches`] says.
     Coded,
 }
 

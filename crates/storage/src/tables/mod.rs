@@ -259,7 +259,7 @@ impl Table {
 
     /// The same in larger batches, in which **any flat column may also come as `Dictionary(UInt16, _)`**. Whether it
     /// does depends only on the file. Such a dictionary has no NULL entry, and every key in it is a valid code.
-    pub fn coded_batches(&self, block: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
+    pub fn dictionary_batches(&self, block: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
         Batches::open(self, block, columns, Form::Coded)
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use super::launcher::{Errand, Launcher, Standing, Survey};
+use super::launcher::{Launcher, Standing, Survey, Task};
 use crate::cluster::folder::Folder;
 use crate::cluster::manifest::{Manifest, Member};
 use crate::output;
@@ -37,7 +37,7 @@ pub async fn keep(folder: &Folder, mut manifest: Manifest) -> Result<()> {
 }
 
 async fn follow(folder: &Folder, manifest: &mut Manifest) -> Result<Infallible> {
-    let mut launcher = Launcher::start(Errand::Keep, folder, manifest).await?;
+    let mut launcher = Launcher::start(Task::Keep, folder, manifest).await?;
     loop {
         let survey = launcher.next().await?;
         let before = manifest.nodes.clone();

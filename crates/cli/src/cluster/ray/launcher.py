@@ -259,9 +259,9 @@ def main() -> None:
     def tell(survey: dict) -> None:
         print(json.dumps(survey), file=surveys, flush=True)
 
-    if brief["errand"] == "keep":
+    if brief["task"] == "keep":
         keep(brief, tell)
-    elif brief["errand"] == "stop":
+    elif brief["task"] == "stop":
         stop(brief)
     tell({"spans_machines": any(map(is_elsewhere, machines().values()))})
 

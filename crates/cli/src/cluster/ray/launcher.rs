@@ -23,7 +23,7 @@ const KAFKA_PROPERTIES: &str = "kafka-properties";
 
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Errand {
+pub enum Task {
     /// Say once whether Ray has other machines than this.
     Look,
     /// Keep a node on each machine, and report every second.
@@ -34,7 +34,7 @@ pub enum Errand {
 
 #[derive(Serialize)]
 struct Brief {
-    errand: Errand,
+    task: Task,
     address: Option<String>,
     /// Names this cluster's actors.
     cluster: String,
@@ -78,7 +78,7 @@ pub struct Launcher {
 }
 
 impl Launcher {
-    pub async fn start(errand: Errand, folder: &Folder, manifest: &Manifest) -> Result<Launcher> {
+    pub async fn start(task: Task, folder: &Folder, manifest: &Manifest) -> Result<Launcher> {
         let program = env::var("FIRSTLIGHT_PYTHON").unwrap_or_else(|_| "python3".to_owned());
         let mut command = Command::new(&program);
         // A file, because Ray shows a driver's command line as its title.
@@ -88,7 +88,7 @@ impl Launcher {
         let advice = || format!("cannot run {program}; name a Python that has Ray in FIRSTLIGHT_PYTHON");
         let mut python = command.kill_on_drop(true).spawn().with_context(advice)?;
         let (mut lifeline, output) = python.stdin.take().zip(python.stdout.take()).context("it has no pipes")?;
-        let brief = serde_json::to_string(&Brief::new(errand, folder, manifest)?)? + "\n";
+        let brief = serde_json::to_string(&Brief::new(task, folder, manifest)?)? + "\n";
         // If Python has already ended, the next survey says so.
         lifeline.write_all(brief.as_bytes()).await.ok();
         Ok(Launcher { python, _lifeline: lifeline, surveys: BufReader::new(output).lines() })
@@ -103,7 +103,7 @@ impl Launcher {
 }
 
 impl Brief {
-    fn new(errand: Errand, folder: &Folder, manifest: &Manifest) -> Result<Brief> {
+    fn new(task: Task, folder: &Folder, manifest: &Manifest) -> Result<Brief> {
         let (settings, digest) = (&manifest.settings, firstlight_node::digest_of(manifest.token.as_bytes()));
         let mut secrets = BTreeMap::new();
         for file in fs::read_dir(folder.secrets())? {
@@ -120,7 +120,7 @@ impl Brief {
         }
         let variables = env::vars_os().filter_map(|(name, it)| name.into_string().ok().zip(it.into_string().ok()));
         Ok(Brief {
-            errand,
+            task,
             address: settings.ray.clone(),
             cluster: digest.to_string()[..12].to_owned(),
             folder: folder.path().to_owned(),

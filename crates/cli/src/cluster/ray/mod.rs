@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use self::keeper::survey_path;
 pub use self::keeper::{KEEPER, keep};
-use self::launcher::{Errand, Launcher, Standing, Survey};
+use self::launcher::{Launcher, Standing, Survey, Task};
 use super::folder::Folder;
 use super::manifest::{Manifest, Member, Shared};
 use super::up::{Report, is_seen_by_all, sights};
@@ -63,7 +63,7 @@ pub async fn up(folder: &Folder, given: Shared) -> Result<Report> {
 /// A new cluster listens beyond loopback, with TLS, if Ray has other machines than this one.
 async fn found(folder: &Folder, settings: Shared) -> Result<Manifest> {
     let mut manifest = Manifest { token: super::new_token(), ca: None, nodes: Vec::new(), settings };
-    if Launcher::start(Errand::Look, folder, &manifest).await?.next().await?.spans_machines {
+    if Launcher::start(Task::Look, folder, &manifest).await?.next().await?.spans_machines {
         manifest.settings.tls |= !manifest.settings.allows_plain_text();
         ensure!(
             manifest.settings.is_networked(),
@@ -119,7 +119,7 @@ pub async fn down(folder: &Folder) -> Result<usize> {
     folder.end(&[KEEPER.to_owned()])?;
     let manifest = Manifest::read(folder.path())?;
     let count = living(folder, &manifest).await.len();
-    let through_ray = async { Launcher::start(Errand::Stop, folder, &manifest).await?.next().await };
+    let through_ray = async { Launcher::start(Task::Stop, folder, &manifest).await?.next().await };
     if !matches!(timeout(STOP_TIMEOUT, through_ray).await, Ok(Ok(_))) {
         output::note("Ray did not answer, so the nodes are asked themselves.");
     }

@@ -25,7 +25,7 @@ const UNIT_BIT: usize = UNIT_PLACE * DIGIT_BITS;
 /// With `codes`, each row has one of the `values`, and otherwise the next.
 pub(super) fn add_floats(values: &[f64], codes: Option<&[u16]>, routes: &[u32], groups: usize) -> Result<ArrayRef> {
     let bit = |exponent| exponent + UNIT_BIT - EXPONENT_BIAS;
-    let reach = Reach::of(values);
+    let reach = Coverage::of(values);
     let specials = specials(reach.finite, values.iter().map(|&value| special::of(value)), codes, routes, groups);
     let terms = values.iter().map(|&value| {
         let (significand, exponent) = split(value);
@@ -43,8 +43,8 @@ pub(super) fn add_products(
     groups: usize,
 ) -> Result<ArrayRef> {
     let bit = |x_exponent: usize, y_exponent: usize| x_exponent + y_exponent + UNIT_BIT - 2 * EXPONENT_BIAS;
-    let x_reach = Reach::of(x);
-    let y_reach = if std::ptr::eq(x, y) { x_reach } else { Reach::of(y) };
+    let x_reach = Coverage::of(x);
+    let y_reach = if std::ptr::eq(x, y) { x_reach } else { Coverage::of(y) };
     let flags =
         x.iter().zip(y).map(|(x, y)| if x.is_finite() && y.is_finite() { special::NONE } else { special::of(x * y) });
     let specials = specials(x_reach.finite && y_reach.finite, flags, codes, routes, groups);
@@ -136,14 +136,14 @@ fn specials(
 
 /// The exponents of the least and the greatest magnitudes in a column, zeros and NaNs aside.
 #[derive(Clone, Copy)]
-struct Reach {
+struct Coverage {
     least: usize,
     greatest: usize,
     finite: bool,
 }
 
-impl Reach {
-    fn of(values: &[f64]) -> Reach {
+impl Coverage {
+    fn of(values: &[f64]) -> Coverage {
         // The compiler turns independent lanes, and comparisons of just this form, into vector instructions.
         const LANES: usize = 8;
         let (mut least, mut greatest, mut zeros) = ([f64::MAX; LANES], [0.0; LANES], [0.0; LANES]);
@@ -161,7 +161,7 @@ impl Reach {
         }
         let greatest = greatest.into_iter().fold(0.0, f64::max);
         let least = least.into_iter().fold(greatest, f64::min);
-        Reach { least: split(least).1, greatest: split(greatest).1, finite: zeros == [0.0; LANES] }
+        Coverage { least: split(least).1, greatest: split(greatest).1, finite: zeros == [0.0; LANES] }
     }
 }
 

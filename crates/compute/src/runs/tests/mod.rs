@@ -1,8 +1,8 @@
 //! Runs are tested against recomputing, with a program whose state shows exactly which chunks went into it.
 
 mod codec;
-mod piles;
 mod room;
+mod run_sets;
 mod slices;
 
 use std::collections::BTreeMap;
@@ -19,7 +19,7 @@ use firstlight_model::{Chunk, ChunkId, Failure, Label, mix};
 use tempfile::TempDir;
 
 use super::*;
-use crate::{Finished, HashRange, Mapped, Page, Pages, Program, Reach, Result};
+use crate::{Coverage, Finished, HashRange, Mapped, Page, Pages, Program, Result};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -63,14 +63,14 @@ impl Tally {
         }
     }
 
-    fn add_chunk(&self, pile: &Pile, chunk: u32) -> Result<()> {
-        pile.add_page(&label(chunk..chunk + 1), page(&self.rows([chunk])))
+    fn add_chunk(&self, run_set: &RunSet, chunk: u32) -> Result<()> {
+        run_set.add_page(&label(chunk..chunk + 1), page(&self.rows([chunk])))
     }
 
-    fn pile(&self, space: &Space, purpose: Purpose, chunks: Range<u32>) -> Pile {
-        let pile = Pile::new(space, purpose);
-        chunks.for_each(|chunk| self.add_chunk(&pile, chunk).unwrap());
-        pile
+    fn run_set(&self, space: &Space, purpose: Purpose, chunks: Range<u32>) -> RunSet {
+        let run_set = RunSet::new(space, purpose);
+        chunks.for_each(|chunk| self.add_chunk(&run_set, chunk).unwrap());
+        run_set
     }
 
     #[track_caller]
@@ -97,11 +97,11 @@ impl Program for Tally {
         unreachable!("runs only combine")
     }
 
-    fn reduce(&self, _: Pages<'_>, _: &Reach) -> Result<Bytes> {
+    fn reduce(&self, _: Pages<'_>, _: &Coverage) -> Result<Bytes> {
         unreachable!("runs only combine")
     }
 
-    fn finish(&self, _: &[Bytes], _: &Reach) -> Result<Finished> {
+    fn finish(&self, _: &[Bytes], _: &Coverage) -> Result<Finished> {
         unreachable!("runs only combine")
     }
 }

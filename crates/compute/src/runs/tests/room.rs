@@ -15,12 +15,12 @@ fn flip_a_bit(path: &PathBuf) {
 fn state_many_times_the_budget_is_held_and_merged_within_it() {
     let (space, _folder) = space(MIB, u64::MAX);
     let tally = Tally::new(10_000, u64::MAX);
-    let pile = Pile::new(&space, Purpose::Reducing);
+    let run_set = RunSet::new(&space, Purpose::Reducing);
     for chunk in 0..60 {
-        tally.add_chunk(&pile, chunk).unwrap();
+        tally.add_chunk(&run_set, chunk).unwrap();
         assert!(space.usage(Purpose::Reducing).memory_bytes <= MIB * 3 / 4);
     }
-    let snapshot = pile.take();
+    let snapshot = run_set.take();
     assert!(snapshot.bytes() > 10 * MIB);
 
     for page in snapshot.read(HashRange::ALL, &tally) {
@@ -56,14 +56,14 @@ fn pages_are_split_by_bytes_but_never_within_a_hash() {
 }
 
 #[test]
-fn an_idle_writer_gives_up_its_memory_to_a_busy_pile() {
+fn an_idle_writer_gives_up_its_memory_to_a_busy_run_set() {
     let (space, _folder) = space(MIB, u64::MAX);
     let tally = Tally::new(10_000, u64::MAX);
     let mut idle = RunWriter::new(&space, Purpose::Reducing);
     idle.push(page(&tally.rows([0]))).unwrap();
     assert_eq!(space.usage(Purpose::Reducing).disk_bytes, 0);
 
-    let _busy = tally.pile(&space, Purpose::Mapping, 0..40);
+    let _busy = tally.run_set(&space, Purpose::Mapping, 0..40);
 
     assert!(space.usage(Purpose::Reducing).memory_bytes < 40 * KIB);
     assert!(collect(idle.finish().unwrap().read(HashRange::ALL)).unwrap() == tally.rows([0]));
@@ -73,8 +73,8 @@ fn an_idle_writer_gives_up_its_memory_to_a_busy_pile() {
 fn kept_runs_are_evicted_oldest_first_unless_held_for_more() {
     let (space, _folder) = space(256 * KIB, 2 * MIB);
     let tally = Tally::new(5000, u64::MAX);
-    let parcel = |chunk: u32| tally.pile(&space, Purpose::Mapping, chunk..chunk + 1).take();
-    let committed = Pile::new(&space, Purpose::Reducing);
+    let parcel = |chunk: u32| tally.run_set(&space, Purpose::Mapping, chunk..chunk + 1).take();
+    let committed = RunSet::new(&space, Purpose::Reducing);
     let shared = parcel(0);
     committed.absorb(&shared).unwrap();
     let shared = shared.kept();
@@ -95,7 +95,7 @@ fn maps_pause_while_reducers_still_have_room_and_resume_when_parcels_leave() {
     for disk_bytes in [0, 4 * MIB] {
         let (space, _folder) = space(MIB, disk_bytes);
         let tally = Tally::new(2000, u64::MAX);
-        let (open, committed) = (Pile::new(&space, Purpose::Mapping), Pile::new(&space, Purpose::Reducing));
+        let (open, committed) = (RunSet::new(&space, Purpose::Mapping), RunSet::new(&space, Purpose::Reducing));
         (0..).take_while(|_| space.has_room_to_map()).for_each(|chunk| tally.add_chunk(&open, chunk).unwrap());
         let backlog = open.label().len() as u32;
 
@@ -115,48 +115,48 @@ fn maps_pause_while_reducers_still_have_room_and_resume_when_parcels_leave() {
 fn a_disk_that_is_really_full_evicts_kept_runs_and_then_fails_cleanly() {
     let (space, folder) = space(256 * KIB, u64::MAX);
     let tally = Tally::new(5000, u64::MAX);
-    let kept = tally.pile(&space, Purpose::Kept, 0..8).take();
-    let pile = tally.pile(&space, Purpose::Reducing, 0..1);
+    let kept = tally.run_set(&space, Purpose::Kept, 0..8).take();
+    let run_set = tally.run_set(&space, Purpose::Reducing, 0..1);
     for file in spills(&folder).len()..100 {
         std::os::unix::fs::symlink("/dev/full", folder.path().join(format!("{file}.spill"))).unwrap();
     }
 
-    assert_transient((1..9).try_for_each(|chunk| tally.add_chunk(&pile, chunk)), "is full");
+    assert_transient((1..9).try_for_each(|chunk| tally.add_chunk(&run_set, chunk)), "is full");
 
     assert!(kept.is_gone());
-    tally.assert_stands_for_its_label(&pile.snapshot());
+    tally.assert_stands_for_its_label(&run_set.snapshot());
 }
 
 #[test]
 fn a_compaction_that_cannot_write_changes_nothing() {
     let (space, folder) = space(0, u64::MAX);
     let tally = Tally::new(5000, 2000);
-    let pile = tally.pile(&space, Purpose::Reducing, 0..4);
+    let run_set = tally.run_set(&space, Purpose::Reducing, 0..4);
     for file in [4, 5] {
         fs::create_dir(folder.path().join(format!("{file}.spill"))).unwrap();
     }
 
-    pile.compact(&tally).unwrap();
+    run_set.compact(&tally).unwrap();
     assert!(tally.combined_rows.load(Relaxed) > 0);
-    assert!(collect(pile.read_and_compact(&tally).1).unwrap() == tally.rows(0..4));
+    assert!(collect(run_set.read_and_compact(&tally).1).unwrap() == tally.rows(0..4));
 
-    assert_eq!(pile.snapshot().runs.len(), 4);
-    tally.assert_stands_for_its_label(&pile.snapshot());
+    assert_eq!(run_set.snapshot().runs.len(), 4);
+    tally.assert_stands_for_its_label(&run_set.snapshot());
 }
 
 #[test]
 fn a_flipped_bit_fails_every_read_that_needs_the_page_and_no_other() {
     let (space, folder) = space(0, u64::MAX);
     let tally = Tally::new(20_000, 8000);
-    let pile = tally.pile(&space, Purpose::Reducing, 0..4);
+    let run_set = tally.run_set(&space, Purpose::Reducing, 0..4);
     let damaged = spills(&folder).remove(0);
     flip_a_bit(&damaged);
 
-    assert_transient(pile.compact(&tally), "checksum");
-    assert_transient(collect(pile.read_and_compact(&tally).1), "checksum");
-    assert_transient(collect(pile.snapshot().read(HashRange::ALL, &tally)), "checksum");
-    assert!(collect(pile.snapshot().read(HashRange::of(0, 8), &tally)).is_ok());
+    assert_transient(run_set.compact(&tally), "checksum");
+    assert_transient(collect(run_set.read_and_compact(&tally).1), "checksum");
+    assert_transient(collect(run_set.snapshot().read(HashRange::ALL, &tally)), "checksum");
+    assert!(collect(run_set.snapshot().read(HashRange::of(0, 8), &tally)).is_ok());
 
     flip_a_bit(&damaged);
-    tally.assert_stands_for_its_label(&pile.snapshot());
+    tally.assert_stands_for_its_label(&run_set.snapshot());
 }

@@ -2,9 +2,9 @@
 
 use super::*;
 
-fn slice_of(space: &Space, pile: &Pile, tally: &Tally, range: HashRange) -> Run {
+fn slice_of(space: &Space, run_set: &RunSet, tally: &Tally, range: HashRange) -> Run {
     let mut writer = RunWriter::new(space, Purpose::Kept);
-    for page in pile.snapshot().read(range, tally).map(Result::unwrap) {
+    for page in run_set.snapshot().read(range, tally).map(Result::unwrap) {
         writer.push_encoded(page.clone(), &encode(&page).unwrap()).unwrap();
     }
     writer.finish().unwrap()
@@ -15,48 +15,48 @@ fn slices_replace_the_runs_once_every_hash_is_in_one() {
     for memory_bytes in [MIB, 64 * MIB] {
         let (space, folder) = space(memory_bytes, u64::MAX);
         let tally = Tally::new(4000, 50_000);
-        let pile = tally.pile(&space, Purpose::Mapping, 0..20);
+        let run_set = tally.run_set(&space, Purpose::Mapping, 0..20);
         let before = space.usage(Purpose::Mapping).total_bytes();
         // The second is sent twice, as after a loss.
         for (range, runs) in [(2, 20), (0, 20), (0, 20), (1, 3)].map(|(at, runs)| (HashRange::of(at, 3), runs)) {
-            pile.note_slice(&label(0..20), range, slice_of(&space, &pile, &tally, range));
-            assert_eq!(pile.snapshot().runs.len(), runs);
-            tally.assert_stands_for_its_label(&pile.snapshot());
+            run_set.note_slice(&label(0..20), range, slice_of(&space, &run_set, &tally, range));
+            assert_eq!(run_set.snapshot().runs.len(), runs);
+            tally.assert_stands_for_its_label(&run_set.snapshot());
         }
         assert!(memory_bytes == MIB || space.usage(Purpose::Mapping).total_bytes() < before / 2);
         assert_eq!(space.usage(Purpose::Kept), Usage::default());
 
-        drop(pile);
+        drop(run_set);
         assert_eq!(space.usage(Purpose::Mapping), Usage::default());
         assert!(spills(&folder).is_empty());
     }
 }
 
 #[test]
-fn slices_of_a_pile_that_has_since_grown_replace_nothing() {
+fn slices_of_a_run_set_that_has_since_grown_replace_nothing() {
     let (space, _folder) = space(64 * MIB, 0);
     let tally = Tally::new(100, 100);
-    let pile = tally.pile(&space, Purpose::Mapping, 0..3);
+    let run_set = tally.run_set(&space, Purpose::Mapping, 0..3);
     let [low, high] = [0, 1].map(|partition| HashRange::of(partition, 2));
-    let late = slice_of(&space, &pile, &tally, low);
-    pile.note_slice(&label(0..3), low, late.clone());
+    let late = slice_of(&space, &run_set, &tally, low);
+    run_set.note_slice(&label(0..3), low, late.clone());
 
-    tally.add_chunk(&pile, 3).unwrap();
-    pile.note_slice(&label(0..4), high, slice_of(&space, &pile, &tally, high));
-    pile.note_slice(&label(0..3), low, late);
-    tally.assert_stands_for_its_label(&pile.snapshot());
+    tally.add_chunk(&run_set, 3).unwrap();
+    run_set.note_slice(&label(0..4), high, slice_of(&space, &run_set, &tally, high));
+    run_set.note_slice(&label(0..3), low, late);
+    tally.assert_stands_for_its_label(&run_set.snapshot());
 }
 
 #[test]
 fn a_slice_that_was_evicted_replaces_nothing() {
     let (space, _folder) = space(0, u64::MAX);
     let tally = Tally::new(100, 100);
-    let pile = tally.pile(&space, Purpose::Mapping, 0..3);
-    let slice = slice_of(&space, &pile, &tally, HashRange::ALL);
+    let run_set = tally.run_set(&space, Purpose::Mapping, 0..3);
+    let slice = slice_of(&space, &run_set, &tally, HashRange::ALL);
     assert!(space.evict_a_kept_run());
 
-    pile.note_slice(&label(0..3), HashRange::ALL, slice);
-    tally.assert_stands_for_its_label(&pile.snapshot());
+    run_set.note_slice(&label(0..3), HashRange::ALL, slice);
+    tally.assert_stands_for_its_label(&run_set.snapshot());
 }
 
 #[test]
@@ -64,9 +64,9 @@ fn repeats_are_counted_whether_or_not_they_have_been_merged_away() {
     for (keys, expected) in [(u64::MAX, 0.0..0.01), (30_000, 1.0..6.0)] {
         let (space, _folder) = space(MIB, u64::MAX);
         let tally = Tally::new(4000, keys);
-        let pile = tally.pile(&space, Purpose::Mapping, 0..20);
-        let before = pile.repeats().unwrap();
-        collect(pile.read_and_compact(&tally).1).unwrap();
-        assert!([before, pile.repeats().unwrap()].iter().all(|repeats| expected.contains(repeats)), "{before}");
+        let run_set = tally.run_set(&space, Purpose::Mapping, 0..20);
+        let before = run_set.repeats().unwrap();
+        collect(run_set.read_and_compact(&tally).1).unwrap();
+        assert!([before, run_set.repeats().unwrap()].iter().all(|repeats| expected.contains(repeats)), "{before}");
     }
 }

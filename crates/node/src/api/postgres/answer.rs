@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::api::jobs;
 use crate::cluster::access::Caller;
 use crate::jobs::event::{Delivery, MoreRows};
-use crate::jobs::follow::{Start, current_ledger, follow};
+use crate::jobs::follow::{Start, current_job_state, follow};
 use crate::jobs::job::Job;
 use crate::jobs::submit::{self, Accepted};
 use crate::node::Context;
@@ -176,8 +176,8 @@ impl Answer {
             return Err(Failure::Transient(format!("{node} is cut off from job {job}; connect to another node")).into());
         }
         sleep(FOLLOW_PAUSE).await;
-        if let Ok(ledger) = current_ledger(&self.context, &self.job).await {
-            self.events = follow(self.context.clone(), self.job.clone(), Start::After(0, Box::new(ledger)));
+        if let Ok(job_state) = current_job_state(&self.context, &self.job).await {
+            self.events = follow(self.context.clone(), self.job.clone(), Start::After(0, Box::new(job_state)));
         }
         Ok(())
     }

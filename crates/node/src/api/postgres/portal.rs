@@ -17,7 +17,7 @@ use super::answer::{Answer, Piece, check_types};
 use super::session::Session;
 use crate::cluster::quarantine;
 use crate::jobs::submit;
-use crate::scheduler::Lane;
+use crate::scheduler::Priority;
 
 pub(super) struct Portal {
     kind: Kind,
@@ -191,7 +191,7 @@ impl Session<'_> {
             let (context, statement) = (&server.context, quarantine::Statement::new(&world.user, &sql));
             // It blocks, and plans with as deep a stack as any query.
             let answer = move || Ok((catalog::answer(&sql, &world), turn).0);
-            let answering = context.pool.run_reading(Lane::Quick, statement.account(context, None), true, answer);
+            let answering = context.pool.run_reading(Priority::Quick, statement.account(context, None), true, answer);
             statement.unless_quarantined(context, answering).await?
         };
         self.unless_stopped(asking).await.map_err(|error| bound.locate(error))

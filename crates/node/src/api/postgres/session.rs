@@ -19,7 +19,7 @@ use super::portal::Portal;
 use super::wire::Wire;
 use crate::cluster::access::Caller;
 use crate::jobs::submit;
-use crate::scheduler::Lane;
+use crate::scheduler::Priority;
 
 /// A longer text is split on a compute thread, so as not to hold up the network's.
 const SHORT_TEXT_BYTES: usize = 16 << 10;
@@ -148,7 +148,7 @@ impl<'a> Session<'a> {
         if text.len() <= SHORT_TEXT_BYTES {
             return Statement::split(&text);
         }
-        self.server.context.pool.run(Lane::Quick, async move { Ok(Statement::split(&text)) }).await?
+        self.server.context.pool.run(Priority::Quick, async move { Ok(Statement::split(&text)) }).await?
     }
 
     async fn run_simple(&mut self, text: String) -> Result<()> {

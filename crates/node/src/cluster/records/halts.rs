@@ -1,6 +1,6 @@
 //! Stored reasons why a job must stop, or a statement must not be planned.
 //!
-//! Only a job's coordinator writes its ledger, and a job may have none just when it has to be stopped. So any node may
+//! Only a job's coordinator writes its job state, and a job may have none just when it has to be stopped. So any node may
 //! write one of these keys instead. Every node watches them, and reads them before it starts, so looking one up costs
 //! no round trip.
 //!
@@ -95,8 +95,8 @@ impl Records {
             let HaltRecord { halt, written, .. } = decode(&entry.value)?;
             let is_spent = match halt {
                 Halt::Statement(_) => (Utc::now() - written).to_std().is_ok_and(|age| age > QUARANTINE),
-                Halt::Cancelled(job) | Halt::Fatal(job) => match self.ledger(job).await? {
-                    Some(ledger) => ledger.value.ending.is_some(),
+                Halt::Cancelled(job) | Halt::Fatal(job) => match self.job_state(job).await? {
+                    Some(job_state) => job_state.value.ending.is_some(),
                     // It has either not begun, or been collected.
                     None => self.plan(job).await?.is_none(),
                 },

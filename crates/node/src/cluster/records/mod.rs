@@ -3,15 +3,15 @@
 //! | Where | Key | Holds | Written |
 //! | --- | --- | --- | --- |
 //! | metadata | `plans/JOB` | the plan, with the build and a digest of the request that made it; in the end, a tombstone | once each |
-//! | metadata | `ledgers/JOB` | the ledger | by the coordinator, each time in place of the version that it knows |
-//! | metadata | `running/JOB` | who coordinates it | as a hint, so that orphans are found without reading ledgers |
+//! | metadata | `job_states/JOB` | the job state | by the coordinator, each time in place of the version that it knows |
+//! | metadata | `running/JOB` | who coordinates it | as a hint, so that orphans are found without reading job states |
 //! | metadata | `ended/JOB` | what listings say of it | before its hint is deleted |
 //! | metadata | `halts/…` | a [reason to stop](halts), such as a cancel | by any node |
 //! | metadata | `outputs/RANDOM` | a plan that has an output | before its hidden folder is made; it stays until the job has ended |
 //! | metadata | `names/NAME` | which continuous job is called that | before its plan, unless a running job has it |
-//! | shared | `results/JOB/EPOCH-NONCE` | the last event, and then the rows of a large answer | before the ledger that ends the job, which makes it the result |
+//! | shared | `results/JOB/EPOCH-NONCE` | the last event, and then the rows of a large answer | before the job state that ends the job, which makes it the result |
 //! | shared | `checkpoints/JOB/PARTITION-NONCE/SEQ` | a label and its state | by any reducer, unfenced: a label cannot go stale |
-//! | shared | `checkpoints/JOB/shelf/NONCE/NAME` | rows of a large exact answer | by its reducers, and by its coordinator |
+//! | shared | `checkpoints/JOB/result_spill/NONCE/NAME` | rows of a large exact answer | by its reducers, and by its coordinator |
 //!
 //! `NONCE` is the plan's, so what an earlier plan with the same job id left behind is never read.
 
@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, JobId, NodeId, Partition, Plan};
-use firstlight_protocol::Ledger;
+use firstlight_protocol::JobState;
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
 use firstlight_storage::shared::SharedStore;
 use futures::{StreamExt, TryStreamExt};
@@ -122,8 +122,8 @@ impl Records {
         }
     }
 
-    pub(crate) async fn ledger(&self, job: JobId) -> Result<Option<Stored<Ledger>>, Failure> {
-        self.get(&format!("ledgers/{job}")).await
+    pub(crate) async fn job_state(&self, job: JobId) -> Result<Option<Stored<JobState>>, Failure> {
+        self.get(&format!("job_states/{job}")).await
     }
 
     pub(crate) async fn name(&self, name: &str) -> Result<Option<Stored<Holder>>, Failure> {
@@ -141,10 +141,10 @@ impl Records {
     }
 
     /// The jobs that have begun, and have not been cleared up after.
-    pub(crate) async fn current_jobs(&self) -> Result<Vec<(JobId, Plan, Ledger)>, Failure> {
+    pub(crate) async fn current_jobs(&self) -> Result<Vec<(JobId, Plan, JobState)>, Failure> {
         let read = async |job| {
-            let (plan, ledger) = tokio::try_join!(self.plan(job), self.ledger(job))?;
-            Ok::<_, Failure>(plan.zip(ledger).map(|(plan, ledger)| (job, plan, ledger.value)))
+            let (plan, job_state) = tokio::try_join!(self.plan(job), self.job_state(job))?;
+            Ok::<_, Failure>(plan.zip(job_state).map(|(plan, job_state)| (job, plan, job_state.value)))
         };
         let jobs = by_job::<Hint>(&self.meta.list("running/").await?).into_keys();
         let found: Vec<_> = futures::stream::iter(jobs).map(read).buffered(READS_AT_ONCE).try_collect().await?;
@@ -161,16 +161,16 @@ impl Records {
             .collect())
     }
 
-    /// Rule 5: stores `ledger` only in place of `previous`. `None` means that another coordinator has the job.
+    /// Rule 5: stores `job_state` only in place of `previous`. `None` means that another coordinator has the job.
     ///
     /// It waits out any outage, because a write that seemed to fail may have happened, and only the store can say.
-    pub(crate) async fn replace_ledger(
+    pub(crate) async fn replace_job_state(
         &self,
         job: JobId,
         previous: Option<Version>,
-        ledger: &Ledger,
+        job_state: &JobState,
     ) -> Option<Version> {
-        let (key, bytes) = (format!("ledgers/{job}"), encode(ledger));
+        let (key, bytes) = (format!("job_states/{job}"), encode(job_state));
         let attempt = async || match self.meta.put_if(&key, previous, bytes.clone()).await? {
             Put::Written(version) => Ok(Some(version)),
             // The conflict may be with an earlier try of this very write.
@@ -181,7 +181,7 @@ impl Records {
         loop {
             match attempt().await {
                 Ok(version) => return version,
-                Err(failure) => tracing::warn!(%job, %failure, "cannot store the ledger; the job waits"),
+                Err(failure) => tracing::warn!(%job, %failure, "cannot store the job state; the job waits"),
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -220,7 +220,7 @@ impl Records {
     pub(crate) async fn sweep(&self) -> Result<(), Failure> {
         let jobs = self.store.branches("checkpoints").await?;
         for job in jobs.iter().filter_map(|name| name.parse().ok()).filter(|&job| !self.seems_running(job)) {
-            if self.ledger(job).await?.is_some_and(|ledger| ledger.value.ending.is_some()) {
+            if self.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_some()) {
                 self.delete_checkpoints(job).await?;
             }
         }
@@ -231,18 +231,18 @@ impl Records {
         self.store.delete_prefix(&format!("checkpoints/{job}")).await
     }
 
-    /// Saves a job's last event, as the first frame of its result. If its rows are `shelved`, their frames follow it.
+    /// Saves a job's last event, as the first frame of its result. If its rows are `spilled`, their frames follow it.
     pub(crate) async fn save_result(
         &self,
         job: &Job,
         epoch: u32,
         event: &EncodedEvent,
-        shelved: Option<&str>,
+        spilled: Option<&str>,
     ) -> Result<(), Failure> {
         let mut writer = self.store.writer(&result_key(job, epoch))?;
         writer.write(event.to_bytes()).await?;
-        if let Some(shelved) = shelved {
-            let mut rows = self.store.reader(shelved).await?.ok_or_else(|| result_is_gone(job.id))?;
+        if let Some(spilled) = spilled {
+            let mut rows = self.store.reader(spilled).await?.ok_or_else(|| result_is_gone(job.id))?;
             while let Some(frame) = rows.next().await? {
                 writer.write(frame).await?;
             }
@@ -269,8 +269,8 @@ pub(crate) fn checkpoint_prefix(job: &Job, partition: Partition) -> String {
 }
 
 /// It is among the checkpoints, and so is deleted with them.
-pub(crate) fn shelf_prefix(job: &Job) -> String {
-    format!("checkpoints/{}/shelf/{:016x}", job.id, job.plan.nonce)
+pub(crate) fn result_spill_prefix(job: &Job) -> String {
+    format!("checkpoints/{}/result_spill/{:016x}", job.id, job.plan.nonce)
 }
 
 fn result_is_gone(job: JobId) -> Failure {

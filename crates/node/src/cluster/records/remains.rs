@@ -14,7 +14,7 @@ use super::{Holder, PlanRecord, Records, Stored, by_job};
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::hosting::log_prefix;
 
-/// A job that has been cleared up after. It is small, so that a day's jobs can be listed without their ledgers.
+/// A job that has been cleared up after. It is small, so that a day's jobs can be listed without their job states.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ended {
     pub(crate) at: DateTime<Utc>,
@@ -42,7 +42,7 @@ impl Records {
     pub(crate) async fn collect(&self, job: JobId, ended: Version) -> Result<bool, Failure> {
         let key = format!("plans/{job}");
         if let Some(Stored { value: PlanRecord::Made { .. }, version }) = self.get(&key).await? {
-            let has_ended = self.ledger(job).await?.is_some_and(|ledger| ledger.value.ending.is_some());
+            let has_ended = self.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_some());
             let tombstone = encode(&PlanRecord::Tombstone(Utc::now()));
             if !has_ended || self.meta.put_if(&key, Some(version), tombstone).await? == Put::Conflict {
                 return Ok(false);
@@ -60,14 +60,14 @@ impl Records {
 
     async fn delete_remains(&self, job: JobId) -> Result<(), Failure> {
         self.store.delete_prefix(&format!("results/{job}")).await?;
-        // The events go before the debuts, without which a reader could take a deposed coordinator's copy.
+        // The events go before the epoch starts, without which a reader could take a deposed coordinator's copy.
         self.store.delete_prefix(&format!("windows/{job}/events")).await?;
         self.store.delete_prefix(&format!("windows/{job}")).await?;
         self.store.delete_prefix(&log_prefix(job)).await?;
         self.delete_checkpoints(job).await?;
-        let key = format!("ledgers/{job}");
+        let key = format!("job_states/{job}");
         match self.meta.get(&key).await? {
-            Some(ledger) => self.meta.delete_if(&key, ledger.version).await.map(drop),
+            Some(job_state) => self.meta.delete_if(&key, job_state.version).await.map(drop),
             None => Ok(()),
         }
     }

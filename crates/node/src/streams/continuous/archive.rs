@@ -2,8 +2,8 @@
 //!
 //! | Key | Holds | Written |
 //! | --- | --- | --- |
-//! | `windows/JOB/events/SEQ-EPOCH-NONCE` | a window's event, with its rows as Arrow | by that epoch's coordinator, before the ledger that publishes it |
-//! | `windows/JOB/debuts/SEQ-EPOCH-NONCE` | nothing: the key says where that epoch's windows begin | likewise, once |
+//! | `windows/JOB/events/SEQ-EPOCH-NONCE` | a window's event, with its rows as Arrow | by that epoch's coordinator, before the job state that publishes it |
+//! | `windows/JOB/epoch_starts/SEQ-EPOCH-NONCE` | nothing: the key says where that epoch's windows begin | likewise, once |
 //! | `windows/JOB/table/NONCE/FIRST-LAST-RANDOM.parquet` | published windows' rows | by the first query that needs them |
 //!
 //! Invariant: an event is read only under the epoch that published it. Every reader, live or late, is
@@ -17,7 +17,7 @@ use bytes::Bytes;
 use firstlight_compute::windows::TableFile;
 use firstlight_model::api::{Event, JobSummary};
 use firstlight_model::{Failure, JobId, Plan};
-use firstlight_protocol::{Debut, Published};
+use firstlight_protocol::{EpochStart, Published};
 use firstlight_sql::Tables;
 use firstlight_storage::tables::Table;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
@@ -26,7 +26,7 @@ use super::named;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::Job;
 use crate::node::Context;
-use crate::scheduler::Lane;
+use crate::scheduler::Priority;
 
 const READS_AT_ONCE: usize = 8;
 
@@ -42,21 +42,25 @@ pub(super) async fn save(
     context.records.store().put(&event_key(job, seq, epoch), event.to_bytes()).await
 }
 
-pub(super) async fn save_debut(context: &Context, job: &Job, Debut { seq, epoch }: Debut) -> Result<(), Failure> {
-    let key = format!("windows/{}/debuts/{seq}-{epoch}-{:016x}", job.id, job.plan.nonce);
+pub(super) async fn save_epoch_start(
+    context: &Context,
+    job: &Job,
+    EpochStart { seq, epoch }: EpochStart,
+) -> Result<(), Failure> {
+    let key = format!("windows/{}/epoch_starts/{seq}-{epoch}-{:016x}", job.id, job.plan.nonce);
     context.records.store().put(&key, Bytes::new()).await
 }
 
-async fn debuts(context: &Context, job: &Job) -> Result<Vec<Debut>, Failure> {
+async fn epoch_starts(context: &Context, job: &Job) -> Result<Vec<EpochStart>, Failure> {
     let own_suffix = format!("-{:016x}", job.plan.nonce);
     let parse = |key: &String| {
         let (seq, epoch) = key.strip_suffix(&own_suffix)?.rsplit('/').next()?.split_once('-')?;
-        Some(Debut { seq: seq.parse().ok()?, epoch: epoch.parse().ok()? })
+        Some(EpochStart { seq: seq.parse().ok()?, epoch: epoch.parse().ok()? })
     };
-    let keys = context.records.store().list(&format!("windows/{}/debuts", job.id)).await?;
-    let mut debuts: Vec<Debut> = keys.iter().filter_map(parse).collect();
-    debuts.sort_unstable();
-    Ok(debuts)
+    let keys = context.records.store().list(&format!("windows/{}/epoch_starts", job.id)).await?;
+    let mut epoch_starts: Vec<EpochStart> = keys.iter().filter_map(parse).collect();
+    epoch_starts.sort_unstable();
+    Ok(epoch_starts)
 }
 
 /// The events of the published windows after the first `seen`, in order.
@@ -73,8 +77,9 @@ pub(crate) fn windows_after<'a>(
     };
     let events = async move {
         let first = seen.saturating_add(1);
-        let debuts = if published.needs_debuts(first) { debuts(context, job).await? } else { Vec::new() };
-        let authors = (first..=published.count()).map(move |seq| (seq, published.author(seq, &debuts)));
+        let epoch_starts =
+            if published.needs_epoch_starts(first) { epoch_starts(context, job).await? } else { Vec::new() };
+        let authors = (first..=published.count()).map(move |seq| (seq, published.author(seq, &epoch_starts)));
         Ok(futures::stream::iter(authors).map(read).buffered(READS_AT_ONCE))
     };
     events.try_flatten_stream()
@@ -114,13 +119,16 @@ fn job_in(table: &str) -> Option<JobId> {
 }
 
 async fn table_of(context: &Context, id: JobId, name: &str) -> Result<Option<Arc<Table>>, Failure> {
-    let (plan, ledger) = tokio::try_join!(context.records.plan(id), context.records.ledger(id))?;
+    let (plan, job_state) = tokio::try_join!(context.records.plan(id), context.records.job_state(id))?;
     // A program may have read what analysts cannot, so its windows are theirs only if its author named it.
     let is_open = |plan: &Plan| {
         !plan.work.is_foreign() || plan.options.name.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(name))
     };
     let Some(plan) = plan.filter(|plan| plan.continuous.is_some() && is_open(plan)) else { return Ok(None) };
-    let published = ledger.and_then(|ledger| ledger.value.course).map(|course| course.published).unwrap_or_default();
+    let published = job_state
+        .and_then(|job_state| job_state.value.window_progress)
+        .map(|window_progress| window_progress.published)
+        .unwrap_or_default();
     let job = context.jobs.share(id, Arc::new(plan));
     let schema = job.program(context).await?.schema();
 
@@ -148,7 +156,7 @@ async fn file_of(
 ) -> Result<Bytes, Failure> {
     let events = windows_after(context, job, published, seqs.start() - 1).take(seqs.count());
     let add = |mut file: TableFile, event: EncodedEvent| {
-        context.pool.run(Lane::Quick, async move {
+        context.pool.run(Priority::Quick, async move {
             let Event::Window(window) = event.decode()? else {
                 return Err(Failure::Permanent("a stored window is some other event".to_owned()));
             };

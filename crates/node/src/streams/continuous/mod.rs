@@ -3,12 +3,12 @@
 //! | Module | Role |
 //! | --- | --- |
 //! | `planning` | gives a plan its stream, its first window and its name |
-//! | `steward` | does what a coordinator asks: finds the next milestone, makes and saves windows |
+//! | `window_driver` | does what a coordinator asks: finds the next target frontier, makes and saves windows |
 //! | `archive` | published windows, for followers and as a table |
 
 mod archive;
 mod planning;
-mod steward;
+mod window_driver;
 
 use std::sync::Arc;
 
@@ -21,11 +21,11 @@ use tokio::runtime::Handle;
 
 pub(crate) use self::archive::{add_tables, reads_windows_of, windows_after};
 pub(crate) use self::planning::{Wanted, claim_name, named, refuse_live_tables};
-pub(crate) use self::steward::{Reaped, Steward};
+pub(crate) use self::window_driver::{Reaped, WindowDriver};
 use crate::jobs::hosting;
 use crate::jobs::job::Job;
 use crate::node::Context;
-use crate::scheduler::Lane;
+use crate::scheduler::Priority;
 
 /// The code of a continuous job. `tables` are those that it joins to.
 pub(crate) async fn load(
@@ -41,7 +41,7 @@ pub(crate) async fn load(
             let (sql, plan) = (sql.clone(), job.plan.clone());
             let may_wait = tables.values().any(|table| table.is_remote());
             let load = move || sql::load_per_window(&sql, &plan, &tables, windowing);
-            context.pool.run_reading(Lane::Of(job.id), job.account(context), may_wait, load).await?
+            context.pool.run_reading(Priority::Of(job.id), job.account(context), may_wait, load).await?
         }
         Work::Program(program) => {
             let table = Arc::new(Table::without_rows((**stream.schema()).clone())?);

@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use chrono::{DateTime, TimeDelta, Utc};
 use firstlight_model::stream::{DAWN, micros};
-use firstlight_model::{Continuous, Failure, JobId, Milestone, Plan, Scan, Since, Source, Windowing};
+use firstlight_model::{Continuous, Failure, JobId, Plan, Scan, Since, Source, TargetFrontier, Windowing};
 use firstlight_sql::{Tables, WindowCall};
 use firstlight_storage::streams::Stream;
 
 use super::archive::job_behind;
-use super::steward::chunk_count;
+use super::window_driver::chunk_count;
 use crate::cluster::catalog::is_plain;
 use crate::cluster::records::Holder;
 use crate::node::Context;
@@ -82,7 +82,7 @@ impl Wanted {
             }
         }
         let end = start.positions.iter().map(|position| chunk_count(position.seq)).collect::<Result<Vec<_>, _>>()?;
-        let start = Milestone { end: end.into(), first_open, is_behind: true };
+        let start = TargetFrontier { end: end.into(), first_open, is_behind: true };
         let nodes = context.membership.members().iter().count() as u32;
         plan.reducers = options.reducers.unwrap_or(nodes.clamp(1, REDUCERS_MAX));
         (plan.sampled, plan.scan) = (None, Scan::new(plan.scan.seed(), stream.partitions(), []));
@@ -104,7 +104,7 @@ pub(crate) async fn refuse_live_tables(context: &Context, tables: &Tables) -> Re
         let what = if context.catalog.of_stream(&name.to_lowercase()).await?.is_some() {
             "a stream's table"
         } else if let Some(job) = job_behind(context, name).await?
-            && context.records.ledger(job).await?.is_none_or(|ledger| ledger.value.ending.is_none())
+            && context.records.job_state(job).await?.is_none_or(|job_state| job_state.value.ending.is_none())
         {
             "the windows of a query that is still running"
         } else {
@@ -147,8 +147,8 @@ pub(crate) async fn claim_name(
     if let Some(Holder { job: Some(holder), since, .. }) = stored.as_ref().map(|stored| &stored.value)
         && *holder != job
     {
-        let ledger = records.ledger(*holder).await?.map(|ledger| ledger.value);
-        let has_ended = ledger.as_ref().is_some_and(|ledger| ledger.ending.is_some());
+        let job_state = records.job_state(*holder).await?.map(|job_state| job_state.value);
+        let has_ended = job_state.as_ref().is_some_and(|job_state| job_state.ending.is_some());
         match records.plan(*holder).await? {
             None if Utc::now() - since < CLAIM_LIFE => return Err(busy()),
             Some(theirs) if !has_ended && (&theirs.work, &theirs.user) == (&plan.work, &plan.user) => {
@@ -158,7 +158,10 @@ pub(crate) async fn claim_name(
                 let advice = format!("choose another name, or run `firstlight cancel {name}` first");
                 return Err(Failure::Permanent(format!("another query called {name} is running: {advice}")));
             }
-            _ => windows_before += ledger.and_then(|ledger| ledger.course).map_or(0, |it| it.published.count()),
+            _ => {
+                windows_before +=
+                    job_state.and_then(|job_state| job_state.window_progress).map_or(0, |it| it.published.count())
+            }
         }
     }
     if let Some(continuous) = &mut plan.continuous {

@@ -10,7 +10,7 @@ use firstlight_sql::{self as sql, Request};
 use parquet::arrow::ArrowWriter;
 
 use super::*;
-use crate::scheduler::Lane;
+use crate::scheduler::Priority;
 
 const ROWS: u64 = 100_000;
 
@@ -42,7 +42,7 @@ async fn a_chunk_has_the_same_bytes_on_nodes_with_different_threads_and_memory()
         // By the third time, the large node reads columns that it has kept decoded.
         for _ in 0..3 {
             let program = context.jobs.share(JobId(1), plan.clone()).program(context).await.unwrap();
-            let page = context.pool.run(Lane::Quick, async move { program.map(&chunk) }).await.unwrap().page;
+            let page = context.pool.run(Priority::Quick, async move { program.map(&chunk) }).await.unwrap().page;
             assert!(page.rows() > 1_000);
             outputs.push(encode(&page).unwrap());
         }

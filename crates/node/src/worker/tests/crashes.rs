@@ -35,7 +35,7 @@ async fn run_job(folder: &Path, method: &str) -> Ending {
     let program = Some(UserProgram { input: Source::Lines(folder.join("text").to_str().unwrap().into()), code });
     let (submission, abandoned) = (Submission { program, ..Submission::default() }, Default::default());
     let accepted = submit::submit(cluster.first(), "ann", Some(b"key"), submission, &abandoned).await.unwrap();
-    cluster.last_ledger(accepted.job.id).await.ending.unwrap()
+    cluster.last_job_state(accepted.job.id).await.ending.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use bytes::Bytes;
-use firstlight_compute::{Finished, Mapped, Page, Pages, Program, Reach};
+use firstlight_compute::{Coverage, Finished, Mapped, Page, Pages, Program};
 use firstlight_model::api::Submission;
 use firstlight_model::{Chunk, Code, Source, UserProgram};
 use firstlight_programs::Setup;
@@ -48,13 +48,13 @@ impl Program for Troublemaker {
         Page::interleave(pages)
     }
 
-    fn reduce(&self, state: Pages<'_>, _: &Reach) -> Result<Bytes> {
+    fn reduce(&self, state: Pages<'_>, _: &Coverage) -> Result<Bytes> {
         assert_eq!(state.count(), 1);
         self.enter("reduce");
         Ok(Bytes::new())
     }
 
-    fn finish(&self, _: &[Bytes], _: &Reach) -> Result<Finished> {
+    fn finish(&self, _: &[Bytes], _: &Coverage) -> Result<Finished> {
         self.enter("finish");
         Ok(Finished::empty())
     }
@@ -81,7 +81,7 @@ async fn a_call_that_hangs_is_tried_three_times_and_costs_the_node_no_thread() {
         let program = Some(UserProgram { input: Source::Lines(input.to_str().unwrap().into()), code });
         let (submission, abandoned) = (Submission { program, ..Submission::default() }, Default::default());
         let accepted = submit::submit(cluster.first(), "ann", None, submission, &abandoned);
-        match cluster.last_ledger(accepted.await.unwrap().job.id).await.ending.unwrap() {
+        match cluster.last_job_state(accepted.await.unwrap().job.id).await.ending.unwrap() {
             Ending::Failed(why) if times == 9 => assert!(why.contains(&format!("{method} of sleeper hung")), "{why}"),
             ending => assert_eq!((ending, times < 3), (Ending::Finished, true), "{method}"),
         }
@@ -107,7 +107,7 @@ async fn loading_a_program_is_charged_to_its_job() {
     let program = Some(UserProgram { input: Source::Lines(input.to_str().unwrap().into()), code });
     let (submission, abandoned) = (Submission { program, ..Submission::default() }, Default::default());
     let ending = match submit::submit(cluster.first(), "ann", None, submission, &abandoned).await {
-        Ok(accepted) => format!("{:?}", cluster.last_ledger(accepted.job.id).await.ending),
+        Ok(accepted) => format!("{:?}", cluster.last_job_state(accepted.job.id).await.ending),
         Err(refusal) => format!("{refusal:?}"),
     };
     assert!(ending.contains("ran out of memory"), "{ending}");

@@ -13,7 +13,7 @@ use chrono::Utc;
 use firstlight_compute::runs::{Purpose, Usage};
 use firstlight_compute::{Result, Task};
 use firstlight_model::{Failure, JobId, Options, Plan, Scan, StageId, Work};
-use firstlight_protocol::{Ending, Ledger};
+use firstlight_protocol::{Ending, JobState};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::Notify;
@@ -70,10 +70,10 @@ impl Cluster {
         id
     }
 
-    async fn last_ledger(&self, job: JobId) -> Ledger {
+    async fn last_job_state(&self, job: JobId) -> JobState {
         let ended = async {
             loop {
-                match self.first().records.ledger(job).await.unwrap() {
+                match self.first().records.job_state(job).await.unwrap() {
                     Some(stored) if stored.value.ending.is_some() => return stored.value,
                     _ => sleep(Duration::from_millis(10)).await,
                 }
@@ -139,13 +139,13 @@ async fn stages_spill_and_a_constant_one_runs_once() {
     };
     let job = cluster.submit(hook).await;
 
-    let ledger = cluster.last_ledger(job).await;
-    assert_eq!(ledger.ending, Some(Ending::Finished));
-    let moves = ledger.stats().partitions_rebuilt as usize;
+    let job_state = cluster.last_job_state(job).await;
+    assert_eq!(job_state.ending, Some(Ending::Finished));
+    let moves = job_state.stats().partitions_rebuilt as usize;
     let constant_runs = runs.lock().iter().filter(|(stage, _)| *stage == PRICES).count();
-    assert!(ledger.commit.seq > 1 && constant_runs <= PARTITIONS as usize + moves, "{constant_runs} runs");
+    assert!(job_state.commit.seq > 1 && constant_runs <= PARTITIONS as usize + moves, "{constant_runs} runs");
     assert!(cluster.first().space.spilled_bytes() > 0);
-    assert!(ledger.stats().shuffle_rows > 1_000_000, "the million prices are not in {:?}", ledger.stats());
+    assert!(job_state.stats().shuffle_rows > 1_000_000, "the million prices are not in {:?}", job_state.stats());
     cluster.until_all_is_freed().await;
 }
 
@@ -164,7 +164,7 @@ async fn a_node_may_die_in_any_stage_and_only_its_part_is_redone() {
         timeout(FOREVER, reached.notified()).await.unwrap();
         cluster.nodes.remove(victim).shutdown().await;
 
-        assert_eq!(cluster.last_ledger(job).await.ending, Some(Ending::Finished));
+        assert_eq!(cluster.last_job_state(job).await.ending, Some(Ending::Finished));
         prices.lock().sort_unstable();
         assert_eq!(*prices.lock(), Vec::from_iter(0..PARTITIONS), "the survivors read each part of the table once");
         cluster.until_all_is_freed().await;
@@ -180,7 +180,7 @@ async fn an_endless_stage_shares_its_thread_and_stops_on_cancel() {
     timeout(FOREVER, reached.notified()).await.unwrap();
 
     let other = cluster.submit(|_, _, _| Ok(())).await;
-    assert_eq!(cluster.last_ledger(other).await.ending, Some(Ending::Finished));
+    assert_eq!(cluster.last_job_state(other).await.ending, Some(Ending::Finished));
     submit::cancel(cluster.first(), endless).await.unwrap();
     cluster.jobs.clear();
     until(|| Arc::strong_count(&reached) == 1).await;
@@ -194,7 +194,7 @@ async fn an_endless_estimate_does_not_keep_the_exact_answer_waiting() {
         false => Ok(()),
     };
     let job = cluster.submit(hook).await;
-    assert_eq!(cluster.last_ledger(job).await.ending, Some(Ending::Finished));
+    assert_eq!(cluster.last_job_state(job).await.ending, Some(Ending::Finished));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -206,7 +206,7 @@ async fn a_stage_that_fails_for_good_fails_its_job_only_at_the_last_cut() {
             _ => Ok(()),
         };
         let job = cluster.submit(hook).await;
-        assert_eq!(cluster.last_ledger(job).await.ending, Some(ending));
+        assert_eq!(cluster.last_job_state(job).await.ending, Some(ending));
     }
     cluster.until_all_is_freed().await;
 }

@@ -13,7 +13,7 @@ use arrow::array::{AsArray, RecordBatch, UInt32Array, UInt64Array};
 use arrow::datatypes::UInt64Type;
 use bytes::Bytes;
 use firstlight_compute::{
-    Feed, Finished, HashRange, Mapped, Page, Pages, Precision, Program, Reach, Result, Stage, Task,
+    Coverage, Feed, Finished, HashRange, Mapped, Page, Pages, Precision, Program, Result, Stage, Task,
 };
 use firstlight_model::{Chunk, ChunkId, Failure, Input, StageId, Wiring, mix};
 
@@ -74,11 +74,11 @@ impl Program for Sales {
         &self.stages
     }
 
-    fn reduce(&self, pages: Pages<'_>, _: &Reach) -> Result<Bytes> {
+    fn reduce(&self, pages: Pages<'_>, _: &Coverage) -> Result<Bytes> {
         Ok(encode(&collect(pages)?))
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Reach) -> Result<Finished> {
+    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
         if reach.complete && !self.has_hiccupped.swap(true, Relaxed) {
             return Err(Failure::Transient("the disk is busy".to_owned()));
         }
@@ -91,7 +91,7 @@ impl Program for Sales {
         assert!(!self.was_ever_wrong.fetch_or(found != expected, Relaxed), "an estimate was wrong");
         assert_eq!(found, expected);
         let plain = Finished { row_count: found.len() as u64, ..Finished::empty() };
-        Ok(Finished { precision: Precision::Rough, ..plain })
+        Ok(Finished { precision: Precision::Imprecise, ..plain })
     }
 }
 

@@ -77,7 +77,8 @@ fn coded_columns_equal_what_was_written_however_their_pages_are_laid_out() {
         let table = site.index();
         assert!(table.block_count() > 1 || case % 3 == 0 || distinct > 1_000, "case {case} was not split");
         for (column, written) in written.iter().enumerate() {
-            let batches = (0..table.block_count()).flat_map(|block| table.coded_batches(block, &[column]).unwrap());
+            let batches =
+                (0..table.block_count()).flat_map(|block| table.dictionary_batches(block, &[column]).unwrap());
             let read: Vec<ArrayRef> = batches.map(|batch| batch.unwrap().column(0).clone()).collect();
             assert!(read.iter().all(|array| array.as_dictionary_opt::<UInt16Type>().is_some()));
             assert_eq!(Vec::from_iter(read.iter().flat_map(|array| shown(array))), shown(written), "case {case}");

@@ -16,7 +16,7 @@ use super::error::Result;
 use super::operators::{Expression, Operator, Rows};
 use super::route::Route;
 
-pub(super) struct Sieve {
+pub(super) struct ScanFilter {
     pub whole: Mesh,
     /// What is left of it in the blocks that are marked.
     rest: Option<(Mesh, Vec<bool>)>,
@@ -33,14 +33,14 @@ pub(super) struct Mesh {
     live: Vec<bool>,
 }
 
-impl Sieve {
-    /// The row-wise operators of `route` that come after its sieve.
+impl ScanFilter {
+    /// The row-wise operators of `route` that come after its scan filter.
     pub(super) fn operators_after(route: &Route) -> &[Operator] {
         &route.row_wise()[usize::from(!conditions_of(route).is_empty())..]
     }
 
     /// `live` marks the scan's columns that those operators read.
-    pub(super) fn new(route: &Route, scan: &Scan, live: &[bool]) -> Result<Sieve> {
+    pub(super) fn new(route: &Route, scan: &Scan, live: &[bool]) -> Result<ScanFilter> {
         let conditions = conditions_of(route);
         let (mut doubtful, mut foregone) = (Vec::new(), vec![true; route.table.block_count() as usize]);
         for &condition in &conditions {
@@ -53,7 +53,7 @@ impl Sieve {
             }
         }
         let rest = (doubtful.len() < conditions.len()).then(|| Mesh::new(route, &doubtful, live)).transpose()?;
-        Ok(Sieve { whole: Mesh::new(route, &conditions, live)?, rest: rest.map(|mesh| (mesh, foregone)) })
+        Ok(ScanFilter { whole: Mesh::new(route, &conditions, live)?, rest: rest.map(|mesh| (mesh, foregone)) })
     }
 
     pub(super) fn mesh_for(&self, block: BlockId) -> &Mesh {

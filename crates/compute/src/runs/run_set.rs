@@ -1,6 +1,6 @@
-//! Piles: state that grows, shared among threads.
+//! Run sets: state that grows, shared among threads.
 //!
-//! Invariant: whenever the lock is free, the pile's runs stand for exactly its label. A label and its runs enter
+//! Invariant: whenever the lock is free, the run set's runs stand for exactly its label. A label and its runs enter
 //! together, once they are stored. A compaction leaves its inputs in place until its output is whole, and then swaps
 //! them in one step, so one that fails or is abandoned changes nothing.
 
@@ -20,7 +20,7 @@ use super::space::Space;
 use crate::{HashRange, Page, Pages, Program, Result};
 
 /// A label, and the runs that stand for it.
-pub struct Pile {
+pub struct RunSet {
     space: Space,
     state: Mutex<State>,
 }
@@ -31,7 +31,7 @@ struct State {
     /// The runs that are in no compaction, from the smallest.
     idle: Vec<Run>,
     compactions: Vec<Compaction>,
-    /// What has been added since the last call of [`Pile::compact`].
+    /// What has been added since the last call of [`RunSet::compact`].
     added_bytes: u64,
     /// All that have ever been added.
     added_rows: u64,
@@ -39,7 +39,7 @@ struct State {
     slices: BTreeMap<u64, (u64, Run)>,
 }
 
-/// A merge of some of a pile's runs, made in steps.
+/// A merge of some of a run set's runs, made in steps.
 struct Compaction {
     inputs: Vec<Run>,
     /// Absent while a thread has its turn.
@@ -82,10 +82,10 @@ impl State {
     }
 }
 
-impl Pile {
-    /// An empty pile, whose runs will be held for `purpose`.
-    pub fn new(space: &Space, purpose: Purpose) -> Pile {
-        Pile { space: space.clone(), state: Mutex::new(State::empty(purpose)) }
+impl RunSet {
+    /// An empty run set, whose runs will be held for `purpose`.
+    pub fn new(space: &Space, purpose: Purpose) -> RunSet {
+        RunSet { space: space.clone(), state: Mutex::new(State::empty(purpose)) }
     }
 
     /// The chunks that it now stands for.
@@ -93,7 +93,7 @@ impl Pile {
         self.state.lock().label.clone()
     }
 
-    /// Adds the page that stands for `label`. It may spill. After an error, the pile is as it was.
+    /// Adds the page that stands for `label`. It may spill. After an error, the run set is as it was.
     pub fn add_page(&self, label: &Label, page: Page) -> Result<()> {
         let purpose = self.state.lock().purpose;
         self.add(label, Run::write(&self.space, purpose, [Ok(page)])?)
@@ -115,19 +115,19 @@ impl Pile {
         Ok(())
     }
 
-    /// The pile as it is now. This never waits for a compaction.
+    /// The run set as it is now. This never waits for a compaction.
     pub fn snapshot(&self) -> Snapshot {
         self.state.lock().snapshot()
     }
 
-    /// The pile as it is now, leaving it empty: whatever is being added is in one or the other.
+    /// The run set as it is now, leaving it empty: whatever is being added is in one or the other.
     pub fn take(&self) -> Snapshot {
         let mut state = self.state.lock();
         let empty = State::empty(state.purpose);
         mem::replace(&mut *state, empty).snapshot()
     }
 
-    /// From now on, holds the pile only for recovery: [`Snapshot::kept`], in place.
+    /// From now on, holds the run set only for recovery: [`Snapshot::kept`], in place.
     pub fn keep(&self) {
         let mut state = self.state.lock();
         let Snapshot { label, runs } = state.snapshot();
@@ -135,7 +135,7 @@ impl Pile {
         state.hold(&runs);
     }
 
-    /// Takes `run` as what reading `range` gave, when the pile stood for `label`. Once it has such a slice for every
+    /// Takes `run` as what reading `range` gave, when the run set stood for `label`. Once it has such a slice for every
     /// hash, they replace its runs. So a parcel that has been sent is held as it was sent: merged, and encoded.
     pub fn note_slice(&self, label: &Label, range: HashRange, run: Run) {
         let mut state = self.state.lock();
@@ -157,7 +157,7 @@ impl Pile {
         drop(state);
     }
 
-    /// About how many of the rows that were added repeat a key, for each key. A small pile is not looked at.
+    /// About how many of the rows that were added repeat a key, for each key. A small run set is not looked at.
     pub fn repeats(&self) -> Option<f32> {
         let state = self.state.lock();
         let (snapshot, added_rows) = (state.snapshot(), state.added_rows);
@@ -181,10 +181,10 @@ impl Pile {
         Ok(())
     }
 
-    /// Reads the whole pile as it is now, and says what that stands for. If it pays, and the pages are read to their
+    /// Reads the whole run set as it is now, and says what that stands for. If it pays, and the pages are read to their
     /// end, they replace the runs that they came from, so that the next read has less to merge.
     ///
-    /// The last read of a pile has nothing to gain from this: read its [`Pile::snapshot`] instead.
+    /// The last read of a run set has nothing to gain from this: read its [`RunSet::snapshot`] instead.
     pub fn read_and_compact<'a>(&'a self, program: &'a dyn Program) -> (Label, Pages<'a>) {
         let (snapshot, mut turn) = self.snapshot_with_turn();
         let mut merged = snapshot.read(HashRange::ALL, program);
@@ -241,19 +241,19 @@ impl Pile {
 
 /// One thread's turn at a compaction. Dropping it before its end abandons the compaction.
 struct Turn<'a> {
-    pile: &'a Pile,
+    run_set: &'a RunSet,
     inputs: Vec<Run>,
     /// Absent once the turn has ended.
     output: Option<RunWriter>,
 }
 
 impl<'a> Turn<'a> {
-    fn at(pile: &'a Pile, compaction: &mut Compaction) -> Turn<'a> {
+    fn at(run_set: &'a RunSet, compaction: &mut Compaction) -> Turn<'a> {
         let output = compaction.progress.take().map(|progress| progress.output);
-        Turn { pile, inputs: compaction.inputs.clone(), output }
+        Turn { run_set, inputs: compaction.inputs.clone(), output }
     }
 
-    /// Where its compaction is, unless the pile has been taken or kept meanwhile.
+    /// Where its compaction is, unless the run set has been taken or kept meanwhile.
     fn position(&self, state: &State) -> Option<usize> {
         state.compactions.iter().position(|compaction| compaction.inputs[0].is(&self.inputs[0]))
     }
@@ -264,12 +264,12 @@ impl<'a> Turn<'a> {
             tracing::debug!(%failure, "gave up a compaction");
             return false;
         }
-        self.position(&self.pile.state.lock()).is_some()
+        self.position(&self.run_set.state.lock()).is_some()
     }
 
     /// Pauses the compaction, or commits it if there are no hashes left.
     fn end_at(mut self, reached: u64) {
-        let mut state = self.pile.state.lock();
+        let mut state = self.run_set.state.lock();
         let (Some(output), Some(position)) = (self.output.take(), self.position(&state)) else { return };
         if reached < HashRange::ALL.end {
             state.compactions[position].progress = Some(Progress { output, reached });
@@ -285,7 +285,7 @@ impl<'a> Turn<'a> {
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         if self.output.is_some() {
-            let mut state = self.pile.state.lock();
+            let mut state = self.run_set.state.lock();
             self.position(&state).into_iter().for_each(|position| state.abandon(position));
         }
     }

@@ -1,6 +1,6 @@
-//! The ledger: everything decided about a running job, in one record of the metadata store.
+//! The job state: everything decided about a running job, in one record of the metadata store.
 //!
-//! Invariant: each stored ledger replaces exactly the one before it, so revisions, epochs, shift ids and cuts each form
+//! Invariant: each stored job state replaces exactly the one before it, so revisions, epochs, map task ids and cuts each form
 //! one history, whoever wrote them. A new coordinator needs nothing else, and no worker's progress is lost with the old.
 
 use std::collections::BTreeMap;
@@ -11,14 +11,14 @@ use firstlight_model::api::Stats;
 use firstlight_model::{Cut, Label, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
-use crate::{Closing, Course, Terms};
+use crate::{Closing, JobSpec, WindowProgress};
 
-/// A home that has answered for so many cuts has shown that its partition is not too large for it.
+/// A reducer that has answered for so many cuts has shown that its partition is not too large for it.
 const LASTING_CUTS: u64 = 8;
 
 /// The stored state of a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct JobState {
     /// Rises with every write.
     pub revision: u64,
     /// Rises whenever a coordinator takes the job.
@@ -28,19 +28,19 @@ pub struct Ledger {
     /// What is committed.
     pub commit: Commit,
     /// How far it has got, if it is continuous.
-    pub course: Option<Course>,
+    pub window_progress: Option<WindowProgress>,
     /// Where each partition is reduced. Empty until first placed.
-    pub homes: Vec<Home>,
+    pub reduce_tasks: Vec<ReduceTask>,
     /// Who maps what.
-    pub shifts: Vec<Shift>,
-    /// The id of the next shift.
-    pub next_shift: ShiftId,
+    pub map_tasks: Vec<MapTask>,
+    /// The id of the next map task.
+    pub next_map_task: MapTaskId,
     /// Whether an estimate has been good enough that the job need no longer go first.
-    pub settled: bool,
+    pub usable: bool,
     /// While the job opens, only chunks of a lower rank are mapped.
     pub horizon: Option<u32>,
     /// Transient failures since the last answer.
-    pub setbacks: u32,
+    pub task_failures: u32,
     /// Coordinators that gave the job up since the last answer.
     pub resigned: Vec<NodeId>,
     /// Chunks that were mapped and never committed, because their node was lost or they lost a race.
@@ -49,29 +49,29 @@ pub struct Ledger {
     pub costs: BTreeMap<NodeId, Costs>,
     /// The sum for nodes that have left a continuous job, and are no longer listed.
     pub costs_of_the_gone: Costs,
-    /// How the job ended. No ledger follows one that has this.
+    /// How the job ended. No job state follows one that has this.
     pub ending: Option<Ending>,
 }
 
-impl Ledger {
-    /// The ledger of a job that has not begun.
-    pub(crate) fn blank(terms: &Terms, coordinator: NodeId) -> Ledger {
-        let start = terms.continuous.as_ref().map(|continuous| &continuous.start);
-        let complete = terms.scan.is_empty() && start.is_none();
-        let cut = start.map_or_else(|| Cut::start(terms.scan.maps()), |start| start.end.clone());
+impl JobState {
+    /// The job state of a job that has not begun.
+    pub(crate) fn blank(spec: &JobSpec, coordinator: NodeId) -> JobState {
+        let start = spec.continuous.as_ref().map(|continuous| &continuous.start);
+        let complete = spec.scan.is_empty() && start.is_none();
+        let cut = start.map_or_else(|| Cut::start(spec.scan.maps()), |start| start.end.clone());
         let (tally, closing) = (Tally::default(), start.map(Closing::starting_at));
-        Ledger {
+        JobState {
             revision: 0,
             epoch: 0,
             coordinator,
             commit: Commit { seq: u64::from(complete), cut, tally, parcels: Vec::new(), complete, closing },
-            course: start.map(Course::starting_at),
-            homes: Vec::new(),
-            shifts: Vec::new(),
-            next_shift: 0,
-            settled: terms.blocking || start.is_some(),
+            window_progress: start.map(WindowProgress::starting_at),
+            reduce_tasks: Vec::new(),
+            map_tasks: Vec::new(),
+            next_map_task: 0,
+            usable: spec.blocking || start.is_some(),
             horizon: None,
-            setbacks: 0,
+            task_failures: 0,
             resigned: Vec::new(),
             chunks_discarded: 0,
             costs: BTreeMap::new(),
@@ -81,8 +81,8 @@ impl Ledger {
     }
 
     /// The same job in a new epoch. Once that is stored, every write of an earlier coordinator fails.
-    pub fn taken_over_by(self, coordinator: NodeId) -> Ledger {
-        Ledger { epoch: self.epoch + 1, coordinator, ..self }
+    pub fn taken_over_by(self, coordinator: NodeId) -> JobState {
+        JobState { epoch: self.epoch + 1, coordinator, ..self }
     }
 
     /// Whether the job may be taken from a coordinator that does not respond, and yet holds a lease. Two sides of a
@@ -91,9 +91,9 @@ impl Ledger {
         self.epoch <= 2
     }
 
-    /// Whether `home` is where its partition is now.
-    pub(crate) fn has_home(&self, home: Home) -> bool {
-        self.homes.get(home.partition as usize) == Some(&home)
+    /// Whether `reduce_task` is where its partition is now.
+    pub(crate) fn has_reduce_task(&self, reduce_task: ReduceTask) -> bool {
+        self.reduce_tasks.get(reduce_task.partition as usize) == Some(&reduce_task)
     }
 
     /// What the job has cost so far.
@@ -104,7 +104,7 @@ impl Ledger {
             shuffle_rows: sum(|costs| costs.shuffle_rows),
             chunks_rerun: self.chunks_discarded + sum(|costs| costs.chunks_recomputed),
             recovery_fetches: sum(|costs| costs.fetches),
-            partitions_rebuilt: self.homes.iter().map(|home| u64::from(home.moves)).sum(),
+            partitions_rebuilt: self.reduce_tasks.iter().map(|reduce_task| u64::from(reduce_task.moves)).sum(),
         }
     }
 }
@@ -150,12 +150,12 @@ impl AddAssign for Tally {
 
 /// Where a partition is reduced. A partition that moves starts empty, even if it comes back to the same node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Home {
+pub struct ReduceTask {
     /// The partition.
     pub partition: Partition,
     /// The node.
     pub node: NodeId,
-    /// How many homes the partition had before this one.
+    /// How many reducers the partition had before this one.
     pub moves: u32,
     /// How many of those moves still earn it patience.
     pub recent_moves: u32,
@@ -165,37 +165,37 @@ pub struct Home {
     pub since: u64,
 }
 
-impl Home {
-    pub(crate) fn first(partition: Partition, node: NodeId) -> Home {
-        Home { partition, node, moves: 0, recent_moves: 0, slow_moves: 0, since: 0 }
+impl ReduceTask {
+    pub(crate) fn first(partition: Partition, node: NodeId) -> ReduceTask {
+        ReduceTask { partition, node, moves: 0, recent_moves: 0, slow_moves: 0, since: 0 }
     }
 
-    /// The partition's next home. A continuous job sees moves without end, so there a home that lasted wipes the slate.
-    pub(crate) fn moved_to(self, node: NodeId, was_slow: bool, commit: &Commit) -> Home {
+    /// The partition's next reducer. A continuous job sees moves without end, so there a reducer that lasted wipes the slate.
+    pub(crate) fn moved_to(self, node: NodeId, was_slow: bool, commit: &Commit) -> ReduceTask {
         let has_lasted = commit.closing.is_some() && commit.seq >= self.since + LASTING_CUTS;
         let (recent_moves, slow_moves) = if has_lasted { (0, 0) } else { (self.recent_moves, self.slow_moves) };
         let (recent_moves, slow_moves) = (recent_moves + 1, slow_moves + u32::from(was_slow));
-        Home { node, moves: self.moves + 1, recent_moves, slow_moves, since: commit.seq, ..self }
+        ReduceTask { node, moves: self.moves + 1, recent_moves, slow_moves, since: commit.seq, ..self }
     }
 
-    /// How many reasons there are to be patient with it. A new home has a rebuild to do, and a partition that was slow
+    /// How many reasons there are to be patient with it. A new reducer has a rebuild to do, and a partition that was slow
     /// at its last one too is more likely large than unlucky.
     pub(crate) fn excuses(&self) -> u32 {
         self.recent_moves + self.slow_moves
     }
 }
 
-/// Names a shift. Ids are never reused within a job.
-pub type ShiftId = u64;
+/// Names a map task. Ids are never reused within a job.
+pub type MapTaskId = u64;
 
 /// Chunks given to one node, to be sent as one chain of parcels.
 ///
-/// A shift is never edited, only committed or withdrawn. To rewind a map or move it, the coordinator withdraws its
-/// shift and gives out a new one, from the committed prefix.
+/// A map task is never edited, only committed or withdrawn. To rewind a map or move it, the coordinator withdraws its
+/// map task and gives out a new one, from the committed prefix.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Shift {
+pub struct MapTask {
     /// Its name.
-    pub id: ShiftId,
+    pub id: MapTaskId,
     /// Who runs it.
     pub node: NodeId,
     /// Its chunks that are not yet committed.
@@ -203,28 +203,28 @@ pub struct Shift {
     /// How many of its parcels are.
     pub committed_parcels: u32,
     /// What it is for.
-    pub duty: Duty,
+    pub purpose: MapPurpose,
 }
 
-/// What a shift is for.
+/// What a map task is for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Duty {
+pub enum MapPurpose {
     /// Extending the cut.
     Advance {
         /// How many stragglers had these chunks before.
         attempt: u32,
-        /// Whether this shift straggles, so that others have been given its chunks too. The first to finish wins.
-        raced: bool,
+        /// Whether this map task straggles, so that others have been given its chunks too. The first to finish wins.
+        speculated: bool,
     },
     /// Running committed chunks again, as a single parcel, for these reducers that lack them.
-    Refill(Vec<Home>),
+    Recompute(Vec<ReduceTask>),
 }
 
-/// Names a parcel: the `index`-th of its shift.
+/// Names a parcel: the `index`-th of its map task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ParcelId {
-    /// Its shift.
-    pub shift: ShiftId,
+    /// Its map task.
+    pub map_task: MapTaskId,
     /// Its place there, from zero.
     pub index: u32,
 }

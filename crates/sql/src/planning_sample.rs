@@ -14,7 +14,7 @@ use super::route::Route;
 use super::shape::{Shape, whole_routes};
 use firstlight_compute::budget;
 
-/// A glimpse must read whatever is read whole, so there is none when that would hold up the job.
+/// A planning sample must read whatever is read whole, so there is none when that would hold up the job.
 const MOST_WHOLE_ROWS: u64 = 1 << 20;
 
 /// How far to look for the rows of a `LIMIT`, before leaving the search to the whole cluster.
@@ -32,14 +32,14 @@ pub(super) fn briefly<T>(look: impl FnOnce() -> Result<T>) -> Result<Option<T>> 
     budget::within(TIME_MAX, look)?.transpose()
 }
 
-pub(super) struct Glimpse {
+pub(super) struct PlanningSample {
     /// With values for its subqueries.
     pub shape: Shape,
     pipeline: Pipeline,
 }
 
-impl Glimpse {
-    pub(super) fn of(plan: &LogicalPlan) -> Result<Option<Glimpse>> {
+impl PlanningSample {
+    pub(super) fn of(plan: &LogicalPlan) -> Result<Option<PlanningSample>> {
         let Some(shape) = Shape::of(plan) else { return Ok(None) };
         if rows_read_whole(plan, &shape)? > MOST_WHOLE_ROWS {
             return Ok(None);
@@ -48,7 +48,7 @@ impl Glimpse {
         let (route, pipeline) = (&shape.route, Pipeline::new(shape.route.row_wise())?);
         let needed = route.needed_blocks();
         let is_quick = !needed.is_empty() && needed.iter().all(|&block| route.rows_in([block]) <= MOST_ROWS_SEARCHED);
-        Ok(is_quick.then_some(Glimpse { shape, pipeline }))
+        Ok(is_quick.then_some(PlanningSample { shape, pipeline }))
     }
 
     /// Gives `sink` those rows of a block that get past the row-wise operators.
@@ -83,7 +83,7 @@ fn search_for_limit(plan: &LogicalPlan, shape: &Shape) -> Result<Vec<BlockId>> {
     if needed.len() < 2 || wanted > MOST_ROWS_SEARCHED {
         return Ok(needed);
     }
-    let Some(glimpse) = Glimpse::of(plan)? else { return Ok(needed) };
+    let Some(planning_sample) = PlanningSample::of(plan)? else { return Ok(needed) };
     // One thread soon falls behind the cluster, so it looks at only a small part of the table.
     let horizon = (shape.route.rows_in(needed.iter().copied()) / 8).min(MOST_ROWS_SEARCHED_IN_HOPE);
     for (place, &block) in needed.iter().enumerate() {
@@ -91,7 +91,7 @@ fn search_for_limit(plan: &LogicalPlan, shape: &Shape) -> Result<Vec<BlockId>> {
         if searched > MOST_ROWS_SEARCHED && searched * wanted > found * horizon {
             break;
         }
-        glimpse.read(block, &mut |rows| {
+        planning_sample.read(block, &mut |rows| {
             found += rows.count as u64;
             Ok(())
         })?;

@@ -1,15 +1,15 @@
 //! Finding jobs that have no coordinator, and giving them one; and clearing up after those that have ended.
 //!
-//! Each hint is one node's to look after: the node that it names, or that node's heir once it has lost its lease.
-//! A lease takes seconds to run out, so the heir steps in sooner if the node is gone, or if two nodes find it silent.
-//! Two nodes may for a moment both believe that it is theirs. The fence on the ledger lets only one of them act.
+//! Each hint is one node's to look after: the node that it names, or that node's successor once it has lost its lease.
+//! A lease takes seconds to run out, so the successor steps in sooner if the node is gone, or if two nodes find it silent.
+//! Two nodes may for a moment both believe that it is theirs. The fence on the job state lets only one of them act.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{TimeDelta, Utc};
 use firstlight_model::{Failure, JobId, NodeId};
-use firstlight_protocol::{Ledger, heir};
+use firstlight_protocol::{JobState, successor};
 use firstlight_storage::meta::Version;
 use futures::StreamExt;
 use tokio::time::sleep;
@@ -30,7 +30,7 @@ const JOBS_AT_ONCE: usize = 16;
 /// A hint is written beside its plan, not after it. One that has had no plan for this long will never get one.
 const PLAN_WAIT: TimeDelta = TimeDelta::hours(1);
 
-pub(crate) async fn adopt_orphans(context: Arc<Context>) {
+pub(crate) async fn take_over_orphans(context: Arc<Context>) {
     let (mut member_changes, mut hint_changes) = (context.membership.changes(), context.records.hint_changes());
     let mut suspect_changes = context.suspicion.suspects();
     loop {
@@ -39,13 +39,13 @@ pub(crate) async fn adopt_orphans(context: Arc<Context>) {
         let responsive: Vec<NodeId> = members.iter().copied().filter(|node| !suspects.contains_key(node)).collect();
         let guardian = |job, named| match responsive.contains(&named) {
             true => Some(named),
-            false => heir(job, &responsive),
+            false => successor(job, &responsive),
         };
         let mut mine = Vec::new();
         for (job, hint) in context.records.hints() {
             match guardian(job, hint.value.coordinator) {
                 Some(node) if node == context.id => mine.push((job, hint)),
-                // Nodes often fail together, and then the job is the next heir's.
+                // Nodes often fail together, and then the job is the next successor's.
                 Some(node) if node != hint.value.coordinator => context.exchange.probe(node),
                 _ => {}
             }
@@ -105,8 +105,8 @@ async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> R
         // This node coordinates it already, or is clearing up after it.
         return if hint.value.coordinator == *id { Ok(()) } else { records.hint(job, Some(hint.version), *id).await };
     };
-    let mut ledger = records.ledger(job).await?;
-    if let Some(ended) = ledger.take_if(|ledger| ledger.value.ending.is_some()) {
+    let mut job_state = records.job_state(job).await?;
+    if let Some(ended) = job_state.take_if(|job_state| job_state.value.ending.is_some()) {
         // A bad disk can hold this up for long, and orphans must not wait for it. The claim keeps it to one try at a time.
         context.spawn(async move {
             if let Err(failure) = clear_up(&claim.context, job, &ended.value, hint.version).await {
@@ -116,8 +116,8 @@ async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> R
         });
         return Ok(());
     }
-    let coordinator = ledger.as_ref().map_or(hint.value.coordinator, |ledger| ledger.value.coordinator);
-    let is_early = ledger.as_ref().is_some_and(|ledger| ledger.value.may_be_taken_early())
+    let coordinator = job_state.as_ref().map_or(hint.value.coordinator, |job_state| job_state.value.coordinator);
+    let is_early = job_state.as_ref().is_some_and(|job_state| job_state.value.may_be_taken_early())
         && is_absent(context, job, coordinator).await;
     if coordinator != *id && !is_early && membership.is_alive(coordinator).await? {
         let is_right = coordinator == hint.value.coordinator;
@@ -131,11 +131,11 @@ async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> R
         };
     };
     tracing::info!(%job, from = %coordinator, "taking a job over");
-    context.metrics.jobs_adopted.inc();
+    context.metrics.jobs_taken_over.inc();
     if let Some(why) = versions::objection(&build) {
         context.coordinations.tell(job, Input::Fail(why));
     }
-    claim.coordinate(context.jobs.share(job, Arc::new(plan)), ledger);
+    claim.coordinate(context.jobs.share(job, Arc::new(plan)), job_state);
     records.hint(job, Some(hint.version), *id).await
 }
 
@@ -148,7 +148,7 @@ async fn is_absent(context: &Context, job: JobId, coordinator: NodeId) -> bool {
     }
 }
 
-async fn clear_up(context: &Context, job: JobId, ended: &Ledger, hint: Version) -> Result<(), Failure> {
+async fn clear_up(context: &Context, job: JobId, ended: &JobState, hint: Version) -> Result<(), Failure> {
     let Context { records, membership, .. } = context;
     if let Some(plan) = records.plan(job).await? {
         // The coordinator may have died between its commit and its rename, with no client there to finish that.

@@ -15,7 +15,7 @@ use super::shape::Shape;
 pub(super) const ROWS_IN_AN_ESTIMATE: usize = 10_000;
 
 /// Which of the rows that reach the coordinator's operators matter, and in what order.
-pub(super) struct Shortlist {
+pub(super) struct TopK {
     pub order: Order,
     /// How many matter to the exact answer.
     length: usize,
@@ -23,13 +23,13 @@ pub(super) struct Shortlist {
     slices: Option<Vec<Slice>>,
 }
 
-impl Shortlist {
-    pub(super) fn new(shape: &Shape) -> Result<Shortlist> {
-        Shortlist::before(&shape.on_coordinator, shape.reduced_schema())
+impl TopK {
+    pub(super) fn new(shape: &Shape) -> Result<TopK> {
+        TopK::before(&shape.on_coordinator, shape.reduced_schema())
     }
 
     /// For rows of `schema` that are to go through `operators`.
-    pub(super) fn before(operators: &[Operator], schema: &DFSchema) -> Result<Shortlist> {
+    pub(super) fn before(operators: &[Operator], schema: &DFSchema) -> Result<TopK> {
         let first = operators.first().map(|operator| &operator.plan);
         let keys = match first {
             Some(LogicalPlan::Sort(sort)) => &sort.expr[..],
@@ -41,7 +41,7 @@ impl Shortlist {
             _ => false,
         };
         let slices = operators.iter().map(|operator| Slice::of(&operator.plan)).collect::<Result<Vec<_>>>()?;
-        Ok(Shortlist {
+        Ok(TopK {
             order: Order::canonical(keys, schema)?,
             length: slices.first().map_or(usize::MAX, |first| first.end()),
             slices: operators.iter().enumerate().all(keeps_order).then_some(slices),

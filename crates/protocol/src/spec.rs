@@ -18,7 +18,7 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(400);
 /// A node that has not been heard, or cannot be reached, for this long is worked around.
 pub(crate) const SILENCE: Duration = Duration::from_secs(2);
 
-/// The most shifts that are asked to send for one refresh, so that its cost does not grow with the cluster.
+/// The most map tasks that are asked to send for one refresh, so that its cost does not grow with the cluster.
 pub(crate) const SENDERS_MAX: usize = 48;
 
 /// Nothing counts as slow before this.
@@ -46,7 +46,7 @@ fn backoff(excuses: u32) -> u32 {
 
 /// The part of a plan that the protocol acts on.
 #[derive(Clone, Debug)]
-pub struct Terms {
+pub struct JobSpec {
     /// The chunks.
     pub scan: Scan,
     /// How many partitions there are.
@@ -61,7 +61,7 @@ pub struct Terms {
     pub continuous: Option<Continuous>,
 }
 
-impl Terms {
+impl JobSpec {
     /// The chunks that `label` names, in the order in which to map them. A stream's have no block.
     pub(crate) fn chunks_in(&self, label: &Label) -> Vec<Chunk> {
         if self.continuous.is_none() {
@@ -88,9 +88,9 @@ impl Terms {
     }
 }
 
-impl From<&Plan> for Terms {
-    fn from(plan: &Plan) -> Terms {
-        Terms {
+impl From<&Plan> for JobSpec {
+    fn from(plan: &Plan) -> JobSpec {
+        JobSpec {
             scan: plan.scan.clone(),
             reducers: plan.reducers,
             wiring: plan.wiring.clone(),

@@ -15,7 +15,7 @@ use crate::{Result, budget};
 
 /// What a node lends to one query. Its methods block.
 #[derive(Clone)]
-pub struct Shelf {
+pub struct ResultSpill {
     /// For what only this node will read.
     pub space: Space,
     /// For what another may.
@@ -26,7 +26,7 @@ pub struct Shelf {
     pub runtime: Handle,
 }
 
-impl Shelf {
+impl ResultSpill {
     /// Stores the frames that `produce` gives. Returns their key.
     pub fn write<E: From<Failure>>(
         &self,

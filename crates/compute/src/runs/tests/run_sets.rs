@@ -1,4 +1,4 @@
-//! A pile always stands for its label, and is merged neither too much nor too little.
+//! A run set always stands for its label, and is merged neither too much nor too little.
 
 use std::thread;
 
@@ -9,7 +9,7 @@ fn each_reducers_range_equals_recomputing_at_any_budget() {
     for memory_bytes in [0, 256 * KIB, 4 * MIB, 1024 * MIB] {
         for tally in [Tally::new(0, 1), Tally::new(40, 3), Tally::new(3000, 5000), Tally::new(2000, u64::MAX)] {
             let (space, _folder) = space(memory_bytes, u64::MAX);
-            let snapshot = tally.pile(&space, Purpose::Mapping, 0..23).take();
+            let snapshot = tally.run_set(&space, Purpose::Mapping, 0..23).take();
             let expected = tally.rows(0..23);
             for range in (0..7).map(|partition| HashRange::of(partition, 7)) {
                 let mut share = expected.clone();
@@ -25,7 +25,7 @@ fn snapshots_stand_for_their_labels_while_threads_add_compact_and_take() {
     for memory_bytes in [512 * KIB, 64 * MIB] {
         let (space, folder) = space(memory_bytes, u64::MAX);
         let tally = Tally::new(800, 2000);
-        let (open, committed) = (Pile::new(&space, Purpose::Mapping), Pile::new(&space, Purpose::Reducing));
+        let (open, committed) = (RunSet::new(&space, Purpose::Mapping), RunSet::new(&space, Purpose::Reducing));
         let work = |chunk: u32| {
             tally.add_chunk(&open, chunk).unwrap();
             open.compact(&tally).unwrap();
@@ -54,16 +54,16 @@ fn snapshots_stand_for_their_labels_while_threads_add_compact_and_take() {
 fn an_overlap_is_refused_and_changes_nothing() {
     let (space, _folder) = space(MIB, 0);
     let tally = Tally::new(100, 100);
-    let pile = tally.pile(&space, Purpose::Reducing, 0..3);
-    let overlapping = tally.pile(&space, Purpose::Reducing, 2..5).take();
+    let run_set = tally.run_set(&space, Purpose::Reducing, 0..3);
+    let overlapping = tally.run_set(&space, Purpose::Reducing, 2..5).take();
 
-    assert!(tally.add_chunk(&pile, 1).is_err());
-    assert!(pile.absorb(&overlapping).is_err());
-    assert!(pile.snapshot().join(&overlapping).is_err());
+    assert!(tally.add_chunk(&run_set, 1).is_err());
+    assert!(run_set.absorb(&overlapping).is_err());
+    assert!(run_set.snapshot().join(&overlapping).is_err());
 
-    assert_eq!(pile.label(), label(0..3));
-    tally.assert_stands_for_its_label(&pile.snapshot());
-    let joined = pile.take().join(&tally.pile(&space, Purpose::Kept, 5..7).take()).unwrap();
+    assert_eq!(run_set.label(), label(0..3));
+    tally.assert_stands_for_its_label(&run_set.snapshot());
+    let joined = run_set.take().join(&tally.run_set(&space, Purpose::Kept, 5..7).take()).unwrap();
     assert_eq!(joined.label().len(), 5);
     tally.assert_stands_for_its_label(&joined);
 }
@@ -73,16 +73,16 @@ fn recurring_keys_are_held_a_few_times_and_merged_at_most_twice() {
     for (draws, keys) in [(2000, 500), (2000, 20_000)] {
         let (space, _folder) = space(1024 * MIB, 0);
         let tally = Tally { lists_grow: false, ..Tally::new(draws, keys) };
-        let pile = Pile::new(&space, Purpose::Mapping);
+        let run_set = RunSet::new(&space, Purpose::Mapping);
         let mut added_rows = 0;
         for chunk in 0..200 {
             added_rows += tally.rows([chunk]).len() as u64;
-            tally.add_chunk(&pile, chunk).unwrap();
-            pile.compact(&tally).unwrap();
-            assert!(pile.snapshot().rows() <= (3 * keys).max(8 * 500));
+            tally.add_chunk(&run_set, chunk).unwrap();
+            run_set.compact(&tally).unwrap();
+            assert!(run_set.snapshot().rows() <= (3 * keys).max(8 * 500));
         }
         assert!(tally.combined_rows.load(Relaxed) <= added_rows * 2);
-        tally.assert_stands_for_its_label(&pile.take());
+        tally.assert_stands_for_its_label(&run_set.take());
     }
 }
 
@@ -91,12 +91,12 @@ fn keys_that_never_recur_are_merged_only_to_bound_the_number_of_runs() {
     let (space, _folder) = space(4 * MIB, u64::MAX);
     let fan_in = space.budget().fan_in as u32;
     let tally = Tally::new(200, u64::MAX);
-    let pile = Pile::new(&space, Purpose::Mapping);
+    let run_set = RunSet::new(&space, Purpose::Mapping);
     for chunk in 0..8 * fan_in {
-        tally.add_chunk(&pile, chunk).unwrap();
-        pile.compact(&tally).unwrap();
+        tally.add_chunk(&run_set, chunk).unwrap();
+        run_set.compact(&tally).unwrap();
         assert!(tally.combined_rows.load(Relaxed) <= if chunk < fan_in { 0 } else { u64::from(chunk + 1) * 200 });
-        assert!(pile.snapshot().runs.len() <= 2 * fan_in as usize);
+        assert!(run_set.snapshot().runs.len() <= 2 * fan_in as usize);
     }
 }
 
@@ -105,23 +105,23 @@ fn a_long_compaction_is_made_in_steps_and_may_be_cut_short() {
     for interruption in ["none", "read", "take", "keep"] {
         let (space, _folder) = space(8 * MIB, u64::MAX);
         let tally = Tally::new(4000, 100_000);
-        let pile = Pile::new(&space, Purpose::Reducing);
+        let run_set = RunSet::new(&space, Purpose::Reducing);
         for chunk in (0..).take_while(|_| tally.combined_rows.load(Relaxed) == 0) {
-            tally.add_chunk(&pile, chunk).unwrap();
-            pile.compact(&tally).unwrap();
+            tally.add_chunk(&run_set, chunk).unwrap();
+            run_set.compact(&tally).unwrap();
         }
 
-        assert!(tally.combined_rows.load(Relaxed) < pile.snapshot().rows() / 2);
-        tally.assert_stands_for_its_label(&pile.snapshot());
+        assert!(tally.combined_rows.load(Relaxed) < run_set.snapshot().rows() / 2);
+        tally.assert_stands_for_its_label(&run_set.snapshot());
         match interruption {
-            "read" => drop(collect(pile.read_and_compact(&tally).1).unwrap()),
-            "take" => pile.absorb(&pile.take()).unwrap(),
-            "keep" => pile.keep(),
+            "read" => drop(collect(run_set.read_and_compact(&tally).1).unwrap()),
+            "take" => run_set.absorb(&run_set.take()).unwrap(),
+            "keep" => run_set.keep(),
             _ => {}
         }
-        (0..10).for_each(|_| pile.compact(&tally).unwrap());
+        (0..10).for_each(|_| run_set.compact(&tally).unwrap());
 
-        let snapshot = pile.take();
+        let snapshot = run_set.take();
         assert_eq!(snapshot.runs.len(), 1, "{interruption}");
         assert_eq!(space.usage(Purpose::Reducing) == Usage::default(), interruption == "keep");
         tally.assert_stands_for_its_label(&snapshot);
@@ -132,20 +132,20 @@ fn a_long_compaction_is_made_in_steps_and_may_be_cut_short() {
 fn a_read_compacts_only_if_it_reaches_the_end() {
     let (space, _folder) = space(8 * MIB, 0);
     let tally = Tally::new(3000, 5000);
-    let pile = tally.pile(&space, Purpose::Reducing, 0..5);
+    let run_set = tally.run_set(&space, Purpose::Reducing, 0..5);
 
-    pile.read_and_compact(&tally).1.next().unwrap().unwrap();
-    assert_eq!(pile.snapshot().runs.len(), 5);
+    run_set.read_and_compact(&tally).1.next().unwrap().unwrap();
+    assert_eq!(run_set.snapshot().runs.len(), 5);
 
-    let (read, pages) = pile.read_and_compact(&tally);
-    tally.add_chunk(&pile, 5).unwrap();
+    let (read, pages) = run_set.read_and_compact(&tally);
+    tally.add_chunk(&run_set, 5).unwrap();
     assert_eq!(read, label(0..5));
     assert!(collect(pages).unwrap() == tally.rows(0..5));
-    assert_eq!(pile.snapshot().runs.len(), 2);
+    assert_eq!(run_set.snapshot().runs.len(), 2);
 
-    collect(pile.read_and_compact(&tally).1).unwrap();
+    collect(run_set.read_and_compact(&tally).1).unwrap();
     tally.combined_rows.store(0, Relaxed);
-    tally.assert_stands_for_its_label(&pile.snapshot());
+    tally.assert_stands_for_its_label(&run_set.snapshot());
     assert_eq!(tally.combined_rows.load(Relaxed), 0);
 }
 
@@ -153,16 +153,16 @@ fn a_read_compacts_only_if_it_reaches_the_end() {
 fn a_compaction_of_runs_that_were_taken_meanwhile_is_discarded() {
     let (space, _folder) = space(8 * MIB, 0);
     let tally = Tally::new(100, 100);
-    let pile = tally.pile(&space, Purpose::Mapping, 0..3);
+    let run_set = tally.run_set(&space, Purpose::Mapping, 0..3);
 
-    let (_, mut pages) = pile.read_and_compact(&tally);
+    let (_, mut pages) = run_set.read_and_compact(&tally);
     pages.next().unwrap().unwrap();
-    let taken = pile.take();
-    tally.add_chunk(&pile, 3).unwrap();
+    let taken = run_set.take();
+    tally.add_chunk(&run_set, 3).unwrap();
     assert!(pages.next().is_none());
 
     tally.assert_stands_for_its_label(&taken);
-    tally.assert_stands_for_its_label(&pile.take());
+    tally.assert_stands_for_its_label(&run_set.take());
 }
 
 #[test]

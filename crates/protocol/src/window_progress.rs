@@ -1,11 +1,11 @@
-//! What the ledger of a continuous job also holds.
+//! What the job state of a continuous job also holds.
 //!
-//! Such a job is a batch job whose end moves on. Each time the cut reaches the [`Milestone`], it closes some windows, and
-//! the next milestone is set. Two things trail behind, and keep everything bounded:
+//! Such a job is a batch job whose end moves on. Each time the cut reaches the [`TargetFrontier`], it closes some windows, and
+//! the next target frontier is set. Two things trail behind, and keep everything bounded:
 //!
 //! ```text
 //! windows   ... published | closed by this cut | open ...       state holds only the last two
-//! chunks    ... the base  | in the state       | to the milestone | not yet looked at ...
+//! chunks    ... the base  | in the state       | to the target frontier | not yet looked at ...
 //! ```
 //!
 //! Invariant: every window before `closed.start` of the stored cut is published, and no chunk in its base adds to any
@@ -13,16 +13,16 @@
 
 use std::ops::Range;
 
-use firstlight_model::{Cut, Milestone, WindowId};
+use firstlight_model::{Cut, TargetFrontier, WindowId};
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
 
 /// How far a continuous job has got.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Course {
+pub struct WindowProgress {
     /// What the cut is being extended to.
-    pub milestone: Milestone,
+    pub target_frontier: TargetFrontier,
     /// The windows that clients may see.
     pub published: Published,
     /// The first window that is neither published nor known to be empty.
@@ -54,21 +54,21 @@ pub struct Base {
 /// A window is saved under its number *and* its coordinator's epoch, and this says whose copy counts. So a deposed
 /// coordinator, which may save whatever it likes, cannot replace a byte that anyone has seen.
 ///
-/// Only the latest author is kept here, so a ledger does not grow with takeovers. Every coordinator leaves its [`Debut`]
+/// Only the latest author is kept here, so a job state does not grow with takeovers. Every coordinator leaves its [`EpochStart`]
 /// beside its windows, and those say who wrote the earlier ones.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Published {
     count: u64,
     /// Of the last epoch that published any.
-    latest: Option<Debut>,
+    latest: Option<EpochStart>,
 }
 
 /// Where one coordinator's windows begin. It is stored before any of them is published.
 ///
 /// It needs no fence, since it is true however late it lands: `epoch` took over when all before `seq` were published, so
-/// no earlier epoch published any from `seq` on. A window's author is thus the last epoch whose debut is not after it.
+/// no earlier epoch published any from `seq` on. A window's author is thus the last epoch whose epoch start is not after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Debut {
+pub struct EpochStart {
     /// The first window that it saved.
     pub seq: u64,
     /// The coordinator's.
@@ -77,22 +77,22 @@ pub struct Debut {
 
 /// What came of finishing a cut of a continuous job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Harvest {
+pub struct EmitWindows {
     /// How many windows were saved.
     pub saved: u64,
     /// The last window that any partition has state for.
     pub last_held: Option<WindowId>,
 }
 
-impl Course {
-    pub(crate) fn starting_at(start: &Milestone) -> Course {
-        let (milestone, published) = (start.clone(), Published::default());
-        Course { milestone, published, first_unpublished: start.first_open, next_base: None }
+impl WindowProgress {
+    pub(crate) fn starting_at(start: &TargetFrontier) -> WindowProgress {
+        let (target_frontier, published) = (start.clone(), Published::default());
+        WindowProgress { target_frontier, published, first_unpublished: start.first_open, next_base: None }
     }
 }
 
 impl Closing {
-    pub(crate) fn starting_at(start: &Milestone) -> Closing {
+    pub(crate) fn starting_at(start: &TargetFrontier) -> Closing {
         let base = Base { cut: start.end.clone(), digest: Digest::default() };
         Closing { closed: start.first_open..start.first_open, base }
     }
@@ -104,22 +104,22 @@ impl Published {
         self.count
     }
 
-    /// Whether [`Published::author`] needs the stored debuts for window `seq`. A reader that keeps up never does.
-    pub fn needs_debuts(&self, seq: u64) -> bool {
+    /// Whether [`Published::author`] needs the stored epoch starts for window `seq`. A reader that keeps up never does.
+    pub fn needs_epoch_starts(&self, seq: u64) -> bool {
         self.latest.is_some_and(|latest| seq < latest.seq)
     }
 
-    /// The epoch whose copy of window `seq` is the published one, if any is. `debuts` are in order, and were listed
+    /// The epoch whose copy of window `seq` is the published one, if any is. `epoch_starts` are in order, and were listed
     /// after this was stored.
-    pub fn author(&self, seq: u64, debuts: &[Debut]) -> Option<u32> {
-        let debuts = if self.needs_debuts(seq) { debuts } else { self.latest.as_slice() };
-        let earlier = &debuts[..debuts.partition_point(|debut| debut.seq <= seq)];
-        earlier.last().filter(|_| seq <= self.count).map(|debut| debut.epoch)
+    pub fn author(&self, seq: u64, epoch_starts: &[EpochStart]) -> Option<u32> {
+        let epoch_starts = if self.needs_epoch_starts(seq) { epoch_starts } else { self.latest.as_slice() };
+        let earlier = &epoch_starts[..epoch_starts.partition_point(|epoch_start| epoch_start.seq <= seq)];
+        earlier.last().filter(|_| seq <= self.count).map(|epoch_start| epoch_start.epoch)
     }
 
     pub(crate) fn add(&mut self, windows: u64, epoch: u32) {
         if windows > 0 && self.latest.is_none_or(|latest| latest.epoch != epoch) {
-            self.latest = Some(Debut { seq: self.count + 1, epoch });
+            self.latest = Some(EpochStart { seq: self.count + 1, epoch });
         }
         self.count += windows;
     }

@@ -9,8 +9,8 @@ use chrono::{DateTime, Utc};
 use firstlight_compute::{ArrowRows, Finished};
 use firstlight_model::api::{Counters, Event, OpenWindow, Provisional, Window};
 use firstlight_model::stream::{DAWN, Decision, Position};
-use firstlight_model::{Continuous, Cut, Failure, Milestone, WindowId};
-use firstlight_protocol::{Commit, Debut, Harvest};
+use firstlight_model::{Continuous, Cut, Failure, TargetFrontier, WindowId};
+use firstlight_protocol::{Commit, EmitWindows, EpochStart};
 use firstlight_storage::streams::{Progress, Stream};
 use futures::future::{select_all, try_join_all};
 use futures::{FutureExt, TryStreamExt};
@@ -20,11 +20,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::archive;
 use crate::jobs::event::EncodedEvent;
-use crate::jobs::job::{Job, reach_of};
+use crate::jobs::job::{Job, coverage_of};
 use crate::node::Context;
-use crate::scheduler::Lane;
+use crate::scheduler::Priority;
 
-/// The most that one milestone adds. It bounds the windows that one cut closes, and so what a backlog holds at once.
+/// The most that one target frontier adds. It bounds the windows that one cut closes, and so what a backlog holds at once.
 const RECORDS_MAX: u64 = 4 << 20;
 const CHUNKS_MAX: u64 = 2048;
 
@@ -41,25 +41,25 @@ const SAVES_AT_ONCE: usize = 16;
 const PIN_PERIOD: Duration = Duration::from_secs(60);
 
 /// Serves one coordinator.
-pub(crate) struct Steward {
+pub(crate) struct WindowDriver {
     context: Arc<Context>,
     job: Arc<Job>,
     continuous: Continuous,
     /// The stream, and how far each partition has got. Holding these keeps the node following it.
     followed: OnceCell<(Arc<Stream>, Vec<watch::Receiver<Progress>>)>,
     pinned_at: Mutex<Instant>,
-    /// Set once this coordinator's debut is stored.
+    /// Set once this coordinator's epoch start is stored.
     debuted: OnceCell<()>,
 }
 
 /// What came of one cut.
 pub(crate) struct Reaped {
-    pub(crate) harvest: Harvest,
+    pub(crate) harvest: EmitWindows,
     /// The early answer.
     pub(crate) provisional: Option<EncodedEvent>,
 }
 
-/// One partition's place in the search for a milestone.
+/// One partition's place in the search for a target frontier.
 struct Trail {
     seq: u64,
     watermark: i64,
@@ -67,10 +67,10 @@ struct Trail {
     ahead: VecDeque<Decision>,
 }
 
-impl Steward {
-    pub(crate) fn new(context: &Arc<Context>, job: &Arc<Job>) -> Option<Arc<Steward>> {
+impl WindowDriver {
+    pub(crate) fn new(context: &Arc<Context>, job: &Arc<Job>) -> Option<Arc<WindowDriver>> {
         let (context, job, continuous) = (context.clone(), job.clone(), job.plan.continuous.clone()?);
-        Some(Arc::new(Steward {
+        Some(Arc::new(WindowDriver {
             context,
             job,
             continuous,
@@ -81,7 +81,11 @@ impl Steward {
     }
 
     /// Waits for chunks past `from` that close a window, or are many, or have gathered for `rest`.
-    pub(crate) async fn scout(self: Arc<Self>, from: Milestone, rest: Duration) -> Result<Milestone, Failure> {
+    pub(crate) async fn scout(
+        self: Arc<Self>,
+        from: TargetFrontier,
+        rest: Duration,
+    ) -> Result<TargetFrontier, Failure> {
         let rested = Instant::now() + rest;
         let mut watches = self.until_done(|| self.followed()).await?.1.clone();
         loop {
@@ -104,19 +108,22 @@ impl Steward {
     pub(crate) async fn harvest(
         self: Arc<Self>,
         commit: Commit,
-        yields: Vec<Bytes>,
+        partial_results: Vec<Bytes>,
         (first_seq, epoch): (u64, u32),
     ) -> Result<Reaped, Failure> {
-        let Steward { context, job, .. } = &*self;
+        let WindowDriver { context, job, .. } = &*self;
         let finish = async || {
-            let (program, yields, reach) = (job.program(context).await?, yields.clone(), reach_of(&commit));
-            job.pool(context).run_task(Lane::Quick, job.account(context), move || program.finish(&yields, &reach)).await
+            let (program, partial_results, reach) =
+                (job.program(context).await?, partial_results.clone(), coverage_of(&commit));
+            job.pool(context)
+                .run_task(Priority::Quick, job.account(context), move || program.finish(&partial_results, &reach))
+                .await
         };
         let answers = self.until_done(finish).await?.windows;
-        let harvest = Harvest { saved: answers.closed.len() as u64, last_held: answers.last_held };
+        let harvest = EmitWindows { saved: answers.closed.len() as u64, last_held: answers.last_held };
 
         if harvest.saved > 0 {
-            let save = || archive::save_debut(context, job, Debut { seq: first_seq, epoch });
+            let save = || archive::save_epoch_start(context, job, EpochStart { seq: first_seq, epoch });
             self.debuted.get_or_try_init(|| self.until_done(save)).await?;
         }
         // Each is made once, so a save that seemed to fail and lands late has the same bytes as the one that counted.
@@ -154,7 +161,7 @@ impl Steward {
 
     /// As far as there is room to go, and how many records that adds. The partition whose watermark is least always
     /// goes next, so that a backlog is read in the order of time, and few windows are open at once.
-    async fn look_past(&self, from: &Milestone, progress: &[Progress]) -> Result<(Milestone, u64), Failure> {
+    async fn look_past(&self, from: &TargetFrontier, progress: &[Progress]) -> Result<(TargetFrontier, u64), Failure> {
         let stream = &self.followed().await?.0;
         let trail = |(&seq, Progress { position, .. }): (&u32, &Progress)| {
             let seq = u64::from(seq);
@@ -177,12 +184,12 @@ impl Steward {
             (chunks, records) = (chunks + 1, records + to.tally.rows() - from.tally.rows());
         }
         let watermark = trails.iter().map(|trail| trail.watermark).min().unwrap_or(DAWN);
-        let milestone = Milestone {
+        let target_frontier = TargetFrontier {
             end: trails.iter().map(|trail| chunk_count(trail.seq)).collect::<Result<Vec<_>, _>>()?.into(),
             first_open: self.continuous.windowing.first_open_at(watermark).max(from.first_open),
             is_behind: trails.iter().any(|trail| trail.seq < trail.decided),
         };
-        Ok((milestone, records))
+        Ok((target_frontier, records))
     }
 
     async fn provisional(
@@ -244,7 +251,7 @@ impl Steward {
 }
 
 /// A partition that will never go further holds every later window open, so the job says why, and stops.
-fn fail_if_halted(from: &Milestone, progress: &[Progress]) -> Result<(), Failure> {
+fn fail_if_halted(from: &TargetFrontier, progress: &[Progress]) -> Result<(), Failure> {
     let mut read_out = progress.iter().zip(from.end.prefixes()).filter(|(it, seq)| it.position.seq <= u64::from(**seq));
     read_out.find_map(|(progress, _)| progress.halted.clone()).map_or(Ok(()), |why| Err(Failure::Permanent(why)))
 }
