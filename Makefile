@@ -56,15 +56,15 @@ test-binary: build python-tools test-tools ## Test the binary from outside, agai
 	$(PYTHON) -m pytest --numprocesses $(WORKERS) $(ARGS)
 
 chaos: build python-tools test-tools ## Strike real clusters with 800 faults under load, streams too, and check every promise (ARGS=--help)
-	PYTHONPATH=tests $(PYTHON) -m chaos --faults 500 --clusters $(CLUSTERS) $(ARGS)
-	PYTHONPATH=tests $(PYTHON) -m chaos --stream --faults 200 --clusters $$((($(CLUSTERS) + 1) / 2)) $(ARGS)
-	PYTHONPATH=tests $(PYTHON) -m chaos --stream --store embedded --faults 100 --clusters $(CLUSTERS) $(ARGS)
+	PYTHONPATH=tests $(PYTHON) -m faults.chaos --faults 500 --clusters $(CLUSTERS) $(ARGS)
+	PYTHONPATH=tests $(PYTHON) -m faults.chaos --stream --faults 200 --clusters $$((($(CLUSTERS) + 1) / 2)) $(ARGS)
+	PYTHONPATH=tests $(PYTHON) -m faults.chaos --stream --store embedded --faults 100 --clusters $(CLUSTERS) $(ARGS)
 
 fuzz: build python-tools ## Hold more random queries against DuckDB (ARGS="--first 500 --seeds 100", or --help)
-	PYTHONPATH=tests $(PYTHON) -m fuzz $(ARGS)
+	PYTHONPATH=tests $(PYTHON) -m sql.fuzz $(ARGS)
 
 fuzz-abuse: build python-tools ## Check that more random greedy queries harm only themselves (ARGS=--help)
-	PYTHONPATH=tests $(PYTHON) -m abuse $(ARGS)
+	PYTHONPATH=tests $(PYTHON) -m faults.abuse $(ARGS)
 
 bench: build python-tools ## Time the reference queries beside DuckDB (ROWS=N, or DATA_DIR=DIR to reuse data; ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m bench.reference $(DATA_OPTIONS) $(ARGS)

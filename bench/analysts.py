@@ -17,10 +17,10 @@ from bench.meter import metered
 from bench.questions import heavy_question, questions
 from bench.scoring import Judge, percentile, print_slowest, print_table
 from bench.stage import common_options, set_stage
-from harness.accuracy import Truth
-from harness.api import Api
-from harness.events import Recording, answers
-from harness.workload import Query
+from support.accuracy import Truth
+from support.api import Api
+from support.events import Recording, answers
+from support.workload import Query
 
 HABITS: dict[Habit, float] = {"stops": 0.75, "waits": 0.2, "vanishes": 0.05}
 # A rush is not quite at one instant.

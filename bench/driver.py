@@ -12,9 +12,9 @@ from dataclasses import dataclass, field
 from http.client import HTTPException
 from typing import Literal
 
-from harness.accuracy import Truth
-from harness.api import Api, RefusedError, lines_of
-from harness.events import ENDINGS, Recording, parse_event
+from support.accuracy import Truth
+from support.api import Api, RefusedError, lines_of
+from support.events import ENDINGS, Recording, parse_event
 
 # Time for every analyst to hear when the script starts, and go back to sleep.
 COUNTDOWN_S = 0.5

@@ -14,12 +14,12 @@ import time
 from itertools import pairwise
 from pathlib import Path
 
-from chaos import checks, load, sandbox
-from chaos.clients import Client
-from chaos.faults import KINDS, Kind
-from chaos.record import Fault, Record, Request
-from chaos.run import SMALL_MEMORY, Run
-from harness.oracle import Oracle
+from faults.chaos import checks, load, sandbox
+from faults.chaos.clients import Client
+from faults.chaos.faults import KINDS, Kind
+from faults.chaos.record import Fault, Record, Request
+from faults.chaos.run import SMALL_MEMORY, Run
+from support.oracle import Oracle
 
 LIMIT_S, AIM_S = 10, 5
 FAULT_S = 11

@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from bench.scoring import print_table
 from bench.stage import Stage, common_options, set_stage
-from harness.processes import is_running, kill, wait_until
+from support.processes import is_running, kill, wait_until
 
 # The condition is always true. It only makes the job long.
 SQL = """SELECT customer_id, sum(charge) AS revenue FROM scans

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-from harness.processes import cpu_s, peak_memory_bytes, reset_peak_memory
+from support.processes import cpu_s, peak_memory_bytes, reset_peak_memory
 
 
 @dataclass

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from bench.scoring import percentile, print_table
 from bench.stage import Stage, common_options, set_stage
-from harness.workload import LATE_BY_DEPOT
+from support.workload import LATE_BY_DEPOT
 
 ANALYSTS = 16
 BEFORE_S, AFTER_S = 2, 5

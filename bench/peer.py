@@ -6,9 +6,9 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 
 from bench.meter import Usage, metered
-from harness.compare import Result
-from harness.oracle import Oracle
-from harness.tables import Tables
+from support.compare import Result
+from support.oracle import Oracle
+from support.tables import Tables
 
 # Only in the peer's process.
 _oracle: Oracle

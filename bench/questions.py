@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from datetime import datetime, timedelta
 from random import Random
 
-from harness.workload import Query
+from support.workload import Query
 
 LOG_START, LOG_END = datetime(2026, 12, 1), datetime(2026, 12, 31)
 SPANS_DAYS = (1, 2, 3, 5, 7, 7, 14, 21, 30, 30)

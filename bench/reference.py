@@ -7,8 +7,8 @@ from statistics import geometric_mean, median
 from bench.meter import Usage, metered
 from bench.scoring import Judge, Outcome, print_table
 from bench.stage import Stage, common_options, set_stage
-from harness.accuracy import GATE_RUNS, Truth
-from harness.workload import LATE_BY_DEPOT, REFERENCE_QUERIES, Query
+from support.accuracy import GATE_RUNS, Truth
+from support.workload import LATE_BY_DEPOT, REFERENCE_QUERIES, Query
 
 HEADER = ["query", "run by", "first s", "usable s", "usable at", "exact s", "CPU s", "peak MB", "shuffle MB"]
 PIPELINED, BLOCKING, DUCKDB = "firstlight", "--blocking", "DuckDB"

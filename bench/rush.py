@@ -8,8 +8,8 @@ from bench.meter import Usage, metered
 from bench.questions import questions
 from bench.scoring import Judge, Outcome, percentile, print_slowest, print_table
 from bench.stage import Stage, common_options, set_stage
-from harness.accuracy import Truth
-from harness.workload import Query
+from support.accuracy import Truth
+from support.workload import Query
 
 HEADER = [
     "rush",

@@ -6,10 +6,10 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from bench.peer import Peer
-from harness.accuracy import Gate, Truth, first_with_intervals
-from harness.events import Recording, answers
-from harness.promises import check_job
-from harness.workload import Query
+from support.accuracy import Gate, Truth, first_with_intervals
+from support.events import Recording, answers
+from support.promises import check_job
+from support.workload import Query
 
 
 @dataclass(frozen=True)

@@ -11,10 +11,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from bench.peer import Peer
-from harness.binary import RELEASE_BUILD, Firstlight
-from harness.cluster import STORES, Cluster, running_cluster
-from harness.tables import Tables
-from harness.workload import LATE_BY_DEPOT, reference_tables
+from support.binary import RELEASE_BUILD, Firstlight
+from support.cluster import STORES, Cluster, running_cluster
+from support.tables import Tables
+from support.workload import LATE_BY_DEPOT, reference_tables
 
 FULL_ROWS = 600_000_000
 # A row takes about 15 bytes. The rest is room for spills.

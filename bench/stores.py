@@ -15,16 +15,16 @@ import pyarrow.parquet as pq
 from bench.peer import Peer
 from bench.scoring import Judge, print_table
 from bench.stage import SCRATCH, add_data_options, prepare_tables
-from harness.accuracy import Truth
-from harness.api import lines_of
-from harness.binary import Firstlight
-from harness.cluster import Cluster, running_cluster
-from harness.data import write_parquet
-from harness.events import parse_event
-from harness.processes import cpu_s, peak_memory_bytes
-from harness.s3 import running_s3, variables
-from harness.weather import weather_before
-from harness.workload import LATE_BY_DEPOT, LATE_BY_REGION_DAY, STORM_WEEK
+from support.accuracy import Truth
+from support.api import lines_of
+from support.binary import Firstlight
+from support.cluster import Cluster, running_cluster
+from support.data import write_parquet
+from support.events import parse_event
+from support.processes import cpu_s, peak_memory_bytes
+from support.s3 import running_s3, variables
+from support.weather import weather_before
+from support.workload import LATE_BY_DEPOT, LATE_BY_REGION_DAY, STORM_WEEK
 
 FEW_FILES = 200
 

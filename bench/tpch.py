@@ -10,13 +10,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from bench.stage import SCRATCH
-from harness import tpch
-from harness.binary import RELEASE_BUILD, Firstlight
-from harness.cluster import Cluster, running_cluster
-from harness.compare import Result
-from harness.events import parse_event, parse_events
-from harness.oracle import Oracle
-from harness.processes import kill
+from support import tpch
+from support.binary import RELEASE_BUILD, Firstlight
+from support.cluster import Cluster, running_cluster
+from support.compare import Result
+from support.events import parse_event, parse_events
+from support.oracle import Oracle
+from support.processes import kill
 
 
 def main() -> None:

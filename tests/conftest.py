@@ -11,11 +11,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import data, endless, words
-from harness.binary import Firstlight
-from harness.cluster import STORES, Cluster, running_cluster
-from harness.oracle import Oracle
-from harness.tables import Tables
+from support import data, endless, words
+from support.binary import Firstlight
+from support.cluster import STORES, Cluster, running_cluster
+from support.oracle import Oracle
+from support.tables import Tables
 
 Maker = Callable[[Path], Tables]
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from bench.limits import backpressure, combining, loss, memory, recovery
 from bench.limits.rig import Rig
 from bench.stage import SCRATCH, add_data_options, prepare_tables
-from harness.binary import Firstlight
+from support.binary import Firstlight
 
 PARTS = {part.__name__.rpartition(".")[2]: part for part in (memory, backpressure, loss, recovery, combining)}
 

@@ -6,8 +6,8 @@ from contextlib import ExitStack, nullcontext
 
 from bench.limits.rig import LARGE_STATE, Rig
 from bench.scoring import print_table
-from harness.strain import frozen, slowed, total, wait_until_mapped
-from harness.workload import LATE_BY_DEPOT
+from support.strain import frozen, slowed, total, wait_until_mapped
+from support.workload import LATE_BY_DEPOT
 
 NODES = 20
 STRAINS = {"none": lambda _: nullcontext(), "frozen": frozen, "slowed": lambda nodes: slowed(nodes, 100)}

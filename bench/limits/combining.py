@@ -8,8 +8,8 @@ from contextlib import contextmanager
 
 from bench.limits.rig import Rig, Run
 from bench.scoring import print_table
-from harness.cluster import Cluster
-from harness.workload import LATE_BY_DEPOT, TOP_CUSTOMERS
+from support.cluster import Cluster
+from support.workload import LATE_BY_DEPOT, TOP_CUSTOMERS
 
 NODES = (4, 16)
 SHARES_OF_THE_TABLE = (1, 1 / 5, 1 / 25)

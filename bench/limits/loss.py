@@ -7,8 +7,8 @@ from contextlib import ExitStack
 
 from bench.limits.rig import LARGE_STATE, Rig, Run
 from bench.scoring import print_table
-from harness.processes import kill
-from harness.strain import slowed, wait_until_mapped
+from support.processes import kill
+from support.strain import slowed, wait_until_mapped
 
 NODES = 16
 SECONDS = 65

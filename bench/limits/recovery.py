@@ -3,9 +3,9 @@
 from bench.limits.loss import SMALL_STATE
 from bench.limits.rig import LARGE_STATE, Rig
 from bench.scoring import print_table
-from harness.processes import cpu_s, kill
-from harness.strain import total, wait_until_mapped
-from harness.workload import TOP_CUSTOMERS
+from support.processes import cpu_s, kill
+from support.strain import total, wait_until_mapped
+from support.workload import TOP_CUSTOMERS
 
 NODES, MAPS, REDUCERS = 16, 6000, 200
 STATES = {"small": (SMALL_STATE, 1), "customers": (TOP_CUSTOMERS.sql, 1), "large": (LARGE_STATE, 1 / 2)}

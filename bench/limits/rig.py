@@ -10,11 +10,11 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from harness.binary import Firstlight
-from harness.cluster import Cluster, Node, running_cluster
-from harness.events import Event, final
-from harness.oracle import Oracle
-from harness.tables import Tables
+from support.binary import Firstlight
+from support.cluster import Cluster, Node, running_cluster
+from support.events import Event, final
+from support.oracle import Oracle
+from support.tables import Tables
 
 BLOCK_ROWS = 122_880
 # Every row is a group, of about this size.

@@ -10,12 +10,12 @@ from pathlib import Path
 from bench.limits.rig import Rig
 from bench.scoring import print_table
 from bench.stage import SCRATCH, add_data_options, prepare_tables
-from harness.binary import Firstlight
-from harness.cluster import Cluster
-from harness.etcd import running_etcd
-from harness.processes import cpu_s, kill, memory_bytes
-from harness.strain import total, wait_until_mapped
-from harness.workload import LATE_BY_DEPOT
+from support.binary import Firstlight
+from support.cluster import Cluster
+from support.etcd import running_etcd
+from support.processes import cpu_s, kill, memory_bytes
+from support.strain import total, wait_until_mapped
+from support.workload import LATE_BY_DEPOT
 
 MAPS, REDUCERS = 6000, 200
 # Its 50,000 keys are in nearly every parcel. Two million would not fit in a 200th of most machines.

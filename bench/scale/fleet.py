@@ -22,11 +22,11 @@ from bench.driver import Ask, Conversation, Played, play
 from bench.questions import questions
 from bench.scale.oracle import Merger
 from bench.scoring import Judge, print_table
-from harness.accuracy import Truth
-from harness.api import Api, RefusedError
-from harness.compare import Result
-from harness.events import Recording
-from harness.workload import LATE_BY_DEPOT, TOP_CUSTOMERS, Query
+from support.accuracy import Truth
+from support.api import Api, RefusedError
+from support.compare import Result
+from support.events import Recording
+from support.workload import LATE_BY_DEPOT, TOP_CUSTOMERS, Query
 
 # Each costs every machine some seconds of DuckDB's, so analysts draw on this many. No two in a rush are the same.
 QUESTIONS = 80

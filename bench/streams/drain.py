@@ -16,12 +16,12 @@ from statistics import median
 from bench.meter import metered
 from bench.streams.flink import running_flink
 from bench.streams.scans import BATCH, LATENESS_S, SCHEMA, Scans, check, moment, query
-from harness.binary import RELEASE_BUILD, Firstlight
-from harness.cluster import Cluster, running_cluster
-from harness.etcd import running_etcd
-from harness.kafka import Kafka, running_kafka
-from harness.streams import settle
-from harness.windows import Follower, bounds_of
+from support.binary import RELEASE_BUILD, Firstlight
+from support.cluster import Cluster, running_cluster
+from support.etcd import running_etcd
+from support.kafka import Kafka, running_kafka
+from support.streams import settle
+from support.windows import Follower, bounds_of
 
 TOPIC, WINDOW_S, SCANS_A_SECOND = "backlog", 60, 200_000
 

@@ -14,7 +14,7 @@ from datetime import datetime
 from pathlib import Path
 
 from bench.streams.scans import LATENESS_S, QUERY
-from harness.events import Row
+from support.events import Row
 
 JARS = Path(__file__).resolve().parents[2] / ".cache" / "flink"
 SETTINGS = {

@@ -24,14 +24,14 @@ import numpy as np
 from bench.questions import questions
 from bench.scoring import print_table
 from bench.streams.scans import BATCH, LATENESS_S, SCHEMA, Scans, check, moment, query
-from harness import streams
-from harness.api import Api
-from harness.binary import RELEASE_BUILD, Firstlight
-from harness.cluster import Cluster, Node, running_cluster
-from harness.events import final
-from harness.kafka import running_kafka
-from harness.processes import kill, memory_bytes
-from harness.windows import MISHAPS, Follower, bounds_of
+from support import streams
+from support.api import Api
+from support.binary import RELEASE_BUILD, Firstlight
+from support.cluster import Cluster, Node, running_cluster
+from support.events import final
+from support.kafka import running_kafka
+from support.processes import kill, memory_bytes
+from support.windows import MISHAPS, Follower, bounds_of
 
 # No multiple of the time between batches, so that a time names its batch.
 DISORDER_S = 2.995

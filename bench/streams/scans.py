@@ -11,9 +11,9 @@ from pathlib import Path
 import duckdb
 import pyarrow as pa
 
-from harness.binary import Firstlight
-from harness.compare import Result
-from harness.events import Row
+from support.binary import Firstlight
+from support.compare import Result
+from support.events import Row
 
 SCHEMA = """scan_time TIMESTAMP, shipment_id BIGINT, event VARCHAR, depot VARCHAR, customer_id INTEGER, service VARCHAR,
             promised_time TIMESTAMP, weight_kg DOUBLE, charge DECIMAL(12,2), scanner_id INTEGER"""

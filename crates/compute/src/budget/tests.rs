@@ -1,4 +1,4 @@
-//! The rule, on reservations alone: these tests run without the counting allocator. `tests/test_hogs.py` has the rest.
+//! The rule, on reservations alone: these tests run without the counting allocator. `tests/faults/test_hogs.py` has the rest.
 
 use super::*;
 

@@ -1,0 +1,1 @@
+"""The ways in: the command, HTTP, PostgreSQL's protocol, Python and the web page."""

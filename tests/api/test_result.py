@@ -1,0 +1,103 @@
+"""An ended job's rows as an Arrow stream, and results that are too large to hold, by each way out of the cluster."""
+
+from dataclasses import replace
+from datetime import datetime, timedelta
+from decimal import Decimal
+from http.client import IncompleteRead
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from support import endless
+from support.api import RefusedError
+from support.cluster import running_cluster
+from support.endless import next_estimate
+from support.events import final
+from support.processes import wait_until
+
+ROWS = 200_000
+LARGE = "SELECT id, lpad(id::VARCHAR, 200, '.') AS name FROM numbers ORDER BY id DESC"
+
+
+@pytest.fixture(scope="module")
+def cluster(firstlight, endless_tables, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("result")
+    pq.write_table(pa.table({"id": range(ROWS)}), folder / "numbers.parquet")
+    with running_cluster(firstlight, folder / "cluster", nodes=2, threads=2, memory="1GiB") as cluster:
+        cluster.add_tables(endless_tables)
+        cluster.api.json("PUT", "/v1/tables/numbers", {"path": str(folder / "numbers.parquet")})
+        yield cluster
+
+
+def refusal(request, *arguments, **options) -> RefusedError:
+    with pytest.raises(RefusedError) as refused:
+        request(*arguments, **options)
+    return refused.value
+
+
+def stored_result(cluster, job: str) -> Path:
+    (file,) = (file for file in cluster.folder.glob(f"shared/store/**/results/{job}*/**/*") if file.is_file())
+    return file
+
+
+def test_any_node_serves_the_rows_in_their_own_types(cluster):
+    sql = """SELECT 1.50::DECIMAL(9, 2) AS due, 'ab'::BYTEA AS bytes, [1, NULL] AS list,
+        TIMESTAMP '2027-01-04 12:00:00' AS at, TIMESTAMP '2027-01-04' - TIMESTAMP '2027-01-01' AS span"""
+    job = final(cluster.api.run(sql))["job"]
+    row = {"due": Decimal("1.50"), "bytes": b"ab", "list": [1, None], "at": datetime(2027, 1, 4, 12)}
+    for node in cluster.nodes:
+        table = node.api.result(job)
+        assert table.to_pylist() == [row | {"span": timedelta(days=3)}]
+        assert table.schema.metadata == {b"exact": b"true", b"coverage": b"1", b"row_count": b"1"}
+    as_json = {"Accept": "application/json"}
+    assert refusal(cluster.api.text, "GET", f"/v1/jobs/{job}/result", headers=as_json).status == 406
+
+
+@pytest.mark.parametrize("sql", [LARGE.replace("ORDER", "WHERE id < 0 ORDER"), f"{LARGE} OFFSET {ROWS}"])
+def test_a_result_with_no_rows_has_its_columns(cluster, sql):
+    table = cluster.api.result(final(cluster.api.run(sql))["job"])
+    assert (table.num_rows, table.column_names) == (0, ["id", "name"])
+
+
+def test_only_an_ended_job_has_a_result_and_an_estimate_says_that_it_is_one(cluster):
+    job = cluster.api.submit(endless.SQL)
+    next_estimate(cluster.api.watch(job))
+    assert refusal(cluster.api.result, job).status == 409
+    cluster.api.cancel(job)
+    stopped, table = list(cluster.api.watch(job))[-1], cluster.api.result(job)
+    assert table.schema.metadata[b"exact"] == b"false"
+    assert table["n"].to_pylist() == [row["n"] for row in stopped["rows"]]
+
+    started, *_, error = cluster.api.run("SELECT max(1 // (id - id)) FROM numbers")
+    refused = refusal(cluster.api.result, started["job"])
+    assert (error["type"], refused.status) == ("error", 409)
+
+
+def test_a_large_result_that_is_damaged_breaks_off(cluster):
+    answer = final(cluster.api.run(LARGE))
+    assert cluster.api.result(answer["job"]).to_pylist() == answer["rows"]
+    assert [row["id"] for row in answer["rows"]] == list(reversed(range(ROWS)))
+    file = stored_result(cluster, answer["job"])
+    file.write_bytes(file.read_bytes()[: file.stat().st_size // 2])
+    with pytest.raises(IncompleteRead):
+        cluster.api.result(answer["job"])
+
+
+def test_a_large_result_breaks_off_when_its_token_is_revoked(cluster):
+    made = cluster.api.json("POST", "/v1/tokens", {"user": "ada", "role": "analyst"})
+    api = replace(cluster.api, token=made["token"])
+    job = final(api.run(LARGE))["job"]
+
+    def is_revoked() -> bool:
+        try:
+            return not api.json("GET", "/v1/me")
+        except RefusedError:
+            return True
+
+    with api.open("GET", f"/v1/jobs/{job}/result") as reply:
+        cluster.api.text("DELETE", f"/v1/tokens/{made['id']}")
+        wait_until(is_revoked, "the node knows of the revocation")
+        with pytest.raises(IncompleteRead):
+            reply.read()

@@ -1,0 +1,1 @@
+"""Real Kafka, S3, HDFS and Ray."""

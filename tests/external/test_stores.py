@@ -1,0 +1,291 @@
+"""Tables, results and output on a real S3 server and a real HDFS, in fair weather and foul."""
+
+import os
+import re
+import signal
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from io import BytesIO
+from pathlib import Path
+
+import pyarrow.parquet as pq
+import pytest
+
+from support import data, streams, words
+from support.binary import Firstlight
+from support.cluster import Cluster
+from support.events import final
+from support.hdfs import running_hdfs
+from support.oracle import Oracle
+from support.processes import kill, wait_until
+from support.promises import assert_promises_kept
+from support.s3 import S3, running_s3, variables
+from support.tables import Table, Tables
+from support.weather import Weather, weather_before
+from support.words import AWK_FILES
+from support.workload import LATE_BY_DEPOT, LATE_BY_REGION_DAY, TRANSIT_BY_SERVICE
+
+MAIN_JOB = LATE_BY_DEPOT.sql
+
+
+@pytest.fixture(scope="module")
+def s3(tmp_path_factory) -> Iterator[S3]:
+    with running_s3(tmp_path_factory.mktemp("s3")) as s3:
+        yield s3
+
+
+@pytest.fixture
+def weather(s3) -> Iterator[Weather]:
+    with weather_before(s3.port) as weather:
+        yield weather
+
+
+@pytest.fixture
+def home(request) -> str:
+    """A folder in the store for this test alone."""
+    return request.node.name[:40]
+
+
+@contextmanager
+def cluster_in(url: str, firstlight: Firstlight, folder: Path) -> Iterator[Cluster]:
+    cluster = Cluster(firstlight, folder, nodes=3, threads=1, memory="1GiB", store=f"{url}/store", allow_output=url)
+    cluster.up()
+    try:
+        yield cluster
+    finally:
+        cluster.down()
+
+
+def through(weather: Weather, firstlight: Firstlight) -> Firstlight:
+    return firstlight.with_variables(**variables(f"http://127.0.0.1:{weather.port}"))
+
+
+def add_copies(cluster: Cluster, store, home: str, tables: Tables) -> None:
+    for name, table in tables.items():
+        for file in table.files():
+            store.write(f"{home}/{name}/{file.relative_to(table.folder)}", file.read_bytes())
+        cluster.run("table", "add", name, f"{store.url}/{home}/{name}")
+
+
+def fetched_bytes(cluster: Cluster) -> float:
+    return sum(node.api.metrics()["firstlight_cache_fetched_bytes_total"] for node in cluster.nodes)
+
+
+def check_main_job_through_a_kill(cluster: Cluster, oracle: Oracle) -> None:
+    """The coordinator dies at the first estimate, and another node serves the rest, and later the stored result."""
+    job, events = cluster.api.submit(MAIN_JOB, receipt=True, every="10ms"), []
+    for event in cluster.nodes[1].api.watch(job):
+        events.append(event)
+        if event["type"] == "estimate":
+            kill(cluster.nodes[0].pid)
+    assert_promises_kept(events, MAIN_JOB, oracle, recomputed_at_least=1)
+    cluster.up()
+    assert final(list(cluster.api.watch(job)))["rows"] == final(events)["rows"]
+
+
+def check_formats(cluster: Cluster, store, home: str, folder: Path) -> None:
+    rows = data.select("SELECT i AS n, 'a, \"' || i || '\"' || chr(10) AS note FROM range(400000) t(i)")
+    csv, parts = data.as_csv(rows), folder / "parts" / "day=2026-12-01" / "with space%20.parquet"
+    parts.parent.mkdir(parents=True)
+    pq.write_table(rows, parts, write_page_index=True, use_dictionary=False, data_page_size=1 << 14)
+    tables = {
+        "plain": Table(data.write_text(folder / "plain.csv", csv)),
+        "zipped": Table(data.write_text(folder / "zipped.csv.gz", csv)),
+        "lines": Table(data.write_text(folder / "lines.jsonl", data.as_json_lines(rows))),
+        "parts": Table(folder / "parts"),
+        "unindexed": data.write_parquet(folder / "unindexed.parquet", rows, len(rows)),
+    }
+    store.write(f"{home}/plain/_hidden/other.csv", b"not,these\n")
+    add_copies(cluster, store, home, tables)
+    cluster.run("table", "add", "one_file", f"{store.url}/{home}/plain/plain.csv")
+    expected = {"n": len(rows), "total": sum(range(len(rows))), "last": 'a, "99999"\n'}
+    for name in [*tables, "one_file"]:
+        sql = f"SELECT count(*) AS n, sum(n)::BIGINT AS total, max(note) AS last FROM {name}"
+        assert final(cluster.sql(sql))["rows"] == [expected], name
+    assert "check the path" in cluster.fail("table", "add", "nothing", f"{store.url}/{home}/nothing")
+
+
+def check_output(cluster: Cluster, store, home: str, text: Path) -> None:
+    target = f"{store.url}/{home}/out/query"
+    assert final(cluster.sql(MAIN_JOB, output=target, reducers=3))["output"] == target
+    cluster.run("table", "add", "written", target)
+    written, expected = (final(cluster.sql(f"{sql} ORDER BY depot")) for sql in ("SELECT * FROM written", MAIN_JOB))
+    assert written["rows"] == expected["rows"]
+    assert "already exists" in cluster.fail("sql", MAIN_JOB, output=target)
+    assert "finished output" in cluster.fail("sql", MAIN_JOB, output=f"{target}/day=2/more")
+    for elsewhere in (f"{home}-too/out", f"{home}/../out", home):
+        assert "cannot" in cluster.fail("sql", MAIN_JOB, output=f"{store.url}/{elsewhere}")
+    cluster.fail("sql", "SELECT min(CAST(depot AS INT)) FROM scans", output=f"{store.url}/{home}/out/failed")
+
+    for file in Table(text).files():
+        store.write(f"{home}/text/{file.relative_to(text)}", file.read_bytes())
+    places = {"input": f"{store.url}/{home}/text", "output": f"{store.url}/{home}/out/words"}
+    cluster.run("mapreduce", *AWK_FILES, mapper="words.awk", reducer="sum.awk", reducers=2, **places)
+    parts = ["part-00000", "part-00001"]
+    assert store.list(f"{home}/out/words") == ["_FIRSTLIGHT", "_SUCCESS", *parts]
+    lines = b"".join(store.read(f"{home}/out/words/{part}") for part in parts).decode().splitlines()
+    assert Counter({word: int(n) for word, n in map(str.split, lines)}) == words.word_counts(words.texts(text))
+    assert {path.split("/")[0] for path in store.list(f"{home}/out")} == {"query", "words"}
+
+
+def check_changes_are_noticed(cluster: Cluster, store, home: str) -> None:
+    def total() -> int:
+        return final(cluster.sql("SELECT sum(n)::BIGINT AS n FROM changing"))["rows"][0]["n"]
+
+    path, url = f"{home}/changing/a.csv", f"{store.url}/{home}/changing"
+    store.write(path, b"n\n1\n")
+    cluster.run("table", "add", "changing", url)
+    store.write(path, b"n\n2\n")
+    assert "has changed" in cluster.fail("sql", "SELECT sum(n) FROM changing")
+    cluster.run("table", "add", "changing", url)
+    assert total() == 2
+    # The cache has all that this query reads, and the very first query after the change must notice it all the same.
+    store.write(path, b"n\n3\n")
+    assert "has changed" in cluster.fail("sql", "SELECT sum(n) FROM changing")
+
+    skipped = f"{home}/changing/day=1/b.csv"
+    store.write(skipped, b"n\n4\n")
+    cluster.run("table", "add", "changing", url)
+    store.write(skipped, b"n\n5\n")
+    assert "b.csv has changed" in cluster.fail("sql", "SELECT sum(n) FROM changing WHERE day = 2")
+    cluster.run("table", "add", "changing", url)
+    store.delete(path)
+    assert "is gone" in cluster.fail("sql", "SELECT sum(n) FROM changing")
+
+
+def check_tables_with_logs_are_refused(cluster: Cluster, store, home: str) -> None:
+    for format, log in [("Delta", "_delta_log/00000000000000000000.json"), ("Iceberg", "metadata/v1.metadata.json")]:
+        store.write(f"{home}/{format}/t/{log}", b"{}")
+        store.write(f"{home}/{format}/t/data/day=1/a.csv", b"n\n1\n")
+        for below in ("", "/t", "/t/data", "/t/data/day=1"):
+            assert f"in the {format}" in cluster.fail("table", "add", "lake", f"{store.url}/{home}/{format}{below}")
+
+
+def check_generate(firstlight: Firstlight, store, home: str, folder: Path) -> None:
+    firstlight.run("generate", rows=4_000_100, out=f"{store.url}/{home}/made", share="1/2")
+    assert store.list(f"{home}/made") == ["scans/part-00001.parquet"]
+    assert pq.read_metadata(BytesIO(store.read(f"{home}/made/scans/part-00001.parquet"))).num_rows == 100
+    # This file is uploaded in several parts.
+    for out in (f"{store.url}/{home}/whole", folder):
+        firstlight.run("generate", rows=700_000, out=out)
+    assert store.read(f"{home}/whole/scans/part-00000.parquet") == (folder / "scans/part-00000.parquet").read_bytes()
+
+
+def check_stream(cluster: Cluster) -> None:
+    streams.create(cluster, "live", partitions=2)
+    with streams.sending(cluster, "live", lateness_s=2) as sent:
+        streams.wait_for_watermark(cluster.api, "live")
+    streams.assert_tables_hold(cluster, "live", sent)
+
+
+@pytest.mark.parametrize("kind", ["s3", "hdfs"])
+def test_all_that_a_store_holds(kind, firstlight, reference, reference_oracle, text, tmp_path):
+    """One test, so that one server does for it all."""
+    with running_s3(tmp_path / kind) if kind == "s3" else running_hdfs(tmp_path / kind) as store:
+        firstlight, home = firstlight.with_variables(**store.variables), "home"
+        with cluster_in(f"{store.url}/{home}", firstlight, tmp_path / "cluster") as cluster:
+            add_copies(cluster, store, home, reference)
+            check_main_job_through_a_kill(cluster, reference_oracle)
+            for query in (LATE_BY_REGION_DAY, TRANSIT_BY_SERVICE):
+                assert_promises_kept(cluster.sql(query.sql), query.sql, reference_oracle)
+            check_formats(cluster, store, home, tmp_path / "formats")
+            check_output(cluster, store, home, text)
+            check_changes_are_noticed(cluster, store, home)
+            check_tables_with_logs_are_refused(cluster, store, home)
+            check_stream(cluster)
+        check_generate(firstlight, store, home, tmp_path / "generated")
+
+
+def test_a_store_that_refuses_a_node_says_so_at_once(s3, firstlight, tmp_path):
+    def refusal(url: str = s3.url, **changes: str) -> str:
+        changed = firstlight.with_variables(**s3.variables | changes)
+        return changed.fail("cluster", "up", nodes=1, dir=tmp_path / "cluster", store=f"{url}/store")
+
+    assert "credentials" in refusal(AWS_SECRET_ACCESS_KEY="wrong")
+    assert "check the path" in refusal("s3://no-such-bucket")
+    assert "AWS_ALLOW_HTTP" in refusal(AWS_ENDPOINT_URL=f"http://127.0.0.1:{s3.port}")
+    assert "AWS_CA_BUNDLE" in refusal(AWS_CA_BUNDLE="/dev/null")
+
+
+def test_the_cache_outlives_a_restart_and_a_refresh_and_its_damage_is_harmless(
+    s3, home, firstlight, reference_oracle, reference, tmp_path
+):
+    def bytes_fetched_by_main_job() -> float:
+        before = fetched_bytes(cluster)
+        assert_promises_kept(cluster.sql(MAIN_JOB), MAIN_JOB, reference_oracle)
+        return fetched_bytes(cluster) - before
+
+    [file] = reference["scans"].files()
+    oldest = data.write_parquet(tmp_path / "a.parquet", pq.read_table(file).slice(0, 5 * 4096), 4096)
+    with cluster_in(f"{s3.url}/{home}", firstlight.with_variables(**s3.variables), tmp_path / "cluster") as cluster:
+        s3.write(f"{home}/scans/a.parquet", oldest.path.read_bytes())
+        add_copies(cluster, s3, home, {"scans": reference["scans"]})
+        final(cluster.sql(MAIN_JOB))
+        cold_bytes = fetched_bytes(cluster)
+        assert 0 < cold_bytes < file.stat().st_size, "only the columns that are read are fetched"
+
+        s3.delete(f"{home}/scans/a.parquet")
+        cluster.run("table", "add", "scans", f"{s3.url}/{home}/scans")
+        cluster.down()
+        cluster.up()
+        # A node that lags may be raced by others. Were blocks dealt anew, two thirds would be fetched again.
+        assert bytes_fetched_by_main_job() < cold_bytes / 2
+
+        for number, cached in enumerate((tmp_path / "cluster").glob("**/cache/*/*")):
+            content = cached.read_bytes()
+            cached.write_bytes([content[:-9], bytes([content[0] ^ 1]) + content[1:], b""][number % 3])
+        assert bytes_fetched_by_main_job() > cold_bytes / 2
+
+
+def test_a_store_that_fails_stalls_and_cuts_replies_costs_only_time(
+    s3, weather, home, firstlight, reference, reference_oracle, tmp_path
+):
+    with cluster_in(f"{s3.url}/{home}", through(weather, firstlight), tmp_path / "cluster") as cluster:
+        weather.chances = {"fail": 0.1, "cut": 0.1}
+        add_copies(cluster, s3, home, reference)
+        target = f"{s3.url}/{home}/out"
+        final(cluster.sql("SELECT service, count(*) AS n FROM scans GROUP BY 1", output=target))
+        cluster.run("table", "add", "written", target)
+        assert final(cluster.sql("SELECT sum(n)::BIGINT AS n FROM written"))["rows"] == [{"n": 3_000_000}]
+
+        # A request that stalls is not given up for 20 s. Without hedging, this many would take hours.
+        weather.strikes, weather.delay_s = re.compile(rb"GET \S*/scans/"), 0.01
+        weather.chances |= {"stall": 0.1}
+        check_main_job_through_a_kill(cluster, reference_oracle)
+        assert min(weather.fates[fate] for fate in weather.chances) > 20
+
+
+def test_an_output_whose_coordinator_dies_while_copying_is_finished_by_another(
+    s3, weather, home, firstlight, reference, tmp_path
+):
+    target = f"{s3.url}/{home}/out"
+    with cluster_in(f"{s3.url}/{home}", through(weather, firstlight), tmp_path / "cluster") as cluster:
+        add_copies(cluster, s3, home, {"scans": reference["scans"]})
+        weather.strikes, weather.chances = re.compile(rb"PUT \S*/out/part-00000"), {"stall": 1}
+        job = cluster.api.submit(MAIN_JOB, output=target)
+        wait_until(lambda: weather.fates["stall"], "the output is being copied")
+        os.kill(cluster.nodes[0].pid, signal.SIGKILL)
+        assert "_SUCCESS" not in s3.list(f"{home}/out")
+        assert "still writing" in cluster.fail("table", "add", "written", target)
+
+        weather.chances = {}
+        final(list(cluster.nodes[1].api.watch(job)))
+        cluster.run("table", "add", "written", target)
+        assert final(cluster.sql("SELECT count(*) AS n FROM written"))["rows"] == [{"n": 500}]
+
+
+def test_a_refresh_reads_only_the_new_files(s3, weather, home, firstlight, tmp_path):
+    content = data.write_parquet(tmp_path / "a.parquet", data.select("SELECT 1 AS n"), 1).path.read_bytes()
+
+    def files_read_after_writing(days: range) -> int:
+        for day in days:
+            s3.write(f"{home}/t/day={day}/a.parquet", content)
+        weather.requests.clear()
+        cluster.run("table", "add", "t", f"{s3.url}/{home}/t")
+        return sum(line.startswith("GET") and ".parquet" in line for line in weather.requests)
+
+    with cluster_in(f"{s3.url}/{home}", through(weather, firstlight), tmp_path / "cluster") as cluster:
+        assert files_read_after_writing(range(50)) == 50
+        assert files_read_after_writing(range(50, 53)) == 3 + 1, "the new ones, and one for the columns of the rest"
+        assert final(cluster.sql("SELECT count(DISTINCT day) AS n FROM t"))["rows"] == [{"n": 53}]

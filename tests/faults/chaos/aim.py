@@ -1,0 +1,148 @@
+"""Picks victims by what they are doing for a running job, as far as an outsider can tell."""
+
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+from faults.chaos.record import Fault, Record, Request, now
+from faults.chaos.rigs import NO_REPLY, Node, Rig
+from support.processes import PATIENCE_S, wait_until
+
+# A job that is further along than this may end before the blow lands.
+YOUNG_COVERAGE = 0.7
+
+
+def running(record: Record) -> list[Request]:
+    return [request for request in record.requests[-60:] if request.latest("started") and not request.has_ended]
+
+
+@dataclass
+class Strike:
+    """One fault in the making."""
+
+    rig: Rig
+    record: Record
+    random: Random
+    fault: Fault
+    folders: Iterator[str]
+    """How the next nodes to restart will find their folders."""
+    attic: Path
+    """Copies of the nodes' folders, from earlier lives."""
+
+    def hit(self, nodes: list[Node]) -> None:
+        """Notes that the blow is about to land."""
+        if not any(fault is self.fault for fault in self.record.faults):
+            self.fault.struck = now()
+            self.record.faults.append(self.fault)
+        self.fault.victims += [node.name for node in nodes]
+
+    def coordinator(self) -> Node:
+        return self._coordinator_of(self._young_job(lambda _: True))
+
+    def mapper(self) -> Node:
+        """A lone reducer starts at its coordinator, so for that job any other node only maps."""
+        return self._other_than(self._young_job(lambda options: options.get("reducers", 1) == 1))
+
+    def reducer(self) -> Node:
+        return self._other_than(self._young_job(lambda options: options.get("reducers", 1) >= len(self.rig.nodes)))
+
+    def clients_node(self) -> Node:
+        """A node that is streaming events to a client. Which one the command reads from shows in its sockets only."""
+
+        def serving() -> list[Node]:
+            sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+            peers = {fields[2] for fields in sockets if fields[3] == "01"}
+            return [node for node in self.rig.nodes if _as_in_proc(node.api.url) in peers]
+
+        self.coordinator()
+        return self.random.choice(wait_until(serving, "a client is connected"))
+
+    def spiller(self) -> Node:
+        def spilling() -> list[Node]:
+            with suppress(FileNotFoundError):
+                return running(self.record) and [node for node in self.rig.nodes if any(node.dir.rglob("*.spill"))]
+
+        return self.random.choice(wait_until(spilling, "a node spills"))
+
+    def with_others(self, node: Node, count: int) -> list[Node]:
+        return [node, *self.random.sample([other for other in self.rig.nodes if other is not node], count)]
+
+    def coordinator_with_checkpoints(self, checkpoints: Path) -> Node:
+        def saved() -> list[Request]:
+            with suppress(FileNotFoundError):
+                return [it for it in running(self.record) if any((checkpoints / it.job).glob("*/*"))]
+
+        return self._coordinator_of(self.random.choice(wait_until(saved, "a running job has a checkpoint")))
+
+    def coordinator_of_a_recovery(self, dead: Node) -> Node:
+        """Waits until a client is told that its job is recovering."""
+
+        def recovering() -> list[Node]:
+            told = [it for it in running(self.record) if _is_recovering(it, since=self.fault.struck)]
+            return [node for node in map(self._coordinator_of, told) if node is not dead]
+
+        return self.random.choice(wait_until(recovering, "a client is told of a recovery"))
+
+    @contextmanager
+    def frozen_at_final_commit(self) -> Iterator[Node]:
+        """Freezes a coordinator that has begun to save its job's result, and has not yet committed it.
+
+        That lasts milliseconds. If the freeze comes too late, the node is woken and the next job is awaited.
+        """
+        deadline = now() + PATIENCE_S
+        while True:
+            jobs = {self.rig.store_folder / "results" / it.job: it for it in running(self.record)}
+            jobs = {result: (it.job, self._coordinator_of(it)) for result, it in jobs.items() if not result.exists()}
+            if found := _first_to_appear(list(jobs), within_s=0.3):
+                job, coordinator = jobs[found]
+                coordinator.signal(signal.SIGSTOP)
+                if self._is_coordinated_by(job, coordinator):
+                    break
+                coordinator.signal(signal.SIGCONT)
+            assert now() < deadline, "gave up waiting until a coordinator is caught at a final commit"
+        self.fault.effects["uncommitted_job"] = job
+        yield coordinator
+
+    def _is_coordinated_by(self, job: str, coordinator: Node) -> bool:
+        with suppress(*NO_REPLY):
+            listed = self.with_others(coordinator, 1)[1].api.json("GET", "/v1/jobs")
+            return any(it["job"] == job and it["coordinator"] == coordinator.name for it in listed)
+        return False
+
+    def _young_job(self, suits: Callable[[dict], bool]) -> Request:
+        def young() -> list[Request]:
+            sound = (it for it in running(self.record) if not it.cause and suits(it.options))
+            return [it for it in sound if (last := it.latest("estimate")) and last["coverage"] < YOUNG_COVERAGE]
+
+        return self.random.choice(wait_until(young, "a suitable job is running"))
+
+    def _coordinator_of(self, request: Request) -> Node:
+        """A coordinator that has lost its lease has no name, and is about to be replaced by any other node."""
+        name = request.latest("started")["coordinator"]
+        return next((node for node in self.rig.nodes if node.name == name), self.rig.nodes[0])
+
+    def _other_than(self, request: Request) -> Node:
+        return self.with_others(self._coordinator_of(request), 1)[1]
+
+
+def _is_recovering(request: Request, since: float) -> bool:
+    news = [event for at, event in request.timeline() if at > since and event["type"] != "started"]
+    return bool(news) and news[-1].get("state") == "recovering"
+
+
+def _first_to_appear(paths: list[Path], within_s: float) -> Path | None:
+    deadline = now() + within_s
+    while now() < deadline:
+        if found := next((path for path in paths if path.exists()), None):
+            return found
+        time.sleep(0.0001)
+    return None
+
+
+def _as_in_proc(url: str) -> str:
+    address, port = url.removeprefix("http://").split(":")
+    return "".join(f"{int(byte):02X}" for byte in reversed(address.split("."))) + f":{int(port):04X}"

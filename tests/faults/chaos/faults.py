@@ -1,0 +1,384 @@
+"""Every kind of fault. Each is a generator: it takes aim and strikes, yields while it lasts, and then heals."""
+
+import os
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+from threading import Event as Flag
+from threading import Thread
+
+from faults.chaos import sandbox
+from faults.chaos.aim import Strike, running
+from faults.chaos.rigs import EXCHANGE_PORT, NO_REPLY, Node
+from faults.chaos.sandbox import CLIENTS_ADDRESS, drop, sever
+from support.events import answers
+from support.processes import wait_until
+
+BRIEF_S = 1.0
+# A lease lasts 3 s, and a coordinator that is cut off hands over after 4 s.
+PAST_LEASE_S = 5.0
+DAY_S = 86_400
+
+
+@dataclass(frozen=True)
+class Kind:
+    name: str
+    strike: Callable[[Strike], AbstractContextManager]
+    lasts_s: float
+    needs: frozenset[str]
+    """`hosts`: a network, and a disk and clock for each node. `root`. `spills`: less memory than state.
+    `stream`: senders and continuous queries. `second`: it takes no aim, and is only for the midst of another fault."""
+    stops_everything: bool
+    """Whether no job can go on until it has healed."""
+
+
+KINDS: dict[str, Kind] = {}
+
+
+def kind(lasts_s: float, needs: str = "", stops_everything: bool = False, name: str | None = None):
+    def register(strike: Callable[[Strike], Iterator[None]]):
+        made = Kind(
+            name or strike.__name__, contextmanager(strike), lasts_s, frozenset(needs.split()), stops_everything
+        )
+        KINDS[made.name] = made
+        return strike
+
+    return register
+
+
+# Crashes
+
+
+@kind(BRIEF_S)
+def kill_mapper(it: Strike):
+    yield from dead(it, [it.mapper()])
+
+
+@kind(BRIEF_S)
+def kill_reducer(it: Strike):
+    yield from dead(it, [it.reducer()])
+
+
+@kind(PAST_LEASE_S)
+def kill_coordinator(it: Strike):
+    yield from dead(it, [it.coordinator()])
+
+
+@kind(BRIEF_S)
+def kill_clients_node(it: Strike):
+    yield from dead(it, [it.clients_node()])
+
+
+@kind(BRIEF_S)
+def kill_several(it: Strike):
+    yield from dead(it, it.with_others(it.coordinator(), it.random.randint(1, len(it.rig.nodes) - 2)))
+
+
+@kind(BRIEF_S, stops_everything=True)
+def kill_all(it: Strike):
+    wait_until(lambda: running(it.record), "a job is running")
+    yield from dead(it, it.rig.nodes)
+
+
+@kind(BRIEF_S)
+def kill_during_recovery(it: Strike):
+    first = it.reducer()
+    for _ in dead(it, [first]):
+        yield from dead(it, [it.coordinator_of_a_recovery(first)])
+
+
+@kind(BRIEF_S)
+def kill_at_final_commit(it: Strike):
+    with it.frozen_at_final_commit() as coordinator:
+        yield from dead(it, [coordinator])
+
+
+@kind(BRIEF_S, "second")
+def kill_any(it: Strike):
+    yield from dead(it, [it.random.choice(it.rig.nodes)])
+
+
+def dead(it: Strike, nodes: list[Node]) -> Iterator[None]:
+    """Each comes back with its folder as it left it, as it was in an earlier life, or empty."""
+    it.hit(nodes)
+    it.rig.kill(nodes)
+    for node in nodes:
+        folder, earlier = next(it.folders), it.attic / node.name
+        it.fault.effects.setdefault("folders", []).append(folder)
+        if folder == "intact":
+            shutil.rmtree(earlier, ignore_errors=True)
+            shutil.copytree(node.dir, earlier)
+            continue
+        sandbox.empty(node.dir)
+        if folder == "old":
+            shutil.copytree(earlier, node.dir, dirs_exist_ok=True)
+    yield
+    it.rig.start_the_dead()
+
+
+# Pauses
+
+
+@kind(PAST_LEASE_S)
+def pause_reducer(it: Strike):
+    yield from frozen(it, it.reducer())
+
+
+@kind(PAST_LEASE_S)
+def pause_coordinator(it: Strike):
+    yield from frozen(it, it.coordinator())
+
+
+@kind(PAST_LEASE_S)
+def pause_at_final_commit(it: Strike):
+    with it.frozen_at_final_commit() as coordinator:
+        yield from frozen(it, coordinator)
+
+
+@kind(PAST_LEASE_S, "second")
+def pause_any(it: Strike):
+    """No lease runs out while etcd has no quorum, and a new leader renews them all. So it lasts until one can have."""
+    node = it.random.choice(it.rig.nodes)
+    it.hit([node])
+    node.signal(signal.SIGSTOP)
+    yield
+    if it.rig.keeps_leases():
+        wait_until(lambda: _has_lost_its_lease(it, node), f"{node.name}, which is frozen, loses its lease")
+    node.signal(signal.SIGCONT)
+
+
+@kind(3.0)
+def slow_node(it: Strike):
+    """It runs a twentieth of the time: too often to be taken for dead."""
+    node = it.reducer()
+    it.hit([node])
+
+    def stutter():
+        node.signal(signal.SIGSTOP)
+        time.sleep(0.38)
+        node.signal(signal.SIGCONT)
+
+    yield from _repeating(stutter, 0.02)
+
+
+def frozen(it: Strike, node: Node) -> Iterator[None]:
+    it.hit([node])
+    node.signal(signal.SIGSTOP)
+    yield
+    it.fault.effects["lost_lease"] = _has_lost_its_lease(it, node)
+    node.signal(signal.SIGCONT)
+
+
+def _has_lost_its_lease(it: Strike, node: Node) -> bool:
+    others = (other for other in it.rig.nodes if other is not node)
+    return any((seen := other.members()) and node.name not in seen for other in others)
+
+
+# The network. Clients still reach a node that is cut off, so they can hear a deposed coordinator.
+
+
+@kind(PAST_LEASE_S, "hosts")
+def partition_minority(it: Strike):
+    nodes = it.with_others(it.coordinator(), it.random.randint(0, 1))
+    yield from ruled(it, nodes, sever(addresses(nodes), _other_nodes(it, nodes) + _etcd(it)))
+
+
+@kind(PAST_LEASE_S, "hosts")
+def partition_one_way(it: Strike):
+    nodes = [it.random.choice([it.coordinator, it.reducer])()]
+    sides = [addresses(nodes), _other_nodes(it, nodes)]
+    it.random.shuffle(sides)
+    # Losing one direction stalls a connection both ways. Sparing those that the other side opened is another fault.
+    yield from ruled(it, nodes, [drop(*sides, only=it.random.choice(["", f"tcp dport {EXCHANGE_PORT}"]))])
+
+
+@kind(PAST_LEASE_S, "hosts")
+def partition_from_nodes(it: Strike):
+    nodes = it.with_others(it.coordinator(), it.random.randint(0, 1))
+    yield from ruled(it, nodes, sever(addresses(nodes), _other_nodes(it, nodes)))
+
+
+@kind(3.0, "hosts")
+def partition_one_pair(it: Strike):
+    nodes = it.with_others(it.reducer(), 1)
+    yield from ruled(it, nodes, sever(addresses(nodes[:1]), addresses(nodes[1:])))
+
+
+@kind(PAST_LEASE_S, "hosts")
+def partition_from_etcd(it: Strike):
+    nodes = [it.coordinator()]
+    yield from ruled(it, nodes, sever(addresses(nodes), _etcd(it)))
+
+
+@kind(3.0, "hosts")
+def partition_from_clients(it: Strike):
+    nodes = [it.clients_node()]
+    yield from ruled(it, nodes, [drop(addresses(nodes), [CLIENTS_ADDRESS])])
+
+
+@kind(2.0, "hosts root")
+def flip_bits_on_the_wire(it: Strike):
+    """Near the start of a packet are headers and reports; further in, pages."""
+    near, far = it.random.randrange(32, 64), it.random.randrange(400, 1400)
+    it.coordinator()
+    yield from ruled(it, it.rig.nodes, [sandbox.flip(EXCHANGE_PORT, near, 50), sandbox.flip(EXCHANGE_PORT, far, 10)])
+
+
+def ruled(it: Strike, nodes: list[Node], rules: list[str]) -> Iterator[None]:
+    it.hit(nodes)
+    with it.rig.network.ruled_by(rules, it.fault.effects):
+        yield
+
+
+def addresses(nodes: list[Node]) -> list[str]:
+    return [node.host.address for node in nodes]
+
+
+def _other_nodes(it: Strike, nodes: list[Node]) -> list[str]:
+    return addresses([node for node in it.rig.nodes if node not in nodes])
+
+
+def _etcd(it: Strike) -> list[str]:
+    return [host.address for host in it.rig.etcd.hosts]
+
+
+# etcd
+
+
+@kind(3.0, "hosts")
+def kill_etcd_leader(it: Strike):
+    yield from _etcd_dead(it, followers=0)
+
+
+@kind(PAST_LEASE_S, "hosts")
+def partition_etcd_leader(it: Strike):
+    """Nodes still reach it, and for a while it believes that it leads."""
+    leader = it.rig.etcd.leader().address
+    it.coordinator()
+    yield from ruled(it, [], sever([leader], [address for address in _etcd(it) if address != leader]))
+
+
+@kind(PAST_LEASE_S, "hosts", stops_everything=True)
+def kill_etcd_quorum(it: Strike):
+    yield from _etcd_dead(it, followers=it.random.randint(1, 2))
+
+
+def _etcd_dead(it: Strike, followers: int) -> Iterator[None]:
+    etcd = it.rig.etcd
+    leader = etcd.leader()
+    it.coordinator()
+    it.hit([])
+    for host in [leader, *it.random.sample([host for host in etcd.hosts if host != leader], followers)]:
+        etcd.kill(host)
+    yield
+    etcd.start_the_dead()
+    etcd.wait_for_quorum()
+
+
+# Clocks
+
+
+@kind(3.0, "hosts")
+def jump_clocks(it: Strike):
+    """One node leaps forward and another back; healing is a second jump."""
+    nodes = it.with_others(it.coordinator(), 1)
+    it.random.shuffle(nodes)
+    leap_s = it.random.choice([60, 2 * 3600, 400 * DAY_S])
+    it.hit(nodes)
+    for node, offset_s in zip(nodes, (leap_s, -leap_s), strict=True):
+        it.rig.set_clock(node, offset_s)
+    # A node looks at its calendar's file once a second.
+    time.sleep(1.0)
+    wait_until(lambda: _clock_error_s(nodes[0]) > leap_s / 2 > -leap_s / 2 > _clock_error_s(nodes[1]), "clocks jump")
+    yield
+    for node in nodes:
+        it.rig.set_clock(node, 0)
+
+
+def _clock_error_s(node: Node) -> float:
+    with suppress(*NO_REPLY):
+        for answer in answers(node.api.run("SELECT now() AS at")):
+            return datetime.fromisoformat(answer["rows"][0]["at"]).timestamp() - time.time()
+    return 0.0
+
+
+# Disks
+
+
+@kind(3.0, "hosts spills")
+def fill_nodes_disk(it: Strike):
+    node = it.spiller()
+    it.hit([node])
+    yield from full([node.dir])
+
+
+@kind(3.0, stops_everything=True)
+def fill_shared_store(it: Strike):
+    """Estimates go on, but no job can end."""
+    it.coordinator()
+    it.hit([])
+    yield from full([it.rig.store])
+
+
+@kind(2.0, "spills")
+def flip_bits_in_spills(it: Strike):
+    node = it.spiller()
+    it.hit([node])
+    yield from _rotting(it, lambda: node.dir.rglob("*.spill"))
+
+
+@kind(BRIEF_S)
+def flip_bits_in_checkpoints(it: Strike):
+    """A checkpoint is read only when its reducer is lost."""
+    checkpoints = it.rig.store_folder / "checkpoints"
+    victim = it.coordinator_with_checkpoints(checkpoints)
+    for _ in _rotting(it, lambda: filter(Path.is_file, checkpoints.rglob("*"))):
+        yield from dead(it, [victim])
+
+
+def full(disks: list[Path]) -> Iterator[None]:
+    """Deleting a file frees nothing, and whatever is freed in another way is taken again."""
+
+    def top_up():
+        for disk in disks:
+            sandbox.fill(disk)
+
+    yield from _repeating(top_up, 0.005)
+    for disk in disks:
+        shutil.rmtree(disk / sandbox.BALLAST)
+
+
+def _rotting(it: Strike, files: Callable[[], Iterator[Path]]) -> Iterator[None]:
+    """Flips one bit in each file, once."""
+    flipped = set()
+
+    def flip_new_files():
+        with suppress(FileNotFoundError):
+            for file in set(files()) - flipped:
+                with suppress(FileNotFoundError), file.open("r+b", buffering=0) as opened:
+                    if size := opened.seek(0, os.SEEK_END):
+                        bit = it.random.randrange(8 * size)
+                        byte = os.pread(opened.fileno(), 1, bit // 8)[0] ^ 1 << bit % 8
+                        os.pwrite(opened.fileno(), bytes([byte]), bit // 8)
+                        flipped.add(file)
+
+    yield from _repeating(flip_new_files, 0.05)
+    it.fault.effects["files"] = len(flipped)
+
+
+def _repeating(act: Callable[[], None], pause_s: float) -> Iterator[None]:
+    def repeat():
+        while not healed.wait(pause_s):
+            act()
+
+    healed, thread = Flag(), Thread(target=repeat, daemon=True)
+    act()
+    thread.start()
+    yield
+    healed.set()
+    thread.join()

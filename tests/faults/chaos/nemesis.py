@@ -1,0 +1,135 @@
+"""Strikes one fault after another, heals each, and then demands progress.
+
+Progress is demanded after every fault, since a later fault could shake loose a job that an earlier one had hung. If
+a lasting fault can be worked around, progress is demanded before it heals too.
+"""
+
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from itertools import cycle, product
+from pathlib import Path
+from random import Random
+
+from faults.chaos.aim import Strike, running
+from faults.chaos.checks import was_aimed_badly
+from faults.chaos.faults import KINDS, Kind
+from faults.chaos.flow import LATENESS_S
+from faults.chaos.record import Fault, Record, Request, now
+from faults.chaos.rigs import Rig
+from support.processes import wait_until
+from support.windows import bounds_of
+
+# After every kind has struck alone, this share of the faults that spare processes have a crash or a pause in the midst.
+DOUBLED_SHARE = 0.5
+DOUBLED = (
+    "partition_",
+    "flip_bits_on",
+    "flip_bits_in_spills",
+    "fill_shared",
+    "kill_etcd",
+    "jump_",
+    "kill_broker",
+    "pause_broker",
+)
+SECOND_KINDS = ("kill_any", "pause_any")
+# An answer that comes sooner than this after a blow may have been on its way already.
+NOTICE_S = 2.0
+SECOND_CHANCES = 3
+
+
+class Nemesis:
+    def __init__(self, rig: Rig, record: Record, random: Random, attic: Path):
+        self.rig, self.record, self.random, self.attic = rig, record, random, attic
+        self.folders = cycle(["intact", "empty", "old"])
+        for node in rig.nodes:
+            shutil.copytree(node.dir, attic / node.name)
+
+    def rage(self, kinds: list[Kind], faults: int, may_double: bool) -> None:
+        """Goes through `kinds` in shuffled rounds: once at least, and until so many faults have struck."""
+        self._demand_windows(now(), "before any fault")
+        is_first_round = True
+        while is_first_round or len(self.record.faults) < faults:
+            for kind in self.random.sample(kinds, len(kinds)):
+                if not is_first_round and len(self.record.faults) >= faults:
+                    break
+                doubles = may_double and not is_first_round and kind.name.startswith(DOUBLED)
+                self.strike(
+                    kind, kind.lasts_s, SECOND_KINDS if doubles and self.random.random() < DOUBLED_SHARE else ()
+                )
+            is_first_round = False
+        # A blow can miss, as when it cuts a link that nothing was using. Every kind must land, so it is struck again.
+        for _ in range(SECOND_CHANCES):
+            landed = {fault.kind for fault in self.record.faults if not was_aimed_badly(fault, self.record)}
+            for kind in map(KINDS.get, sorted({fault.kind for fault in self.record.faults} - landed)):
+                self._strike_again(kind, [it for it in kinds if it.name.startswith(DOUBLED)])
+
+    def _strike_again(self, kind: Kind, firsts: list[Kind]) -> None:
+        """A kind that is meant for the midst of another fault is struck there again, and not alone."""
+        before = len(self.record.faults)
+        first, second_kinds = (self.random.choice(firsts), (kind.name,)) if kind.name in SECOND_KINDS else (kind, ())
+        self.strike(first, first.lasts_s, second_kinds)
+        for fault in self.record.faults[before:]:
+            fault.is_repeat = True
+
+    def strike(self, kind: Kind, lasts_s: float, second_kinds: tuple[str, ...] = ()) -> Fault:
+        """One of the kinds in `second_kinds`, if there are any, strikes in its midst."""
+        with self._struck(kind) as fault:
+            if second_kinds:
+                time.sleep(self.random.uniform(0, lasts_s))
+                second = KINDS[self.random.choice(second_kinds)]
+                with self._struck(second):
+                    time.sleep(second.lasts_s)
+            time.sleep(max(0.0, fault.struck + lasts_s - now()))
+            if lasts_s > NOTICE_S and not second_kinds and not kind.stops_everything:
+                self._demand_a_way_around(fault)
+        self.rig.wait_until_whole()
+        self._demand_progress(fault)
+        return fault
+
+    @contextmanager
+    def _struck(self, kind: Kind) -> Iterator[Fault]:
+        fault = Fault(kind.name, now())
+        with kind.strike(Strike(self.rig, self.record, self.random, fault, self.folders, self.attic)):
+            yield fault
+        fault.healed = now()
+
+    def _demand_a_way_around(self, fault: Fault) -> None:
+        """It is not enough that the job goes on: the client that asked for it must get to see that."""
+        for request in (it for it in self.record.requests[-60:] if it.job and not it.options.get("blocking")):
+            owner = request.exchanges[0].client
+            wait_until(
+                lambda it=request, by=owner: _hears(by, it, after=fault.struck + NOTICE_S),
+                f"{owner} hears of job {request.job} ({request.question}) during {fault.kind} of {fault.victims}",
+            )
+        self._demand_windows(fault.struck + NOTICE_S, f"during {fault.kind} of {fault.victims}")
+
+    def _demand_progress(self, fault: Fault) -> None:
+        """A blocking job shows no progress but its end, so it is given until the next fault has healed."""
+        earlier = [it.struck for it in self.record.faults if it.struck < fault.struck]
+        for request in running(self.record):
+            if request.options.get("blocking") and request.exchanges[0].sent > max(earlier, default=0):
+                continue
+            wait_until(
+                lambda it=request: it.has_ended or max(it.refreshes(), default=0) > fault.healed,
+                f"job {request.job} ({request.question}) goes on after {fault.kind}",
+            )
+        self._demand_windows(fault.healed, f"after {fault.kind} of {fault.victims}")
+
+    def _demand_windows(self, after: float, when: str) -> None:
+        """Each query's command, and its follower, must get a window that could not have closed before then."""
+        flow = self.record.flow
+        for query, reader in product(flow.queries if flow else [], ("watcher", "follower")):
+            wait_until(
+                lambda it=query, by=f"{query.name}-{reader}": (
+                    by in it.latest and bounds_of(it.latest[by])[1].timestamp() + LATENESS_S > flow.date_s(after)
+                ),
+                f"the {reader} of {query.name} (job {query.job}) gets a new window {when}",
+            )
+
+
+def _hears(client: str, request: Request, after: float) -> bool:
+    own = replace(request, exchanges=[it for it in list(request.exchanges) if it.client == client])
+    return own.has_ended or max(own.refreshes(), default=0) > after

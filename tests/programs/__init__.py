@@ -1,0 +1,1 @@
+"""Users' own map and reduce code, and jobs that write an output."""

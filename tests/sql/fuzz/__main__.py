@@ -1,0 +1,38 @@
+"""Runs many seeds on a cluster of its own, prints each wrong answer, and fails if there was one."""
+
+import argparse
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from sql.fuzz.trial import run_seed
+from support.binary import RELEASE_BUILD, Firstlight
+from support.cluster import running_cluster
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="make fuzz", description=__doc__)
+    parser.add_argument("--first", type=int, default=100, help="the first seed")
+    parser.add_argument("--seeds", type=int, default=20, help="how many seeds")
+    parser.add_argument("--queries", type=int, default=200, help="how many queries for each")
+    parser.add_argument("--show", nargs="+", default=["wrong"], choices=["wrong", "refused", "unjudged", "agreed"])
+    parser.add_argument("--binary", type=Path, default=RELEASE_BUILD)
+    parser.add_argument("--keep", type=Path, help="a new folder in which to leave each seed's tables")
+    arguments = parser.parse_args()
+
+    verdicts = Counter()
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        running_cluster(Firstlight(arguments.binary), Path(scratch), nodes=3, threads=2, memory="1GiB") as cluster,
+    ):
+        for seed in range(arguments.first, arguments.first + arguments.seeds):
+            for outcome in run_seed(cluster, Path(arguments.keep or scratch, str(seed)), seed, arguments.queries):
+                verdicts[outcome.verdict] += 1
+                if outcome.verdict in arguments.show:
+                    print(f"seed {seed}, {outcome}", flush=True)
+    print(dict(verdicts))
+    return int(verdicts["wrong"] > 0)
+
+
+sys.exit(main())

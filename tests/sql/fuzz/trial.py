@@ -1,0 +1,92 @@
+"""Runs one seed's queries, and judges each."""
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+import duckdb
+
+from sql.fuzz.grammar import expand
+from sql.fuzz.tables import write_tables
+from support.api import RefusedError
+from support.cluster import Cluster
+from support.compare import Result
+from support.events import Event
+from support.oracle import Oracle
+from support.promises import check_job
+from support.tables import Tables
+
+# An error that says any of this is a bug, not a refusal.
+BUGS = re.compile("panic|internal error|bug in", re.IGNORECASE)
+EXACT_NUMBER = re.compile(r"DECIMAL.*\)$|INTEGER$|.*INT$")
+# A covariance that is exactly zero is only nearly so to DuckDB.
+ROUNDING_AT_ZERO = 1e-12
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """`verdict` is `agreed`, `wrong`, `refused` (by Firstlight alone), or `unjudged` (DuckDB has no answer)."""
+
+    verdict: str
+    sql: str
+    options: dict
+    detail: str = ""
+
+    def __str__(self) -> str:
+        detail = " ".join(self.detail.split())[:300]
+        return f"{self.verdict}: {self.sql}\n    {detail}\n    {self.options}"
+
+
+class ValueOracle(Oracle):
+    """Judges a number by its value, and not by whether it is called an integer or a decimal."""
+
+    def __init__(self, tables: Tables):
+        super().__init__(tables, threads=1)
+        # Some of its shortcuts take a file's bounds to include NaN.
+        self.db.execute("PRAGMA disable_optimizer")
+
+    def compute(self, sql: str) -> Result:
+        result = super().compute(sql)
+        types = {name: "HUGEINT" if EXACT_NUMBER.match(it) else it for name, it in result.types.items()}
+        return Result(types, result.rows, ROUNDING_AT_ZERO)
+
+
+def run_seed(cluster: Cluster, folder: Path, seed: int, queries: int) -> Iterator[Outcome]:
+    tables = write_tables(folder, seed)
+    cluster.add_tables(tables)
+    oracle = ValueOracle(tables)
+    for number in range(queries):
+        dice = Random(f"query {seed} {number}")
+        options = {"seed": number, "maps": dice.choice([1, 3, 16]), "reducers": dice.choice([1, 2, 7])}
+        # So that tables this small are joined, sorted and ranked in stages too.
+        options["small_rows"] = dice.choice([None, None, 1, 20, 200])
+        if dice.random() < 0.2:
+            sql, options = expand(dice, "grouped"), options | {"receipt": True, "every": "10ms"}
+        else:
+            sql, options = expand(dice), options | {"blocking": dice.random() < 0.2}
+        yield Outcome(sql=sql, options=options, **_judge(cluster, oracle, sql, options))
+
+
+def events_of(cluster: Cluster, sql: str, **options) -> list[Event]:
+    """A query that is refused outright ends with an error too."""
+    try:
+        return cluster.api.run(sql, **options)
+    except RefusedError as refusal:
+        return [{"type": "error", "message": refusal.body}]
+
+
+def _judge(cluster: Cluster, oracle: Oracle, sql: str, options: dict) -> dict[str, str]:
+    events = events_of(cluster, sql, **options)
+    failure = events[-1]["message"] if events[-1]["type"] == "error" else None
+    if failure and BUGS.search(failure):
+        return {"verdict": "wrong", "detail": failure}
+    try:
+        oracle.run(sql)
+    except duckdb.Error as error:
+        return {"verdict": "unjudged", "detail": f"{'both' if failure else 'only'} {error}"}
+    if failure:
+        return {"verdict": "refused", "detail": failure}
+    problems = check_job(events, sql, oracle, recompute_at_most=2).problems
+    return {"verdict": "wrong", "detail": "; ".join(problems)} if problems else {"verdict": "agreed"}

@@ -1,0 +1,1 @@
+"""Streams and continuous queries, on the embedded log."""

@@ -1,0 +1,107 @@
+"""A cluster of real node processes, started as a user would start it."""
+
+import json
+import ssl
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from support.api import Api
+from support.binary import Firstlight
+from support.etcd import running_etcd
+from support.events import Event
+from support.tables import Tables
+
+STORES = ("embedded", "etcd")
+
+
+def own_part_of(store: Path) -> Path:
+    """The folder in a `--store` where its only cluster keeps everything."""
+    (part,) = store.glob("cluster-*")
+    return part
+
+
+@dataclass(frozen=True)
+class Node:
+    id: str
+    pid: int
+    dir: Path
+    api: Api
+    postgres: str
+
+
+class Cluster:
+    """`options` are those of `cluster up`."""
+
+    def __init__(self, firstlight: Firstlight, folder: Path, **options):
+        self.firstlight, self.folder, self.options = firstlight, folder, options
+        self.nodes: list[Node] = []
+
+    def up(self) -> None:
+        """Starts the nodes, or those of them that are dead."""
+        self.firstlight.run("cluster", "up", dir=self.folder, **self.options)
+        self.look_up()
+
+    def look_up(self) -> None:
+        """Learns the nodes and the token of a cluster that is up."""
+        described = json.loads((self.folder / "cluster.json").read_text())
+        token = described["token"]
+        trust = ssl.create_default_context(cafile=described["ca"]) if "ca" in described else None
+        self.nodes = [
+            Node(n["id"], n["pid"], Path(n["dir"]), Api(n["url"], token, trust=trust), n.get("postgres"))
+            for n in described["nodes"]
+        ]
+        if trust:
+            self.firstlight = self.firstlight.with_variables(FIRSTLIGHT_CA=described["ca"])
+        self.firstlight = self.firstlight.with_variables(FIRSTLIGHT_TOKEN=token)
+
+    def down(self) -> None:
+        self.firstlight.run("cluster", "down", dir=self.folder)
+
+    @property
+    def api(self) -> Api:
+        """Any node serves any client. This is the first."""
+        return self.nodes[0].api
+
+    @property
+    def urls(self) -> str:
+        return ",".join(node.api.url for node in self.nodes)
+
+    @property
+    def store_folder(self) -> Path:
+        """Where a cluster that was given no `--store` keeps its indexes, checkpoints, results and windows."""
+        return own_part_of(self.folder / "shared" / "store")
+
+    def run(self, *words, **options) -> str:
+        """The output of a command that is sent to this cluster, and must succeed."""
+        return self.firstlight.run(*words, cluster=self.urls, **options)
+
+    def fail(self, *words, **options) -> str:
+        """The error of a command that is sent to this cluster, and must fail."""
+        return self.firstlight.fail(*words, cluster=self.urls, **options)
+
+    def sql(self, sql: str, **options) -> list[Event]:
+        """The events that `firstlight sql` prints."""
+        return self.firstlight.events("sql", sql, cluster=self.urls, **options)
+
+    def add_tables(self, tables: Tables) -> None:
+        for name, table in tables.items():
+            self.run("table", "add", name, table.path, schema=table.schema, skip_bad_records=table.skip_bad_records)
+
+
+@contextmanager
+def running_cluster(
+    firstlight: Firstlight, folder: Path, store: str = "embedded", shared_store=None, **options
+) -> Iterator[Cluster]:
+    """A cluster on one of `STORES`, which is stopped afterwards. `shared_store` is for `--store`."""
+    with ExitStack() as stack:
+        if store == "etcd":
+            options["etcd"] = stack.enter_context(running_etcd(folder / "etcd")).endpoints
+        cluster = Cluster(firstlight, folder / "cluster", store=shared_store, **options)
+        try:
+            cluster.up()
+            yield cluster
+        finally:
+            if (cluster.folder / "cluster.json").exists():
+                cluster.down()

@@ -1,0 +1,68 @@
+"""Slows and freezes nodes, and reads how far a job has got from their metrics."""
+
+import os
+import signal
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+
+from support.cluster import Cluster, Node
+from support.processes import wait_until
+
+# Far below a heartbeat, so that a slowed node is never taken for a dead one.
+PERIOD_S = 0.1
+
+
+def _signal(nodes: Iterable[Node], number: int) -> None:
+    for node in nodes:
+        with suppress(ProcessLookupError):
+            os.kill(node.pid, number)
+
+
+@contextmanager
+def frozen(nodes: list[Node]) -> Iterator[None]:
+    _signal(nodes, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        _signal(nodes, signal.SIGCONT)
+
+
+@contextmanager
+def slowed(nodes: list[Node], times: float) -> Iterator[None]:
+    """Lets the nodes run for one part in `times`. If this process is late to stop them, they stay stopped longer."""
+    over = threading.Event()
+
+    def stutter() -> None:
+        woken = time.monotonic()
+        while times > 1 and not over.is_set():
+            time.sleep(PERIOD_S / times)
+            with frozen(nodes):
+                over.wait((time.monotonic() - woken) * (times - 1))
+                woken = time.monotonic()
+
+    thread = threading.Thread(target=stutter)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+
+
+def total(nodes: Iterable[Node], metric: str) -> float:
+    """The sum of every sample whose name starts with `firstlight_` and then `metric`."""
+    samples = (sample for node in nodes for sample in node.api.metrics().items())
+    return sum(value for name, value in samples if name.startswith(f"firstlight_{metric}"))
+
+
+def wait_until_mapped(nodes: list[Node], chunks: float) -> None:
+    """Until the nodes have mapped so many chunks among them, since they started."""
+    wait_until(lambda: total(nodes, "chunks_mapped") >= chunks, f"{chunks:.0f} chunks are mapped")
+
+
+def wait_until_freed(cluster: Cluster) -> None:
+    """Until no node holds any state or spill."""
+    wait_until(lambda: total(cluster.nodes, "state_bytes") == 0, "all state is freed")
+    wait_until(lambda: not any(any((node.dir / "spills").iterdir()) for node in cluster.nodes), "no spill is left")
