@@ -7,13 +7,14 @@ PYTHON := .venv/bin/python
 # Each worker of the test suite runs a cluster of its own, so it is given two cores.
 WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 2 : cores > 32 ? 16 : cores / 2)))
 CLUSTERS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 1 : cores > 8 ? 4 : cores / 2)))
+QUICK_TESTS := tests/sql/test_sql_files.py tests/sql/test_sql.py tests/api/test_api.py tests/streams/test_streams.py \
+	tests/support/test_harness.py tests/faults/test_fault_checks.py
 DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
-.PHONY: help build demo test lint format test-rust break-rules test-binary chaos fuzz fuzz-abuse bench rush bench-limits bench-faults
-.PHONY: analysts bench-flink bench-leaving bench-outage bench-stores bench-windows tpch rust-tools python-tools test-tools web web-tools
-.PHONY: prepare bench-crowd
+.PHONY: help build demo check test prepare lint format web test-rust break-rules test-binary chaos fuzz fuzz-abuse bench
+.PHONY: rust-tools python-tools web-tools test-tools
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-12s %s\n", $$1, $$2 }' Makefile
@@ -23,6 +24,10 @@ build: rust-tools ## Build target/release/firstlight
 
 demo: build ## Generate data, start four nodes, watch the main job, and clean up (STAY=1 keeps the web page up)
 	$(FIRSTLIGHT) demo $(if $(STAY),--stay)
+
+check: lint build ## Run formatting, lints and the quicker tests that need no server such as etcd or Kafka
+	cargo test --release --locked --workspace -- --skip etcd
+	$(PYTHON) -m pytest --numprocesses $(WORKERS) -k "not etcd" $(QUICK_TESTS)
 
 test: prepare lint test-rust break-rules test-binary ## Run formatting, lints and every test
 
@@ -66,42 +71,8 @@ fuzz: build python-tools ## Hold more random queries against DuckDB (ARGS="--fir
 fuzz-abuse: build python-tools ## Check that more random greedy queries harm only themselves (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m faults.abuse $(ARGS)
 
-bench: build python-tools ## Time the reference queries beside DuckDB (ROWS=N, or DATA_DIR=DIR to reuse data; ARGS=--help)
-	PYTHONPATH=tests $(PYTHON) -m bench.reference $(DATA_OPTIONS) $(ARGS)
-
-rush: build python-tools ## Time 80 different queries sent at once (the same options)
-	PYTHONPATH=tests $(PYTHON) -m bench.rush $(DATA_OPTIONS) $(ARGS)
-
-analysts: build python-tools ## Time 80 analysts who think, ask, stop and rush, beside heavy jobs (the same options)
-	PYTHONPATH=tests $(PYTHON) -m bench.analysts $(DATA_OPTIONS) $(ARGS)
-
-bench-limits: build python-tools ## Measure memory, backpressure, recovery and combining (the same options; ARGS=memory)
-	PYTHONPATH=tests $(PYTHON) -m bench.limits $(DATA_OPTIONS) $(ARGS)
-
-bench-crowd: build python-tools test-tools ## Run 6,000 maps and 200 reducers on 200 nodes here, through a kill (ARGS=--help)
-	PYTHONPATH=tests $(PYTHON) -m bench.scale.crowd $(DATA_OPTIONS) $(ARGS)
-
-bench-faults: build python-tools test-tools ## Time the longest wait for a refresh around each kind of fault (ARGS=--help)
-	PYTHONPATH=tests $(PYTHON) -m bench.faults $(ARGS)
-
-bench-outage: build python-tools ## Time the wait for a good estimate while a node dies or freezes (options as for bench)
-	PYTHONPATH=tests $(PYTHON) -m bench.outage $(DATA_OPTIONS) $(ARGS)
-
-bench-windows: build python-tools test-tools ## Send 200,000 scans a second through Kafka for 30 minutes, and time the windows (ARGS=--help)
-	PYTHONPATH=tests $(PYTHON) -m bench.streams.live $(ARGS)
-
-bench-leaving: build python-tools ## Time the refreshes of a long job while a node drains (options as for bench)
-	PYTHONPATH=tests $(PYTHON) -m bench.leaving $(DATA_OPTIONS) $(ARGS)
-
-bench-stores: build python-tools test-tools ## Time a slow store, cold and warm, and a table of 200,000 files (ARGS=--help)
-	PYTHONPATH=tests $(PYTHON) -m bench.stores $(DATA_OPTIONS) $(ARGS)
-
-bench-flink: build python-tools test-tools ## Drain a backlog in Kafka into windows, by turns with Flink (ARGS=--help)
-	@scripts/install-flink
-	PYTHONPATH=tests $(PYTHON) -m bench.streams.drain $(ARGS)
-
-tpch: build python-tools ## Check TPC-H at scale 10 against DuckDB, then again with a node killed in each query (ARGS=--help)
-	PYTHONPATH=tests $(PYTHON) -m bench.tpch $(ARGS)
+bench: build python-tools ## Run one benchmark, such as NAME=rush (ROWS=N, DATA_DIR=DIR, ARGS=--help); alone, list them
+	@PYTHONPATH=tests $(PYTHON) -m bench $(NAME) $(DATA_OPTIONS) $(ARGS)
 
 # librdkafka, OpenSSL and AWS-LC are built from the sources in their crates. OpenSSL's needs more than perl-base.
 rust-tools:

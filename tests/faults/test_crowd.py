@@ -1,4 +1,4 @@
-"""More nodes than a first estimate needs. `make bench-crowd` does the same with 200, and times it."""
+"""More nodes than a first estimate needs. `make bench NAME=crowd` does the same with 200, and times it."""
 
 from support import endless
 from support.cluster import running_cluster

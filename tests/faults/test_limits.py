@@ -1,6 +1,6 @@
 """Memory and disk budgets, backpressure, stragglers, recovery fan-in and lost combining, on real nodes.
 
-These hold counts and outcomes. How long things take is measured by `make bench-limits`.
+These hold counts and outcomes. How long things take is measured by `make bench NAME=limits`.
 """
 
 import time

@@ -14,7 +14,7 @@ import pytest
 )
 def test_a_benchmark_runs(pytestconfig, command):
     done = subprocess.run(
-        [sys.executable, "-m", *f"bench.{command} --rows 2000000 --runs 1 --seed 1".split()],
+        [sys.executable, "-m", "bench", *f"{command} --rows 2000000 --runs 1 --seed 1".split()],
         cwd=pytestconfig.rootpath,
         env=os.environ | {"PYTHONPATH": "tests"},
         capture_output=True,

@@ -1,0 +1,50 @@
+"""Runs one benchmark by name, after installing the servers that it needs. With no name, lists them."""
+
+import runpy
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+SCRIPTS = Path(__file__).resolve().parents[1] / "scripts"
+SERVERS = ("install-test-tools",)
+
+
+@dataclass(frozen=True)
+class Benchmark:
+    module: str
+    summary: str
+    installers: tuple[str, ...] = ()
+
+
+BENCHMARKS = {
+    "rush": Benchmark("rush", "80 different queries sent at once: the number that matters most"),
+    "reference": Benchmark("reference", "each reference query alone, beside DuckDB"),
+    "analysts": Benchmark("analysts", "80 analysts who think, ask, stop and rush, beside heavy jobs"),
+    "tpch": Benchmark("tpch", "TPC-H at scale 10, and again with a node killed in each query"),
+    "limits": Benchmark("limits", "memory, backpressure, recovery and combining"),
+    "outage": Benchmark("outage", "the wait for a usable estimate while a node dies or freezes"),
+    "leaving": Benchmark("leaving", "the refreshes of a long job while a node drains"),
+    "faults": Benchmark("faults", "the longest wait for a refresh around each kind of fault", SERVERS),
+    "crowd": Benchmark("scale.crowd", "6,000 maps and 200 reducers on 200 local nodes, through a kill", SERVERS),
+    "stores": Benchmark("stores", "a slow object store, cold and warm, and a table of 200,000 files", SERVERS),
+    "windows": Benchmark("streams.live", "200,000 scans a second through Kafka, and the delay of windows", SERVERS),
+    "flink": Benchmark("streams.drain", "a backlog in Kafka, by turns with Flink", (*SERVERS, "install-flink")),
+}
+
+
+def main() -> None:
+    name = sys.argv.pop(1) if len(sys.argv) > 1 else None
+    if name not in BENCHMARKS:
+        print("make bench NAME=...")
+        for known, benchmark in BENCHMARKS.items():
+            print(f"  {known:10} {benchmark.summary}")
+        sys.exit(f"There is no benchmark called {name}." if name else 0)
+    benchmark = BENCHMARKS[name]
+    for installer in benchmark.installers:
+        subprocess.run([SCRIPTS / installer], check=True)
+    runpy.run_module(f"bench.{benchmark.module}", run_name="__main__", alter_sys=True)
+
+
+if __name__ == "__main__":
+    main()
