@@ -14,6 +14,7 @@ const SOURCES: &[&str] = &[
     "../estimator/src",
     "../sql/src",
     "../programs/src",
+    "../transport/src",
     "../node/src",
 ];
 

@@ -3,7 +3,6 @@
 //! A checksum would stop nearly every trial at the door. So where there is one, it is made good again after the damage,
 //! as an attacker would. `FUZZ_TRIALS` runs more of them.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -12,6 +11,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use bytes::Bytes;
 use firstlight_compute::{Page, runs};
+use firstlight_fuzzer::fuzz;
 use firstlight_model::api::Submission;
 use firstlight_model::stream::Position;
 use firstlight_model::{Failure, Options, Plan, Work};
@@ -20,59 +20,11 @@ use firstlight_storage::meta::MetaStore;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::spill::SpillFolder;
 use firstlight_storage::streams::{self, ChunkBuilder, Logs, Stream, Streams};
-use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::cluster::wire::{Message, News, Request, decode, encode};
-
-/// The inputs are a few kilobytes. The most that any decoder takes on trust is one control frame, of 16 MiB.
-const ALLOCATED_BYTES_MAX: u64 = 20 << 20;
-
-/// Feeds `accepts` damaged copies of `samples`, and of those copies that it accepted, so that it is led ever deeper.
-pub(crate) fn fuzz(trials: u64, mut samples: Vec<Vec<u8>>, mut accepts: impl FnMut(Vec<u8>) -> bool) {
-    let trials = std::env::var("FUZZ_TRIALS").map_or(trials, |trials| trials.parse().unwrap());
-    let (mut accepted, mut most_bytes) = (0, 0);
-    for seed in 0..trials {
-        let random = &mut StdRng::seed_from_u64(seed);
-        let mut bytes = samples.choose(random).unwrap().clone();
-        (0..random.random_range(1..4)).for_each(|_| damage(&mut bytes, random));
-        let mut outcome = None;
-        let allocated =
-            allocation_counter::measure(|| outcome = catch_unwind(AssertUnwindSafe(|| accepts(bytes.clone()))).ok());
-        let is_accepted = outcome.unwrap_or_else(|| panic!("seed {seed} made it panic"));
-        most_bytes = most_bytes.max(allocated.bytes_max);
-        assert!(most_bytes <= ALLOCATED_BYTES_MAX, "seed {seed} made it allocate {most_bytes} bytes");
-        if is_accepted {
-            accepted += 1;
-            samples.extend((samples.len() < 500).then_some(bytes));
-        }
-    }
-    println!("it accepted {accepted} of {trials}, and held {most_bytes} bytes at most");
-    assert!(0 < accepted && accepted < trials, "the trials missed the decoder");
-}
-
-fn damage(bytes: &mut Vec<u8>, random: &mut StdRng) {
-    let start = random.random_range(0..=bytes.len());
-    let end = bytes.len().min(start + random.random_range(1..=16));
-    let huge = u64::MAX >> random.random_range(0..40);
-    let overwrite: Vec<u8> = match random.random_range(0..12) {
-        0 => return bytes.truncate(start),
-        1 => return drop(bytes.drain(start..end)),
-        2 => return drop(bytes.splice(start..start, bytes[start..end].repeat(random.random_range(1..200)))),
-        // A length, as each of our formats would write it.
-        3 => huge.to_le_bytes().into(),
-        4 => (huge as u32 >> random.random_range(0..4)).to_le_bytes().into(),
-        5 => encode(&huge).into(),
-        6..=8 => vec![random.random_range(0..6)],
-        9 => vec![random.random()],
-        _ => bytes.get(start).map(|byte| byte ^ (1 << random.random_range(0..8))).into_iter().collect(),
-    };
-    bytes[start..].iter_mut().zip(overwrite).for_each(|(byte, new)| *byte = new);
-}
 
 /// Zeros are the least value of nearly any type, and the fuzzer finds the rest from there.
 fn fuzz_value<T: DeserializeOwned>(start: &[u8]) {

@@ -28,7 +28,6 @@ mod cluster;
 mod collection;
 mod coordinator;
 mod draining;
-pub mod exchange;
 #[cfg(test)]
 mod fuzz;
 mod jobs;
@@ -39,14 +38,13 @@ mod router;
 mod scheduler;
 mod settings;
 mod streams;
-mod tls;
 mod worker;
 
 pub use cluster::access::{digest_of, new_token};
 pub use cluster::versions::BUILD;
 pub use firstlight_compute::budget::Counting;
 pub use firstlight_programs::Registry;
+pub use firstlight_transport::certify;
 pub use node::Node;
 pub use scheduler::STACK_BYTES;
 pub use settings::Settings;
-pub use tls::{Tls, certify};

@@ -10,9 +10,9 @@ use anyhow::{Context as _, Result, bail};
 use firstlight_storage::meta::{EtcdCredentials, MetaStore};
 use firstlight_storage::secrets;
 use firstlight_storage::streams::Logs;
+use firstlight_transport::Tls;
 
 use crate::Settings;
-use crate::tls::Tls;
 
 const OR_ALLOW_IT: &str = "or, if no one else can use this network, give --allow-plain-text";
 

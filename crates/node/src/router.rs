@@ -5,12 +5,12 @@
 use std::sync::Arc;
 
 use firstlight_model::{Failure, NodeId};
+use firstlight_transport::Incoming;
 use tokio::sync::mpsc;
 
 use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, Request, decode, encode};
 use crate::cluster::{clock, load};
 use crate::coordinator::{self, Input};
-use crate::exchange::Incoming;
 use crate::jobs::follow;
 use crate::node::Context;
 use crate::streams::sequencing;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use firstlight_transport::Tls;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -21,7 +22,6 @@ use tokio_util::sync::CancellationToken;
 use super::load::{Load, Place};
 use super::refusal::Refused;
 use crate::node::Context;
-use crate::tls::Tls;
 
 /// Beyond this, a connection waits in the kernel's queue.
 pub(super) const CONNECTIONS_MAX: usize = 16_384;

@@ -27,6 +27,7 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use firstlight_model::api::{TableDefinition, TableSummary};
+use firstlight_transport::Tls;
 use tokio::net::TcpListener;
 use tower_http::timeout::RequestBodyDeadlineLayer;
 use utoipa_axum::router::OpenApiRouter;
@@ -37,7 +38,6 @@ pub(crate) use self::load::Load;
 use self::refusal::{Refused, parse};
 use crate::metrics;
 use crate::node::Context;
-use crate::tls::Tls;
 
 /// A request whose body takes longer is given up, however steadily it trickles.
 const BODY_DEADLINE: Duration = Duration::from_secs(120);

@@ -9,12 +9,12 @@ use std::time::Duration;
 use chrono::Utc;
 use firstlight_model::stream::{Micros, micros};
 use firstlight_model::{Failure, JobId, NodeId};
+use firstlight_transport::Call;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::cluster::wire::{Request, decode, encode};
-use crate::exchange::Call;
 use crate::node::Context;
 
 const WITNESSES: usize = 4;

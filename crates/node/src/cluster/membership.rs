@@ -10,13 +10,13 @@ use std::sync::Arc;
 use firstlight_model::api::NodeSummary;
 use firstlight_model::{Failure, NodeId};
 use firstlight_storage::meta::{Announcement, DEFAULT_TTL, Listing, MetaStore, Put};
+use firstlight_transport::Exchange;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::cluster::records::persistently;
 use crate::cluster::versions::BUILD;
 use crate::cluster::wire::{decode, encode};
-use crate::exchange::Exchange;
 
 const PREFIX: &str = "nodes/";
 

@@ -8,13 +8,13 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use firstlight_model::{JobId, NodeId};
+use firstlight_transport::Trouble;
 use futures::future::join_all;
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::wire::{Request, decode, encode};
-use crate::exchange::Trouble;
 use crate::node::Context;
 
 const PERIOD: Duration = Duration::from_millis(100);

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use firstlight_model::{JobId, NodeId};
 use firstlight_protocol::{JobState, ReduceTask, Report};
+use firstlight_transport::Call;
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, mpsc};
 
@@ -20,7 +21,6 @@ pub(crate) use self::events::{error_event, recovery_event, started_event};
 pub(crate) use self::takeover::{sweep_leftovers, take_over, take_over_orphans};
 use crate::cluster::records::Stored;
 use crate::cluster::wire::{ACKNOWLEDGEMENT, News, encode};
-use crate::exchange::Call;
 use crate::jobs::job::Job;
 use crate::node::Context;
 

@@ -11,13 +11,13 @@ use chrono::{TimeDelta, Utc};
 use firstlight_model::{Failure, JobId, NodeId};
 use firstlight_protocol::{JobState, successor};
 use firstlight_storage::meta::Version;
+use firstlight_transport::Trouble;
 use futures::StreamExt;
 use tokio::time::sleep;
 
 use super::{Claim, Input};
 use crate::cluster::records::{Hint, Stored};
 use crate::cluster::{suspicion, versions};
-use crate::exchange::Trouble;
 use crate::jobs::job::summary;
 use crate::jobs::output;
 use crate::node::Context;

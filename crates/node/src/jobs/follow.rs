@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use firstlight_model::{Failure, JobId, NodeId};
 use firstlight_protocol::{Ending, Floor, JobState, Published};
+use firstlight_transport::Call;
 use futures::TryStreamExt;
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
@@ -22,7 +23,6 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cluster::records::persistently;
 use crate::cluster::wire::{News, Request, decode, encode};
 use crate::coordinator::{Subscription, error_event, recovery_event, started_event};
-use crate::exchange::Call;
 use crate::jobs::event::{Delivery, EncodedEvent};
 use crate::jobs::job::Job;
 use crate::jobs::output;

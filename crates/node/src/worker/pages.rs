@@ -10,12 +10,12 @@ use firstlight_compute::HashRange;
 use firstlight_compute::runs::{self, Purpose, Run, RunSet, RunWriter, Snapshot};
 use firstlight_model::{Failure, Label, StageId};
 use firstlight_storage::shared::{FrameReader, FrameWriter};
+use firstlight_transport::Call;
 use futures::TryFutureExt;
 use futures::future::try_join;
 use tokio::sync::mpsc;
 
 use super::{Data, Working};
-use crate::exchange::Call;
 use crate::scheduler::{Priority, next_turn};
 
 /// Encoded, a load is the size of this many pages. It takes about as long to make as a chunk.

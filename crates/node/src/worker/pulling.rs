@@ -9,13 +9,13 @@ use std::time::Duration;
 use firstlight_compute::HashRange;
 use firstlight_model::{JobId, Label, NodeId};
 use firstlight_protocol::{Gathered, Pull, Pulled};
+use firstlight_transport::Call;
 use tokio::time::{sleep, timeout};
 
 use super::pages::{Mishap, Reading};
 use super::staging::joined;
 use super::{Data, Working};
 use crate::cluster::wire::{Request, decode, encode};
-use crate::exchange::Call;
 use crate::node::Context;
 
 /// How long a call is held. Then the reader asks again, by its newest orders.

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use firstlight_compute::runs::Snapshot;
 use firstlight_model::{Failure, Label, NodeId, Partition};
 use firstlight_protocol::{Digest, Piece, ReduceTask, Source};
+use firstlight_transport::Call;
 
 use super::pages::{Mishap, Reading, Spring};
 use super::{Data, Working};
 use crate::cluster::wire::{Request, decode, encode};
-use crate::exchange::Call;
 
 impl Working {
     pub(super) async fn fetch(self: Arc<Self>, reduce_task: ReduceTask, source: Source, wanted: Label) {

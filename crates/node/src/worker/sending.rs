@@ -10,6 +10,7 @@ use firstlight_compute::HashRange;
 use firstlight_compute::runs::{Purpose, Run, RunWriter, Snapshot};
 use firstlight_model::{Failure, JobId, NodeId, Partition};
 use firstlight_protocol::{Delivery, Holdup, ParcelId, ReduceTask, Slice};
+use firstlight_transport::Call;
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use parking_lot::Mutex;
@@ -20,7 +21,6 @@ use super::computing::snapshot_of;
 use super::pages::{Mishap, Reading, Sink};
 use super::{Data, Working};
 use crate::cluster::wire::{ACKNOWLEDGEMENT, Request, encode};
-use crate::exchange::Call;
 use crate::node::Context;
 use crate::scheduler::Priority;
 

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use firstlight_model::access::Role;
 use firstlight_postgres::{Error, Result, Settings, code};
+use firstlight_transport::Tls;
 use parking_lot::Mutex;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::startup::{
@@ -31,7 +32,6 @@ use super::connections::{self, Connection};
 use super::refusal::Refused;
 use crate::cluster::access::Caller;
 use crate::node::Context;
-use crate::tls::Tls;
 
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(60);
 const FAREWELL_TIME_MAX: Duration = Duration::from_secs(1);

@@ -6,14 +6,13 @@ use std::io;
 
 use bytes::BytesMut;
 use firstlight_postgres::{Error, Result, code};
+use firstlight_transport::{Channel, Tls};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::startup::{GssEncRequest, SslRequest};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
-
-use crate::tls::{Channel, Tls};
 
 /// As for a query over HTTP.
 const MESSAGE_BYTES_MAX: usize = 2 << 20;

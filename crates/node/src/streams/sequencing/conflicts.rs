@@ -10,10 +10,10 @@ use std::time::Duration;
 use firstlight_model::stream::StreamId;
 use firstlight_model::{Failure, JobId};
 use firstlight_storage::streams::Stream;
+use firstlight_transport::Call;
 use tokio::time::sleep;
 
 use crate::cluster::wire::{Request, decode, encode};
-use crate::exchange::Call;
 use crate::node::Context;
 
 /// How long the sequencer's node has to answer, before the decisions are followed as well.

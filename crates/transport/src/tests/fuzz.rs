@@ -1,10 +1,11 @@
 //! A peer that has passed the handshake, and then says anything at all.
 
+use firstlight_fuzzer::fuzz;
+
 use super::*;
-use crate::exchange::connection::carry;
-use crate::exchange::frame::{CallId, Frame, HEADER_BYTES};
-use crate::exchange::link::Link;
-use crate::fuzz::fuzz;
+use crate::connection::carry;
+use crate::frame::{CallId, Frame, HEADER_BYTES};
+use crate::link::Link;
 
 /// Makes every frame's two CRCs good, whatever its header now claims.
 fn reseal(mut wire: &mut [u8]) {

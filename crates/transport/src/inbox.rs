@@ -8,17 +8,17 @@ use std::task::{Poll, Waker};
 
 use bytes::Bytes;
 
-use super::frame::{CallId, Frame};
-use super::outbox::Outbox;
+use crate::frame::{CallId, Frame};
+use crate::outbox::Outbox;
 
 /// How much room a message gets on its word alone. Most fit, and the rest get more as their bytes arrive.
 const TRUSTED_BYTES: usize = 2 << 20;
 
 /// The call ended without its sender having finished.
-pub(super) struct CutShort;
+pub(crate) struct CutShort;
 
 #[derive(Default)]
-pub(super) struct Inbox {
+pub(crate) struct Inbox {
     /// A call stays until its receiver is dropped. Frames for any other are late, and are ignored.
     calls: HashMap<CallId, Arriving>,
 }
@@ -36,19 +36,19 @@ struct Arriving {
 }
 
 impl Inbox {
-    pub(super) fn open_calls(&self) -> usize {
+    pub(crate) fn open_calls(&self) -> usize {
         self.calls.len()
     }
 
-    pub(super) fn open(&mut self, call: CallId) {
+    pub(crate) fn open(&mut self, call: CallId) {
         self.calls.insert(call, Arriving::default());
     }
 
-    pub(super) fn drop_receiver(&mut self, call: CallId) {
+    pub(crate) fn drop_receiver(&mut self, call: CallId) {
         self.calls.remove(&call);
     }
 
-    pub(super) fn on_data(&mut self, id: CallId, total_bytes: usize, piece: Bytes) {
+    pub(crate) fn on_data(&mut self, id: CallId, total_bytes: usize, piece: Bytes) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         if piece.len() == total_bytes {
             call.messages.push_back(piece);
@@ -66,18 +66,18 @@ impl Inbox {
         call.wake();
     }
 
-    pub(super) fn on_end(&mut self, id: CallId, finished: bool) {
+    pub(crate) fn on_end(&mut self, id: CallId, finished: bool) {
         if let Some(call) = self.calls.get_mut(&id) {
             call.end(finished);
         }
     }
 
-    pub(super) fn on_break(&mut self) {
+    pub(crate) fn on_break(&mut self) {
         self.calls.values_mut().for_each(|call| call.end(false));
     }
 
     /// Takes the next message, and tells the peer through `outbox` that it has been asked for.
-    pub(super) fn poll_receive(
+    pub(crate) fn poll_receive(
         &mut self,
         id: CallId,
         waker: &Waker,

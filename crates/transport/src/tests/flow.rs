@@ -1,8 +1,8 @@
 //! The order in which an outbox lets frames go.
 
 use super::*;
-use crate::exchange::frame::{CallId, Frame, HEADER_BYTES, MAX_PIECE_BYTES};
-use crate::exchange::outbox::{CALL_WINDOW_BYTES, JOB_WINDOW_BYTES, Outbox};
+use crate::frame::{CallId, Frame, HEADER_BYTES, MAX_PIECE_BYTES};
+use crate::outbox::{CALL_WINDOW_BYTES, JOB_WINDOW_BYTES, Outbox};
 
 /// Opens a call with `messages` of `length` queued.
 fn queue(outbox: &mut Outbox, serial: u64, job: u64, messages: usize, length: usize) -> CallId {

@@ -21,6 +21,7 @@ mod outbox;
 mod peers;
 #[cfg(test)]
 mod tests;
+mod tls;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -34,8 +35,7 @@ use tokio_util::sync::DropGuard;
 
 pub use call::{Call, CallReceiver, CallSender};
 use peers::Peers;
-
-use crate::Tls;
+pub use tls::{Channel, Tls, certify};
 
 /// The largest message, and the largest header of a call.
 pub const MAX_CONTROL_BYTES: usize = 16 << 20;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use firstlight_model::Failure;
 
-use super::frame::CallId;
-use super::link::Link;
+use crate::frame::CallId;
+use crate::link::Link;
 
 /// A two-way stream of messages between two nodes.
 ///
@@ -20,7 +20,7 @@ pub struct Call {
 }
 
 impl Call {
-    pub(super) fn new(link: Arc<Link>, id: CallId) -> Self {
+    pub(crate) fn new(link: Arc<Link>, id: CallId) -> Self {
         Self { sender: CallSender { link: link.clone(), id }, receiver: CallReceiver { link, id } }
     }
 

@@ -12,21 +12,21 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 
-use super::Incoming;
-use super::frame::{HEADER_BYTES, Header, MAX_PIECE_BYTES};
-use super::link::Link;
+use crate::Incoming;
+use crate::frame::{HEADER_BYTES, Header, MAX_PIECE_BYTES};
+use crate::link::Link;
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(250);
 const PING_AT_SILENT_HEARTBEATS: u32 = 2;
 const SUSPECT_SILENT_HEARTBEATS: u32 = 5;
 const MAX_SILENT_HEARTBEATS: u32 = 8;
 
-pub(super) fn is_silent(link: &Link) -> bool {
+pub(crate) fn is_silent(link: &Link) -> bool {
     link.silent_heartbeats.load(Ordering::Relaxed) >= SUSPECT_SILENT_HEARTBEATS
 }
 
 /// Runs until the link is broken.
-pub(super) async fn carry(link: &Arc<Link>, stream: impl AsyncRead + AsyncWrite, arrivals: &mpsc::Sender<Incoming>) {
+pub(crate) async fn carry(link: &Arc<Link>, stream: impl AsyncRead + AsyncWrite, arrivals: &mpsc::Sender<Incoming>) {
     let (source, sink) = tokio::io::split(stream);
     let silent_heartbeats = &link.silent_heartbeats;
     let Err(error) = tokio::select! {
@@ -46,7 +46,7 @@ pub(super) async fn carry(link: &Arc<Link>, stream: impl AsyncRead + AsyncWrite,
 }
 
 /// Carries a node's link to itself. Messages are handed over whole, without being copied.
-pub(super) async fn loop_back(link: &Arc<Link>, arrivals: &mpsc::Sender<Incoming>) {
+pub(crate) async fn loop_back(link: &Arc<Link>, arrivals: &mpsc::Sender<Incoming>) {
     loop {
         while let Some(frame) = link.next_frame(usize::MAX) {
             link.on_frame(frame, arrivals);

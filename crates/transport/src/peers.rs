@@ -21,11 +21,11 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::frame::MAX_PIECE_BYTES;
-use super::handshake::Identity;
-use super::link::Link;
-use super::{Incoming, Trouble, connection};
+use crate::frame::MAX_PIECE_BYTES;
+use crate::handshake::Identity;
+use crate::link::Link;
 use crate::tls::Channel;
+use crate::{Incoming, Trouble, connection};
 
 /// How long a link waits for a connection, and a connection for its handshake.
 const CONNECT_DEADLINE: Duration = Duration::from_secs(2);
@@ -44,7 +44,7 @@ const SUSPICION: Duration = Duration::from_secs(3);
 
 const CHOSEN: u8 = 0xc5;
 
-pub(super) struct Peers {
+pub(crate) struct Peers {
     identity: Identity,
     arrivals: mpsc::Sender<Incoming>,
     runtime: Handle,
@@ -72,7 +72,7 @@ struct Backoff {
 
 impl Peers {
     /// Everything stops when the guard is dropped.
-    pub(super) fn start(
+    pub(crate) fn start(
         listener: TcpListener,
         identity: Identity,
         arrivals: mpsc::Sender<Incoming>,
@@ -83,7 +83,7 @@ impl Peers {
         (peers, closed.drop_guard())
     }
 
-    pub(super) fn set_addresses(&self, addresses: HashMap<NodeId, SocketAddr>) {
+    pub(crate) fn set_addresses(&self, addresses: HashMap<NodeId, SocketAddr>) {
         let table = &mut *self.table.lock();
         table.links.retain(|_, slot| !slot.link.broken.is_cancelled());
         table.backoffs.retain(|peer, _| addresses.contains_key(peer));
@@ -96,7 +96,7 @@ impl Peers {
         table.addresses = addresses;
     }
 
-    pub(super) fn unresponsive(&self) -> BTreeMap<NodeId, Trouble> {
+    pub(crate) fn unresponsive(&self) -> BTreeMap<NodeId, Trouble> {
         let table = &mut *self.table.lock();
         table.troubles.retain(|_, (_, at)| at.elapsed() < SUSPICION);
         let working = table.links.values().map(|slot| &slot.link).filter(|link| !link.broken.is_cancelled());
@@ -105,7 +105,7 @@ impl Peers {
     }
 
     /// The working link to `peer`, or a new one, for which a connection is sought.
-    pub(super) fn link_to(self: &Arc<Self>, peer: NodeId) -> Arc<Link> {
+    pub(crate) fn link_to(self: &Arc<Self>, peer: NodeId) -> Arc<Link> {
         let mut table = self.table.lock();
         if let Some(slot) = table.working_slot(peer) {
             return slot.link.clone();

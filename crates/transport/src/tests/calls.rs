@@ -3,8 +3,8 @@
 use futures::FutureExt;
 
 use super::*;
-use crate::exchange::frame::MAX_PIECE_BYTES;
-use crate::exchange::outbox::{CALL_WINDOW_BYTES, JOB_WINDOW_BYTES};
+use crate::frame::MAX_PIECE_BYTES;
+use crate::outbox::{CALL_WINDOW_BYTES, JOB_WINDOW_BYTES};
 
 async fn check_echo(mut call: Call) {
     for length in [0, 1, MAX_PIECE_BYTES, MAX_PIECE_BYTES + 1, CALL_WINDOW_BYTES, 20 << 20, 3] {

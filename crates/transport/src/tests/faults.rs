@@ -2,7 +2,7 @@
 
 use super::proxy::Proxy;
 use super::*;
-use crate::exchange::frame::{Frame, HEADER_BYTES, Header};
+use crate::frame::{Frame, HEADER_BYTES, Header};
 
 /// Checks that `from` can call `to`, allowing for calls that fail while an old connection is found to be dead.
 async fn check_recovery(from: &Node, to: &mut Node) {

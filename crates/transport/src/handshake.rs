@@ -22,19 +22,19 @@ const DIALLER: u8 = b'd';
 const LISTENER: u8 = b'l';
 
 /// This node's name, and the key that proves it.
-pub(super) struct Identity {
-    pub(super) id: NodeId,
-    pub(super) tls: Tls,
+pub(crate) struct Identity {
+    pub(crate) id: NodeId,
+    pub(crate) tls: Tls,
     key: [u8; blake3::KEY_LEN],
 }
 
 impl Identity {
-    pub(super) fn new(id: NodeId, secret: &[u8], tls: Tls) -> Self {
+    pub(crate) fn new(id: NodeId, secret: &[u8], tls: Tls) -> Self {
         Self { id, tls, key: blake3::derive_key("firstlight exchange handshake", secret) }
     }
 
     /// Shakes hands on a connection that this node made to reach `meant`.
-    pub(super) async fn dial(
+    pub(crate) async fn dial(
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         meant: NodeId,
@@ -48,7 +48,7 @@ impl Identity {
     }
 
     /// Shakes hands on a connection that came in, and says who made it.
-    pub(super) async fn answer(&self, stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<NodeId> {
+    pub(crate) async fn answer(&self, stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<NodeId> {
         let (ours, theirs, peer) = self.swap_greetings(stream).await?;
         expect_proof(stream, self.proof(DIALLER, &theirs, &ours)).await?;
         if peer == self.id {

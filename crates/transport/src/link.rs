@@ -14,22 +14,22 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
-use super::frame::{CallId, Frame};
-use super::inbox::{CutShort, Inbox};
-use super::outbox::{Outbox, Stopped};
-use super::{Call, Incoming, MAX_CONTROL_BYTES, MAX_DATA_BYTES};
+use crate::frame::{CallId, Frame};
+use crate::inbox::{CutShort, Inbox};
+use crate::outbox::{Outbox, Stopped};
+use crate::{Call, Incoming, MAX_CONTROL_BYTES, MAX_DATA_BYTES};
 
 const MAX_OPEN_CALLS: usize = 1 << 16;
 
-pub(super) struct Link {
-    pub(super) peer: NodeId,
+pub(crate) struct Link {
+    pub(crate) peer: NodeId,
     /// Wakes the connection's writer.
-    pub(super) may_have_frames: Notify,
+    pub(crate) may_have_frames: Notify,
     /// Wakes the connection's heartbeat.
-    pub(super) may_expect_answer: Notify,
-    pub(super) broken: CancellationToken,
+    pub(crate) may_expect_answer: Notify,
+    pub(crate) broken: CancellationToken,
     /// How many heartbeats have passed since the peer, who owes an answer, last said anything.
-    pub(super) silent_heartbeats: AtomicU32,
+    pub(crate) silent_heartbeats: AtomicU32,
     state: Mutex<State>,
 }
 
@@ -45,7 +45,7 @@ struct State {
 }
 
 impl Link {
-    pub(super) fn new(peer: NodeId) -> Arc<Self> {
+    pub(crate) fn new(peer: NodeId) -> Arc<Self> {
         Arc::new(Self {
             peer,
             may_have_frames: Notify::new(),
@@ -57,7 +57,7 @@ impl Link {
     }
 
     /// Ends every call. The first reason given is the one that they report.
-    pub(super) fn break_off(&self, why: impl Display) {
+    pub(crate) fn break_off(&self, why: impl Display) {
         let mut state = self.state.lock();
         if state.failure.is_none() {
             tracing::debug!(peer = %self.peer, %why, "a link is broken");
@@ -69,7 +69,7 @@ impl Link {
         }
     }
 
-    pub(super) fn send_message(&self, bytes: Bytes) {
+    pub(crate) fn send_message(&self, bytes: Bytes) {
         if bytes.len() > MAX_CONTROL_BYTES {
             return tracing::error!(peer = %self.peer, bytes = bytes.len(), "a message is too large to send");
         }
@@ -82,7 +82,7 @@ impl Link {
         self.doubt();
     }
 
-    pub(super) fn open_call(self: Arc<Self>, job: JobId, header: Bytes) -> Call {
+    pub(crate) fn open_call(self: Arc<Self>, job: JobId, header: Bytes) -> Call {
         let opened = self.with_state(|state| {
             if let Some(failure) = &state.failure {
                 return Err(failure.clone());
@@ -113,50 +113,50 @@ impl Link {
         Call::new(link, CallId::opened_here(0))
     }
 
-    pub(super) fn queue_data(&self, call: CallId, message: Bytes) -> Result<(), Failure> {
+    pub(crate) fn queue_data(&self, call: CallId, message: Bytes) -> Result<(), Failure> {
         if message.len() > MAX_DATA_BYTES {
             return Err(self.too_large(&message, MAX_DATA_BYTES));
         }
         self.with_state(|state| state.outbox.push_data(call, message).map_err(|Stopped| self.why_ended(state)))
     }
 
-    pub(super) fn poll_drained(&self, call: CallId, context: &Context<'_>) -> Poll<Result<(), Failure>> {
+    pub(crate) fn poll_drained(&self, call: CallId, context: &Context<'_>) -> Poll<Result<(), Failure>> {
         let mut state = self.state.lock();
         state.outbox.poll_drained(call, context.waker()).map_err(|Stopped| self.why_ended(&state))
     }
 
-    pub(super) fn poll_closed(&self, call: CallId, context: &Context<'_>) -> Poll<()> {
+    pub(crate) fn poll_closed(&self, call: CallId, context: &Context<'_>) -> Poll<()> {
         self.state.lock().outbox.poll_stopped(call, context.waker()).map(|Stopped| ())
     }
 
-    pub(super) fn poll_receive(&self, call: CallId, context: &Context<'_>) -> Poll<Result<Option<Bytes>, Failure>> {
+    pub(crate) fn poll_receive(&self, call: CallId, context: &Context<'_>) -> Poll<Result<Option<Bytes>, Failure>> {
         self.with_state(|state| {
             let received = state.inbox.poll_receive(call, context.waker(), &mut state.outbox);
             received.map_err(|CutShort| self.why_ended(state))
         })
     }
 
-    pub(super) fn finish(&self, call: CallId) {
+    pub(crate) fn finish(&self, call: CallId) {
         self.with_state(|state| state.outbox.end(call, true));
     }
 
-    pub(super) fn drop_sender(&self, call: CallId) {
+    pub(crate) fn drop_sender(&self, call: CallId) {
         self.with_state(|state| state.outbox.drop_sender(call));
     }
 
-    pub(super) fn drop_receiver(&self, call: CallId) {
+    pub(crate) fn drop_receiver(&self, call: CallId) {
         self.with_state(|state| {
             state.inbox.drop_receiver(call);
             state.outbox.push_control(Frame::Stop { call });
         });
     }
 
-    pub(super) fn next_frame(&self, max_piece_bytes: usize) -> Option<Frame> {
+    pub(crate) fn next_frame(&self, max_piece_bytes: usize) -> Option<Frame> {
         self.state.lock().outbox.next_frame(max_piece_bytes)
     }
 
     /// Acts on a frame from the peer. It never waits.
-    pub(super) fn on_frame(self: &Arc<Self>, frame: Frame, arrivals: &mpsc::Sender<Incoming>) {
+    pub(crate) fn on_frame(self: &Arc<Self>, frame: Frame, arrivals: &mpsc::Sender<Incoming>) {
         let from = self.peer;
         self.state.lock().in_doubt = false;
         match frame {
@@ -181,27 +181,27 @@ impl Link {
     }
 
     /// Starts heartbeats, until the peer says anything or the link breaks.
-    pub(super) fn doubt(&self) {
+    pub(crate) fn doubt(&self) {
         self.state.lock().in_doubt = true;
         self.may_expect_answer.notify_one();
     }
 
     /// The next heartbeat is to be a ping, whatever has been heard.
-    pub(super) fn owe_a_ping(&self) {
+    pub(crate) fn owe_a_ping(&self) {
         self.state.lock().owes_a_ping = true;
         self.doubt();
     }
 
-    pub(super) fn take_debt_of_a_ping(&self) -> bool {
+    pub(crate) fn take_debt_of_a_ping(&self) -> bool {
         std::mem::take(&mut self.state.lock().owes_a_ping)
     }
 
-    pub(super) fn expects_answer(&self) -> bool {
+    pub(crate) fn expects_answer(&self) -> bool {
         let state = self.state.lock();
         state.in_doubt || state.outbox.open_calls() > 0 || state.inbox.open_calls() > 0
     }
 
-    pub(super) fn ping(&self) {
+    pub(crate) fn ping(&self) {
         self.with_state(|state| state.outbox.push_control(Frame::Ping));
     }
 

@@ -8,31 +8,31 @@ use std::io::{self, ErrorKind};
 use bytes::{Buf, BufMut, Bytes};
 use firstlight_model::JobId;
 
-use super::{MAX_CONTROL_BYTES, MAX_DATA_BYTES};
+use crate::{MAX_CONTROL_BYTES, MAX_DATA_BYTES};
 
-pub(super) const HEADER_BYTES: usize = 29;
+pub(crate) const HEADER_BYTES: usize = 29;
 
 /// The most data in one frame, and so about the most that a control frame waits for.
-pub(super) const MAX_PIECE_BYTES: usize = 64 << 10;
+pub(crate) const MAX_PIECE_BYTES: usize = 64 << 10;
 
 /// Names a call within one connection. It is even at the end that opened the call, and odd at the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct CallId(u64);
+pub(crate) struct CallId(u64);
 
 impl CallId {
     /// The `serial`-th call that this end opens.
-    pub(super) fn opened_here(serial: u64) -> Self {
+    pub(crate) fn opened_here(serial: u64) -> Self {
         Self(serial << 1)
     }
 
-    pub(super) fn at_other_end(self) -> Self {
+    pub(crate) fn at_other_end(self) -> Self {
         Self(self.0 ^ 1)
     }
 }
 
 /// A frame names its call as the frame's sender does.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Frame {
+pub(crate) enum Frame {
     /// Asks for a sign of life.
     Ping,
     Pong,
@@ -74,11 +74,11 @@ const CREDIT: u8 = 7;
 const STOP: u8 = 8;
 
 impl Frame {
-    pub(super) fn wire_bytes(&self) -> usize {
+    pub(crate) fn wire_bytes(&self) -> usize {
         HEADER_BYTES + self.fields().3.len()
     }
 
-    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         let (kind, call, argument, payload) = self.fields();
         let start = out.len();
         out.put_u8(kind);
@@ -105,16 +105,16 @@ impl Frame {
 }
 
 /// A header that has passed its checks.
-pub(super) struct Header {
+pub(crate) struct Header {
     kind: u8,
     call: CallId,
     argument: u64,
-    pub(super) payload_bytes: usize,
+    pub(crate) payload_bytes: usize,
     payload_crc: u32,
 }
 
 impl Header {
-    pub(super) fn decode(bytes: &[u8; HEADER_BYTES]) -> io::Result<Self> {
+    pub(crate) fn decode(bytes: &[u8; HEADER_BYTES]) -> io::Result<Self> {
         let mut fields = &bytes[..];
         let header = Self {
             kind: fields.get_u8(),
@@ -134,7 +134,7 @@ impl Header {
         if within_bounds { Ok(header) } else { Err(damaged("a frame is too long")) }
     }
 
-    pub(super) fn into_frame(self, payload: Bytes) -> io::Result<Frame> {
+    pub(crate) fn into_frame(self, payload: Bytes) -> io::Result<Frame> {
         if crc32fast::hash(&payload) != self.payload_crc {
             return Err(damaged("a frame fails its CRC"));
         }

@@ -14,22 +14,22 @@ use std::task::{Poll, Waker};
 use bytes::Bytes;
 use firstlight_model::JobId;
 
-use super::frame::{CallId, Frame, HEADER_BYTES};
+use crate::frame::{CallId, Frame, HEADER_BYTES};
 
-pub(super) const CALL_WINDOW_BYTES: usize = 256 << 10;
-pub(super) const JOB_WINDOW_BYTES: usize = 1 << 20;
+pub(crate) const CALL_WINDOW_BYTES: usize = 256 << 10;
+pub(crate) const JOB_WINDOW_BYTES: usize = 1 << 20;
 
 /// A sender goes on while no more than this is queued for its call.
-pub(super) const CALL_QUEUE_BYTES: usize = 64 << 10;
+pub(crate) const CALL_QUEUE_BYTES: usize = 64 << 10;
 
 /// New messages and calls are refused while this much is queued in control frames.
 const CONTROL_QUEUE_BYTES: usize = 32 << 20;
 
 /// The peer has dropped its receiver.
-pub(super) struct Stopped;
+pub(crate) struct Stopped;
 
 #[derive(Default)]
-pub(super) struct Outbox {
+pub(crate) struct Outbox {
     control: VecDeque<Frame>,
     control_bytes: usize,
     /// A call stays until its sender is dropped and the peer has stopped reading.
@@ -70,38 +70,38 @@ fn cost_of(message: &Bytes) -> usize {
 }
 
 impl Outbox {
-    pub(super) fn push_control(&mut self, frame: Frame) {
+    pub(crate) fn push_control(&mut self, frame: Frame) {
         self.control_bytes += frame.wire_bytes();
         self.control.push_back(frame);
     }
 
-    pub(super) fn is_control_full(&self) -> bool {
+    pub(crate) fn is_control_full(&self) -> bool {
         self.control_bytes >= CONTROL_QUEUE_BYTES
     }
 
-    pub(super) fn open_calls(&self) -> usize {
+    pub(crate) fn open_calls(&self) -> usize {
         self.calls.len()
     }
 
-    pub(super) fn open(&mut self, call: CallId, job: JobId) {
+    pub(crate) fn open(&mut self, call: CallId, job: JobId) {
         self.calls.insert(call, Outgoing::new(job));
     }
 
     /// Queues a message, unless the call has been finished or the peer has stopped reading.
-    pub(super) fn push_data(&mut self, id: CallId, message: Bytes) -> Result<(), Stopped> {
+    pub(crate) fn push_data(&mut self, id: CallId, message: Bytes) -> Result<(), Stopped> {
         self.join_turns(id).ok_or(Stopped).map(|call| {
             call.queued_bytes += cost_of(&message);
             call.queue.push_back(message);
         })
     }
 
-    pub(super) fn end(&mut self, id: CallId, finished: bool) {
+    pub(crate) fn end(&mut self, id: CallId, finished: bool) {
         if let Some(call) = self.join_turns(id) {
             call.ending = Ending::Queued { finished };
         }
     }
 
-    pub(super) fn drop_sender(&mut self, id: CallId) {
+    pub(crate) fn drop_sender(&mut self, id: CallId) {
         self.end(id, false);
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.sender_dropped = true;
@@ -113,20 +113,20 @@ impl Outbox {
         }
     }
 
-    pub(super) fn poll_drained(&mut self, id: CallId, waker: &Waker) -> Poll<Result<(), Stopped>> {
+    pub(crate) fn poll_drained(&mut self, id: CallId, waker: &Waker) -> Poll<Result<(), Stopped>> {
         if self.calls.get(&id).is_some_and(|call| call.queued_bytes <= CALL_QUEUE_BYTES) {
             return Poll::Ready(Ok(()));
         }
         self.poll_stopped(id, waker).map(Err)
     }
 
-    pub(super) fn poll_stopped(&mut self, id: CallId, waker: &Waker) -> Poll<Stopped> {
+    pub(crate) fn poll_stopped(&mut self, id: CallId, waker: &Waker) -> Poll<Stopped> {
         let Some(call) = self.calls.get_mut(&id).filter(|call| !call.stopped) else { return Poll::Ready(Stopped) };
         call.waker = Some(waker.clone());
         Poll::Pending
     }
 
-    pub(super) fn on_credit(&mut self, id: CallId, wanted_messages: u64) {
+    pub(crate) fn on_credit(&mut self, id: CallId, wanted_messages: u64) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.wanted_messages = wanted_messages;
         let still_ahead = call.started_messages.saturating_sub(wanted_messages) as usize;
@@ -140,7 +140,7 @@ impl Outbox {
         }
     }
 
-    pub(super) fn on_stop(&mut self, id: CallId) {
+    pub(crate) fn on_stop(&mut self, id: CallId) {
         // The peer has thrown away whatever it had not read.
         self.on_credit(id, u64::MAX);
         let Some(call) = self.calls.get_mut(&id) else { return };
@@ -154,7 +154,7 @@ impl Outbox {
     }
 
     /// Frees all that is queued, and wakes every sender.
-    pub(super) fn on_break(&mut self) {
+    pub(crate) fn on_break(&mut self) {
         self.control = VecDeque::new();
         for id in self.calls.keys().copied().collect::<Vec<_>>() {
             self.on_stop(id);
@@ -162,7 +162,7 @@ impl Outbox {
     }
 
     /// The frame that should go next, if any may.
-    pub(super) fn next_frame(&mut self, max_piece_bytes: usize) -> Option<Frame> {
+    pub(crate) fn next_frame(&mut self, max_piece_bytes: usize) -> Option<Frame> {
         if let Some(frame) = self.control.pop_front() {
             self.control_bytes -= frame.wire_bytes();
             return Some(frame);

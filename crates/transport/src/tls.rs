@@ -31,7 +31,7 @@ const NODE: &str = "node.pem";
 const NODE_KEY: &str = "node.key";
 
 /// A connection, encrypted or not.
-pub(crate) type Channel = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub type Channel = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 /// How a node secures its connections. The default does not.
 #[derive(Clone, Default)]
@@ -71,7 +71,7 @@ pub fn certify(secrets: &Path) -> Result<PathBuf> {
 
 impl Tls {
     /// With the certificates in the folder `secrets`, for a node that is reached at these names and addresses.
-    pub(crate) fn open(secrets: &Path, hosts: Vec<String>) -> Result<Tls> {
+    pub fn open(secrets: &Path, hosts: Vec<String>) -> Result<Tls> {
         let mut trusted = RootCertStore::empty();
         certificates(&secrets.join(AUTHORITY))?.into_iter().try_for_each(|authority| trusted.add(authority))?;
         let (chain, key) = match secrets.join(NODE) {
@@ -94,15 +94,18 @@ impl Tls {
         }))))
     }
 
-    pub(crate) fn is_on(&self) -> bool {
+    /// Whether connections are encrypted.
+    pub fn is_on(&self) -> bool {
         self.0.is_some()
     }
 
-    pub(crate) fn scheme(&self) -> &'static str {
+    /// The scheme of this node's URL.
+    pub fn scheme(&self) -> &'static str {
         if self.is_on() { "https" } else { "http" }
     }
 
-    pub(crate) async fn accept_client(&self, socket: TcpStream) -> io::Result<Channel> {
+    /// Completes the TLS handshake with a client, which needs no certificate. Without TLS, returns the socket as it is.
+    pub async fn accept_client(&self, socket: TcpStream) -> io::Result<Channel> {
         let Some(configs) = &self.0 else { return Ok(Either::Left(socket)) };
         configs.for_clients.accept(socket).await.map(encrypted)
     }
