@@ -36,7 +36,7 @@ pub trait Program: Send + Sync {
     }
 
     /// Reads one chunk, and combines it.
-    fn map(&self, chunk: &Chunk) -> Result<Mapped>;
+    fn map(&self, chunk: &Chunk) -> Result<MapOutput>;
 
     /// Tells one attempt's output for a chunk from another's that differs. Only users' programs are asked.
     fn digest(&self, page: &Page) -> Result<u64> {
@@ -52,18 +52,18 @@ pub trait Program: Send + Sync {
     }
 
     /// What one partition adds to the answer at a cut, given its whole state, or else what its last stage gives.
-    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> Result<Bytes>;
+    fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes>;
 
     /// Makes the answer from what `reduce` gave for every partition, in order, at the same cut.
     ///
     /// At an incomplete cut, a permanent failure means only that this cut has no answer. A partial sum may overflow, or
     /// a partial count be a zero divisor, in a query whose exact answer is sound.
-    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished>;
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer>;
 }
 
 /// A chunk's output.
 #[derive(Debug)]
-pub struct Mapped {
+pub struct MapOutput {
     /// Its state.
     pub page: Page,
     /// The rows (bytes, for text) in its block, whether or not they passed the filter.
@@ -87,7 +87,7 @@ pub struct Coverage {
 
 /// An answer, ready to be sent.
 #[derive(Debug)]
-pub struct Finished {
+pub struct ProgramAnswer {
     /// How many rows there are, shown or not.
     pub row_count: u64,
     /// All the rows of an exact answer, or the first 10,000 of an estimate.
@@ -111,10 +111,10 @@ pub struct Finished {
     pub windows: windows::Answers,
 }
 
-impl Finished {
+impl ProgramAnswer {
     /// An answer with no intervals, which more time will not make more precise.
-    pub fn plain(row_count: u64, rows: ArrowRows) -> Finished {
-        Finished {
+    pub fn plain(row_count: u64, rows: ArrowRows) -> ProgramAnswer {
+        ProgramAnswer {
             row_count,
             rows,
             intervals: None,
@@ -129,18 +129,18 @@ impl Finished {
     }
 
     /// An answer with no rows.
-    pub fn empty() -> Finished {
-        Finished::plain(0, ArrowRows::default())
+    pub fn empty() -> ProgramAnswer {
+        ProgramAnswer::plain(0, ArrowRows::default())
     }
 
     /// An exact answer whose rows are in these parts.
-    pub fn written(row_count: u64, parts: Vec<Part>) -> Finished {
-        Finished { row_count, written: Some(parts), ..Finished::empty() }
+    pub fn written(row_count: u64, parts: Vec<Part>) -> ProgramAnswer {
+        ProgramAnswer { row_count, written: Some(parts), ..ProgramAnswer::empty() }
     }
 
     /// An exact answer whose rows were spilled to the shared store, under `key`.
-    pub fn spilled(row_count: u64, key: String) -> Finished {
-        Finished { row_count, spilled: Some(key), ..Finished::empty() }
+    pub fn spilled(row_count: u64, key: String) -> ProgramAnswer {
+        ProgramAnswer { row_count, spilled: Some(key), ..ProgramAnswer::empty() }
     }
 }
 

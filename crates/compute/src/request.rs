@@ -19,5 +19,5 @@ pub struct Request {
     /// How many compute threads they have between them.
     pub threads: u32,
     /// Whether to plan without reading any of the tables, at the price of a worse guess at the state's size.
-    pub in_haste: bool,
+    pub skip_planning_sample: bool,
 }

@@ -10,14 +10,14 @@ use firstlight_model::Failure;
 use firstlight_storage::shared::SharedStore;
 use tokio::runtime::Handle;
 
-use crate::runs::Space;
+use crate::runs::RunStore;
 use crate::{Result, budget};
 
 /// What a node lends to one query. Its methods block.
 #[derive(Clone)]
 pub struct ResultSpill {
     /// For what only this node will read.
-    pub space: Space,
+    pub space: RunStore,
     /// For what another may.
     pub store: SharedStore,
     /// The job's place there, which is emptied when it ends.

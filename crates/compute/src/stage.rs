@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use firstlight_model::Partition;
 
-use crate::runs::Space;
+use crate::runs::RunStore;
 use crate::{Coverage, HashRange, Page, Pages, Result};
 
 /// The code of one stage. Its methods may be called from many threads at once.
@@ -52,18 +52,18 @@ pub struct Task {
     /// How many there are.
     pub partitions: u32,
     /// The cut that the inputs stand for. A constant stage has none.
-    pub reach: Option<Coverage>,
+    pub coverage: Option<Coverage>,
     /// What the stage reads, in the order in which it was wired.
-    pub inputs: Vec<Arc<dyn Feed>>,
+    pub inputs: Vec<Arc<dyn StageInput>>,
     /// The node's memory and disk, for runs of the stage's own.
-    pub space: Space,
+    pub space: RunStore,
     /// Gives way to more urgent work, and fails if the run is no longer wanted. The engine calls it for each page that
     /// is read or given. A stage calls it during other long work, such as between a table's blocks, holding no lock.
     pub pause: Arc<dyn Fn() -> Result<()> + Send + Sync>,
 }
 
 /// One input of a [`Task`]. It is all on this node, in memory or on disk, and can be read any number of times.
-pub trait Feed: Send + Sync {
+pub trait StageInput: Send + Sync {
     /// Its rows in `range`, as a run: fully combined, in hash order, and with no hash in two pages.
     fn read(&self, range: HashRange) -> Pages<'static>;
 

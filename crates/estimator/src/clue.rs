@@ -8,21 +8,21 @@ use arrow::compute::{binary, cast, take};
 use arrow::datatypes::{DataType, Int64Type};
 use firstlight_model::BlockId;
 
-use super::incidents::Input;
+use super::incidents::InputColumn;
 use super::numbers::failure;
 use firstlight_compute::Result;
 
 /// All that the index can tell about one query.
 #[derive(Default)]
-pub struct Clues {
+pub struct BlockStatistics {
     /// About its keys, filters and arguments.
-    pub expressions: Vec<Clue>,
+    pub expressions: Vec<ExpressionBounds>,
     /// About the columns behind its calls.
-    pub inputs: Vec<Input>,
+    pub inputs: Vec<InputColumn>,
 }
 
 /// An expression of one column of the sampled table, and that column's bounds in every block.
-pub struct Clue {
+pub struct ExpressionBounds {
     /// What the query uses the expression for.
     pub role: Role,
     /// The column's lower bound in each block of the table, or NULL if it is unknown.
@@ -45,7 +45,7 @@ pub enum Role {
     Argument(usize),
 }
 
-impl Clue {
+impl ExpressionBounds {
     /// The expression at each of `fractions` of the way from a block's lower bound to its upper one, block by block.
     /// In a type with nothing known to lie between two values, the nearer bound is taken.
     pub(super) fn probe(&self, blocks: &[BlockId], fractions: &[f64]) -> Result<ArrayRef> {

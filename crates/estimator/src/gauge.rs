@@ -3,7 +3,7 @@
 use super::frame::Frame;
 use super::incidents::Unseen;
 use super::peaks::{Peaks, ROOM};
-use super::sample::Sample;
+use super::sample::BlockSample;
 use firstlight_compute::aggregate::{Formula, Observations};
 
 /// Having seen none of a thing, one can be 97.5% sure that a sample like this holds fewer than this many on average.
@@ -11,7 +11,7 @@ const UNSEEN_ROWS: f64 = 3.7;
 
 /// The rows of a page that are to have intervals.
 pub(super) struct Groups<'a> {
-    pub(super) sample: &'a Sample<'a>,
+    pub(super) sample: &'a BlockSample<'a>,
     pub(super) frames: Vec<&'a Frame>,
     /// By measure, then by row: see [`Totals`](super::sample::Totals) for these two.
     pub(super) totals: Vec<Vec<f64>>,

@@ -8,7 +8,7 @@
 
 use firstlight_model::{BlockId, Chunk, Scan};
 
-use super::clue::{Clues, Role};
+use super::clue::{BlockStatistics, Role};
 use super::margin::MIN_BLOCKS;
 use super::precision::MATTERS;
 use super::strata::Strata;
@@ -20,7 +20,7 @@ const WANTED_BLOCKS: f64 = 5.0;
 const MAX_STRATA: usize = 256;
 
 /// The scan in the order that suits a query with these clues. Estimate from it only with the same clues.
-pub fn hasten(scan: Scan, weight: impl Fn(BlockId) -> u64, clues: &Clues) -> Scan {
+pub fn prioritize_scan(scan: Scan, weight: impl Fn(BlockId) -> u64, clues: &BlockStatistics) -> Scan {
     let is_by_time = clues.expressions.iter().any(|clue| matches!(clue.role, Role::Key(_)) && clue.is_time());
     if !is_by_time && clues.inputs.is_empty() {
         return scan;

@@ -28,7 +28,7 @@ const GREATEST: usize = 1;
 const NULLS: usize = 2;
 
 /// A numeric column of the sampled table that some calls depend on, through their arguments or through filters.
-pub struct Input {
+pub struct InputColumn {
     /// The places of those calls.
     pub calls: Vec<usize>,
     /// The column's lower and upper bound in each block of the table, or NULL if it is unknown.
@@ -73,7 +73,7 @@ pub(super) struct Shift {
     pub(super) squares: f64,
 }
 
-impl Input {
+impl InputColumn {
     /// Each mark of each block, with NaN where they are unknown.
     fn marks(&self, blocks: &[BlockId], weight: &dyn Fn(BlockId) -> u64) -> Result<[Vec<f64>; 3]> {
         let places = UInt32Array::from(blocks.to_vec());
@@ -90,7 +90,7 @@ impl Input {
 impl Incidents {
     /// `None` if no blocks are odd. Those in `take_all` help to show what is odd, but are sure to be read.
     pub(super) fn new(
-        input: &Input,
+        input: &InputColumn,
         needed: &[BlockId],
         take_all: &[BlockId],
         weight: &dyn Fn(BlockId) -> u64,
@@ -124,7 +124,12 @@ impl Incidents {
     }
 
     /// What is left unseen by the blocks that have been `read`. It never grows as more are.
-    pub(super) fn unseen(&self, input: &Input, read: &[BlockId], weight: &dyn Fn(BlockId) -> u64) -> Result<Unseen> {
+    pub(super) fn unseen(
+        &self,
+        input: &InputColumn,
+        read: &[BlockId],
+        weight: &dyn Fn(BlockId) -> u64,
+    ) -> Result<Unseen> {
         let marks = input.marks(read, weight)?;
         let of_class = |class: &Class| {
             let odd = marks[class.mark].iter().map(|value| class.sign * value).filter(|&value| value > class.fence);

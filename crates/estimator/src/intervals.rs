@@ -8,12 +8,12 @@ use super::margin::{self, MIN_BLOCKS, Margin};
 use super::numbers::{from_floats, to_floats};
 use super::precision::{Grade, is_rate};
 use super::reason::Reason;
-use super::sample::{Sample, Totals};
+use super::sample::{BlockSample, Totals};
 use firstlight_compute::aggregate::{Aggregation, Observations};
 use firstlight_compute::{Page, Result};
 
 /// A column of the answer that uses at least one aggregate call.
-pub struct Output<'a> {
+pub struct OutputColumn<'a> {
     /// Its name.
     pub name: &'a str,
     /// The calls that it uses, by their place in the aggregation, each once.
@@ -65,13 +65,13 @@ struct Shown<'a> {
     groups: Result<Groups<'a>, Reason>,
 }
 
-impl Sample<'_> {
+impl BlockSample<'_> {
     /// Intervals for every row of `page`, which should hold just the groups that will be shown.
     pub fn intervals(
         &self,
         aggregation: &Aggregation,
         page: &Page,
-        outputs: &[Output<'_>],
+        outputs: &[OutputColumn<'_>],
         selection: &Selection,
     ) -> Result<Intervals> {
         let (keys, values) = self.evaluate(aggregation, page)?;
@@ -145,7 +145,7 @@ impl Shown<'_> {
         Ok(luck)
     }
 
-    fn cells(&self, output: &Output<'_>, luck: Luck) -> Result<Vec<Result<Cell, Reason>>> {
+    fn cells(&self, output: &OutputColumn<'_>, luck: Luck) -> Result<Vec<Result<Cell, Reason>>> {
         let column = (output.evaluate)(&self.columns)?;
         let is_number = column.data_type().is_numeric() && !output.calls.is_empty();
         let (groups, gauges) = match self.gauges(&output.calls, is_rate(output.name))? {
@@ -182,7 +182,7 @@ impl Shown<'_> {
     /// Evaluates the output at both ends of each margin, made `reach` times as long, and adds the effects as squares.
     fn stretch(
         &self,
-        output: &Output<'_>,
+        output: &OutputColumn<'_>,
         gauges: &[Gauge<'_>],
         margins: &[Result<Vec<Margin>, Reason>],
         values: &[f64],

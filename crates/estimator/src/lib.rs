@@ -34,16 +34,16 @@ use std::sync::OnceLock;
 
 use firstlight_model::{BlockId, Plan, Scan};
 
-pub use self::clue::{Clue, Clues, Role};
-pub use self::haste::hasten;
+pub use self::clue::{BlockStatistics, ExpressionBounds, Role};
+pub use self::haste::prioritize_scan;
 use self::incidents::Incidents;
-pub use self::incidents::Input;
-pub use self::intervals::{ColumnIntervals, Intervals, Output};
+pub use self::incidents::InputColumn;
+pub use self::intervals::{ColumnIntervals, Intervals, OutputColumn};
 pub use self::luck::Selection;
 use self::peaks::Peaks;
 pub use self::precision::precision;
 pub use self::reason::Reason;
-pub use self::sample::Sample;
+pub use self::sample::BlockSample;
 use self::strata::{Extent, Share, Strata};
 use firstlight_compute::{Coverage, Result, budget};
 
@@ -62,7 +62,7 @@ pub struct Estimator {
     observed_ranks: u32,
     until_error: Option<f64>,
     weight: Box<dyn Fn(BlockId) -> u64 + Send + Sync>,
-    clues: Clues,
+    clues: BlockStatistics,
     /// Worked out on first use, because most nodes only map.
     foresight: OnceLock<Foresight>,
 }
@@ -81,7 +81,11 @@ struct Foresight {
 impl Estimator {
     /// `weight` gives the rows (bytes, for text) of a block of the sampled table. Estimates are valid without `clues`,
     /// but with them are tighter for groups tied to time, and safer on heavy tails.
-    pub fn new(plan: &Plan, weight: impl Fn(BlockId) -> u64 + Send + Sync + 'static, clues: Clues) -> Estimator {
+    pub fn new(
+        plan: &Plan,
+        weight: impl Fn(BlockId) -> u64 + Send + Sync + 'static,
+        clues: BlockStatistics,
+    ) -> Estimator {
         Estimator {
             scan: plan.scan.clone(),
             observed_ranks: plan.observed_ranks,
@@ -93,8 +97,8 @@ impl Estimator {
     }
 
     /// The sample that an incomplete cut amounts to.
-    pub fn at(&self, reach: &Coverage) -> Result<Sample<'_>> {
-        Sample::new(self, self.foresight()?, reach)
+    pub fn at(&self, coverage: &Coverage) -> Result<BlockSample<'_>> {
+        BlockSample::new(self, self.foresight()?, coverage)
     }
 
     /// Computed outside the cell's lock, because it evaluates the query's expressions and so may be preempted.

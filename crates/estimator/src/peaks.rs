@@ -6,7 +6,7 @@
 use arrow::array::Array;
 use firstlight_model::BlockId;
 
-use super::clue::Clue;
+use super::clue::ExpressionBounds;
 use super::numbers::to_floats;
 use firstlight_compute::Result;
 
@@ -30,7 +30,7 @@ pub(super) struct Tail {
 }
 
 impl Peaks {
-    pub(super) fn new(clue: &Clue, needed: &[BlockId]) -> Result<Peaks> {
+    pub(super) fn new(clue: &ExpressionBounds, needed: &[BlockId]) -> Result<Peaks> {
         let ends = to_floats(&clue.probe(needed, &[0.0, 1.0])?)?;
         let (mut upper, mut lower) = (Vec::new(), Vec::new());
         for first in (0..ends.len()).step_by(2) {

@@ -6,7 +6,7 @@
 use arrow::array::UInt64Array;
 
 use super::gauge::Groups;
-use super::intervals::{Cell, Output};
+use super::intervals::{Cell, OutputColumn};
 use super::reason::Reason;
 use firstlight_compute::Precision;
 
@@ -95,7 +95,7 @@ impl Grade {
         }
     }
 
-    pub(super) fn add(&mut self, output: &Output<'_>, cell: &Result<Cell, Reason>, until_error: Option<f64>) {
+    pub(super) fn add(&mut self, output: &OutputColumn<'_>, cell: &Result<Cell, Reason>, until_error: Option<f64>) {
         self.can_have_intervals |= !cell.is_err_and(Reason::is_lasting);
         if cell.is_err_and(|reason| reason.is_lasting() || reason == Reason::NoValue) {
             return;

@@ -20,7 +20,7 @@ const MAX_STRATIFIED_BLOCKS: u32 = 1 << 18;
 const INCIDENT_RANKS: u32 = 1 << 13;
 
 /// Turns state at one cut into estimates.
-pub struct Sample<'a> {
+pub struct BlockSample<'a> {
     foresight: &'a Foresight,
     pub(super) until_error: Option<f64>,
     /// All the blocks that are sampled, which those of the take-all stratum are not.
@@ -49,16 +49,16 @@ pub(super) struct Totals {
     pub(super) weighted: Vec<Vec<f64>>,
 }
 
-impl<'a> Sample<'a> {
-    pub(super) fn new(estimator: &Estimator, foresight: &'a Foresight, reach: &Coverage) -> Result<Sample<'a>> {
-        let chunks_read: u32 = reach.cut.prefixes().iter().sum();
+impl<'a> BlockSample<'a> {
+    pub(super) fn new(estimator: &Estimator, foresight: &'a Foresight, coverage: &Coverage) -> Result<BlockSample<'a>> {
+        let chunks_read: u32 = coverage.cut.prefixes().iter().sum();
         let take_all = estimator.scan.take_all();
         let take_all_chunks =
             estimator.scan.in_order().filter(|it| !estimator.is_sampled(it.block)).take(take_all.len());
-        let mut taken = Vec::from_iter(take_all_chunks.filter(|it| reach.cut.contains(it.id)).map(|it| it.block));
+        let mut taken = Vec::from_iter(take_all_chunks.filter(|it| coverage.cut.contains(it.id)).map(|it| it.block));
         taken.sort_unstable();
         let weight_of = |blocks: &[BlockId]| blocks.iter().map(|&block| (estimator.weight)(block)).sum::<u64>();
-        let (blocks, weight) = (chunks_read - taken.len() as u32, reach.weight - weight_of(&taken));
+        let (blocks, weight) = (chunks_read - taken.len() as u32, coverage.weight - weight_of(&taken));
         let read = Extent { blocks, weight: weight as f64, ..Extent::default() };
         let mut scan = Frame::new(foresight.whole, read);
         let foreseen = foresight.strata.as_ref().filter(|_| chunks_read <= MAX_STRATIFIED_BLOCKS);
@@ -69,7 +69,7 @@ impl<'a> Sample<'a> {
 
         // Only strata need to know which blocks were read past the observed ones.
         let ranks = if strata.is_empty() { estimator.observed_ranks } else { u32::MAX };
-        let in_cut = estimator.scan.in_order().take(ranks as usize).filter(|chunk| reach.cut.contains(chunk.id));
+        let in_cut = estimator.scan.in_order().take(ranks as usize).filter(|chunk| coverage.cut.contains(chunk.id));
         let mut observed: Vec<BlockId> = Vec::new();
         let (mut walked, mut in_sequence, mut next_rank) = (0, 0, 0);
         for chunk in in_cut.take(chunks_read as usize) {
@@ -96,14 +96,14 @@ impl<'a> Sample<'a> {
 
         let mut evenness = f64::from(in_sequence) / f64::from(walked.max(1));
         if walked < chunks_read {
-            evenness = evenness.min(levelness(&reach.cut));
+            evenness = evenness.min(levelness(&coverage.cut));
         }
         let total: f64 = strata.iter().map(|frame| frame.whole.weight).sum();
         let unread = strata.iter().filter(|frame| frame.read.blocks == 0);
         let largest_unread_stratum = unread.map(|frame| frame.whole.weight / total).fold(0.0, f64::max);
-        Ok(Sample {
+        Ok(BlockSample {
             foresight,
-            incidents: unseen_incidents(estimator, foresight, &reach.cut)?,
+            incidents: unseen_incidents(estimator, foresight, &coverage.cut)?,
             until_error: estimator.until_error,
             scan,
             untaken_weight: weight_of(take_all) - weight_of(&taken),

@@ -12,7 +12,7 @@ use std::ops::Range;
 use arrow::array::ArrayRef;
 use firstlight_model::BlockId;
 
-use super::clue::Clue;
+use super::clue::ExpressionBounds;
 use super::survey::{Names, is_telling};
 use firstlight_compute::Result;
 
@@ -86,11 +86,16 @@ enum Place {
 
 impl Strata {
     /// `None` if no clue tells the blocks apart.
-    pub(super) fn new(clues: &[Clue], needed: &[BlockId], weight: &dyn Fn(BlockId) -> u64) -> Result<Option<Strata>> {
+    pub(super) fn new(
+        clues: &[ExpressionBounds],
+        needed: &[BlockId],
+        weight: &dyn Fn(BlockId) -> u64,
+    ) -> Result<Option<Strata>> {
         if needed.is_empty() {
             return Ok(None);
         }
-        let clues: Vec<&Clue> = clues.iter().filter(|clue| is_telling(clue, needed).unwrap_or(false)).collect();
+        let clues: Vec<&ExpressionBounds> =
+            clues.iter().filter(|clue| is_telling(clue, needed).unwrap_or(false)).collect();
         let is_by_time = clues.iter().all(|clue| clue.is_time());
         if clues.is_empty() || (!is_by_time && needed.len() > MAX_PROBED_BLOCKS) {
             return Ok(None);
@@ -157,7 +162,7 @@ impl Strata {
 /// Adds to `stretches` each run of `length` blocks that lies in one stratum, and returns the blocks of the others.
 fn place_whole(
     names: &mut Names,
-    clues: &[&Clue],
+    clues: &[&ExpressionBounds],
     blocks: &[BlockId],
     length: usize,
     stretches: &mut Vec<(BlockId, Place)>,

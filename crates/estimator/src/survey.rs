@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use firstlight_model::{BlockId, mix};
 
-use super::clue::{Clue, Role};
+use super::clue::{ExpressionBounds, Role};
 use super::numbers::failure;
 use firstlight_compute::Result;
 
@@ -25,7 +25,7 @@ pub(super) struct Names {
 }
 
 impl Names {
-    pub(super) fn new(clues: &[&Clue]) -> Result<Names> {
+    pub(super) fn new(clues: &[&ExpressionBounds]) -> Result<Names> {
         let mut keys = Vec::new();
         for clue in clues {
             if let Role::Key(place) = clue.role {
@@ -55,7 +55,7 @@ impl Names {
     /// The stratum at each fraction of each run of `length` blocks, or `None` where a filter fails.
     pub(super) fn probe(
         &mut self,
-        clues: &[&Clue],
+        clues: &[&ExpressionBounds],
         blocks: &[BlockId],
         length: usize,
         fractions: &[f64],
@@ -93,7 +93,7 @@ impl Names {
 ///
 /// That also rules out expressions that bounds say nothing about. `id % 10` differs as often within blocks as between
 /// them, and `depot = 'D007'` is false at all bounds alike.
-pub(super) fn is_telling(clue: &Clue, needed: &[BlockId]) -> Result<bool> {
+pub(super) fn is_telling(clue: &ExpressionBounds, needed: &[BlockId]) -> Result<bool> {
     let is_unknown = |&block: &BlockId| clue.min.is_null(block as usize) || clue.max.is_null(block as usize);
     let has_gaps = clue.min.logical_null_count() + clue.max.logical_null_count() > 0;
     if matches!(clue.role, Role::Argument(_)) || (has_gaps && needed.iter().any(is_unknown)) {

@@ -13,7 +13,7 @@ use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use firstlight_model::BlockId;
 
-use super::clue::{Clues, Role};
+use super::clue::{BlockStatistics, Role};
 use super::numbers::{failure, to_floats};
 use firstlight_compute::Result;
 
@@ -31,7 +31,7 @@ const MIN_BLOCKS_PER_TAKEN: usize = 8;
 const USUAL_BLOCKS: usize = 1024;
 
 /// Those of the `needed` blocks that are extreme in an aggregate's argument, or in a column that it depends on. Sorted.
-pub(super) fn extreme_blocks(clues: &Clues, needed: &[BlockId]) -> Vec<BlockId> {
+pub(super) fn extreme_blocks(clues: &BlockStatistics, needed: &[BlockId]) -> Vec<BlockId> {
     let places = UInt32Array::from(needed.to_vec());
     let of_needed = |bounds: &ArrayRef| take(bounds, &places, None).map_err(failure);
     let columns = clues.inputs.iter().map(|input| Ok([of_needed(&input.bounds[0])?, of_needed(&input.bounds[1])?]));

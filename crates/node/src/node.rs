@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail, ensure};
 use firstlight_compute::budget::Budget;
-use firstlight_compute::runs::Space;
+use firstlight_compute::runs::RunStore;
 use firstlight_model::NodeId;
 use firstlight_programs::Registry;
 use firstlight_protocol::Time;
@@ -65,7 +65,7 @@ pub(crate) struct Context {
     pub(crate) exchange: Exchange,
     pub(crate) pool: Pool,
     pub(crate) inflow: Inflow,
-    pub(crate) space: Space,
+    pub(crate) space: RunStore,
     pub(crate) places: Places,
     pub(crate) hosting: Hosting,
     pub(crate) jobs: Jobs,
@@ -102,7 +102,7 @@ impl Node {
         let tls =
             perimeter::tls(&settings, [settings.listen.ip(), settings.postgres_address().ip(), exchange_address.ip()])?;
         let limits = settings.limits();
-        let space = Space::new(&settings.dir.join("spills"), limits)?;
+        let space = RunStore::new(&settings.dir.join("spills"), limits)?;
         let places = Places::open(&settings.allow_output)?;
         let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
         let budget = Budget::new(settings.memory.as_u64());

@@ -16,7 +16,7 @@ use super::chain;
 use super::pairs::{count, count_all, split};
 use super::process::Sink;
 use firstlight_compute::output::{Draft, Output, Part};
-use firstlight_compute::{ArrowRows, Coverage, Finished, Result};
+use firstlight_compute::{ArrowRows, Coverage, ProgramAnswer, Result};
 
 const ROWS_IN_AN_ESTIMATE: usize = 10_000;
 
@@ -65,9 +65,9 @@ struct Row {
 }
 
 impl<'a> Listing<'a> {
-    pub(super) fn new(output: Option<&'a Output>, reach: &Coverage) -> Result<Listing<'a>> {
-        let file = output.filter(|_| reach.complete).map(|output| output.draft("").map(|draft| (draft, output)));
-        Ok(Listing { share: Share::default(), file: file.transpose()?, is_exact: reach.complete, bytes: 0 })
+    pub(super) fn new(output: Option<&'a Output>, coverage: &Coverage) -> Result<Listing<'a>> {
+        let file = output.filter(|_| coverage.complete).map(|output| output.draft("").map(|draft| (draft, output)));
+        Ok(Listing { share: Share::default(), file: file.transpose()?, is_exact: coverage.complete, bytes: 0 })
     }
 
     /// The partition's yield.
@@ -97,11 +97,11 @@ impl Sink for Listing<'_> {
     }
 }
 
-pub(super) fn finish(partitions: &[Bytes], reach: &Coverage, receipt: bool) -> Result<Finished> {
+pub(super) fn finish(partitions: &[Bytes], coverage: &Coverage, receipt: bool) -> Result<ProgramAnswer> {
     let (mut all, mut parts) = (Share::default(), Vec::new());
     for bytes in partitions {
         let share: Share = postcard::from_bytes(bytes).map_err(garbled)?;
-        let room = if reach.complete { usize::MAX } else { ROWS_IN_AN_ESTIMATE - all.rows.len() };
+        let room = if coverage.complete { usize::MAX } else { ROWS_IN_AN_ESTIMATE - all.rows.len() };
         all.row_count += share.row_count;
         all.rows.extend(share.rows.into_iter().take(room));
         parts.extend(share.part);
@@ -116,8 +116,8 @@ pub(super) fn finish(partitions: &[Bytes], reach: &Coverage, receipt: bool) -> R
     let values = StringArray::from_iter_values(all.rows.iter().map(|row| &row.value));
     let batch = RecordBatch::try_new(schema(), vec![Arc::new(keys), Arc::new(values)]).map_err(garbled)?;
     let rows = ArrowRows::encode(&batch)?;
-    let mut finished = Finished { counters: all.counters, ..Finished::plain(all.row_count, rows) };
-    if reach.complete {
+    let mut finished = ProgramAnswer { counters: all.counters, ..ProgramAnswer::plain(all.row_count, rows) };
+    if coverage.complete {
         finished.written = Some(parts);
     } else {
         finished.no_interval.insert("value".to_owned(), SO_FAR.to_owned());

@@ -70,7 +70,7 @@ struct Link {
 impl Stage for Link {
     /// A page for each portion of the reducer's output, and a last one with the counters and the seal.
     fn run(&self, task: Task) -> Result<Pages<'_>> {
-        let is_exact = task.reach.as_ref().is_some_and(|reach| reach.complete);
+        let is_exact = task.coverage.as_ref().is_some_and(|coverage| coverage.complete);
         let Task { partition, partitions, inputs, space, pause, .. } = task;
         let (state, spooler) = (inputs[0].read(HashRange::ALL), || Ok(Spooler::new(&space)));
         let (reduced, counters) = self.steps.reduce(self.next - 1, state, is_exact, &*pause, spooler)?;

@@ -13,7 +13,7 @@ use firstlight_model::api::BlockReceipt;
 use firstlight_model::{Chunk, Failure, Source};
 use firstlight_storage::tables::{Format, Table};
 
-use firstlight_compute::{Fetch, Mapped, Page, Result};
+use firstlight_compute::{Fetch, MapOutput, Page, Result};
 
 /// Reads the chunks of one job.
 pub struct Reader {
@@ -109,8 +109,8 @@ impl Reader {
 
 impl Batches<'_> {
     /// The chunk's output, with what the engine must know of what was read.
-    pub fn mapped(&self, page: Page) -> Mapped {
-        Mapped { page, weight: self.weight, skipped_records: self.decoded.skipped_records() }
+    pub fn mapped(&self, page: Page) -> MapOutput {
+        MapOutput { page, weight: self.weight, skipped_records: self.decoded.skipped_records() }
     }
 }
 

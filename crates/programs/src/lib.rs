@@ -35,7 +35,7 @@ use firstlight_storage::tables::Table;
 
 pub use self::input::{Batches, Reader};
 use firstlight_compute::Request;
-use firstlight_compute::runs::Space;
+use firstlight_compute::runs::RunStore;
 use firstlight_compute::windows::PaneProgram;
 use firstlight_compute::{Program, Result};
 
@@ -59,7 +59,7 @@ pub trait Host: Send + Sync {
     fn log(&self, entry: String);
 
     /// The node's memory and disk, for runs of the program's own.
-    fn space(&self) -> &Space;
+    fn space(&self) -> &RunStore;
 
     /// A folder for scratch files, which is emptied when the node starts.
     fn scratch(&self) -> PathBuf;

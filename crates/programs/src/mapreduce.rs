@@ -16,9 +16,9 @@ use super::shell::{Pause, Shell, Task};
 use super::sorting::{self, LOAD_BYTES, Sorted};
 use super::{Batches, Files, Reader, Setup, chain};
 use firstlight_compute::output::Output;
-use firstlight_compute::runs::Space;
+use firstlight_compute::runs::RunStore;
 use firstlight_compute::windows::PaneProgram;
-use firstlight_compute::{Coverage, Fetch, Finished, Mapped, Page, Pages, Program, Result, Stage};
+use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result, Stage};
 
 pub(super) struct MapReduce {
     setup: Setup,
@@ -32,7 +32,7 @@ pub(super) struct MapReduce {
 pub(super) struct Steps {
     steps: Vec<Step>,
     shell: Shell,
-    space: Space,
+    space: RunStore,
     partitions: u32,
 }
 
@@ -71,7 +71,7 @@ impl Program for MapReduce {
         self.setup.input.fetch(chunk)
     }
 
-    fn map(&self, chunk: &Chunk) -> Result<Mapped> {
+    fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let Setup { input, host, .. } = &self.setup;
         let (path, start, length) = input.place(chunk);
         let unit = if input.is_lines() { "byte" } else { "place" };
@@ -100,17 +100,17 @@ impl Program for MapReduce {
         &self.stages
     }
 
-    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> Result<Bytes> {
+    fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
         let (last, pause) = (self.steps.len() - 1, &|| self.setup.host.pause());
-        let listing = || Listing::new(self.output.as_ref(), reach);
-        match self.steps.reduce(last, state, reach.complete, pause, listing) {
+        let listing = || Listing::new(self.output.as_ref(), coverage);
+        match self.steps.reduce(last, state, coverage.complete, pause, listing) {
             Ok((listing, counters)) => listing.finish(counters),
-            Err(failure) => listing()?.finish(answer::excuse(failure, reach.complete)?),
+            Err(failure) => listing()?.finish(answer::excuse(failure, coverage.complete)?),
         }
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
-        answer::finish(partitions, reach, self.setup.plan.options.receipt)
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
+        answer::finish(partitions, coverage, self.setup.plan.options.receipt)
     }
 }
 

@@ -13,7 +13,7 @@ use firstlight_model::api::Counters;
 use super::pairs::{self, Entry, Pair};
 use super::shell::Pause;
 use super::spool::{BLOB_BYTES, Spool, Spooler};
-use firstlight_compute::runs::Space;
+use firstlight_compute::runs::RunStore;
 use firstlight_compute::{Page, Pages, Result};
 
 /// How much is sorted at a time, counting what the sort itself needs for each pair.
@@ -29,7 +29,7 @@ pub(super) struct Sorted {
 }
 
 impl Sorted {
-    pub(super) fn new(pages: Pages<'_>, load_bytes: usize, space: &Space, pause: Pause) -> Result<Sorted> {
+    pub(super) fn new(pages: Pages<'_>, load_bytes: usize, space: &RunStore, pause: Pause) -> Result<Sorted> {
         let mut sorted = Sorted { spools: Vec::new(), counters: Counters::new() };
         let (mut load, mut bytes) = (Vec::new(), 0);
         for page in pages {
@@ -62,7 +62,7 @@ impl Sorted {
         Merge::new(&self.spools).map(lines)
     }
 
-    fn add(&mut self, load: &[Page], space: &Space) -> Result<()> {
+    fn add(&mut self, load: &[Page], space: &RunStore) -> Result<()> {
         let mut pairs = Vec::with_capacity(load.iter().map(Page::rows).sum());
         for entry in load.iter().flat_map(pairs::entries) {
             match entry {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use firstlight_model::Failure;
 
 use super::process::Sink;
-use firstlight_compute::runs::{Purpose, Run, RunWriter, Space};
+use firstlight_compute::runs::{Purpose, Run, RunStore, RunWriter};
 use firstlight_compute::{HashRange, Page, Result};
 
 /// What a reader holds at a time. It is also about what a pipe takes.
@@ -25,7 +25,7 @@ pub(super) struct Spooler {
 pub(super) struct Spool(Run);
 
 impl Spooler {
-    pub(super) fn new(space: &Space) -> Spooler {
+    pub(super) fn new(space: &RunStore) -> Spooler {
         Spooler { writer: RunWriter::new(space, Purpose::Reducing), blob: Vec::new(), blobs: 0 }
     }
 

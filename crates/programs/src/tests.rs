@@ -8,7 +8,7 @@ use super::pairs::{self, Collector, Entry};
 use super::process::Sink;
 use super::sorting::Sorted;
 use super::{chain, spool};
-use firstlight_compute::runs::{Limits, Space};
+use firstlight_compute::runs::{Limits, RunStore};
 use firstlight_compute::{HashRange, Page};
 
 fn page(lines: &[impl AsRef<[u8]>], partitions: u32) -> Page {
@@ -46,7 +46,8 @@ fn a_hot_key_stays_in_one_partition_but_not_in_one_hash() {
 #[test]
 fn a_reducer_reads_every_pair_in_order_through_many_merges_and_spills() {
     let folder = tempfile::tempdir().unwrap();
-    let space = Space::new(folder.path(), Limits { memory_bytes: 64 << 10, disk_bytes: 1 << 30, threads: 1 }).unwrap();
+    let space =
+        RunStore::new(folder.path(), Limits { memory_bytes: 64 << 10, disk_bytes: 1 << 30, threads: 1 }).unwrap();
     let mut lines = random_lines(30_000);
     lines.extend(std::iter::repeat_n("a\tone pair, many times".to_owned(), spool::BLOB_BYTES));
     let pages: Vec<_> = lines.chunks(100).map(|lines| Ok(page(lines, 1))).collect();

@@ -19,8 +19,8 @@ use firstlight_model::{Chunk, Failure};
 
 use super::{Factory, Host, Setup};
 use firstlight_compute::budget;
-use firstlight_compute::runs::Space;
-use firstlight_compute::{Coverage, Fetch, Finished, Mapped, Page, Pages, Program, Result};
+use firstlight_compute::runs::RunStore;
+use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result};
 
 const TRIES: u32 = 3;
 
@@ -80,7 +80,7 @@ impl Program for Watched {
         self.program.fetch(chunk)
     }
 
-    fn map(&self, chunk: &Chunk) -> Result<Mapped> {
+    fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let (program, chunk) = (self.program.clone(), *chunk);
         self.watchdog.run("map", move || program.map(&chunk))
     }
@@ -95,14 +95,14 @@ impl Program for Watched {
         self.watchdog.run("combine", move || program.combine(&pages))
     }
 
-    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> Result<Bytes> {
-        let (program, reach) = (self.program.clone(), reach.clone());
-        self.watchdog.feed("reduce", state, move |state| program.reduce(state, &reach))
+    fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
+        let (program, coverage) = (self.program.clone(), coverage.clone());
+        self.watchdog.feed("reduce", state, move |state| program.reduce(state, &coverage))
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
-        let (program, partitions, reach) = (self.program.clone(), partitions.to_vec(), reach.clone());
-        self.watchdog.run("finish", move || program.finish(&partitions, &reach))
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
+        let (program, partitions, coverage) = (self.program.clone(), partitions.to_vec(), coverage.clone());
+        self.watchdog.run("finish", move || program.finish(&partitions, &coverage))
     }
 }
 
@@ -198,7 +198,7 @@ impl Host for Listening {
         self.0.log(entry);
     }
 
-    fn space(&self) -> &Space {
+    fn space(&self) -> &RunStore {
         self.0.space()
     }
 

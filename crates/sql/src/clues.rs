@@ -15,11 +15,11 @@ use super::operators::{Expression, Rows};
 use super::route::Route;
 use super::shape::Shape;
 use firstlight_compute::aggregate::Function;
-use firstlight_estimator::{Clue, Clues, Input, Role};
+use firstlight_estimator::{BlockStatistics, ExpressionBounds, InputColumn, Role};
 
 /// The clues to a query's first aggregate.
-pub(super) fn clues(shape: &Shape) -> Clues {
-    let (route, Some(node)) = (&shape.route, &shape.grouping) else { return Clues::default() };
+pub(super) fn clues(shape: &Shape) -> BlockStatistics {
+    let (route, Some(node)) = (&shape.route, &shape.grouping) else { return BlockStatistics::default() };
     let mut lineage = Lineage::new(&route.schema);
     route.row_wise().iter().for_each(|operator| lineage.pass(operator));
     let formula = |expr: &Expr| match lineage.origin(expr) {
@@ -51,11 +51,11 @@ pub(super) fn clues(shape: &Shape) -> Clues {
         found.extend(guarded.map(|value| (Role::Argument(place), value)));
     }
     let expressions = found.into_iter().filter_map(|(role, expr)| clue(route, role, &expr)).collect();
-    Clues { expressions, inputs: inputs(route, &lineage, &node.aggr_expr) }
+    BlockStatistics { expressions, inputs: inputs(route, &lineage, &node.aggr_expr) }
 }
 
 /// The numeric columns that each of the `calls` depends on, itself or through the query's conditions.
-fn inputs(route: &Route, lineage: &Lineage, calls: &[Expr]) -> Vec<Input> {
+fn inputs(route: &Route, lineage: &Lineage, calls: &[Expr]) -> Vec<InputColumn> {
     let filtered: Vec<usize> = route.conditions().iter().flat_map(|it| columns_of(it, &route.schema)).collect();
     let sources: Vec<Vec<usize>> = calls.iter().map(|call| lineage.sources(&lineage.origin(call))).collect();
     let input = |(place, &column): (usize, &usize)| {
@@ -63,7 +63,7 @@ fn inputs(route: &Route, lineage: &Lineage, calls: &[Expr]) -> Vec<Input> {
         let depends = |call: &usize| filtered.contains(&place) || sources[*call].contains(&place);
         let calls: Vec<usize> = (0..calls.len()).filter(depends).collect();
         let is_wanted = rough[0].data_type().is_numeric() && !calls.is_empty();
-        is_wanted.then(|| Input { calls, bounds: rough.clone(), null_counts: null_counts.clone() })
+        is_wanted.then(|| InputColumn { calls, bounds: rough.clone(), null_counts: null_counts.clone() })
     };
     route.columns.iter().enumerate().filter_map(input).collect()
 }
@@ -85,7 +85,7 @@ fn extreme_at_bounds(value: Expr) -> Option<Expr> {
 }
 
 /// The bounds of several columns go together as a struct.
-fn clue(route: &Route, role: Role, expr: &Expr) -> Option<Clue> {
+fn clue(route: &Route, role: Role, expr: &Expr) -> Option<ExpressionBounds> {
     let places = columns_of(expr, &route.schema);
     let bounds = |end: fn(&ColumnStatistics) -> &ArrayRef| -> Option<ArrayRef> {
         let columns = places.iter().map(|&place| end(route.table.statistics(route.columns[place])).clone());
@@ -104,5 +104,5 @@ fn clue(route: &Route, role: Role, expr: &Expr) -> Option<Clue> {
         places.iter().zip(given).for_each(|(&place, column)| columns[place] = column.clone());
         Ok(expression.evaluate(&Rows::new(columns, values.len())).map_err(Error::from)?)
     };
-    Some(Clue { role, min, max, evaluate: Box::new(evaluate) })
+    Some(ExpressionBounds { role, min, max, evaluate: Box::new(evaluate) })
 }

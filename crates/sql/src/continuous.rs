@@ -26,7 +26,7 @@ use super::route::Route;
 use super::shape::{Shape, can_be_sampled, whole_routes};
 use super::{Request, Tables, sizing};
 use firstlight_compute::windows::PaneProgram;
-use firstlight_compute::{Coverage, Finished, Mapped, Page, Pages, Program};
+use firstlight_compute::{Coverage, MapOutput, Page, Pages, Program, ProgramAnswer};
 
 const BOUNDS: [&str; 2] = ["window_start", "window_end"];
 
@@ -135,7 +135,7 @@ impl Program for PerWindow {
         self.schema.clone()
     }
 
-    fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<Mapped> {
+    fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {
         Err(Failure::Permanent(format!("{:?} has no block, and is mapped a pane at a time", chunk.id)))
     }
 
@@ -143,14 +143,14 @@ impl Program for PerWindow {
         self.mapper.grouping.aggregation.combine(pages)
     }
 
-    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> firstlight_compute::Result<Bytes> {
-        let start = self.windowing.bounds(reach.windows.start).start;
+    fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
+        let start = self.windowing.bounds(coverage.windows.start).start;
         let state = state.map(move |page| Ok(self.moved_by(start, page?)?));
-        self.answers.reduce(&self.mapper.grouping, Box::new(state), reach)
+        self.answers.reduce(&self.mapper.grouping, Box::new(state), coverage)
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> firstlight_compute::Result<Finished> {
-        self.answers.finish(&self.mapper.grouping, partitions, reach)
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
+        self.answers.finish(&self.mapper.grouping, partitions, coverage)
     }
 }
 

@@ -11,7 +11,7 @@ use super::operators::{Grouping, Pipeline, Sink};
 use super::scan_filter::{Mesh, ScanFilter};
 use super::shape::Shape;
 use super::top_k::TopK;
-use firstlight_compute::{Fetch, Mapped, Page};
+use firstlight_compute::{Fetch, MapOutput, Page};
 
 pub(super) struct Mapper {
     table: Arc<Table>,
@@ -45,11 +45,11 @@ impl Mapper {
         self.table.fetch(block, &self.scan_filter.mesh_for(block).columns)
     }
 
-    pub(super) fn map(&self, chunk: &Chunk) -> Result<Mapped> {
+    pub(super) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let mut grouper = self.grouping.aggregation.grouper();
         let skipped_records = self.read(chunk.block, &mut |rows| self.grouping.update(&mut grouper, &rows))?;
         let page = grouper.finish((chunk.rank < self.observed_ranks).then_some(chunk.block))?;
-        Ok(Mapped { page, weight: self.table.weight(chunk.block), skipped_records })
+        Ok(MapOutput { page, weight: self.table.weight(chunk.block), skipped_records })
     }
 
     /// The table's columns that [`Mapper::map_batches`] is to be given.

@@ -20,7 +20,7 @@ use super::operators::{Expression, Operator, Rows, Slice};
 use super::shape::Shape;
 use firstlight_compute::aggregate::Aggregation;
 use firstlight_compute::{Page, Precision};
-use firstlight_estimator::{Output, Reason, Sample, Selection};
+use firstlight_estimator::{BlockSample, OutputColumn, Reason, Selection};
 
 const BLENDED: &str = "it is computed from several groups, or with another table's values, after aggregating";
 
@@ -122,7 +122,7 @@ impl Outlook {
     /// What the rows of `page` are to carry: each estimated column's low and high bounds, and then their grades.
     pub(super) fn intervals(
         &self,
-        sample: &Sample<'_>,
+        sample: &BlockSample<'_>,
         aggregation: &Aggregation,
         page: &Page,
         selection: &Selection,
@@ -138,7 +138,12 @@ impl Outlook {
                 Ok(formula.evaluate(&Rows::new(group.to_vec(), group[0].len())).map_err(Error::from)?)
             };
             let is_decisive = !shows_rank || ranks(column);
-            Ok(Output { name: &column.name, calls: column.calls.clone(), is_decisive, evaluate: Box::new(evaluate) })
+            Ok(OutputColumn {
+                name: &column.name,
+                calls: column.calls.clone(),
+                is_decisive,
+                evaluate: Box::new(evaluate),
+            })
         });
         let intervals = sample.intervals(aggregation, page, &outputs.collect::<Result<Vec<_>>>()?, selection)?;
         let reasons = intervals.columns.iter().map(|column| column.reason).collect();

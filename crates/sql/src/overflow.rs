@@ -16,7 +16,7 @@ use super::program::{Destination, encoded, named};
 use super::reducer::Listing;
 use super::top_k::TopK;
 use firstlight_compute::output::PartWriter;
-use firstlight_compute::{Finished, ResultSpill, runs};
+use firstlight_compute::{ProgramAnswer, ResultSpill, runs};
 
 /// What all the partitions together may put in their yields. As JSON for a client it grows several times.
 const LISTED_BYTES: usize = 2 << 20;
@@ -81,7 +81,7 @@ impl Overflow {
         listings: Vec<&Listing>,
         columns: &[Column],
         destination: &Destination,
-    ) -> Result<Option<Finished>> {
+    ) -> Result<Option<ProgramAnswer>> {
         if listings.iter().all(|listing| listing.spilled.is_none()) {
             return Ok(None);
         }
@@ -95,7 +95,7 @@ impl Overflow {
                     Ok(put(encoded(columns, &rows)?.bytes().clone())?)
                 })
             })?;
-            return Ok(Some(Finished::spilled(count, key)));
+            return Ok(Some(ProgramAnswer::spilled(count, key)));
         };
         let mut writer = None;
         for rows in rows {
@@ -107,7 +107,7 @@ impl Overflow {
             };
             writer.write(&batch)?;
         }
-        Ok(Some(Finished::written(count, Vec::from_iter(writer.map(PartWriter::finish).transpose()?))))
+        Ok(Some(ProgramAnswer::written(count, Vec::from_iter(writer.map(PartWriter::finish).transpose()?))))
     }
 
     fn keys(&self) -> Keys {

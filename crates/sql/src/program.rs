@@ -21,7 +21,7 @@ use super::reducer::{Listing, Reducer, Share};
 use super::shape::Shape;
 use firstlight_compute::answer::json::ROWS_AT_A_TIME;
 use firstlight_compute::output::{Output, PartWriter};
-use firstlight_compute::{ArrowRows, Coverage, Fetch, Finished, Mapped, Page, Pages, Program, ResultSpill};
+use firstlight_compute::{ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill};
 use firstlight_estimator::Estimator;
 
 /// About how many times larger a value is while it is written for a client, as a JSON value and then as text.
@@ -66,7 +66,7 @@ impl Program for Sampled {
         self.mapper.fetch(chunk.block)
     }
 
-    fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<Mapped> {
+    fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {
         Ok(self.mapper.map(chunk)?)
     }
 
@@ -74,12 +74,12 @@ impl Program for Sampled {
         self.mapper.grouping.aggregation.combine(pages)
     }
 
-    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> firstlight_compute::Result<Bytes> {
-        self.answers.reduce(&self.mapper.grouping, state, reach)
+    fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
+        self.answers.reduce(&self.mapper.grouping, state, coverage)
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> firstlight_compute::Result<Finished> {
-        self.answers.finish(&self.mapper.grouping, partitions, reach)
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
+        self.answers.finish(&self.mapper.grouping, partitions, coverage)
     }
 }
 
@@ -128,11 +128,11 @@ impl Answers {
         &self,
         grouping: &Grouping,
         state: Pages<'_>,
-        reach: &Coverage,
+        coverage: &Coverage,
     ) -> firstlight_compute::Result<Bytes> {
-        match self.share(grouping, state, reach).map_err(Failure::from) {
+        match self.share(grouping, state, coverage).map_err(Failure::from) {
             // The partition is sound, so its reducer carries on. It is `finish` that declines to answer.
-            Err(Failure::Permanent(why)) if !reach.complete => {
+            Err(Failure::Permanent(why)) if !coverage.complete => {
                 Share { failure: Some(why), ..Share::default() }.to_bytes()
             }
             outcome => outcome?.to_bytes(),
@@ -143,8 +143,8 @@ impl Answers {
         &self,
         grouping: &Grouping,
         partitions: &[Bytes],
-        reach: &Coverage,
-    ) -> firstlight_compute::Result<Finished> {
+        coverage: &Coverage,
+    ) -> firstlight_compute::Result<ProgramAnswer> {
         let shares =
             partitions.iter().map(|bytes| Share::from_bytes(bytes)).collect::<firstlight_compute::Result<Vec<_>>>()?;
         if let Some(overflow) = &self.overflow
@@ -153,7 +153,7 @@ impl Answers {
         {
             return Ok(finished);
         }
-        if reach.complete {
+        if coverage.complete {
             return Ok(exact(
                 &self.columns,
                 &self.merge(grouping, &shares, |share| &share.plain, true)?,
@@ -163,15 +163,15 @@ impl Answers {
         if let Some(why) = shares.iter().find_map(|share| share.failure.as_ref()) {
             return Err(Failure::Permanent(why.clone()));
         }
-        if !reach.windows.is_empty() {
+        if !coverage.windows.is_empty() {
             // The records so far are no sample of a window, so nothing is said of the rest.
             return Ok(exact(&self.columns, &self.merge(grouping, &shares, |share| &share.plain, false)?, &None)?);
         }
         Ok(self.early_answer(grouping, &shares)?)
     }
 
-    fn share(&self, grouping: &Grouping, mut state: Pages<'_>, reach: &Coverage) -> Result<Share> {
-        if let Some(overflow) = self.overflow.as_ref().filter(|_| reach.complete) {
+    fn share(&self, grouping: &Grouping, mut state: Pages<'_>, coverage: &Coverage) -> Result<Share> {
+        if let Some(overflow) = self.overflow.as_ref().filter(|_| coverage.complete) {
             let mut groups = 0;
             let plain = overflow.list(|sink| {
                 state.try_for_each(|page| {
@@ -182,11 +182,11 @@ impl Answers {
             })?;
             return Ok(Share { groups, plain, ..Share::default() });
         }
-        match self.estimator.as_ref().filter(|_| !reach.complete) {
+        match self.estimator.as_ref().filter(|_| !coverage.complete) {
             Some(estimator) => {
-                self.reducer.scaled(grouping, state, (&self.outlook, &estimator.at(reach)?), self.receipt)
+                self.reducer.scaled(grouping, state, (&self.outlook, &estimator.at(coverage)?), self.receipt)
             }
-            None => self.reducer.plain(grouping, state, reach.complete),
+            None => self.reducer.plain(grouping, state, coverage.complete),
         }
     }
 
@@ -203,7 +203,7 @@ impl Answers {
         self.finisher.merge(&self.reducer, shares.iter().map(listing), exact)
     }
 
-    fn early_answer(&self, grouping: &Grouping, shares: &[Share]) -> Result<Finished> {
+    fn early_answer(&self, grouping: &Grouping, shares: &[Share]) -> Result<ProgramAnswer> {
         let plain = || self.merge(grouping, shares, |share| &share.plain, false);
         let shown = if self.estimator.is_some() {
             self.merge(grouping, shares, |share| &share.scaled, false)?
@@ -219,12 +219,12 @@ impl Answers {
                 no_interval.insert(name.to_owned(), NOTHING_YET.to_owned());
             }
         }
-        Ok(Finished {
+        Ok(ProgramAnswer {
             intervals: Some(ArrowRows::intervals(&self.outlook.bounds(&shown.rows), shown.rows.count)?),
             no_interval,
             unscaled_rows: self.receipt.then(|| encoded(&self.columns, &plain()?.rows)).transpose()?,
             precision: self.outlook.precision(&shown.rows),
-            ..Finished::plain(shown.row_count as u64, encoded(&self.columns, &shown.rows)?)
+            ..ProgramAnswer::plain(shown.row_count as u64, encoded(&self.columns, &shown.rows)?)
         })
     }
 }
@@ -242,7 +242,7 @@ impl Program for Unsampled {
         self.schema.clone()
     }
 
-    fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<Mapped> {
+    fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {
         Err(Failure::Permanent(format!("{:?} is not a chunk of this job, which has none", chunk.id)))
     }
 
@@ -250,11 +250,11 @@ impl Program for Unsampled {
         firstlight_compute::aggregate::Aggregation::new(&[], &[])?.combine(&[])
     }
 
-    fn reduce(&self, _state: Pages<'_>, _reach: &Coverage) -> firstlight_compute::Result<Bytes> {
+    fn reduce(&self, _state: Pages<'_>, _coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
         Ok(Bytes::new())
     }
 
-    fn finish(&self, _partitions: &[Bytes], _reach: &Coverage) -> firstlight_compute::Result<Finished> {
+    fn finish(&self, _partitions: &[Bytes], _coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
         let rows = whole::evaluate(&whole::settle_subqueries(self.plan.clone())?)?;
         Ok(exact(&self.columns, &Shown { row_count: rows.count, rows }, &self.destination)?)
     }
@@ -267,14 +267,14 @@ pub(super) fn destination(plan: &Plan) -> Destination {
     Output::of(plan).map(|output| (output, plan.options.output_format))
 }
 
-pub(super) fn exact(columns: &[Column], shown: &Shown, destination: &Destination) -> Result<Finished> {
+pub(super) fn exact(columns: &[Column], shown: &Shown, destination: &Destination) -> Result<ProgramAnswer> {
     let Some((output, format)) = destination else {
-        return Ok(Finished::plain(shown.row_count as u64, encoded(columns, &shown.rows)?));
+        return Ok(ProgramAnswer::plain(shown.row_count as u64, encoded(columns, &shown.rows)?));
     };
     let batch = named(columns, &shown.rows)?;
     let mut writer = PartWriter::new(output, *format, batch.schema())?;
     writer.write(&batch)?;
-    Ok(Finished::written(shown.row_count as u64, vec![writer.finish()?]))
+    Ok(ProgramAnswer::written(shown.row_count as u64, vec![writer.finish()?]))
 }
 
 /// Rows as an answer holds them.

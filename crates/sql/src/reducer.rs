@@ -21,7 +21,7 @@ use super::outlook::Outlook;
 use super::shape::Shape;
 use super::top_k::{Contest, TopK};
 use firstlight_compute::{Page, Pages};
-use firstlight_estimator::{Reason, Sample};
+use firstlight_estimator::{BlockSample, Reason};
 
 /// What a reducer sends to the coordinator.
 #[derive(Default, Serialize, Deserialize)]
@@ -134,7 +134,7 @@ impl Reducer {
         &self,
         grouping: &Grouping,
         state: Pages<'_>,
-        (outlook, sample): (&Outlook, &Sample<'_>),
+        (outlook, sample): (&Outlook, &BlockSample<'_>),
         receipt: bool,
     ) -> Result<Share> {
         let (mut groups, mut best, mut best_plain) = (0, self.top_k.start(false), self.top_k.start(false));

@@ -67,7 +67,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         let forecast = pilot(&mapper, &shape, &plan).unwrap_or(Forecast::MIDDLING);
         Ok((forecast, !mapper.grouping.aggregation.measures().is_empty()))
     };
-    let may_pilot = whole_rows <= MOST_WHOLE_ROWS_FOR_A_PILOT && !request.in_haste;
+    let may_pilot = whole_rows <= MOST_WHOLE_ROWS_FOR_A_PILOT && !request.skip_planning_sample;
     let piloted = if may_pilot { planning_sample::briefly(run_pilot)? } else { None };
     let (forecast, estimable) = piloted.unwrap_or((Forecast::MIDDLING, true));
     let reducers_for = |bytes: f64| (bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
@@ -86,7 +86,8 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
 
 /// The plan with its scan in the order that suits the estimator, and its first chunks observed.
 fn for_estimates(mut plan: Plan, shape: &Shape, groups_in_a_block: u64) -> Plan {
-    plan.scan = firstlight_estimator::hasten(plan.scan, |block| shape.route.table.weight(block), &clues(shape));
+    plan.scan =
+        firstlight_estimator::prioritize_scan(plan.scan, |block| shape.route.table.weight(block), &clues(shape));
     // The estimator tells the take-all blocks' rows from the rest by their observations.
     plan.observed_ranks = firstlight_estimator::observed_ranks(groups_in_a_block) + plan.scan.take_all().len() as u32;
     plan

@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, UInt
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt64Type};
 use bytes::Bytes;
 use clap::Parser;
-use firstlight_compute::{ArrowRows, Coverage, Finished, Mapped, Page, Pages, Program, Result};
+use firstlight_compute::{ArrowRows, Coverage, MapOutput, Page, Pages, Program, ProgramAnswer, Result};
 use firstlight_model::{Chunk, Failure, mix};
 use firstlight_node::{Node, Registry, Settings};
 use firstlight_programs::Setup;
@@ -49,7 +49,7 @@ impl Program for LineLengths {
         Arc::new(Schema::new(["length", "lines"].map(|name| Field::new(name, DataType::Int64, false)).to_vec()))
     }
 
-    fn map(&self, chunk: &Chunk) -> Result<Mapped> {
+    fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let (mut batches, mut histogram) = (self.setup.input.batches(chunk)?, Histogram::new());
         for batch in &mut batches {
             for line in batch?.column(0).as_binary::<i32>().iter().flatten() {
@@ -63,7 +63,7 @@ impl Program for LineLengths {
         page_of(sum(pages.iter().flat_map(buckets)))
     }
 
-    fn reduce(&self, state: Pages<'_>, _reach: &Coverage) -> Result<Bytes> {
+    fn reduce(&self, state: Pages<'_>, _coverage: &Coverage) -> Result<Bytes> {
         let mut histogram = Histogram::new();
         for page in state {
             histogram.extend(buckets(&page?));
@@ -71,7 +71,7 @@ impl Program for LineLengths {
         serde_json::to_vec(&histogram).map(Bytes::from).map_err(failure)
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
         let mut histogram = Histogram::new();
         for bytes in partitions {
             histogram.extend(serde_json::from_slice::<Histogram>(bytes).map_err(failure)?);
@@ -80,8 +80,8 @@ impl Program for LineLengths {
         let lines = Int64Array::from_iter_values(histogram.values().map(|&lines| lines as i64));
         let batch = RecordBatch::try_new(self.schema(), vec![Arc::new(lengths), Arc::new(lines)]).map_err(failure)?;
         let rows = ArrowRows::encode(&batch)?;
-        let receipt = (self.setup.plan.options.receipt && !reach.complete).then(|| rows.clone());
-        Ok(Finished { unscaled_rows: receipt, ..Finished::plain(histogram.len() as u64, rows) })
+        let receipt = (self.setup.plan.options.receipt && !coverage.complete).then(|| rows.clone());
+        Ok(ProgramAnswer { unscaled_rows: receipt, ..ProgramAnswer::plain(histogram.len() as u64, rows) })
     }
 }
 

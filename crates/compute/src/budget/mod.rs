@@ -1,6 +1,6 @@
 //! Keeps one query from taking a node's memory or its threads.
 //!
-//! Runs are budgeted by the [`Space`](crate::runs::Space), which spills them. This module covers all the rest: the
+//! Runs are budgeted by the [`RunStore`](crate::runs::RunStore), which spills them. This module covers all the rest: the
 //! *working memory* that operators allocate while they run, most of it inside DataFusion and Arrow.
 //!
 //! A query has an [`Account`] on each node, and its code runs as [tasks](Account::run) of that account. The

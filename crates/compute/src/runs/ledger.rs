@@ -25,7 +25,7 @@ pub struct Limits {
 pub enum Purpose {
     /// A parcel that is kept only for recovery. It can be recomputed, so it is the first to be spilled, and the only
     /// kind that is ever evicted.
-    Kept,
+    Retained,
     /// An open or in-flight parcel. Too many of these pause the maps.
     Mapping,
     /// A tentative slice, committed state or a rerun. These may use the whole space.
@@ -34,7 +34,7 @@ pub enum Purpose {
 
 impl Purpose {
     /// Every purpose, least first.
-    pub const ALL: [Purpose; 3] = [Purpose::Kept, Purpose::Mapping, Purpose::Reducing];
+    pub const ALL: [Purpose; 3] = [Purpose::Retained, Purpose::Mapping, Purpose::Reducing];
 }
 
 /// Bytes in use.

@@ -3,7 +3,7 @@
 //! Invariant: reading a [`Snapshot`] gives the combined state of exactly the chunks in its label, or an error. Merging,
 //! spilling, eviction and damage change what a read costs and whether it succeeds, but never what it gives.
 //!
-//! - A [`Space`] is a node's memory and disk. Whoever needs room makes it, by spilling any job's runs.
+//! - A [`RunStore`] is a node's memory and disk. Whoever needs room makes it, by spilling any job's runs.
 //! - A [`Run`] is immutable pages in hash order. A [`RunWriter`] makes one, a page at a time.
 //! - A [`RunSet`] is a label and the runs that stand for it. It grows, under rule 1, and is compacted when that pays.
 //! - A [`Snapshot`] is a run set at one moment, and is what gets read.
@@ -12,7 +12,7 @@
 //! | Who | Does |
 //! | --- | --- |
 //! | A map, for each chunk | [`RunSet::add_page`], then [`RunSet::compact`] |
-//! | A sender | [`RunSet::take`], [`Snapshot::read`] and [`RunSet::note_slice`] for each reducer's range, and at last [`Snapshot::kept`] |
+//! | A sender | [`RunSet::take`], [`Snapshot::read`] and [`RunSet::note_slice`] for each reducer's range, and at last [`Snapshot::retained`] |
 //! | A reducer, for each slice | [`RunWriter::push_encoded`] for each page, then [`RunWriter::finish`] |
 //! | A reducer, at a cut | [`RunSet::add`] for each slice, then [`RunSet::read_and_compact`] |
 //! | A node that serves a recovery | [`Snapshot::join`] over what it kept, then [`Snapshot::read`] |
@@ -43,4 +43,4 @@ pub use run::{Run, RunWriter};
 pub use run_set::RunSet;
 pub(crate) use sizing::copy;
 pub use snapshot::Snapshot;
-pub use space::Space;
+pub use space::RunStore;

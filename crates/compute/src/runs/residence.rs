@@ -13,11 +13,11 @@ use parking_lot::Mutex;
 
 use super::codec::{decode, encode};
 use super::ledger::{Purpose, Usage};
-use super::space::Space;
+use super::space::RunStore;
 use crate::{HashRange, Page, Result};
 
 pub(super) struct Residence {
-    space: Space,
+    space: RunStore,
     id: u64,
     state: Mutex<State>,
 }
@@ -74,7 +74,7 @@ pub(super) struct Standing {
 
 impl State {
     fn purpose(&self) -> Purpose {
-        Purpose::ALL.into_iter().rfind(|&purpose| self.holders[purpose as usize] > 0).unwrap_or(Purpose::Kept)
+        Purpose::ALL.into_iter().rfind(|&purpose| self.holders[purpose as usize] > 0).unwrap_or(Purpose::Retained)
     }
 
     fn offer_for_spilling(&mut self, slot: usize) {
@@ -84,11 +84,11 @@ impl State {
 }
 
 impl Residence {
-    pub fn new(space: Space, id: u64) -> Residence {
+    pub fn new(space: RunStore, id: u64) -> Residence {
         Residence { space, id, state: Mutex::default() }
     }
 
-    pub fn space(&self) -> &Space {
+    pub fn space(&self) -> &RunStore {
         &self.space
     }
 
@@ -205,7 +205,7 @@ impl Residence {
     /// Throws the pages away, if they take up disk and are only kept. Says whether it did.
     pub fn evict(&self) -> bool {
         let file = self.change(|state| {
-            if state.purpose() != Purpose::Kept || state.usage.disk_bytes == 0 {
+            if state.purpose() != Purpose::Retained || state.usage.disk_bytes == 0 {
                 return None;
             }
             state.slots.iter_mut().for_each(|slot| slot.place = Place::Evicted);

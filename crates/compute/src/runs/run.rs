@@ -12,7 +12,7 @@ use firstlight_model::Failure;
 use super::ledger::{Purpose, Usage};
 use super::residence::{Form, Outline, Residence};
 use super::sizing::{hashes_of, owned, split, used_bytes};
-use super::space::Space;
+use super::space::RunStore;
 use crate::{HashRange, Page, Pages, Result};
 
 /// How many of its first hashes a run remembers.
@@ -57,7 +57,7 @@ impl Drop for Hold {
 
 impl Run {
     /// Holds some pages, which must be in hash order.
-    pub fn write(space: &Space, purpose: Purpose, pages: impl IntoIterator<Item = Result<Page>>) -> Result<Run> {
+    pub fn write(space: &RunStore, purpose: Purpose, pages: impl IntoIterator<Item = Result<Page>>) -> Result<Run> {
         let mut writer = RunWriter::new(space, purpose);
         for page in pages {
             writer.push(page?)?;
@@ -112,7 +112,7 @@ impl Run {
         self.hold.purpose
     }
 
-    pub(super) fn space(&self) -> &Space {
+    pub(super) fn space(&self) -> &RunStore {
         self.hold.residence.space()
     }
 
@@ -161,7 +161,7 @@ pub struct RunWriter {
 
 impl RunWriter {
     /// Starts an empty run.
-    pub fn new(space: &Space, purpose: Purpose) -> RunWriter {
+    pub fn new(space: &RunStore, purpose: Purpose) -> RunWriter {
         RunWriter { hold: Hold::new(space.admit(), purpose), summary: Summary::default(), failure: None }
     }
 

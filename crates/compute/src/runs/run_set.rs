@@ -16,12 +16,12 @@ use super::ledger::Purpose;
 use super::merge::{Combine, merge};
 use super::run::{Run, RunWriter};
 use super::snapshot::{Snapshot, disjoint_union};
-use super::space::Space;
+use super::space::RunStore;
 use crate::{HashRange, Page, Pages, Program, Result};
 
 /// A label, and the runs that stand for it.
 pub struct RunSet {
-    space: Space,
+    space: RunStore,
     state: Mutex<State>,
 }
 
@@ -84,7 +84,7 @@ impl State {
 
 impl RunSet {
     /// An empty run set, whose runs will be held for `purpose`.
-    pub fn new(space: &Space, purpose: Purpose) -> RunSet {
+    pub fn new(space: &RunStore, purpose: Purpose) -> RunSet {
         RunSet { space: space.clone(), state: Mutex::new(State::empty(purpose)) }
     }
 
@@ -127,11 +127,11 @@ impl RunSet {
         mem::replace(&mut *state, empty).snapshot()
     }
 
-    /// From now on, holds the run set only for recovery: [`Snapshot::kept`], in place.
+    /// From now on, holds the run set only for recovery: [`Snapshot::retained`], in place.
     pub fn keep(&self) {
         let mut state = self.state.lock();
         let Snapshot { label, runs } = state.snapshot();
-        *state = State { label, ..State::empty(Purpose::Kept) };
+        *state = State { label, ..State::empty(Purpose::Retained) };
         state.hold(&runs);
     }
 

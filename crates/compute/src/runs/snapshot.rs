@@ -64,8 +64,8 @@ impl Snapshot {
     }
 
     /// The same state, held only for recovery. It can be evicted once nothing holds it for another purpose.
-    pub fn kept(self) -> Snapshot {
-        Snapshot { runs: self.runs.iter().map(|run| run.held_for(Purpose::Kept)).collect(), label: self.label }
+    pub fn retained(self) -> Snapshot {
+        Snapshot { runs: self.runs.iter().map(|run| run.held_for(Purpose::Retained)).collect(), label: self.label }
     }
 
     /// The fully combined rows in `range`, as pages of bounded size. The pages end at the first error.

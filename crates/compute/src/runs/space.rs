@@ -20,7 +20,7 @@ use crate::Result;
 
 /// A node's memory and disk for runs. Clones share them.
 #[derive(Clone)]
-pub struct Space(Arc<Shared>);
+pub struct RunStore(Arc<Shared>);
 
 struct Shared {
     budget: Budget,
@@ -37,13 +37,13 @@ struct Shared {
     evicted_runs: AtomicU64,
 }
 
-impl Space {
+impl RunStore {
     /// A space that spills into `folder`, which no other may use. Spills that a dead process left there are deleted.
-    pub fn new(folder: &Path, limits: Limits) -> Result<Space> {
+    pub fn new(folder: &Path, limits: Limits) -> Result<RunStore> {
         let folder = SpillFolder::open(folder).map_err(|error| {
             Failure::Transient(format!("cannot spill into {}: {error}; check that folder", folder.display()))
         })?;
-        Ok(Space(Arc::new(Shared {
+        Ok(RunStore(Arc::new(Shared {
             budget: Budget::of(limits),
             ledger: Ledger::default(),
             folder,
@@ -150,7 +150,7 @@ impl Space {
         let ranked = self.residents().into_iter().filter_map(|residence| {
             let standing = residence.standing();
             let coldness = 1 + now.saturating_sub(standing.last_used) / turnover_bytes;
-            let rank = (standing.purpose == Purpose::Kept, standing.spillable_bytes.saturating_mul(coldness));
+            let rank = (standing.purpose == Purpose::Retained, standing.spillable_bytes.saturating_mul(coldness));
             (standing.spillable_bytes > 0).then_some((rank, residence))
         });
         ranked.max_by_key(|(rank, _)| *rank).map(|(_, residence)| residence)

@@ -28,8 +28,8 @@ use tokio::runtime::Handle;
 pub use self::panes::forget_before;
 use self::records::Records;
 pub use self::table::TableFile;
-use crate::runs::{Purpose, Run, RunWriter, Snapshot, Space};
-use crate::{Coverage, Finished, HashRange, Mapped, Page, Pages, Program, Result};
+use crate::runs::{Purpose, Run, RunStore, RunWriter, Snapshot};
+use crate::{Coverage, HashRange, MapOutput, Page, Pages, Program, ProgramAnswer, Result};
 
 /// An early answer shows this many of the open windows, from the oldest.
 const OPEN_WINDOWS_SHOWN: usize = 4;
@@ -47,9 +47,9 @@ pub trait PaneProgram: Program {
 #[derive(Debug, Default)]
 pub struct Answers {
     /// The exact ones, in order. A window that holds nothing has none.
-    pub closed: Vec<(WindowId, Finished)>,
+    pub closed: Vec<(WindowId, ProgramAnswer)>,
     /// The result so far of the first few that are open.
-    pub open: Vec<(WindowId, Finished)>,
+    pub open: Vec<(WindowId, ProgramAnswer)>,
     /// The last window that has any state.
     pub last_held: Option<WindowId>,
 }
@@ -59,7 +59,7 @@ pub struct Windowed {
     inner: Arc<dyn PaneProgram>,
     records: Records,
     windowing: Windowing,
-    space: Space,
+    space: RunStore,
 }
 
 /// What one partition adds at a cut.
@@ -76,7 +76,7 @@ impl Windowed {
         stream: Arc<Stream>,
         runtime: Handle,
         windowing: Windowing,
-        space: Space,
+        space: RunStore,
     ) -> Windowed {
         Windowed { inner, records: Records { stream, runtime }, windowing, space }
     }
@@ -92,11 +92,11 @@ impl Windowed {
         writers.into_iter().map(|(pane, writer)| Ok((pane, writer.finish()?))).collect()
     }
 
-    fn reduce_window(&self, window: WindowId, runs: &BTreeMap<Pane, Run>, reach: &Coverage) -> Result<Bytes> {
+    fn reduce_window(&self, window: WindowId, runs: &BTreeMap<Pane, Run>, coverage: &Coverage) -> Result<Bytes> {
         let mut panes = runs.range(self.windowing.panes_of(window));
         let join = |all: Snapshot, (_, run): (_, &Run)| all.join(&Snapshot::new(Label::default(), run.clone()));
         let state = panes.try_fold(Snapshot::default(), join)?;
-        self.inner.reduce(state.read(HashRange::ALL, &*self.inner), &reach_within(reach, window))
+        self.inner.reduce(state.read(HashRange::ALL, &*self.inner), &reach_within(coverage, window))
     }
 }
 
@@ -105,7 +105,7 @@ impl Program for Windowed {
         self.inner.schema()
     }
 
-    fn map(&self, chunk: &Chunk) -> Result<Mapped> {
+    fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let columns = self.inner.input_columns();
         let (mut weight, mut by_pane) = (0, BTreeMap::<Pane, Vec<RecordBatch>>::new());
         for mut batch in self.records.read(chunk.id, &columns)? {
@@ -117,7 +117,7 @@ impl Program for Windowed {
             }
         }
         let pages = by_pane.iter().map(|(&pane, batches)| Ok((pane, self.inner.map_pane(pane, batches)?)));
-        Ok(Mapped { page: panes::join(pages, &*self.inner)?, weight, skipped_records: 0 })
+        Ok(MapOutput { page: panes::join(pages, &*self.inner)?, weight, skipped_records: 0 })
     }
 
     fn digest(&self, page: &Page) -> Result<u64> {
@@ -132,40 +132,40 @@ impl Program for Windowed {
         panes::join(by_pane.iter().map(|(&pane, parts)| Ok((pane, self.inner.combine(parts)?))), &*self.inner)
     }
 
-    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> Result<Bytes> {
+    fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
         let runs = self.runs_by_pane(state)?;
         let last_held = runs.last_key_value().map(|(&pane, _)| self.windowing.windows_of(pane).end - 1);
         let mut share = Share { last_held, ..Share::default() };
-        let mut next = reach.windows.start;
+        let mut next = coverage.windows.start;
         let held = runs.keys().flat_map(|&pane| {
             let windows = self.windowing.windows_of(pane);
             let unseen = next.max(windows.start)..windows.end;
             next = next.max(windows.end);
             unseen
         });
-        for window in shown(held, &reach.windows) {
-            share.yields.insert(window, self.reduce_window(window, &runs, reach)?);
+        for window in shown(held, &coverage.windows) {
+            share.yields.insert(window, self.reduce_window(window, &runs, coverage)?);
         }
         postcard::to_stdvec(&share).map(Bytes::from).map_err(garbled)
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
         let shares = partitions.iter().map(|bytes| postcard::from_bytes(bytes).map_err(garbled));
         let shares: Vec<Share> = shares.collect::<Result<_>>()?;
         let held: BTreeSet<WindowId> = shares.iter().flat_map(|share| share.yields.keys()).copied().collect();
         let mut answers =
             Answers { last_held: shares.iter().filter_map(|it| it.last_held).max(), ..Answers::default() };
         // One of the first few open windows of all is among the first few of each partition that holds any of it.
-        for window in shown(held.range(reach.windows.start..).copied(), &reach.windows) {
+        for window in shown(held.range(coverage.windows.start..).copied(), &coverage.windows) {
             let yields: Vec<Bytes> = shares.iter().filter_map(|share| share.yields.get(&window).cloned()).collect();
-            match (self.inner.finish(&yields, &reach_within(reach, window)), reach.windows.contains(&window)) {
+            match (self.inner.finish(&yields, &reach_within(coverage, window)), coverage.windows.contains(&window)) {
                 (finished, true) => answers.closed.push((window, finished?)),
                 (Ok(finished), false) => answers.open.push((window, finished)),
                 // A divisor may be zero so far.
                 (Err(_), false) => {}
             }
         }
-        Ok(Finished { windows: answers, ..Finished::empty() })
+        Ok(ProgramAnswer { windows: answers, ..ProgramAnswer::empty() })
     }
 }
 
@@ -179,8 +179,8 @@ fn shown(held: impl Iterator<Item = WindowId>, closed: &Range<WindowId>) -> impl
 }
 
 /// What the inner program is told: that a closed window is all there is.
-fn reach_within(reach: &Coverage, window: WindowId) -> Coverage {
-    Coverage { complete: reach.windows.contains(&window), windows: window..window + 1, ..reach.clone() }
+fn reach_within(coverage: &Coverage, window: WindowId) -> Coverage {
+    Coverage { complete: coverage.windows.contains(&window), windows: window..window + 1, ..coverage.clone() }
 }
 
 fn garbled(error: postcard::Error) -> Failure {

@@ -7,7 +7,7 @@ use arrow::array::Array;
 
 use super::log::{Dice, Row, log};
 use super::query::{self, COUNT, Job, LATE_RATE, MEAN, Query, STDDEV, SUM, Table, formula, plain};
-use crate::{Intervals, Output, precision};
+use crate::{Intervals, OutputColumn, precision};
 use firstlight_compute::Precision;
 
 const SEEDS: u64 = 200;
@@ -44,7 +44,7 @@ impl Misses {
 }
 
 /// Whether every group with 0.1% of the rows is shown, and 90% of their cells are known to within 5%.
-fn is_usable(outputs: &[Output<'_>], exact: &Table, (shown, intervals): &(Table, Intervals)) -> bool {
+fn is_usable(outputs: &[OutputColumn<'_>], exact: &Table, (shown, intervals): &(Table, Intervals)) -> bool {
     let (places, least) = (shown.places(), 0.001 * exact.rows.iter().sum::<f64>());
     let mut cells = Vec::new();
     for (place, group) in exact.groups.iter().enumerate().filter(|(place, _)| exact.rows[*place] >= least) {
@@ -75,7 +75,7 @@ fn is_usable_top(exact: &Table, (shown, intervals): &(Table, Intervals)) -> bool
 
 /// Holds each job's first intervals, first usable answer and stopped answer to the gate, and then all its answers
 /// together. Returns the median chunks until an answer is usable.
-fn check(name: &str, queries: &[Query], job: Job, outputs: &[Output<'_>], top: Option<usize>) -> u32 {
+fn check(name: &str, queries: &[Query], job: Job, outputs: &[OutputColumn<'_>], top: Option<usize>) -> u32 {
     let (mut misses, mut misses_of_few): ([Misses; 4], [Misses; 4]) = Default::default();
     let (mut waits, mut settled_too_soon) = (Vec::new(), 0);
     for (query, nth) in queries.iter().zip(0..) {
@@ -120,7 +120,7 @@ fn check(name: &str, queries: &[Query], job: Job, outputs: &[Output<'_>], top: O
     waits[waits.len() / 2]
 }
 
-fn usual() -> Vec<Output<'static>> {
+fn usual() -> Vec<OutputColumn<'static>> {
     let ratio = formula("ratio", &[SUM, COUNT], |calls| calls[0] / calls[1]);
     vec![plain("n", COUNT), plain("late_rate", LATE_RATE), plain("sum", SUM), plain("spread", STDDEV), ratio]
 }

@@ -10,7 +10,10 @@ use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use firstlight_model::{Cut, Options, Plan, Scan, Wiring, Work};
 
 use super::log::{Block, DAY_SECONDS};
-use crate::{Clue, Clues, Estimator, Input, Intervals, Output, Role, Selection, hasten};
+use crate::{
+    BlockStatistics, Estimator, ExpressionBounds, InputColumn, Intervals, OutputColumn, Role, Selection,
+    prioritize_scan,
+};
 use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function};
 use firstlight_compute::{Coverage, Page};
 
@@ -92,15 +95,21 @@ impl Query {
         self.blocks.len() as u32
     }
 
-    pub fn exact(&self, outputs: &[Output<'_>]) -> Table {
+    pub fn exact(&self, outputs: &[OutputColumn<'_>]) -> Table {
         let pages: Vec<Page> = self.pages.iter().map(|[page, _]| page.clone()).collect();
         Table::new(self.aggregation.evaluate(&self.aggregation.combine(&pages).unwrap()).unwrap(), outputs)
     }
 
     /// The estimate once `chunks` have been read, of the `top` groups by count or of all.
-    pub fn estimate(&self, job: Job, chunks: u32, outputs: &[Output<'_>], top: Option<usize>) -> (Table, Intervals) {
-        let (estimator, reach, mut state) = self.run(job, chunks);
-        let (sample, mut selection) = (estimator.at(&reach).unwrap(), Selection::default());
+    pub fn estimate(
+        &self,
+        job: Job,
+        chunks: u32,
+        outputs: &[OutputColumn<'_>],
+        top: Option<usize>,
+    ) -> (Table, Intervals) {
+        let (estimator, coverage, mut state) = self.run(job, chunks);
+        let (sample, mut selection) = (estimator.at(&coverage).unwrap(), Selection::default());
         if let Some(top) = top {
             let counts = Table::new(sample.evaluate(&self.aggregation, &state).unwrap(), &[]).rows;
             let mut rows: Vec<usize> = (0..counts.len()).collect();
@@ -115,8 +124,9 @@ impl Query {
 
     pub fn run(&self, job: Job, chunks: u32) -> (Estimator, Coverage, Page) {
         let weights: Vec<u64> = self.blocks.iter().map(|block| block.weight).collect();
-        let clues = if job.has_clues { self.clues() } else { Clues::default() };
-        let scan = hasten(Scan::new(job.seed, MAPS, 0..self.blocks()), |block| weights[block as usize], &clues);
+        let clues = if job.has_clues { self.clues() } else { BlockStatistics::default() };
+        let scan =
+            prioritize_scan(Scan::new(job.seed, MAPS, 0..self.blocks()), |block| weights[block as usize], &clues);
         let observed_ranks = job.observed_ranks + scan.take_all().len() as u32;
         let plan = Plan {
             nonce: 0,
@@ -143,13 +153,13 @@ impl Query {
             pages.push(self.pages[chunk.block as usize][usize::from(chunk.rank < observed_ranks)].clone());
         }
         let estimator = Estimator::new(&plan, move |block| weights[block as usize], clues);
-        let reach = Coverage { cut: Cut::from(prefixes), weight, complete: false, windows: 0..0 };
-        (estimator, reach, self.aggregation.combine(&pages).unwrap())
+        let coverage = Coverage { cut: Cut::from(prefixes), weight, complete: false, windows: 0..0 };
+        (estimator, coverage, self.aggregation.combine(&pages).unwrap())
     }
 
-    fn clues(&self) -> Clues {
+    fn clues(&self) -> BlockStatistics {
         let [min, max] = &self.amounts;
-        let mut clues = Vec::from([SUM, MEAN, STDDEV].map(|call| Clue {
+        let mut clues = Vec::from([SUM, MEAN, STDDEV].map(|call| ExpressionBounds {
             role: Role::Argument(call),
             min: min.clone(),
             max: max.clone(),
@@ -159,13 +169,13 @@ impl Query {
             |end: fn(&Block) -> i64| Arc::new(TimestampSecondArray::from_iter_values(self.blocks.iter().map(end)));
         clues.extend(self.by_day.then(|| day_clue(times(|block| block.seconds.0), times(|block| block.seconds.1))));
         let null_counts = self.blocks.iter().map(|_| 0).collect();
-        let amounts = Input { calls: vec![SUM, MEAN, STDDEV], bounds: self.amounts.clone(), null_counts };
-        Clues { expressions: clues, inputs: vec![amounts] }
+        let amounts = InputColumn { calls: vec![SUM, MEAN, STDDEV], bounds: self.amounts.clone(), null_counts };
+        BlockStatistics { expressions: clues, inputs: vec![amounts] }
     }
 }
 
 impl Table {
-    fn new((keys, values): (Vec<ArrayRef>, Vec<ArrayRef>), outputs: &[Output<'_>]) -> Table {
+    fn new((keys, values): (Vec<ArrayRef>, Vec<ArrayRef>), outputs: &[OutputColumn<'_>]) -> Table {
         let key = |place: usize| keys[place].as_primitive::<Int64Type>().values().iter().copied();
         let columns = [&keys[..], &values].concat();
         Table {
@@ -181,14 +191,14 @@ impl Table {
 }
 
 /// The clue to the key that is a row's day, from each block's first and last second.
-pub fn day_clue(min: ArrayRef, max: ArrayRef) -> Clue {
+pub fn day_clue(min: ArrayRef, max: ArrayRef) -> ExpressionBounds {
     let day = |times: &ArrayRef| div(&cast(times, &DataType::Int64).unwrap(), &Int64Array::new_scalar(DAY_SECONDS));
-    Clue { role: Role::Key(1), min, max, evaluate: Box::new(move |times| Ok(day(times).unwrap())) }
+    ExpressionBounds { role: Role::Key(1), min, max, evaluate: Box::new(move |times| Ok(day(times).unwrap())) }
 }
 
 /// A column that is just one call.
-pub fn plain(name: &'static str, call: usize) -> Output<'static> {
-    Output {
+pub fn plain(name: &'static str, call: usize) -> OutputColumn<'static> {
+    OutputColumn {
         is_decisive: true,
         name,
         calls: vec![call],
@@ -197,13 +207,13 @@ pub fn plain(name: &'static str, call: usize) -> Output<'static> {
 }
 
 /// A column that is a function of some calls.
-pub fn formula(name: &'static str, calls: &[usize], of: fn(&[f64]) -> f64) -> Output<'static> {
+pub fn formula(name: &'static str, calls: &[usize], of: fn(&[f64]) -> f64) -> OutputColumn<'static> {
     let used = calls.to_vec();
     let evaluate = move |columns: &[ArrayRef]| {
         let inputs: Vec<Vec<f64>> = used.iter().map(|call| numbers(&columns[KEYS + call])).collect();
         Ok(floats((0..columns[0].len()).map(|row| of(&inputs.iter().map(|input| input[row]).collect::<Vec<_>>()))))
     };
-    Output { is_decisive: true, name, calls: calls.to_vec(), evaluate: Box::new(evaluate) }
+    OutputColumn { is_decisive: true, name, calls: calls.to_vec(), evaluate: Box::new(evaluate) }
 }
 
 fn numbers(array: &ArrayRef) -> Vec<f64> {

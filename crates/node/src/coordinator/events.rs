@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use firstlight_compute::{ArrowRows, Finished};
+use firstlight_compute::{ArrowRows, ProgramAnswer};
 use firstlight_model::Failure;
 use firstlight_model::api::{self, Column, Event, Receipt, Started, Stats};
 use firstlight_protocol::{Commit, Ending, JobState};
@@ -34,7 +34,7 @@ pub(crate) async fn started_event(context: &Context, job: &Job, coordinator: Str
     context.pool.run(Priority::Quick, task).await
 }
 
-pub(super) fn answer(job: &Job, commit: &Commit, finished: Finished) -> Answer {
+pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> Answer {
     let receipt = |rows| Receipt { cut: commit.cut.prefixes().to_vec(), rows };
     Answer {
         job: job.id.to_string(),

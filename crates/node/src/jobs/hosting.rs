@@ -18,7 +18,7 @@ use bytes::Bytes;
 use chrono::{SecondsFormat, Utc};
 use firstlight_compute::Program;
 use firstlight_compute::budget::Budget;
-use firstlight_compute::runs::Space;
+use firstlight_compute::runs::RunStore;
 use firstlight_compute::windows::PaneProgram;
 use firstlight_model::{Code, Commands, Failure, JobId, Plan, Source, UserProgram, Work};
 use firstlight_programs::{Files, Host, Reader, Registry, Setup};
@@ -214,7 +214,7 @@ struct JobHost {
     /// The job's end, and the node's.
     ended: [CancellationToken; 2],
     pool: Pool,
-    space: Space,
+    space: RunStore,
     scratch: PathBuf,
     store: SharedStore,
     runtime: Handle,
@@ -246,7 +246,7 @@ impl Host for JobHost {
         }
     }
 
-    fn space(&self) -> &Space {
+    fn space(&self) -> &RunStore {
         &self.space
     }
 

@@ -235,7 +235,15 @@ fn request(context: &Context, user: &str, sql: String, mut options: Options) -> 
     options.seed.get_or_insert_with(|| choose_seed(context));
     let members = context.membership.members();
     let (nodes, threads) = (members.iter().count() as u32, members.iter().map(|member| member.threads).sum());
-    Ok(Request { sql, user: user.to_owned(), submitted: Utc::now(), options, nodes, threads, in_haste: false })
+    Ok(Request {
+        sql,
+        user: user.to_owned(),
+        submitted: Utc::now(),
+        options,
+        nodes,
+        threads,
+        skip_planning_sample: false,
+    })
 }
 
 /// Jobs that run together get one seed, on whichever node they start, so that their first blocks are the same and are
@@ -272,8 +280,8 @@ async fn with_tables<T: Send + 'static>(
         tables.insert(sql::WINDOWED.to_owned(), sql::table_of_a_window(wanted.stream.schema())?);
     }
     let may_wait = tables.values().any(|table| table.is_remote());
-    let plan = |in_haste| {
-        let (request, tables) = (Request { in_haste, ..request.clone() }, tables.clone());
+    let plan = |skip_planning_sample| {
+        let (request, tables) = (Request { skip_planning_sample, ..request.clone() }, tables.clone());
         let task =
             move || budget::within(PLANNING_TIME_MAX, || planner(&request, &tables))?.ok_or_else(too_intricate)?;
         statement

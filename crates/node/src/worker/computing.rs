@@ -9,7 +9,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use firstlight_compute::runs::{Purpose, Run, RunSet, Snapshot};
 use firstlight_compute::windows::forget_before;
-use firstlight_compute::{HashRange, Mapped, Program};
+use firstlight_compute::{HashRange, MapOutput, Program};
 use firstlight_model::{Failure, Label};
 use firstlight_protocol::{ChunkWork, Commit, Output, ReduceTask, Tally, Worker};
 
@@ -126,7 +126,7 @@ impl Working {
 }
 
 fn map(ChunkWork { chunk, into, .. }: &ChunkWork<Data>, program: &dyn Program) -> Result<Output, Failure> {
-    let Mapped { page, weight, skipped_records } = program.map(chunk)?;
+    let MapOutput { page, weight, skipped_records } = program.map(chunk)?;
     let bytes = page.batch().get_array_memory_size() as u64;
     let digest = Wrapping(program.digest(&page)?);
     into.add_page(&chunk.id.into(), page)?;

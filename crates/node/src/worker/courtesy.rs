@@ -6,7 +6,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use firstlight_compute::budget::Pause;
 use firstlight_compute::runs::Combine;
-use firstlight_compute::{Coverage, Finished, Mapped, Page, Pages, Program, Result, Stage};
+use firstlight_compute::{Coverage, MapOutput, Page, Pages, Program, ProgramAnswer, Result, Stage};
 use firstlight_model::{Chunk, Failure, StageId};
 
 use super::Working;
@@ -42,7 +42,7 @@ impl Program for Courteous {
         self.program.schema()
     }
 
-    fn map(&self, chunk: &Chunk) -> Result<Mapped> {
+    fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         self.program.map(chunk)
     }
 
@@ -60,12 +60,12 @@ impl Program for Courteous {
         self.program.stages()
     }
 
-    fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> Result<Bytes> {
-        self.program.reduce(Box::new(state.map(|page| self.pause().and(page))), reach)
+    fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
+        self.program.reduce(Box::new(state.map(|page| self.pause().and(page))), coverage)
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
-        self.program.finish(partitions, reach)
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
+        self.program.finish(partitions, coverage)
     }
 }
 

@@ -153,7 +153,7 @@ impl Working {
         };
         let is_large = outlet.is_some() && bytes >= self.context.space.page_bytes();
         let is_copied = slice.is_some() && is_large && snapshot.is_parcel() && !snapshot.is_spilled();
-        let copy = is_copied.then(|| RunWriter::new(&self.context.space, Purpose::Kept));
+        let copy = is_copied.then(|| RunWriter::new(&self.context.space, Purpose::Retained));
         let mut sink = Shuffling { call: maybe_done(open.boxed()), working: self.clone(), outlet, slice };
         let copy = self.pour(snapshot, reading, &mut sink, copy).await?;
         let mut call = opened(&mut sink.call).await.take_output().expect("it is open").map_err(Mishap::There)?;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use firstlight_compute::budget::Pause;
-use firstlight_compute::runs::{Purpose, RunSet, RunWriter, Snapshot, Space};
-use firstlight_compute::{Feed, HashRange, Pages, Program, Result, Task};
+use firstlight_compute::runs::{Purpose, RunSet, RunStore, RunWriter, Snapshot};
+use firstlight_compute::{HashRange, Pages, Program, Result, StageInput, Task};
 use firstlight_model::{Failure, Input, Label};
 use firstlight_protocol::{Commit, Gathered, Made, StageRun};
 
@@ -38,7 +38,7 @@ impl Working {
         let (plan, space, stage) = (&self.job.plan, &self.context.space, run.stage_output.stage);
         let merger = |stage| Merger { program: program.clone(), stage, pause: pause.clone() };
         let is_read_again = |input: Input| input == Input::State && commit.as_ref().is_some_and(|it| !it.complete);
-        let feed = |(&input, gathered): (&Input, Gathered<Data>)| -> Result<Arc<dyn Feed>> {
+        let feed = |(&input, gathered): (&Input, Gathered<Data>)| -> Result<Arc<dyn StageInput>> {
             if is_read_again(input) {
                 gathered.pieces.iter().try_for_each(|piece| piece.compact(merger(None)))?;
             }
@@ -47,7 +47,7 @@ impl Working {
         let task = Task {
             partition: run.reduce_task.partition,
             partitions: plan.reducers,
-            reach: commit.as_ref().map(coverage_of),
+            coverage: commit.as_ref().map(coverage_of),
             inputs: plan.wiring.inputs(stage).iter().zip(inputs).map(feed).collect::<Result<_>>()?,
             space: space.clone(),
             pause: pause.clone(),
@@ -62,14 +62,14 @@ impl Working {
 }
 
 /// All of an input, once its own labels show that it has each chunk or source exactly once (rules 1 to 3).
-pub(super) fn joined(space: &Space, Gathered { label, pieces }: &Gathered<Data>) -> Result<Snapshot> {
+pub(super) fn joined(space: &RunStore, Gathered { label, pieces }: &Gathered<Data>) -> Result<Snapshot> {
     let whole = RunSet::new(space, Purpose::Reducing);
     pieces.iter().try_for_each(|piece| whole.absorb(&piece.snapshot()))?;
     snapshot_of(&whole, label)
 }
 
 /// Holds a stage's pages. Those that rise one after another make one run. The label is added with the last.
-fn pile_up(space: &Space, label: &Label, pages: Pages<'_>, merger: &Merger) -> Result<Data> {
+fn pile_up(space: &RunStore, label: &Label, pages: Pages<'_>, merger: &Merger) -> Result<Data> {
     let run_set = RunSet::new(space, Purpose::Reducing);
     let (mut writer, mut reached) = (RunWriter::new(space, Purpose::Reducing), None);
     for page in pages {
@@ -95,7 +95,7 @@ struct HeldInput {
     merger: Merger,
 }
 
-impl Feed for HeldInput {
+impl StageInput for HeldInput {
     fn read(&self, range: HashRange) -> Pages<'static> {
         pausing(self.snapshot.read(range, self.merger.clone()), self.merger.pause.clone())
     }

@@ -12,7 +12,7 @@ use super::Rows;
 use super::rows::{page_of, rows_of};
 use crate::error::Result;
 use firstlight_compute::HashRange;
-use firstlight_compute::runs::{Purpose, Run, RunWriter, Space};
+use firstlight_compute::runs::{Purpose, Run, RunStore, RunWriter};
 
 const LOAD_BYTES: usize = 4 << 20;
 const FAN_IN: usize = 64;
@@ -27,14 +27,14 @@ pub(crate) type Batches = Box<dyn Iterator<Item = Result<Rows>> + Send>;
 
 pub(crate) struct Sorter {
     keys: Keys,
-    space: Space,
+    space: RunStore,
     load: Vec<Rows>,
     load_bytes: usize,
     runs: Vec<Run>,
 }
 
 impl Sorter {
-    pub(crate) fn new(keys: Keys, space: &Space) -> Sorter {
+    pub(crate) fn new(keys: Keys, space: &RunStore) -> Sorter {
         Sorter { keys, space: space.clone(), load: Vec::new(), load_bytes: 0, runs: Vec::new() }
     }
 

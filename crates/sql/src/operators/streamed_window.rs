@@ -28,7 +28,7 @@ use super::sorter::{Keys, Sorter, encode};
 use super::{Order, Rows, Sink};
 use crate::error::Result;
 use firstlight_compute::budget;
-use firstlight_compute::runs::Space;
+use firstlight_compute::runs::RunStore;
 
 /// An aggregate is given a partition so many rows at a time, counted from its start, since floats round with each.
 const ROWS_IN_AN_UPDATE: usize = 1 << 16;
@@ -58,7 +58,7 @@ impl StreamedWindow {
     }
 
     /// What its rows must be given to. Ties go by `canonical`.
-    pub(crate) fn sorter(&self, canonical: Order, space: &Space) -> Sorter {
+    pub(crate) fn sorter(&self, canonical: Order, space: &RunStore) -> Sorter {
         let (sort, schema) = (self.sort.expr().clone(), self.sort.schema());
         let keys = move |rows: &Rows| {
             let batch = batch_of(&schema, rows)?;

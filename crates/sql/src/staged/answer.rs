@@ -25,7 +25,7 @@ use crate::program::{Destination, destination, encoded, exact};
 use crate::reducer::Listing;
 use crate::top_k::{ROWS_IN_AN_ESTIMATE, TopK};
 use firstlight_compute::output::{Output, Part, PartWriter};
-use firstlight_compute::{ArrowRows, Coverage, Finished, Pages, ResultSpill};
+use firstlight_compute::{ArrowRows, Coverage, Pages, ProgramAnswer, ResultSpill};
 
 /// What one partition adds to an answer.
 #[derive(Serialize, Deserialize)]
@@ -66,18 +66,18 @@ impl Answerer {
         })
     }
 
-    pub(super) fn reduce(&self, pages: Pages<'_>, reach: &Coverage) -> Result<Bytes> {
+    pub(super) fn reduce(&self, pages: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
         encode(&match &self.destination {
-            Some(to) if reach.complete && self.ending.arrival == Arrival::Ranged => self.write(pages, to)?,
-            _ => self.list(pages, reach.complete)?,
+            Some(to) if coverage.complete && self.ending.arrival == Arrival::Ranged => self.write(pages, to)?,
+            _ => self.list(pages, coverage.complete)?,
         })
     }
 
-    pub(super) fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
+    pub(super) fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
         let yields = partitions.iter().map(|bytes| decode(bytes)).collect::<Result<Vec<Yield>>>()?;
         if yields.iter().any(|it| it.part.is_some()) {
             let row_count = yields.iter().map(|it| it.listing.offered as u64).sum();
-            return Ok(Finished::written(row_count, yields.into_iter().filter_map(|it| it.part).collect()));
+            return Ok(ProgramAnswer::written(row_count, yields.into_iter().filter_map(|it| it.part).collect()));
         }
         if let Some(overflow) = &self.overflow
             && let listings = yields.iter().map(|it| &it.listing).collect()
@@ -85,16 +85,16 @@ impl Answerer {
         {
             return Ok(finished);
         }
-        let shown = self.merge(&yields, reach.complete)?;
-        if reach.complete {
+        let shown = self.merge(&yields, coverage.complete)?;
+        if coverage.complete {
             return exact(&self.columns, &shown, &self.destination);
         }
         let rows = encoded(&self.columns, &shown.rows)?;
-        Ok(Finished {
+        Ok(ProgramAnswer {
             intervals: Some(ArrowRows::intervals(&[], shown.rows.count)?),
             no_interval: self.no_interval.clone(),
             unscaled_rows: self.receipt.then(|| rows.clone()),
-            ..Finished::plain(shown.row_count as u64, rows)
+            ..ProgramAnswer::plain(shown.row_count as u64, rows)
         })
     }
 

@@ -18,7 +18,7 @@ use crate::program::Answers;
 use crate::reducer::Listing;
 use crate::route::Route;
 use crate::shape::Shape;
-use firstlight_compute::{Coverage, Finished, HashRange, Pages, ResultSpill, Stage, Task};
+use firstlight_compute::{Coverage, HashRange, Pages, ProgramAnswer, ResultSpill, Stage, Task};
 
 /// The last stage, which hands on the aggregate's state, and what `reduce` and `finish` then make of it.
 pub(super) struct Estimated {
@@ -55,17 +55,17 @@ impl Estimated {
         }))
     }
 
-    pub(super) fn reduce(&self, state: Pages<'_>, reach: &Coverage) -> Result<Bytes> {
+    pub(super) fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
         let unprepared = || Error::refusal("a partition was reduced before its last stage; please report this bug");
         let Prepared { answers, inlets } = self.prepared.get().ok_or_else(unprepared)?;
-        encode(&(inlets, answers.reduce(&self.grouping, state, reach)?))
+        encode(&(inlets, answers.reduce(&self.grouping, state, coverage)?))
     }
 
-    pub(super) fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
+    pub(super) fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
         let (inlets, shares): (Vec<Bytes>, Vec<Bytes>) =
             partitions.iter().map(|bytes| decode::<(Bytes, Bytes)>(bytes)).collect::<Result<_>>()?;
         let prepared = self.prepare(|| Ok(inlets.first().cloned().unwrap_or_default()))?;
-        Ok(prepared.answers.finish(&self.grouping, &shares, reach)?)
+        Ok(prepared.answers.finish(&self.grouping, &shares, coverage)?)
     }
 
     fn prepare(&self, inlets: impl FnOnce() -> Result<Bytes>) -> Result<&Prepared> {

@@ -23,7 +23,9 @@ use crate::language::Query;
 use crate::lineage::Lineage;
 use crate::operators::{Operator, Rows, page_of};
 use crate::route::Route;
-use firstlight_compute::{Coverage, Fetch, Finished, HashRange, Mapped, Page, Pages, Program, ResultSpill, Stage};
+use firstlight_compute::{
+    Coverage, Fetch, HashRange, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill, Stage,
+};
 
 const SO_FAR: &str = "Nothing is scaled up through the stages that lead to this, so it is the value so far.";
 
@@ -93,7 +95,7 @@ impl Mapper {
         Ok(Mapper { no_rows: page_of(Vec::new(), no_rows)?, route, links, paging, partitions, observed_ranks })
     }
 
-    fn map(&self, chunk: &Chunk) -> Result<Mapped> {
+    fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let (block, mut batches) = (self.route.table.read(chunk.block, &self.route.columns)?, Vec::new());
         for batch in block.batches {
             chain::pass(&self.links, batch.into(), &mut |rows| {
@@ -113,7 +115,7 @@ impl Mapper {
                 paging.page(&batches, &placement)?.unwrap_or_else(|| self.no_rows.clone())
             }
         };
-        Ok(Mapped { page, weight: self.route.table.weight(chunk.block), skipped_records: block.skipped_records })
+        Ok(MapOutput { page, weight: self.route.table.weight(chunk.block), skipped_records: block.skipped_records })
     }
 }
 
@@ -150,7 +152,7 @@ impl Program for Staged {
         table.fetch(chunk.block, columns)
     }
 
-    fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<Mapped> {
+    fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {
         Ok(self.mapper()?.map(chunk)?)
     }
 
@@ -166,17 +168,17 @@ impl Program for Staged {
         &self.stages
     }
 
-    fn reduce(&self, pages: Pages<'_>, reach: &Coverage) -> firstlight_compute::Result<Bytes> {
+    fn reduce(&self, pages: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
         Ok(match &self.concluder {
-            Concluder::Rows(answerer) => answerer.reduce(pages, reach),
-            Concluder::Groups(estimated) => estimated.reduce(pages, reach),
+            Concluder::Rows(answerer) => answerer.reduce(pages, coverage),
+            Concluder::Groups(estimated) => estimated.reduce(pages, coverage),
         }?)
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> firstlight_compute::Result<Finished> {
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
         Ok(match &self.concluder {
-            Concluder::Rows(answerer) => answerer.finish(partitions, reach),
-            Concluder::Groups(estimated) => estimated.finish(partitions, reach),
+            Concluder::Rows(answerer) => answerer.finish(partitions, coverage),
+            Concluder::Groups(estimated) => estimated.finish(partitions, coverage),
         }?)
     }
 }

@@ -18,7 +18,7 @@ use crate::error::{Error, Result};
 use crate::operators::whole::MOST_BYTES;
 use crate::operators::{Grouping, Order, Rows};
 use firstlight_compute::runs::{self, Purpose};
-use firstlight_compute::{Feed, HashRange, Page, Pages, Stage, Task};
+use firstlight_compute::{HashRange, Page, Pages, Stage, StageInput, Task};
 
 const ROWS_IN_A_PAGE: usize = 1 << 17;
 const BYTES_IN_A_PAGE: usize = 4 << 20;
@@ -42,7 +42,7 @@ pub(super) struct Run {
 }
 
 impl Run {
-    pub(super) fn feed(&self, input: Input) -> Result<Arc<dyn Feed>> {
+    pub(super) fn feed(&self, input: Input) -> Result<Arc<dyn StageInput>> {
         let feed = self.inputs.iter().position(|wired| *wired == input).and_then(|place| self.task.inputs.get(place));
         feed.cloned()
             .ok_or_else(|| Error::refusal(format!("a stage lacks its input {input:?}; please report this bug")))
@@ -58,7 +58,7 @@ impl Run {
     }
 
     pub(super) fn is_early(&self) -> bool {
-        self.task.reach.as_ref().is_some_and(|reach| !reach.complete)
+        self.task.coverage.as_ref().is_some_and(|coverage| !coverage.complete)
     }
 }
 

@@ -6,16 +6,16 @@ use firstlight_model::{Options, Plan};
 use serde_json::{Value, json};
 
 use super::{BLOCKS, ROWS, Warehouse, at, parse, parse_intervals};
-use firstlight_compute::{Coverage, Finished, Precision};
+use firstlight_compute::{Coverage, Precision, ProgramAnswer};
 
-fn halfway(sql: &str, reducers: u32) -> Finished {
+fn halfway(sql: &str, reducers: u32) -> ProgramAnswer {
     let warehouse = Warehouse::new();
     let options = Options { reducers: Some(reducers), receipt: true, ..Options::default() };
     warehouse.answer(&warehouse.plan(sql, options).unwrap(), BLOCKS / 2).unwrap()
 }
 
 /// Each row with its intervals.
-fn cells(answer: &Finished) -> Vec<(Value, Value)> {
+fn cells(answer: &ProgramAnswer) -> Vec<(Value, Value)> {
     let list = |json| serde_json::from_value::<Vec<Value>>(json).unwrap();
     let (rows, intervals) = (list(parse(&answer.rows)), list(parse_intervals(answer)));
     assert_eq!(rows.len(), intervals.len());
@@ -94,10 +94,10 @@ fn a_cut_with_no_answer_does_not_stop_the_reducers() {
     let chunk = plan.scan.in_order().find(|chunk| chunk.id.seq == 0 && chunk.block != BLOCKS - 1).unwrap();
     let mapped = program.map(&chunk).unwrap();
     let cut = (0..plan.scan.maps()).map(|map| u32::from(map == chunk.id.map)).collect::<Vec<_>>().into();
-    let reach = Coverage { cut, weight: mapped.weight, complete: false, windows: 0..0 };
+    let coverage = Coverage { cut, weight: mapped.weight, complete: false, windows: 0..0 };
 
-    let share = program.reduce(Box::new([Ok(mapped.page)].into_iter()), &reach).unwrap();
-    assert!(program.finish(&[share], &reach).unwrap_err().to_string().contains("Divide by zero"));
+    let share = program.reduce(Box::new([Ok(mapped.page)].into_iter()), &coverage).unwrap();
+    assert!(program.finish(&[share], &coverage).unwrap_err().to_string().contains("Divide by zero"));
     assert_eq!(warehouse.rows(&sql), json!([{"x": ROWS - 1}]));
 }
 

@@ -26,8 +26,8 @@ use tokio::runtime::Runtime;
 
 use super::{Request, Tables};
 use firstlight_compute::answer::json;
-use firstlight_compute::runs::{Limits, Space};
-use firstlight_compute::{ArrowRows, Coverage, Finished, HashRange, Page, Program, Result, ResultSpill};
+use firstlight_compute::runs::{Limits, RunStore};
+use firstlight_compute::{ArrowRows, Coverage, HashRange, Page, Program, ProgramAnswer, Result, ResultSpill};
 
 const BLOCKS: u32 = 240;
 const ROWS_IN_A_BLOCK: u64 = 100;
@@ -102,7 +102,7 @@ impl Warehouse {
         static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
         let limits = Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 };
         let result_spill = ResultSpill {
-            space: Space::new(&folder.path().join("spills"), limits).unwrap(),
+            space: RunStore::new(&folder.path().join("spills"), limits).unwrap(),
             store: SharedStore::open(folder.path().join("store").to_str().unwrap()).unwrap(),
             prefix: "result spill".to_owned(),
             runtime: RUNTIME.handle().clone(),
@@ -122,7 +122,7 @@ impl Warehouse {
     }
 
     /// The answer once the first `chunks` of the planned order are in.
-    fn answer(&self, plan: &Plan, chunks: u32) -> Result<Finished> {
+    fn answer(&self, plan: &Plan, chunks: u32) -> Result<ProgramAnswer> {
         let program = self.load(plan)?;
         let (mut pages, mut prefixes, mut weight) = (Vec::new(), vec![0; plan.scan.maps() as usize], 0);
         for chunk in plan.scan.in_order().take(chunks as usize) {
@@ -131,19 +131,20 @@ impl Warehouse {
             prefixes[chunk.id.map as usize] += 1;
             weight += mapped.weight;
         }
-        let reach = Coverage { cut: Cut::from(prefixes), weight, complete: chunks >= plan.scan.len(), windows: 0..0 };
+        let coverage =
+            Coverage { cut: Cut::from(prefixes), weight, complete: chunks >= plan.scan.len(), windows: 0..0 };
         if !plan.wiring.is_empty() {
             let state = (!pages.is_empty()).then(|| program.combine(&pages)).transpose()?;
-            return program.finish(&stages::run(&*program, plan, state, &reach)?, &reach);
+            return program.finish(&stages::run(&*program, plan, state, &coverage)?, &coverage);
         }
         let state = program.combine(&pages)?;
         let shares = (0..plan.reducers).map(|partition| {
             let state = state.within(HashRange::of(partition, plan.reducers));
             let run =
                 (0..16).map(move |page| state.within(HashRange::of(page, 16))).filter(|page: &Page| page.rows() > 0);
-            program.reduce(Box::new(run.map(Ok)), &reach)
+            program.reduce(Box::new(run.map(Ok)), &coverage)
         });
-        program.finish(&shares.collect::<Result<Vec<_>>>()?, &reach)
+        program.finish(&shares.collect::<Result<Vec<_>>>()?, &coverage)
     }
 
     fn try_rows(&self, sql: &str) -> Result<Value> {
@@ -164,14 +165,22 @@ impl Warehouse {
 
 fn request(sql: &str, options: Options) -> Request {
     let submitted = DateTime::from_timestamp(START_SECONDS + 10 * 86_400, 123_456_789).unwrap();
-    Request { sql: sql.to_owned(), user: "ann".to_owned(), submitted, options, nodes: 2, threads: 16, in_haste: false }
+    Request {
+        sql: sql.to_owned(),
+        user: "ann".to_owned(),
+        submitted,
+        options,
+        nodes: 2,
+        threads: 16,
+        skip_planning_sample: false,
+    }
 }
 
 fn parse(rows: &ArrowRows) -> Value {
     serde_json::from_str(json::rows(rows).unwrap().get()).unwrap()
 }
 
-fn parse_intervals(estimate: &Finished) -> Value {
+fn parse_intervals(estimate: &ProgramAnswer) -> Value {
     serde_json::from_str(json::intervals(estimate.intervals.as_ref().unwrap()).unwrap().get()).unwrap()
 }
 

@@ -8,8 +8,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use super::{BLOCKS, ROWS, Warehouse, count, parse};
-use firstlight_compute::runs::{Limits, Space};
-use firstlight_compute::{Coverage, Feed, HashRange, Page, Pages, Program, Result, Task};
+use firstlight_compute::runs::{Limits, RunStore};
+use firstlight_compute::{Coverage, HashRange, Page, Pages, Program, Result, StageInput, Task};
 
 /// `depot` is a hot key with a flood of NULLs; `kg` has NULLs; `id` is unique.
 const QUERIES: &[&str] = &[
@@ -68,7 +68,7 @@ const QUERIES: &[&str] = &[
 /// Rows in one page, which are read in many.
 struct Paged(Option<Page>, u32);
 
-impl Feed for Paged {
+impl StageInput for Paged {
     fn read(&self, range: HashRange) -> Pages<'static> {
         let (page, pages) = (self.0.as_ref().map(|page| page.within(range)), self.1);
         let pages =
@@ -86,9 +86,9 @@ impl Feed for Paged {
 }
 
 /// Runs a plan's stages on `state`. Gives every partition's yield.
-pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, reach: &Coverage) -> Result<Vec<Bytes>> {
+pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, coverage: &Coverage) -> Result<Vec<Bytes>> {
     let folder = TempDir::new().unwrap();
-    let space = Space::new(folder.path(), Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 })?;
+    let space = RunStore::new(folder.path(), Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 })?;
     let mut outputs: Vec<Option<Page>> = Vec::new();
     let mut yields = Vec::new();
     for (code, stage) in program.stages().iter().zip(0..) {
@@ -96,7 +96,7 @@ pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, reach
         for partition in 0..plan.reducers {
             let share =
                 |page: &Option<Page>| page.as_ref().map(|page| page.within(HashRange::of(partition, plan.reducers)));
-            let feed = |input: &Input| -> Arc<dyn Feed> {
+            let feed = |input: &Input| -> Arc<dyn StageInput> {
                 let page = match *input {
                     Input::State => share(&state),
                     Input::Share(stage) => share(&outputs[stage as usize]),
@@ -108,13 +108,13 @@ pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, reach
             let made = code.run(Task {
                 partition,
                 partitions: plan.reducers,
-                reach: Some(reach.clone()).filter(|_| !plan.wiring.is_constant(stage)),
+                coverage: Some(coverage.clone()).filter(|_| !plan.wiring.is_constant(stage)),
                 inputs: plan.wiring.inputs(stage).iter().map(feed).collect(),
                 space: space.clone(),
                 pause: Arc::new(|| Ok(())),
             })?;
             match plan.wiring.is_last(stage) {
-                true => yields.push(program.reduce(made, reach)?),
+                true => yields.push(program.reduce(made, coverage)?),
                 false => pages.extend(made.collect::<Result<Vec<_>>>()?),
             }
         }

@@ -25,14 +25,14 @@ const UNIT_BIT: usize = UNIT_PLACE * DIGIT_BITS;
 /// With `codes`, each row has one of the `values`, and otherwise the next.
 pub(super) fn add_floats(values: &[f64], codes: Option<&[u16]>, routes: &[u32], groups: usize) -> Result<ArrayRef> {
     let bit = |exponent| exponent + UNIT_BIT - EXPONENT_BIAS;
-    let reach = Coverage::of(values);
-    let specials = specials(reach.finite, values.iter().map(|&value| special::of(value)), codes, routes, groups);
+    let coverage = Coverage::of(values);
+    let specials = specials(coverage.finite, values.iter().map(|&value| special::of(value)), codes, routes, groups);
     let terms = values.iter().map(|&value| {
         let (significand, exponent) = split(value);
         let bit = bit(exponent);
         (bit / DIGIT_BITS, [i128::from(significand) * shift(bit)])
     });
-    add_coded(terms, codes, bit(reach.least) / DIGIT_BITS..=bit(reach.greatest) / DIGIT_BITS, &specials, routes)
+    add_coded(terms, codes, bit(coverage.least) / DIGIT_BITS..=bit(coverage.greatest) / DIGIT_BITS, &specials, routes)
 }
 
 pub(super) fn add_products(

@@ -19,7 +19,7 @@ use firstlight_model::{Chunk, ChunkId, Failure, Label, mix};
 use tempfile::TempDir;
 
 use super::*;
-use crate::{Coverage, Finished, HashRange, Mapped, Page, Pages, Program, Result};
+use crate::{Coverage, HashRange, MapOutput, Page, Pages, Program, ProgramAnswer, Result};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -67,7 +67,7 @@ impl Tally {
         run_set.add_page(&label(chunk..chunk + 1), page(&self.rows([chunk])))
     }
 
-    fn run_set(&self, space: &Space, purpose: Purpose, chunks: Range<u32>) -> RunSet {
+    fn run_set(&self, space: &RunStore, purpose: Purpose, chunks: Range<u32>) -> RunSet {
         let run_set = RunSet::new(space, purpose);
         chunks.for_each(|chunk| self.add_chunk(&run_set, chunk).unwrap());
         run_set
@@ -93,7 +93,7 @@ impl Program for Tally {
         unreachable!("runs only combine")
     }
 
-    fn map(&self, _: &Chunk) -> Result<Mapped> {
+    fn map(&self, _: &Chunk) -> Result<MapOutput> {
         unreachable!("runs only combine")
     }
 
@@ -101,7 +101,7 @@ impl Program for Tally {
         unreachable!("runs only combine")
     }
 
-    fn finish(&self, _: &[Bytes], _: &Coverage) -> Result<Finished> {
+    fn finish(&self, _: &[Bytes], _: &Coverage) -> Result<ProgramAnswer> {
         unreachable!("runs only combine")
     }
 }
@@ -138,9 +138,9 @@ fn collect(pages: Pages<'_>) -> Result<Rows> {
     Ok(rows)
 }
 
-fn space(memory_bytes: u64, disk_bytes: u64) -> (Space, TempDir) {
+fn space(memory_bytes: u64, disk_bytes: u64) -> (RunStore, TempDir) {
     let folder = tempfile::tempdir().unwrap();
-    (Space::new(folder.path(), Limits { memory_bytes, disk_bytes, threads: 1 }).unwrap(), folder)
+    (RunStore::new(folder.path(), Limits { memory_bytes, disk_bytes, threads: 1 }).unwrap(), folder)
 }
 
 fn spills(folder: &TempDir) -> Vec<PathBuf> {

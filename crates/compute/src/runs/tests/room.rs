@@ -77,9 +77,9 @@ fn kept_runs_are_evicted_oldest_first_unless_held_for_more() {
     let committed = RunSet::new(&space, Purpose::Reducing);
     let shared = parcel(0);
     committed.absorb(&shared).unwrap();
-    let shared = shared.kept();
+    let shared = shared.retained();
 
-    let kept: Vec<Snapshot> = (1..60).map(|chunk| parcel(chunk).kept()).collect();
+    let kept: Vec<Snapshot> = (1..60).map(|chunk| parcel(chunk).retained()).collect();
 
     assert!(Purpose::ALL.iter().map(|&purpose| space.usage(purpose).disk_bytes).sum::<u64>() <= 2 * MIB);
     assert!(space.has_room_to_map());
@@ -115,7 +115,7 @@ fn maps_pause_while_reducers_still_have_room_and_resume_when_parcels_leave() {
 fn a_disk_that_is_really_full_evicts_kept_runs_and_then_fails_cleanly() {
     let (space, folder) = space(256 * KIB, u64::MAX);
     let tally = Tally::new(5000, u64::MAX);
-    let kept = tally.run_set(&space, Purpose::Kept, 0..8).take();
+    let kept = tally.run_set(&space, Purpose::Retained, 0..8).take();
     let run_set = tally.run_set(&space, Purpose::Reducing, 0..1);
     for file in spills(&folder).len()..100 {
         std::os::unix::fs::symlink("/dev/full", folder.path().join(format!("{file}.spill"))).unwrap();

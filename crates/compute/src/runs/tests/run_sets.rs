@@ -63,7 +63,7 @@ fn an_overlap_is_refused_and_changes_nothing() {
 
     assert_eq!(run_set.label(), label(0..3));
     tally.assert_stands_for_its_label(&run_set.snapshot());
-    let joined = run_set.take().join(&tally.run_set(&space, Purpose::Kept, 5..7).take()).unwrap();
+    let joined = run_set.take().join(&tally.run_set(&space, Purpose::Retained, 5..7).take()).unwrap();
     assert_eq!(joined.label().len(), 5);
     tally.assert_stands_for_its_label(&joined);
 }

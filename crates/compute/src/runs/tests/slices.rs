@@ -2,8 +2,8 @@
 
 use super::*;
 
-fn slice_of(space: &Space, run_set: &RunSet, tally: &Tally, range: HashRange) -> Run {
-    let mut writer = RunWriter::new(space, Purpose::Kept);
+fn slice_of(space: &RunStore, run_set: &RunSet, tally: &Tally, range: HashRange) -> Run {
+    let mut writer = RunWriter::new(space, Purpose::Retained);
     for page in run_set.snapshot().read(range, tally).map(Result::unwrap) {
         writer.push_encoded(page.clone(), &encode(&page).unwrap()).unwrap();
     }
@@ -24,7 +24,7 @@ fn slices_replace_the_runs_once_every_hash_is_in_one() {
             tally.assert_stands_for_its_label(&run_set.snapshot());
         }
         assert!(memory_bytes == MIB || space.usage(Purpose::Mapping).total_bytes() < before / 2);
-        assert_eq!(space.usage(Purpose::Kept), Usage::default());
+        assert_eq!(space.usage(Purpose::Retained), Usage::default());
 
         drop(run_set);
         assert_eq!(space.usage(Purpose::Mapping), Usage::default());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use firstlight_compute::{ArrowRows, Finished};
+use firstlight_compute::{ArrowRows, ProgramAnswer};
 use firstlight_model::api::{Counters, Event, OpenWindow, Provisional, Window};
 use firstlight_model::stream::{DAWN, Decision, Position};
 use firstlight_model::{Continuous, Cut, Failure, TargetFrontier, WindowId};
@@ -127,7 +127,7 @@ impl WindowDriver {
             self.debuted.get_or_try_init(|| self.until_done(save)).await?;
         }
         // Each is made once, so a save that seemed to fail and lands late has the same bytes as the one that counted.
-        let save = async |((window, finished), seq): ((WindowId, Finished), u64)| {
+        let save = async |((window, finished), seq): ((WindowId, ProgramAnswer), u64)| {
             let (OpenWindow { start, end, row_count, rows }, counters) = self.framed(window, finished);
             let window = Window {
                 job: job.id.to_string(),
@@ -216,10 +216,10 @@ impl WindowDriver {
         })))
     }
 
-    fn framed(&self, window: WindowId, finished: Finished) -> (OpenWindow<ArrowRows>, Counters) {
+    fn framed(&self, window: WindowId, finished: ProgramAnswer) -> (OpenWindow<ArrowRows>, Counters) {
         let bounds = self.continuous.windowing.bounds(window);
         let time = |micros| DateTime::from_timestamp_micros(micros).unwrap_or(DateTime::<Utc>::MIN_UTC);
-        let Finished { row_count, rows, counters, .. } = finished;
+        let ProgramAnswer { row_count, rows, counters, .. } = finished;
         (OpenWindow { start: time(bounds.start), end: time(bounds.end), row_count, rows }, counters)
     }
 

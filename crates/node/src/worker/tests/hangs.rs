@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use bytes::Bytes;
-use firstlight_compute::{Coverage, Finished, Mapped, Page, Pages, Program};
+use firstlight_compute::{Coverage, MapOutput, Page, Pages, Program, ProgramAnswer};
 use firstlight_model::api::Submission;
 use firstlight_model::{Chunk, Code, Source, UserProgram};
 use firstlight_programs::Setup;
@@ -34,7 +34,7 @@ impl Program for Troublemaker {
         arrow::datatypes::Schema::empty().into()
     }
 
-    fn map(&self, chunk: &Chunk) -> Result<Mapped> {
+    fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         self.enter("map");
         for _ in (0..200).filter(|_| self.method == "slow") {
             std::thread::sleep(TIMEOUT / 100);
@@ -54,9 +54,9 @@ impl Program for Troublemaker {
         Ok(Bytes::new())
     }
 
-    fn finish(&self, _: &[Bytes], _: &Coverage) -> Result<Finished> {
+    fn finish(&self, _: &[Bytes], _: &Coverage) -> Result<ProgramAnswer> {
         self.enter("finish");
-        Ok(Finished::empty())
+        Ok(ProgramAnswer::empty())
     }
 }
 

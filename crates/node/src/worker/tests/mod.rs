@@ -116,7 +116,7 @@ async fn until(condition: impl Fn() -> bool) {
 }
 
 fn is_exact(task: &Task) -> bool {
-    task.reach.as_ref().is_some_and(|reach| reach.complete)
+    task.coverage.as_ref().is_some_and(|coverage| coverage.complete)
 }
 
 /// Works, with pauses, until it is stopped.

@@ -13,7 +13,7 @@ use arrow::array::{AsArray, RecordBatch, UInt32Array, UInt64Array};
 use arrow::datatypes::UInt64Type;
 use bytes::Bytes;
 use firstlight_compute::{
-    Coverage, Feed, Finished, HashRange, Mapped, Page, Pages, Precision, Program, Result, Stage, Task,
+    Coverage, HashRange, MapOutput, Page, Pages, Precision, Program, ProgramAnswer, Result, Stage, StageInput, Task,
 };
 use firstlight_model::{Chunk, ChunkId, Failure, Input, StageId, Wiring, mix};
 
@@ -62,8 +62,8 @@ impl Program for Sales {
         arrow::datatypes::Schema::empty().into()
     }
 
-    fn map(&self, chunk: &Chunk) -> Result<Mapped> {
-        Ok(Mapped { page: page_of(sold_in(chunk.id).map(|product| (product, 1))), weight: 1, skipped_records: 0 })
+    fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
+        Ok(MapOutput { page: page_of(sold_in(chunk.id).map(|product| (product, 1))), weight: 1, skipped_records: 0 })
     }
 
     fn combine(&self, pages: &[Page]) -> Result<Page> {
@@ -78,20 +78,20 @@ impl Program for Sales {
         Ok(encode(&collect(pages)?))
     }
 
-    fn finish(&self, partitions: &[Bytes], reach: &Coverage) -> Result<Finished> {
-        if reach.complete && !self.has_hiccupped.swap(true, Relaxed) {
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
+        if coverage.complete && !self.has_hiccupped.swap(true, Relaxed) {
             return Err(Failure::Transient("the disk is busy".to_owned()));
         }
         let mut found: Vec<(u64, u64)> = partitions.iter().flat_map(|bytes| decode::<Vec<_>>(bytes).unwrap()).collect();
         found.sort_unstable();
-        let label = reach.cut.label();
+        let label = coverage.cut.label();
         let revenue = sum(label.chunks().flat_map(sold_in).map(|product| (product % GROUPS, price(product))));
         let total = revenue.values().sum();
         let expected: Vec<_> = revenue.into_iter().map(|row| share(row, total)).collect();
         assert!(!self.was_ever_wrong.fetch_or(found != expected, Relaxed), "an estimate was wrong");
         assert_eq!(found, expected);
-        let plain = Finished { row_count: found.len() as u64, ..Finished::empty() };
-        Ok(Finished { precision: Precision::Imprecise, ..plain })
+        let plain = ProgramAnswer { row_count: found.len() as u64, ..ProgramAnswer::empty() };
+        Ok(ProgramAnswer { precision: Precision::Imprecise, ..plain })
     }
 }
 
@@ -164,7 +164,7 @@ fn rows_of(page: &Page) -> Vec<(u64, u64)> {
     column(1).zip(column(2)).collect()
 }
 
-fn read_all(feed: &dyn Feed) -> Result<Vec<(u64, u64)>> {
+fn read_all(feed: &dyn StageInput) -> Result<Vec<(u64, u64)>> {
     collect(feed.read(HashRange::ALL))
 }
 
