@@ -26,14 +26,14 @@ pub(crate) async fn drain(context: &Context) -> Option<Announcement> {
         return None;
     }
     tracing::info!("draining");
-    let saving = join_all(context.workers.all().into_iter().map(|working| working.save_reduce_tasks()));
+    let saving = join_all(context.workers.all().into_iter().map(|working| working.checkpoint_reduce_tasks()));
     if timeout(SAVING_MAX, saving).await.is_err() {
         tracing::warn!("some reducers were not saved in time; they will be rebuilt");
     }
     let notice = context.membership.give_notice().await;
     let notice = notice.inspect_err(|failure| tracing::warn!(%failure, "cannot hand jobs over")).ok()?;
     let relief = async {
-        join_all(context.workers.all().into_iter().map(|working| working.outlast_roles())).await;
+        join_all(context.workers.all().into_iter().map(|working| working.wait_for_handover())).await;
         // A job may have begun meanwhile, before its coordinator saw the notice.
         while context.coordinations.count() > 0 || context.workers.all().iter().any(|working| working.has_roles()) {
             sleep(POLL).await;

@@ -33,7 +33,7 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
         Request::Slice(slice) => context.spawn(worker::receive_slice(context.clone(), job, slice, call)),
         Request::Kept { partition, wanted } => {
             if let Some(working) = context.workers.get(job) {
-                context.spawn(working.serve_kept(from, partition, wanted, call));
+                context.spawn(working.serve_retained_runs(from, partition, wanted, call));
             }
         }
         Request::Pull(pull) => context.spawn(worker::serve_pull(context.clone(), job, from, pull, call)),

@@ -71,7 +71,7 @@ pub enum Incoming {
 
 /// How a peer fails to respond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Trouble {
+pub enum PeerFailure {
     /// Its machine says that nothing listens there.
     Gone,
     /// It owes an answer, and has said nothing for over a second.
@@ -99,7 +99,7 @@ impl Exchange {
     }
 
     /// The peers that lately failed to respond. One that nothing was asked of is not among them.
-    pub fn unresponsive(&self) -> BTreeMap<NodeId, Trouble> {
+    pub fn unresponsive(&self) -> BTreeMap<NodeId, PeerFailure> {
         self.peers.unresponsive()
     }
 

@@ -25,7 +25,7 @@ use crate::frame::MAX_PIECE_BYTES;
 use crate::handshake::Identity;
 use crate::link::Link;
 use crate::tls::Channel;
-use crate::{Incoming, Trouble, connection};
+use crate::{Incoming, PeerFailure, connection};
 
 /// How long a link waits for a connection, and a connection for its handshake.
 const CONNECT_DEADLINE: Duration = Duration::from_secs(2);
@@ -57,7 +57,7 @@ struct Table {
     addresses: HashMap<NodeId, SocketAddr>,
     links: HashMap<NodeId, Slot>,
     backoffs: HashMap<NodeId, Backoff>,
-    troubles: HashMap<NodeId, (Trouble, Instant)>,
+    troubles: HashMap<NodeId, (PeerFailure, Instant)>,
 }
 
 struct Slot {
@@ -96,11 +96,11 @@ impl Peers {
         table.addresses = addresses;
     }
 
-    pub(crate) fn unresponsive(&self) -> BTreeMap<NodeId, Trouble> {
+    pub(crate) fn unresponsive(&self) -> BTreeMap<NodeId, PeerFailure> {
         let table = &mut *self.table.lock();
         table.troubles.retain(|_, (_, at)| at.elapsed() < SUSPICION);
         let working = table.links.values().map(|slot| &slot.link).filter(|link| !link.broken.is_cancelled());
-        let silent = working.filter(|link| connection::is_silent(link)).map(|link| (link.peer, Trouble::Silent));
+        let silent = working.filter(|link| connection::is_silent(link)).map(|link| (link.peer, PeerFailure::Silent));
         silent.chain(table.troubles.iter().map(|(&peer, &(trouble, _))| (peer, trouble))).collect()
     }
 
@@ -196,7 +196,7 @@ impl Peers {
             connection::carry(link, stream, &this.arrivals).await;
             let mut table = this.table.lock();
             if connection::is_silent(link) && table.working_slot(peer).is_none_or(|slot| !slot.connected) {
-                table.troubles.insert(peer, (Trouble::Silent, Instant::now()));
+                table.troubles.insert(peer, (PeerFailure::Silent, Instant::now()));
             }
         });
     }
@@ -218,8 +218,8 @@ impl Table {
     fn give_up_unless_connected(&mut self, link: &Arc<Link>, error: io::Error) {
         if self.is_waiting(link) {
             let trouble = match error.kind() {
-                ErrorKind::ConnectionRefused => Some(Trouble::Gone),
-                ErrorKind::TimedOut => Some(Trouble::Silent),
+                ErrorKind::ConnectionRefused => Some(PeerFailure::Gone),
+                ErrorKind::TimedOut => Some(PeerFailure::Silent),
                 _ => None,
             };
             self.troubles.extend(trouble.map(|trouble| (link.peer, (trouble, Instant::now()))));

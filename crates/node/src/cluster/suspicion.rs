@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use firstlight_model::{JobId, NodeId};
-use firstlight_transport::Trouble;
+use firstlight_transport::PeerFailure;
 use futures::future::join_all;
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
@@ -30,7 +30,7 @@ const RECENT_WORK: Duration = Duration::from_secs(1);
 const CLOCK_TICK: Duration = Duration::from_millis(10);
 
 /// The peers that do not respond.
-pub(crate) type Suspects = Arc<BTreeMap<NodeId, Trouble>>;
+pub(crate) type Suspects = Arc<BTreeMap<NodeId, PeerFailure>>;
 
 #[derive(Default)]
 pub(crate) struct Suspicion {
@@ -74,7 +74,7 @@ pub(crate) async fn keep_watch(context: Arc<Context>) {
 pub(crate) async fn is_borne_out(context: &Context, job: JobId, suspect: NodeId) -> bool {
     let suspects = context.suspicion.suspects.borrow().clone();
     let mut others = context.membership.members().ids();
-    others.retain(|node| ![context.id, suspect].contains(node) && suspects.get(node) != Some(&Trouble::Gone));
+    others.retain(|node| ![context.id, suspect].contains(node) && suspects.get(node) != Some(&PeerFailure::Gone));
     others.shuffle(&mut rand::rng());
     others.truncate(WITNESSES);
     let ask = async |witness| {

@@ -10,7 +10,7 @@ use firstlight_model::{Failure, TargetFrontier};
 use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ending, JobState, Time, Verdict};
 use firstlight_storage::meta::Version;
 use firstlight_storage::output::Part;
-use firstlight_transport::Trouble;
+use firstlight_transport::PeerFailure;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -163,7 +163,7 @@ impl Driver {
         let suspects = self.context.suspicion.suspects().borrow().clone();
         let members = self.context.membership.members();
         let (gone, living): (Vec<_>, Vec<_>) =
-            members.ids().into_iter().partition(|node| suspects.get(node) == Some(&Trouble::Gone));
+            members.ids().into_iter().partition(|node| suspects.get(node) == Some(&PeerFailure::Gone));
         self.coordinator.on_members(self.context.now(), &living);
         gone.into_iter().for_each(|node| self.coordinator.on_absent(node));
         self.coordinator.on_leaving(&members.leaving());

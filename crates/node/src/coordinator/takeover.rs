@@ -11,7 +11,7 @@ use chrono::{TimeDelta, Utc};
 use firstlight_model::{Failure, JobId, NodeId};
 use firstlight_protocol::{JobState, successor};
 use firstlight_storage::meta::Version;
-use firstlight_transport::Trouble;
+use firstlight_transport::PeerFailure;
 use futures::StreamExt;
 use tokio::time::sleep;
 
@@ -142,8 +142,8 @@ async fn look_after(context: &Arc<Context>, job: JobId, hint: Stored<Hint>) -> R
 async fn is_absent(context: &Context, job: JobId, coordinator: NodeId) -> bool {
     let trouble = context.suspicion.suspects().borrow().get(&coordinator).copied();
     match trouble {
-        Some(Trouble::Gone) => true,
-        Some(Trouble::Silent) => suspicion::is_borne_out(context, job, coordinator).await,
+        Some(PeerFailure::Gone) => true,
+        Some(PeerFailure::Silent) => suspicion::is_borne_out(context, job, coordinator).await,
         None => false,
     }
 }

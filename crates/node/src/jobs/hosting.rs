@@ -223,7 +223,7 @@ struct JobHost {
 
 impl Host for JobHost {
     fn pause(&self) -> Result<(), Failure> {
-        self.pool.give_way();
+        self.pool.yield_to_foreground();
         match self.ended.iter().any(CancellationToken::is_cancelled) {
             true => Err(Failure::Transient("the job has ended".to_owned())),
             false => Ok(()),

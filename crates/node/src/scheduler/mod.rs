@@ -163,7 +163,7 @@ impl Pool {
 
     /// Called now and then by long computations that cannot be split into steps. If this is background work, the
     /// thread first runs whatever is more urgent, so a large merge never keeps a new query waiting.
-    pub(crate) fn give_way(&self) {
+    pub(crate) fn yield_to_foreground(&self) {
         if !IN_BACKGROUND.get() {
             return;
         }

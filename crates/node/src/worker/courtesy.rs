@@ -29,7 +29,7 @@ impl Courteous {
     }
 
     fn pause(&self) -> Result<()> {
-        self.working.pool().give_way();
+        self.working.pool().yield_to_foreground();
         match self.working.ended.is_cancelled() {
             true => Err(Failure::Transient("the job has ended".to_owned())),
             false => Ok(()),

@@ -16,7 +16,7 @@ const LINGERING_MAX: Duration = Duration::from_secs(20);
 
 impl Working {
     /// Checkpoints each reducer here at its next whole cut, however large, so that its next reducer maps nothing again.
-    pub(crate) async fn save_reduce_tasks(self: Arc<Self>) {
+    pub(crate) async fn checkpoint_reduce_tasks(self: Arc<Self>) {
         let save = async |reduce_task: ReduceTask| {
             let state = loop {
                 let is_held =
@@ -38,7 +38,7 @@ impl Working {
     }
 
     /// Returns once this node has no role in the job, and its successors have taken what they need from it.
-    pub(crate) async fn outlast_roles(self: Arc<Self>) {
+    pub(crate) async fn wait_for_handover(self: Arc<Self>) {
         while self.has_roles() {
             sleep(POLL).await;
         }

@@ -25,7 +25,7 @@ impl Working {
     }
 
     /// Answers with everything kept here that fits within `wanted`, merged into one run.
-    pub(crate) async fn serve_kept(
+    pub(crate) async fn serve_retained_runs(
         self: Arc<Self>,
         asker: NodeId,
         partition: Partition,
