@@ -21,7 +21,7 @@ const POLL: Duration = Duration::from_millis(20);
 
 /// Returns once the node may stop, with the notice that it gave, if it did.
 pub(crate) async fn drain(context: &Context) -> Option<Announcement> {
-    context.draining.cancel();
+    context.lifecycle.draining.cancel();
     if is_deserted(context) {
         return None;
     }

@@ -77,7 +77,7 @@ pub(crate) fn render(context: &Context) -> String {
         ("jobs_taken_over", "Jobs that this node took over from another", metrics.jobs_taken_over.get()),
         ("recoveries", "Times that a job's answers began to wait for a recovery", metrics.recoveries.get()),
         (
-            "task failures",
+            "task_failures",
             "Reports of a role given up here, as for a full or failing disk",
             metrics.task_failures.get(),
         ),
@@ -98,7 +98,7 @@ pub(crate) fn render(context: &Context) -> String {
     }
     for (name, help, level) in [
         ("nodes", "Members of the cluster, as this node sees it", context.membership.members().iter().count()),
-        ("draining", "Whether this node is leaving", usize::from(context.draining.is_cancelled())),
+        ("draining", "Whether this node is leaving", usize::from(context.lifecycle.draining.is_cancelled())),
         ("threads", "Compute threads", context.pool.threads()),
         ("busy_threads", "Compute threads that are at work", context.pool.busy_threads()),
         ("memory_budget_bytes", "What --memory allows", metrics.memory_budget_bytes as usize),

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context as _, bail, ensure};
 use firstlight_compute::budget::Budget;
@@ -17,21 +17,21 @@ use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::{Logs, Streams};
 use firstlight_transport::Exchange;
 use tokio::net::{TcpListener, lookup_host};
-use tokio::runtime::Handle;
-use tokio_util::sync::CancellationToken;
 
 use crate::cluster::access::{self, Access};
 use crate::cluster::catalog::Catalog;
-use crate::cluster::clock::Clock;
+use crate::cluster::clock::{ClusterClock, MonotonicClock};
+use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::lineage::{self, Lineage};
 use crate::cluster::membership::{self, Member, Membership};
 use crate::cluster::quarantine;
 use crate::cluster::records::{Records, persistently};
-use crate::cluster::suspicion::{self, Suspicion};
+use crate::cluster::suspicion::Suspicion;
 use crate::cluster::versions::{self, BUILD};
 use crate::coordinator::{self, Coordinations};
 use crate::jobs::hosting::Hosting;
 use crate::jobs::job::Jobs;
+use crate::jobs::loader::ProgramLoader;
 use crate::metrics::Metrics;
 use crate::scheduler::Pool;
 use crate::streams::ingest::Intake;
@@ -49,36 +49,35 @@ pub struct Node {
 }
 
 /// What every part of a node can reach.
+///
+/// Every field is a handle that is cheap to clone, so that a part can be given just the ones that it uses.
 pub(crate) struct Context {
     pub(crate) id: NodeId,
     pub(crate) name: String,
-    pub(crate) access: Access,
-    pub(crate) load: api::Load,
+    pub(crate) access: Arc<Access>,
+    pub(crate) load: Arc<api::Load>,
     pub(crate) max_jobs: usize,
     pub(crate) membership: Membership,
-    pub(crate) suspicion: Suspicion,
-    pub(crate) catalog: Catalog,
+    pub(crate) suspicion: Arc<Suspicion>,
+    pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
-    pub(crate) intake: Intake,
-    pub(crate) clock: Clock,
-    pub(crate) records: Records,
+    pub(crate) intake: Arc<Intake>,
+    pub(crate) clock: MonotonicClock,
+    pub(crate) cluster_clock: ClusterClock,
+    pub(crate) records: Arc<Records>,
     pub(crate) exchange: Exchange,
     pub(crate) pool: Pool,
-    pub(crate) inflow: Inflow,
+    pub(crate) inflow: Arc<Inflow>,
     pub(crate) space: RunStore,
     pub(crate) places: Places,
-    pub(crate) hosting: Hosting,
-    pub(crate) jobs: Jobs,
-    pub(crate) workers: Workers,
-    pub(crate) coordinations: Coordinations,
-    pub(crate) metrics: Metrics,
+    pub(crate) loader: ProgramLoader,
+    pub(crate) jobs: Arc<Jobs>,
+    pub(crate) workers: Arc<Workers>,
+    pub(crate) coordinations: Arc<Coordinations>,
+    pub(crate) metrics: Arc<Metrics>,
     /// Each submit that is under way holds a clone, by which they are counted.
     pub(crate) submitting: Arc<()>,
-    started: Instant,
-    runtime: Handle,
-    /// Cancelled once the node has been asked to leave.
-    pub(crate) draining: CancellationToken,
-    pub(crate) stopping: CancellationToken,
+    pub(crate) lifecycle: Lifecycle,
 }
 
 impl Node {
@@ -106,7 +105,17 @@ impl Node {
         let places = Places::open(&settings.allow_output)?;
         let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
         let budget = Budget::new(settings.memory.as_u64());
-        let hosting = Hosting::open(programs, &settings.dir, limits.threads, budget.clone())?;
+        let lifecycle = Lifecycle::on_current_runtime();
+        let hosting = Hosting::open(
+            programs,
+            &settings.dir,
+            limits.threads,
+            budget.clone(),
+            settings.name.clone(),
+            lifecycle.stopping.clone(),
+            space.clone(),
+            store.clone(),
+        )?;
 
         let access = Access::open(meta.clone(), settings.first_token_digest()).await?;
         let id = membership::claim_id(&meta, &settings.name).await?;
@@ -128,39 +137,51 @@ impl Node {
             Arc::new(Streams::new(meta.clone(), store.clone(), open_logs(&settings)?, settings.stream_bytes()));
         let stream_listings = persistently(|| streams.watch()).await?;
 
+        let clock = MonotonicClock::start();
+        let catalog =
+            Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), settings.decoded_bytes(), cache));
+        let records = Arc::new(Records::open(meta, store.clone()).await?);
+        let pool = Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?;
+        let loader = ProgramLoader {
+            catalog: catalog.clone(),
+            streams: streams.clone(),
+            store,
+            space: space.clone(),
+            pool: pool.clone(),
+            hosting: Arc::new(hosting),
+        };
+
         let context = Arc::new(Context {
             id,
             name: settings.name.clone(),
-            access,
-            load: api::Load::default(),
+            access: Arc::new(access),
+            load: Arc::default(),
             max_jobs: settings.max_jobs,
+            suspicion: Arc::new(Suspicion::new(membership.clone(), exchange.clone())),
+            cluster_clock: ClusterClock::new(clock, membership.clone(), exchange.clone()),
             membership,
-            suspicion: Suspicion::default(),
-            catalog: Catalog::new(meta.clone(), store.clone(), streams.clone(), settings.decoded_bytes(), cache),
+            catalog,
             streams,
-            intake: Intake::new(settings.stream_bytes() / 4, limits.threads),
-            clock: Clock::default(),
-            records: Records::open(meta, store).await?,
+            intake: Arc::new(Intake::new(settings.stream_bytes() / 4, limits.threads)),
+            clock,
+            records,
             exchange,
-            pool: Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?,
-            inflow: Inflow::new(limits.threads),
+            pool,
+            inflow: Arc::new(Inflow::new(limits.threads)),
             space,
             places,
-            hosting,
-            jobs: Jobs::default(),
-            workers: Workers::default(),
-            coordinations: Coordinations::default(),
-            metrics: Metrics::new(&settings),
+            loader,
+            jobs: Arc::default(),
+            workers: Arc::default(),
+            coordinations: Arc::default(),
+            metrics: Arc::new(Metrics::new(&settings)),
             submitting: Arc::default(),
-            started: Instant::now(),
-            runtime: Handle::current(),
-            draining: CancellationToken::new(),
-            stopping: CancellationToken::new(),
+            lifecycle,
         });
         if settings.has_room_for_a_shuffle_thread() {
             context.pool.start_shuffle_thread().context("cannot start the compute threads")?;
         }
-        let (stopping, watched) = (context.stopping.clone(), lineage.clone());
+        let (stopping, watched) = (context.lifecycle.stopping.clone(), lineage.clone());
         context.spawn(async move {
             watched.broken().await;
             stopping.cancel();
@@ -168,7 +189,7 @@ impl Node {
         context.spawn(router::route(context.clone(), incoming));
         context.spawn(lineage::keep_beating(context.clone(), lineage.clone()));
         context.spawn(quarantine::record_alarms(context.clone(), budget));
-        context.spawn(suspicion::keep_watch(context.clone()));
+        context.spawn(context.suspicion.clone().keep_watch(context.pool.clone()));
         context.spawn(coordinator::take_over_orphans(context.clone()));
         context.spawn(coordinator::sweep_leftovers(context.clone()));
         context.spawn(collection::collect_garbage(context.clone(), settings.retention));
@@ -189,7 +210,7 @@ impl Node {
 
     /// Completes once an operator has asked for this node to be drained.
     pub async fn asked_to_drain(&self) {
-        self.context.draining.cancelled().await;
+        self.context.lifecycle.draining.cancelled().await;
         // An idle node could otherwise be gone before its reply to the operator is.
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
@@ -206,9 +227,9 @@ impl Node {
 
     /// Stops at once, as a crash would, except that the others need not wait for its lease to run out.
     pub async fn shutdown(self) {
-        self.context.stopping.cancel();
+        self.context.lifecycle.stopping.cancel();
         self.context.pool.stop();
-        self.context.hosting.pool.stop();
+        self.context.loader.hosting.pool.stop();
         tokio::join!(self.lease.withdraw(), self.lineage.beat_before_exit());
         if let Some(notice) = self.notice {
             notice.withdraw().await;
@@ -219,17 +240,17 @@ impl Node {
 impl Context {
     /// The protocol's clock. Setting the date does not move it.
     pub(crate) fn now(&self) -> Time {
-        self.started.elapsed()
+        self.clock.now()
     }
 
     /// Whether chores that one node does for all are this node's.
     pub(crate) fn is_first_member(&self) -> bool {
-        self.membership.members().iter().next().is_some_and(|first| first.id == self.id)
+        self.membership.is_first_member()
     }
 
     /// Runs `task` on the network runtime, until it ends or the node stops.
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtime.spawn(self.stopping.clone().run_until_cancelled_owned(task));
+        self.lifecycle.spawn(task);
     }
 }
 

@@ -44,7 +44,7 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
         Request::Testify(suspect) => context.spawn(call.reply(encode(&context.suspicion.is_suspected(suspect)))),
         Request::Load => context.spawn(call.reply(encode(&load::here(context, job)))),
         Request::Drain => {
-            context.draining.cancel();
+            context.lifecycle.draining.cancel();
             context.spawn(call.reply(ACKNOWLEDGEMENT));
         }
         Request::IsConflict { stream, partition, offset } => {

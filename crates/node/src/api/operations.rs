@@ -42,7 +42,7 @@ pub(super) async fn health() -> &'static str {
 /// Whether to send clients here. Anyone may ask, so the reply gives no particulars.
 #[utoipa::path(get, path = "/readyz", responses((status = OK, body = String), (status = 503, body = String)))]
 pub(super) async fn readiness(State(context): Node) -> (StatusCode, &'static str) {
-    if context.draining.is_cancelled() {
+    if context.lifecycle.draining.is_cancelled() {
         return (StatusCode::SERVICE_UNAVAILABLE, "draining\n");
     }
     match context.membership.is_alive(context.id).await {

@@ -67,7 +67,7 @@ pub(super) async fn as_arrow(
 
     let own_rows = answer.rows.decode()?;
     // An event that holds no rows of its own may not say what the columns are.
-    let schema = if own_rows.num_columns() > 0 { own_rows.schema() } else { job.schema(&context).await? };
+    let schema = if own_rows.num_columns() > 0 { own_rows.schema() } else { job.schema(&context.loader).await? };
     let metadata = HashMap::from([
         ("exact".to_owned(), is_exact.to_string()),
         ("coverage".to_owned(), answer.coverage.to_string()),

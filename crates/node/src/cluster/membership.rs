@@ -73,9 +73,10 @@ impl Members {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Membership {
     meta: MetaStore,
-    me: Member,
+    me: Arc<Member>,
     members: watch::Receiver<Arc<Members>>,
 }
 
@@ -100,13 +101,30 @@ impl Membership {
         tokio::spawn(async move {
             while listings.changed().await.is_ok() && sender.send(digest(&listings.borrow_and_update())).is_ok() {}
         });
-        Ok((Membership { meta: meta.clone(), me: me.clone(), members }, lease))
+        Ok((Membership { meta: meta.clone(), me: Arc::new(me.clone()), members }, lease))
     }
 
     /// Tells every node that this one is leaving. It has a key of its own, so that the lease is never let go of.
     pub(crate) async fn give_notice(&self) -> Result<Announcement, Failure> {
-        let (key, me) = (format!("{}-leaving", key_of(self.me.id)), Member { is_leaving: true, ..self.me.clone() });
+        let (key, me) =
+            (format!("{}-leaving", key_of(self.me.id)), Member { is_leaving: true, ..Member::clone(&self.me) });
         self.meta.announce(&key, encode(&me), DEFAULT_TTL).await
+    }
+
+    /// This node's id.
+    pub(crate) fn id(&self) -> NodeId {
+        self.me.id
+    }
+
+    /// This node's name, as its operator gave it.
+    pub(crate) fn name(&self) -> &str {
+        &self.me.name
+    }
+
+    /// Whether this node is the one to do the chores that one node does for the whole cluster. Views of the membership
+    /// lag, so two nodes may both think so for a moment, and every such chore must be safe to run twice.
+    pub(crate) fn is_first_member(&self) -> bool {
+        self.members().iter().next().is_some_and(|first| first.id == self.me.id)
     }
 
     /// The members, as of a moment ago.

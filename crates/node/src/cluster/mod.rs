@@ -4,6 +4,7 @@ pub(crate) mod access;
 pub(crate) mod catalog;
 pub(crate) mod clock;
 pub(crate) mod copies;
+pub(crate) mod lifecycle;
 pub(crate) mod lineage;
 pub(crate) mod load;
 pub(crate) mod membership;

@@ -8,14 +8,15 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use firstlight_model::{JobId, NodeId};
-use firstlight_transport::PeerFailure;
+use firstlight_transport::{Exchange, PeerFailure};
 use futures::future::join_all;
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::cluster::membership::Membership;
 use crate::cluster::wire::{Request, decode, encode};
-use crate::node::Context;
+use crate::scheduler::Pool;
 
 const PERIOD: Duration = Duration::from_millis(100);
 
@@ -32,13 +33,18 @@ const CLOCK_TICK: Duration = Duration::from_millis(10);
 /// The peers that do not respond.
 pub(crate) type Suspects = Arc<BTreeMap<NodeId, PeerFailure>>;
 
-#[derive(Default)]
 pub(crate) struct Suspicion {
+    membership: Membership,
+    exchange: Exchange,
     suspects: watch::Sender<Suspects>,
     slowdown: AtomicU32,
 }
 
 impl Suspicion {
+    pub(crate) fn new(membership: Membership, exchange: Exchange) -> Suspicion {
+        Suspicion { membership, exchange, suspects: watch::Sender::default(), slowdown: AtomicU32::new(0) }
+    }
+
     pub(crate) fn suspects(&self) -> watch::Receiver<Suspects> {
         self.suspects.subscribe()
     }
@@ -51,38 +57,40 @@ impl Suspicion {
     pub(crate) fn slowdown(&self) -> u32 {
         self.slowdown.load(Relaxed)
     }
-}
 
-pub(crate) async fn keep_watch(context: Arc<Context>) {
-    let mut gauge = Gauge::default();
-    let (mut looked_at, mut used) = (Instant::now(), processor_time());
-    loop {
-        sleep(PERIOD).await;
-        let suspects = Arc::new(context.exchange.unresponsive());
-        context.suspicion.suspects.send_if_modified(|known| std::mem::replace(known, suspects) != *known);
+    pub(crate) async fn keep_watch(self: Arc<Self>, pool: Pool) {
+        let mut gauge = Gauge::default();
+        let (mut looked_at, mut used) = (Instant::now(), processor_time());
+        loop {
+            sleep(PERIOD).await;
+            let suspects = Arc::new(self.exchange.unresponsive());
+            self.suspects.send_if_modified(|known| std::mem::replace(known, suspects) != *known);
 
-        let elapsed = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
-        if let (Some(before), Some(now)) = (std::mem::replace(&mut used, processor_time()), used) {
-            gauge.add(elapsed, context.pool.busy_threads() as u32, now.saturating_sub(before));
-            context.suspicion.slowdown.store(gauge.slowdown(), Relaxed);
+            let elapsed = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
+            if let (Some(before), Some(now)) = (std::mem::replace(&mut used, processor_time()), used) {
+                gauge.add(elapsed, pool.busy_threads() as u32, now.saturating_sub(before));
+                self.slowdown.store(gauge.slowdown(), Relaxed);
+            }
         }
     }
-}
 
-/// Whether most of a few other nodes reply, and one of them cannot reach `suspect` either. If not, it may be this node
-/// that is cut off.
-pub(crate) async fn is_borne_out(context: &Context, job: JobId, suspect: NodeId) -> bool {
-    let suspects = context.suspicion.suspects.borrow().clone();
-    let mut others = context.membership.members().ids();
-    others.retain(|node| ![context.id, suspect].contains(node) && suspects.get(node) != Some(&PeerFailure::Gone));
-    others.shuffle(&mut rand::rng());
-    others.truncate(WITNESSES);
-    let ask = async |witness| {
-        let mut call = context.exchange.call(witness, job, encode(&Request::Testify(suspect)));
-        decode::<bool>(&timeout(WITNESS_WAIT, call.recv()).await.ok()?.ok()??).ok()
-    };
-    let replies: Vec<bool> = join_all(others.clone().into_iter().map(ask)).await.into_iter().flatten().collect();
-    2 * replies.len() > others.len() && replies.contains(&true)
+    /// Whether most of a few other nodes reply, and one of them cannot reach `suspect` either. If not, it may be this node
+    /// that is cut off.
+    pub(crate) async fn is_confirmed_by_peers(&self, job: JobId, suspect: NodeId) -> bool {
+        let suspects = self.suspects.borrow().clone();
+        let mut others = self.membership.members().ids();
+        others.retain(|node| {
+            ![self.membership.id(), suspect].contains(node) && suspects.get(node) != Some(&PeerFailure::Gone)
+        });
+        others.shuffle(&mut rand::rng());
+        others.truncate(WITNESSES);
+        let ask = async |witness| {
+            let mut call = self.exchange.call(witness, job, encode(&Request::Testify(suspect)));
+            decode::<bool>(&timeout(WITNESS_WAIT, call.recv()).await.ok()?.ok()??).ok()
+        };
+        let replies: Vec<bool> = join_all(others.clone().into_iter().map(ask)).await.into_iter().flatten().collect();
+        2 * replies.len() > others.len() && replies.contains(&true)
+    }
 }
 
 /// The processor time that recent work wanted, and what it got. An idle node keeps its last reading.

@@ -379,12 +379,12 @@ async fn finish(
     if !job.answers_at(&commit) {
         return Ok(Made::NOTHING);
     }
-    let program = persistently(|| job.program(&context)).await?;
+    let program = persistently(|| job.program(&context.loader)).await?;
     // It may write the job's output, and a disk's hiccup must not cost the whole job.
     let attempt = || {
         let (program, partial_results, reach) = (program.clone(), partial_results.clone(), coverage_of(&commit));
-        job.pool(&context)
-            .run_task(Priority::Quick, job.account(&context), move || program.finish(&partial_results, &reach))
+        job.pool(&context.loader)
+            .run_task(Priority::Quick, job.account(&context.loader), move || program.finish(&partial_results, &reach))
     };
     let mut finished = match persistently(attempt).await {
         Err(Failure::Permanent(why)) if !commit.complete => {

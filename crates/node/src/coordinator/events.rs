@@ -17,7 +17,7 @@ use crate::scheduler::Priority;
 pub(super) type Answer = api::Answer<ArrowRows>;
 
 pub(crate) async fn started_event(context: &Context, job: &Job, coordinator: String) -> Result<EncodedEvent, Failure> {
-    let schema = job.schema(context).await?;
+    let schema = job.schema(&context.loader).await?;
     let fields = schema.fields().iter();
     let columns =
         fields.map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) }).collect();

@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use super::{Claim, Input};
 use crate::cluster::records::{Hint, Stored};
-use crate::cluster::{suspicion, versions};
+use crate::cluster::versions;
 use crate::jobs::job::summary;
 use crate::jobs::output;
 use crate::node::Context;
@@ -143,7 +143,7 @@ async fn is_absent(context: &Context, job: JobId, coordinator: NodeId) -> bool {
     let trouble = context.suspicion.suspects().borrow().get(&coordinator).copied();
     match trouble {
         Some(PeerFailure::Gone) => true,
-        Some(PeerFailure::Silent) => suspicion::is_borne_out(context, job, coordinator).await,
+        Some(PeerFailure::Silent) => context.suspicion.is_confirmed_by_peers(job, coordinator).await,
         None => false,
     }
 }

@@ -17,7 +17,7 @@ use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use chrono::{SecondsFormat, Utc};
 use firstlight_compute::Program;
-use firstlight_compute::budget::Budget;
+use firstlight_compute::budget::{Account, Budget};
 use firstlight_compute::runs::RunStore;
 use firstlight_compute::windows::PaneProgram;
 use firstlight_model::{Code, Commands, Failure, JobId, Plan, Source, UserProgram, Work};
@@ -29,12 +29,11 @@ use futures::{Stream, StreamExt};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use crate::cluster::catalog::Catalog;
 use crate::cluster::copies;
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::job::Job;
-use crate::node::Context;
 use crate::scheduler::{Pool, Priority};
-use crate::streams::continuous::Wanted;
 
 pub(crate) const FILES: &str = "files";
 
@@ -49,15 +48,24 @@ pub(crate) struct Hosting {
     pub(crate) pool: Pool,
     registry: Registry,
     scratch: PathBuf,
+    node_name: String,
+    stopping: CancellationToken,
+    space: RunStore,
+    store: SharedStore,
 }
 
 impl Hosting {
     /// Removes the scratch files of the node's last life.
+    #[expect(clippy::too_many_arguments)]
     pub(crate) fn open(
         registry: Registry,
         node_folder: &Path,
         threads: usize,
         budget: Budget,
+        node_name: String,
+        stopping: CancellationToken,
+        space: RunStore,
+        store: SharedStore,
     ) -> anyhow::Result<Hosting> {
         let scratch = std::path::absolute(node_folder)?.join("programs");
         // What cannot be removed is in nobody's way: each task's folder has a new name.
@@ -70,88 +78,86 @@ impl Hosting {
             pool: Pool::start(threads, budget).context("cannot start the threads for programs")?,
             registry,
             scratch,
+            node_name,
+            stopping,
+            space,
+            store,
         })
     }
-}
 
-/// Pins a program's input as it is now, stores its files, and plans it.
-pub(crate) async fn plan(
-    context: &Context,
-    mut program: UserProgram,
-    files: BTreeMap<String, String>,
-    request: Request,
-    wanted: Option<&Wanted>,
-) -> Result<Plan, Failure> {
-    if let Code::Commands(commands) = &mut program.code {
-        check_text(commands)?;
-        commands.files = store_files(context.records.store(), files).await?;
+    /// Pins a program's input as it is now, stores its files, and plans it.
+    pub(crate) async fn plan(
+        &self,
+        catalog: &Catalog,
+        mut program: UserProgram,
+        files: BTreeMap<String, String>,
+        request: Request,
+        stream: Option<&firstlight_storage::streams::Stream>,
+    ) -> Result<Plan, Failure> {
+        if let Code::Commands(commands) = &mut program.code {
+            check_text(commands)?;
+            commands.files = store_files(&self.store, files).await?;
+        }
+        let table = match (&program.input, stream) {
+            (_, Some(stream)) => Arc::new(Table::without_rows((**stream.schema()).clone())?),
+            (Source::Lines(path), None) => catalog.lines(path.clone()).await?,
+            (input, None) => {
+                let name = input.name().to_owned();
+                let unknown =
+                    || Failure::Permanent(format!("there is no table {name}; `firstlight table add` adds one"));
+                catalog.latest(vec![name.clone()]).await?.into_values().next().ok_or_else(unknown)?
+            }
+        };
+        self.registry.plan(program, &table, &request)
     }
-    let table = match (&program.input, wanted) {
-        (_, Some(wanted)) => Arc::new(Table::without_rows((**wanted.stream.schema()).clone())?),
-        (Source::Lines(path), None) => context.catalog.lines(path.clone()).await?,
-        (input, None) => {
-            let name = input.name().to_owned();
-            let unknown = || Failure::Permanent(format!("there is no table {name}; `firstlight table add` adds one"));
-            context.catalog.latest(vec![name.clone()]).await?.into_values().next().ok_or_else(unknown)?
-        }
-    };
-    context.hosting.registry.plan(program, &table, &request)
-}
 
-/// The code of a job that runs `program`.
-pub(crate) async fn load(
-    context: &Context,
-    job: &Job,
-    program: &UserProgram,
-    tables: Tables,
-) -> Result<Arc<dyn Program>, Failure> {
-    let no_input = || Failure::Permanent("the job's plan has no input; submit it again".to_owned());
-    let (files, setup) = prepare(context, job, program, tables.into_values().next().ok_or_else(no_input)?).await?;
-    let (registry, program) = (context.hosting.registry.clone(), program.clone());
-    context
-        .hosting
-        .pool
-        .run_task(Priority::Quick, job.account(context), move || registry.load(&program, &files, setup))
-        .await
-}
+    /// The code of a job that runs `program`.
+    pub(crate) async fn load(
+        &self,
+        job: &Job,
+        account: Account,
+        program: &UserProgram,
+        tables: Tables,
+    ) -> Result<Arc<dyn Program>, Failure> {
+        let no_input = || Failure::Permanent("the job's plan has no input; submit it again".to_owned());
+        let (files, setup) = self.prepare(job, program, tables.into_values().next().ok_or_else(no_input)?).await?;
+        let (registry, program) = (self.registry.clone(), program.clone());
+        self.pool.run_task(Priority::Quick, account, move || registry.load(&program, &files, setup)).await
+    }
 
-/// The same for a continuous job, whose stream has the columns of `table`.
-pub(crate) async fn load_per_window(
-    context: &Context,
-    job: &Job,
-    program: &UserProgram,
-    table: Arc<Table>,
-) -> Result<Arc<dyn PaneProgram>, Failure> {
-    let (files, setup) = prepare(context, job, program, table).await?;
-    Registry::load_per_window(program, &files, setup)
-}
+    /// The same for a continuous job, whose stream has the columns of `table`.
+    pub(crate) async fn load_per_window(
+        &self,
+        job: &Job,
+        program: &UserProgram,
+        table: Arc<Table>,
+    ) -> Result<Arc<dyn PaneProgram>, Failure> {
+        let (files, setup) = self.prepare(job, program, table).await?;
+        Registry::load_per_window(program, &files, setup)
+    }
 
-async fn prepare(
-    context: &Context,
-    job: &Job,
-    program: &UserProgram,
-    table: Arc<Table>,
-) -> Result<(Files, Setup), Failure> {
-    let store = context.records.store();
-    let files = match &program.code {
-        Code::Commands(Commands { files: Some(digest), .. }) => {
-            let gone = || Failure::Permanent("the job's files are gone from the store; submit it again".to_owned());
-            decode(&copies::get(store, &files_name(digest)).await?.ok_or_else(gone)?)?
-        }
-        _ => Files::new(),
-    };
-    let host = Arc::new(JobHost {
-        job: job.id,
-        node: context.name.clone(),
-        ended: [job.ended.clone(), context.stopping.clone()],
-        pool: context.hosting.pool.clone(),
-        space: context.space.clone(),
-        scratch: context.hosting.scratch.clone(),
-        store: store.clone(),
-        runtime: Handle::current(),
-        logged_bytes: AtomicUsize::new(0),
-    });
-    Ok((files, Setup { plan: job.plan.clone(), input: Reader::new(table, &program.input)?, host }))
+    async fn prepare(&self, job: &Job, program: &UserProgram, table: Arc<Table>) -> Result<(Files, Setup), Failure> {
+        let store = &self.store;
+        let files = match &program.code {
+            Code::Commands(Commands { files: Some(digest), .. }) => {
+                let gone = || Failure::Permanent("the job's files are gone from the store; submit it again".to_owned());
+                decode(&copies::get(store, &files_name(digest)).await?.ok_or_else(gone)?)?
+            }
+            _ => Files::new(),
+        };
+        let host = Arc::new(JobHost {
+            job: job.id,
+            node: self.node_name.clone(),
+            ended: [job.ended.clone(), self.stopping.clone()],
+            pool: self.pool.clone(),
+            space: self.space.clone(),
+            scratch: self.scratch.clone(),
+            store: store.clone(),
+            runtime: Handle::current(),
+            logged_bytes: AtomicUsize::new(0),
+        });
+        Ok((files, Setup { plan: job.plan.clone(), input: Reader::new(table, &program.input)?, host }))
+    }
 }
 
 /// A job's log so far, the oldest entry first.

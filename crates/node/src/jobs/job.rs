@@ -5,23 +5,18 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::datatypes::SchemaRef;
 use firstlight_compute::budget::Account;
-use firstlight_compute::{Coverage, Program, ResultSpill};
+use firstlight_compute::{Coverage, Program};
 use firstlight_model::api::JobSummary;
-use firstlight_model::{Failure, JobId, Plan, Work};
+use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Commit, Ending, JobSpec, JobState};
-use firstlight_sql as sql;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::membership::Members;
 use crate::cluster::quarantine::Statement;
-use crate::cluster::records::result_spill_prefix;
-use crate::jobs::hosting;
-use crate::node::Context;
-use crate::scheduler::{Pool, Priority};
-use crate::streams::continuous;
+use crate::jobs::loader::ProgramLoader;
+use crate::scheduler::Pool;
 
 pub(crate) struct Job {
     pub(crate) id: JobId,
@@ -35,51 +30,28 @@ pub(crate) struct Job {
 
 impl Job {
     /// The job's code, which is loaded when it is first needed.
-    pub(crate) async fn program(&self, context: &Context) -> Result<Arc<dyn Program>, Failure> {
-        let load = async || {
-            let plan = self.plan.clone();
-            let tables = self.tables(context).await?;
-            if let Some(continuous) = &self.plan.continuous {
-                return continuous::load(context, self, continuous, tables).await;
-            }
-            match &self.plan.work {
-                Work::Sql(_) => {
-                    let (space, store) = (context.space.clone(), context.records.store().clone());
-                    let result_spill =
-                        ResultSpill { space, store, prefix: result_spill_prefix(self), runtime: Handle::current() };
-                    let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
-                    let load = move || sql::load(&plan, &tables, &result_spill);
-                    context.pool.run_reading(Priority::Of(self.id), self.account(context), may_wait, load).await
-                }
-                Work::Program(program) => hosting::load(context, self, program, tables).await,
-            }
-        };
-        self.program.get_or_try_init(load).await.cloned()
+    pub(crate) async fn program(&self, loader: &ProgramLoader) -> Result<Arc<dyn Program>, Failure> {
+        self.program.get_or_try_init(|| loader.load(self)).await.cloned()
     }
 
     /// The columns of its answer. A query is not loaded for this: loading runs its subqueries, which may never end, and
     /// a client must learn the job's id to cancel it, and must be able to watch a job that was cancelled.
-    pub(crate) async fn schema(&self, context: &Context) -> Result<SchemaRef, Failure> {
+    pub(crate) async fn schema(&self, loader: &ProgramLoader) -> Result<SchemaRef, Failure> {
         if self.program.initialized() || self.plan.work.is_foreign() || self.plan.continuous.is_some() {
-            return Ok(self.program(context).await?.schema());
+            return Ok(self.program(loader).await?.schema());
         }
-        let (plan, tables) = (self.plan.clone(), self.tables(context).await?);
-        context.pool.run_task(Priority::Quick, self.account(context), move || sql::schema_of_plan(&plan, &tables)).await
-    }
-
-    async fn tables(&self, context: &Context) -> Result<sql::Tables, Failure> {
-        context.catalog.pinned(self.plan.sampled.iter().chain(&self.plan.whole).cloned().collect()).await
+        loader.schema_of_query(self).await
     }
 
     /// What its working memory on this node is charged to.
-    pub(crate) fn account(&self, context: &Context) -> Account {
-        let open = || Statement::new(&self.plan.user, &self.plan.work.to_string()).account(context, Some(self.id));
+    pub(crate) fn account(&self, loader: &ProgramLoader) -> Account {
+        let open = || Statement::new(&self.plan.user, &self.plan.work.to_string()).account(&loader.pool, Some(self.id));
         self.account.get_or_init(open).clone()
     }
 
     /// Users' programs have threads of their own, so that one that hangs holds up no query.
-    pub(crate) fn pool<'a>(&self, context: &'a Context) -> &'a Pool {
-        if self.plan.work.is_foreign() { &context.hosting.pool } else { &context.pool }
+    pub(crate) fn pool<'a>(&self, loader: &'a ProgramLoader) -> &'a Pool {
+        if self.plan.work.is_foreign() { &loader.hosting.pool } else { &loader.pool }
     }
 
     #[cfg(test)]

@@ -4,5 +4,6 @@ pub(crate) mod event;
 pub(crate) mod follow;
 pub(crate) mod hosting;
 pub(crate) mod job;
+pub(crate) mod loader;
 pub(crate) mod output;
 pub(crate) mod submit;

@@ -18,7 +18,7 @@ use crate::cluster::records::{Halt, RequestDigest};
 use crate::cluster::wire::{Message, encode};
 use crate::coordinator::{Claim, Subscription};
 use crate::jobs::job::Job;
-use crate::jobs::{hosting, output};
+use crate::jobs::output;
 use crate::node::Context;
 use crate::scheduler::Priority;
 use crate::streams::continuous::{self, Wanted};
@@ -72,7 +72,7 @@ pub(crate) async fn submit(
     submission: Submission,
     abandoned: &CancellationToken,
 ) -> Result<Accepted, SubmitError> {
-    if context.draining.is_cancelled() {
+    if context.lifecycle.draining.is_cancelled() {
         return Err(Failure::Transient(format!("node {} is draining; submit to another", context.name)).into());
     }
     let _submitting = context.submitting.clone();
@@ -218,7 +218,14 @@ async fn plan(context: &Context, job: JobId, user: &str, mut submission: Submiss
         Submission { sql: None, program: Some(program), files, options } => {
             let request = request(context, user, String::new(), options)?;
             let wanted = Wanted::by_program(context, &program.input).await?;
-            (hosting::plan(context, program, files, request, wanted.as_ref()).await?, wanted)
+            (
+                context
+                    .loader
+                    .hosting
+                    .plan(&context.catalog, program, files, request, wanted.as_ref().map(|wanted| &*wanted.stream))
+                    .await?,
+                wanted,
+            )
         }
         _ => return Err(Failure::Permanent("give either `sql` or `program`; docs/api.md has the shapes".to_owned())),
     };
@@ -265,10 +272,10 @@ async fn with_tables<T: Send + 'static>(
     planner: fn(&Request, &Tables) -> Result<T, Failure>,
 ) -> Result<(T, Option<Wanted>), Failure> {
     let statement = Statement::new(&request.user, &request.sql);
-    let account = statement.account(context, None);
+    let account = statement.account(&context.pool, None);
     let parsing =
         context.pool.run_task(Priority::Quick, account.clone(), || Ok((sql::sources(&request.sql)?, request)));
-    let ((names, call), request) = statement.unless_quarantined(context, parsing).await?;
+    let ((names, call), request) = statement.unless_quarantined(&context.records, parsing).await?;
     let looking_up = || async {
         let mut tables = context.catalog.latest(names.clone()).await?;
         continuous::add_tables(context, &names, &mut tables).await.map(|()| tables)
@@ -284,8 +291,10 @@ async fn with_tables<T: Send + 'static>(
         let (request, tables) = (Request { skip_planning_sample, ..request.clone() }, tables.clone());
         let task =
             move || budget::within(PLANNING_TIME_MAX, || planner(&request, &tables))?.ok_or_else(too_intricate)?;
-        statement
-            .unless_quarantined(context, context.pool.run_reading(Priority::Quick, account.clone(), may_wait, task))
+        statement.unless_quarantined(
+            &context.records,
+            context.pool.run_reading(Priority::Quick, account.clone(), may_wait, task),
+        )
     };
     let hastily = async {
         sleep(PILOT_WAIT).await;

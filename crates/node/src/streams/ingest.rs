@@ -50,7 +50,7 @@ pub(crate) async fn append(
     let appending = tokio::spawn(async move {
         let Some(stream) = context.streams.for_ingest(&name).await? else { return Ok(Appended::NoSuchStream) };
         let parser = context.intake.parsers.acquire().await;
-        let (arrival, parsed) = (context.cluster_time().await?, stream.clone());
+        let (arrival, parsed) = (context.cluster_clock.now().await?, stream.clone());
         let batch =
             tokio::task::spawn_blocking(move || parsed.parse(&key, arrival, &lines)).await.map_err(stopped)??;
         drop(parser);

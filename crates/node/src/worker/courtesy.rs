@@ -19,7 +19,7 @@ pub(super) struct Courteous {
 
 impl Working {
     pub(super) async fn program(self: &Arc<Self>) -> Result<Courteous> {
-        Ok(Courteous { program: self.job.program(&self.context).await?, working: self.clone() })
+        Ok(Courteous { program: self.job.program(&self.context.loader).await?, working: self.clone() })
     }
 }
 

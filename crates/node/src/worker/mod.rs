@@ -176,7 +176,7 @@ impl Working {
     }
 
     fn pool(&self) -> &Pool {
-        self.job.pool(&self.context)
+        self.job.pool(&self.context.loader)
     }
 
     fn demand(self: &Arc<Self>, worker: &mut Worker<Data>, since_cut: Duration) -> Demand {

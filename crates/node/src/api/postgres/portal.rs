@@ -191,8 +191,9 @@ impl Session<'_> {
             let (context, statement) = (&server.context, quarantine::Statement::new(&world.user, &sql));
             // It blocks, and plans with as deep a stack as any query.
             let answer = move || Ok((catalog::answer(&sql, &world), turn).0);
-            let answering = context.pool.run_reading(Priority::Quick, statement.account(context, None), true, answer);
-            statement.unless_quarantined(context, answering).await?
+            let answering =
+                context.pool.run_reading(Priority::Quick, statement.account(&context.pool, None), true, answer);
+            statement.unless_quarantined(&context.records, answering).await?
         };
         self.unless_stopped(asking).await.map_err(|error| bound.locate(error))
     }

@@ -16,8 +16,9 @@ use firstlight_model::{Failure, JobId};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
-use crate::cluster::records::{Halt, QUARANTINE, persistently};
+use crate::cluster::records::{Halt, QUARANTINE, Records, persistently};
 use crate::node::Context;
+use crate::scheduler::Pool;
 
 /// A thread that raises an alarm cannot wake a task, so alarms are looked for.
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -39,19 +40,19 @@ impl Statement {
     }
 
     /// A new account, whose alarms are blamed on this statement and on its `job`, if it has one yet.
-    pub(crate) fn account(self, context: &Context, job: Option<JobId>) -> Account {
-        context.pool.account().owned_by(Owner { job, statement: self.0 })
+    pub(crate) fn account(self, pool: &Pool, job: Option<JobId>) -> Account {
+        pool.account().owned_by(Owner { job, statement: self.0 })
     }
 
     /// Runs `work`, unless or until the statement is known to bring nodes down.
     pub(crate) async fn unless_quarantined<T>(
         self,
-        context: &Context,
+        records: &Records,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
         tokio::select! {
             biased;
-            reason = context.records.halted(Halt::Statement(self.0)) => {
+            reason = records.halted(Halt::Statement(self.0)) => {
                 let period = humantime::format_duration(QUARANTINE);
                 Err(Failure::Permanent(format!("{reason}. The same statement is refused for up to {period}")))
             }

@@ -130,7 +130,7 @@ async fn table_of(context: &Context, id: JobId, name: &str) -> Result<Option<Arc
         .map(|window_progress| window_progress.published)
         .unwrap_or_default();
     let job = context.jobs.share(id, Arc::new(plan));
-    let schema = job.program(context).await?.schema();
+    let schema = job.program(&context.loader).await?.schema();
 
     let (store, folder) = (context.records.store(), format!("windows/{id}/table/{:016x}", job.plan.nonce));
     let (stored, mut paths) = (store.list(&folder).await?, Vec::new());

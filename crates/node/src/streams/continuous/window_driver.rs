@@ -114,9 +114,11 @@ impl WindowDriver {
         let WindowDriver { context, job, .. } = &*self;
         let finish = async || {
             let (program, partial_results, reach) =
-                (job.program(context).await?, partial_results.clone(), coverage_of(&commit));
-            job.pool(context)
-                .run_task(Priority::Quick, job.account(context), move || program.finish(&partial_results, &reach))
+                (job.program(&context.loader).await?, partial_results.clone(), coverage_of(&commit));
+            job.pool(&context.loader)
+                .run_task(Priority::Quick, job.account(&context.loader), move || {
+                    program.finish(&partial_results, &reach)
+                })
                 .await
         };
         let answers = self.until_done(finish).await?.windows;

@@ -118,7 +118,7 @@ impl Driver<'_> {
             (self.reader, self.last_fed) = (stream.log(*partition).reader(offset)?, Instant::now());
         }
 
-        let clock = post.wait(context.cluster_time())?;
+        let clock = post.wait(context.cluster_clock.now())?;
         let (rows, judged) = builder.finish(position, clock)?;
         let Some(decision) = sequencer.decide(offset, judged, rows.times, clock) else {
             return if sequencer.head().caught_up == caught_up { Ok(()) } else { self.store(None) };
@@ -151,7 +151,7 @@ impl Driver<'_> {
 
     fn probe_if_due(&mut self) -> Result<(), Failure> {
         let post @ Post { context, stream, partition, .. } = self.post;
-        let clock = post.wait(context.cluster_time())?;
+        let clock = post.wait(context.cluster_clock.now())?;
         if self.probing.is_some() {
             return Ok(());
         }

@@ -121,7 +121,7 @@ pub(crate) async fn take_turns(context: Arc<Context>, mut listings: watch::Recei
 }
 
 fn hold(context: &Arc<Context>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
-    let over = context.stopping.child_token();
+    let over = context.lifecycle.stopping.child_token();
     take_up(context, stream, partition, over.clone(), false);
     over.drop_guard()
 }

@@ -16,7 +16,7 @@ use crate::node::Context;
 const STALL: Duration = Duration::from_secs(4);
 
 pub(super) fn stand_by(context: &Arc<Context>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
-    let (node, stream, over) = (context.clone(), stream.clone(), context.stopping.child_token());
+    let (node, stream, over) = (context.clone(), stream.clone(), context.lifecycle.stopping.child_token());
     let guard = over.clone().drop_guard();
     context.spawn(async move {
         while let Some(is_stalled) = over.run_until_cancelled(is_stalled(&stream, partition)).await {

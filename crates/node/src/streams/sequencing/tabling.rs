@@ -22,7 +22,7 @@ const LOOK_PERIOD: Duration = Duration::from_millis(250);
 /// Takes the manifest over, and writes the partition's chunks until this node's turn is over.
 pub(super) fn write(post: &Post) -> Result<(), Failure> {
     let Post { context, stream, partition, .. } = post;
-    let now = || post.wait(context.cluster_time());
+    let now = || post.wait(context.cluster_clock.now());
     // The manifest follows the head, or a sequencer that stands in could not keep it.
     while post.wait(stream.head(*partition))?.is_none_or(|(head, _)| head.sequencer != context.id) {
         std::thread::sleep(LOOK_PERIOD);

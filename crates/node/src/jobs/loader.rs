@@ -1,0 +1,96 @@
+//! Turns a job's stored plan into the [`Program`] that its maps and reducers run.
+//!
+//! Invariant: a program is built only from the plan and the table versions that the plan pins, so every node builds
+//! the same one.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use firstlight_compute::runs::RunStore;
+use firstlight_compute::windows::Windowed;
+use firstlight_compute::{Program, ResultSpill};
+use firstlight_model::{Continuous, Failure, Work};
+use firstlight_sql::{self as sql, Tables, WINDOWED};
+use firstlight_storage::shared::SharedStore;
+use firstlight_storage::streams::Streams;
+use firstlight_storage::tables::Table;
+use tokio::runtime::Handle;
+
+use crate::cluster::catalog::Catalog;
+use crate::cluster::records::result_spill_prefix;
+use crate::jobs::hosting::Hosting;
+use crate::jobs::job::Job;
+use crate::scheduler::{Pool, Priority};
+
+/// What is needed to load a job's program, and the threads that will run it. It is cheap to clone.
+#[derive(Clone)]
+pub(crate) struct ProgramLoader {
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) streams: Arc<Streams>,
+    pub(crate) store: SharedStore,
+    pub(crate) space: RunStore,
+    /// The threads that run SQL. Users' programs run on those of `hosting`.
+    pub(crate) pool: Pool,
+    pub(crate) hosting: Arc<Hosting>,
+}
+
+impl ProgramLoader {
+    /// Loads the job's program. [`Job::program`] calls this once and keeps the outcome.
+    pub(super) async fn load(&self, job: &Job) -> Result<Arc<dyn Program>, Failure> {
+        let tables = self.pinned_tables(job).await?;
+        match (&job.plan.continuous, &job.plan.work) {
+            (Some(continuous), _) => self.load_continuous(job, continuous, tables).await,
+            (None, Work::Sql(_)) => self.load_query(job, tables).await,
+            (None, Work::Program(program)) => self.hosting.load(job, job.account(self), program, tables).await,
+        }
+    }
+
+    /// The columns of a batch query's answer, found without running its subqueries.
+    pub(super) async fn schema_of_query(&self, job: &Job) -> Result<SchemaRef, Failure> {
+        let plan = job.plan.clone();
+        let tables = self.pinned_tables(job).await?;
+        self.pool.run_task(Priority::Quick, job.account(self), move || sql::schema_of_plan(&plan, &tables)).await
+    }
+
+    async fn pinned_tables(&self, job: &Job) -> Result<Tables, Failure> {
+        self.catalog.pinned(job.plan.sampled.iter().chain(&job.plan.whole).cloned().collect()).await
+    }
+
+    async fn load_query(&self, job: &Job, tables: Tables) -> Result<Arc<dyn Program>, Failure> {
+        let plan = job.plan.clone();
+        let result_spill = ResultSpill {
+            space: self.space.clone(),
+            store: self.store.clone(),
+            prefix: result_spill_prefix(job),
+            runtime: Handle::current(),
+        };
+        // Loading reads the tables that are joined whole, and so may wait for an object store.
+        let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
+        let load = move || sql::load(&plan, &tables, &result_spill);
+        self.pool.run_reading(Priority::Of(job.id), job.account(self), may_wait, load).await
+    }
+
+    /// Wraps the code for one window in a program that runs it for every window. `tables` are those that it joins to.
+    async fn load_continuous(
+        &self,
+        job: &Job,
+        &Continuous { stream, windowing, .. }: &Continuous,
+        mut tables: Tables,
+    ) -> Result<Arc<dyn Program>, Failure> {
+        let stream = self.streams.get(stream).await?;
+        let per_window = match &job.plan.work {
+            Work::Sql(sql) => {
+                tables.insert(WINDOWED.to_owned(), sql::table_of_a_window(stream.schema())?);
+                let (sql, plan) = (sql.clone(), job.plan.clone());
+                let may_wait = tables.values().any(|table| table.is_remote());
+                let load = move || sql::load_per_window(&sql, &plan, &tables, windowing);
+                self.pool.run_reading(Priority::Of(job.id), job.account(self), may_wait, load).await?
+            }
+            Work::Program(program) => {
+                let table = Arc::new(Table::without_rows((**stream.schema()).clone())?);
+                self.hosting.load_per_window(job, program, table).await?
+            }
+        };
+        Ok(Arc::new(Windowed::new(per_window, stream, Handle::current(), windowing, self.space.clone())))
+    }
+}
