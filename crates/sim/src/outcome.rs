@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
+use firstlight_model::mix;
 use firstlight_protocol::{JobState, Time};
 use rayon::prelude::*;
 
@@ -45,6 +46,18 @@ impl Outcome {
         self.marks.get(&mark).copied().unwrap_or(0)
     }
 
+    /// A hash of when everything happened. Two runs that differ in any decision almost surely differ in it.
+    fn fingerprint(&self) -> u64 {
+        let times = [&self.struck_at, &self.refreshed_at, &self.mapped_at, &self.published_at];
+        let times = times.into_iter().flatten().chain(&self.ended_at).map(|time| time.as_nanos() as u64);
+        let marks = Mark::ALL.iter().map(|&mark| self.count(mark));
+        let decisions = self
+            .job_state
+            .iter()
+            .flat_map(|state| [state.revision, state.next_map_task, state.commit.seq, state.stats().chunks_rerun]);
+        times.chain(marks).chain(decisions).fold(self.steps, mix)
+    }
+
     /// The longest that the first client waited for more coverage.
     pub fn longest_refresh_gap(&self) -> Duration {
         let previous = [Time::ZERO].into_iter().chain(self.refreshed_at.iter().copied());
@@ -82,6 +95,8 @@ pub struct Survey {
     seeds: u64,
     steps: u64,
     faults: u64,
+    /// The sum of the runs' fingerprints. A refactoring of the protocol must leave it unchanged.
+    fingerprint: u64,
 }
 
 impl Survey {
@@ -91,13 +106,16 @@ impl Survey {
     }
 
     fn of_one(seed: u64) -> Survey {
-        let Outcome { violation, marks, steps, struck_at, .. } = Scenario::random(seed).run();
+        let outcome = Scenario::random(seed).run();
+        let fingerprint = outcome.fingerprint();
+        let Outcome { violation, marks, steps, struck_at, .. } = outcome;
         Survey {
             violations: violation.map(|violation| (violation.check, [(seed, violation)].into())).into_iter().collect(),
             marks: marks.into_keys().map(|mark| (mark, 1)).collect(),
             seeds: 1,
             steps,
             faults: struck_at.len() as u64,
+            fingerprint,
         }
     }
 
@@ -108,6 +126,7 @@ impl Survey {
             seeds: self.seeds + other.seeds,
             steps: self.steps + other.steps,
             faults: self.faults + other.faults,
+            fingerprint: self.fingerprint.wrapping_add(other.fingerprint),
             ..self
         }
     }
@@ -116,6 +135,7 @@ impl Survey {
 impl fmt::Display for Survey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{} seeds, {} steps, {} faults that struck a running job", self.seeds, self.steps, self.faults)?;
+        writeln!(f, "fingerprint {:016x}", self.fingerprint)?;
         for mark in Mark::ALL {
             writeln!(f, "{:>9} {mark:?}", self.marks.get(mark).unwrap_or(&0))?;
         }
