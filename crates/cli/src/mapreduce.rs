@@ -96,7 +96,7 @@ impl MapReduce {
         let commands = Commands {
             steps: vec![step],
             environment: self.env.iter().cloned().collect(),
-            timeout: self.timeout.unwrap_or_else(Commands::usual_timeout),
+            timeout: self.timeout.unwrap_or_else(Commands::default_timeout),
             resident: false,
             files: None,
         };

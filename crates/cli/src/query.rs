@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use firstlight_client::{Client, Events, Kind};
-use firstlight_model::{Options, OutputFormat, Share, Since};
+use firstlight_model::{Fraction, Options, OutputFormat, Since};
 use futures::TryStreamExt;
 use futures::future::{Fuse, FutureExt, try_join_all};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
@@ -37,7 +37,7 @@ pub struct Query {
     every: Duration,
     /// Stop once the intervals are this tight, such as 2%
     #[arg(long, value_name = "SHARE", conflicts_with = "blocking")]
-    until_error: Option<Share>,
+    until_error: Option<Fraction>,
     /// Write the exact answer into this new folder, which appears whole or not at all
     #[arg(long, value_name = "DIR", value_parser = catalog::absolute, conflicts_with = "until_error")]
     output: Option<String>,

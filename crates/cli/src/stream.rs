@@ -84,9 +84,9 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Command::Create { name, remote, schema, time, lateness, partitions, topic, ahead, idle, history } => {
-                let ahead = ahead.unwrap_or_else(StreamDefinition::usual_ahead);
-                let idle = idle.unwrap_or_else(StreamDefinition::usual_idle);
-                let history = history.unwrap_or_else(StreamDefinition::usual_history);
+                let ahead = ahead.unwrap_or_else(StreamDefinition::default_ahead);
+                let idle = idle.unwrap_or_else(StreamDefinition::default_idle);
+                let history = history.unwrap_or_else(StreamDefinition::default_history);
                 let definition = StreamDefinition { schema, time, lateness, partitions, topic, ahead, idle, history };
                 let stream = remote.client()?.create_stream(&name, &definition).await?;
                 warn(&stream);

@@ -46,7 +46,7 @@ pub trait Program: Send + Sync {
     /// Merges pages that stand for different chunks into one, with a single row for each key.
     fn combine(&self, pages: &[Page]) -> Result<Page>;
 
-    /// The code of each stage in the plan's wiring, in order. Most programs have none.
+    /// The code of each stage in the plan's stage_graph, in order. Most programs have none.
     fn stages(&self) -> &[Arc<dyn Stage>] {
         &[]
     }

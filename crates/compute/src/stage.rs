@@ -5,7 +5,7 @@
 //!                  a table ─► stage 0 ══╝                  ══ crosses the exchange
 //! ```
 //!
-//! The plan's [`Wiring`](firstlight_model::Wiring) says what each stage reads. Every stage runs once on each of the
+//! The plan's [`StageGraph`](firstlight_model::StageGraph) says what each stage reads. Every stage runs once on each of the
 //! job's partitions, on one thread, so a job with large stages wants about as many partitions as the cluster has
 //! threads. A *constant* stage, which the state does not reach, runs once, as soon as the job starts. The others run
 //! at every cut, and what they give replaces what they gave at the last.

@@ -31,7 +31,7 @@ pub fn prioritize_scan(scan: Scan, weight: impl Fn(BlockId) -> u64, clues: &Bloc
     let strata = is_by_time.then(|| Strata::new(&clues.expressions, &blocks, &weight).ok().flatten()).flatten();
     let first = strata.filter(|strata| strata.is_by_time).map(|strata| first_chunks(&scan, &take_all, &strata, weight));
     // No interval is given before there are enough sampled blocks, so those go first and give a rough value meanwhile.
-    scan.hastening(&first.unwrap_or_default()).with_take_all(take_all, MIN_BLOCKS)
+    scan.prioritizing(&first.unwrap_or_default()).with_take_all(take_all, MIN_BLOCKS)
 }
 
 /// The strata take turns, and a large one also keeps half its usual pace.

@@ -8,7 +8,7 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Continuous, Scan, Since, UserProgram, Wiring};
+use crate::{Continuous, Scan, Since, StageGraph, UserProgram};
 
 /// Fixes what every chunk of a job yields. Membership decides only *where* a chunk runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ pub struct Plan {
     /// How many partitions the keys are hashed into.
     pub reducers: u32,
     /// The stages between each partition's state and its yield.
-    pub wiring: Wiring,
+    pub stage_graph: StageGraph,
     /// Whether stages spread each group's distinct values over the nodes. It is stored so that all lay them out alike.
     pub has_long_lists: bool,
     /// Chunks of a lower rank also record what they added to each group. Intervals are computed from those records.
@@ -55,7 +55,7 @@ pub enum Work {
 
 impl Work {
     /// Whether the code is a user's, which may block, or may not be deterministic.
-    pub fn is_foreign(&self) -> bool {
+    pub fn is_user_code(&self) -> bool {
         matches!(self, Work::Program(_))
     }
 }
@@ -98,7 +98,7 @@ pub struct Options {
     pub every: Duration,
     /// Stop once the intervals are this tight.
     #[schema(value_type = Option<String>)]
-    pub until_error: Option<Share>,
+    pub until_error: Option<Fraction>,
     /// Overrides the planner's number of maps.
     pub maps: Option<u32>,
     /// Overrides the planner's number of reducers.
@@ -169,28 +169,28 @@ impl FromStr for OutputFormat {
 /// A fraction above zero and below one, written `2%` or `0.02`.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct Share(f64);
+pub struct Fraction(f64);
 
-impl Share {
+impl Fraction {
     /// The fraction: 0.02 for `2%`.
     pub fn fraction(self) -> f64 {
         self.0
     }
 }
 
-impl FromStr for Share {
+impl FromStr for Fraction {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
         let (number, whole) = text.strip_suffix('%').map_or((text, 1.0), |percent| (percent, 100.0));
         match number.trim().parse::<f64>().map(|number| number / whole) {
-            Ok(fraction) if fraction > 0.0 && fraction < 1.0 => Ok(Share(fraction)),
+            Ok(fraction) if fraction > 0.0 && fraction < 1.0 => Ok(Fraction(fraction)),
             _ => Err(format!("{text:?} is not a share between 0 and 100%: write it like 2%")),
         }
     }
 }
 
-impl TryFrom<String> for Share {
+impl TryFrom<String> for Fraction {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
@@ -198,8 +198,8 @@ impl TryFrom<String> for Share {
     }
 }
 
-impl From<Share> for String {
-    fn from(share: Share) -> String {
+impl From<Fraction> for String {
+    fn from(share: Fraction) -> String {
         share.0.to_string()
     }
 }

@@ -63,7 +63,7 @@ pub enum Code {
         #[serde(default)]
         argument: String,
         /// A call that gives no sign of life for this long has hung.
-        #[serde(with = "humantime_serde", default = "Commands::usual_timeout")]
+        #[serde(with = "humantime_serde", default = "Commands::default_timeout")]
         #[schema(value_type = String)]
         timeout: Duration,
     },
@@ -79,7 +79,7 @@ pub struct Commands {
     #[serde(default)]
     pub environment: BTreeMap<String, String>,
     /// A command that neither reads nor writes for this long has hung.
-    #[serde(with = "humantime_serde", default = "Commands::usual_timeout")]
+    #[serde(with = "humantime_serde", default = "Commands::default_timeout")]
     #[schema(value_type = String)]
     pub timeout: Duration,
     /// Whether a process serves task after task, in frames, rather than one on a plain standard input.
@@ -113,7 +113,7 @@ impl Source {
 
 impl Commands {
     /// The timeout of a job that names none.
-    pub fn usual_timeout() -> Duration {
+    pub fn default_timeout() -> Duration {
         Duration::from_secs(120)
     }
 }

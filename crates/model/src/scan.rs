@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::spread::Spread;
+use crate::order::StratifiedOrder;
 use crate::{BlockId, ChunkId, Cut, Label, MapId, mix};
 
 /// With fewer, the nodes' shares would be uneven, and that of a dead node would fall on too few others.
@@ -46,7 +46,7 @@ pub struct Scan {
     /// The size of the table, if the order is the table's. Otherwise it is an order of the needed blocks alone.
     table_blocks: Option<u32>,
     /// The blocks that are read before all others, in this order, each with the rank that it would otherwise have.
-    hastened: Vec<(BlockId, u32)>,
+    prioritized: Vec<(BlockId, u32)>,
     /// The blocks that count only for themselves in an estimate, sorted. They are among the first to be read.
     take_all: Vec<BlockId>,
 }
@@ -76,7 +76,7 @@ impl Scan {
             lead: 0,
             needed: ranges,
             table_blocks: None,
-            hastened: Vec::new(),
+            prioritized: Vec::new(),
             take_all: Vec::new(),
         }
     }
@@ -102,8 +102,8 @@ impl Scan {
 
     /// The same scan with these distinct chunks moved to the front, in the order given. Only [`Scan::with_take_all`] may
     /// follow. The first chunks are then no fair sample of the whole, and whoever estimates must know why.
-    pub fn hastening(self, chunks: &[Chunk]) -> Scan {
-        Scan { hastened: chunks.iter().map(|chunk| (chunk.block, chunk.rank)).collect(), ..self }
+    pub fn prioritizing(self, chunks: &[Chunk]) -> Scan {
+        Scan { prioritized: chunks.iter().map(|chunk| (chunk.block, chunk.rank)).collect(), ..self }
     }
 
     /// The same scan with the sorted `blocks` as its take-all stratum, read right after the first `after` of the others.
@@ -113,11 +113,11 @@ impl Scan {
             return self;
         }
         let sampled = self.in_order().map(|chunk| chunk.block).filter(|block| blocks.binary_search(block).is_err());
-        let mut front = Vec::from_iter(sampled.take(self.hastened.len().max(after)));
+        let mut front = Vec::from_iter(sampled.take(self.prioritized.len().max(after)));
         let place = after.min(front.len());
         front.splice(place..place, blocks.iter().copied());
-        let hastened = front.into_iter().map(|block| (block, self.rank_of(block))).collect();
-        Scan { hastened, take_all: blocks, ..self }
+        let prioritized = front.into_iter().map(|block| (block, self.rank_of(block))).collect();
+        Scan { prioritized, take_all: blocks, ..self }
     }
 
     /// The blocks that are not sampled, but all read early and never scaled up. Sorted.
@@ -155,9 +155,10 @@ impl Scan {
         let mut next_seq = vec![0; self.maps as usize];
         let spread = self.spread();
         let blocks = (0..spread.len).filter_map(move |pick| self.block_at(spread.position(pick)));
-        let hastened = self.hastened_ranks();
-        let others = blocks.zip(0..).filter(move |(_, usual)| hastened.binary_search_by_key(usual, |it| it.0).is_err());
-        let blocks = self.hastened.iter().copied().chain(others).map(|(block, _)| block);
+        let prioritized = self.prioritized_ranks();
+        let others =
+            blocks.zip(0..).filter(move |(_, usual)| prioritized.binary_search_by_key(usual, |it| it.0).is_err());
+        let blocks = self.prioritized.iter().copied().chain(others).map(|(block, _)| block);
         (0..self.len()).zip(blocks).map(move |(rank, block)| {
             let map = self.map_of(block);
             let seq = next_seq[map as usize];
@@ -168,10 +169,10 @@ impl Scan {
 
     /// One map's chunks, in order.
     pub fn chunks_of(&self, map: MapId) -> Vec<Chunk> {
-        let hastened = self.hastened_ranks();
-        let actual_rank = |usual: u32| match hastened.binary_search_by_key(&usual, |it| it.0) {
-            Ok(place) => hastened[place].1,
-            Err(earlier) => usual + (hastened.len() - earlier) as u32,
+        let prioritized = self.prioritized_ranks();
+        let actual_rank = |usual: u32| match prioritized.binary_search_by_key(&usual, |it| it.0) {
+            Ok(place) => prioritized[place].1,
+            Err(earlier) => usual + (prioritized.len() - earlier) as u32,
         };
         let mut ranked = Vec::new();
         for Needed { blocks, .. } in &self.needed {
@@ -227,15 +228,15 @@ impl Scan {
         lengths.into_iter().map(|length| length + whole_deals).collect::<Vec<_>>().into()
     }
 
-    /// The usual and the actual rank of each hastened block, sorted.
-    fn hastened_ranks(&self) -> Vec<(u32, u32)> {
-        let mut ranks: Vec<(u32, u32)> = self.hastened.iter().map(|&(_, usual)| usual).zip(0..).collect();
+    /// The usual and the actual rank of each prioritized block, sorted.
+    fn prioritized_ranks(&self) -> Vec<(u32, u32)> {
+        let mut ranks: Vec<(u32, u32)> = self.prioritized.iter().map(|&(_, usual)| usual).zip(0..).collect();
         ranks.sort_unstable();
         ranks
     }
 
-    fn spread(&self) -> Spread {
-        Spread { seed: self.seed, len: self.table_blocks.unwrap_or(self.len()) }
+    fn spread(&self) -> StratifiedOrder {
+        StratifiedOrder { seed: self.seed, len: self.table_blocks.unwrap_or(self.len()) }
     }
 
     /// The block at a position of the spread, if it is needed.
@@ -285,11 +286,11 @@ mod tests {
             let scan = Scan::new(seed, 1 + seed as u32 % 13, needed.iter().copied());
             let scan = scan.numbered_from(seed as i64 * 7 % 101 - 50);
             let scan = if seed % 3 == 0 { scan } else { scan.in_order_of_table(seed as u32) };
-            let mut hastened = Vec::from_iter(scan.in_order().filter(|it| mix(seed, it.rank.into()) % 8 < seed % 2));
-            hastened.reverse();
-            let scan = scan.hastening(&hastened);
+            let mut prioritized = Vec::from_iter(scan.in_order().filter(|it| mix(seed, it.rank.into()) % 8 < seed % 2));
+            prioritized.reverse();
+            let scan = scan.prioritizing(&prioritized);
 
-            assert!(scan.in_order().zip(&hastened).all(|(chunk, hastened)| chunk.block == hastened.block));
+            assert!(scan.in_order().zip(&prioritized).all(|(chunk, prioritized)| chunk.block == prioritized.block));
             let take_all = Vec::from_iter(needed.iter().copied().filter(|block| block % 7 < seed as u32 % 3));
             let others =
                 |scan: &Scan| Vec::from_iter(scan.in_order().map(|it| it.block).filter(|it| !take_all.contains(it)));

@@ -21,7 +21,7 @@ use crate::{NodeId, mix};
 pub type Micros = i64;
 
 /// Before every moment: the watermark of a partition that has not begun.
-pub const DAWN: Micros = Micros::MIN;
+pub const MIN_TIME: Micros = Micros::MIN;
 
 /// The column that a stream has beside those of its schema. It holds a [`Timing`]'s name.
 pub const TIMING_COLUMN: &str = "_timing";
@@ -70,32 +70,32 @@ pub struct StreamDefinition {
     #[serde(default)]
     pub topic: Option<String>,
     /// How far ahead of its arrival a record may be dated, and not be `future`.
-    #[serde(with = "humantime_serde", default = "StreamDefinition::usual_ahead")]
+    #[serde(with = "humantime_serde", default = "StreamDefinition::default_ahead")]
     #[schema(value_type = String)]
     pub ahead: Duration,
     /// How long a sender of old records may pause before the watermark moves on to the present.
-    #[serde(with = "humantime_serde", default = "StreamDefinition::usual_idle")]
+    #[serde(with = "humantime_serde", default = "StreamDefinition::default_idle")]
     #[schema(value_type = String)]
     pub idle: Duration,
     /// How far back a new query can start. The table keeps its records for ever.
-    #[serde(with = "humantime_serde", default = "StreamDefinition::usual_history")]
+    #[serde(with = "humantime_serde", default = "StreamDefinition::default_history")]
     #[schema(value_type = String)]
     pub history: Duration,
 }
 
 impl StreamDefinition {
     /// The default of [`StreamDefinition::ahead`].
-    pub fn usual_ahead() -> Duration {
+    pub fn default_ahead() -> Duration {
         Duration::from_secs(60)
     }
 
     /// The default of [`StreamDefinition::idle`].
-    pub fn usual_idle() -> Duration {
+    pub fn default_idle() -> Duration {
         Duration::from_secs(5)
     }
 
     /// The default of [`StreamDefinition::history`].
-    pub fn usual_history() -> Duration {
+    pub fn default_history() -> Duration {
         Duration::from_secs(7 * 24 * 3600)
     }
 }
@@ -124,25 +124,25 @@ impl Timing {
 /// Records, by what became of them. Those of a repeated batch are not among them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[allow(missing_docs, reason = "the fields' names say it all")]
-pub struct Tally {
+pub struct RecordCounts {
     pub on_time: u64,
     pub late: u64,
     pub future: u64,
     pub rejected: u64,
 }
 
-impl Tally {
+impl RecordCounts {
     /// Those that are rows of the stream's table.
     pub fn rows(&self) -> u64 {
         self.on_time + self.late + self.future
     }
 }
 
-impl Add for Tally {
-    type Output = Tally;
+impl Add for RecordCounts {
+    type Output = RecordCounts;
 
-    fn add(self, other: Tally) -> Tally {
-        Tally {
+    fn add(self, other: RecordCounts) -> RecordCounts {
+        RecordCounts {
             on_time: self.on_time + other.on_time,
             late: self.late + other.late,
             future: self.future + other.future,
@@ -184,13 +184,13 @@ pub struct Position {
     /// The greatest event time of the records so far that were on time.
     pub greatest: Micros,
     /// The records so far.
-    pub tally: Tally,
+    pub counts: RecordCounts,
 }
 
 impl Position {
     /// Before the first chunk of a log that starts at `offset`.
     pub fn start(offset: u64) -> Position {
-        Position { seq: 0, offset, watermark: DAWN, greatest: DAWN, tally: Tally::default() }
+        Position { seq: 0, offset, watermark: MIN_TIME, greatest: MIN_TIME, counts: RecordCounts::default() }
     }
 
     /// Counts the records of one message, which have these event `times`, and shows `mark` the timing of each.
@@ -198,16 +198,16 @@ impl Position {
     /// They are all held against the watermark before the message. That never passes `arrival` less the lateness, and
     /// a message is acknowledged only after all before it have arrived. So a record that is acknowledged within the
     /// lateness of its own time is never late.
-    pub fn judge(&mut self, rules: Rules, arrival: Arrival, times: &[Micros], mut mark: impl FnMut(Timing)) {
-        let mut greatest = DAWN;
+    pub fn classify(&mut self, rules: Rules, arrival: Arrival, times: &[Micros], mut mark: impl FnMut(Timing)) {
+        let mut greatest = MIN_TIME;
         for &time in times {
             let (timing, count) = if time < self.watermark {
-                (Timing::Late, &mut self.tally.late)
+                (Timing::Late, &mut self.counts.late)
             } else if time > arrival.latest.saturating_add(rules.ahead) {
-                (Timing::Future, &mut self.tally.future)
+                (Timing::Future, &mut self.counts.future)
             } else {
                 greatest = greatest.max(time);
-                (Timing::OnTime, &mut self.tally.on_time)
+                (Timing::OnTime, &mut self.counts.on_time)
             };
             *count += 1;
             mark(timing);
@@ -300,7 +300,7 @@ impl Head {
     /// Of a partition that has no decisions, and whose log starts at `offset`.
     pub fn start(sequencer: NodeId, offset: u64) -> Head {
         let position = Position::start(offset);
-        Head { sequencer, position, page: Vec::new(), keys_from: 0, heard: DAWN, caught_up: DAWN, halted: None }
+        Head { sequencer, position, page: Vec::new(), keys_from: 0, heard: MIN_TIME, caught_up: MIN_TIME, halted: None }
     }
 }
 
@@ -336,7 +336,7 @@ pub struct StreamStatus {
     /// How its log could lose records, and what has gone wrong.
     pub warnings: Vec<String>,
     /// The records that have been decided.
-    pub records: Tally,
+    pub records: RecordCounts,
     /// The least of its partitions' watermarks, once all have one.
     pub watermark: Option<DateTime<Utc>>,
     /// Each partition.
@@ -349,7 +349,7 @@ pub struct PartitionStatus {
     /// The name of the node that sequences it.
     pub sequencer: Option<String>,
     /// The records that have been decided.
-    pub records: Tally,
+    pub records: RecordCounts,
     /// How many of those are not yet in the tables.
     pub untabled_records: u64,
     /// How many messages in the log are not yet decided, if the log could be asked.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firstlight_model::Share;
+use firstlight_model::Fraction;
 
 use crate::{Error, Result, code, supported_settings};
 
@@ -147,7 +147,7 @@ impl Settings {
     }
 
     /// How tight an estimate must be to serve as the answer, if one may.
-    pub fn until_error(&self) -> Option<Share> {
+    pub fn until_error(&self) -> Option<Fraction> {
         share(self.get(UNTIL_ERROR).ok()?).ok()?
     }
 
@@ -220,7 +220,7 @@ impl Settings {
     }
 }
 
-fn share(text: &str) -> Result<Option<Share>, String> {
+fn share(text: &str) -> Result<Option<Fraction>, String> {
     if ["", "0", "off"].contains(&text) { Ok(None) } else { text.parse().map(Some) }
 }
 

@@ -9,7 +9,7 @@ use std::iter;
 use std::sync::Arc;
 
 use firstlight_model::api::Counters;
-use firstlight_model::{Failure, Input, Wiring};
+use firstlight_model::{Failure, Input, StageGraph};
 
 use super::mapreduce::{Portion, Steps};
 use super::pairs::{self, count};
@@ -24,15 +24,15 @@ const SEAL: &str = ",seal";
 const SEALS_SEEN: &str = ",seals seen after step ";
 
 /// A stage between each two steps, and a last one that brings the last step's pairs to their partitions.
-pub(super) fn wiring(steps: usize) -> Wiring {
-    let mut wiring = Wiring::default();
+pub(super) fn stage_graph(steps: usize) -> StageGraph {
+    let mut stage_graph = StageGraph::default();
     if steps > 1 {
-        (0..steps).fold(Input::State, |input, _| Input::Share(wiring.add([input])));
+        (0..steps).fold(Input::State, |input, _| Input::Partitioned(stage_graph.add([input])));
     }
-    wiring
+    stage_graph
 }
 
-/// The code of the stages in [`wiring`].
+/// The code of the stages in [`stage_graph`].
 pub(super) fn stages(steps: &Arc<Steps>) -> Vec<Arc<dyn Stage>> {
     let links = (1..steps.len()).map(|next| Arc::new(Link { steps: steps.clone(), next }) as Arc<dyn Stage>);
     links.chain((steps.len() > 1).then(|| Arc::new(Gather) as Arc<dyn Stage>)).collect()

@@ -30,7 +30,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use firstlight_model::{Code, Failure, PinnedTable, Plan, Scan, Source, UserProgram, Wiring, Work};
+use firstlight_model::{Code, Failure, PinnedTable, Plan, Scan, Source, StageGraph, UserProgram, Work};
 use firstlight_storage::tables::Table;
 
 pub use self::input::{Batches, Reader};
@@ -96,17 +96,17 @@ impl Registry {
     pub fn plan(&self, program: UserProgram, table: &Arc<Table>, request: &Request) -> Result<Plan> {
         let input = Reader::new(table.clone(), &program.input)?;
         let is_continuous = matches!(program.input, Source::Windows { .. });
-        let wiring = match &program.code {
-            Code::Commands(commands) if is_continuous && commands.steps.len() == 1 => Wiring::default(),
+        let stage_graph = match &program.code {
+            Code::Commands(commands) if is_continuous && commands.steps.len() == 1 => StageGraph::default(),
             _ if is_continuous => return Err(Failure::Permanent(ONE_STEP.to_owned())),
-            Code::Registered { name, .. } => self.find(name).map(|_| Wiring::default())?,
+            Code::Registered { name, .. } => self.find(name).map(|_| StageGraph::default())?,
             Code::Commands(commands) if !(1..=STEPS_MAX).contains(&commands.steps.len()) => {
                 return Err(Failure::Permanent(format!("a job must have from 1 to {STEPS_MAX} steps")));
             }
             Code::Commands(commands) if !commands.resident && !input.is_lines() => {
                 return Err(Failure::Permanent("a command reads lines, not a table; give it a path".to_owned()));
             }
-            Code::Commands(commands) => chain::wiring(commands.steps.len()),
+            Code::Commands(commands) => chain::stage_graph(commands.steps.len()),
         };
         let Request { options, nodes, threads, .. } = request;
         if options.until_error.is_some() {
@@ -125,7 +125,7 @@ impl Registry {
             weight: blocks.clone().map(|block| table.weight(block)).sum(),
             scan: Scan::new(options.seed.unwrap_or_default(), maps, blocks).numbered_from(table.first_number()),
             reducers: options.reducers.unwrap_or(wanted.min(*threads)).max(1),
-            wiring,
+            stage_graph,
             has_long_lists: false,
             observed_ranks: 0,
             continuous: None,

@@ -11,7 +11,7 @@ use firstlight_model::api::Stats;
 use firstlight_model::{Cut, Label, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
-use crate::{Closing, JobSpec, WindowProgress};
+use crate::{JobSpec, WindowClose, WindowProgress};
 
 /// A reducer that has answered for so many cuts has shown that its partition is not too large for it.
 const LASTING_CUTS: u64 = 8;
@@ -48,7 +48,7 @@ pub struct JobState {
     /// What each node last reported having spent.
     pub costs: BTreeMap<NodeId, Costs>,
     /// The sum for nodes that have left a continuous job, and are no longer listed.
-    pub costs_of_the_gone: Costs,
+    pub departed_costs: Costs,
     /// How the job ended. No job state follows one that has this.
     pub ending: Option<Ending>,
 }
@@ -59,12 +59,12 @@ impl JobState {
         let start = spec.continuous.as_ref().map(|continuous| &continuous.start);
         let complete = spec.scan.is_empty() && start.is_none();
         let cut = start.map_or_else(|| Cut::start(spec.scan.maps()), |start| start.end.clone());
-        let (tally, closing) = (Tally::default(), start.map(Closing::starting_at));
+        let (totals, window_close) = (ChunkTotals::default(), start.map(WindowClose::starting_at));
         JobState {
             revision: 0,
             epoch: 0,
             coordinator,
-            commit: Commit { seq: u64::from(complete), cut, tally, parcels: Vec::new(), complete, closing },
+            commit: Commit { seq: u64::from(complete), cut, totals, parcels: Vec::new(), complete, window_close },
             window_progress: start.map(WindowProgress::starting_at),
             reduce_tasks: Vec::new(),
             map_tasks: Vec::new(),
@@ -75,7 +75,7 @@ impl JobState {
             resigned: Vec::new(),
             chunks_discarded: 0,
             costs: BTreeMap::new(),
-            costs_of_the_gone: Costs::default(),
+            departed_costs: Costs::default(),
             ending: None,
         }
     }
@@ -98,7 +98,7 @@ impl JobState {
 
     /// What the job has cost so far.
     pub fn stats(&self) -> Stats {
-        let sum = |cost: fn(&Costs) -> u64| self.costs.values().chain([&self.costs_of_the_gone]).map(cost).sum();
+        let sum = |cost: fn(&Costs) -> u64| self.costs.values().chain([&self.departed_costs]).map(cost).sum();
         Stats {
             shuffle_bytes: sum(|costs| costs.shuffle_bytes),
             shuffle_rows: sum(|costs| costs.shuffle_rows),
@@ -117,18 +117,18 @@ pub struct Commit {
     /// The committed chunks.
     pub cut: Cut,
     /// Their totals.
-    pub tally: Tally,
+    pub totals: ChunkTotals,
     /// The parcels that were added to the last cut to make this one.
     pub parcels: Vec<ParcelId>,
     /// Whether this is the last cut.
     pub complete: bool,
     /// What it means for windows, if the job is continuous.
-    pub closing: Option<Closing>,
+    pub window_close: Option<WindowClose>,
 }
 
 /// Totals over a set of chunks. They are added as chunks are committed, so each chunk counts once here too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
+pub struct ChunkTotals {
     /// Rows read (bytes, for text).
     pub weight: u64,
     /// Records that could not be parsed.
@@ -140,8 +140,8 @@ pub struct Tally {
 /// Tells one attempt's output from another's. Sums wrap around. It is zero for code that is known to be deterministic.
 pub type Digest = Wrapping<u64>;
 
-impl AddAssign for Tally {
-    fn add_assign(&mut self, other: Tally) {
+impl AddAssign for ChunkTotals {
+    fn add_assign(&mut self, other: ChunkTotals) {
         self.weight += other.weight;
         self.skipped_records += other.skipped_records;
         self.digest += other.digest;
@@ -172,7 +172,7 @@ impl ReduceTask {
 
     /// The partition's next reducer. A continuous job sees moves without end, so there a reducer that lasted wipes the slate.
     pub(crate) fn moved_to(self, node: NodeId, was_slow: bool, commit: &Commit) -> ReduceTask {
-        let has_lasted = commit.closing.is_some() && commit.seq >= self.since + LASTING_CUTS;
+        let has_lasted = commit.window_close.is_some() && commit.seq >= self.since + LASTING_CUTS;
         let (recent_moves, slow_moves) = if has_lasted { (0, 0) } else { (self.recent_moves, self.slow_moves) };
         let (recent_moves, slow_moves) = (recent_moves + 1, slow_moves + u32::from(was_slow));
         ReduceTask { node, moves: self.moves + 1, recent_moves, slow_moves, since: commit.seq, ..self }
@@ -236,7 +236,7 @@ pub struct Costs {
     pub shuffle_bytes: u64,
     /// The rows in them.
     pub shuffle_rows: u64,
-    /// Requests made for kept runs.
+    /// Requests made for retained runs.
     pub fetches: u64,
     /// Committed chunks that it mapped again, for reducers that were being rebuilt.
     pub chunks_recomputed: u64,

@@ -17,7 +17,7 @@
 //! Orders and [`Report`]s state everything, never a difference. So any message may be lost, repeated or late, and a
 //! deposed coordinator can only repeat what was once true.
 //!
-//! # Where the six rules are kept
+//! # Where the six rules are retained
 //!
 //! | Rule | Where |
 //! | --- | --- |
@@ -45,13 +45,14 @@ mod worker;
 pub use coordinator::{Coordinator, CoordinatorAction, Verdict, successor};
 pub use floor::Floor;
 pub use job_state::{
-    Commit, Costs, Digest, Ending, JobState, MapPurpose, MapTask, MapTaskId, ParcelId, ReduceTask, Tally,
+    ChunkTotals, Commit, Costs, Digest, Ending, JobState, MapPurpose, MapTask, MapTaskId, ParcelId, ReduceTask,
 };
-pub use message::{Assignment, MapTaskReport, Offer, RebuildReport, Report, Role, Slice, TaskFailure};
+pub use message::{Assignment, MapTaskReport, Offer, RebuildReport, Report, Slice, Task, TaskFailure};
 pub use sequencer::{Probe, Sequencer};
 pub use spec::{JobSpec, Time};
-pub use stage_output::{Portion, Progress, Pull, StageOutputId, StageReport, StageRun};
-pub use window_progress::{Base, Closing, EmitWindows, EpochStart, Published, WindowProgress};
+pub use stage_output::{Pull, StageOutputId, StageProgress, StageReport, StageRun, StageSlice};
+pub use window_progress::{Base, EmittedWindows, EpochStart, Published, WindowClose, WindowProgress};
 pub use worker::{
-    ChunkWork, Delivery, Gathered, Holdup, Made, Output, Piece, Pulled, Source, Urgency, Worker, WorkerAction,
+    BlockedOn, ChunkOutcome, ChunkWork, Delivery, FetchSource, Gathered, MapPriority, Piece, Pulled, StageResult,
+    Worker, WorkerAction,
 };

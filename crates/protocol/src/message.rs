@@ -4,7 +4,7 @@ use firstlight_model::{Cut, Failure, Label, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::spec::SENDERS_MAX;
-use crate::{Commit, Costs, Digest, JobState, MapTask, MapTaskId, ParcelId, ReduceTask, StageReport, Tally};
+use crate::{ChunkTotals, Commit, Costs, Digest, JobState, MapTask, MapTaskId, ParcelId, ReduceTask, StageReport};
 
 /// One node's view of a stored job state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,12 +23,12 @@ pub struct Assignment {
     pub seq: u64,
     /// The cut to reach, if this node is a reducer.
     pub commit: Option<Commit>,
-    /// The nodes worth asking for kept runs, if this node is a reducer.
+    /// The nodes worth asking for retained runs, if this node is a reducer.
     pub shuffle_holders: Vec<NodeId>,
     /// Whether the job has a good estimate.
     pub usable: bool,
     /// Whether so many nodes map that they must take turns to send.
-    pub is_crowded: bool,
+    pub has_many_senders: bool,
     /// The job state's horizon.
     pub horizon: Option<u32>,
     /// The chunks that a continuous job no longer needs.
@@ -52,9 +52,9 @@ impl Assignment {
             commit: is_reduce_task.then(|| job_state.commit.clone()),
             shuffle_holders: if is_reduce_task { shuffle_holders.to_vec() } else { Vec::new() },
             usable: job_state.usable,
-            is_crowded: job_state.map_tasks.len() > SENDERS_MAX,
+            has_many_senders: job_state.map_tasks.len() > SENDERS_MAX,
             horizon: job_state.horizon,
-            base: job_state.commit.closing.as_ref().map(|closing| closing.base.cut.clone()),
+            base: job_state.commit.window_close.as_ref().map(|window_close| window_close.base.cut.clone()),
             is_live: job_state
                 .window_progress
                 .as_ref()
@@ -76,7 +76,7 @@ pub struct Report {
     /// Its reducers that are short of the cut.
     pub rebuilds: Vec<RebuildReport>,
     /// Its runs of stages, for the current cut and constant.
-    pub laps: Vec<StageReport>,
+    pub stage_runs: Vec<StageReport>,
     /// Reducers that do not take its slices or give their stages' output, or do so far more slowly than the others.
     pub stuck_on: Vec<ReduceTask>,
     /// Reducers that lost the last slice that it sent them. Alone, that may be only a hiccup.
@@ -88,11 +88,11 @@ pub struct Report {
     /// Whether its mapping waits for room, which a commit would free.
     pub lacks_room: bool,
     /// Whether its chunks' output is so large that each extra send loses much combining.
-    pub bulky: bool,
+    pub has_large_output: bool,
     /// How many times longer its node's work has lately taken than the processor time that went into it.
     pub slowdown: u32,
     /// Whether its blocks are in an object store, so that any other node would first have to fetch them.
-    pub reads_from_afar: bool,
+    pub reads_remotely: bool,
     /// The size of its reducers' state, which would have to be rebuilt if they moved.
     pub state_bytes: u64,
     /// What it has spent.
@@ -120,7 +120,7 @@ pub struct Offer {
     /// Its chunks.
     pub label: Label,
     /// Their totals.
-    pub tally: Tally,
+    pub totals: ChunkTotals,
     /// [`placement`] of the reducers that hold it. If a reducer has moved since, it must be delivered there first.
     pub placement: u32,
 }
@@ -135,22 +135,22 @@ pub(crate) fn placement(reduce_tasks: &[ReduceTask]) -> u32 {
 pub struct RebuildReport {
     /// The reducer.
     pub reduce_task: ReduceTask,
-    /// The chunks that must be run again for it. Unknown while it still looks for checkpoints and kept runs.
+    /// The chunks that must be run again for it. Unknown while it still looks for checkpoints and retained runs.
     pub lacking: Option<Label>,
 }
 
-/// A role that a worker could not carry out.
+/// A task that a worker could not carry out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TaskFailure {
     /// Which.
-    pub role: Role,
+    pub task: Task,
     /// Why.
     pub failure: Failure,
 }
 
 /// One of the things that a worker does for a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Role {
+pub enum Task {
     /// Mapping a map task.
     MapTask(MapTaskId),
     /// Reducing a partition.

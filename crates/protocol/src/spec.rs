@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use firstlight_model::{Chunk, Continuous, Label, Plan, Scan, Wiring};
+use firstlight_model::{Chunk, Continuous, Label, Plan, Scan, StageGraph};
 
 use crate::Commit;
 
@@ -52,7 +52,7 @@ pub struct JobSpec {
     /// How many partitions there are.
     pub reducers: u32,
     /// The stages between each partition's state and its yield.
-    pub wiring: Wiring,
+    pub stage_graph: StageGraph,
     /// The refresh period wanted.
     pub every: Duration,
     /// Whether each map is sent whole, when it ends.
@@ -84,7 +84,7 @@ impl JobSpec {
 
     /// Whether the yields at this cut come from stages. A blocking job runs them only at its last.
     pub fn runs_stages_at(&self, commit: &Commit) -> bool {
-        !self.wiring.is_empty() && commit.seq > 0 && (commit.complete || !self.blocking)
+        !self.stage_graph.is_empty() && commit.seq > 0 && (commit.complete || !self.blocking)
     }
 }
 
@@ -93,7 +93,7 @@ impl From<&Plan> for JobSpec {
         JobSpec {
             scan: plan.scan.clone(),
             reducers: plan.reducers,
-            wiring: plan.wiring.clone(),
+            stage_graph: plan.stage_graph.clone(),
             every: plan.options.every,
             blocking: plan.options.blocking,
             continuous: plan.continuous.clone(),

@@ -45,18 +45,18 @@ impl StageRun {
 
 /// As much of a stage output as one reader takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Portion {
+pub struct StageSlice {
     /// The stage output.
     pub stage_output: StageOutputId,
     /// The partition whose hashes are wanted, unless all are.
-    pub share: Option<Partition>,
+    pub partition: Option<Partition>,
 }
 
-/// Asks a node for a portion of what its reducers have given.
+/// Asks a node for a slice of what its reducers have given.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pull {
-    /// Which portion.
-    pub portion: Portion,
+    /// Which slice.
+    pub slice: StageSlice,
     /// Whose output: all of it, or none.
     pub wanted: Label,
 }
@@ -69,12 +69,12 @@ pub struct StageReport {
     /// The size of what was pulled for it.
     pub input_bytes: u64,
     /// How far it has got.
-    pub progress: Progress,
+    pub progress: StageProgress,
 }
 
 /// How far a run has got. Time spent waiting for its inputs is never counted.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Progress {
+pub enum StageProgress {
     /// It is under way, and for this long its node has finished no run. Runs share threads, so that excuses a queue.
     Stalled(Duration),
     /// It was done in this time.

@@ -33,7 +33,7 @@ pub struct WindowProgress {
 
 /// What one cut means for windows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Closing {
+pub struct WindowClose {
     /// The windows that are whole at this cut, and were not at the last. Reducers forget those before them.
     pub closed: Range<WindowId>,
     /// Where a reducer with no state starts from.
@@ -54,7 +54,7 @@ pub struct Base {
 /// A window is saved under its number *and* its coordinator's epoch, and this says whose copy counts. So a deposed
 /// coordinator, which may save whatever it likes, cannot replace a byte that anyone has seen.
 ///
-/// Only the latest author is kept here, so a job state does not grow with takeovers. Every coordinator leaves its [`EpochStart`]
+/// Only the latest author is retained here, so a job state does not grow with takeovers. Every coordinator leaves its [`EpochStart`]
 /// beside its windows, and those say who wrote the earlier ones.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Published {
@@ -77,7 +77,7 @@ pub struct EpochStart {
 
 /// What came of finishing a cut of a continuous job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct EmitWindows {
+pub struct EmittedWindows {
     /// How many windows were saved.
     pub saved: u64,
     /// The last window that any partition has state for.
@@ -91,10 +91,10 @@ impl WindowProgress {
     }
 }
 
-impl Closing {
-    pub(crate) fn starting_at(start: &TargetFrontier) -> Closing {
+impl WindowClose {
+    pub(crate) fn starting_at(start: &TargetFrontier) -> WindowClose {
         let base = Base { cut: start.end.clone(), digest: Digest::default() };
-        Closing { closed: start.first_open..start.first_open, base }
+        WindowClose { closed: start.first_open..start.first_open, base }
     }
 }
 

@@ -9,7 +9,7 @@ use std::{fmt, slice};
 
 use bytes::Bytes;
 use firstlight_model::{ChunkId, Cut};
-use firstlight_protocol::{Commit, Ending, JobSpec, JobState, Published, Tally, Time};
+use firstlight_protocol::{ChunkTotals, Commit, Ending, JobSpec, JobState, Published, Time};
 
 use crate::dice::millis;
 use crate::staging::clean_run;
@@ -160,16 +160,16 @@ impl World {
         let skipped = self.spec.continuous.as_ref().map(|it| it.start.end.label()).unwrap_or_default();
         let expected: Vec<ChunkId> = cut.label().minus(&skipped).chunks().collect();
         let digest = match self.scenario.fickle {
-            true => answer.commit.tally.digest,
+            true => answer.commit.totals.digest,
             false => expected.iter().map(|&chunk| data::digest(chunk, 0)).sum(),
         };
         let weight = expected.iter().copied().map(data::weight).sum();
-        let tally = Tally { weight, skipped_records: expected.len() as u64, digest };
-        if answer.commit.tally != tally {
-            return Some(format!("it claims {:?}, and its cut has {tally:?}", answer.commit.tally));
+        let totals = ChunkTotals { weight, skipped_records: expected.len() as u64, digest };
+        if answer.commit.totals != totals {
+            return Some(format!("it claims {:?}, and its cut has {totals:?}", answer.commit.totals));
         }
         let expected = self.forget(&answer.commit, self.output_of(expected.into_iter()));
-        let last_stage = clean_run(&self.spec.wiring, self.spec.reducers, cut).pop();
+        let last_stage = clean_run(&self.spec.stage_graph, self.spec.reducers, cut).pop();
         (0..self.scenario.reducers).find_map(|partition| {
             let expected = last_stage.as_ref().map_or(&expected[..], |made| slice::from_ref(&made[partition as usize]));
             let found = answer.partial_results.get(partition as usize).map(|bytes| data::decode(bytes));

@@ -291,7 +291,7 @@ impl World {
     }
 
     fn give_answer(&mut self, client: usize, answer: Option<&Answer>) {
-        let given = answer.map_or((0, 0), |answer| (answer.commit.seq, answer.commit.tally.weight));
+        let given = answer.map_or((0, 0), |answer| (answer.commit.seq, answer.commit.totals.weight));
         let before = std::mem::replace(&mut self.clients[client].seen, given);
         self.check_coverage(client, before.1, given.1);
         if client == 0 && given.1 > before.1 {

@@ -197,8 +197,8 @@ impl World {
                 }
                 self.store_job_state(id, Rc::from(job_state));
             }
-            CoordinatorAction::Assign { to, assignment, introduce } => {
-                self.send(id, to, move |world| world.on_assignment(to, assignment, introduce));
+            CoordinatorAction::Assign { to, assignment, with_plan } => {
+                self.send(id, to, move |world| world.on_assignment(to, assignment, with_plan));
             }
             CoordinatorAction::Collect { to, map_task } => {
                 self.send(id, to, move |world| _ = world.tell_worker(to, |worker, _| worker.on_collect(map_task)));

@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use firstlight_model::{BlockId, Partition, Wiring};
+use firstlight_model::{BlockId, Partition, StageGraph};
 use firstlight_protocol::Time;
 
 use crate::dice::{Dice, millis};
-use crate::staging::random_wiring;
+use crate::staging::random_stage_graph;
 use crate::working::HUGE;
 use crate::{FOREVER, Fault, Harm, Moment, Stream, Victim};
 
@@ -37,7 +37,7 @@ pub struct Scenario {
     /// Its partitions.
     pub reducers: u32,
     /// Its stages.
-    pub wiring: Wiring,
+    pub stage_graph: StageGraph,
     /// What it reads, if it is continuous. Each map then has one more chunk, which closes every window.
     pub stream: Option<Stream>,
     /// Its refresh period.
@@ -45,7 +45,7 @@ pub struct Scenario {
     /// Whether it has no early answers.
     pub blocking: bool,
     /// Whether its chunks' output is large.
-    pub bulky: bool,
+    pub has_large_output: bool,
     /// Whether no key is in two chunks.
     pub has_unique_keys: bool,
     /// The size of each partition's state.
@@ -139,11 +139,11 @@ impl Scenario {
             maps: 64,
             chunks: 3200,
             reducers: 4,
-            wiring: Wiring::default(),
+            stage_graph: StageGraph::default(),
             stream: None,
             every: millis(1000),
             blocking: false,
-            bulky: false,
+            has_large_output: false,
             has_unique_keys: false,
             partition_bytes: 0,
             settled_percent: 5,
@@ -190,11 +190,11 @@ impl Scenario {
             maps: dice.within(1..=2 * nodes + 2),
             chunks,
             reducers,
-            wiring: Wiring::default(),
+            stage_graph: StageGraph::default(),
             stream: None,
             every: millis(dice.pick(&[100, 500, 1000, 1000, 3000])),
             blocking,
-            bulky: dice.percent(30),
+            has_large_output: dice.percent(30),
             has_unique_keys: seed.is_multiple_of(5),
             partition_bytes: if seed.is_multiple_of(7) { 100 << 20 } else { 0 },
             settled_percent: dice.pick(&[0, 10, 50, 100]),
@@ -244,7 +244,7 @@ impl Scenario {
         } else if seed >= FIRST_STAGED_SEED {
             let is_long = scenario.huge_partition.is_none() && dice.percent(25);
             scenario.stage_time = millis(if is_long { dice.pick(&[500, 4000]) } else { dice.pick(&[1, 10, 50]) });
-            scenario.wiring = random_wiring(dice);
+            scenario.stage_graph = random_stage_graph(dice);
             scenario.barren_percent = dice.pick(&[0, 0, 0, 30, 100]);
         }
         scenario
@@ -310,7 +310,7 @@ impl Scenario {
         let stage = self.stage_time * size(self.huge_partition.or(self.hot_partition).is_some())
             + self.reduce_time
             + 2 * self.latency;
-        let answering = answering + 3 * stage * self.wiring.stages().end;
+        let answering = answering + 3 * stage * self.stage_graph.stages().end;
         // With no room, each chunk waits for the one before it to be committed.
         let waiting =
             if self.cramped { (self.map_time + answering + 4 * self.every) * self.chunks } else { Time::ZERO };

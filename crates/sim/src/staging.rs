@@ -6,8 +6,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use firstlight_model::{ChunkId, Cut, Input, Label, NodeId, Partition, StageId, Wiring, mix};
-use firstlight_protocol::{Commit, Gathered, Made, Pull, Pulled, StageRun};
+use firstlight_model::{ChunkId, Cut, Input, Label, NodeId, Partition, StageGraph, StageId, mix};
+use firstlight_protocol::{Commit, Gathered, Pull, Pulled, StageResult, StageRun};
 
 use crate::data::{self, Data};
 use crate::dice::{Dice, millis};
@@ -27,28 +27,31 @@ const UNSLICED: Partition = Partition::MAX;
 type Served = Option<(Label, Vec<ChunkId>)>;
 
 /// Up to five stages, of up to three inputs each.
-pub(crate) fn random_wiring(dice: &mut Dice) -> Wiring {
-    let mut wiring = Wiring::default();
+pub(crate) fn random_stage_graph(dice: &mut Dice) -> StageGraph {
+    let mut stage_graph = StageGraph::default();
     for stage in 0..dice.within(1..=5) {
         let mut input = || match stage.checked_sub(1).map(|latest| dice.within(0..=latest)) {
-            Some(source) => {
-                dice.pick(&[Input::State, Input::Share(source), Input::Share(source), Input::Whole(source)])
-            }
+            Some(source) => dice.pick(&[
+                Input::State,
+                Input::Partitioned(source),
+                Input::Partitioned(source),
+                Input::Broadcast(source),
+            ]),
             None => Input::State,
         };
         let inputs = [input(), input(), input()];
-        wiring.add(&inputs[..dice.pick(&[0, 1, 1, 2, 2, 3])]);
+        stage_graph.add(&inputs[..dice.pick(&[0, 1, 1, 2, 2, 3])]);
     }
-    wiring
+    stage_graph
 }
 
 /// What each stage gives on each partition, when nothing is distributed and nothing goes wrong.
-pub(crate) fn clean_run(wiring: &Wiring, partitions: u32, cut: &Cut) -> Vec<Vec<ChunkId>> {
+pub(crate) fn clean_run(stage_graph: &StageGraph, partitions: u32, cut: &Cut) -> Vec<Vec<ChunkId>> {
     let state: Vec<ChunkId> = cut.label().chunks().collect();
     let mut outputs: Vec<Vec<ChunkId>> = Vec::new();
-    for stage in wiring.stages() {
+    for stage in stage_graph.stages() {
         let read = |input: &Input| sorted(input.stage().map_or(&state, |source| &outputs[source as usize]).clone());
-        let inputs: Vec<Vec<ChunkId>> = wiring.inputs(stage).iter().map(read).collect();
+        let inputs: Vec<Vec<ChunkId>> = stage_graph.inputs(stage).iter().map(read).collect();
         outputs.push((0..partitions).map(|partition| record(stage, partition, &inputs)).collect());
     }
     outputs
@@ -66,16 +69,16 @@ fn record(stage: StageId, partition: Partition, inputs: &[Vec<ChunkId>]) -> Chun
 
 impl World {
     pub(crate) fn run_stage(&mut self, run: StageRun, commit: Option<Commit>, inputs: Vec<Gathered<Data>>) {
-        let (reduce_task, stage, wiring) = (run.reduce_task, run.stage_output.stage, &self.spec.wiring);
+        let (reduce_task, stage, stage_graph) = (run.reduce_task, run.stage_output.stage, &self.spec.stage_graph);
         let read = |(input, gathered): (&Input, &Gathered<Data>)| {
             data::read(
                 &gathered.pieces,
-                if matches!(input, Input::Whole(_)) { UNSLICED } else { reduce_task.partition },
+                if matches!(input, Input::Broadcast(_)) { UNSLICED } else { reduce_task.partition },
             )
         };
-        let read: Vec<Vec<ChunkId>> = wiring.inputs(stage).iter().zip(&inputs).map(read).collect();
-        let (made, is_last) = (record(stage, reduce_task.partition, &read), wiring.is_last(stage));
-        let reads_shares = wiring.inputs(stage).iter().any(|input| matches!(input, Input::Share(_)));
+        let read: Vec<Vec<ChunkId>> = stage_graph.inputs(stage).iter().zip(&inputs).map(read).collect();
+        let (made, is_last) = (record(stage, reduce_task.partition, &read), stage_graph.is_last(stage));
+        let reads_shares = stage_graph.inputs(stage).iter().any(|input| matches!(input, Input::Partitioned(_)));
         let size = if reads_shares && self.scenario.hot_partition == Some(reduce_task.partition) { HUGE } else { 1 };
         trace!(self, "  {} runs {run:?}", reduce_task.node);
         self.check_stage(run, commit.as_ref(), made, &read);
@@ -91,8 +94,8 @@ impl World {
         self.compute(reduce_task.node, delay, move |world| {
             drop(inputs);
             let outcome = world.try_work(poisoned).map(|()| match is_last {
-                true => Made::PartialResult(data::encode(reduce_task.partition, &[made])),
-                false => Made::Output(world.heap.pile(None, vec![made])),
+                true => StageResult::PartialResult(data::encode(reduce_task.partition, &[made])),
+                false => StageResult::Output(world.heap.pile(None, vec![made])),
             });
             world.tell_worker(reduce_task.node, |worker, now| worker.on_stage_run(now, run, outcome));
         });
@@ -100,7 +103,8 @@ impl World {
 
     fn is_barren(&mut self, run: StageRun, seq: u64) -> bool {
         let dice = &mut Dice::new(mix(self.scenario.seed, seq));
-        let culprit = (dice.within(0..=self.spec.wiring.stages().end - 1), dice.within(0..=self.spec.reducers - 1));
+        let culprit =
+            (dice.within(0..=self.spec.stage_graph.stages().end - 1), dice.within(0..=self.spec.reducers - 1));
         let is_barren = dice.percent(self.scenario.barren_percent)
             && culprit == (run.stage_output.stage, run.reduce_task.partition);
         if is_barren {
@@ -111,27 +115,27 @@ impl World {
 
     fn check_stage(&mut self, run: StageRun, commit: Option<&Commit>, made: ChunkId, read: &[Vec<ChunkId>]) {
         let cut = commit.map_or_else(|| Cut::start(0), |commit| commit.cut.clone());
-        let expected = clean_run(&self.spec.wiring, self.spec.reducers, &cut);
+        let expected = clean_run(&self.spec.stage_graph, self.spec.reducers, &cut);
         if made != expected[run.stage_output.stage as usize][run.reduce_task.partition as usize] {
             self.violate(Check::WholeInputs, format!("{run:?} read {read:?}, and a clean run gives {expected:?}"));
         }
     }
 
     pub(crate) fn pull(&mut self, id: NodeId, from: NodeId, pull: Pull) {
-        let portion = pull.portion;
+        let slice = pull.slice;
         let serve = move |world: &mut World, call| world.serve_pull(from, pull, call, OUTPUT_WAIT);
         self.call(id, from, serve, move |world, reply: Option<Served>| {
             let pulled = match reply {
                 None => Pulled::Lost,
                 Some(None) => Pulled::NotYet,
                 Some(Some((label, records))) => world.try_work(false).map_or_else(Pulled::Unstorable, |()| {
-                    let is_huge = portion.share.is_some()
-                        && portion.share == world.scenario.huge_partition.or(world.scenario.hot_partition);
+                    let is_huge = slice.partition.is_some()
+                        && slice.partition == world.scenario.huge_partition.or(world.scenario.hot_partition);
                     let bytes = u64::from(if is_huge { HUGE } else { 1 }) << 20;
-                    Pulled::Held { label, data: world.heap.pile(portion.share, records), bytes }
+                    Pulled::Held { label, data: world.heap.pile(slice.partition, records), bytes }
                 }),
             };
-            world.tell_worker(id, |worker, now| worker.on_pulled(now, from, portion, pulled));
+            world.tell_worker(id, |worker, now| worker.on_pulled(now, from, slice, pulled));
         });
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use firstlight_model::stream::StreamId;
 use firstlight_model::{ChunkId, Continuous, Cut, MapId, TargetFrontier, WindowId, Windowing, mix};
-use firstlight_protocol::{Commit, EmitWindows, EpochStart, JobState, Published, Time};
+use firstlight_protocol::{Commit, EmittedWindows, EpochStart, JobState, Published, Time};
 
 use crate::checks::Answer;
 use crate::dice::{Dice, millis};
@@ -160,8 +160,8 @@ impl World {
     }
 
     pub(crate) fn is_trimmed(&self, chunk: ChunkId) -> bool {
-        let closing = self.store.job_state().and_then(|job_state| job_state.commit.closing.as_ref());
-        closing.is_some_and(|closing| closing.base.cut.contains(chunk))
+        let window_close = self.store.job_state().and_then(|job_state| job_state.commit.window_close.as_ref());
+        window_close.is_some_and(|window_close| window_close.base.cut.contains(chunk))
     }
 
     /// What mapping `chunks` gives.
@@ -174,8 +174,8 @@ impl World {
 
     /// Drops what state need not hold at this cut.
     pub(crate) fn forget(&self, commit: &Commit, mut state: Vec<ChunkId>) -> Vec<ChunkId> {
-        if let Some(closing) = &commit.closing {
-            state.retain(|&record| self.log().matters(record, closing.closed.start));
+        if let Some(window_close) = &commit.window_close {
+            state.retain(|&record| self.log().matters(record, window_close.closed.start));
         }
         state
     }
@@ -185,8 +185,8 @@ impl World {
         Answer { commit, partial_results, .. }: &Answer,
         first_seq: u64,
         epoch: u32,
-    ) -> EmitWindows {
-        let closed = commit.closing.as_ref().map_or(0..0, |closing| closing.closed.clone());
+    ) -> EmittedWindows {
+        let closed = commit.window_close.as_ref().map_or(0..0, |window_close| window_close.closed.clone());
         let shares: Vec<_> = partial_results.iter().map(|bytes| self.log().by_window(data::decode(bytes).1)).collect();
         let held: BTreeSet<WindowId> = shares.iter().flat_map(BTreeMap::keys).copied().collect();
         for (&window, seq) in held.range(closed.clone()).zip(first_seq..) {
@@ -199,7 +199,7 @@ impl World {
             self.store.epoch_starts.sort_unstable();
         }
         self.reach(|moment| matches!(moment, Moment::Publication(due) if u64::from(due) < first_seq + saved));
-        EmitWindows { saved, last_held: held.last().copied() }
+        EmittedWindows { saved, last_held: held.last().copied() }
     }
 
     /// Promise 5, for each window at the moment that it is published.

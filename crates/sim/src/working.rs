@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use firstlight_model::{ChunkId, Failure, Label, NodeId, Partition};
 use firstlight_protocol::{
-    Assignment, ChunkWork, Commit, Delivery, Digest, Output, Piece, ReduceTask, Slice, Source, Tally, Time, Urgency,
-    Worker, WorkerAction,
+    Assignment, ChunkOutcome, ChunkTotals, ChunkWork, Commit, Delivery, Digest, FetchSource, MapPriority, Piece,
+    ReduceTask, Slice, Time, Worker, WorkerAction,
 };
 
 use crate::checks::POISONED;
@@ -116,7 +116,7 @@ impl World {
         let node = &mut self.nodes[id.seat as usize];
         let Working { worker, busy_threads, .. } = node.process.as_mut()?.working.as_mut()?;
         let has_room = !self.scenario.cramped && node.ailments.no_room <= self.now;
-        if !has_room && worker.urgency()? != Urgency::Rerun && worker.uncommitted().next().is_some() {
+        if !has_room && worker.map_priority()? != MapPriority::Rerun && worker.uncommitted().next().is_some() {
             worker.on_no_room();
             self.mark(Mark::PausedForRoom);
             return None;
@@ -144,13 +144,13 @@ impl World {
                 world.output_of([chunk.id].into_iter()).into_iter().for_each(|record| into.add(record));
                 world.outcome.mapped_at.push(world.now);
                 let variant = if world.scenario.fickle { world.outcome.mapped_at.len() as u64 } else { 0 };
-                let tally = Tally {
+                let totals = ChunkTotals {
                     weight: data::weight(chunk.id),
                     skipped_records: 1,
                     digest: data::digest(chunk.id, variant),
                 };
                 let repeats = Some(if world.scenario.has_unique_keys { 0.0 } else { 1.0 });
-                Output { tally, bytes: if world.scenario.bulky { 4 << 20 } else { 4 << 10 }, repeats }
+                ChunkOutcome { totals, bytes: if world.scenario.has_large_output { 4 << 20 } else { 4 << 10 }, repeats }
             });
             world.tell_worker(id, |worker, _| worker.on_mapped(parcel, output));
         });
@@ -178,7 +178,7 @@ impl World {
                 trace!(self, "    {id} to {to}: {report:?}");
                 self.send(id, to, move |world| world.on_report(to, id, report));
             }
-            WorkerAction::Keep(parcel) => {
+            WorkerAction::Retain(parcel) => {
                 if self.dice.percent(self.scenario.eviction_percent) {
                     parcel.evict();
                 }
@@ -249,7 +249,7 @@ impl World {
     fn evaluate(&mut self, reduce_task: ReduceTask, commit: Commit, pieces: Vec<Data>) {
         self.note_dropped_slices(reduce_task, &pieces);
         if let (bytes, Some(working)) = (self.scenario.partition_bytes, &mut self.process(reduce_task.node).working) {
-            working.worker.on_weighed(reduce_task, bytes);
+            working.worker.on_state_size(reduce_task, bytes);
         }
         let reduces = !self.spec.runs_stages_at(&commit);
         let poisoned =
@@ -309,13 +309,17 @@ impl World {
         found
     }
 
-    fn fetch(&mut self, reduce_task: ReduceTask, source: Source, wanted: Label) {
+    fn fetch(&mut self, reduce_task: ReduceTask, source: FetchSource, wanted: Label) {
         let (id, partition) = (reduce_task.node, reduce_task.partition);
         let end = move |world: &mut World, found: Option<Option<Found>>| {
             let found = found.flatten().filter(|(label, ..)| !label.is_empty());
             trace!(world, "  {id} finds {:?} in {source:?}", found.as_ref().map(|(label, ..)| label));
             if found.is_some() {
-                world.mark(if source == Source::Checkpoint { Mark::CheckpointRestored } else { Mark::KeptRunFetched });
+                world.mark(if source == FetchSource::Checkpoint {
+                    Mark::CheckpointRestored
+                } else {
+                    Mark::KeptRunFetched
+                });
             }
             let piece = found.map(|(label, digest, chunks)| Piece {
                 label,
@@ -324,11 +328,11 @@ impl World {
             });
             world.tell_worker(id, |worker, now| worker.on_fetched(now, reduce_task, source, piece));
         };
-        let Source::Kept(shuffle_holder) = source else {
+        let FetchSource::Retained(shuffle_holder) = source else {
             return self.ask_store(id, move |world| Some(world.restore(partition, wanted)), end);
         };
         let serve = move |world: &mut World, call| {
-            let mut kept = world.tell_worker(shuffle_holder, |worker, _| worker.kept(&wanted)).unwrap_or_default();
+            let mut kept = world.tell_worker(shuffle_holder, |worker, _| worker.retained(&wanted)).unwrap_or_default();
             if kept.extract_if(.., |piece| piece.data.is_evicted()).count() > 0 {
                 world.mark(Mark::KeptRunEvicted);
             }

@@ -80,10 +80,10 @@ impl Scenario {
 impl World {
     fn new(scenario: Scenario, tracing: bool) -> World {
         let Scenario { seed, maps, chunks, reducers, every, blocking, .. } = scenario;
-        let (scan, wiring) = (Scan::new(seed, maps, 0..chunks), scenario.wiring.clone());
+        let (scan, stage_graph) = (Scan::new(seed, maps, 0..chunks), scenario.stage_graph.clone());
         let log = scenario.stream.map(|stream| Log::new(stream, seed, &scan.end()));
         let spec =
-            Arc::new(JobSpec { scan, reducers, wiring, every, blocking, continuous: log.as_ref().map(Log::plan) });
+            Arc::new(JobSpec { scan, reducers, stage_graph, every, blocking, continuous: log.as_ref().map(Log::plan) });
         let mut dice = Dice::new(!seed);
         World {
             now: Time::ZERO,

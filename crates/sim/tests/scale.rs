@@ -24,7 +24,7 @@ fn finish(name: &str, faults: &[(u32, Victim, Harm)]) -> Outcome {
         maps: 6000,
         chunks: CHUNKS,
         reducers: 200,
-        bulky: true,
+        has_large_output: true,
         map_time: Duration::from_secs(1),
         faults: faults.iter().cloned().map(fault).collect(),
         ..Scenario::calm(1)

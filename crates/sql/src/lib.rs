@@ -105,7 +105,7 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
 /// The program of a plan. `tables` holds those that the plan pins (`sampled` and `whole`), at those versions.
 pub fn load(plan: &Plan, tables: &Tables, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
-    let load = if plan.wiring.is_empty() { program::load } else { staged::load };
+    let load = if plan.stage_graph.is_empty() { program::load } else { staged::load };
     Query::new(sql, tables, plan.submitted)
         .and_then(|query| load(query, plan, result_spill))
         .map_err(|error| error.pointing_into(sql))
@@ -123,7 +123,7 @@ pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
     Query::new(&request.sql, tables, request.submitted)
         .and_then(|query| {
             let plan = plan_of(request, &query, tables)?;
-            if plan.wiring.is_empty() { explain::describe(&query, &plan) } else { staged::describe(&query, &plan) }
+            if plan.stage_graph.is_empty() { explain::describe(&query, &plan) } else { staged::describe(&query, &plan) }
         })
         .map_err(|error| error.pointing_into(&request.sql))
 }

@@ -6,7 +6,7 @@
 use arrow::array::AsArray;
 use arrow::compute::{cast, max, min};
 use arrow::datatypes::{DataType, Float64Type};
-use firstlight_model::{BlockId, PinnedTable, Plan, Scan, Wiring, Work};
+use firstlight_model::{BlockId, PinnedTable, Plan, Scan, StageGraph, Work};
 
 use super::clues::clues;
 use super::error::Result;
@@ -123,7 +123,7 @@ pub(super) fn outline(
         scan: Scan::new(seed, 1, []),
         weight: 0,
         reducers: 1,
-        wiring: Wiring::default(),
+        stage_graph: StageGraph::default(),
         has_long_lists: false,
         observed_ranks: 0,
         continuous: None,

@@ -31,9 +31,9 @@ pub async fn start(client: &Client) -> Result<()> {
         lateness: LATENESS,
         partitions: Some(1),
         topic: None,
-        ahead: StreamDefinition::usual_ahead(),
-        idle: StreamDefinition::usual_idle(),
-        history: StreamDefinition::usual_history(),
+        ahead: StreamDefinition::default_ahead(),
+        idle: StreamDefinition::default_idle(),
+        history: StreamDefinition::default_history(),
     };
     client.create_stream(STREAM, &definition).await?;
     client.submit(QUERY, Options { name: Some("by_service".into()), ..Options::default() }).try_next().await?;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use clap::ValueEnum;
 use firstlight_client::Client;
-use firstlight_model::{Options, Share};
+use firstlight_model::{Fraction, Options};
 use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
 use rustyline::{CompletionType, Config, Editor};
@@ -47,7 +47,7 @@ pub struct Shell {
     remote: Remote,
     /// Stop each query once its intervals are this tight, such as 2%
     #[arg(long, value_name = "SHARE")]
-    until_error: Option<Share>,
+    until_error: Option<Fraction>,
     /// Where to keep what was typed [default: ~/.firstlight_history]
     #[arg(long, value_name = "FILE", env = "FIRSTLIGHT_HISTORY")]
     history: Option<PathBuf>,
@@ -58,7 +58,7 @@ pub struct Shell {
 struct Session<'a> {
     client: &'a Client,
     signals: &'a Signals,
-    until_error: Option<Share>,
+    until_error: Option<Fraction>,
     format: Format,
 }
 

@@ -25,7 +25,7 @@ impl Records {
         let decision = runtime.block_on(stream.decisions(map, seq.into()..u64::from(seq) + 1))?.pop();
         let unseen = || Failure::Transient(format!("chunk {seq} of partition {map} cannot be seen from this node yet"));
         let decision = decision.ok_or_else(unseen)?;
-        let (from, to) = (decision.from.tally, decision.to.tally);
+        let (from, to) = (decision.from.counts, decision.to.counts);
         if from.on_time == to.on_time {
             return Ok(Vec::new());
         }

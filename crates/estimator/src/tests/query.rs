@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, TimestampSecondA
 use arrow::compute::cast;
 use arrow::compute::kernels::numeric::div;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
-use firstlight_model::{Cut, Options, Plan, Scan, Wiring, Work};
+use firstlight_model::{Cut, Options, Plan, Scan, StageGraph, Work};
 
 use super::log::{Block, DAY_SECONDS};
 use crate::{
@@ -140,7 +140,7 @@ impl Query {
             scan,
             weight: weights.iter().sum(),
             reducers: 1,
-            wiring: Wiring::default(),
+            stage_graph: StageGraph::default(),
             has_long_lists: false,
             observed_ranks,
         };

@@ -193,7 +193,7 @@ pub(super) async fn find(context: &Context, id: &str) -> Result<Arc<Job>, Refuse
 /// A job whose answers `caller` may see.
 pub(super) async fn find_to_read(context: &Context, caller: &Caller, id: &str) -> Result<Arc<Job>, Refused> {
     let job = find(context, id).await?;
-    if job.plan.work.is_foreign() {
+    if job.plan.work.is_user_code() {
         // It may have read files that are in no table.
         caller.require(Role::Programmer, "following a program")?;
     }

@@ -94,7 +94,7 @@ pub(super) async fn progress(
     Path(id): Path<String>,
 ) -> Result<Json<Progress>, Refused> {
     let job = find(&context, &id).await?;
-    if job.plan.work.is_foreign() {
+    if job.plan.work.is_user_code() {
         // Its error may quote files that are in no table.
         caller.require(Role::Programmer, "looking into a program")?;
     }

@@ -248,8 +248,8 @@ impl Driver {
     fn perform(&mut self, action: CoordinatorAction) -> bool {
         let (context, job) = (&self.context, &self.job);
         match action {
-            CoordinatorAction::Assign { to, assignment, introduce } => {
-                let plan = introduce.then(|| job.plan.clone());
+            CoordinatorAction::Assign { to, assignment, with_plan } => {
+                let plan = with_plan.then(|| job.plan.clone());
                 context.exchange.send(to, encode(&Message::Assignment(job.id, Box::new(assignment), plan)));
             }
             CoordinatorAction::Collect { to, map_task } => {

@@ -44,7 +44,7 @@ pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> Ans
         rows: finished.rows,
         intervals: finished.intervals,
         no_interval: finished.no_interval,
-        skipped_records: Some(commit.tally.skipped_records).filter(|&skipped| skipped > 0),
+        skipped_records: Some(commit.totals.skipped_records).filter(|&skipped| skipped > 0),
         receipt: finished.unscaled_rows.map(receipt),
         output: job.plan.options.output.clone().filter(|_| commit.complete),
         counters: finished.counters,

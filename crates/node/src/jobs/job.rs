@@ -37,7 +37,7 @@ impl Job {
     /// The columns of its answer. A query is not loaded for this: loading runs its subqueries, which may never end, and
     /// a client must learn the job's id to cancel it, and must be able to watch a job that was cancelled.
     pub(crate) async fn schema(&self, loader: &ProgramLoader) -> Result<SchemaRef, Failure> {
-        if self.program.initialized() || self.plan.work.is_foreign() || self.plan.continuous.is_some() {
+        if self.program.initialized() || self.plan.work.is_user_code() || self.plan.continuous.is_some() {
             return Ok(self.program(loader).await?.schema());
         }
         loader.schema_of_query(self).await
@@ -51,7 +51,7 @@ impl Job {
 
     /// Users' programs have threads of their own, so that one that hangs holds up no query.
     pub(crate) fn pool<'a>(&self, loader: &'a ProgramLoader) -> &'a Pool {
-        if self.plan.work.is_foreign() { &loader.hosting.pool } else { &loader.pool }
+        if self.plan.work.is_user_code() { &loader.hosting.pool } else { &loader.pool }
     }
 
     #[cfg(test)]
@@ -70,8 +70,8 @@ impl Job {
 }
 
 pub(crate) fn coverage_of(commit: &Commit) -> Coverage {
-    let windows = commit.closing.as_ref().map_or(0..0, |closing| closing.closed.clone());
-    Coverage { cut: commit.cut.clone(), weight: commit.tally.weight, complete: commit.complete, windows }
+    let windows = commit.window_close.as_ref().map_or(0..0, |closing| closing.closed.clone());
+    Coverage { cut: commit.cut.clone(), weight: commit.totals.weight, complete: commit.complete, windows }
 }
 
 /// The share of the planned input that a cut holds. A continuous job plans none.
@@ -79,7 +79,7 @@ pub(crate) fn coverage(plan: &Plan, commit: &Commit) -> f64 {
     match (commit.complete, plan.weight) {
         (true, _) => 1.0,
         (false, 0) => 0.0,
-        (false, weight) => commit.tally.weight as f64 / weight as f64,
+        (false, weight) => commit.totals.weight as f64 / weight as f64,
     }
 }
 

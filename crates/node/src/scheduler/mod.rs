@@ -20,7 +20,7 @@ use async_task::{Runnable, Task};
 use chrono::DateTime;
 use firstlight_compute::budget::{self, Budget};
 use firstlight_model::{Failure, JobId, Plan};
-use firstlight_protocol::Urgency;
+use firstlight_protocol::MapPriority;
 use futures::FutureExt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
@@ -72,7 +72,7 @@ impl Pool {
     pub(crate) fn start(threads: usize, budget: Budget) -> std::io::Result<Pool> {
         let mut turns = Turns::new(threads as u32);
         turns.enrol(UNLISTED, String::new(), DateTime::UNIX_EPOCH);
-        turns.set_demand(UNLISTED, Demand { urgency: Urgency::Usable, ..Demand::NOTHING_YET });
+        turns.set_demand(UNLISTED, Demand { urgency: MapPriority::Usable, ..Demand::NOTHING_YET });
         let state = State {
             turns,
             backlogs: HashMap::new(),

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::JobId;
-use firstlight_protocol::Urgency;
+use firstlight_protocol::MapPriority;
 
 /// While both have work, the background gets one part of the time for this many of the foreground's.
 const FOREGROUND_WEIGHT: u32 = 15;
@@ -45,7 +45,7 @@ pub(crate) enum Priority {
 /// What a job wants of the node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Demand {
-    pub(crate) urgency: Urgency,
+    pub(crate) urgency: MapPriority,
     pub(crate) has_chunk: bool,
     /// Whether its clients have waited too long for a refresh.
     pub(crate) is_overdue: bool,
@@ -53,7 +53,7 @@ pub(crate) struct Demand {
 
 impl Demand {
     pub(crate) const NOTHING_YET: Demand =
-        Demand { urgency: Urgency::Imprecise { round: 0 }, has_chunk: false, is_overdue: false };
+        Demand { urgency: MapPriority::Imprecise { round: 0 }, has_chunk: false, is_overdue: false };
 }
 
 /// Something to run.
@@ -178,11 +178,11 @@ impl<E> Turns<E> {
     fn foreground_place(&self, standing: &Standing<E>) -> Option<(u32, DateTime<Utc>)> {
         let time = standing.foreground_time / self.threads;
         let round = match standing.demand.urgency {
-            Urgency::Rerun => RERUN_ROUND,
-            Urgency::Imprecise { round } if time < FOREGROUND_ALLOWANCE => {
+            MapPriority::Rerun => RERUN_ROUND,
+            MapPriority::Imprecise { round } if time < FOREGROUND_ALLOWANCE => {
                 round.max(time.div_duration_f32(ROUND_ALLOWANCE) as u32)
             }
-            Urgency::Imprecise { .. } | Urgency::Usable => return None,
+            MapPriority::Imprecise { .. } | MapPriority::Usable => return None,
         };
         Some((round, standing.submitted))
     }
@@ -206,9 +206,9 @@ impl<E> Standing<E> {
 mod tests {
     use super::*;
 
-    const ROUGH: Urgency = Urgency::Imprecise { round: 0 };
+    const ROUGH: MapPriority = MapPriority::Imprecise { round: 0 };
 
-    fn busy_with<E>(jobs: &[(&str, Urgency)]) -> Turns<E> {
+    fn busy_with<E>(jobs: &[(&str, MapPriority)]) -> Turns<E> {
         let mut turns = Turns::new(8);
         for (job, &(user, urgency)) in (0..).map(JobId).zip(jobs) {
             turns.enrol(job, user.to_string(), DateTime::UNIX_EPOCH + Duration::from_secs(job.0));
@@ -218,7 +218,7 @@ mod tests {
     }
 
     /// Runs `count` turns of 15 ms in the foreground and 5 ms in the background, and counts them by job.
-    fn shares(jobs: &[(&str, Urgency)], count: usize) -> Vec<usize> {
+    fn shares(jobs: &[(&str, MapPriority)], count: usize) -> Vec<usize> {
         let (mut turns, mut counts) = (busy_with::<()>(jobs), vec![0; jobs.len()]);
         for _ in 0..count {
             let Some(Turn::Job { job, background, .. }) = turns.next() else { panic!("there is always a chunk") };
@@ -230,13 +230,13 @@ mod tests {
 
     #[test]
     fn rough_jobs_go_first_but_starve_nobody() {
-        assert_eq!(shares(&[("ann", Urgency::Usable), ("bob", ROUGH)], 120), [20, 100]);
+        assert_eq!(shares(&[("ann", MapPriority::Usable), ("bob", ROUGH)], 120), [20, 100]);
     }
 
     #[test]
     fn a_stream_of_new_queries_leaves_half_the_time_to_a_job_that_is_overdue() {
-        for urgency in [Urgency::Usable, Urgency::Rerun] {
-            let mut turns = busy_with::<()>(&[("ann", urgency), ("bob", ROUGH), ("cy", Urgency::Usable)]);
+        for urgency in [MapPriority::Usable, MapPriority::Rerun] {
+            let mut turns = busy_with::<()>(&[("ann", urgency), ("bob", ROUGH), ("cy", MapPriority::Usable)]);
             turns.set_demand(JobId(0), Demand { urgency, has_chunk: true, is_overdue: true });
             let mut counts = [0; 3];
             for _ in 0..100 {
@@ -250,24 +250,27 @@ mod tests {
 
     #[test]
     fn rough_jobs_go_by_round_and_then_by_age() {
-        assert_eq!(shares(&[("ann", Urgency::Imprecise { round: 1 }), ("bob", ROUGH), ("cy", ROUGH)], 10), [0, 10, 0]);
+        assert_eq!(
+            shares(&[("ann", MapPriority::Imprecise { round: 1 }), ("bob", ROUGH), ("cy", ROUGH)], 10),
+            [0, 10, 0]
+        );
     }
 
     #[test]
     fn users_share_equally_however_many_jobs_they_run() {
-        let jobs = [("ann", Urgency::Usable), ("bob", Urgency::Usable), ("bob", Urgency::Usable)];
+        let jobs = [("ann", MapPriority::Usable), ("bob", MapPriority::Usable), ("bob", MapPriority::Usable)];
         assert_eq!(shares(&jobs, 400), [200, 100, 100]);
     }
 
     #[test]
     fn a_job_that_stays_rough_loses_its_head_start() {
-        let counts = shares(&[("ann", Urgency::Usable), ("bob", ROUGH)], 20_000);
+        let counts = shares(&[("ann", MapPriority::Usable), ("bob", ROUGH)], 20_000);
         assert!(counts[0] > 9_000, "{counts:?}");
     }
 
     #[test]
     fn the_shuffle_thread_is_given_tasks_in_their_jobs_order_and_never_a_chunk() {
-        let mut turns = busy_with(&[("ann", Urgency::Usable), ("bob", ROUGH), ("cy", ROUGH)]);
+        let mut turns = busy_with(&[("ann", MapPriority::Usable), ("bob", ROUGH), ("cy", ROUGH)]);
         turns.push(Priority::Of(JobId(0)), "ann's merge");
         turns.push(Priority::Of(JobId(2)), "cy's merge");
         assert!(matches!(turns.next_task(), Some(Turn::Job { task: Some("cy's merge"), .. })));
@@ -277,7 +280,7 @@ mod tests {
 
     #[test]
     fn an_task_has_its_jobs_place_and_goes_before_its_chunks() {
-        let mut turns = busy_with(&[("ann", Urgency::Usable), ("bob", ROUGH)]);
+        let mut turns = busy_with(&[("ann", MapPriority::Usable), ("bob", ROUGH)]);
         turns.push(Priority::Of(JobId(0)), "ann's merge");
         turns.push(Priority::Of(JobId(1)), "bob's merge");
         assert!(matches!(turns.next(), Some(Turn::Job { task: Some("bob's merge"), .. })));

@@ -11,7 +11,7 @@ use firstlight_compute::runs::{Purpose, Run, RunSet, Snapshot};
 use firstlight_compute::windows::forget_before;
 use firstlight_compute::{HashRange, MapOutput, Program};
 use firstlight_model::{Failure, Label};
-use firstlight_protocol::{ChunkWork, Commit, Output, ReduceTask, Tally, Worker};
+use firstlight_protocol::{ChunkOutcome, ChunkTotals, ChunkWork, Commit, ReduceTask, Worker};
 
 use super::courtesy::Courteous;
 use super::{Data, Working};
@@ -27,8 +27,8 @@ impl Backlog for Working {
         let next = |worker: &mut Worker<Data>, _| {
             // A user's chunk may take a hundred times a stage's turn, so taking turns would starve the stage.
             let stage_first =
-                if self.job.plan.work.is_foreign() { self.relay.is_waiting() } else { self.relay.goes_first() };
-            let maps = !stage_first && worker.urgency().is_some_and(|next| self.may_map(worker, next));
+                if self.job.plan.work.is_user_code() { self.relay.is_waiting() } else { self.relay.goes_first() };
+            let maps = !stage_first && worker.map_priority().is_some_and(|next| self.may_map(worker, next));
             maps.then(|| self.next_chunk(worker)).flatten()
         };
         let Some(chunk_work) = self.step(next).flatten() else { return self.relay.lend() };
@@ -63,7 +63,7 @@ impl Working {
 
     pub(super) async fn evaluate(self: Arc<Self>, reduce_task: ReduceTask, commit: Commit, pieces: Vec<Data>) {
         let bytes = pieces.iter().map(|piece| piece.snapshot().bytes()).sum();
-        self.step(|worker, _| worker.on_weighed(reduce_task, bytes));
+        self.step(|worker, _| worker.on_state_size(reduce_task, bytes));
         let outcome = self.reduce(commit, pieces).await;
         self.step(|worker, _| worker.on_evaluated(reduce_task, outcome));
     }
@@ -72,13 +72,13 @@ impl Working {
         let state = Arc::new(RunSet::new(&self.context.space, Purpose::Reducing));
         // The old state comes first and has by far the longest label, which each later piece would have to rewrite.
         pieces.into_iter().rev().try_for_each(|piece| state.absorb(&piece.snapshot()))?;
-        if let Some(closing) = &commit.closing {
+        if let Some(closing) = &commit.window_close {
             // What the base adds to open windows is nothing, which is what a rebuilt partition was given for it.
             let nothing = Run::write(&self.context.space, Purpose::Reducing, [])?;
             state.add(&closing.base.cut.label().minus(&state.label()), nothing)?;
         }
         let priority = self.priority_for(snapshot_of(&state, &commit.cut.label())?.bytes());
-        let priority = if self.job.plan.work.is_foreign() { Priority::Of(self.job.id) } else { priority };
+        let priority = if self.job.plan.work.is_user_code() { Priority::Of(self.job.id) } else { priority };
         if self.job.spec.runs_stages_at(&commit) {
             return Ok((state, Bytes::new()));
         }
@@ -86,7 +86,7 @@ impl Working {
 
         let (space, continuous) = (self.context.space.clone(), self.job.plan.continuous.as_ref());
         let first_pane = continuous
-            .zip(commit.closing.as_ref())
+            .zip(commit.window_close.as_ref())
             .map(|(it, closing)| it.windowing.panes_of(closing.closed.start).start);
 
         let task = move || {
@@ -125,13 +125,13 @@ impl Working {
     }
 }
 
-fn map(ChunkWork { chunk, into, .. }: &ChunkWork<Data>, program: &dyn Program) -> Result<Output, Failure> {
+fn map(ChunkWork { chunk, into, .. }: &ChunkWork<Data>, program: &dyn Program) -> Result<ChunkOutcome, Failure> {
     let MapOutput { page, weight, skipped_records } = program.map(chunk)?;
     let bytes = page.batch().get_array_memory_size() as u64;
     let digest = Wrapping(program.digest(&page)?);
     into.add_page(&chunk.id.into(), page)?;
     into.compact(program)?;
-    Ok(Output { tally: Tally { weight, skipped_records, digest }, bytes, repeats: into.repeats() })
+    Ok(ChunkOutcome { totals: ChunkTotals { weight, skipped_records, digest }, bytes, repeats: into.repeats() })
 }
 
 /// The contents of `data`, once it is checked that they are what the protocol takes them for (rule 2).

@@ -48,7 +48,7 @@ impl Program for Courteous {
 
     fn digest(&self, page: &Page) -> Result<u64> {
         // SQL is deterministic, and has no time to spare for showing it.
-        if self.working.job.plan.work.is_foreign() { self.program.digest(page) } else { Ok(0) }
+        if self.working.job.plan.work.is_user_code() { self.program.digest(page) } else { Ok(0) }
     }
 
     fn combine(&self, pages: &[Page]) -> Result<Page> {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use firstlight_compute::Program;
 use firstlight_model::{BlockId, Failure};
-use firstlight_protocol::{Urgency, Worker};
+use firstlight_protocol::{MapPriority, Worker};
 use firstlight_storage::tables::Fetch;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -66,7 +66,7 @@ impl Working {
         self: &Arc<Self>,
         worker: &mut Worker<Data>,
         program: &dyn Program,
-        urgency: Urgency,
+        urgency: MapPriority,
     ) -> bool {
         if self.arrivals.is_needless.load(Relaxed) {
             return true;
@@ -87,15 +87,15 @@ impl Working {
             wanted.push((chunk.block, fetch));
         }
         if !wanted.is_empty() {
-            worker.on_reading_from_afar();
+            worker.on_remote_reads();
             self.spawn(self.clone().bring(wanted, urgency));
         }
         blocks[&next.block].is_some()
     }
 
-    async fn bring(self: Arc<Self>, wanted: Vec<(BlockId, Fetch)>, urgency: Urgency) {
+    async fn bring(self: Arc<Self>, wanted: Vec<(BlockId, Fetch)>, urgency: MapPriority) {
         let inflow = &self.context.inflow;
-        let room = if urgency == Urgency::Usable { &inflow.usable } else { &inflow.urgent };
+        let room = if urgency == MapPriority::Usable { &inflow.usable } else { &inflow.urgent };
         let bring_one = |(block, fetch): (BlockId, Fetch)| {
             let this = &self;
             async move {

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use firstlight_compute::runs::{Purpose, RunSet, Usage};
 use firstlight_model::{JobId, Plan};
-use firstlight_protocol::{Assignment, JobSpec, ReduceTask, Time, Urgency, Worker, WorkerAction};
+use firstlight_protocol::{Assignment, JobSpec, MapPriority, ReduceTask, Time, Worker, WorkerAction};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep};
@@ -180,20 +180,20 @@ impl Working {
     }
 
     fn demand(self: &Arc<Self>, worker: &mut Worker<Data>, since_cut: Duration) -> Demand {
-        let next = worker.urgency();
-        let otherwise = if worker.assignment().usable { Urgency::Usable } else { Demand::NOTHING_YET.urgency };
+        let next = worker.map_priority();
+        let otherwise = if worker.assignment().usable { MapPriority::Usable } else { Demand::NOTHING_YET.urgency };
         let has_chunk = next.is_some_and(|next| self.may_map(worker, next)) || self.relay.is_waiting();
         // A user's code may block for minutes. Only work in the background gives way meanwhile.
-        let urgency = if self.job.plan.work.is_foreign() { Urgency::Usable } else { next.unwrap_or(otherwise) };
+        let urgency = if self.job.plan.work.is_user_code() { MapPriority::Usable } else { next.unwrap_or(otherwise) };
         let JobSpec { blocking, every, .. } = *self.job.spec;
         // A continuous job that keeps up has little to do, and its windows cannot wait. With a backlog it takes its turn.
         let is_overdue = worker.assignment().is_live || !blocking && since_cut > every + LATENESS;
         Demand { urgency, has_chunk, is_overdue }
     }
 
-    fn may_map(self: &Arc<Self>, worker: &mut Worker<Data>, urgency: Urgency) -> bool {
+    fn may_map(self: &Arc<Self>, worker: &mut Worker<Data>, urgency: MapPriority) -> bool {
         // A cancelled job still owes its last estimate, for which a lost partition may have to be rebuilt.
-        if urgency != Urgency::Rerun && self.is_cancelled.load(Relaxed) {
+        if urgency != MapPriority::Rerun && self.is_cancelled.load(Relaxed) {
             return false;
         }
         let Some(program) = self.job.loaded_program() else {
@@ -203,7 +203,7 @@ impl Working {
             return false;
         };
         let held_bytes = || worker.uncommitted().map(|run_set| run_set.snapshot().bytes()).sum::<u64>();
-        if urgency != Urgency::Rerun && !self.context.space.has_room_to_map() && held_bytes() > HARMLESS_BYTES {
+        if urgency != MapPriority::Rerun && !self.context.space.has_room_to_map() && held_bytes() > HARMLESS_BYTES {
             worker.on_no_room();
             return false;
         }
@@ -216,11 +216,11 @@ impl Working {
             WorkerAction::Report { to, report } => {
                 for task_failure in &report.task_failures {
                     self.context.metrics.task_failures.inc();
-                    tracing::warn!(job = %self.job.id, role = ?task_failure.role, failure = %task_failure.failure, "gave up a role");
+                    tracing::warn!(job = %self.job.id, role = ?task_failure.task, failure = %task_failure.failure, "gave up a role");
                 }
                 self.context.exchange.send(to, encode(&Message::Report(self.job.id, Box::new(report))));
             }
-            WorkerAction::Keep(parcel) => parcel.keep(),
+            WorkerAction::Retain(parcel) => parcel.keep(),
             WorkerAction::Deliver { slice, parcel } => self.spawn(this.deliver(slice, parcel)),
             WorkerAction::Evaluate { reduce_task, commit, pieces } => {
                 self.spawn(this.evaluate(reduce_task, commit, pieces))

@@ -26,7 +26,7 @@ const WORKER_LOOK: Duration = Duration::from_millis(5);
 
 impl Working {
     pub(super) async fn pull(self: Arc<Self>, from: NodeId, pull: Pull) {
-        let portion = pull.portion;
+        let portion = pull.slice;
         let pulled = match self.draw_output(self.call(from, &Request::Pull(pull))).await {
             Ok(pulled) => pulled,
             Err(Mishap::Here(failure)) => Pulled::Unstorable(failure),
@@ -51,11 +51,11 @@ impl Working {
     ) -> Result<Call, Mishap> {
         let snapshot = joined(&self.context.space, &output).map_err(Mishap::Here)?;
         drop(output);
-        let range = pull.portion.share.map_or(HashRange::ALL, |partition| self.range_of(partition));
+        let range = pull.slice.partition.map_or(HashRange::ALL, |partition| self.range_of(partition));
         let label = encode(snapshot.label());
         let open = async move { call.send(label).await.map(|()| call) };
         Ok(self
-            .shuffle(snapshot, Reading { range, stage: Some(pull.portion.stage_output.stage) }, to, None, open)
+            .shuffle(snapshot, Reading { range, stage: Some(pull.slice.stage_output.stage) }, to, None, open)
             .await?
             .0)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use firstlight_compute::runs::Snapshot;
 use firstlight_model::{Failure, Label, NodeId, Partition};
-use firstlight_protocol::{Digest, Piece, ReduceTask, Source};
+use firstlight_protocol::{Digest, FetchSource, Piece, ReduceTask};
 use firstlight_transport::Call;
 
 use super::pages::{Mishap, Reading, Spring};
@@ -14,10 +14,10 @@ use super::{Data, Working};
 use crate::cluster::wire::{Request, decode, encode};
 
 impl Working {
-    pub(super) async fn fetch(self: Arc<Self>, reduce_task: ReduceTask, source: Source, wanted: Label) {
+    pub(super) async fn fetch(self: Arc<Self>, reduce_task: ReduceTask, source: FetchSource, wanted: Label) {
         let found = match source {
-            Source::Checkpoint => self.restore(reduce_task.partition, &wanted).await,
-            Source::Kept(node) => self.fetch_kept(node, reduce_task.partition, &wanted).await,
+            FetchSource::Checkpoint => self.restore(reduce_task.partition, &wanted).await,
+            FetchSource::Retained(node) => self.fetch_kept(node, reduce_task.partition, &wanted).await,
         };
         let found =
             found.inspect_err(|failure| tracing::info!(job = %self.job.id, ?source, %failure, "found no state"));
@@ -32,7 +32,7 @@ impl Working {
         wanted: Label,
         mut call: Call,
     ) {
-        let kept = self.step(|worker, _| worker.kept(&wanted)).unwrap_or_default();
+        let kept = self.step(|worker, _| worker.retained(&wanted)).unwrap_or_default();
         let kept = kept.into_iter().map(|piece| (piece.data.snapshot(), piece.digest));
         let (present, digests): (Vec<_>, Vec<_>) = kept.filter(|(snapshot, _)| !snapshot.is_gone()).unzip();
         let Ok(snapshot) = present.into_iter().try_fold(Snapshot::default(), |all, one| all.join(&one)) else { return };

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use firstlight_compute::HashRange;
 use firstlight_compute::runs::{Purpose, Run, RunWriter, Snapshot};
 use firstlight_model::{Failure, JobId, NodeId, Partition};
-use firstlight_protocol::{Delivery, Holdup, ParcelId, ReduceTask, Slice};
+use firstlight_protocol::{BlockedOn, Delivery, ParcelId, ReduceTask, Slice};
 use firstlight_transport::Call;
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
@@ -92,7 +92,7 @@ impl Working {
             let (this, label) = (self.clone(), slice.label.clone());
             let open = async move { Ok(this.call(reduce_task.node, &Request::Slice(slice))) };
             let reading = Reading::of_state(self.range_of(reduce_task.partition));
-            self.step(|worker, _| worker.on_holdup(id, reduce_task, Holdup::Sender));
+            self.step(|worker, _| worker.on_blocked(id, reduce_task, BlockedOn::Sender));
             let (call, copy) = self.shuffle(snapshot, reading, reduce_task.node, Some((id, reduce_task)), open).await?;
             if let Some(copy) = copy {
                 // The last slice frees the parcel's runs, which takes too long for a network thread.
@@ -121,12 +121,12 @@ impl Working {
             return reply;
         }
         *outlet = None;
-        let blame = |holdup| {
-            slice.and_then(|(id, reduce_task)| self.step(|worker, _| worker.on_holdup(id, reduce_task, holdup)))
+        let blame = |blocked_on| {
+            slice.and_then(|(id, reduce_task)| self.step(|worker, _| worker.on_blocked(id, reduce_task, blocked_on)))
         };
-        blame(Holdup::Reducer);
+        blame(BlockedOn::Reducer);
         let reply = reply.await;
-        blame(Holdup::Sender);
+        blame(BlockedOn::Sender);
         reply
     }
 

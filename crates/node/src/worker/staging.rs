@@ -6,7 +6,7 @@ use firstlight_compute::budget::Pause;
 use firstlight_compute::runs::{Purpose, RunSet, RunStore, RunWriter, Snapshot};
 use firstlight_compute::{HashRange, Pages, Program, Result, StageInput, Task};
 use firstlight_model::{Failure, Input, Label};
-use firstlight_protocol::{Commit, Gathered, Made, StageRun};
+use firstlight_protocol::{Commit, Gathered, StageResult, StageRun};
 
 use super::computing::snapshot_of;
 use super::courtesy::{Merger, stage_of};
@@ -34,7 +34,7 @@ impl Working {
         commit: Option<Commit>,
         inputs: Vec<Gathered<Data>>,
         pause: Pause,
-    ) -> Result<Made<Data>> {
+    ) -> Result<StageResult<Data>> {
         let (plan, space, stage) = (&self.job.plan, &self.context.space, run.stage_output.stage);
         let merger = |stage| Merger { program: program.clone(), stage, pause: pause.clone() };
         let is_read_again = |input: Input| input == Input::State && commit.as_ref().is_some_and(|it| !it.complete);
@@ -48,15 +48,15 @@ impl Working {
             partition: run.reduce_task.partition,
             partitions: plan.reducers,
             coverage: commit.as_ref().map(coverage_of),
-            inputs: plan.wiring.inputs(stage).iter().zip(inputs).map(feed).collect::<Result<_>>()?,
+            inputs: plan.stage_graph.inputs(stage).iter().zip(inputs).map(feed).collect::<Result<_>>()?,
             space: space.clone(),
             pause: pause.clone(),
         };
 
         let pages = pausing(stage_of(&*program, stage)?.run(task)?, pause.clone());
-        match commit.filter(|_| plan.wiring.is_last(stage)) {
-            Some(commit) => program.reduce(pages, &coverage_of(&commit)).map(Made::PartialResult),
-            None => pile_up(space, &run.label(), pages, &merger(Some(stage))).map(Made::Output),
+        match commit.filter(|_| plan.stage_graph.is_last(stage)) {
+            Some(commit) => program.reduce(pages, &coverage_of(&commit)).map(StageResult::PartialResult),
+            None => pile_up(space, &run.label(), pages, &merger(Some(stage))).map(StageResult::Output),
         }
     }
 }

@@ -97,7 +97,7 @@ impl Coordinator {
             (self.job_state.task_failures, self.job_state.resigned) = (0, Vec::new());
         }
         self.move_horizon(now, answered.is_some());
-        let is_answered = matches!(self.answer, Answer::Made);
+        let is_answered = matches!(self.answer, Answer::StageResult);
         if !(is_answered || self.may_give_up_estimate(now)) || self.job_state.commit.complete {
             return;
         }
@@ -120,12 +120,12 @@ impl Coordinator {
             }
             return;
         }
-        let bulky = self.peers.reports().any(|(_, report)| report.bulky);
+        let has_large_output = self.peers.reports().any(|(_, report)| report.has_large_output);
         let few_lag = waiting.len() <= (offers.len() / LAGGARDS.0).max(LAGGARDS.1);
         let due = now >= self.refresh.due;
 
-        if due && !finishes && !self.spec.blocking && (offered == 0 || !bulky) {
-            self.collect(now, &waiting, bulky, actions);
+        if due && !finishes && !self.spec.blocking && (offered == 0 || !has_large_output) {
+            self.collect(now, &waiting, has_large_output, actions);
         }
         if offered == 0 {
             // Perhaps someone no longer hears. A new revision must be confirmed, and so will show who.
@@ -137,7 +137,7 @@ impl Coordinator {
             _ if finishes => true,
             Some((_, asked)) => asked.is_disjoint(&waiting) || self.is_impatient(now),
             None if due => true,
-            None if self.job_state.usable => waiting.is_empty() && !bulky && !self.spec.blocking,
+            None if self.job_state.usable => waiting.is_empty() && !has_large_output && !self.spec.blocking,
             None => waiting.is_empty() || few_lag && self.is_impatient(now),
         };
         // A reducer that has gone quiet cannot answer. If it is dead, what is not yet committed need not be recovered.
@@ -194,7 +194,13 @@ impl Coordinator {
     }
 
     /// Asks map tasks for what they have: all of them, or when state or the cluster is large, those that hold the most.
-    fn collect(&mut self, now: Time, waiting: &BTreeSet<MapTaskId>, bulky: bool, actions: &mut Vec<CoordinatorAction>) {
+    fn collect(
+        &mut self,
+        now: Time,
+        waiting: &BTreeSet<MapTaskId>,
+        has_large_output: bool,
+        actions: &mut Vec<CoordinatorAction>,
+    ) {
         let ask_again_after = self.spec.every.clamp(Duration::from_millis(500), Duration::from_secs(2));
         if self.refresh.asked.as_ref().is_some_and(|(at, _)| now - *at < ask_again_after) {
             return;
@@ -203,7 +209,11 @@ impl Coordinator {
         let mut map_tasks: Vec<&MapTask> = self.unraced().filter(|map_task| waiting.contains(&map_task.id)).collect();
         let unsent = |map_task: &MapTask| self.peers.map_task_report(map_task).map_or(0, |report| report.unsent);
         map_tasks.sort_by_cached_key(|map_task| (asked.contains(&map_task.id), Reverse(unsent(map_task))));
-        map_tasks.truncate(SENDERS_MAX.min(if bulky { map_tasks.len().div_ceil(TURNS) } else { map_tasks.len() }));
+        map_tasks.truncate(SENDERS_MAX.min(if has_large_output {
+            map_tasks.len().div_ceil(TURNS)
+        } else {
+            map_tasks.len()
+        }));
         asked.extend(map_tasks.iter().map(|map_task| map_task.id));
         actions.extend(
             map_tasks.iter().map(|map_task| CoordinatorAction::Collect { to: map_task.node, map_task: map_task.id }),
@@ -228,7 +238,7 @@ impl Coordinator {
                 if offer.index != map_task.committed_parcels || !commit.cut.extend(&offer.label) {
                     break;
                 }
-                commit.tally += offer.tally;
+                commit.totals += offer.totals;
                 parcels.push(ParcelId { map_task: map_task.id, index: offer.index });
                 map_task.committed_parcels += 1;
                 map_task.todo = map_task.todo.minus(&offer.label);
@@ -237,7 +247,7 @@ impl Coordinator {
         if parcels.is_empty() {
             return;
         }
-        let complete = commit.cut == self.end && commit.closing.is_none();
+        let complete = commit.cut == self.end && commit.window_close.is_none();
         (commit.seq, commit.parcels, commit.complete) = (commit.seq + 1, parcels, complete);
 
         // What is left overlapping the cut lost a race.

@@ -5,12 +5,12 @@
 
 mod cutting;
 mod dealing;
-mod laps;
 mod opening;
 mod pace;
 mod peers;
 mod recompute;
 mod repair;
+mod stage_runs;
 mod starvation;
 mod stragglers;
 mod turnover;
@@ -29,7 +29,7 @@ use self::opening::{Opening, first_horizon};
 use self::peers::Peers;
 use self::recompute::Dawdlers;
 use self::windows::Scouting;
-use crate::{Assignment, Commit, EmitWindows, Ending, JobSpec, JobState, MapTaskId, ReduceTask, Report, Time};
+use crate::{Assignment, Commit, EmittedWindows, Ending, JobSpec, JobState, MapTaskId, ReduceTask, Report, Time};
 
 /// The longest that a coordinator asks to sleep.
 const TICK: Duration = Duration::from_millis(100);
@@ -53,7 +53,7 @@ pub enum CoordinatorAction {
         /// The orders.
         assignment: Assignment,
         /// Whether the worker may not yet have the plan.
-        introduce: bool,
+        with_plan: bool,
     },
     /// Ask for what a map task has mapped so far. The request may be lost.
     Collect {
@@ -111,7 +111,7 @@ pub enum Verdict {
 enum Answer {
     Gathering { since: Time, partial_results: BTreeMap<Partition, (Time, Bytes)> },
     Finishing { since: Time },
-    Made,
+    StageResult,
 }
 
 /// The coordinator of one job, for one epoch.
@@ -134,7 +134,7 @@ pub struct Coordinator {
     /// What the last windows took to make.
     harvest_effort: Duration,
     /// Windows that are saved, and not yet published.
-    harvest: Option<EmitWindows>,
+    harvest: Option<EmittedWindows>,
     /// Whether an estimate is waiting to be shown.
     unshown: bool,
     /// Whether this coordinator has an answer to stop with, no older than any that a client has seen.
@@ -189,7 +189,7 @@ impl Coordinator {
             answer: if unanswered {
                 Answer::Gathering { since: now, partial_results: BTreeMap::new() }
             } else {
-                Answer::Made
+                Answer::StageResult
             },
             refresh: Refresh::new(now + spec.every),
             opening: job_state.horizon.map(|horizon| Opening::new(now, &spec, horizon)),
@@ -245,7 +245,7 @@ impl Coordinator {
 
     /// The reply to [`CoordinatorAction::Finish`].
     pub fn on_finished(&mut self, now: Time, verdict: Result<Verdict, Failure>) {
-        let Answer::Finishing { since } = std::mem::replace(&mut self.answer, Answer::Made) else { return };
+        let Answer::Finishing { since } = std::mem::replace(&mut self.answer, Answer::StageResult) else { return };
         let verdict = match verdict {
             Ok(verdict) => verdict,
             Err(Failure::Transient(_)) if !std::mem::replace(&mut self.has_reduced_again, true) => {
@@ -369,7 +369,7 @@ impl Coordinator {
         actions.extend(behind.into_iter().map(|to| CoordinatorAction::Assign {
             to,
             assignment: Assignment::new(&self.job_state, to, &shuffle_holders),
-            introduce: self.peers.report(to).is_none(),
+            with_plan: self.peers.report(to).is_none(),
         }));
     }
 

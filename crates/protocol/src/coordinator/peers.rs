@@ -177,7 +177,7 @@ impl Peers {
         due
     }
 
-    /// The nodes that are heard from, and may have kept something.
+    /// The nodes that are heard from, and may have retained something.
     pub(super) fn shuffle_holders(&self, now: Time) -> Vec<NodeId> {
         self.heard(now).filter(|(_, peer)| peer.is_enlisted).map(|(&node, _)| node).collect()
     }

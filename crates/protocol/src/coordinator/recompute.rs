@@ -39,7 +39,13 @@ impl Coordinator {
         let still_searching =
             current.iter().any(|rebuild| rebuild.lacking.is_none()) || self.awaits_a_new_reduce_task();
         // A report may be older than the base.
-        let base = self.job_state.commit.closing.as_ref().map(|closing| closing.base.cut.label()).unwrap_or_default();
+        let base = self
+            .job_state
+            .commit
+            .window_close
+            .as_ref()
+            .map(|window_close| window_close.base.cut.label())
+            .unwrap_or_default();
         let mut lacking: BTreeMap<ReduceTask, Label> = current
             .iter()
             .filter_map(|rebuild| Some((rebuild.reduce_task, rebuild.lacking.as_ref()?.minus(&base))))

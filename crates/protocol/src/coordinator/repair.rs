@@ -10,7 +10,7 @@ use firstlight_model::{Failure, Label, NodeId};
 use super::dealing::{affinity, deal_by_affinity, deal_first, deal_to_sequencers};
 use super::{Answer, Coordinator};
 use crate::spec::{HEARTBEAT, SILENCE, patience};
-use crate::{Ending, MapPurpose, MapTask, ReduceTask, Report, Role, TaskFailure, Time};
+use crate::{Ending, MapPurpose, MapTask, ReduceTask, Report, Task, TaskFailure, Time};
 
 /// A job fails after this many transient failures with no answer between them. A continuous one outlives them.
 const TASK_FAILURES_MAX: u32 = 8;
@@ -25,16 +25,16 @@ const HANDOVERS_MAX: usize = 2;
 const REBUILT_BYTES_PER_S: f64 = 100e6;
 
 impl Coordinator {
-    /// Takes back the roles that workers have given up, or fails the job if trying again is no use.
+    /// Takes back the tasks that workers have given up, or fails the job if trying again is no use.
     pub(super) fn heed_task_failures(&mut self, now: Time) {
         let reported = self
             .peers
             .reports()
             .flat_map(|(node, report)| report.task_failures.iter().map(move |it| (node, it.clone())));
-        for (node, TaskFailure { role, failure }) in reported.collect::<Vec<_>>() {
-            let current = match role {
-                Role::MapTask(id) => self.job_state.map_tasks.iter().any(|map_task| map_task.id == id),
-                Role::ReduceTask(reduce_task) => self.job_state.has_reduce_task(reduce_task),
+        for (node, TaskFailure { task, failure }) in reported.collect::<Vec<_>>() {
+            let current = match task {
+                Task::MapTask(id) => self.job_state.map_tasks.iter().any(|map_task| map_task.id == id),
+                Task::ReduceTask(reduce_task) => self.job_state.has_reduce_task(reduce_task),
             };
             if !current {
                 continue;
@@ -53,9 +53,9 @@ impl Coordinator {
                 }
                 Failure::Transient(_) => self.peers.exclude(now, node),
             }
-            match role {
-                Role::MapTask(id) => self.withdraw(|map_task| map_task.id == id),
-                Role::ReduceTask(reduce_task) => {
+            match task {
+                Task::MapTask(id) => self.withdraw(|map_task| map_task.id == id),
+                Task::ReduceTask(reduce_task) => {
                     self.rehome(now, &self.peers.trusted(now), &BTreeSet::new(), |other| *other == reduce_task)
                 }
             }
@@ -106,7 +106,7 @@ impl Coordinator {
         let reduce_task_nodes: BTreeSet<NodeId> =
             self.job_state.reduce_tasks.iter().map(|reduce_task| reduce_task.node).collect();
         let mut obstacles = BTreeSet::new();
-        let pullers = reduce_task_nodes.iter().copied().filter(|_| !self.spec.wiring.is_empty());
+        let pullers = reduce_task_nodes.iter().copied().filter(|_| !self.spec.stage_graph.is_empty());
         for sender in self.job_state.map_tasks.iter().map(|map_task| map_task.node).chain(pullers) {
             let Some(report) = self.peers.report(sender).filter(|it| !it.stuck_on.is_empty()) else { continue };
             let current = report.stuck_on.iter().filter(|&&reduce_task| self.job_state.has_reduce_task(reduce_task));

@@ -72,7 +72,7 @@ impl Coordinator {
             return false;
         };
         let helpers = idle.min(map_task.todo.spans().len());
-        let coldness = if report.reads_from_afar { COLD_CACHE_SLOWDOWN } else { 1 };
+        let coldness = if report.reads_remotely { COLD_CACHE_SLOWDOWN } else { 1 };
         let afresh = usual * coldness * map_task.todo.len().div_ceil(helpers as u64) as u32;
 
         let unmapped =

@@ -1,7 +1,7 @@
 //! Making use of nodes that join, and letting go of those that leave.
 //!
-//! Neither needs a rule of its own. A leaving node is not trusted, so its roles move as a dead node's do, while it still
-//! serves what it kept. A newcomer gets its share when the map tasks are withdrawn and dealt again.
+//! Neither needs a rule of its own. A leaving node is not trusted, so its tasks move as a dead node's do, while it still
+//! serves what it retained. A newcomer gets its share when the map tasks are withdrawn and dealt again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,7 +19,7 @@ const GAIN_MIN: Duration = Duration::from_secs(2);
 const CALM: Duration = Duration::from_secs(10);
 
 impl Coordinator {
-    /// These members are about to leave, and should be relieved of all their roles.
+    /// These members are about to leave, and should be relieved of all their tasks.
     pub fn on_leaving(&mut self, leaving: &[NodeId]) {
         self.peers.on_leaving(leaving);
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use firstlight_model::{Failure, TargetFrontier, WindowId};
 
 use super::{Answer, Coordinator, CoordinatorAction, Verdict};
-use crate::{Base, Commit, EmitWindows, Ending, Time};
+use crate::{Base, Commit, EmittedWindows, Ending, Time};
 
 /// Open windows that are costly to show are shown less often: this many times their cost passes before the next cut.
 const REST_PER_EFFORT: u32 = 4;
@@ -34,7 +34,7 @@ impl Coordinator {
     }
 
     /// The reply to [`CoordinatorAction::EmitWindows`].
-    pub fn on_windows_emitted(&mut self, outcome: Result<EmitWindows, Failure>) {
+    pub fn on_windows_emitted(&mut self, outcome: Result<EmittedWindows, Failure>) {
         match outcome {
             Ok(harvest) => self.harvest = Some(harvest),
             Err(failure) => self.end_with(Ending::Failed(failure.to_string())),
@@ -44,20 +44,21 @@ impl Coordinator {
     /// The cut to make windows of, and the number of the first. A predecessor may have published them already.
     pub(super) fn unharvested(&self) -> Option<(Commit, u64)> {
         let (window_progress, mut commit) = (self.job_state.window_progress.as_ref()?, self.job_state.commit.clone());
-        commit.closing.as_mut()?.closed.start = window_progress.first_unpublished;
+        commit.window_close.as_mut()?.closed.start = window_progress.first_unpublished;
         Some((commit, window_progress.published.count() + 1))
     }
 
     /// Commits the windows that were just saved. They are shown at the next poll, by when this has been stored.
     pub(super) fn publish(&mut self, now: Time) {
-        let Some(EmitWindows { saved, last_held }) = self.harvest.take() else { return };
-        let Answer::Finishing { since } = std::mem::replace(&mut self.answer, Answer::Made) else { return };
+        let Some(EmittedWindows { saved, last_held }) = self.harvest.take() else { return };
+        let Answer::Finishing { since } = std::mem::replace(&mut self.answer, Answer::StageResult) else { return };
         let commit = &self.job_state.commit;
-        let (Some(window_progress), Some(closing)) = (&mut self.job_state.window_progress, &commit.closing) else {
+        let (Some(window_progress), Some(window_close)) = (&mut self.job_state.window_progress, &commit.window_close)
+        else {
             return;
         };
         window_progress.published.add(saved, self.job_state.epoch);
-        window_progress.first_unpublished = closing.closed.end;
+        window_progress.first_unpublished = window_close.closed.end;
         self.changed |= saved > 0;
 
         // This cut is a better next base than an earlier one, unless it would have to wait longer.
@@ -65,7 +66,7 @@ impl Coordinator {
         let ready_at = |(_, until): &(Base, WindowId)| window_progress.first_unpublished.max(*until);
         if window_progress.next_base.as_ref().is_none_or(|next| needed_until <= ready_at(next)) {
             window_progress.next_base =
-                Some((Base { cut: commit.cut.clone(), digest: commit.tally.digest }, needed_until));
+                Some((Base { cut: commit.cut.clone(), digest: commit.totals.digest }, needed_until));
         }
         self.harvest_effort = now - since;
         self.on_answered(now, now - since, Verdict::Usable);
@@ -74,19 +75,21 @@ impl Coordinator {
     /// Says what the cut that has just been made means for windows.
     pub(super) fn close_windows(&mut self) {
         let commit = &mut self.job_state.commit;
-        let (Some(window_progress), Some(closing)) = (&mut self.job_state.window_progress, &mut commit.closing) else {
+        let (Some(window_progress), Some(window_close)) =
+            (&mut self.job_state.window_progress, &mut commit.window_close)
+        else {
             return;
         };
         let first = window_progress.first_unpublished;
         let is_at_target_frontier = commit.cut == window_progress.target_frontier.end;
-        closing.closed =
+        window_close.closed =
             first..if is_at_target_frontier { window_progress.target_frontier.first_open.max(first) } else { first };
 
         if let Some((base, _)) = window_progress.next_base.take_if(|(_, until)| *until <= first) {
             // The log may now lose these chunks, and a recompute that then missed one would fail the job.
             let forgotten = base.cut.label();
             self.job_state.map_tasks.retain(|map_task| forgotten.intersection(&map_task.todo).is_empty());
-            closing.base = base;
+            window_close.base = base;
         }
     }
 
@@ -97,7 +100,7 @@ impl Coordinator {
             && job_state.costs.keys().filter(|&&node| peers.is_gone(now, node)).count() > GONE_MAX
         {
             for (_, costs) in job_state.costs.extract_if(.., |&node, _| peers.is_gone(now, node)) {
-                job_state.costs_of_the_gone += costs;
+                job_state.departed_costs += costs;
             }
             peers.forget_the_gone(now);
         }

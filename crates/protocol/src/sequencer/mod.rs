@@ -16,7 +16,7 @@ mod keys;
 #[cfg(test)]
 mod tests;
 
-use firstlight_model::stream::{Admission, BatchId, DAWN, Decision, Head, Micros, PAGE_DECISIONS, Position, Rules};
+use firstlight_model::stream::{Admission, BatchId, Decision, Head, MIN_TIME, Micros, PAGE_DECISIONS, Position, Rules};
 
 use self::keys::Keys;
 
@@ -65,7 +65,7 @@ impl Sequencer {
             duplicates: Vec::new(),
             conflicts: Vec::new(),
             confirmed: None,
-            probed: DAWN,
+            probed: MIN_TIME,
             watching_since: None,
             follows_clock: false,
         }
@@ -109,7 +109,7 @@ impl Sequencer {
             self.head.caught_up = probe.asked;
             let mut reached = to.greatest.min(probe.asked);
             // Records that have come since the probe show that the partition was not idle.
-            if let Some(if_idle) = probe.reached.filter(|_| probe.on_time == to.tally.on_time) {
+            if let Some(if_idle) = probe.reached.filter(|_| probe.on_time == to.counts.on_time) {
                 reached = reached.max(if_idle);
                 self.follows_clock = if_idle == probe.asked;
                 self.keys.note_drained(probe.asked);
@@ -151,7 +151,7 @@ impl Sequencer {
         self.probed = clock;
         let heads = || others.iter().chain([&self.head]);
         // One that follows the clock is given no other heads, and may have no records of its own.
-        let has_begun = |&greatest: &Micros| greatest > DAWN || self.follows_clock;
+        let has_begun = |&greatest: &Micros| greatest > MIN_TIME || self.follows_clock;
         let greatest = heads().map(|head| head.position.greatest).max().filter(has_begun)?;
         let heard = heads().map(|head| head.heard).max()?;
         let since = *self.watching_since.get_or_insert(clock);
@@ -161,11 +161,11 @@ impl Sequencer {
         } else {
             is_quiet(self.head.heard).then_some(greatest.min(clock))?
         };
-        let Position { watermark, tally, .. } = self.head.position;
+        let Position { watermark, counts, .. } = self.head.position;
         (reached.saturating_sub(self.rules.lateness) > watermark).then_some(Probe {
             asked: clock,
             reached: Some(reached),
-            on_time: tally.on_time,
+            on_time: counts.on_time,
         })
     }
 
@@ -173,13 +173,13 @@ impl Sequencer {
     /// arrive, whenever the watermark waits to learn that.
     pub fn probe_end(&self, clock: Micros, log_lacks_arrivals: bool) -> Option<Probe> {
         let Head { position, page, caught_up, .. } = &self.head;
-        let last_stored = page.last().map_or(DAWN, |decision| decision.clock).max(*caught_up);
+        let last_stored = page.last().map_or(MIN_TIME, |decision| decision.clock).max(*caught_up);
         let is_held_back = position.greatest.min(clock).saturating_sub(self.rules.lateness) > position.watermark;
         let is_due = clock.saturating_sub(last_stored) >= HEARTBEAT_PERIOD || (log_lacks_arrivals && is_held_back);
         (is_due && self.confirmed.is_none()).then_some(Probe {
             asked: clock,
             reached: None,
-            on_time: position.tally.on_time,
+            on_time: position.counts.on_time,
         })
     }
 
@@ -189,6 +189,6 @@ impl Sequencer {
     }
 
     fn is_live(&self, greatest: Micros, heard: Micros) -> bool {
-        greatest > DAWN && greatest >= heard.saturating_sub(self.rules.lateness)
+        greatest > MIN_TIME && greatest >= heard.saturating_sub(self.rules.lateness)
     }
 }

@@ -85,7 +85,7 @@ impl World {
         let (mut offset, mut times) = (position.offset, None);
         for batch in self.log.iter().skip(offset as usize).take(shown) {
             if sequencer.admit(offset, BatchId { key: batch.key, body: 0 }, batch.arrival) == Admission::First {
-                position.judge(RULES, Arrival::at(batch.arrival), &[batch.time], |timing| {
+                position.classify(RULES, Arrival::at(batch.arrival), &[batch.time], |timing| {
                     times = times.or((timing == Timing::OnTime).then_some((batch.time, batch.time)));
                 });
             }
@@ -155,12 +155,12 @@ impl World {
             assert_eq!(*from, position, "seed {}: decisions do not follow on", self.seed);
             for offset in (from.offset..to.offset).filter(|offset| !duplicates.contains(offset)) {
                 let Batch { key, arrival, time } = self.log[offset as usize];
-                position.judge(RULES, Arrival::at(arrival), &[time], |timing| {
+                position.classify(RULES, Arrival::at(arrival), &[time], |timing| {
                     assert!(timing != Timing::OnTime || time >= from.watermark);
                     assert!(timings.insert(key, (time, timing)).is_none(), "seed {}: a batch counts twice", self.seed);
                 });
             }
-            assert!(position.tally == to.tally && position.watermark <= to.watermark);
+            assert!(position.counts == to.counts && position.watermark <= to.watermark);
             position = *to;
         }
         timings

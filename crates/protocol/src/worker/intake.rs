@@ -1,4 +1,4 @@
-//! Gathering one portion of a stage output from the reducers that made it.
+//! Gathering one slice of a stage output from the reducers that made it.
 //!
 //! Invariant: the pieces stand for exactly the sources that are not `missing`. A piece is taken only if all of it is
 //! missing (rule 1), and nothing is given out until nothing is (rule 2).
@@ -13,7 +13,7 @@ use firstlight_model::{Failure, Label, NodeId, Partition};
 
 use super::WorkerAction;
 use crate::spec::{SILENCE, patience};
-use crate::{Portion, Pull, ReduceTask, Time};
+use crate::{Pull, ReduceTask, StageSlice, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -56,8 +56,8 @@ struct Ask {
 }
 
 impl<D: Clone> Intake<D> {
-    pub(super) fn new(portion: Portion, partitions: u32) -> Self {
-        let missing = portion.stage_output.label(0..partitions);
+    pub(super) fn new(slice: StageSlice, partitions: u32) -> Self {
+        let missing = slice.stage_output.label(0..partitions);
         Intake { missing, pieces: Vec::new(), bytes: 0, asks: BTreeMap::new(), times: Vec::new() }
     }
 
@@ -88,7 +88,7 @@ impl<D: Clone> Intake<D> {
     pub(super) fn poll(
         &mut self,
         now: Time,
-        portion: Portion,
+        slice: StageSlice,
         reduce_tasks: &[ReduceTask],
         actions: &mut Vec<WorkerAction<D>>,
     ) -> Option<Time> {
@@ -101,10 +101,8 @@ impl<D: Clone> Intake<D> {
             let ask = self.asks.entry(from).or_insert(Ask { at: now, flying: false, failing_since: None });
             if !ask.flying && ask.at <= now {
                 (ask.at, ask.flying) = (now, true);
-                actions.push(WorkerAction::Pull {
-                    from,
-                    pull: Pull { portion, wanted: portion.stage_output.label(sources) },
-                });
+                actions
+                    .push(WorkerAction::Pull { from, pull: Pull { slice, wanted: slice.stage_output.label(sources) } });
             }
         }
         self.asks.values().filter(|ask| !ask.flying).map(|ask| ask.at).min()

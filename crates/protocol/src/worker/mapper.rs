@@ -13,7 +13,7 @@ use firstlight_model::{Chunk, Label};
 
 use super::parcel::Parcel;
 use super::rounds::{Pace, round_of};
-use super::{ChunkWork, Holdup, Output, Piece, Urgency, WorkerAction};
+use super::{BlockedOn, ChunkOutcome, ChunkWork, MapPriority, Piece, WorkerAction};
 use crate::message::placement;
 use crate::{Assignment, JobSpec, MapPurpose, MapTask, MapTaskId, MapTaskReport, Offer, ParcelId, ReduceTask, Time};
 
@@ -26,8 +26,8 @@ pub(super) struct Mapper<D> {
     spec: Arc<JobSpec>,
     cursors: BTreeMap<MapTaskId, Cursor<D>>,
     /// Parcels that have left their map tasks, held for reducers that lose their state.
-    kept: Vec<Piece<D>>,
-    /// How many of `kept` the node has been told may be evicted.
+    retained: Vec<Piece<D>>,
+    /// How many of `retained` the node has been told may be evicted.
     evictable: usize,
     chunks_mapped: u64,
     bytes_mapped: u64,
@@ -50,7 +50,7 @@ struct Cursor<D> {
 
 impl<D: Clone> Mapper<D> {
     pub(super) fn new(spec: Arc<JobSpec>) -> Self {
-        Mapper { spec, cursors: BTreeMap::new(), kept: Vec::new(), evictable: 0, chunks_mapped: 0, bytes_mapped: 0 }
+        Mapper { spec, cursors: BTreeMap::new(), retained: Vec::new(), evictable: 0, chunks_mapped: 0, bytes_mapped: 0 }
     }
 
     pub(super) fn obey<'a>(&mut self, map_tasks: impl Iterator<Item = &'a MapTask>) {
@@ -59,21 +59,21 @@ impl<D: Clone> Mapper<D> {
             let mut cursor = former.remove(&map_task.id).unwrap_or_else(|| Cursor::new(&self.spec, map_task));
             while let Some(parcel) = cursor.parcels.pop_front_if(|parcel| parcel.id.index < map_task.committed_parcels)
             {
-                self.kept.extend(parcel.piece());
+                self.retained.extend(parcel.piece());
             }
             cursor.speculated = matches!(map_task.purpose, MapPurpose::Advance { speculated: true, .. });
             self.cursors.insert(map_task.id, cursor);
         }
         // A map task that is gone was finished or withdrawn. Its delivered parcels are true either way.
         let delivered = former.values().flat_map(|cursor| &cursor.parcels).filter(|parcel| !parcel.is_in_flight());
-        self.kept.extend(delivered.filter_map(Parcel::piece));
+        self.retained.extend(delivered.filter_map(Parcel::piece));
     }
 
-    /// Drops the kept parcels that no reducer can want any more.
+    /// Drops the retained parcels that no reducer can want any more.
     pub(super) fn forget(&mut self, base: &Label) {
         let is_wanted = |piece: &Piece<D>| base.intersection(&piece.label).is_empty();
-        self.evictable = self.kept[..self.evictable].iter().filter(|piece| is_wanted(piece)).count();
-        self.kept.retain(is_wanted);
+        self.evictable = self.retained[..self.evictable].iter().filter(|piece| is_wanted(piece)).count();
+        self.retained.retain(is_wanted);
     }
 
     pub(super) fn abandon(&mut self, map_task: MapTaskId) -> bool {
@@ -96,14 +96,14 @@ impl<D: Clone> Mapper<D> {
         }
     }
 
-    pub(super) fn urgency(&self, assignment: &Assignment) -> Option<Urgency> {
+    pub(super) fn map_priority(&self, assignment: &Assignment) -> Option<MapPriority> {
         let (_, cursor) = self.foremost(assignment.horizon)?;
         // All that lies below a horizon is one round.
         let rank = assignment.horizon.unwrap_or(cursor.unstarted.front()?.rank);
         Some(match (&cursor.recompute, assignment.usable) {
-            (Some(_), _) => Urgency::Rerun,
-            (None, false) => Urgency::Imprecise { round: round_of(self.spec.scan.len(), rank) },
-            (None, true) => Urgency::Usable,
+            (Some(_), _) => MapPriority::Rerun,
+            (None, false) => MapPriority::Imprecise { round: round_of(self.spec.scan.len(), rank) },
+            (None, true) => MapPriority::Usable,
         })
     }
 
@@ -118,7 +118,7 @@ impl<D: Clone> Mapper<D> {
         let pace = match assignment.horizon {
             _ if self.spec.blocking || self.spec.continuous.is_some() => Pace::OnRequest,
             Some(horizon) => Pace::At(horizon),
-            None => Pace::of(assignment.usable, self.is_bulky() || assignment.is_crowded),
+            None => Pace::of(assignment.usable, self.has_large_output() || assignment.has_many_senders),
         };
         let (map_task, _) = self.foremost(assignment.horizon)?;
         let cursor = self.cursors.get_mut(&map_task)?;
@@ -147,7 +147,7 @@ impl<D: Clone> Mapper<D> {
         Some(chunk_work)
     }
 
-    pub(super) fn on_mapped(&mut self, parcel: ParcelId, output: Output) {
+    pub(super) fn on_mapped(&mut self, parcel: ParcelId, output: ChunkOutcome) {
         self.chunks_mapped += 1;
         self.bytes_mapped += output.bytes;
         if let Some(parcel) = self.parcel(parcel) {
@@ -166,9 +166,9 @@ impl<D: Clone> Mapper<D> {
         }
     }
 
-    pub(super) fn on_holdup(&mut self, parcel: ParcelId, reduce_task: ReduceTask, holdup: Holdup) {
+    pub(super) fn on_blocked(&mut self, parcel: ParcelId, reduce_task: ReduceTask, blocked_on: BlockedOn) {
         if let Some(parcel) = self.parcel(parcel) {
-            parcel.on_holdup(reduce_task, holdup);
+            parcel.on_blocked(reduce_task, blocked_on);
         }
     }
 
@@ -180,11 +180,11 @@ impl<D: Clone> Mapper<D> {
                 parcel.deliver(now, reduce_tasks, assignment.revision, actions);
             }
         }
-        actions.extend(self.kept[self.evictable..].iter().map(|piece| WorkerAction::Keep(piece.data.clone())));
-        self.evictable = self.kept.len();
+        actions.extend(self.retained[self.evictable..].iter().map(|piece| WorkerAction::Retain(piece.data.clone())));
+        self.evictable = self.retained.len();
     }
 
-    pub(super) fn kept(&self, wanted: &Label) -> Vec<Piece<D>> {
+    pub(super) fn retained(&self, wanted: &Label) -> Vec<Piece<D>> {
         // The asker may know of a commit before this node does, so parcels that look uncommitted count too.
         let uncommitted = self.cursors.values().flat_map(|cursor| &cursor.parcels).filter_map(Parcel::piece);
         let mut wanted = wanted.clone();
@@ -195,7 +195,7 @@ impl<D: Clone> Mapper<D> {
             }
             fits
         };
-        self.kept.iter().cloned().chain(uncommitted).filter(fits).collect()
+        self.retained.iter().cloned().chain(uncommitted).filter(fits).collect()
     }
 
     pub(super) fn uncommitted(&self) -> impl Iterator<Item = &D> {
@@ -205,7 +205,7 @@ impl<D: Clone> Mapper<D> {
     pub(super) fn reports(&self, reduce_tasks: &[ReduceTask]) -> Vec<MapTaskReport> {
         let offer = |parcel: &Parcel<D>| {
             let label = parcel.sealed().filter(|_| parcel.is_held_by(reduce_tasks))?.clone();
-            Some(Offer { index: parcel.id.index, label, tally: parcel.tally, placement: placement(reduce_tasks) })
+            Some(Offer { index: parcel.id.index, label, totals: parcel.totals, placement: placement(reduce_tasks) })
         };
         let report = |(&id, cursor): (&MapTaskId, &Cursor<D>)| MapTaskReport {
             id,
@@ -234,7 +234,7 @@ impl<D: Clone> Mapper<D> {
         self.chunks_mapped
     }
 
-    pub(super) fn is_bulky(&self) -> bool {
+    pub(super) fn has_large_output(&self) -> bool {
         self.bytes_mapped > self.chunks_mapped * BULKY_CHUNK_BYTES
     }
 

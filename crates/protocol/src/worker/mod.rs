@@ -1,7 +1,7 @@
 //! One node's part in one job: its map tasks, its reducers and their stages.
 //!
 //! The worker holds data only as handles, of a type `D` that it never looks into. Dropping the last handle frees the
-//! data, so nothing outlives the role that it belongs to.
+//! data, so nothing outlives the task that it belongs to.
 
 mod intake;
 mod mapper;
@@ -21,16 +21,16 @@ pub use self::intake::Pulled;
 use self::mapper::Mapper;
 use self::reducer::Reducer;
 use self::staging::Staging;
-pub use self::staging::{Gathered, Made};
+pub use self::staging::{Gathered, StageResult};
 use crate::spec::HEARTBEAT;
 use crate::{
-    Assignment, Commit, Costs, Digest, JobSpec, MapTaskId, ParcelId, Pull, ReduceTask, Report, Role, Slice, StageRun,
-    Tally, TaskFailure, Time,
+    Assignment, ChunkTotals, Commit, Costs, Digest, JobSpec, MapTaskId, ParcelId, Pull, ReduceTask, Report, Slice,
+    StageRun, Task, TaskFailure, Time,
 };
 
 const NOT_DETERMINISTIC: &str = "the program is not deterministic: input that was mapped again, after a failure or a \
     delay, gave other output than the first time. Make its mapper and combiner depend on nothing but their input: no \
-    clock, unseeded random numbers or state kept between blocks";
+    clock, unseeded random numbers or state retained between blocks";
 
 /// What a worker asks its node to do. Each action that names a reply must get it, sooner or later.
 #[derive(Debug)]
@@ -50,7 +50,7 @@ pub enum WorkerAction<D> {
         parcel: D,
     },
     /// This parcel is committed. It is held only to speed up a recovery, so it may be evicted.
-    Keep(D),
+    Retain(D),
     /// Merge pieces that together are exactly the cut, and reduce them. Reply: [`Worker::on_evaluated`].
     ///
     /// If [`JobSpec::runs_stages_at`] this cut, only gather them, which must take no I/O: the stages do the rest.
@@ -103,7 +103,7 @@ pub enum WorkerAction<D> {
         /// The reducer.
         reduce_task: ReduceTask,
         /// Where to look.
-        source: Source,
+        source: FetchSource,
         /// The chunks that the reducer is short of.
         wanted: Label,
     },
@@ -122,11 +122,11 @@ pub struct Piece<D> {
 
 /// Where a reducer that is being rebuilt looks for state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Source {
+pub enum FetchSource {
     /// The partition's latest checkpoint.
     Checkpoint,
-    /// The parcels that a node has kept: see [`Worker::kept`].
-    Kept(NodeId),
+    /// The parcels that a node has retained: see [`Worker::retained`].
+    Retained(NodeId),
 }
 
 /// A chunk to map now. Reply: [`Worker::on_mapped`].
@@ -144,9 +144,9 @@ pub struct ChunkWork<D> {
 
 /// What mapping a chunk came to.
 #[derive(Clone, Copy, Debug)]
-pub struct Output {
+pub struct ChunkOutcome {
     /// What was read.
-    pub tally: Tally,
+    pub totals: ChunkTotals,
     /// The size of what came out.
     pub bytes: u64,
     /// How many of the rows in its parcel repeat a key, for each key, if that is large enough to matter.
@@ -166,7 +166,7 @@ pub enum Delivery {
 
 /// What a slice that is on its way is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Holdup {
+pub enum BlockedOn {
     /// This node, which has other slices to merge first. That is no reason to move the reducer.
     Sender,
     /// The reducer, or the way there. This is assumed until the node says otherwise.
@@ -175,7 +175,7 @@ pub enum Holdup {
 
 /// How much a job's next chunk matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
+pub enum MapPriority {
     /// A reducer waits for it, and with it every answer.
     Rerun,
     /// The job has no good estimate yet.
@@ -197,7 +197,7 @@ pub struct Worker<D> {
     staging: Staging<D>,
     lacks_room: bool,
     slowdown: u32,
-    reads_from_afar: bool,
+    reads_remotely: bool,
     task_failures: Vec<TaskFailure>,
     costs: Costs,
     reports_sent: u64,
@@ -216,7 +216,7 @@ impl<D: Clone> Worker<D> {
             spec,
             lacks_room: false,
             slowdown: 1,
-            reads_from_afar: false,
+            reads_remotely: false,
             task_failures: Vec::new(),
             costs: Costs::default(),
             reports_sent: 0,
@@ -258,9 +258,9 @@ impl<D: Clone> Worker<D> {
         self.mapper.make_room();
     }
 
-    /// The job's blocks have turned out to be [in an object store](Report::reads_from_afar).
-    pub fn on_reading_from_afar(&mut self) {
-        self.reads_from_afar = true;
+    /// The job's blocks have turned out to be [in an object store](Report::reads_remotely).
+    pub fn on_remote_reads(&mut self) {
+        self.reads_remotely = true;
     }
 
     /// The node has measured its [slowdown](Report::slowdown) again.
@@ -269,8 +269,8 @@ impl<D: Clone> Worker<D> {
     }
 
     /// How much its next chunk matters, if it has one.
-    pub fn urgency(&self) -> Option<Urgency> {
-        self.mapper.urgency(&self.assignment)
+    pub fn map_priority(&self) -> Option<MapPriority> {
+        self.mapper.map_priority(&self.assignment)
     }
 
     /// Its next chunk, and then about `count` that it expects to start soon.
@@ -287,10 +287,10 @@ impl<D: Clone> Worker<D> {
     }
 
     /// A chunk's output has been added to its parcel, or could not be.
-    pub fn on_mapped(&mut self, parcel: ParcelId, output: Result<Output, Failure>) {
+    pub fn on_mapped(&mut self, parcel: ParcelId, output: Result<ChunkOutcome, Failure>) {
         match output {
             Ok(output) => self.mapper.on_mapped(parcel, output),
-            Err(failure) => self.give_up(Role::MapTask(parcel.map_task), failure),
+            Err(failure) => self.give_up(Task::MapTask(parcel.map_task), failure),
         }
     }
 
@@ -301,14 +301,14 @@ impl<D: Clone> Worker<D> {
     }
 
     /// A slice that is being delivered now waits for something else.
-    pub fn on_holdup(&mut self, parcel: ParcelId, reduce_task: ReduceTask, holdup: Holdup) {
-        self.mapper.on_holdup(parcel, reduce_task, holdup);
+    pub fn on_blocked(&mut self, parcel: ParcelId, reduce_task: ReduceTask, blocked_on: BlockedOn) {
+        self.mapper.on_blocked(parcel, reduce_task, blocked_on);
     }
 
     /// The reply to [`WorkerAction::Deliver`].
     pub fn on_delivered(&mut self, now: Time, parcel: ParcelId, reduce_task: ReduceTask, delivery: Delivery) {
         match delivery {
-            Delivery::Unreadable(failure) => self.give_up(Role::MapTask(parcel.map_task), failure),
+            Delivery::Unreadable(failure) => self.give_up(Task::MapTask(parcel.map_task), failure),
             Delivery::Lost => self.mapper.on_lost(now, parcel, reduce_task),
             Delivery::Held => {
                 if self.mapper.on_held(now, parcel, reduce_task) {
@@ -323,13 +323,13 @@ impl<D: Clone> Worker<D> {
         let Some(reducer) = self.reducers.get_mut(&slice.reduce_task) else { return false };
         match data {
             Ok(data) => reducer.hold(slice.parcel, Piece { label: slice.label, digest: slice.digest, data }),
-            Err(failure) => self.give_up(Role::ReduceTask(slice.reduce_task), failure),
+            Err(failure) => self.give_up(Task::ReduceTask(slice.reduce_task), failure),
         }
         self.reducers.contains_key(&slice.reduce_task)
     }
 
     /// The pieces that a reducer is about to evaluate come to this size.
-    pub fn on_weighed(&mut self, reduce_task: ReduceTask, bytes: u64) {
+    pub fn on_state_size(&mut self, reduce_task: ReduceTask, bytes: u64) {
         self.reducers.entry(reduce_task).and_modify(|reducer| reducer.bytes = bytes);
     }
 
@@ -339,7 +339,7 @@ impl<D: Clone> Worker<D> {
         match (self.reducers.get_mut(&reduce_task), outcome) {
             (None, _) => {}
             (Some(reducer), Ok((state, bytes))) => reducer.on_evaluated(state, bytes),
-            (Some(_), Err(failure)) => self.give_up(Role::ReduceTask(reduce_task), failure),
+            (Some(_), Err(failure)) => self.give_up(Task::ReduceTask(reduce_task), failure),
         }
     }
 
@@ -358,16 +358,16 @@ impl<D: Clone> Worker<D> {
     }
 
     /// The reply to [`WorkerAction::Fetch`].
-    pub fn on_fetched(&mut self, now: Time, reduce_task: ReduceTask, source: Source, found: Option<Piece<D>>) {
-        self.costs.fetches += u64::from(source != Source::Checkpoint);
+    pub fn on_fetched(&mut self, now: Time, reduce_task: ReduceTask, source: FetchSource, found: Option<Piece<D>>) {
+        self.costs.fetches += u64::from(source != FetchSource::Checkpoint);
         if let Some(reducer) = self.reducers.get_mut(&reduce_task) {
             reducer.on_fetched(now, source, found);
         }
     }
 
     /// Parcels made here that fit within `wanted`, and do not overlap each other.
-    pub fn kept(&self, wanted: &Label) -> Vec<Piece<D>> {
-        self.mapper.kept(wanted)
+    pub fn retained(&self, wanted: &Label) -> Vec<Piece<D>> {
+        self.mapper.retained(wanted)
     }
 
     /// The state of one of its reducers, unless it is between two cuts.
@@ -394,7 +394,7 @@ impl<D: Clone> Worker<D> {
             news |= reducer.poll(now, &self.spec, &self.assignment, &mut actions);
         }
         while let Some((&reduce_task, _)) = self.reducers.iter().find(|(_, reducer)| reducer.holds_another_attempt()) {
-            self.give_up(Role::ReduceTask(reduce_task), Failure::Permanent(NOT_DETERMINISTIC.to_owned()));
+            self.give_up(Task::ReduceTask(reduce_task), Failure::Permanent(NOT_DETERMINISTIC.to_owned()));
         }
         self.staging.poll(now, &self.assignment, &self.reducers, &mut actions);
         if news || now >= self.report_due {
@@ -404,31 +404,31 @@ impl<D: Clone> Worker<D> {
         actions
     }
 
-    /// Starts the roles that the orders give, and drops those that they no longer do.
+    /// Starts the tasks that the orders give, and drops those that they no longer do.
     fn obey(&mut self) {
         self.staging.wake();
         let Worker { me, assignment, task_failures, .. } = self;
-        task_failures.retain(|task_failure| match task_failure.role {
-            Role::MapTask(id) => assignment.map_tasks.iter().any(|map_task| map_task.id == id),
-            Role::ReduceTask(reduce_task) => assignment.reduce_tasks.contains(&reduce_task),
+        task_failures.retain(|task_failure| match task_failure.task {
+            Task::MapTask(id) => assignment.map_tasks.iter().any(|map_task| map_task.id == id),
+            Task::ReduceTask(reduce_task) => assignment.reduce_tasks.contains(&reduce_task),
         });
-        let able = |role| task_failures.iter().all(|task_failure| task_failure.role != role);
+        let able = |task| task_failures.iter().all(|task_failure| task_failure.task != task);
 
-        self.mapper.obey(assignment.map_tasks.iter().filter(|map_task| able(Role::MapTask(map_task.id))));
+        self.mapper.obey(assignment.map_tasks.iter().filter(|map_task| able(Task::MapTask(map_task.id))));
         self.reducers.retain(|reduce_task, _| assignment.reduce_tasks.contains(reduce_task));
         for &reduce_task in assignment
             .reduce_tasks
             .iter()
-            .filter(|reduce_task| reduce_task.node == *me && able(Role::ReduceTask(**reduce_task)))
+            .filter(|reduce_task| reduce_task.node == *me && able(Task::ReduceTask(**reduce_task)))
         {
             self.reducers.entry(reduce_task).or_insert_with(|| Reducer::new(reduce_task));
         }
     }
 
-    fn give_up(&mut self, role: Role, failure: Failure) {
-        let held = match role {
-            Role::MapTask(id) => self.mapper.abandon(id),
-            Role::ReduceTask(reduce_task) => self.reducers.remove(&reduce_task).is_some(),
+    fn give_up(&mut self, task: Task, failure: Failure) {
+        let held = match task {
+            Task::MapTask(id) => self.mapper.abandon(id),
+            Task::ReduceTask(reduce_task) => self.reducers.remove(&reduce_task).is_some(),
         };
         if !held {
             return;
@@ -438,7 +438,7 @@ impl<D: Clone> Worker<D> {
             self.report_at_once();
         }
         self.staging.wake();
-        self.task_failures.push(TaskFailure { role, failure });
+        self.task_failures.push(TaskFailure { task, failure });
     }
 
     fn report_at_once(&mut self) {
@@ -452,15 +452,15 @@ impl<D: Clone> Worker<D> {
             revision: self.assignment.revision,
             map_tasks: self.mapper.reports(&self.assignment.reduce_tasks),
             rebuilds: self.reducers.values().filter_map(Reducer::report).collect(),
-            laps: self.staging.laps(now),
+            stage_runs: self.staging.stage_runs(now),
             stuck_on: [self.mapper.stuck_on(now), self.staging.stuck_on(now, &self.assignment.reduce_tasks)].concat(),
             unreached: self.mapper.unreached(),
             task_failures: self.task_failures.clone(),
             chunks_mapped: self.mapper.chunks_mapped(),
             lacks_room: self.lacks_room,
-            bulky: self.mapper.is_bulky(),
+            has_large_output: self.mapper.has_large_output(),
             slowdown: self.slowdown,
-            reads_from_afar: self.reads_from_afar,
+            reads_remotely: self.reads_remotely,
             state_bytes: self.reducers.values().map(|reducer| reducer.bytes).sum(),
             costs: self.costs,
         }

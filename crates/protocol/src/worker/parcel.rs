@@ -8,18 +8,18 @@ use std::time::Duration;
 
 use firstlight_model::{ChunkId, Label, Partition};
 
-use super::{Holdup, Output, Piece, WorkerAction};
+use super::{BlockedOn, ChunkOutcome, Piece, WorkerAction};
 use crate::message::placement;
 use crate::spec::{SILENCE, patience};
-use crate::{ParcelId, ReduceTask, Slice, Tally, Time};
+use crate::{ChunkTotals, ParcelId, ReduceTask, Slice, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Parcel<D> {
     pub(super) id: ParcelId,
     pub(super) data: D,
-    pub(super) tally: Tally,
-    /// See [`Output::repeats`].
+    pub(super) totals: ChunkTotals,
+    /// See [`ChunkOutcome::repeats`].
     pub(super) repeats: Option<f32>,
     /// Chunks started and not yet finished.
     running: u32,
@@ -41,7 +41,7 @@ struct Send {
     reduce_task: ReduceTask,
     since: Time,
     lost_before: bool,
-    holdup: Holdup,
+    blocked_on: BlockedOn,
     state: SendState,
 }
 
@@ -58,7 +58,7 @@ impl<D: Clone> Parcel<D> {
         Parcel {
             id,
             data,
-            tally: Tally::default(),
+            totals: ChunkTotals::default(),
             repeats: None,
             running: 0,
             contents,
@@ -86,9 +86,9 @@ impl<D: Clone> Parcel<D> {
         self.running += 1;
     }
 
-    pub(super) fn finish(&mut self, output: Output) {
+    pub(super) fn finish(&mut self, output: ChunkOutcome) {
         self.running -= 1;
-        self.tally += output.tally;
+        self.totals += output.totals;
         self.repeats = output.repeats;
     }
 
@@ -107,7 +107,7 @@ impl<D: Clone> Parcel<D> {
     }
 
     pub(super) fn piece(&self) -> Option<Piece<D>> {
-        self.sealed().map(|label| Piece { label: label.clone(), digest: self.tally.digest, data: self.data.clone() })
+        self.sealed().map(|label| Piece { label: label.clone(), digest: self.totals.digest, data: self.data.clone() })
     }
 
     /// Whether it is sealed, and some reducer has yet to take it.
@@ -137,7 +137,7 @@ impl<D: Clone> Parcel<D> {
                 reduce_task,
                 since: now,
                 lost_before: false,
-                holdup: Holdup::Reducer,
+                blocked_on: BlockedOn::Reducer,
                 state: SendState::Due(now),
             };
             let send = self.sends.entry(reduce_task.partition).or_insert_with(fresh);
@@ -147,7 +147,7 @@ impl<D: Clone> Parcel<D> {
             if matches!(send.state, SendState::Due(at) if at <= now) {
                 send.state = SendState::Flying;
                 let slice =
-                    Slice { reduce_task, parcel: self.id, label: label.clone(), digest: self.tally.digest, revision };
+                    Slice { reduce_task, parcel: self.id, label: label.clone(), digest: self.totals.digest, revision };
                 actions.push(WorkerAction::Deliver { slice, parcel: self.data.clone() });
             }
         }
@@ -172,9 +172,9 @@ impl<D: Clone> Parcel<D> {
         }
     }
 
-    pub(super) fn on_holdup(&mut self, reduce_task: ReduceTask, holdup: Holdup) {
+    pub(super) fn on_blocked(&mut self, reduce_task: ReduceTask, blocked_on: BlockedOn) {
         if let Some(send) = self.flying_to(reduce_task) {
-            send.holdup = holdup;
+            send.blocked_on = blocked_on;
         }
     }
 
@@ -189,7 +189,7 @@ impl<D: Clone> Parcel<D> {
         let usual = times.get(self.sends.len() / 2);
         let is_stuck = |send: &&Send| {
             let waited = now - send.since;
-            let lags = send.holdup == Holdup::Reducer
+            let lags = send.blocked_on == BlockedOn::Reducer
                 && usual.is_some_and(|&usual| waited > patience(usual, send.reduce_task.excuses()));
             took(send).is_none() && (lags || send.lost_before && waited > 2 * SILENCE)
         };

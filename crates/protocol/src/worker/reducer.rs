@@ -6,7 +6,7 @@
 //!
 //! A chunk's output is the same wherever and whenever it was made, so it does not matter where a piece comes from.
 //! Rebuilding a lost partition is therefore the ordinary path, with more places to look: a checkpoint, then the
-//! parcels that nodes have kept, and last the coordinator, which has what remains mapped again.
+//! parcels that nodes have retained, and last the coordinator, which has what remains mapped again.
 //!
 //! A continuous job's base is one more such place, which costs nothing: its chunks, as far as they matter, are no data.
 //!
@@ -20,7 +20,7 @@ use bytes::Bytes;
 use firstlight_model::{Label, Span};
 
 use super::saving::Saving;
-use super::{Piece, Source, WorkerAction};
+use super::{FetchSource, Piece, WorkerAction};
 use crate::spec::{HEARTBEAT, patience};
 use crate::{Assignment, Base, Commit, Digest, JobSpec, ParcelId, RebuildReport, ReduceTask, Time};
 
@@ -73,7 +73,7 @@ struct Search {
     since: Time,
     /// Whether the checkpoint has been looked at, and these are the holders of shuffle data.
     among_shuffle_holders: bool,
-    awaited: BTreeSet<Source>,
+    awaited: BTreeSet<FetchSource>,
     /// How long each reply took.
     replies: Vec<Duration>,
 }
@@ -104,7 +104,7 @@ impl<D: Clone> Reducer<D> {
         }
     }
 
-    pub(super) fn on_fetched(&mut self, now: Time, source: Source, found: Option<Piece<D>>) {
+    pub(super) fn on_fetched(&mut self, now: Time, source: FetchSource, found: Option<Piece<D>>) {
         self.found.extend(found);
         if let Phase::Searching(search) = &mut self.phase
             && search.awaited.remove(&source)
@@ -186,8 +186,8 @@ impl<D: Clone> Reducer<D> {
             }
         }
         self.fold_what_fits(commit);
-        if let Some(closing) = commit.closing.as_ref().filter(|_| !self.hopes_for_checkpoint()) {
-            self.reach_base(&closing.base, commit);
+        if let Some(window_close) = commit.window_close.as_ref().filter(|_| !self.hopes_for_checkpoint()) {
+            self.reach_base(&window_close.base, commit);
         }
         // Nobody waits for a blocking job's next refresh.
         if !commit.complete
@@ -207,7 +207,7 @@ impl<D: Clone> Reducer<D> {
                 false
             }
             Phase::Merged => false,
-            _ if self.missing.is_empty() && self.digest != commit.tally.digest => {
+            _ if self.missing.is_empty() && self.digest != commit.totals.digest => {
                 self.phase = Phase::Mismatched;
                 true
             }
@@ -219,13 +219,16 @@ impl<D: Clone> Reducer<D> {
                 actions.push(WorkerAction::Evaluate { reduce_task: self.reduce_task, commit: commit.clone(), pieces });
                 was_rebuilding
             }
-            Phase::Behind if self.label.is_empty() => self.search(now, false, [Source::Checkpoint], actions),
+            Phase::Behind if self.label.is_empty() => self.search(now, false, [FetchSource::Checkpoint], actions),
             Phase::Searching(search) if !search.is_over(now, assignment, self.missing.len() > self.label.len()) => {
                 false
             }
-            Phase::Behind | Phase::Searching(Search { among_shuffle_holders: false, .. }) => {
-                self.search(now, true, assignment.shuffle_holders.iter().map(|&node| Source::Kept(node)), actions)
-            }
+            Phase::Behind | Phase::Searching(Search { among_shuffle_holders: false, .. }) => self.search(
+                now,
+                true,
+                assignment.shuffle_holders.iter().map(|&node| FetchSource::Retained(node)),
+                actions,
+            ),
             Phase::Searching(_) => {
                 self.phase = Phase::Lacking;
                 true
@@ -237,7 +240,7 @@ impl<D: Clone> Reducer<D> {
     fn hopes_for_checkpoint(&self) -> bool {
         match &self.phase {
             Phase::Behind => self.label.is_empty(),
-            Phase::Searching(search) => search.awaited.contains(&Source::Checkpoint),
+            Phase::Searching(search) => search.awaited.contains(&FetchSource::Checkpoint),
             _ => false,
         }
     }
@@ -270,7 +273,7 @@ impl<D: Clone> Reducer<D> {
         // The parcels that the cut names go first: part of an abandoned attempt could otherwise get in their way.
         let mut tentative = std::mem::take(&mut self.tentative);
         let named = commit.parcels.iter().filter_map(|parcel| tentative.get(parcel));
-        self.fold(found.iter().chain(named).chain(tentative.values()), commit.closing.is_some());
+        self.fold(found.iter().chain(named).chain(tentative.values()), commit.window_close.is_some());
         tentative.retain(|_, piece| self.label.intersection(&piece.label).is_empty());
         self.tentative = tentative;
     }
@@ -302,10 +305,10 @@ impl<D: Clone> Reducer<D> {
         &mut self,
         now: Time,
         among_shuffle_holders: bool,
-        sources: impl IntoIterator<Item = Source>,
+        sources: impl IntoIterator<Item = FetchSource>,
         actions: &mut Vec<WorkerAction<D>>,
     ) -> bool {
-        let awaited: BTreeSet<Source> = sources.into_iter().collect();
+        let awaited: BTreeSet<FetchSource> = sources.into_iter().collect();
         let fetch =
             |&source| WorkerAction::Fetch { reduce_task: self.reduce_task, source, wanted: self.missing.clone() };
         actions.extend(awaited.iter().map(fetch));
@@ -333,9 +336,9 @@ impl Search {
     /// when the cluster is short of time. But if most of the cut is still missing when three quarters of the holders have
     /// replied, the rest cannot avert a long recomputation, and it had better start.
     fn is_over(&self, now: Time, assignment: &Assignment, is_most_missing: bool) -> bool {
-        let is_present = |source: &Source| match source {
-            Source::Checkpoint => true,
-            Source::Kept(node) => assignment.shuffle_holders.contains(node),
+        let is_present = |source: &FetchSource| match source {
+            FetchSource::Checkpoint => true,
+            FetchSource::Retained(node) => assignment.shuffle_holders.contains(node),
         };
         let waited = now - self.since;
         let median = self.replies.get((self.replies.len() + self.awaited.len()) / 2);

@@ -17,12 +17,13 @@ use super::intake::{Intake, Pulled};
 use super::reducer::Reducer;
 use super::{Worker, WorkerAction};
 use crate::{
-    Assignment, Commit, JobSpec, Portion, Progress, Pull, ReduceTask, Role, StageOutputId, StageReport, StageRun, Time,
+    Assignment, Commit, JobSpec, Pull, ReduceTask, StageOutputId, StageProgress, StageReport, StageRun, StageSlice,
+    Task, Time,
 };
 
 /// What running a stage came to.
 #[derive(Debug)]
-pub enum Made<D> {
+pub enum StageResult<D> {
     /// Its output, for later stages to pull.
     Output(D),
     /// The partition's yield, if it was the last stage.
@@ -41,8 +42,8 @@ pub struct Gathered<D> {
 pub(super) struct Staging<D> {
     spec: Arc<JobSpec>,
     runs: BTreeMap<StageRun, Run<D>>,
-    /// A portion that several reducers read, as a whole stage output is, is pulled once for all of them.
-    intakes: BTreeMap<Portion, Intake<D>>,
+    /// A slice that several reducers read, as a whole stage output is, is pulled once for all of them.
+    intakes: BTreeMap<StageSlice, Intake<D>>,
     last_finish: Time,
     /// Before this, nothing has happened that a poll would act on.
     due: Time,
@@ -52,7 +53,7 @@ struct Run<D> {
     since: Time,
     input_bytes: u64,
     /// Absent while it is under way.
-    ended: Option<Progress>,
+    ended: Option<StageProgress>,
     output: Option<D>,
 }
 
@@ -63,35 +64,35 @@ impl<D: Clone> Worker<D> {
     }
 
     /// The reply to [`WorkerAction::RunStage`].
-    pub fn on_stage_run(&mut self, now: Time, run: StageRun, outcome: Result<Made<D>, Failure>) {
+    pub fn on_stage_run(&mut self, now: Time, run: StageRun, outcome: Result<StageResult<D>, Failure>) {
         let Some(state) = self.staging.runs.get_mut(&run) else { return };
         let is_early =
             self.assignment.commit.as_ref().is_some_and(|commit| !commit.complete) && run.stage_output.seq.is_some();
-        state.ended = Some(Progress::Took(now - state.since));
+        state.ended = Some(StageProgress::Took(now - state.since));
         match (outcome, self.reducers.get_mut(&run.reduce_task)) {
-            (Ok(Made::Output(data)), _) => state.output = Some(data),
-            (Ok(Made::PartialResult(bytes)), Some(reducer)) => {
+            (Ok(StageResult::Output(data)), _) => state.output = Some(data),
+            (Ok(StageResult::PartialResult(bytes)), Some(reducer)) => {
                 reducer.on_last_stage(run.stage_output.seq, bytes);
                 // Or the answer's figures would lack what the stages have shuffled since the last heartbeat.
                 self.report_at_once();
             }
-            (Ok(Made::PartialResult(_)), None) => {}
+            (Ok(StageResult::PartialResult(_)), None) => {}
             (Err(Failure::Permanent(_)), _) if is_early => {
-                state.ended = Some(Progress::NoAnswer);
+                state.ended = Some(StageProgress::NoAnswer);
                 self.report_at_once();
             }
-            (Err(failure), _) => self.give_up(Role::ReduceTask(run.reduce_task), failure),
+            (Err(failure), _) => self.give_up(Task::ReduceTask(run.reduce_task), failure),
         }
         self.staging.last_finish = now;
         self.staging.wake();
     }
 
     /// The reply to [`WorkerAction::Pull`].
-    pub fn on_pulled(&mut self, now: Time, from: NodeId, portion: Portion, pulled: Pulled<D>) {
-        let Some(intake) = self.staging.intakes.get_mut(&portion) else { return };
+    pub fn on_pulled(&mut self, now: Time, from: NodeId, slice: StageSlice, pulled: Pulled<D>) {
+        let Some(intake) = self.staging.intakes.get_mut(&slice) else { return };
         if let Pulled::Unstorable(failure) = pulled {
             let is_reader =
-                |reduce_task: &ReduceTask| portion.share.is_none_or(|partition| partition == reduce_task.partition);
+                |reduce_task: &ReduceTask| slice.partition.is_none_or(|partition| partition == reduce_task.partition);
             return self.give_up_reduce_tasks(self.reducers.keys().copied().filter(is_reader).collect(), &failure);
         }
         intake.on_pulled(now, from, pulled);
@@ -110,7 +111,7 @@ impl<D: Clone> Worker<D> {
     }
 
     fn give_up_reduce_tasks(&mut self, reduce_tasks: Vec<ReduceTask>, failure: &Failure) {
-        reduce_tasks.into_iter().for_each(|reduce_task| self.give_up(Role::ReduceTask(reduce_task), failure.clone()));
+        reduce_tasks.into_iter().for_each(|reduce_task| self.give_up(Task::ReduceTask(reduce_task), failure.clone()));
     }
 }
 
@@ -130,15 +131,14 @@ impl<D: Clone> Staging<D> {
 
     /// The outputs here that `pull` asks for.
     fn outputs<'a>(&'a self, pull: &'a Pull) -> impl Iterator<Item = (StageRun, &'a D)> {
-        let asked_for = |(run, _): &(&StageRun, _)| {
-            run.stage_output == pull.portion.stage_output && pull.wanted.covers(&run.label())
-        };
+        let asked_for =
+            |(run, _): &(&StageRun, _)| run.stage_output == pull.slice.stage_output && pull.wanted.covers(&run.label());
         self.runs.iter().filter(asked_for).filter_map(|(&run, state)| Some((run, state.output.as_ref()?)))
     }
 
-    pub(super) fn laps(&self, now: Time) -> Vec<StageReport> {
+    pub(super) fn stage_runs(&self, now: Time) -> Vec<StageReport> {
         let lap = |(&run, state): (&StageRun, &Run<D>)| {
-            let stalled = || Progress::Stalled(now - state.since.max(self.last_finish));
+            let stalled = || StageProgress::Stalled(now - state.since.max(self.last_finish));
             StageReport { run, input_bytes: state.input_bytes, progress: state.ended.unwrap_or_else(stalled) }
         };
         self.runs.iter().map(lap).collect()
@@ -157,7 +157,7 @@ impl<D: Clone> Staging<D> {
         reducers: &BTreeMap<ReduceTask, Reducer<D>>,
         actions: &mut Vec<WorkerAction<D>>,
     ) {
-        if now < self.due || self.spec.wiring.is_empty() {
+        if now < self.due || self.spec.stage_graph.is_empty() {
             return;
         }
         let commit = assignment.commit.as_ref().filter(|commit| self.spec.runs_stages_at(commit));
@@ -168,18 +168,18 @@ impl<D: Clone> Staging<D> {
 
         let mut needed = BTreeSet::new();
         for (&reduce_task, reducer) in reducers {
-            for stage in self.spec.wiring.stages() {
+            for stage in self.spec.stage_graph.stages() {
                 actions.extend(self.start(now, reduce_task, stage, commit, reducer));
                 needed.extend(self.needs(reduce_task, stage, commit));
             }
         }
 
-        self.intakes.retain(|portion, _| needed.contains(portion));
+        self.intakes.retain(|slice, _| needed.contains(slice));
         self.due = Time::MAX;
-        for portion in needed {
-            let intake = self.intakes.entry(portion).or_insert_with(|| Intake::new(portion, self.spec.reducers));
+        for slice in needed {
+            let intake = self.intakes.entry(slice).or_insert_with(|| Intake::new(slice, self.spec.reducers));
             self.due =
-                intake.poll(now, portion, &assignment.reduce_tasks, actions).map_or(self.due, |at| at.min(self.due));
+                intake.poll(now, slice, &assignment.reduce_tasks, actions).map_or(self.due, |at| at.min(self.due));
         }
     }
 
@@ -202,14 +202,14 @@ impl<D: Clone> Staging<D> {
             None => None,
         };
         let (mut inputs, mut input_bytes) = (Vec::new(), 0);
-        for &input in self.spec.wiring.inputs(stage) {
+        for &input in self.spec.stage_graph.inputs(stage) {
             let (label, pieces) = if input == Input::State {
                 (commit?.cut.label(), state?)
             } else {
-                let portion = self.portion(reduce_task, input, commit)?;
-                let (pieces, bytes) = self.intakes.get(&portion)?.complete()?;
+                let slice = self.slice(reduce_task, input, commit)?;
+                let (pieces, bytes) = self.intakes.get(&slice)?.complete()?;
                 input_bytes += bytes;
-                (portion.stage_output.label(0..self.spec.reducers), pieces)
+                (slice.stage_output.label(0..self.spec.reducers), pieces)
             };
             inputs.push(Gathered { label, pieces: pieces.to_vec() });
         }
@@ -218,30 +218,35 @@ impl<D: Clone> Staging<D> {
     }
 
     /// The portions that a reducer will read for a stage, at this cut or a later one.
-    fn needs(&self, reduce_task: ReduceTask, stage: StageId, commit: Option<&Commit>) -> impl Iterator<Item = Portion> {
+    fn needs(
+        &self,
+        reduce_task: ReduceTask,
+        stage: StageId,
+        commit: Option<&Commit>,
+    ) -> impl Iterator<Item = StageSlice> {
         let has_started = self
             .stage_output(stage, commit)
             .is_some_and(|stage_output| self.has_started(StageRun { reduce_task, stage_output }));
-        let runs_again = !self.spec.wiring.is_constant(stage) && commit.is_none_or(|commit| !commit.complete);
+        let runs_again = !self.spec.stage_graph.is_constant(stage) && commit.is_none_or(|commit| !commit.complete);
         // Reducers keep about the same pace, so asking before this one has made its own part would only be to wait.
         let is_made = move |stage_output| {
             self.runs.get(&StageRun { reduce_task, stage_output }).is_some_and(|run| run.output.is_some())
         };
         let portions =
-            self.spec.wiring.inputs(stage).iter().filter_map(move |&input| self.portion(reduce_task, input, commit));
-        portions.filter(move |Portion { stage_output, .. }| {
+            self.spec.stage_graph.inputs(stage).iter().filter_map(move |&input| self.slice(reduce_task, input, commit));
+        portions.filter(move |StageSlice { stage_output, .. }| {
             is_made(*stage_output) && (!has_started || runs_again && stage_output.seq.is_none())
         })
     }
 
-    fn portion(&self, reduce_task: ReduceTask, input: Input, commit: Option<&Commit>) -> Option<Portion> {
-        let share = matches!(input, Input::Share(_)).then_some(reduce_task.partition);
-        Some(Portion { stage_output: self.stage_output(input.stage()?, commit)?, share })
+    fn slice(&self, reduce_task: ReduceTask, input: Input, commit: Option<&Commit>) -> Option<StageSlice> {
+        let partition = matches!(input, Input::Partitioned(_)).then_some(reduce_task.partition);
+        Some(StageSlice { stage_output: self.stage_output(input.stage()?, commit)?, partition })
     }
 
     /// The stage output of `stage` that is wanted now. Without a cut to answer for, only a constant stage has one.
     fn stage_output(&self, stage: StageId, commit: Option<&Commit>) -> Option<StageOutputId> {
-        let seq = if self.spec.wiring.is_constant(stage) { None } else { Some(commit?.seq) };
+        let seq = if self.spec.stage_graph.is_constant(stage) { None } else { Some(commit?.seq) };
         Some(StageOutputId { stage, seq })
     }
 }

@@ -10,11 +10,14 @@ use super::{for_good, longest, seconds, tell};
 #[test]
 fn four_nodes_of_five_die_at_once() {
     for refuses in [false, true] {
-        for bulky in [false, true] {
+        for has_large_output in [false, true] {
             let faults = vec![for_good(60, Victim::Seats(0..4), Harm::Crash)];
-            let outcomes = tell(|calm| Scenario { nodes: 5, refuses, bulky, faults: faults.clone(), ..calm });
+            let outcomes =
+                tell(|calm| Scenario { nodes: 5, refuses, has_large_output, faults: faults.clone(), ..calm });
             let gap = longest(&outcomes, Outcome::longest_refresh_gap);
-            println!("four of five die (refusing: {refuses}, bulky: {bulky}): a gap of {gap:.1?}");
+            println!(
+                "four of five die (refusing: {refuses}, has_large_output: {has_large_output}): a gap of {gap:.1?}"
+            );
             assert!(gap < seconds(10));
         }
     }
@@ -70,7 +73,7 @@ fn two_sides_of_a_partition_do_not_take_a_job_back_and_forth() {
 #[test]
 fn chunks_that_are_mapped_twice_in_a_race_are_counted() {
     let faults = vec![for_good(40, Victim::Seats(7..8), Harm::Slow)];
-    for outcome in tell(|calm| Scenario { bulky: true, faults: faults.clone(), ..calm }) {
+    for outcome in tell(|calm| Scenario { has_large_output: true, faults: faults.clone(), ..calm }) {
         let twice = outcome.mapped_at.len() as u64 - 3200;
         assert!(outcome.count(Mark::Race) > 0 && twice > 4);
         // Each thread may finish a chunk after its last report.

@@ -7,7 +7,15 @@ use super::{for_good, longest, moves, seconds, tell};
 /// Each partition would take about ten seconds to rebuild.
 fn heavy(calm: Scenario) -> Scenario {
     let (partition_bytes, reduce_time) = (1 << 30, seconds(1) / 5);
-    Scenario { nodes: 4, chunks: 4800, bulky: true, shows_slowdown: true, partition_bytes, reduce_time, ..calm }
+    Scenario {
+        nodes: 4,
+        chunks: 4800,
+        has_large_output: true,
+        shows_slowdown: true,
+        partition_bytes,
+        reduce_time,
+        ..calm
+    }
 }
 
 #[test]

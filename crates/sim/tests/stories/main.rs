@@ -56,7 +56,7 @@ fn longest(outcomes: &[Outcome], time: impl Fn(&Outcome) -> Duration) -> Duratio
 fn a_clean_run_suspects_nobody_and_repeats_nothing() {
     let stories: [fn(Scenario) -> Scenario; 6] = [
         |calm| calm,
-        |calm| Scenario { bulky: true, ..calm },
+        |calm| Scenario { has_large_output: true, ..calm },
         |calm| Scenario { blocking: true, ..calm },
         |calm| Scenario { chunks: 320, map_time: seconds(10), reduce_time: seconds(8), ..calm },
         |calm| Scenario { latency: seconds(1) / 10, store_latency: seconds(1) / 2, ..calm },
@@ -108,8 +108,9 @@ fn no_fault_holds_up_a_refresh_for_ten_seconds() {
         for harm in harms {
             let gaps = [Victim::Coordinator, Victim::ReduceTasks(1..2), Victim::Seats(7..8)].map(|victim| {
                 let faults = vec![for_good(40, victim, harm)];
-                let tellings =
-                    |bulky| tell(|calm| Scenario { bulky, eviction_percent, faults: faults.clone(), ..calm });
+                let tellings = |has_large_output| {
+                    tell(|calm| Scenario { has_large_output, eviction_percent, faults: faults.clone(), ..calm })
+                };
                 [false, true].into_iter().flat_map(tellings).map(|it| it.longest_refresh_gap()).max().unwrap()
             });
             println!(
@@ -122,8 +123,8 @@ fn no_fault_holds_up_a_refresh_for_ten_seconds() {
 
 #[test]
 fn losing_one_node_of_sixteen_late_in_a_job_adds_at_most_a_quarter() {
-    for bulky in [false, true] {
-        let job = |calm| Scenario { bulky, nodes: 16, maps: 240, chunks: 19_200, reducers: 16, ..calm };
+    for has_large_output in [false, true] {
+        let job = |calm| Scenario { has_large_output, nodes: 16, maps: 240, chunks: 19_200, reducers: 16, ..calm };
         let clean = tell(job);
         for victim in [Victim::Coordinator, Victim::ReduceTasks(5..6)] {
             let harmed = tell(|calm| Scenario { faults: vec![for_good(80, victim.clone(), Harm::Crash)], ..job(calm) });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use firstlight_model::{Input, Wiring};
+use firstlight_model::{Input, StageGraph};
 use firstlight_sim::{Harm, Mark, Outcome, Scenario, Victim};
 
 use super::{for_good, longest, moves, seconds, tell};
@@ -11,12 +11,12 @@ use super::{for_good, longest, moves, seconds, tell};
 const STAGES_AT_A_CUT: u32 = 3;
 
 pub(super) fn staged(calm: Scenario, stage_time: Duration) -> Scenario {
-    let mut wiring = Wiring::default();
-    let table = wiring.add([]);
-    let groups = wiring.add([Input::State, Input::Share(table)]);
-    let total = wiring.add([Input::Share(groups)]);
-    wiring.add([Input::Share(groups), Input::Whole(total)]);
-    Scenario { wiring, reducers: 8, stage_time, ..calm }
+    let mut stage_graph = StageGraph::default();
+    let table = stage_graph.add([]);
+    let groups = stage_graph.add([Input::State, Input::Partitioned(table)]);
+    let total = stage_graph.add([Input::Partitioned(groups)]);
+    stage_graph.add([Input::Partitioned(groups), Input::Broadcast(total)]);
+    Scenario { stage_graph, reducers: 8, stage_time, ..calm }
 }
 
 #[test]

@@ -15,7 +15,7 @@ fn assert_moved_in_time(story: &str, outcomes: &[Outcome], times: u64) {
 }
 
 fn with_large_state(calm: Scenario) -> Scenario {
-    Scenario { shows_slowdown: true, bulky: true, reduce_time: seconds(1) / 2, ..calm }
+    Scenario { shows_slowdown: true, has_large_output: true, reduce_time: seconds(1) / 2, ..calm }
 }
 
 #[test]

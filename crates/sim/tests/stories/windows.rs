@@ -75,7 +75,7 @@ fn a_job_state_does_not_grow_with_the_nodes_that_it_outlives() {
     let job_state = run_out(&Scenario { faults: (0..50).map(crash).collect(), stream, ..live(0) }).job_state.unwrap();
     assert!(job_state.epoch > 50);
     assert!(job_state.costs.len() <= 16 + live(0).nodes as usize, "{} nodes are listed", job_state.costs.len());
-    assert!(job_state.costs_of_the_gone.shuffle_rows > 0);
+    assert!(job_state.departed_costs.shuffle_rows > 0);
 }
 
 #[test]

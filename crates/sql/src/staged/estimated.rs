@@ -90,7 +90,7 @@ impl Estimated {
     fn read_inlets(&self, task: &Task) -> Result<Bytes> {
         let mut listings = BTreeMap::new();
         for (input, feed) in self.summit.inputs()?.into_iter().zip(&task.inputs) {
-            if let Input::Whole(stage) = input {
+            if let Input::Broadcast(stage) = input {
                 let batches = feed.read(HashRange::ALL).map(|page| Ok(rows_of(&page?))).collect::<Result<Vec<_>>>()?;
                 listings.insert(stage, Listing::new(0, Rows::concat(&batches)?)?);
             }

@@ -24,7 +24,7 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
         lines.extend(of_branch(branch).into_iter().chain([of_outlet(outlet)]));
     }
     for (step, stage) in layout.steps.iter().zip(0..) {
-        let when = if plan.wiring.is_constant(stage) { "once" } else { "at each cut" };
+        let when = if plan.stage_graph.is_constant(stage) { "once" } else { "at each cut" };
         lines.push(format!("\nStage {stage} ({} partitions, {when})", plan.reducers));
         lines.extend(step.relays_state.then(|| "  Pass on the maps' output".to_owned()));
         lines.extend(step.branches.iter().flat_map(of_branch).chain([of_outlet(&step.outlet)]));

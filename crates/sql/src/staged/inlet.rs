@@ -51,7 +51,7 @@ pub(super) fn stages_in(plan: &LogicalPlan) -> Result<Vec<StageId>> {
 pub(super) fn fill(plan: &LogicalPlan, run: Option<&Run>) -> Result<LogicalPlan> {
     let Some(run) = run else { return whole::settle_subqueries(plan.clone()) };
     fill_from(plan, |stage| {
-        let mut pages = run.feed(Input::Whole(stage))?.read(HashRange::ALL);
+        let mut pages = run.feed(Input::Broadcast(stage))?.read(HashRange::ALL);
         let rows = whole::collect(&DFSchema::empty(), |sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
         Ok((rows.count > 0).then(|| Rows::new(rows.columns, rows.count)))
     })

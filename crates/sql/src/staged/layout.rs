@@ -5,7 +5,7 @@
 
 use datafusion::common::DFSchemaRef;
 use datafusion::logical_expr::{Aggregate, LogicalPlan, SortExpr};
-use firstlight_model::{Input, StageId, Wiring};
+use firstlight_model::{Input, StageGraph, StageId};
 
 use super::inlet;
 use super::ranks::Ranks;
@@ -41,7 +41,7 @@ impl Summit {
     pub(super) fn inputs(&self) -> Result<Vec<Input>> {
         let mut inputs = vec![self.state];
         for operator in &self.above {
-            inputs.extend(inlet::stages_in(&operator.plan)?.into_iter().map(Input::Whole));
+            inputs.extend(inlet::stages_in(&operator.plan)?.into_iter().map(Input::Broadcast));
         }
         Ok(inputs)
     }
@@ -147,15 +147,15 @@ pub(super) enum Arrival {
 }
 
 impl Layout {
-    pub(super) fn wiring(&self) -> Result<Wiring> {
-        let mut wiring = Wiring::default();
+    pub(super) fn stage_graph(&self) -> Result<StageGraph> {
+        let mut stage_graph = StageGraph::default();
         for step in &self.steps {
-            wiring.add(step.inputs()?);
+            stage_graph.add(step.inputs()?);
         }
         if let Conclusion::Groups(summit) = &self.conclusion {
-            wiring.add(summit.inputs()?);
+            stage_graph.add(summit.inputs()?);
         }
-        Ok(wiring)
+        Ok(stage_graph)
     }
 }
 
@@ -182,9 +182,9 @@ impl Step {
             }
         }
         for plan in plans {
-            inputs.extend(inlet::stages_in(plan)?.into_iter().map(Input::Whole));
+            inputs.extend(inlet::stages_in(plan)?.into_iter().map(Input::Broadcast));
         }
-        inputs.sort_by_key(|input| (input.stage(), matches!(input, Input::Whole(_))));
+        inputs.sort_by_key(|input| (input.stage(), matches!(input, Input::Broadcast(_))));
         inputs.dedup();
         Ok(inputs)
     }

@@ -54,7 +54,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     }
     // A stage has one thread for each partition.
     plan.reducers = request.options.reducers.unwrap_or(request.threads.min(sizing::MOST_REDUCERS)).max(1);
-    plan.wiring = layout.wiring()?;
+    plan.stage_graph = layout.stage_graph()?;
     plan.has_long_lists = has_long_lists;
     if let Conclusion::Groups(summit) = &layout.conclusion
         && !request.options.blocking

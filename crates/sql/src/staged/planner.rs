@@ -201,12 +201,12 @@ impl Planner {
         {
             mapped = Some(stream.branches.remove(place));
         }
-        let Some(mapped) = mapped else { return self.stage(stream, outlet).map(Input::Share) };
+        let Some(mapped) = mapped else { return self.stage(stream, outlet).map(Input::Partitioned) };
         self.map = Some((mapped, outlet.clone()));
         if stream.branches.is_empty() {
             return Ok(Input::State);
         }
-        Ok(Input::Share(self.add(Step { branches: stream.branches, relays_state: true, outlet })))
+        Ok(Input::Partitioned(self.add(Step { branches: stream.branches, relays_state: true, outlet })))
     }
 
     /// Ends a stream with a stage of its own.

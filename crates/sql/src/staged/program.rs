@@ -31,7 +31,7 @@ const SO_FAR: &str = "Nothing is scaled up through the stages that lead to this,
 
 pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
     let (layout, sampled) = lay_out(&query.plan, &plan.options, plan.has_long_lists)?;
-    if layout.wiring()? != plan.wiring {
+    if layout.stage_graph()? != plan.stage_graph {
         return Err(Error::refusal(
             "This node plans the query differently from the one that took it; run one version everywhere",
         ));

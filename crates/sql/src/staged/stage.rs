@@ -71,7 +71,7 @@ impl SqlStage {
             Outlet::Observe(node) => Some(Grouping::new(node, observes)?),
             _ => None,
         };
-        let (inputs, smallness) = (plan.wiring.inputs(stage).to_vec(), Smallness::of(&plan.options));
+        let (inputs, smallness) = (plan.stage_graph.inputs(stage).to_vec(), Smallness::of(&plan.options));
         Ok(SqlStage { step, inputs, smallness, observes, chains, grouping })
     }
 

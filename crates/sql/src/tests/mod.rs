@@ -133,7 +133,7 @@ impl Warehouse {
         }
         let coverage =
             Coverage { cut: Cut::from(prefixes), weight, complete: chunks >= plan.scan.len(), windows: 0..0 };
-        if !plan.wiring.is_empty() {
+        if !plan.stage_graph.is_empty() {
             let state = (!pages.is_empty()).then(|| program.combine(&pages)).transpose()?;
             return program.finish(&stages::run(&*program, plan, state, &coverage)?, &coverage);
         }

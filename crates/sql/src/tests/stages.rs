@@ -99,8 +99,8 @@ pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, cover
             let feed = |input: &Input| -> Arc<dyn StageInput> {
                 let page = match *input {
                     Input::State => share(&state),
-                    Input::Share(stage) => share(&outputs[stage as usize]),
-                    Input::Whole(stage) => outputs[stage as usize].clone(),
+                    Input::Partitioned(stage) => share(&outputs[stage as usize]),
+                    Input::Broadcast(stage) => outputs[stage as usize].clone(),
                 };
                 // With few pages some are larger than a window, and with many they divide a bucket.
                 Arc::new(Paged(page, if plan.reducers == 1 { 3 } else { 1 << 10 }))
@@ -108,12 +108,12 @@ pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, cover
             let made = code.run(Task {
                 partition,
                 partitions: plan.reducers,
-                coverage: Some(coverage.clone()).filter(|_| !plan.wiring.is_constant(stage)),
-                inputs: plan.wiring.inputs(stage).iter().map(feed).collect(),
+                coverage: Some(coverage.clone()).filter(|_| !plan.stage_graph.is_constant(stage)),
+                inputs: plan.stage_graph.inputs(stage).iter().map(feed).collect(),
                 space: space.clone(),
                 pause: Arc::new(|| Ok(())),
             })?;
-            match plan.wiring.is_last(stage) {
+            match plan.stage_graph.is_last(stage) {
                 true => yields.push(program.reduce(made, coverage)?),
                 false => pages.extend(made.collect::<Result<Vec<_>>>()?),
             }
@@ -129,7 +129,7 @@ fn in_stages(reducers: u32) -> Options {
 
 fn in_stages_or_panic(warehouse: &Warehouse, sql: &str, reducers: u32, chunks: u32) -> Value {
     let answer = warehouse.plan(sql, in_stages(reducers)).and_then(|plan| {
-        assert!(!plan.wiring.is_empty(), "{sql} has no stages");
+        assert!(!plan.stage_graph.is_empty(), "{sql} has no stages");
         warehouse.answer(&plan, chunks)
     });
     parse(&answer.unwrap_or_else(|failure| panic!("{sql}: {failure}")).rows)
@@ -177,7 +177,7 @@ fn an_aggregate_of_a_shuffled_join_has_the_estimates_and_intervals_of_one_stage(
             let plan = warehouse.plan(sql, Options { receipt: true, ..options }).unwrap();
             let early = warehouse.answer(&plan, BLOCKS / 2).unwrap();
             (
-                plan.wiring.is_empty(),
+                plan.stage_graph.is_empty(),
                 [parse(&early.rows), super::parse_intervals(&early), parse(&early.unscaled_rows.unwrap())],
             )
         });

@@ -10,7 +10,7 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit, TimestampMicrosecondType};
 use arrow::error::ArrowError;
 use firstlight_model::Failure;
-use firstlight_model::stream::{Arrival, DAWN, Micros, Position, TIMING_COLUMN, Timing};
+use firstlight_model::stream::{Arrival, MIN_TIME, Micros, Position, TIMING_COLUMN, Timing};
 
 use super::batch::Logged;
 use super::log::Stamp;
@@ -141,7 +141,7 @@ impl ChunkBuilder<'_> {
             Some(Stamp::Producer(time)) => {
                 time.saturating_sub(self.stream.rules().ahead).min(self.stream.entry.created)
             }
-            None => DAWN,
+            None => MIN_TIME,
         };
         Arrival { earliest, latest: Micros::MAX }
     }
@@ -195,7 +195,7 @@ impl ChunkBuilder<'_> {
                 && let Some(&(arrival, rows)) = messages.next()
             {
                 let times = &times[timings.len()..][..rows];
-                position.judge(rules, arrival.no_later_than(clock), times, |timing| timings.push(timing as i32));
+                position.classify(rules, arrival.no_later_than(clock), times, |timing| timings.push(timing as i32));
             }
             for (&time, _) in times.iter().zip(&timings).filter(|&(_, &timing)| timing == Timing::OnTime as i32) {
                 (least, greatest) = (least.min(time), greatest.max(time));
@@ -207,7 +207,7 @@ impl ChunkBuilder<'_> {
             batches.push(batch);
         }
 
-        position.tally.rejected += self.rejected.len() as u64;
+        position.counts.rejected += self.rejected.len() as u64;
         let lines = self.rejected.iter();
         let columns: Vec<ArrayRef> = vec![
             Arc::new(TimestampMicrosecondArray::from_iter_values(lines.clone().map(|line| line.arrival.min(clock)))),

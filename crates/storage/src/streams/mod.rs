@@ -90,7 +90,7 @@ impl Entry {
     fn topic(&self) -> Topic {
         let foreign = self.definition.topic.clone();
         Topic {
-            is_foreign: foreign.is_some(),
+            is_user_code: foreign.is_some(),
             name: foreign.unwrap_or(format!("firstlight.{}.{}", self.name, self.id)),
         }
     }
@@ -228,7 +228,7 @@ impl Streams {
         let Some(stored) = meta.get(&key).await? else { return Ok(()) };
         let entry: Entry = decode(&stored.value)?;
         if self.settle(&entry.name).await? != Some(id) {
-            if !entry.topic().is_foreign {
+            if !entry.topic().is_user_code {
                 self.logs()?.backend().remove(&entry.topic().name).await?;
             }
             store.delete_prefix(&format!("streams/{id}")).await?;
@@ -284,7 +284,7 @@ impl Streams {
         let stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
         let Some(reservation) = self.reserve(name).await? else { return Ok(None) };
         self.condemn(&entry).await?;
-        if !entry.topic().is_foreign {
+        if !entry.topic().is_user_code {
             let made = logs.create(&entry.topic().name, partitions).await?;
             (entry.topic_id, entry.warnings) = (made.description.id, made.warnings);
         }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use firstlight_model::stream::{DAWN, Decision, Micros, PAGE_DECISIONS, Position, StreamId, micros};
+use firstlight_model::stream::{Decision, MIN_TIME, Micros, PAGE_DECISIONS, Position, StreamId, micros};
 use firstlight_model::{Failure, JobId};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -39,10 +39,10 @@ impl Stream {
         let floors =
             self.change_pins(|pins| Ok(pins.held.entry(holder).or_insert(pins.floors.clone()).clone())).await?;
         let searches = (0..).zip(floors).map(|(partition, floor)| {
-            self.search(partition, floor, move |decision| decision.to.greatest >= time.max(DAWN + 1))
+            self.search(partition, floor, move |decision| decision.to.greatest >= time.max(MIN_TIME + 1))
         });
         let positions = try_join_all(searches).await?;
-        let passed = positions.iter().map(|position| position.greatest).max().filter(|&passed| passed > DAWN);
+        let passed = positions.iter().map(|position| position.greatest).max().filter(|&passed| passed > MIN_TIME);
         Ok(Start { complete_from: passed.map_or(time, |passed| time.max(passed + 1)), positions })
     }
 

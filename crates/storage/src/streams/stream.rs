@@ -154,7 +154,7 @@ impl Stream {
     /// As in a table, **a `Utf8` column may come as `Dictionary(Int32, Utf8)`**. Where one batch ends and the next
     /// begins may differ from one read to another.
     pub fn read(&self, partition: u32, decision: &Decision, columns: &[usize]) -> Result<Vec<RecordBatch>, Failure> {
-        let rows = decision.from.tally.rows()..decision.to.tally.rows();
+        let rows = decision.from.counts.rows()..decision.to.counts.rows();
         if rows.is_empty() {
             return Ok(Vec::new());
         }
@@ -179,7 +179,7 @@ impl Stream {
             return Ok(held);
         }
         let open = open.filter(|(_, offset)| *offset == from.offset).map(|(reader, _)| reader);
-        if from.tally == to.tally && open.is_none() {
+        if from.counts == to.counts && open.is_none() {
             return Ok(Arc::new(ChunkBuilder::new(self).finish(*from, *clock)?.0));
         }
         let mut reader = open.map_or_else(|| self.log(partition).reader(from.offset), Ok)?;
@@ -210,7 +210,7 @@ impl Stream {
             self.replaced(now).map_or(Ok(()), |why| Err(Failure::Permanent(why)))?;
         }
         let (rows, judged) = builder.finish(*from, *clock)?;
-        if (judged.tally, judged.greatest) != (to.tally, to.greatest) {
+        if (judged.counts, judged.greatest) != (to.counts, to.greatest) {
             return Err(Failure::Permanent(format!(
                 "offsets {} to {} in the log of the stream {} no longer hold what they did: check whether its topic \
                  is compacted, or has had an unclean election",

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use firstlight_compute::ArrowRows;
 use firstlight_model::api::{self, Event, Submission};
-use firstlight_model::{Failure, Options, Share};
+use firstlight_model::{Failure, Fraction, Options};
 use firstlight_postgres::{Error, Field, Result, Rows, Type, Value, code};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -60,7 +60,7 @@ impl Answer {
         context: Arc<Context>,
         caller: Caller,
         sql: String,
-        until_error: Option<Share>,
+        until_error: Option<Fraction>,
         promised: Vec<Type>,
     ) -> Result<Answer> {
         let options = Options { until_error, ..Options::default() };

@@ -122,7 +122,7 @@ async fn table_of(context: &Context, id: JobId, name: &str) -> Result<Option<Arc
     let (plan, job_state) = tokio::try_join!(context.records.plan(id), context.records.job_state(id))?;
     // A program may have read what analysts cannot, so its windows are theirs only if its author named it.
     let is_open = |plan: &Plan| {
-        !plan.work.is_foreign() || plan.options.name.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(name))
+        !plan.work.is_user_code() || plan.options.name.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(name))
     };
     let Some(plan) = plan.filter(|plan| plan.continuous.is_some() && is_open(plan)) else { return Ok(None) };
     let published = job_state

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use chrono::{DateTime, TimeDelta, Utc};
-use firstlight_model::stream::{DAWN, micros};
+use firstlight_model::stream::{MIN_TIME, micros};
 use firstlight_model::{Continuous, Failure, JobId, Plan, Scan, Since, Source, TargetFrontier, Windowing};
 use firstlight_sql::{Tables, WindowCall};
 use firstlight_storage::streams::Stream;
@@ -67,7 +67,7 @@ impl Wanted {
             None => stream.positions().await?.iter().map(|position| position.watermark).min(),
             Some(_) => asked,
         };
-        let mut first_open = windowing.first_open_at(time.unwrap_or(DAWN));
+        let mut first_open = windowing.first_open_at(time.unwrap_or(MIN_TIME));
         let first_start = windowing.bounds(first_open).start;
         let start = stream.pin_from(job, first_start).await?;
         if start.complete_from > first_start {

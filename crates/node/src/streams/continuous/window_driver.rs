@@ -8,9 +8,9 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use firstlight_compute::{ArrowRows, ProgramAnswer};
 use firstlight_model::api::{Counters, Event, OpenWindow, Provisional, Window};
-use firstlight_model::stream::{DAWN, Decision, Position};
+use firstlight_model::stream::{Decision, MIN_TIME, Position};
 use firstlight_model::{Continuous, Cut, Failure, TargetFrontier, WindowId};
-use firstlight_protocol::{Commit, EmitWindows, EpochStart};
+use firstlight_protocol::{Commit, EmittedWindows, EpochStart};
 use firstlight_storage::streams::{Progress, Stream};
 use futures::future::{select_all, try_join_all};
 use futures::{FutureExt, TryStreamExt};
@@ -54,7 +54,7 @@ pub(crate) struct WindowDriver {
 
 /// What came of one cut.
 pub(crate) struct Reaped {
-    pub(crate) harvest: EmitWindows,
+    pub(crate) harvest: EmittedWindows,
     /// The early answer.
     pub(crate) provisional: Option<EncodedEvent>,
 }
@@ -122,7 +122,7 @@ impl WindowDriver {
                 .await
         };
         let answers = self.until_done(finish).await?.windows;
-        let harvest = EmitWindows { saved: answers.closed.len() as u64, last_held: answers.last_held };
+        let harvest = EmittedWindows { saved: answers.closed.len() as u64, last_held: answers.last_held };
 
         if harvest.saved > 0 {
             let save = || archive::save_epoch_start(context, job, EpochStart { seq: first_seq, epoch });
@@ -167,7 +167,7 @@ impl WindowDriver {
         let stream = &self.followed().await?.0;
         let trail = |(&seq, Progress { position, .. }): (&u32, &Progress)| {
             let seq = u64::from(seq);
-            let watermark = if position.seq == seq { position.watermark } else { DAWN };
+            let watermark = if position.seq == seq { position.watermark } else { MIN_TIME };
             Trail { seq, watermark, decided: position.seq, ahead: VecDeque::new() }
         };
         let mut trails: Vec<Trail> = from.end.prefixes().iter().zip(progress).map(trail).collect();
@@ -183,9 +183,9 @@ impl WindowDriver {
             let unseen = || Failure::Transient(format!("partition {partition} has lost sight of its decisions"));
             let Decision { from, to, .. } = trail.ahead.pop_front().ok_or_else(unseen)?;
             (trail.seq, trail.watermark) = (to.seq, to.watermark);
-            (chunks, records) = (chunks + 1, records + to.tally.rows() - from.tally.rows());
+            (chunks, records) = (chunks + 1, records + to.counts.rows() - from.counts.rows());
         }
-        let watermark = trails.iter().map(|trail| trail.watermark).min().unwrap_or(DAWN);
+        let watermark = trails.iter().map(|trail| trail.watermark).min().unwrap_or(MIN_TIME);
         let target_frontier = TargetFrontier {
             end: trails.iter().map(|trail| chunk_count(trail.seq)).collect::<Result<Vec<_>, _>>()?.into(),
             first_open: self.continuous.windowing.first_open_at(watermark).max(from.first_open),
@@ -212,7 +212,7 @@ impl WindowDriver {
             job: self.job.id.to_string(),
             published: self.continuous.windows_before + published,
             offsets: positions.iter().map(|position| position.offset).collect(),
-            records: positions.iter().map(|position| position.tally.on_time).sum(),
+            records: positions.iter().map(|position| position.counts.on_time).sum(),
             watermark: watermark.and_then(DateTime::from_timestamp_micros),
             windows,
         })))
@@ -227,7 +227,7 @@ impl WindowDriver {
 
     /// The cut that is harvested has been stored, so no coordinator will want what is behind its base.
     async fn move_pin(&self, commit: &Commit) {
-        let (Some(closing), Some((stream, _))) = (&commit.closing, self.followed.get()) else { return };
+        let (Some(closing), Some((stream, _))) = (&commit.window_close, self.followed.get()) else { return };
         if self.pinned_at.lock().elapsed() < PIN_PERIOD {
             return;
         }

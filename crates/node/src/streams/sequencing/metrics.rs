@@ -1,6 +1,6 @@
 //! What this node has done for streams. Summed over the nodes, these are a cluster's rates.
 
-use firstlight_model::stream::{DAWN, Decision, Ingested, Tally};
+use firstlight_model::stream::{Decision, Ingested, MIN_TIME, RecordCounts};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -23,13 +23,13 @@ impl StreamMetrics {
     }
 
     pub(super) fn count(&self, stream: &str, partition: u32, Decision { from, to, duplicates, .. }: &Decision) {
-        let counts = |tally: Tally| [tally.on_time, tally.late, tally.future, tally.rejected];
+        let counts = |tally: RecordCounts| [tally.on_time, tally.late, tally.future, tally.rejected];
         let fates = ["on_time", "late", "future", "rejected"].into_iter();
-        for ((fate, before), after) in fates.zip(counts(from.tally)).zip(counts(to.tally)) {
+        for ((fate, before), after) in fates.zip(counts(from.counts)).zip(counts(to.counts)) {
             self.decided.get_or_create(&[("stream", stream.into()), ("timing", fate.into())]).inc_by(after - before);
         }
         self.duplicates.get_or_create(&[("stream", stream.into())]).inc_by(duplicates.len() as u64);
-        if to.watermark > DAWN {
+        if to.watermark > MIN_TIME {
             self.watermarks.get_or_create(&of_partition(stream, partition)).set(to.watermark / 1_000_000);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use chrono::DateTime;
 use firstlight_model::Failure;
 use firstlight_model::api::Column;
-use firstlight_model::stream::{PartitionStatus, Position, StreamStatus, Tally};
+use firstlight_model::stream::{PartitionStatus, Position, RecordCounts, StreamStatus};
 use firstlight_storage::streams::Stream;
 use firstlight_storage::tables::sql_type_name;
 use futures::future::join_all;
@@ -22,15 +22,15 @@ pub(crate) async fn status_of(context: &Context, stream: &Stream) -> Result<Stre
         (0..stream.partitions()).map(|partition| tokio::time::timeout(LOG_PATIENCE, stream.log(partition).bounds()));
     let (ends, mut warnings) = tokio::join!(join_all(ends), stream.warnings());
     let members = context.membership.members();
-    let all = |tally: Tally| tally.rows() + tally.rejected;
+    let all = |tally: RecordCounts| tally.rows() + tally.rejected;
 
     let mut partitions = Vec::new();
     for ((head, tabled), end) in heads.into_iter().zip(tabled).zip(ends) {
         let position = head.as_ref().map_or(Position::start(0), |head| head.position);
         partitions.push(PartitionStatus {
             sequencer: head.as_ref().map(|head| members.name_of(head.sequencer)),
-            records: position.tally,
-            untabled_records: all(position.tally).saturating_sub(all(tabled.tally)),
+            records: position.counts,
+            untabled_records: all(position.counts).saturating_sub(all(tabled.counts)),
             lag_messages: end
                 .ok()
                 .and_then(Result::ok)
@@ -48,7 +48,7 @@ pub(crate) async fn status_of(context: &Context, stream: &Stream) -> Result<Stre
             .map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) })
             .collect(),
         warnings,
-        records: partitions.iter().fold(Tally::default(), |sum, partition| sum + partition.records),
+        records: partitions.iter().fold(RecordCounts::default(), |sum, partition| sum + partition.records),
         watermark: partitions.iter().map(|partition| partition.watermark).min().flatten(),
         partitions,
     })

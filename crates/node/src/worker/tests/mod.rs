@@ -100,7 +100,7 @@ fn plan() -> Plan {
         scan: Scan::new(1, 8, 0..64),
         weight: 64,
         reducers: PARTITIONS,
-        wiring: program::wiring(),
+        stage_graph: program::stage_graph(),
         has_long_lists: false,
         observed_ranks: 0,
     }

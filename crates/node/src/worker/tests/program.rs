@@ -15,7 +15,7 @@ use bytes::Bytes;
 use firstlight_compute::{
     Coverage, HashRange, MapOutput, Page, Pages, Precision, Program, ProgramAnswer, Result, Stage, StageInput, Task,
 };
-use firstlight_model::{Chunk, ChunkId, Failure, Input, StageId, Wiring, mix};
+use firstlight_model::{Chunk, ChunkId, Failure, Input, StageGraph, StageId, mix};
 
 use crate::cluster::wire::{decode, encode};
 
@@ -33,13 +33,13 @@ pub(super) type Hook = Arc<dyn Fn(StageId, &Task) -> Result<()> + Send + Sync>;
 
 type Sums = BTreeMap<u64, u64>;
 
-pub(super) fn wiring() -> Wiring {
-    let mut wiring = Wiring::default();
-    wiring.add([]);
-    wiring.add([Input::State, Input::Share(PRICES)]);
-    wiring.add([Input::Share(REVENUE)]);
-    wiring.add([Input::Share(REVENUE), Input::Whole(TOTAL)]);
-    wiring
+pub(super) fn stage_graph() -> StageGraph {
+    let mut stage_graph = StageGraph::default();
+    stage_graph.add([]);
+    stage_graph.add([Input::State, Input::Partitioned(PRICES)]);
+    stage_graph.add([Input::Partitioned(REVENUE)]);
+    stage_graph.add([Input::Partitioned(REVENUE), Input::Broadcast(TOTAL)]);
+    stage_graph
 }
 
 pub(super) struct Sales {
@@ -52,7 +52,7 @@ pub(super) struct Sales {
 
 impl Sales {
     pub(super) fn new(hook: &Hook) -> Sales {
-        let stages = wiring().stages().map(|stage| Arc::new(Step { stage, hook: hook.clone() }) as _).collect();
+        let stages = stage_graph().stages().map(|stage| Arc::new(Step { stage, hook: hook.clone() }) as _).collect();
         Sales { stages, was_ever_wrong: AtomicBool::new(false), has_hiccupped: AtomicBool::new(false) }
     }
 }

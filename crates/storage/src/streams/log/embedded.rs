@@ -256,7 +256,7 @@ mod tests {
     }
 
     async fn two_handles(dir: &Path) -> [Arc<dyn Log>; 2] {
-        let (logs, topic) = (Embedded(dir.to_owned()), Topic { name: "t".to_owned(), is_foreign: false });
+        let (logs, topic) = (Embedded(dir.to_owned()), Topic { name: "t".to_owned(), is_user_code: false });
         logs.create("t", 1).await.unwrap();
         [logs.partition(&topic, 0), logs.partition(&topic, 0)]
     }

@@ -247,11 +247,11 @@ impl Log for Partition {
     /// A leader that has been replaced, and does not know it, would name an end that is too early. It cannot get an
     /// append acknowledged, so in our own topics the end is found by appending an empty message.
     async fn confirm_end(&self) -> Result<u64, Failure> {
-        if self.topic.is_foreign { Ok(self.bounds().await?.1) } else { Ok(self.produce(&[]).await? + 1) }
+        if self.topic.is_user_code { Ok(self.bounds().await?.1) } else { Ok(self.produce(&[]).await? + 1) }
     }
 
     async fn trim(&self, offset: u64) -> Result<(), Failure> {
-        if self.topic.is_foreign {
+        if self.topic.is_user_code {
             return Ok(());
         }
         let failed = |error| self.kafka.failed("trim", &self.topic.name, error);

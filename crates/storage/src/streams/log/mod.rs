@@ -48,7 +48,7 @@ impl Logs {
 pub(super) struct Topic {
     pub(super) name: String,
     /// Whether ordinary producers fill it. If so, we never change it.
-    pub(super) is_foreign: bool,
+    pub(super) is_user_code: bool,
 }
 
 /// What a topic is now.

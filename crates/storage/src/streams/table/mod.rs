@@ -147,7 +147,7 @@ impl Stream {
         let Stores { meta, runtime, recent, .. } = &*self.stores;
         let Some(stored) = runtime.block_on(meta.get(&self.manifest_key(partition)))? else { return Ok(None) };
         let manifest: Manifest = decode(&stored.value)?;
-        if manifest.position.tally.rows() < rows.end {
+        if manifest.position.counts.rows() < rows.end {
             return Ok(None);
         }
         let mut found = Vec::new();

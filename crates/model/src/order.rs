@@ -12,7 +12,7 @@ use crate::mix;
 
 /// The order for one seed. Either direction costs `O(log len)`, and nothing is ever materialised.
 #[derive(Clone, Copy)]
-pub(crate) struct Spread {
+pub(crate) struct StratifiedOrder {
     pub(crate) seed: u64,
     pub(crate) len: u32,
 }
@@ -23,7 +23,7 @@ struct Stretch {
     len: u32,
 }
 
-impl Spread {
+impl StratifiedOrder {
     /// The position that is picked `rank`-th.
     pub(crate) fn position(self, mut rank: u32) -> u32 {
         let mut stretch = Stretch { start: 0, len: self.len };
@@ -93,7 +93,7 @@ mod tests {
     #[test]
     fn rank_is_the_inverse_of_position() {
         for len in 1..300 {
-            let spread = Spread { seed: u64::from(len), len };
+            let spread = StratifiedOrder { seed: u64::from(len), len };
             for rank in 0..len {
                 assert!(spread.position(rank) < len);
                 assert_eq!(spread.rank(spread.position(rank)), rank);
@@ -103,7 +103,7 @@ mod tests {
 
     #[test]
     fn a_prefix_has_one_pick_in_each_stretch() {
-        let spread = Spread { seed: 7, len: 4096 };
+        let spread = StratifiedOrder { seed: 7, len: 4096 };
         let mut stretches: Vec<u32> =
             (0..64).map(|rank| (spread.position(rank) + 4096 - spread.rotation()) % 4096 / 64).collect();
         stretches.sort_unstable();
@@ -115,7 +115,7 @@ mod tests {
         let (len, picks, seeds) = (101, 10, 20_000);
         let mut hits = vec![0u32; len as usize];
         for seed in 0..seeds {
-            (0..picks).for_each(|rank| hits[Spread { seed, len }.position(rank) as usize] += 1);
+            (0..picks).for_each(|rank| hits[StratifiedOrder { seed, len }.position(rank) as usize] += 1);
         }
         let expected = seeds as f64 * f64::from(picks) / f64::from(len);
         assert!(hits.iter().all(|&hit| (f64::from(hit) / expected - 1.0).abs() < 0.1), "{hits:?}");

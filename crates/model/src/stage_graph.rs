@@ -1,4 +1,4 @@
-//! Wiring: which stages a job has between its committed state and its yields, and what each of them reads.
+//! StageGraph: which stages a job has between its committed state and its yields, and what each of them reads.
 //!
 //! Invariant: a stage reads only stages before it. So the stages form a DAG, and can always be run in their order.
 
@@ -13,9 +13,9 @@ pub enum Input {
     /// This partition's committed state: what the chunks of the cut add up to.
     State,
     /// This partition's range of hashes, out of all that an earlier stage gave on every partition.
-    Share(StageId),
+    Partitioned(StageId),
     /// All that an earlier stage gave on every partition. Each node gets a copy, so it should be small.
-    Whole(StageId),
+    Broadcast(StageId),
 }
 
 impl Input {
@@ -23,23 +23,23 @@ impl Input {
     pub fn stage(self) -> Option<StageId> {
         match self {
             Input::State => None,
-            Input::Share(stage) | Input::Whole(stage) => Some(stage),
+            Input::Partitioned(stage) | Input::Broadcast(stage) => Some(stage),
         }
     }
 }
 
 /// A job's stages. Most jobs have none: their state is reduced as it is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Wiring(Vec<Wired>);
+pub struct StageGraph(Vec<Stage>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Wired {
+struct Stage {
     inputs: Vec<Input>,
     /// Whether it reads the state, by way of other stages or not.
     follows_cut: bool,
 }
 
-impl Wiring {
+impl StageGraph {
     /// Adds a stage. What the last one gives is reduced where it is made.
     ///
     /// # Panics
@@ -47,9 +47,9 @@ impl Wiring {
     /// If an input names a stage that has not been added.
     pub fn add(&mut self, inputs: impl Into<Vec<Input>>) -> StageId {
         let inputs = inputs.into();
-        let varying = inputs.iter().filter(|input| input.stage().is_none_or(|stage| self.wired(stage).follows_cut));
+        let varying = inputs.iter().filter(|input| input.stage().is_none_or(|stage| self.stage(stage).follows_cut));
         let follows_cut = varying.count() > 0;
-        self.0.push(Wired { inputs, follows_cut });
+        self.0.push(Stage { inputs, follows_cut });
         self.0.len() as StageId - 1
     }
 
@@ -65,7 +65,7 @@ impl Wiring {
 
     /// What `stage` reads.
     pub fn inputs(&self, stage: StageId) -> &[Input] {
-        &self.wired(stage).inputs
+        &self.stage(stage).inputs
     }
 
     /// Whether `stage` is the one whose output is reduced.
@@ -75,10 +75,10 @@ impl Wiring {
 
     /// Whether `stage` gives the same at every cut, and so is run only once. The last is run at each, for its yield.
     pub fn is_constant(&self, stage: StageId) -> bool {
-        !self.wired(stage).follows_cut && !self.is_last(stage)
+        !self.stage(stage).follows_cut && !self.is_last(stage)
     }
 
-    fn wired(&self, stage: StageId) -> &Wired {
+    fn stage(&self, stage: StageId) -> &Stage {
         &self.0[stage as usize]
     }
 }
@@ -89,13 +89,13 @@ mod tests {
 
     #[test]
     fn a_stage_is_constant_unless_the_state_reaches_it_or_it_is_last() {
-        let mut wiring = Wiring::default();
-        let table = wiring.add([]);
-        let grouped = wiring.add([Input::Share(table)]);
-        let sampled = wiring.add([Input::Whole(grouped), Input::State]);
-        wiring.add([Input::Share(table), Input::Share(sampled)]);
-        wiring.add([Input::Share(grouped)]);
-        let constant: Vec<bool> = wiring.stages().map(|stage| wiring.is_constant(stage)).collect();
+        let mut stage_graph = StageGraph::default();
+        let table = stage_graph.add([]);
+        let grouped = stage_graph.add([Input::Partitioned(table)]);
+        let sampled = stage_graph.add([Input::Broadcast(grouped), Input::State]);
+        stage_graph.add([Input::Partitioned(table), Input::Partitioned(sampled)]);
+        stage_graph.add([Input::Partitioned(grouped)]);
+        let constant: Vec<bool> = stage_graph.stages().map(|stage| stage_graph.is_constant(stage)).collect();
         assert_eq!(constant, [true, true, false, false, false]);
     }
 }
