@@ -1,7 +1,8 @@
 //! Carries a link's frames over any byte stream, until the stream fails or the peer falls silent.
 //!
-//! Reading never waits for writing, nor for the node, so two peers cannot block each other. Silence is counted in our own
-//! heartbeats, not by the clock: if this process is paused, that is not held against the peer.
+//! Reading never waits for writing, nor for the node to take what has arrived, so two peers cannot deadlock. Silence is
+//! counted in this node's own heartbeats rather than by the clock, so a pause of this process is not blamed on the
+//! peer.
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
@@ -12,36 +13,39 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 
-use crate::Incoming;
-use crate::frame::{HEADER_BYTES, Header, MAX_PIECE_BYTES};
-use crate::link::Link;
+use crate::frame::{FrameHeader, HEADER_BYTES, MAX_FRAGMENT_BYTES};
+use crate::link::{Incoming, Link};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(250);
+/// After this many heartbeats of silence, the peer is pinged.
 const PING_AT_SILENT_HEARTBEATS: u32 = 2;
+/// After this many, the peer is reported as unresponsive.
 const SUSPECT_SILENT_HEARTBEATS: u32 = 5;
+/// After this many, the link is closed.
 const MAX_SILENT_HEARTBEATS: u32 = 8;
 
+/// Whether the peer has been silent for long enough to be reported as unresponsive.
 pub(crate) fn is_silent(link: &Link) -> bool {
     link.silent_heartbeats.load(Ordering::Relaxed) >= SUSPECT_SILENT_HEARTBEATS
 }
 
-/// Runs until the link is broken.
+/// Reads, writes and sends heartbeats on `stream`, until the link is closed. The first error closes it.
 pub(crate) async fn carry(link: &Arc<Link>, stream: impl AsyncRead + AsyncWrite, arrivals: &mpsc::Sender<Incoming>) {
     let (source, sink) = tokio::io::split(stream);
     let silent_heartbeats = &link.silent_heartbeats;
     let Err(error) = tokio::select! {
         stopped = read_frames(link, source, arrivals, silent_heartbeats) => stopped,
         stopped = write_frames(link, sink) => stopped,
-        stopped = beat(link, silent_heartbeats) => stopped,
+        stopped = send_heartbeats(link, silent_heartbeats) => stopped,
         () = link.broken.cancelled() => return,
     };
     match error.kind() {
-        ErrorKind::UnexpectedEof => link.break_off("it closed the connection"),
+        ErrorKind::UnexpectedEof => link.close("it closed the connection"),
         ErrorKind::InvalidData => {
             tracing::warn!(peer = %link.peer, %error, "dropping a connection; if this recurs, check the network");
-            link.break_off(error);
+            link.close(error);
         }
-        _ => link.break_off(error),
+        _ => link.close(error),
     }
 }
 
@@ -50,6 +54,7 @@ pub(crate) async fn loop_back(link: &Arc<Link>, arrivals: &mpsc::Sender<Incoming
     loop {
         while let Some(frame) = link.next_frame(usize::MAX) {
             link.on_frame(frame, arrivals);
+            // Nothing else in this loop yields to the runtime while frames keep coming.
             tokio::task::coop::consume_budget().await;
         }
         link.may_have_frames.notified().await;
@@ -67,12 +72,13 @@ async fn read_frames(
         let mut header = [0; HEADER_BYTES];
         source.read_exact(&mut header).await?;
         silent_heartbeats.store(0, Ordering::Relaxed);
-        let header = Header::decode(&header)?;
+        let header = FrameHeader::decode(&header)?;
         let mut payload = Vec::with_capacity(header.payload_bytes);
         while payload.len() < header.payload_bytes {
             if !payload.is_empty() {
-                // The peer's own pings are behind this long frame, so it needs ours to know that we are here.
-                link.owe_a_ping();
+                // On a slow network the peer's pings are queued behind this long frame, so it gets no pongs. Our own
+                // pings tell it that we are alive.
+                link.request_ping();
             }
             let missing_bytes = (header.payload_bytes - payload.len()) as u64;
             if (&mut source).take(missing_bytes).read_buf(&mut payload).await? == 0 {
@@ -86,9 +92,10 @@ async fn read_frames(
 
 async fn write_frames(link: &Link, mut sink: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
     loop {
+        // Small frames are coalesced into one write.
         let mut batch = Vec::new();
-        while batch.len() < MAX_PIECE_BYTES
-            && let Some(frame) = link.next_frame(MAX_PIECE_BYTES)
+        while batch.len() < MAX_FRAGMENT_BYTES
+            && let Some(frame) = link.next_frame(MAX_FRAGMENT_BYTES)
         {
             frame.encode(&mut batch);
         }
@@ -98,17 +105,18 @@ async fn write_frames(link: &Link, mut sink: impl AsyncWrite + Unpin) -> io::Res
         } else {
             sink.write_all(&batch).await?;
             // Reading shares this task, and must not wait for a long run of writes.
-            if batch.len() >= MAX_PIECE_BYTES {
+            if batch.len() >= MAX_FRAGMENT_BYTES {
                 tokio::task::yield_now().await;
             }
         }
     }
 }
 
-async fn beat(link: &Link, silent_heartbeats: &AtomicU32) -> io::Result<Infallible> {
+async fn send_heartbeats(link: &Link, silent_heartbeats: &AtomicU32) -> io::Result<Infallible> {
     loop {
-        while !link.expects_answer() {
-            link.may_expect_answer.notified().await;
+        // An idle link has no heartbeats, so a large cluster at rest sends nothing.
+        while !link.needs_heartbeats() {
+            link.may_need_heartbeats.notified().await;
             silent_heartbeats.store(0, Ordering::Relaxed);
         }
         tokio::time::sleep(HEARTBEAT_PERIOD).await;
@@ -117,8 +125,9 @@ async fn beat(link: &Link, silent_heartbeats: &AtomicU32) -> io::Result<Infallib
             let silence = HEARTBEAT_PERIOD * MAX_SILENT_HEARTBEATS;
             return Err(io::Error::new(ErrorKind::TimedOut, format!("it has been silent for {silence:?}")));
         }
-        // Were every heartbeat a ping, a busy cluster's calls would stay open for longer, and so make it busier still.
-        if link.take_debt_of_a_ping() || silent == PING_AT_SILENT_HEARTBEATS {
+        // Only silence causes a ping. Pinging at every heartbeat would add load to a busy cluster, whose calls would
+        // then stay open for longer and cause yet more pings.
+        if link.take_ping_request() || silent == PING_AT_SILENT_HEARTBEATS {
             link.ping();
         }
     }

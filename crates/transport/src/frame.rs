@@ -1,21 +1,27 @@
-//! What crosses the wire once the handshake is done.
+//! The wire format of a connection after its handshake.
 //!
-//! A frame is a header of fixed size and a payload. The header has a CRC of its own, which is checked before its length
-//! is believed, and holds the payload's CRC.
+//! A frame is a header of fixed size and a payload. The header holds the payload's CRC, and has a CRC of its own, which
+//! is checked before the payload's length is trusted.
 
 use std::io::{self, ErrorKind};
 
 use bytes::{Buf, BufMut, Bytes};
 use firstlight_model::JobId;
 
-use crate::{MAX_CONTROL_BYTES, MAX_DATA_BYTES};
+/// The largest message, and the largest header of a call.
+pub const MAX_CONTROL_BYTES: usize = 16 << 20;
 
+/// The largest single message within a call.
+pub const MAX_DATA_BYTES: usize = 1 << 30;
+
+/// The kind (1 byte), the call (8), an argument (8), the payload's length (4) and CRC (4), and the header's CRC (4).
 pub(crate) const HEADER_BYTES: usize = 29;
 
-/// The most data in one frame, and so about the most that a control frame waits for.
-pub(crate) const MAX_PIECE_BYTES: usize = 64 << 10;
+/// The most data in one frame. Longer messages are fragmented, so a control frame waits for about this much at most.
+pub(crate) const MAX_FRAGMENT_BYTES: usize = 64 << 10;
 
-/// Names a call within one connection. It is even at the end that opened the call, and odd at the other.
+/// Identifies a call within one connection. It is even at the end that opened the call and odd at the other, so both
+/// ends can open calls without agreeing on ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct CallId(u64);
 
@@ -25,30 +31,32 @@ impl CallId {
         Self(serial << 1)
     }
 
+    /// The id by which the peer knows the same call.
     pub(crate) fn at_other_end(self) -> Self {
         Self(self.0 ^ 1)
     }
 }
 
-/// A frame names its call as the frame's sender does.
+/// The unit of transmission. A frame identifies its call by the id that the frame's sender uses.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Frame {
-    /// Asks for a sign of life.
+    /// Asks for a [`Frame::Pong`], as a sign of life.
     Ping,
     Pong,
     Message(Bytes),
+    /// Starts a call.
     Open {
         call: CallId,
         job: JobId,
         header: Bytes,
     },
-    /// The next piece of a call's message, which has `total_bytes` in all.
+    /// The next fragment of a call's message, which has `total_bytes` in all.
     Data {
         call: CallId,
         total_bytes: usize,
-        piece: Bytes,
+        fragment: Bytes,
     },
-    /// No more data follows. Unless the sender `finished`, it was dropped.
+    /// No more data follows. If the sender has not `finished`, it was dropped, and the call is reset.
     End {
         call: CallId,
         finished: bool,
@@ -58,7 +66,7 @@ pub(crate) enum Frame {
         call: CallId,
         wanted: u64,
     },
-    /// The reader is gone.
+    /// The receiver has been dropped, so the peer should stop sending.
     Stop {
         call: CallId,
     },
@@ -90,13 +98,14 @@ impl Frame {
         out.put_slice(payload);
     }
 
+    /// The frame's kind, call, argument and payload.
     fn fields(&self) -> (u8, u64, u64, &[u8]) {
         match self {
             Self::Ping => (PING, 0, 0, &[]),
             Self::Pong => (PONG, 0, 0, &[]),
             Self::Message(bytes) => (MESSAGE, 0, 0, bytes),
             Self::Open { call, job, header } => (OPEN, call.0, job.0, header),
-            Self::Data { call, total_bytes, piece } => (DATA, call.0, *total_bytes as u64, piece),
+            Self::Data { call, total_bytes, fragment } => (DATA, call.0, *total_bytes as u64, fragment),
             Self::End { call, finished } => (END, call.0, u64::from(*finished), &[]),
             Self::Credit { call, wanted } => (CREDIT, call.0, *wanted, &[]),
             Self::Stop { call } => (STOP, call.0, 0, &[]),
@@ -105,7 +114,7 @@ impl Frame {
 }
 
 /// A header that has passed its checks.
-pub(crate) struct Header {
+pub(crate) struct FrameHeader {
     kind: u8,
     call: CallId,
     argument: u64,
@@ -113,7 +122,7 @@ pub(crate) struct Header {
     payload_crc: u32,
 }
 
-impl Header {
+impl FrameHeader {
     pub(crate) fn decode(bytes: &[u8; HEADER_BYTES]) -> io::Result<Self> {
         let mut fields = &bytes[..];
         let header = Self {
@@ -128,7 +137,7 @@ impl Header {
         }
         let within_bounds = match header.kind {
             MESSAGE | OPEN => header.payload_bytes <= MAX_CONTROL_BYTES,
-            DATA => header.payload_bytes <= MAX_PIECE_BYTES && header.argument <= MAX_DATA_BYTES as u64,
+            DATA => header.payload_bytes <= MAX_FRAGMENT_BYTES && header.argument <= MAX_DATA_BYTES as u64,
             _ => header.payload_bytes == 0,
         };
         if within_bounds { Ok(header) } else { Err(damaged("a frame is too long")) }
@@ -144,7 +153,7 @@ impl Header {
             PONG => Frame::Pong,
             MESSAGE => Frame::Message(payload),
             OPEN => Frame::Open { call, job: JobId(argument), header: payload },
-            DATA => Frame::Data { call, total_bytes: argument as usize, piece: payload },
+            DATA => Frame::Data { call, total_bytes: argument as usize, fragment: payload },
             END => Frame::End { call, finished: argument != 0 },
             CREDIT => Frame::Credit { call, wanted: argument },
             STOP => Frame::Stop { call },

@@ -1,8 +1,9 @@
-//! Proves to each end of a new connection which node is at the other, and that it knows the cluster's secret.
+//! Mutual challenge-response authentication: each end of a new connection proves which node it is, and that it knows
+//! the cluster's secret.
 //!
 //! Both ends send a greeting with a fresh nonce, and then a keyed hash of both greetings and their own role. So the
-//! secret never travels, and a proof cannot be replayed or reflected. The dialler proves itself first, so a stranger who
-//! dials in gets nothing to guess the secret from. Off loopback, all of this is inside mutual TLS.
+//! secret is never sent, and a proof cannot be replayed or reflected. The dialler proves itself first, so an attacker
+//! who dials in gets no hash to guess the secret from. Off loopback, all of this happens inside mutual TLS.
 
 use std::io::{self, ErrorKind};
 
@@ -10,46 +11,48 @@ use bytes::{Buf, BufMut};
 use firstlight_model::NodeId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::Tls;
+use crate::tls::Tls;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"1stlight");
 /// Changes whenever the handshake or the frames do.
 const WIRE_VERSION: u32 = 1;
 const NONCE_BYTES: usize = 16;
+/// The magic number, the wire version and the node's id take 20 bytes.
 const GREETING_BYTES: usize = 20 + NONCE_BYTES;
 
 const DIALLER: u8 = b'd';
 const LISTENER: u8 = b'l';
 
-/// This node's name, and the key that proves it.
-pub(crate) struct Identity {
+/// This node's id, and the keys that prove it.
+pub(crate) struct Credentials {
     pub(crate) id: NodeId,
     pub(crate) tls: Tls,
     key: [u8; blake3::KEY_LEN],
 }
 
-impl Identity {
+impl Credentials {
     pub(crate) fn new(id: NodeId, secret: &[u8], tls: Tls) -> Self {
         Self { id, tls, key: blake3::derive_key("firstlight exchange handshake", secret) }
     }
 
-    /// Shakes hands on a connection that this node made to reach `meant`.
+    /// Performs the handshake on a connection that this node opened to reach the node `expected`.
     pub(crate) async fn dial(
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-        meant: NodeId,
+        expected: NodeId,
     ) -> io::Result<()> {
-        let (ours, theirs, peer) = self.swap_greetings(stream).await?;
-        if peer != meant {
+        let (ours, theirs, peer) = self.exchange_greetings(stream).await?;
+        // A restarted node often has its old address, but must get nothing that was meant for its old incarnation.
+        if peer != expected {
             return Err(refused(format!("its address now belongs to node {peer}")));
         }
         send(stream, self.proof(DIALLER, &ours, &theirs).as_bytes()).await?;
         expect_proof(stream, self.proof(LISTENER, &ours, &theirs)).await
     }
 
-    /// Shakes hands on a connection that came in, and says who made it.
+    /// Performs the handshake on an accepted connection, and returns the authenticated peer.
     pub(crate) async fn answer(&self, stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<NodeId> {
-        let (ours, theirs, peer) = self.swap_greetings(stream).await?;
+        let (ours, theirs, peer) = self.exchange_greetings(stream).await?;
         expect_proof(stream, self.proof(DIALLER, &theirs, &ours)).await?;
         if peer == self.id {
             return Err(refused(format!("another process claims to be this node, {peer}")));
@@ -58,8 +61,8 @@ impl Identity {
         Ok(peer)
     }
 
-    /// Returns our greeting, theirs, and who they claim to be.
-    async fn swap_greetings(
+    /// Returns our greeting, the peer's, and the id that the peer claims.
+    async fn exchange_greetings(
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ) -> io::Result<(Vec<u8>, Vec<u8>, NodeId)> {

@@ -1,17 +1,27 @@
-//! The exchange: the transport between nodes. It knows nothing of what it carries.
+//! The transport between nodes: authenticated connections, multiplexed calls and credit-based flow control. It knows
+//! nothing of what it carries.
 //!
-//! Two nodes share one connection, which carries *messages* ([`Exchange::send`]) and *calls* ([`Exchange::call`]).
-//! Whatever happens to the peer or the network:
+//! Two nodes share one connection, which carries one-way *messages* ([`Exchange::send`]) and two-way streams, or
+//! *calls* ([`Exchange::call`]). Whatever happens to the peer or the network:
 //!
-//! - What arrives is what was sent, from the very incarnation that it names. Damage drops the connection.
+//! - What arrives is what was sent, by the very incarnation of the node that it names. Corruption drops the connection.
 //! - Messages and the openings of calls arrive in the order in which they were sent, and never wait behind calls' data.
-//! - A call that is being read makes progress, however many others are not. Jobs take turns, frame by frame.
-//! - What no one has asked to read is bounded, for each call and for each job (see `outbox`).
+//! - A call that is being read makes progress, however many others are not. Jobs share the connection round-robin,
+//!   frame by frame.
+//! - Data that no one has asked to read is bounded, for each call and for each job.
 //! - Every call ends: it fails if its connection breaks, or if the peer is silent for two seconds.
 //!
-//! Nothing here needs to be called on the runtime: a compute thread may use any of it, through `block_on`.
+//! Only [`Exchange::start`] must be called on the runtime. A compute thread may use the rest, through `block_on`.
+//!
+//! | Module | Role |
+//! | --- | --- |
+//! | `tls`, `handshake` | encrypt a new connection, and authenticate the node at its other end |
+//! | `peers` | dials and accepts, and keeps exactly one connection to each peer |
+//! | `connection` | moves frames between a link and its socket, and sends heartbeats |
+//! | `link` | all that is in flight with one peer, and the calls that are handles on it |
+//! | `outbox`, `inbox` | the sending and receiving sides of flow control, without I/O |
+//! | `frame` | the wire format, and its limits |
 
-mod call;
 mod connection;
 mod frame;
 mod handshake;
@@ -33,50 +43,14 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio_util::sync::DropGuard;
 
-pub use call::{Call, CallReceiver, CallSender};
+pub use frame::{MAX_CONTROL_BYTES, MAX_DATA_BYTES};
+pub use link::{Call, CallReceiver, CallSender, Incoming};
+pub use peers::PeerFailure;
 use peers::Peers;
 pub use tls::{Channel, Tls, certify};
 
-/// The largest message, and the largest header of a call.
-pub const MAX_CONTROL_BYTES: usize = 16 << 20;
-
-/// The largest single message within a call.
-pub const MAX_DATA_BYTES: usize = 1 << 30;
-
 /// How many arrivals may wait for the node. Beyond that, messages are lost and calls are reset.
 const MAX_WAITING_ARRIVALS: usize = 1 << 16;
-
-/// Something that a node, perhaps this one, has sent here.
-#[derive(Debug)]
-pub enum Incoming {
-    /// A message from [`Exchange::send`].
-    Message {
-        /// Who sent it.
-        from: NodeId,
-        /// What was sent.
-        bytes: Bytes,
-    },
-    /// The other end of an [`Exchange::call`].
-    Call {
-        /// Who is calling.
-        from: NodeId,
-        /// The job whose credits and turns the call uses.
-        job: JobId,
-        /// What the call is about.
-        header: Bytes,
-        /// This end of it.
-        call: Call,
-    },
-}
-
-/// How a peer fails to respond.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PeerFailure {
-    /// Its machine says that nothing listens there.
-    Gone,
-    /// It owes an answer, and has said nothing for over a second.
-    Silent,
-}
 
 /// A handle on this node's connections. When the last clone is dropped, they close and their calls fail.
 #[derive(Clone)]
@@ -89,7 +63,7 @@ impl Exchange {
     /// Serves `listener` on the current runtime as node `id`, talking only to nodes that know `secret`.
     pub fn start(listener: TcpListener, id: NodeId, secret: &[u8], tls: Tls) -> (Self, mpsc::Receiver<Incoming>) {
         let (arrivals, incoming) = mpsc::channel(MAX_WAITING_ARRIVALS);
-        let (peers, close_on_drop) = Peers::start(listener, handshake::Identity::new(id, secret, tls), arrivals);
+        let (peers, close_on_drop) = Peers::start(listener, handshake::Credentials::new(id, secret, tls), arrivals);
         (Self { peers, _close_on_drop: Arc::new(close_on_drop) }, incoming)
     }
 
@@ -98,14 +72,15 @@ impl Exchange {
         self.peers.set_addresses(addresses.into_iter().collect());
     }
 
-    /// The peers that lately failed to respond. One that nothing was asked of is not among them.
+    /// The peers that have recently failed to respond. Idle links are not monitored, so a dead peer appears here only
+    /// once something has been sent to it.
     pub fn unresponsive(&self) -> BTreeMap<NodeId, PeerFailure> {
         self.peers.unresponsive()
     }
 
-    /// Finds out whether a peer responds, for [`Exchange::unresponsive`] to tell.
+    /// Starts a liveness check of `peer`. If the peer fails it, [`Exchange::unresponsive`] will list it.
     pub fn probe(&self, peer: NodeId) {
-        self.peers.link_to(peer).doubt();
+        self.peers.link_to(peer).check_liveness();
     }
 
     /// Sends a message, without waiting. It arrives at most once: it is lost if the peer is unreachable or far behind.

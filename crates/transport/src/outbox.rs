@@ -1,11 +1,12 @@
-//! What waits to go to one peer, and the choice of what goes next. It does no I/O.
+//! The sending side of flow control: queues the frames for one peer, and chooses which goes next. It does no I/O.
 //!
-//! Control frames go first, in order. Then jobs take turns, and so do the calls within a job, one piece each.
+//! Control frames go first, in order. Data goes round-robin among jobs, and among the calls within a job, one fragment
+//! at a time.
 //!
 //! Credit is counted in messages: a reader tells us how many it has *asked for*. Those always go, whatever else is
-//! stuck, which is why nothing can starve or deadlock. A message may also go *ahead* of being asked for, so that a small
-//! call takes one round trip, but only if all of it fits in both its call's window and its job's. So at the peer, a job
-//! holds one window of unread data from us at most, and one unread call takes only a part of that.
+//! stuck, which is why no call can starve or deadlock. A message may also go *ahead* of its credit, so that a small
+//! call takes one round trip, but only if all of it fits in both its call's window and its job's. So the peer holds at
+//! most one job window of a job's unread data from us, and one unread call takes only a part of that.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
@@ -16,10 +17,12 @@ use firstlight_model::JobId;
 
 use crate::frame::{CallId, Frame, HEADER_BYTES};
 
+/// The most bytes that one call may send ahead of its credit.
 pub(crate) const CALL_WINDOW_BYTES: usize = 256 << 10;
+/// The most bytes that all of a job's calls together may send ahead of their credit.
 pub(crate) const JOB_WINDOW_BYTES: usize = 1 << 20;
 
-/// A sender goes on while no more than this is queued for its call.
+/// Backpressure: a sender waits while more than this is queued for its call.
 pub(crate) const CALL_QUEUE_BYTES: usize = 64 << 10;
 
 /// New messages and calls are refused while this much is queued in control frames.
@@ -33,38 +36,41 @@ pub(crate) struct Outbox {
     control: VecDeque<Frame>,
     control_bytes: usize,
     /// A call stays until its sender is dropped and the peer has stopped reading.
-    calls: HashMap<CallId, Outgoing>,
-    /// The calls that have something to send, by job. Whoever has just sent goes to the back.
-    turns: VecDeque<(JobId, VecDeque<CallId>)>,
-    /// For each job that has any: the bytes sent ahead, and not yet asked for.
+    calls: HashMap<CallId, OutboundCall>,
+    /// The round-robin queues: the jobs that have something to send, and each one's calls that do.
+    ready: VecDeque<(JobId, VecDeque<CallId>)>,
+    /// The bytes that each job has sent ahead of its credit. Jobs with none have no entry.
     ahead_bytes: HashMap<JobId, usize>,
 }
 
-struct Outgoing {
+struct OutboundCall {
     job: JobId,
     queue: VecDeque<Bytes>,
     queued_bytes: usize,
-    /// How much of the queue's first message has gone. `None` until it starts.
+    /// How much of the queue's first message has been sent, or `None` if it has not been started.
     front_sent_bytes: Option<usize>,
     started_messages: u64,
+    /// The credit: how many messages the reader has asked for in all.
     wanted_messages: u64,
-    /// The costs of the messages that were started and are not yet wanted, oldest first.
+    /// The cost of each message that was sent ahead and has not yet been asked for, oldest first.
     ahead: VecDeque<usize>,
     ahead_bytes: usize,
-    ending: Ending,
+    ending: EndState,
     sender_dropped: bool,
+    /// Whether the peer has dropped its receiver.
     stopped: bool,
     waker: Option<Waker>,
 }
 
+/// The progress of a call's `End` frame, which follows all its data.
 #[derive(Clone, Copy, PartialEq)]
-enum Ending {
+enum EndState {
     Open,
     Queued { finished: bool },
     Sent,
 }
 
-/// Counts the header too, or there would be no bound on empty messages.
+/// What a message takes of a window. The header counts too, or there would be no bound on empty messages.
 fn cost_of(message: &Bytes) -> usize {
     HEADER_BYTES + message.len()
 }
@@ -84,20 +90,20 @@ impl Outbox {
     }
 
     pub(crate) fn open(&mut self, call: CallId, job: JobId) {
-        self.calls.insert(call, Outgoing::new(job));
+        self.calls.insert(call, OutboundCall::new(job));
     }
 
     /// Queues a message, unless the call has been finished or the peer has stopped reading.
     pub(crate) fn push_data(&mut self, id: CallId, message: Bytes) -> Result<(), Stopped> {
-        self.join_turns(id).ok_or(Stopped).map(|call| {
+        self.schedule(id).ok_or(Stopped).map(|call| {
             call.queued_bytes += cost_of(&message);
             call.queue.push_back(message);
         })
     }
 
     pub(crate) fn end(&mut self, id: CallId, finished: bool) {
-        if let Some(call) = self.join_turns(id) {
-            call.ending = Ending::Queued { finished };
+        if let Some(call) = self.schedule(id) {
+            call.ending = EndState::Queued { finished };
         }
     }
 
@@ -107,8 +113,8 @@ impl Outbox {
         call.sender_dropped = true;
         if call.stopped {
             self.calls.remove(&id);
-        } else if call.queued_bytes > CALL_QUEUE_BYTES && call.ending == (Ending::Queued { finished: false }) {
-            // A send was abandoned half way, so no one is counting on the rest.
+        } else if call.queued_bytes > CALL_QUEUE_BYTES && call.ending == (EndState::Queued { finished: false }) {
+            // The queue is this long only if a send was cancelled half way, so no one relies on the rest arriving.
             call.queue.clear();
         }
     }
@@ -126,6 +132,7 @@ impl Outbox {
         Poll::Pending
     }
 
+    /// Records that the reader has asked for `wanted_messages` in all, and frees the window that those had taken.
     pub(crate) fn on_credit(&mut self, id: CallId, wanted_messages: u64) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.wanted_messages = wanted_messages;
@@ -145,7 +152,7 @@ impl Outbox {
         self.on_credit(id, u64::MAX);
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.stopped = true;
-        call.ending = Ending::Sent;
+        call.ending = EndState::Sent;
         call.queue.clear();
         call.wake();
         if call.sender_dropped {
@@ -154,7 +161,7 @@ impl Outbox {
     }
 
     /// Frees all that is queued, and wakes every sender.
-    pub(crate) fn on_break(&mut self) {
+    pub(crate) fn on_close(&mut self) {
         self.control = VecDeque::new();
         for id in self.calls.keys().copied().collect::<Vec<_>>() {
             self.on_stop(id);
@@ -162,16 +169,16 @@ impl Outbox {
     }
 
     /// The frame that should go next, if any may.
-    pub(crate) fn next_frame(&mut self, max_piece_bytes: usize) -> Option<Frame> {
+    pub(crate) fn next_frame(&mut self, max_fragment_bytes: usize) -> Option<Frame> {
         if let Some(frame) = self.control.pop_front() {
             self.control_bytes -= frame.wire_bytes();
             return Some(frame);
         }
-        for _ in 0..self.turns.len() {
-            let (job, mut calls) = self.turns.pop_front()?;
-            let frame = self.next_frame_among(&mut calls, max_piece_bytes);
+        for _ in 0..self.ready.len() {
+            let (job, mut calls) = self.ready.pop_front()?;
+            let frame = self.next_frame_among(&mut calls, max_fragment_bytes);
             if !calls.is_empty() {
-                self.turns.push_back((job, calls));
+                self.ready.push_back((job, calls));
             }
             if frame.is_some() {
                 return frame;
@@ -180,11 +187,11 @@ impl Outbox {
         None
     }
 
-    fn next_frame_among(&mut self, calls: &mut VecDeque<CallId>, max_piece_bytes: usize) -> Option<Frame> {
+    fn next_frame_among(&mut self, calls: &mut VecDeque<CallId>, max_fragment_bytes: usize) -> Option<Frame> {
         for _ in 0..calls.len() {
             let id = calls.pop_front()?;
             let Some(call) = self.calls.get_mut(&id) else { continue };
-            let frame = call.next_frame(id, max_piece_bytes, &mut self.ahead_bytes);
+            let frame = call.next_frame(id, max_fragment_bytes, &mut self.ahead_bytes);
             if call.has_something_to_send() {
                 calls.push_back(id);
             }
@@ -195,20 +202,20 @@ impl Outbox {
         None
     }
 
-    /// Gives a place in the turns to a call that is about to have something to send. `None` if it can send no more.
-    fn join_turns(&mut self, id: CallId) -> Option<&mut Outgoing> {
-        let call = self.calls.get_mut(&id).filter(|call| call.ending == Ending::Open)?;
+    /// Puts a call that is about to have something to send in the round-robin queues. `None` if it can send no more.
+    fn schedule(&mut self, id: CallId) -> Option<&mut OutboundCall> {
+        let call = self.calls.get_mut(&id).filter(|call| call.ending == EndState::Open)?;
         if !call.has_something_to_send() {
-            match self.turns.iter_mut().find(|(job, _)| *job == call.job) {
+            match self.ready.iter_mut().find(|(job, _)| *job == call.job) {
                 Some((_, calls)) => calls.push_back(id),
-                None => self.turns.push_back((call.job, VecDeque::from([id]))),
+                None => self.ready.push_back((call.job, VecDeque::from([id]))),
             }
         }
         Some(call)
     }
 }
 
-impl Outgoing {
+impl OutboundCall {
     fn new(job: JobId) -> Self {
         Self {
             job,
@@ -219,7 +226,7 @@ impl Outgoing {
             wanted_messages: 0,
             ahead: VecDeque::new(),
             ahead_bytes: 0,
-            ending: Ending::Open,
+            ending: EndState::Open,
             sender_dropped: false,
             stopped: false,
             waker: None,
@@ -227,13 +234,13 @@ impl Outgoing {
     }
 
     fn has_something_to_send(&self) -> bool {
-        !self.queue.is_empty() || matches!(self.ending, Ending::Queued { .. })
+        !self.queue.is_empty() || matches!(self.ending, EndState::Queued { .. })
     }
 
     fn next_frame(&mut self, call: CallId, max_bytes: usize, jobs_ahead: &mut HashMap<JobId, usize>) -> Option<Frame> {
         let Some(message) = self.queue.front() else {
-            let Ending::Queued { finished } = self.ending else { return None };
-            self.ending = Ending::Sent;
+            let EndState::Queued { finished } = self.ending else { return None };
+            self.ending = EndState::Sent;
             return Some(Frame::End { call, finished });
         };
         let total_bytes = message.len();
@@ -242,8 +249,8 @@ impl Outgoing {
         }
         let from = self.front_sent_bytes.unwrap_or(0);
         let to = total_bytes.min(from.saturating_add(max_bytes));
-        let piece = self.queue.front()?.slice(from..to);
-        self.queued_bytes -= piece.len();
+        let fragment = self.queue.front()?.slice(from..to);
+        self.queued_bytes -= fragment.len();
         self.front_sent_bytes = Some(to);
         if to == total_bytes {
             self.queue.pop_front();
@@ -253,7 +260,7 @@ impl Outgoing {
         if self.queued_bytes <= CALL_QUEUE_BYTES {
             self.wake();
         }
-        Some(Frame::Data { call, total_bytes, piece })
+        Some(Frame::Data { call, total_bytes, fragment })
     }
 
     /// Starts the next message, if it has been asked for or fits in the windows.

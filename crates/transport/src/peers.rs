@@ -1,9 +1,9 @@
-//! Keeps one link to each peer, and finds it one connection.
+//! Keeps one link to each peer, and finds one connection to carry it.
 //!
-//! Either node may dial, and both may at once. So after the handshake, the node with the lower id *chooses*: it takes the
-//! first connection and says so, and closes any other while that one lives. No frame is sent on a connection that was not
-//! chosen, so crossed dials lose nothing. Which connection a node's link uses is never in dispute: when the higher node
-//! hears of a new choice, the lower has already given up the old one.
+//! Either node may dial, and both may do so at once. To break the tie, the node with the lower id *chooses* after the
+//! handshake: it takes the first connection and says so, and closes any other while that one lives. No frame is sent on
+//! a connection that was not chosen, so simultaneous dials lose nothing. The two nodes never disagree on the
+//! connection: by the time that the higher one hears of a new choice, the lower has given up the old one.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, ErrorKind};
@@ -21,17 +21,17 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::frame::MAX_PIECE_BYTES;
-use crate::handshake::Identity;
-use crate::link::Link;
+use crate::connection;
+use crate::frame::MAX_FRAGMENT_BYTES;
+use crate::handshake::Credentials;
+use crate::link::{Incoming, Link};
 use crate::tls::Channel;
-use crate::{Incoming, PeerFailure, connection};
 
 /// How long a link waits for a connection, and a connection for its handshake.
-const CONNECT_DEADLINE: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a link waits for an address: a node can hear of a peer just before its directory does.
-const ADDRESS_DEADLINE: Duration = Duration::from_millis(750);
+const ADDRESS_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// The pause before looking again for an address, or dialling again when a connection was not chosen.
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
@@ -39,28 +39,41 @@ const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// Each failed dial doubles the wait before the next, up to this.
 const MAX_BACKOFF: Duration = Duration::from_millis(400);
 
-/// How long a failure is held against a peer, if no connection is made meanwhile. By then its lease has spoken.
-const SUSPICION: Duration = Duration::from_secs(3);
+/// How long a peer's failure is reported, unless it connects meanwhile. By then a dead node's lease has expired, and
+/// the membership shows that instead.
+const FAILURE_EXPIRY: Duration = Duration::from_secs(3);
 
+/// The byte by which the node with the lower id accepts a connection.
 const CHOSEN: u8 = 0xc5;
 
+/// The way in which a peer fails to respond.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerFailure {
+    /// The peer's machine refuses connections, so the process has exited.
+    Gone,
+    /// A reply is expected from the peer, and nothing has arrived for over a second.
+    Silent,
+}
+
+/// This node's links, and the tasks that dial and accept connections for them.
 pub(crate) struct Peers {
-    identity: Identity,
+    credentials: Credentials,
     arrivals: mpsc::Sender<Incoming>,
     runtime: Handle,
     closed: CancellationToken,
-    table: Mutex<Table>,
+    table: Mutex<PeerTable>,
 }
 
 #[derive(Default)]
-struct Table {
+struct PeerTable {
     addresses: HashMap<NodeId, SocketAddr>,
-    links: HashMap<NodeId, Slot>,
+    links: HashMap<NodeId, LinkSlot>,
     backoffs: HashMap<NodeId, Backoff>,
-    troubles: HashMap<NodeId, (PeerFailure, Instant)>,
+    /// The latest failure to reach each peer, and when it happened.
+    failures: HashMap<NodeId, (PeerFailure, Instant)>,
 }
 
-struct Slot {
+struct LinkSlot {
     link: Arc<Link>,
     connected: bool,
 }
@@ -71,14 +84,14 @@ struct Backoff {
 }
 
 impl Peers {
-    /// Everything stops when the guard is dropped.
+    /// Starts accepting connections. Dropping the guard stops every task, and so closes every link.
     pub(crate) fn start(
         listener: TcpListener,
-        identity: Identity,
+        credentials: Credentials,
         arrivals: mpsc::Sender<Incoming>,
     ) -> (Arc<Self>, DropGuard) {
         let (runtime, closed) = (Handle::current(), CancellationToken::new());
-        let peers = Arc::new(Self { identity, arrivals, runtime, closed: closed.clone(), table: Mutex::default() });
+        let peers = Arc::new(Self { credentials, arrivals, runtime, closed: closed.clone(), table: Mutex::default() });
         peers.spawn(peers.clone().listen(listener));
         (peers, closed.drop_guard())
     }
@@ -90,7 +103,7 @@ impl Peers {
         for (peer, slot) in &table.links {
             // An idle connection to a machine that has vanished would otherwise stay open for ever.
             if table.addresses.contains_key(peer) && !addresses.contains_key(peer) {
-                slot.link.doubt();
+                slot.link.check_liveness();
             }
         }
         table.addresses = addresses;
@@ -98,21 +111,21 @@ impl Peers {
 
     pub(crate) fn unresponsive(&self) -> BTreeMap<NodeId, PeerFailure> {
         let table = &mut *self.table.lock();
-        table.troubles.retain(|_, (_, at)| at.elapsed() < SUSPICION);
-        let working = table.links.values().map(|slot| &slot.link).filter(|link| !link.broken.is_cancelled());
-        let silent = working.filter(|link| connection::is_silent(link)).map(|link| (link.peer, PeerFailure::Silent));
-        silent.chain(table.troubles.iter().map(|(&peer, &(trouble, _))| (peer, trouble))).collect()
+        table.failures.retain(|_, (_, at)| at.elapsed() < FAILURE_EXPIRY);
+        let open = table.links.values().map(|slot| &slot.link).filter(|link| !link.broken.is_cancelled());
+        let silent = open.filter(|link| connection::is_silent(link)).map(|link| (link.peer, PeerFailure::Silent));
+        silent.chain(table.failures.iter().map(|(&peer, &(failure, _))| (peer, failure))).collect()
     }
 
-    /// The working link to `peer`, or a new one, for which a connection is sought.
+    /// The open link to `peer`. If there is none, this makes one and starts dialling.
     pub(crate) fn link_to(self: &Arc<Self>, peer: NodeId) -> Arc<Link> {
         let mut table = self.table.lock();
-        if let Some(slot) = table.working_slot(peer) {
+        if let Some(slot) = table.open_slot(peer) {
             return slot.link.clone();
         }
         let link = table.new_slot(peer).link.clone();
         drop(table);
-        self.spawn(self.clone().connect(BreakOnDrop(link.clone())));
+        self.spawn(self.clone().connect(CloseOnDrop(link.clone())));
         link
     }
 
@@ -134,24 +147,24 @@ impl Peers {
 
     async fn answer(self: Arc<Self>, stream: TcpStream, address: SocketAddr) {
         let handshake = async {
-            tune(&stream)?;
-            let mut stream = self.identity.tls.accept_node(stream).await?;
-            let peer = self.identity.answer(&mut stream).await?;
+            configure_socket(&stream)?;
+            let mut stream = self.credentials.tls.accept_node(stream).await?;
+            let peer = self.credentials.answer(&mut stream).await?;
             self.offer(peer, stream).await;
             io::Result::Ok(())
         };
-        if let Err(error) = timeout(CONNECT_DEADLINE, handshake).await.map_err(io::Error::from).flatten() {
+        if let Err(error) = timeout(CONNECT_TIMEOUT, handshake).await.map_err(io::Error::from).flatten() {
             tracing::debug!(%address, %error, "a connection was turned away");
         }
     }
 
-    /// Seeks a connection for a new link, and lasts as long as the link does.
-    async fn connect(self: Arc<Self>, guard: BreakOnDrop) {
+    /// Finds a connection for a new link. The task lasts as long as the link, so that shutting down closes the link.
+    async fn connect(self: Arc<Self>, guard: CloseOnDrop) {
         let link = &guard.0;
-        if link.peer == self.identity.id {
+        if link.peer == self.credentials.id {
             return connection::loop_back(link, &self.arrivals).await;
         }
-        let dialled = timeout(CONNECT_DEADLINE, self.dial_until_connected(link)).await;
+        let dialled = timeout(CONNECT_TIMEOUT, self.dial_until_connected(link)).await;
         if let Err(error) = dialled.unwrap_or_else(|_| Err(io::Error::new(ErrorKind::TimedOut, "it does not answer"))) {
             self.table.lock().give_up_unless_connected(link, error);
         }
@@ -164,15 +177,16 @@ impl Peers {
         if let Some(not_before) = not_before {
             sleep_until(not_before).await;
         }
+        // The peer may dial in meanwhile, or not choose our connection, so the table is what says when to stop.
         while self.table.lock().is_waiting(link) {
             let address = self.table.lock().addresses.get(&link.peer).copied();
             if let Some(address) = address {
                 let stream = TcpStream::connect(address).await?;
-                tune(&stream)?;
-                let mut stream = self.identity.tls.dial_node(stream, address.ip()).await?;
-                self.identity.dial(&mut stream, link.peer).await?;
+                configure_socket(&stream)?;
+                let mut stream = self.credentials.tls.dial_node(stream, address.ip()).await?;
+                self.credentials.dial(&mut stream, link.peer).await?;
                 self.offer(link.peer, stream).await;
-            } else if started_at.elapsed() > ADDRESS_DEADLINE {
+            } else if started_at.elapsed() > ADDRESS_TIMEOUT {
                 return Err(io::Error::new(ErrorKind::NotFound, "it is not a member of the cluster"));
             }
             sleep(RETRY_PAUSE).await;
@@ -182,48 +196,50 @@ impl Peers {
 
     /// Gives an authenticated connection to the peer's link, if it is chosen, and otherwise closes it.
     async fn offer(self: &Arc<Self>, peer: NodeId, mut stream: Channel) {
-        let we_choose = self.identity.id < peer;
+        let we_choose = self.credentials.id < peer;
         if !we_choose && stream.read_u8().await.ok() != Some(CHOSEN) {
             return;
         }
         let Some(link) = self.table.lock().claim(peer, we_choose) else { return };
-        let (guard, this) = (BreakOnDrop(link), self.clone());
+        let (guard, this) = (CloseOnDrop(link), self.clone());
         self.spawn(async move {
             let link = &guard.0;
             if we_choose && let Err(error) = stream.write_u8(CHOSEN).await {
-                return link.break_off(error);
+                return link.close(error);
             }
             connection::carry(link, stream, &this.arrivals).await;
             let mut table = this.table.lock();
-            if connection::is_silent(link) && table.working_slot(peer).is_none_or(|slot| !slot.connected) {
-                table.troubles.insert(peer, (PeerFailure::Silent, Instant::now()));
+            // The link is closed now, so its silence must be recorded for `unresponsive` to go on reporting it.
+            if connection::is_silent(link) && table.open_slot(peer).is_none_or(|slot| !slot.connected) {
+                table.failures.insert(peer, (PeerFailure::Silent, Instant::now()));
             }
         });
     }
 }
 
-impl Table {
-    fn working_slot(&mut self, peer: NodeId) -> Option<&mut Slot> {
+impl PeerTable {
+    fn open_slot(&mut self, peer: NodeId) -> Option<&mut LinkSlot> {
         self.links.get_mut(&peer).filter(|slot| !slot.link.broken.is_cancelled())
     }
 
-    fn new_slot(&mut self, peer: NodeId) -> &mut Slot {
-        self.links.entry(peer).insert_entry(Slot { link: Link::new(peer), connected: false }).into_mut()
+    fn new_slot(&mut self, peer: NodeId) -> &mut LinkSlot {
+        self.links.entry(peer).insert_entry(LinkSlot { link: Link::new(peer), connected: false }).into_mut()
     }
 
+    /// Whether `link` is still the peer's open link, and has no connection yet.
     fn is_waiting(&mut self, link: &Arc<Link>) -> bool {
-        self.working_slot(link.peer).is_some_and(|slot| Arc::ptr_eq(&slot.link, link) && !slot.connected)
+        self.open_slot(link.peer).is_some_and(|slot| Arc::ptr_eq(&slot.link, link) && !slot.connected)
     }
 
     fn give_up_unless_connected(&mut self, link: &Arc<Link>, error: io::Error) {
         if self.is_waiting(link) {
-            let trouble = match error.kind() {
+            let failure = match error.kind() {
                 ErrorKind::ConnectionRefused => Some(PeerFailure::Gone),
                 ErrorKind::TimedOut => Some(PeerFailure::Silent),
                 _ => None,
             };
-            self.troubles.extend(trouble.map(|trouble| (link.peer, (trouble, Instant::now()))));
-            link.break_off(error);
+            self.failures.extend(failure.map(|failure| (link.peer, (failure, Instant::now()))));
+            link.close(error);
             let wait = self.backoffs.get(&link.peer).map_or(RETRY_PAUSE, |last| MAX_BACKOFF.min(last.wait * 2));
             self.backoffs.insert(link.peer, Backoff { failed_at: Instant::now(), wait });
         }
@@ -232,17 +248,17 @@ impl Table {
     /// The link that a new connection is to carry, or `None` if we choose to keep the connection that we have.
     fn claim(&mut self, peer: NodeId, we_choose: bool) -> Option<Arc<Link>> {
         self.backoffs.remove(&peer);
-        self.troubles.remove(&peer);
-        let slot = match self.working_slot(peer) {
+        self.failures.remove(&peer);
+        let slot = match self.open_slot(peer) {
             Some(slot) if !slot.connected => slot,
             Some(slot) if we_choose => {
                 // If the peer dials because it has lost the old connection, a ping will show that, and it dials again.
                 slot.link.ping();
-                slot.link.doubt();
+                slot.link.check_liveness();
                 return None;
             }
             Some(slot) => {
-                slot.link.break_off("it has given up the connection for a new one");
+                slot.link.close("it has given up the connection for a new one");
                 self.new_slot(peer)
             }
             None => self.new_slot(peer),
@@ -252,17 +268,17 @@ impl Table {
     }
 }
 
-/// Held by a task that a link depends on. If the task is cancelled, the link's calls must still end.
-struct BreakOnDrop(Arc<Link>);
+/// Closes a link when the task that serves it is cancelled, so that the link's calls still end.
+struct CloseOnDrop(Arc<Link>);
 
-impl Drop for BreakOnDrop {
+impl Drop for CloseOnDrop {
     fn drop(&mut self) {
-        self.0.break_off("this node is shutting down");
+        self.0.close("this node is shutting down");
     }
 }
 
-/// Keeps the kernel's queue short, because a control frame cannot overtake what is already in it.
-fn tune(stream: &TcpStream) -> io::Result<()> {
+/// Keeps the kernel's send queue short, because a control frame cannot overtake what is already in it.
+fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    SockRef::from(stream).set_tcp_notsent_lowat(MAX_PIECE_BYTES as u32)
+    SockRef::from(stream).set_tcp_notsent_lowat(MAX_FRAGMENT_BYTES as u32)
 }

@@ -1,10 +1,10 @@
-//! TLS: for clients, and mutual between nodes.
+//! TLS for clients, and mutual TLS between nodes.
 //!
-//! Invariant: a node trusts the authority in its `ca.pem`, and no other.
+//! Invariant: a node trusts the certificate authority in its `ca.pem`, and no other.
 //!
-//! A node that has the authority's key certifies itself, in memory, for the names by which it is reached. So every
-//! machine gets the same two files, whenever it joins, and there is nothing to renew. A firm with an authority of its
-//! own gives each node a `node.pem` and `node.key` instead.
+//! A node that has the authority's key issues its own certificate, in memory, for the names by which it is reached. So
+//! every machine gets the same two files, whenever it joins, and there is nothing to renew. An organisation with its
+//! own authority gives each node a `node.pem` and a `node.key` instead.
 
 use std::io::{self, Write};
 use std::net::IpAddr;
@@ -33,19 +33,20 @@ const NODE_KEY: &str = "node.key";
 /// A connection, encrypted or not.
 pub type Channel = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
-/// How a node secures its connections. The default does not.
+/// A node's TLS configuration. The default encrypts nothing.
 #[derive(Clone, Default)]
-pub struct Tls(Option<Arc<Configs>>);
+pub struct Tls(Option<Arc<TlsConfigs>>);
 
-struct Configs {
+struct TlsConfigs {
     for_clients: TlsAcceptor,
     for_nodes: TlsAcceptor,
     to_nodes: TlsConnector,
 }
 
-type Identity = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
+type CertifiedKey = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
 
-/// Makes an authority in the folder `secrets`, unless it has one. Returns the file that clients are to trust.
+/// Creates a certificate authority in the folder `secrets`, unless it has one. Returns the certificate that clients
+/// must trust.
 pub fn certify(secrets: &Path) -> Result<PathBuf> {
     let make = || -> Result<()> {
         let (mut spec, key) = (CertificateParams::default(), KeyPair::generate()?);
@@ -53,12 +54,13 @@ pub fn certify(secrets: &Path) -> Result<PathBuf> {
         spec.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         spec.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         std::fs::DirBuilder::new().recursive(true).mode(0o700).create(secrets)?;
-        // The certificate comes last, since it is what says that the work is done.
+        // The certificate is written last, because its presence is taken to mean that the key is there too.
         for (name, pem) in [(AUTHORITY_KEY, key.serialize_pem()), (AUTHORITY, spec.self_signed(&key)?.pem())] {
-            let mut for_its_owner_only = tempfile::NamedTempFile::new_in(secrets)?;
-            for_its_owner_only.write_all(pem.as_bytes())?;
-            for_its_owner_only.as_file().sync_all()?;
-            for_its_owner_only.persist(secrets.join(name))?;
+            // A temporary file is readable only by its owner, and is renamed into place atomically.
+            let mut file = tempfile::NamedTempFile::new_in(secrets)?;
+            file.write_all(pem.as_bytes())?;
+            file.as_file().sync_all()?;
+            file.persist(secrets.join(name))?;
         }
         Ok(())
     };
@@ -70,13 +72,14 @@ pub fn certify(secrets: &Path) -> Result<PathBuf> {
 }
 
 impl Tls {
-    /// With the certificates in the folder `secrets`, for a node that is reached at these names and addresses.
+    /// Loads the certificates in the folder `secrets`, for a node that is reached at the names and addresses in
+    /// `hosts`.
     pub fn open(secrets: &Path, hosts: Vec<String>) -> Result<Tls> {
         let mut trusted = RootCertStore::empty();
         certificates(&secrets.join(AUTHORITY))?.into_iter().try_for_each(|authority| trusted.add(authority))?;
         let (chain, key) = match secrets.join(NODE) {
             given if given.exists() => (certificates(&given)?, private_key(&secrets.join(NODE_KEY))?),
-            _ => certify_self(secrets, hosts)?,
+            _ => issue_node_certificate(secrets, hosts)?,
         };
 
         let (trusted, crypto) = (Arc::new(trusted), Arc::new(aws_lc_rs::default_provider()));
@@ -87,7 +90,7 @@ impl Tls {
             server.with_client_cert_verifier(only_nodes).with_single_cert(chain.clone(), key.clone_key())?;
         let client = ClientConfig::builder_with_provider(crypto).with_safe_default_protocol_versions()?;
         let to_nodes = client.with_root_certificates(trusted).with_client_auth_cert(chain, key)?;
-        Ok(Tls(Some(Arc::new(Configs {
+        Ok(Tls(Some(Arc::new(TlsConfigs {
             for_clients: Arc::new(for_clients).into(),
             for_nodes: Arc::new(for_nodes).into(),
             to_nodes: Arc::new(to_nodes).into(),
@@ -110,13 +113,13 @@ impl Tls {
         configs.for_clients.accept(socket).await.map(encrypted)
     }
 
-    /// The peer must show a certificate of the authority's.
+    /// Completes the TLS handshake with a node that dialled in, whose certificate the authority must have signed.
     pub(crate) async fn accept_node(&self, socket: TcpStream) -> io::Result<Channel> {
         let Some(configs) = &self.0 else { return Ok(Either::Left(socket)) };
         configs.for_nodes.accept(socket).await.map(encrypted)
     }
 
-    /// The peer must show a certificate of the authority's, for the address that was dialled.
+    /// Completes the TLS handshake with a node that we dialled, whose certificate must also be valid for `address`.
     pub(crate) async fn dial_node(&self, socket: TcpStream, address: IpAddr) -> io::Result<Channel> {
         let Some(configs) = &self.0 else { return Ok(Either::Left(socket)) };
         configs.to_nodes.connect(address.into(), socket).await.map(encrypted)
@@ -127,8 +130,8 @@ fn encrypted(stream: impl Into<TlsStream<TcpStream>>) -> Channel {
     Either::Right(Box::new(stream.into()))
 }
 
-/// Its dates span centuries, so that a wrong clock cannot part a node from its cluster.
-fn certify_self(secrets: &Path, hosts: Vec<String>) -> Result<Identity> {
+/// Issues this node a certificate. Its validity spans centuries, so that a wrong clock cannot cut a node off.
+fn issue_node_certificate(secrets: &Path, hosts: Vec<String>) -> Result<CertifiedKey> {
     let authority_key = KeyPair::from_pem(&read(&secrets.join(AUTHORITY_KEY))?)?;
     let authority = Issuer::from_ca_cert_pem(&read(&secrets.join(AUTHORITY))?, authority_key)?;
     let (mut spec, key) = (CertificateParams::new(hosts)?, KeyPair::generate()?);
@@ -143,7 +146,7 @@ fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     found.with_context(|| format!("{} is not in PEM", path.display()))
 }
 
-/// The parser's own error is left out, since it may quote the key.
+/// Reads a private key. The parser's own error is left out, since it may quote the key.
 fn private_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
     let key = PrivateKeyDer::from_pem_slice(read(path)?.as_bytes()).ok();
     key.with_context(|| format!("{} holds no private key in PEM", path.display()))

@@ -3,11 +3,11 @@
 use futures::FutureExt;
 
 use super::*;
-use crate::frame::MAX_PIECE_BYTES;
+use crate::frame::MAX_FRAGMENT_BYTES;
 use crate::outbox::{CALL_WINDOW_BYTES, JOB_WINDOW_BYTES};
 
 async fn check_echo(mut call: Call) {
-    for length in [0, 1, MAX_PIECE_BYTES, MAX_PIECE_BYTES + 1, CALL_WINDOW_BYTES, 20 << 20, 3] {
+    for length in [0, 1, MAX_FRAGMENT_BYTES, MAX_FRAGMENT_BYTES + 1, CALL_WINDOW_BYTES, 20 << 20, 3] {
         call.send(pattern(length)).await.unwrap();
         assert!(call.recv().await.unwrap() == Some(pattern(length)), "{length} bytes");
     }

@@ -1,8 +1,8 @@
-//! Impostors, damage, silence and death: every call ends, and nothing wrong arrives.
+//! Impostors, corruption, partitions and crashes: every call ends, and nothing wrong is delivered.
 
 use super::proxy::Proxy;
 use super::*;
-use crate::frame::{Frame, HEADER_BYTES, Header};
+use crate::frame::{Frame, FrameHeader, HEADER_BYTES};
 
 /// Checks that `from` can call `to`, allowing for calls that fail while an old connection is found to be dead.
 async fn check_recovery(from: &Node, to: &mut Node) {
@@ -32,7 +32,7 @@ async fn a_wrong_secret_is_refused_and_the_right_one_never_travels() {
     let recording = proxy.outward.lock().carried.clone();
     assert!(!recording.windows(SECRET.len()).any(|window| window == SECRET));
 
-    // Played back, the recording gets no further than the handshake.
+    // A replay of the recording must get no further than the handshake.
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     let mut replay = tokio::net::TcpStream::connect(b.address).await.unwrap();
     replay.write_all(&recording).await.unwrap();
@@ -50,7 +50,7 @@ async fn under_tls_nothing_is_legible_and_the_secret_alone_does_not_let_a_node_i
         Node::start_with(NodeId { seat, incarnation: 1 }, SECRET, tls).await
     };
     let (a, mut b, foreigner) = (start(1, ours).await, start(2, ours).await, start(3, theirs).await);
-    // It trusts our authority, as anyone may, but its own certificate is another's.
+    // This outsider trusts our authority, as anyone may, but its own certificate is signed by another.
     let both = [theirs, ours].map(|folder| std::fs::read(folder.join("ca.pem")).unwrap()).concat();
     std::fs::write(forged.join("ca.pem"), both).unwrap();
     std::fs::copy(theirs.join("ca.key"), forged.join("ca.key")).unwrap();
@@ -71,11 +71,11 @@ async fn under_tls_nothing_is_legible_and_the_secret_alone_does_not_let_a_node_i
 }
 
 #[tokio::test]
-async fn a_restarted_node_gets_nothing_meant_for_its_last_life() {
-    let (a, last_life) = (Node::start(1).await, NodeId { seat: 2, incarnation: 1 });
-    let b = Node::start_as(NodeId { incarnation: 2, ..last_life }, SECRET).await;
-    a.exchange.set_peers([(last_life, b.address)]);
-    assert!(failure_of(&mut a.exchange.call(last_life, JOB, Bytes::new())).await.contains("now belongs to"));
+async fn a_restarted_node_gets_nothing_meant_for_its_previous_incarnation() {
+    let (a, old_incarnation) = (Node::start(1).await, NodeId { seat: 2, incarnation: 1 });
+    let b = Node::start_as(NodeId { incarnation: 2, ..old_incarnation }, SECRET).await;
+    a.exchange.set_peers([(old_incarnation, b.address)]);
+    assert!(failure_of(&mut a.exchange.call(old_incarnation, JOB, Bytes::new())).await.contains("now belongs to"));
     assert!(b.incoming.is_empty());
 }
 
@@ -115,7 +115,7 @@ async fn a_flipped_bit_drops_the_connection_and_delivers_nothing() {
 fn a_length_beyond_the_bound_is_refused_even_with_a_good_crc() {
     let mut wire = Vec::new();
     Frame::Message(vec![0; MAX_CONTROL_BYTES + 1].into()).encode(&mut wire);
-    assert!(Header::decode(wire.first_chunk::<HEADER_BYTES>().unwrap()).is_err());
+    assert!(FrameHeader::decode(wire.first_chunk::<HEADER_BYTES>().unwrap()).is_err());
 }
 
 async fn check_one_way_partition(dialler: u32, listener: u32, cut_outward: bool) {
@@ -157,7 +157,7 @@ async fn heartbeats_stop_once_calls_have_ended() {
     drop((call, b.next_call().await));
     let links = [a.exchange.peers.link_to(b.id), b.exchange.peers.link_to(a.id)];
     eventually(async {
-        while links.iter().any(|link| link.expects_answer()) {
+        while links.iter().any(|link| link.needs_heartbeats()) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     })

@@ -1,4 +1,4 @@
-//! A peer that has passed the handshake, and then says anything at all.
+//! Fuzzes a connection whose peer has passed the handshake, and then sends arbitrary frames.
 
 use firstlight_fuzzer::fuzz;
 
@@ -7,7 +7,7 @@ use crate::connection::carry;
 use crate::frame::{CallId, Frame, HEADER_BYTES};
 use crate::link::Link;
 
-/// Makes every frame's two CRCs good, whatever its header now claims.
+/// Recomputes every frame's two CRCs, so that mutations get past them and reach the decoder.
 fn reseal(mut wire: &mut [u8]) {
     while let Some((header, rest)) = wire.split_first_chunk_mut::<HEADER_BYTES>() {
         let length = rest.len().min(u32::from_le_bytes(*header[17..].first_chunk().unwrap()) as usize);
@@ -20,16 +20,16 @@ fn reseal(mut wire: &mut [u8]) {
 
 #[test]
 fn frames_of_any_kind_in_any_order() {
-    let (call, piece, mut sample) = (CallId::opened_here(1), Bytes::from_static(b"half"), Vec::new());
+    let (call, fragment, mut sample) = (CallId::opened_here(1), Bytes::from_static(b"half"), Vec::new());
     let frames = [
         Frame::Ping,
-        Frame::Open { call, job: JOB, header: piece.clone() },
-        Frame::Data { call, total_bytes: 8, piece: piece.clone() },
+        Frame::Open { call, job: JOB, header: fragment.clone() },
+        Frame::Data { call, total_bytes: 8, fragment: fragment.clone() },
         Frame::Credit { call, wanted: 1 },
-        Frame::Data { call, total_bytes: 8, piece: piece.clone() },
+        Frame::Data { call, total_bytes: 8, fragment: fragment.clone() },
         Frame::End { call, finished: true },
         Frame::Stop { call },
-        Frame::Message(piece),
+        Frame::Message(fragment),
     ];
     frames.iter().for_each(|frame| frame.encode(&mut sample));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();

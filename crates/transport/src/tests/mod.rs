@@ -1,8 +1,8 @@
-//! The exchange on real sockets, and its flow control on none.
+//! Tests of the transport on real loopback sockets, and the harness that they share.
 
 mod calls;
 mod faults;
-mod flow;
+mod flow_control;
 mod fuzz;
 mod proxy;
 
@@ -77,7 +77,7 @@ async fn failure_of(call: &mut Call) -> String {
     }
 }
 
-/// Bytes in which any piece that is lost, repeated or moved would show.
+/// Test data in which a fragment that is lost, repeated or reordered would show.
 fn pattern(length: usize) -> Bytes {
     (0..length).map(|index| (index ^ (index >> 8) ^ (index >> 16) ^ length) as u8).collect()
 }

@@ -1,4 +1,4 @@
-//! A network between two nodes that can flip a bit or stop carrying one direction.
+//! A TCP proxy between two nodes that can flip a bit, or drop all traffic in one direction.
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

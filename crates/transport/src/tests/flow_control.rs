@@ -1,7 +1,7 @@
-//! The order in which an outbox lets frames go.
+//! The order in which an outbox releases frames, and the bounds on what it sends ahead of credit.
 
 use super::*;
-use crate::frame::{CallId, Frame, HEADER_BYTES, MAX_PIECE_BYTES};
+use crate::frame::{CallId, Frame, HEADER_BYTES, MAX_FRAGMENT_BYTES};
 use crate::outbox::{CALL_WINDOW_BYTES, JOB_WINDOW_BYTES, Outbox};
 
 /// Opens a call with `messages` of `length` queued.
@@ -12,10 +12,10 @@ fn queue(outbox: &mut Outbox, serial: u64, job: u64, messages: usize, length: us
     call
 }
 
-/// The call of each piece that may go now.
+/// Takes every fragment that may be sent now, and returns the call of each.
 fn drain(outbox: &mut Outbox) -> Vec<CallId> {
     let call_of = |frame| if let Frame::Data { call, .. } = frame { call } else { panic!("{frame:?} is not data") };
-    std::iter::from_fn(|| outbox.next_frame(MAX_PIECE_BYTES)).map(call_of).collect()
+    std::iter::from_fn(|| outbox.next_frame(MAX_FRAGMENT_BYTES)).map(call_of).collect()
 }
 
 #[test]
@@ -23,17 +23,17 @@ fn a_small_call_goes_whole_without_hearing_from_the_peer() {
     let mut outbox = Outbox::default();
     let call = queue(&mut outbox, 0, 1, 1, 1000);
     outbox.end(call, true);
-    assert!(matches!(outbox.next_frame(MAX_PIECE_BYTES), Some(Frame::Data { total_bytes: 1000, .. })));
-    assert_eq!(outbox.next_frame(MAX_PIECE_BYTES), Some(Frame::End { call, finished: true }));
+    assert!(matches!(outbox.next_frame(MAX_FRAGMENT_BYTES), Some(Frame::Data { total_bytes: 1000, .. })));
+    assert_eq!(outbox.next_frame(MAX_FRAGMENT_BYTES), Some(Frame::End { call, finished: true }));
 }
 
 #[test]
 fn control_goes_first_then_jobs_take_turns_and_so_do_their_calls() {
     let mut outbox = Outbox::default();
     let [a, b, c] =
-        [(0, 1), (1, 1), (2, 2)].map(|(serial, job)| queue(&mut outbox, serial, job, 1, 3 * MAX_PIECE_BYTES));
+        [(0, 1), (1, 1), (2, 2)].map(|(serial, job)| queue(&mut outbox, serial, job, 1, 3 * MAX_FRAGMENT_BYTES));
     outbox.push_control(Frame::Ping);
-    assert_eq!(outbox.next_frame(MAX_PIECE_BYTES), Some(Frame::Ping));
+    assert_eq!(outbox.next_frame(MAX_FRAGMENT_BYTES), Some(Frame::Ping));
     assert_eq!(drain(&mut outbox), [a, c, b, c, a, c, b, a, b]);
 }
 
@@ -66,5 +66,5 @@ fn a_large_message_waits_until_it_is_asked_for() {
     let call = queue(&mut outbox, 0, 1, 2, 2 * JOB_WINDOW_BYTES);
     assert_eq!(drain(&mut outbox), []);
     outbox.on_credit(call, 1);
-    assert_eq!(drain(&mut outbox).len(), 2 * JOB_WINDOW_BYTES / MAX_PIECE_BYTES);
+    assert_eq!(drain(&mut outbox).len(), 2 * JOB_WINDOW_BYTES / MAX_FRAGMENT_BYTES);
 }

@@ -1,4 +1,6 @@
-//! The two ends of a call are alike: each is a sender and a receiver, which know nothing of each other.
+//! Calls: two-way streams of messages, multiplexed on a link.
+//!
+//! Both ends of a call are alike. Each has a sender and a receiver, which are independent handles on the link's state.
 
 use std::fmt;
 use std::future::poll_fn;
@@ -7,8 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use firstlight_model::Failure;
 
+use super::Link;
 use crate::frame::CallId;
-use crate::link::Link;
 
 /// A two-way stream of messages between two nodes.
 ///
@@ -20,7 +22,7 @@ pub struct Call {
 }
 
 impl Call {
-    pub(crate) fn new(link: Arc<Link>, id: CallId) -> Self {
+    pub(super) fn new(link: Arc<Link>, id: CallId) -> Self {
         Self { sender: CallSender { link: link.clone(), id }, receiver: CallReceiver { link, id } }
     }
 
@@ -34,7 +36,7 @@ impl Call {
         self.sender.finish();
     }
 
-    /// Sends one message, and finishes. If that fails, the caller finds out by itself.
+    /// Sends one message, and finishes. An error is ignored, since the caller then sees the call fail.
     pub async fn reply(mut self, message: Bytes) {
         if self.send(message).await.is_ok() {
             self.finish();
@@ -51,7 +53,7 @@ impl Call {
         self.receiver.recv().await
     }
 
-    /// Parts the two directions, so that different tasks or threads can drive them.
+    /// Separates the two directions, so that different tasks or threads can drive them.
     pub fn split(self) -> (CallSender, CallReceiver) {
         (self.sender, self.receiver)
     }
@@ -103,9 +105,9 @@ pub struct CallReceiver {
 }
 
 impl CallReceiver {
-    /// The next message, or `None` once the peer has finished. Cancelling it loses nothing.
+    /// The next message, or `None` once the peer has finished. This is cancel-safe.
     ///
-    /// Calling it is what lets a large message into this node's memory, so call it only when there is room.
+    /// Calling this grants the peer credit for one message of any size, so call it only when there is memory for one.
     pub async fn recv(&mut self) -> Result<Option<Bytes>, Failure> {
         poll_fn(|context| self.link.poll_receive(self.id, context)).await
     }
