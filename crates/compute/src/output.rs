@@ -12,7 +12,7 @@ use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 use arrow::{csv, json};
 use firstlight_model::{Failure, OutputFormat};
-pub use firstlight_storage::output::{Draft, Output, Part};
+pub use firstlight_storage::output::{Output, Part, PartFile};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::errors::ParquetError;
@@ -30,9 +30,9 @@ pub struct PartWriter {
 }
 
 enum Encoder {
-    Parquet(Box<ArrowWriter<Draft>>),
-    Csv(Box<csv::Writer<Draft>>),
-    JsonLines(Box<json::LineDelimitedWriter<Draft>>),
+    Parquet(Box<ArrowWriter<PartFile>>),
+    Csv(Box<csv::Writer<PartFile>>),
+    JsonLines(Box<json::LineDelimitedWriter<PartFile>>),
 }
 
 impl PartWriter {
@@ -43,13 +43,14 @@ impl PartWriter {
                 let properties = WriterProperties::builder()
                     .set_compression(Compression::SNAPPY)
                     .set_max_row_group_row_count(Some(ROW_GROUP_ROWS));
-                let writer = ArrowWriter::try_new(output.draft(".parquet")?, schema.clone(), Some(properties.build()));
+                let writer =
+                    ArrowWriter::try_new(output.create_part(".parquet")?, schema.clone(), Some(properties.build()));
                 Encoder::Parquet(Box::new(writer.map_err(|error| parquet_failure(output, error))?))
             }
-            OutputFormat::Csv => Encoder::Csv(Box::new(csv::Writer::new(output.draft(".csv")?))),
+            OutputFormat::Csv => Encoder::Csv(Box::new(csv::Writer::new(output.create_part(".csv")?))),
             OutputFormat::Jsonl => {
                 let builder = json::WriterBuilder::new().with_explicit_nulls(true);
-                Encoder::JsonLines(Box::new(builder.build(output.draft(".jsonl")?)))
+                Encoder::JsonLines(Box::new(builder.build(output.create_part(".jsonl")?)))
             }
         };
         let mut writer = PartWriter { output: output.clone(), encoder };

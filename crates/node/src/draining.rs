@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use firstlight_storage::meta::Announcement;
+use firstlight_storage::meta::Lease;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -20,7 +20,7 @@ const RELIEF_MAX: Duration = Duration::from_secs(45);
 const POLL: Duration = Duration::from_millis(20);
 
 /// Returns once the node may stop, with the notice that it gave, if it did.
-pub(crate) async fn drain(context: &Context) -> Option<Announcement> {
+pub(crate) async fn drain(context: &Context) -> Option<Lease> {
     context.lifecycle.draining.cancel();
     if is_deserted(context) {
         return None;

@@ -10,9 +10,10 @@ use firstlight_compute::runs::RunStore;
 use firstlight_model::NodeId;
 use firstlight_programs::Registry;
 use firstlight_protocol::Time;
-use firstlight_storage::meta::{Announcement, MetaStore};
+use firstlight_storage::meta::{Lease, MetaStore};
 use firstlight_storage::objects::DiskCache;
-use firstlight_storage::output::Places;
+use firstlight_storage::output::AllowedOutputs;
+use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::{Logs, Streams};
 use firstlight_transport::Exchange;
@@ -25,7 +26,7 @@ use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::lineage::{self, Lineage};
 use crate::cluster::membership::{self, Member, Membership};
 use crate::cluster::quarantine;
-use crate::cluster::records::{Records, persistently};
+use crate::cluster::records::Records;
 use crate::cluster::suspicion::Suspicion;
 use crate::cluster::versions::{self, BUILD};
 use crate::coordinator::{self, Coordinations};
@@ -44,8 +45,8 @@ pub struct Node {
     pub(crate) context: Arc<Context>,
     url: String,
     lineage: Lineage,
-    lease: Announcement,
-    notice: Option<Announcement>,
+    lease: Lease,
+    notice: Option<Lease>,
 }
 
 /// What every part of a node can reach.
@@ -69,7 +70,7 @@ pub(crate) struct Context {
     pub(crate) pool: Pool,
     pub(crate) inflow: Arc<Inflow>,
     pub(crate) space: RunStore,
-    pub(crate) places: Places,
+    pub(crate) places: AllowedOutputs,
     pub(crate) loader: ProgramLoader,
     pub(crate) jobs: Arc<Jobs>,
     pub(crate) workers: Arc<Workers>,
@@ -102,7 +103,7 @@ impl Node {
             perimeter::tls(&settings, [settings.listen.ip(), settings.postgres_address().ip(), exchange_address.ip()])?;
         let limits = settings.limits();
         let space = RunStore::new(&settings.dir.join("spills"), limits)?;
-        let places = Places::open(&settings.allow_output)?;
+        let places = AllowedOutputs::open(&settings.allow_output)?;
         let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
         let budget = Budget::new(settings.memory.as_u64());
         let lifecycle = Lifecycle::on_current_runtime();
@@ -135,7 +136,7 @@ impl Node {
 
         let streams =
             Arc::new(Streams::new(meta.clone(), store.clone(), open_logs(&settings)?, settings.stream_bytes()));
-        let stream_listings = persistently(|| streams.watch()).await?;
+        let stream_listings = retry_transient(|| streams.watch()).await?;
 
         let clock = MonotonicClock::start();
         let catalog =

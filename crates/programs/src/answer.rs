@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::chain;
 use super::pairs::{count, count_all, split};
 use super::process::Sink;
-use firstlight_compute::output::{Draft, Output, Part};
+use firstlight_compute::output::{Output, Part, PartFile};
 use firstlight_compute::{ArrowRows, Coverage, ProgramAnswer, Result};
 
 const ROWS_IN_AN_ESTIMATE: usize = 10_000;
@@ -44,7 +44,7 @@ pub(super) fn schema() -> SchemaRef {
 /// Takes a last reducer's lines.
 pub(super) struct Listing<'a> {
     share: Share,
-    file: Option<(Draft, &'a Output)>,
+    file: Option<(PartFile, &'a Output)>,
     is_exact: bool,
     bytes: usize,
 }
@@ -66,7 +66,8 @@ struct Row {
 
 impl<'a> Listing<'a> {
     pub(super) fn new(output: Option<&'a Output>, coverage: &Coverage) -> Result<Listing<'a>> {
-        let file = output.filter(|_| coverage.complete).map(|output| output.draft("").map(|draft| (draft, output)));
+        let file =
+            output.filter(|_| coverage.complete).map(|output| output.create_part("").map(|draft| (draft, output)));
         Ok(Listing { share: Share::default(), file: file.transpose()?, is_exact: coverage.complete, bytes: 0 })
     }
 

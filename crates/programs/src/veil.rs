@@ -40,7 +40,7 @@ impl Veil {
     /// It fails where namespaces are forbidden, as in many containers.
     pub(super) fn draw() -> io::Result<Veil> {
         let mut holder = Command::new(SHELL);
-        holder.args(["-c", HOLDER, "holder"]).args(secrets::places()).env_clear().env("PATH", TOOLS);
+        holder.args(["-c", HOLDER, "holder"]).args(secrets::protected_paths()).env_clear().env("PATH", TOOLS);
         let holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
         let mut veil = Veil { holder };
         veil.holder.stdout.take().ok_or(io::ErrorKind::BrokenPipe)?.read_exact(&mut [0])?;

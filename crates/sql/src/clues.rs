@@ -59,7 +59,7 @@ fn inputs(route: &Route, lineage: &Lineage, calls: &[Expr]) -> Vec<InputColumn> 
     let filtered: Vec<usize> = route.conditions().iter().flat_map(|it| columns_of(it, &route.schema)).collect();
     let sources: Vec<Vec<usize>> = calls.iter().map(|call| lineage.sources(&lineage.origin(call))).collect();
     let input = |(place, &column): (usize, &usize)| {
-        let ColumnStatistics { rough, null_counts, .. } = route.table.statistics(column);
+        let ColumnStatistics { loose_bounds: rough, null_counts, .. } = route.table.statistics(column);
         let depends = |call: &usize| filtered.contains(&place) || sources[*call].contains(&place);
         let calls: Vec<usize> = (0..calls.len()).filter(depends).collect();
         let is_wanted = rough[0].data_type().is_numeric() && !calls.is_empty();
@@ -96,7 +96,8 @@ fn clue(route: &Route, role: Role, expr: &Expr) -> Option<ExpressionBounds> {
             several => Some(Arc::new(StructArray::from(Vec::from_iter(several.iter().cloned().map(named))))),
         }
     };
-    let (min, max) = (bounds(|statistics| &statistics.rough[0])?, bounds(|statistics| &statistics.rough[1])?);
+    let (min, max) =
+        (bounds(|statistics| &statistics.loose_bounds[0])?, bounds(|statistics| &statistics.loose_bounds[1])?);
     let (expression, width) = (Expression::compile(expr, &route.schema).ok()?, route.columns.len());
     let evaluate = move |values: &ArrayRef| {
         let given = values.as_struct_opt().map_or(std::slice::from_ref(values), StructArray::columns);

@@ -5,6 +5,7 @@ pub mod ipc;
 pub mod meta;
 pub mod objects;
 pub mod output;
+pub mod retry;
 pub mod secrets;
 pub mod shared;
 pub mod spill;

@@ -25,7 +25,7 @@ pub fn protect(place: &Path) -> io::Result<()> {
 }
 
 /// The places that are protected.
-pub fn places() -> Vec<PathBuf> {
+pub fn protected_paths() -> Vec<PathBuf> {
     PLACES.read().clone()
 }
 

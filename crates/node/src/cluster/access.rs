@@ -14,11 +14,11 @@ use chrono::Utc;
 use firstlight_model::Failure;
 use firstlight_model::access::{Grant, NewToken, Role, TokenSummary};
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot};
+use firstlight_storage::retry::retry_transient;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, watch};
 
-use crate::cluster::records::persistently;
 use crate::cluster::wire::{decode, encode};
 
 const PREFIX: &str = "tokens/";
@@ -101,10 +101,10 @@ impl Access {
     pub(crate) async fn open(meta: MetaStore, first: Option<blake3::Hash>) -> Result<Access, Failure> {
         if let Some(digest) = first {
             let grant = Grant { user: FIRST_USER.to_owned(), role: Role::Administrator };
-            persistently(|| store(&meta, digest, grant.clone())).await?;
+            retry_transient(|| store(&meta, digest, grant.clone())).await?;
         }
         Ok(Access {
-            tokens: persistently(|| meta.watch(PREFIX)).await?,
+            tokens: retry_transient(|| meta.watch(PREFIX)).await?,
             meta,
             lookups: Semaphore::new(LOOKUPS_AT_ONCE),
         })
@@ -180,11 +180,11 @@ impl Access {
 /// Whoever can write to the metadata store can already make themselves an administrator, so it is as safe there as anywhere.
 pub(crate) async fn nodes_secret(meta: &MetaStore) -> Result<Bytes, Failure> {
     loop {
-        if let Some(entry) = persistently(|| meta.get(NODES_SECRET_KEY)).await? {
+        if let Some(entry) = retry_transient(|| meta.get(NODES_SECRET_KEY)).await? {
             return Ok(entry.value);
         }
         let secret = Bytes::from_owner(rand::random::<[u8; blake3::KEY_LEN]>());
-        let _whoever_was_first = persistently(|| meta.put_if(NODES_SECRET_KEY, None, secret.clone())).await?;
+        let _whoever_was_first = retry_transient(|| meta.put_if(NODES_SECRET_KEY, None, secret.clone())).await?;
     }
 }
 

@@ -11,8 +11,9 @@ use firstlight_model::{Failure, PinnedTable, TableVersion};
 use firstlight_sql::Tables;
 use firstlight_storage::meta::{MetaStore, Put};
 use firstlight_storage::objects::DiskCache;
+use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
-use firstlight_storage::streams::{Recipe, Side, Stream, Streams};
+use firstlight_storage::streams::{Stream, StreamTable, Streams, TableSnapshot};
 use firstlight_storage::tables::{DecodedColumns, Table};
 use futures::future::try_join_all;
 use quick_cache::sync::Cache;
@@ -20,7 +21,6 @@ use quick_cache::{Options, OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::copies;
-use crate::cluster::records::persistently;
 use crate::cluster::wire::{decode, encode};
 
 const PREFIX: &str = "tables/";
@@ -104,12 +104,12 @@ impl Catalog {
     }
 
     /// What a version is made of, if it is of a stream's table.
-    pub(crate) async fn recipe(&self, version: TableVersion) -> Result<Option<Recipe>, Failure> {
+    pub(crate) async fn table_snapshot(&self, version: TableVersion) -> Result<Option<TableSnapshot>, Failure> {
         let bytes = match self.indexes.get(&version) {
             Some(table) => Some(table.to_bytes()),
             None => copies::get(&self.store, &index_name(version)).await?,
         };
-        Ok(bytes.and_then(|bytes| Recipe::from_bytes(&bytes)))
+        Ok(bytes.and_then(|bytes| TableSnapshot::from_bytes(&bytes)))
     }
 
     /// Indexes files as lines, for one job. The table has a version that the job can pin, and no name.
@@ -131,8 +131,8 @@ impl Catalog {
         let summaries = listing.values().map(|entry| Ok(decode::<Entry>(&entry.value)?.summary));
         let mut summaries = summaries.collect::<Result<Vec<_>, Failure>>()?;
         for stream in self.streams.list().await? {
-            for (side, suffix) in [(Side::Records, ""), (Side::Rejected, REJECTED)] {
-                let table = self.streams.table(&stream.recipe(side).await?).await?;
+            for (side, suffix) in [(StreamTable::Records, ""), (StreamTable::Rejected, REJECTED)] {
+                let table = self.streams.table(&stream.table_snapshot(side).await?).await?;
                 summaries.push(table.summary(&format!("{}{suffix}", stream.name())));
             }
         }
@@ -141,7 +141,7 @@ impl Catalog {
 
     /// Loads each large index as soon as its table is added, so that no query waits for that.
     pub(crate) async fn preload(&self) {
-        let Ok(mut listings) = persistently(|| self.meta.watch(PREFIX)).await else { return };
+        let Ok(mut listings) = retry_transient(|| self.meta.watch(PREFIX)).await else { return };
         let mut seen = Vec::new();
         loop {
             let listing = listings.borrow_and_update().clone();
@@ -195,15 +195,16 @@ impl Catalog {
     }
 
     /// The stream whose records, or rejected lines, this table holds.
-    pub(crate) async fn of_stream(&self, table: &str) -> Result<Option<(Arc<Stream>, Side)>, Failure> {
-        let (name, side) = table.strip_suffix(REJECTED).map_or((table, Side::Records), |name| (name, Side::Rejected));
+    pub(crate) async fn of_stream(&self, table: &str) -> Result<Option<(Arc<Stream>, StreamTable)>, Failure> {
+        let (name, side) =
+            table.strip_suffix(REJECTED).map_or((table, StreamTable::Records), |name| (name, StreamTable::Rejected));
         Ok(self.streams.named(name).await?.map(|stream| (stream, side)))
     }
 
     /// Makes a version of a stream's table as it is now.
     async fn snapshot(&self, table: &str) -> Result<Option<TableVersion>, Failure> {
         let Some((stream, side)) = self.of_stream(table).await? else { return Ok(None) };
-        Ok(Some(self.keep(self.streams.table(&stream.recipe(side).await?).await?).await?.version()))
+        Ok(Some(self.keep(self.streams.table(&stream.table_snapshot(side).await?).await?).await?.version()))
     }
 
     async fn keep(&self, table: Table) -> Result<Arc<Table>, Failure> {
@@ -219,7 +220,7 @@ impl Catalog {
                 "the index of table {name} is gone from the store; run `firstlight table add` again"
             ))
         })?;
-        Ok(self.equip(match Recipe::from_bytes(&bytes) {
+        Ok(self.equip(match TableSnapshot::from_bytes(&bytes) {
             Some(recipe) => self.streams.table(&recipe).await?,
             None => off_the_runtime(move || Table::from_bytes(&bytes)).await?,
         }))

@@ -17,11 +17,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_storage::meta::{MetaStore, Put, Version};
+use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::records::persistently;
 use crate::cluster::wire::{decode, encode};
 use crate::node::Context;
 
@@ -47,9 +47,9 @@ pub(crate) struct Lineage {
 impl Lineage {
     /// Finds this cluster's part of the store at `root`. It fails if the metadata store has gone back in time.
     pub(crate) async fn open(meta: &MetaStore, root: &SharedStore) -> Result<Lineage, Failure> {
-        let (cluster, _) = persistently(|| read_or_create(meta)).await?;
+        let (cluster, _) = retry_transient(|| read_or_create(meta)).await?;
         let lineage = Lineage { meta: meta.clone(), store: root.below(&format!("cluster-{:016x}", cluster.id))? };
-        persistently(|| lineage.check()).await?;
+        retry_transient(|| lineage.check()).await?;
         Ok(lineage)
     }
 

@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use firstlight_model::api::NodeSummary;
 use firstlight_model::{Failure, NodeId};
-use firstlight_storage::meta::{Announcement, DEFAULT_TTL, Listing, MetaStore, Put};
+use firstlight_storage::meta::{DEFAULT_TTL, Lease, Listing, MetaStore, Put};
+use firstlight_storage::retry::retry_transient;
 use firstlight_transport::Exchange;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::cluster::records::persistently;
 use crate::cluster::versions::BUILD;
 use crate::cluster::wire::{decode, encode};
 
@@ -82,14 +82,10 @@ pub(crate) struct Membership {
 
 impl Membership {
     /// Takes a lease, and from then on keeps the exchange's directory up to date.
-    pub(crate) async fn join(
-        meta: &MetaStore,
-        me: &Member,
-        exchange: Exchange,
-    ) -> Result<(Self, Announcement), Failure> {
+    pub(crate) async fn join(meta: &MetaStore, me: &Member, exchange: Exchange) -> Result<(Self, Lease), Failure> {
         let key = key_of(me.id);
-        let lease = persistently(|| meta.announce(&key, encode(me), DEFAULT_TTL)).await?;
-        let mut listings = persistently(|| meta.watch(PREFIX)).await?;
+        let lease = retry_transient(|| meta.announce(&key, encode(me), DEFAULT_TTL)).await?;
+        let mut listings = retry_transient(|| meta.watch(PREFIX)).await?;
 
         let myself = me.clone();
         let digest = move |listing: &Listing| {
@@ -105,7 +101,7 @@ impl Membership {
     }
 
     /// Tells every node that this one is leaving. It has a key of its own, so that the lease is never let go of.
-    pub(crate) async fn give_notice(&self) -> Result<Announcement, Failure> {
+    pub(crate) async fn give_notice(&self) -> Result<Lease, Failure> {
         let (key, me) =
             (format!("{}-leaving", key_of(self.me.id)), Member { is_leaving: true, ..Member::clone(&self.me) });
         self.meta.announce(&key, encode(&me), DEFAULT_TTL).await
@@ -148,10 +144,10 @@ pub(crate) async fn claim_id(meta: &MetaStore, name: &str) -> Result<NodeId, Fai
     let seat = xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32;
     let key = format!("seats/{seat:08x}");
     loop {
-        let last = persistently(|| meta.get(&key)).await?;
+        let last = retry_transient(|| meta.get(&key)).await?;
         let incarnation = last.as_ref().map_or(Ok(0u32), |entry| decode(&entry.value))? + 1;
         let expected = last.map(|entry| entry.version);
-        if let Put::Written(_) = persistently(|| meta.put_if(&key, expected, encode(&incarnation))).await? {
+        if let Put::Written(_) = retry_transient(|| meta.put_if(&key, expected, encode(&incarnation))).await? {
             return Ok(NodeId { seat, incarnation });
         }
     }

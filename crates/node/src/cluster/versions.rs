@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use firstlight_storage::meta::{DEFAULT_TTL, MetaStore};
+use firstlight_storage::retry::retry_transient;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::membership;
-use crate::cluster::records::persistently;
 use crate::cluster::wire::{decode, encode};
 
 /// A digest of the sources, the libraries' versions, the compiler and the kind of machine.
@@ -29,9 +29,9 @@ const POLL: Duration = Duration::from_millis(200);
 /// Comes before any other use of the stores.
 pub(crate) async fn check(meta: &MetaStore) -> anyhow::Result<()> {
     let stored: u32 = loop {
-        match persistently(|| meta.get(FORMAT_KEY)).await? {
+        match retry_transient(|| meta.get(FORMAT_KEY)).await? {
             Some(entry) => break decode(&entry.value)?,
-            None => drop(persistently(|| meta.put_if(FORMAT_KEY, None, encode(&FORMAT))).await?),
+            None => drop(retry_transient(|| meta.put_if(FORMAT_KEY, None, encode(&FORMAT))).await?),
         }
     };
     ensure!(
@@ -42,7 +42,7 @@ pub(crate) async fn check(meta: &MetaStore) -> anyhow::Result<()> {
 
     // A node that was killed a moment ago still holds its lease.
     let deadline = Instant::now() + 2 * DEFAULT_TTL;
-    while let Some((build, name)) = persistently(|| membership::stranger(meta)).await? {
+    while let Some((build, name)) = retry_transient(|| membership::stranger(meta)).await? {
         if Instant::now() > deadline {
             bail!(
                 "node {name} runs build {build}, and this is build {BUILD}: different builds cannot share a job. \

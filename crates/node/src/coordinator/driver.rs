@@ -10,6 +10,7 @@ use firstlight_model::{Failure, TargetFrontier};
 use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, Ending, JobState, Time, Verdict};
 use firstlight_storage::meta::Version;
 use firstlight_storage::output::Part;
+use firstlight_storage::retry::retry_transient;
 use firstlight_transport::PeerFailure;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
@@ -19,7 +20,7 @@ use tokio::time::sleep;
 use super::events::{self, Answer};
 use super::timing::Waits;
 use super::{Claim, Input};
-use crate::cluster::records::{Halt, Stored, persistently};
+use crate::cluster::records::{Halt, Stored};
 use crate::cluster::wire::{Message, News, encode};
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of, state_of};
@@ -330,7 +331,7 @@ async fn store(
     let mut last_event = events::last_event(&job, &job_state, answer);
     if let (Some(Ending::Finished | Ending::Stopped), Some(event)) = (&job_state.ending, &last_event)
         && let Err(failure) =
-            persistently(|| context.records.save_result(&job, job_state.epoch, event, spilled.as_deref())).await
+            retry_transient(|| context.records.save_result(&job, job_state.epoch, event, spilled.as_deref())).await
     {
         last_event = Some(events::error_event(&failure));
         job_state.ending = Some(Ending::Failed(failure.to_string()));
@@ -362,7 +363,7 @@ async fn check_files(context: Arc<Context>, job: Arc<Job>, has_published: bool) 
     let pins = || job.plan.sampled.iter().chain(&job.plan.whole).cloned().collect();
     // An outage of any length says nothing about the files. The driver drops this future when the job ends.
     loop {
-        match persistently(|| context.catalog.check_files(pins())).await {
+        match retry_transient(|| context.catalog.check_files(pins())).await {
             Err(Failure::Transient(why)) => tracing::warn!(job = %job.id, why, "cannot check the tables' files yet"),
             outcome => return outcome,
         }
@@ -379,14 +380,14 @@ async fn finish(
     if !job.answers_at(&commit) {
         return Ok(Made::NOTHING);
     }
-    let program = persistently(|| job.program(&context.loader)).await?;
+    let program = retry_transient(|| job.program(&context.loader)).await?;
     // It may write the job's output, and a disk's hiccup must not cost the whole job.
     let attempt = || {
         let (program, partial_results, reach) = (program.clone(), partial_results.clone(), coverage_of(&commit));
         job.pool(&context.loader)
             .run_task(Priority::Quick, job.account(&context.loader), move || program.finish(&partial_results, &reach))
     };
-    let mut finished = match persistently(attempt).await {
+    let mut finished = match retry_transient(attempt).await {
         Err(Failure::Permanent(why)) if !commit.complete => {
             tracing::info!(job = %job.id, why, "this cut has no answer");
             return Ok(Made::NOTHING);

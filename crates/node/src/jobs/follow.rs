@@ -14,13 +14,13 @@ use std::time::Duration;
 
 use firstlight_model::{Failure, JobId, NodeId};
 use firstlight_protocol::{Ending, Floor, JobState, Published};
+use firstlight_storage::retry::retry_transient;
 use firstlight_transport::Call;
 use futures::TryStreamExt;
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::cluster::records::persistently;
 use crate::cluster::wire::{News, Request, decode, encode};
 use crate::coordinator::{Subscription, error_event, recovery_event, started_event};
 use crate::jobs::event::{Delivery, EncodedEvent};
@@ -144,7 +144,7 @@ impl Follower {
             }
             match &job_state.ending {
                 Some(Ending::Failed(why)) => return Ok(error_event(why).into()),
-                Some(_) => return persistently(|| self.context.records.result(&self.job, job_state.epoch)).await,
+                Some(_) => return retry_transient(|| self.context.records.result(&self.job, job_state.epoch)).await,
                 None => {}
             }
             let call = self.call(job_state.coordinator, self.lost.is_some_and(|lost| lost.epoch == job_state.epoch));

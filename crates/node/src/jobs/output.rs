@@ -3,8 +3,9 @@
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Ending, JobState};
 use firstlight_storage::output::{Output, Part};
+use firstlight_storage::retry::retry_transient;
 
-use crate::cluster::records::{Records, persistently};
+use crate::cluster::records::Records;
 use crate::node::Context;
 
 /// Comes before the job's plan is stored. It first declares its intent: to the collector, in case the plan never is
@@ -94,5 +95,5 @@ async fn with_output(
         let outcome = tokio::task::spawn_blocking(move || step(&output));
         async { outcome.await.unwrap_or_else(|error| Err(Failure::Transient(error.to_string()))) }
     };
-    persistently(attempt).await
+    retry_transient(attempt).await
 }

@@ -9,6 +9,7 @@ use firstlight_compute::budget;
 use firstlight_model::api::{Column, Submission};
 use firstlight_model::{Failure, JobId, Options, Plan, mix};
 use firstlight_sql::{self as sql, Request, Tables};
+use firstlight_storage::retry::{attempts, retry_transient_with};
 use futures::future::{OptionFuture, try_join};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -32,7 +33,7 @@ const EVERY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 const SHARED_SEED_LIFE: Duration = Duration::from_secs(300);
 
 /// A rush of submits can make the metadata store miss a deadline. That is a reason to wait, not to refuse.
-const STORE_TRIES: u32 = 3;
+const STORE_TRIES: usize = 3;
 
 /// A pilot reads a block that is most likely in another node's cache, so it waits for the store, however busy that is.
 const PILOT_WAIT: Duration = Duration::from_millis(500);
@@ -149,7 +150,10 @@ pub(crate) async fn parameter_types(
 pub(crate) async fn cancel(context: &Context, job: JobId) -> Result<(), Failure> {
     let deadline = Instant::now() + CANCEL_WAIT;
     let mut pause = Duration::from_millis(5);
-    in_a_rush(|| context.records.store_halt(Halt::Cancelled(job), "a client cancelled it")).await?;
+    retry_transient_with(attempts(STORE_TRIES), || {
+        context.records.store_halt(Halt::Cancelled(job), "a client cancelled it")
+    })
+    .await?;
     while Instant::now() < deadline {
         match context.records.job_state(job).await?.map(|stored| stored.value) {
             Some(job_state) if job_state.ending.is_some() => return Ok(()),
@@ -167,17 +171,7 @@ pub(crate) async fn cancel(context: &Context, job: JobId) -> Result<(), Failure>
 async fn store(context: &Context, id: JobId, plan: &Plan, request: RequestDigest) -> Result<bool, Failure> {
     let records = &context.records;
     let storing = || try_join(records.create_plan(id, plan, request), records.hint(id, None, context.id));
-    in_a_rush(storing).await.map(|(created, ())| created)
-}
-
-async fn in_a_rush<T, F: Future<Output = Result<T, Failure>>>(attempt: impl Fn() -> F) -> Result<T, Failure> {
-    let mut tries = 1;
-    loop {
-        match attempt().await {
-            Err(Failure::Transient(_)) if tries < STORE_TRIES => tries += 1,
-            outcome => return outcome,
-        }
-    }
+    retry_transient_with(attempts(STORE_TRIES), storing).await.map(|(created, ())| created)
 }
 
 /// A key is its user's alone: no one else can find, or take, the job that it names.
@@ -280,7 +274,7 @@ async fn with_tables<T: Send + 'static>(
         let mut tables = context.catalog.latest(names.clone()).await?;
         continuous::add_tables(context, &names, &mut tables).await.map(|()| tables)
     };
-    let mut tables = in_a_rush(looking_up).await?;
+    let mut tables = retry_transient_with(attempts(STORE_TRIES), looking_up).await?;
     let wanted = OptionFuture::from(call.map(|call| Wanted::by_query(context, call))).await.transpose()?;
     if let Some(wanted) = &wanted {
         continuous::refuse_live_tables(context, &tables).await?;

@@ -249,7 +249,7 @@ impl Working {
             sleep(TICK).await;
             self.heed_halts();
             let state_bytes = Purpose::ALL.iter().map(|&purpose| self.context.space.usage(purpose).memory_bytes).sum();
-            self.context.catalog.decoded().give_way_to(state_bytes);
+            self.context.catalog.decoded().resize_for_job_state(state_bytes);
             self.step(|worker, _| worker.on_slowdown(self.context.suspicion.slowdown()));
             if doubted.elapsed() > DOUBT_PERIOD && !self.context.records.seems_running(self.job.id) {
                 doubted = Instant::now();

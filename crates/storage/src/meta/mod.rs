@@ -8,9 +8,9 @@
 //!
 //! Keys are short paths such as `jobs/0123/cut`. Keep a watched prefix under a first segment of its own.
 
-mod announcement;
 mod embedded;
 mod etcd;
+mod lease;
 mod rollback;
 #[cfg(test)]
 mod tests;
@@ -26,8 +26,8 @@ use firstlight_model::Failure;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-pub use announcement::Announcement;
 pub use etcd::EtcdCredentials;
+pub use lease::Lease;
 use rollback::Rollback;
 
 /// How long an announced key outlives its process, unless there is a reason to choose otherwise.
@@ -140,8 +140,8 @@ impl MetaStore {
     ///
     /// The key vanishes about `ttl` after the process dies, freezes or loses the store, and is put back as soon as the
     /// process is able to. No one else should write it. etcd rounds `ttl` up to whole seconds, and to at least two.
-    pub async fn announce(&self, key: &str, value: Bytes, ttl: Duration) -> Result<Announcement, Failure> {
-        Announcement::start(self.backend.clone(), key.to_owned(), value, ttl).await
+    pub async fn announce(&self, key: &str, value: Bytes, ttl: Duration) -> Result<Lease, Failure> {
+        Lease::start(self.backend.clone(), key.to_owned(), value, ttl).await
     }
 }
 

@@ -2,13 +2,15 @@
 //! are listed side by side.
 
 use firstlight_model::Failure;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path;
 
 use super::{Address, found, wait};
+use crate::retry::{attempts, retry_transient_with};
 
 const FOLDERS_AT_ONCE: usize = 32;
+const LISTING_ATTEMPTS: usize = 5;
 
 impl Address {
     /// The paths of all the objects below this address, from there on and in no order. It blocks.
@@ -28,7 +30,7 @@ impl Address {
         while (1..FOLDERS_AT_ONCE).contains(&folders.len()) {
             let levels = stream::iter(std::mem::take(&mut folders)).map(|folder| async move {
                 let level = || folder.store().list_with_delimiter(Some(&folder.key));
-                folder.persistently(level).await
+                folder.retry_listing(level).await
             });
             for level in levels.buffer_unordered(FOLDERS_AT_ONCE).try_collect::<Vec<_>>().await? {
                 objects.extend(level.objects);
@@ -36,7 +38,7 @@ impl Address {
             }
         }
         let trees = stream::iter(folders).map(|folder| async move {
-            folder.persistently(|| folder.store().list(Some(&folder.key)).try_collect::<Vec<_>>()).await
+            folder.retry_listing(|| folder.store().list(Some(&folder.key)).try_collect::<Vec<_>>()).await
         });
         objects.extend(trees.buffer_unordered(FOLDERS_AT_ONCE).try_concat().await?);
         // Some tools mark a folder with an empty object of its name.
@@ -48,7 +50,7 @@ impl Address {
     pub(crate) async fn clear(&self) -> Result<(), Failure> {
         let objects = if self.has_folders() {
             // Only an empty folder can be deleted, and a listing of objects does not show those.
-            let level = self.persistently(|| self.store().list_with_delimiter(Some(&self.key))).await?;
+            let level = self.retry_listing(|| self.store().list_with_delimiter(Some(&self.key))).await?;
             for folder in level.common_prefixes {
                 Box::pin(self.at(folder).clear()).await?;
             }
@@ -68,18 +70,13 @@ impl Address {
         Ok(())
     }
 
-    /// A listing is of no known size, so it cannot be told from a slow one. It is made again only if it fails.
-    pub(crate) async fn persistently<T, Listing: Future<Output = object_store::Result<T>>>(
+    /// Runs a listing, and repeats it if it fails. Listings are not hedged as reads are: their size is unknown, so a
+    /// long one cannot be told from a stalled one.
+    pub(crate) async fn retry_listing<T, F: Future<Output = object_store::Result<T>>>(
         &self,
-        list: impl Fn() -> Listing,
+        list: impl Fn() -> F,
     ) -> Result<T, Failure> {
-        const TRIES: u32 = 5;
-        let mut tries = 1;
-        loop {
-            match list().await.map_err(|error| self.failure("list", error)) {
-                Err(Failure::Transient(_)) if tries < TRIES => tries += 1,
-                outcome => return outcome,
-            }
-        }
+        let attempt = || list().map_err(|error| self.failure("list", error));
+        retry_transient_with(attempts(LISTING_ATTEMPTS), attempt).await
     }
 }

@@ -15,8 +15,8 @@
 //! A retry or a zombie can only add a draft that nobody chose, or the folder of an epoch that never commits. Once the
 //! hidden folder is gone, it cannot even do that. An object store has its own way to take the same steps: see `objects`.
 
+mod allowed;
 mod objects;
-mod places;
 #[cfg(test)]
 mod tests;
 
@@ -28,8 +28,8 @@ use firstlight_model::{Failure, Plan};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+pub use self::allowed::AllowedOutputs;
 use self::objects::InStore;
-pub use self::places::Places;
 use crate::durable::{create_folder, sync_folder};
 use crate::objects::{Address, Upload};
 
@@ -48,7 +48,7 @@ pub struct Output {
 }
 
 /// One attempt at one file. If it is dropped unfinished, it leaves nothing.
-pub struct Draft {
+pub struct PartFile {
     sink: Sink,
     output: Output,
     extension: &'static str,
@@ -73,7 +73,7 @@ impl Part {
 }
 
 impl Output {
-    /// The plan's output, if it has one. Its path must have come from [`Places::admit`].
+    /// The plan's output, if it has one. Its path must have come from [`AllowedOutputs::admit`].
     pub fn of(plan: &Plan) -> Option<Output> {
         Some(Output::new(Path::new(plan.options.output.as_ref()?), plan.nonce))
     }
@@ -102,18 +102,18 @@ impl Output {
     }
 
     /// Starts a file, whose name will end in `extension`.
-    pub fn draft(&self, extension: &'static str) -> Result<Draft, Failure> {
+    pub fn create_part(&self, extension: &'static str) -> Result<PartFile, Failure> {
         if let Some(output) = self.in_store()? {
             let name = format!("draft-{:032x}", rand::random::<u128>());
             let upload = Box::new(output.staging.join(&name)?.upload());
-            return Ok(Draft { sink: Sink::Object { name, upload }, output: self.clone(), extension });
+            return Ok(PartFile { sink: Sink::Object { name, upload }, output: self.clone(), extension });
         }
         self.check_way()?;
         // Made as any file is, so that others can read the output if the umask allows it.
         let file =
             tempfile::Builder::new().prefix("draft-").rand_bytes(16).make_in(&self.staging, |it| File::create_new(it));
         let file = BufWriter::with_capacity(BUFFER_BYTES, file.map_err(|error| self.failure(&error))?);
-        Ok(Draft { sink: Sink::File(file), output: self.clone(), extension })
+        Ok(PartFile { sink: Sink::File(file), output: self.clone(), extension })
     }
 
     /// Builds the folder that will be the target if `epoch` ends the job. The parts are numbered in the order given.
@@ -122,7 +122,7 @@ impl Output {
             return output.assemble(epoch, parts);
         }
         self.check_way()?;
-        places::check_vacant(&self.target)?;
+        allowed::check_vacant(&self.target)?;
         let folder = self.folder_of(epoch);
         let build = || {
             remove(&folder)?;
@@ -190,7 +190,7 @@ impl Output {
 
     /// The path had no link in it when it was admitted. One that has appeared since could lead anywhere.
     fn check_way(&self) -> Result<(), Failure> {
-        if places::resolve(&self.staging).map_err(|error| self.failure(&error))? == self.staging {
+        if allowed::resolve(&self.staging).map_err(|error| self.failure(&error))? == self.staging {
             return Ok(());
         }
         let target = self.target.display();
@@ -206,10 +206,10 @@ impl Output {
     }
 }
 
-impl Draft {
+impl PartFile {
     /// Makes the file durable.
     pub fn finish(self) -> Result<Part, Failure> {
-        let Draft { sink, output, extension } = self;
+        let PartFile { sink, output, extension } = self;
         let file = match sink {
             Sink::File(file) => file,
             Sink::Object { name, upload } => {
@@ -229,7 +229,7 @@ impl Draft {
     }
 }
 
-impl Write for Draft {
+impl Write for PartFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         match &mut self.sink {
             Sink::File(file) => file.write(bytes),

@@ -142,7 +142,7 @@ pub(super) fn check_vacant(target: &Address) -> Result<(), Failure> {
         let first = address.store().list(Some(address.key())).next().await.transpose();
         Ok(first.map_err(|error| address.failure("list", error))?.is_none() && address.head().await?.is_none())
     });
-    if is_vacant? { Ok(()) } else { Err(super::places::occupied(target)) }
+    if is_vacant? { Ok(()) } else { Err(super::allowed::occupied(target)) }
 }
 
 /// The folder above `target`, up to and including `place`, that is some job's finished output.

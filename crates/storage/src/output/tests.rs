@@ -12,7 +12,7 @@ fn prepared() -> (TempDir, Output) {
 }
 
 fn part(output: &Output, text: &str) -> Part {
-    let mut draft = output.draft(".txt").unwrap();
+    let mut draft = output.create_part(".txt").unwrap();
     draft.write_all(text.as_bytes()).unwrap();
     draft.finish().unwrap()
 }
@@ -34,7 +34,7 @@ fn only_the_parts_of_the_epoch_that_commits_appear_and_zombies_change_nothing() 
     output.assemble(1, &[first.clone(), second.clone()]).unwrap();
     output.assemble(2, &[first.clone(), retried]).unwrap();
     output.assemble(1, std::slice::from_ref(&second)).unwrap();
-    let mut zombie = output.draft("").unwrap();
+    let mut zombie = output.create_part("").unwrap();
     assert!(!output.target.exists());
 
     for _ in 0..2 {
@@ -42,7 +42,9 @@ fn only_the_parts_of_the_epoch_that_commits_appear_and_zombies_change_nothing() 
         output.discard().unwrap();
     }
     zombie.write_all(b"late").unwrap();
-    assert!(zombie.finish().is_err() && output.draft("").is_err() && output.assemble(1, &[first, second]).is_err());
+    assert!(
+        zombie.finish().is_err() && output.create_part("").is_err() && output.assemble(1, &[first, second]).is_err()
+    );
     assert_eq!(contents(&output.target), ["_SUCCESS=", "part-00000.txt=a", "part-00001.txt=B"]);
     assert_eq!(contents(place.path()), ["out="]);
 }
@@ -62,7 +64,7 @@ fn a_target_that_is_taken_meanwhile_is_never_replaced() {
 fn no_path_leads_out_of_an_allowed_place() {
     let root = tempdir().unwrap();
     let root = root.path().canonicalize().unwrap();
-    let places = Places::open(&[root.join("allowed")]).unwrap();
+    let places = AllowedOutputs::open(&[root.join("allowed")]).unwrap();
     symlink(&root, root.join("allowed/up")).unwrap();
     symlink(root.join("missing"), root.join("allowed/dangling")).unwrap();
     symlink(root.join("allowed"), root.join("alias")).unwrap();

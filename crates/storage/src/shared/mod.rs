@@ -137,7 +137,7 @@ impl SharedStore {
     }
 
     /// The segments that come next after `prefix` in longer keys. Some may have only unfinished objects below them.
-    pub async fn branches(&self, prefix: &str) -> Result<Vec<String>, Failure> {
+    pub async fn list_prefixes(&self, prefix: &str) -> Result<Vec<String>, Failure> {
         let listed = self.objects.list_with_delimiter(Some(&path_of(prefix)?)).await;
         let branches = listed.map_err(|error| failed("list", prefix, error))?.common_prefixes;
         Ok(branches.iter().filter_map(|branch| branch.filename().map(str::to_owned)).collect())

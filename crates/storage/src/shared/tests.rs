@@ -20,8 +20,8 @@ async fn objects_are_stored_replaced_listed_and_deleted() {
     let by_url = SharedStore::open(Url::from_file_path(dir.path()).unwrap().as_str()).unwrap();
     assert_eq!(by_url.get("jobs/1/a").await.unwrap(), Some(Bytes::new()));
     assert_eq!(by_url.list("jobs/1/").await.unwrap(), ["jobs/1/a", "jobs/1/deep/b"]);
-    assert_eq!(by_url.branches("jobs/1").await.unwrap(), ["deep"]);
-    assert!(by_url.branches("absent").await.unwrap().is_empty());
+    assert_eq!(by_url.list_prefixes("jobs/1").await.unwrap(), ["deep"]);
+    assert!(by_url.list_prefixes("absent").await.unwrap().is_empty());
 
     for _ in 0..2 {
         store.delete_prefix("jobs/1").await.unwrap();

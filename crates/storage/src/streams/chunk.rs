@@ -34,7 +34,7 @@ pub(super) static REJECTED: LazyLock<SchemaRef> = LazyLock::new(|| {
 });
 
 /// All that a chunk holds.
-pub struct Rows {
+pub struct ChunkRows {
     /// In the stream's schema, with `_timing` as a dictionary.
     pub(super) batches: Vec<RecordBatch>,
     pub(super) rejected: RecordBatch,
@@ -46,7 +46,7 @@ pub struct Rows {
     pub is_full: bool,
 }
 
-impl Rows {
+impl ChunkRows {
     pub(super) fn project(&self, columns: &[usize]) -> Result<Vec<RecordBatch>, Failure> {
         let projected = self.batches.iter().map(|batch| batch.project(columns)).collect::<Result<_, _>>();
         projected.map_err(|error| Failure::Permanent(format!("cannot read a stream's chunk: {error}")))
@@ -114,7 +114,7 @@ impl ChunkBuilder<'_> {
     }
 
     /// The rows, and `position` moved on by their timings. No message is taken to have arrived after `clock`.
-    pub fn finish(mut self, mut position: Position, clock: Micros) -> Result<(Rows, Position), Failure> {
+    pub fn finish(mut self, mut position: Position, clock: Micros) -> Result<(ChunkRows, Position), Failure> {
         let rows = self.end_batch().and_then(|()| self.judge(&mut position, clock));
         let failure = |error| format!("cannot build a chunk of the stream {}: {error}", self.stream.name());
         Ok((rows.map_err(|error| Failure::Permanent(failure(error)))?, position))
@@ -184,7 +184,7 @@ impl ChunkBuilder<'_> {
         Ok(())
     }
 
-    fn judge(&self, position: &mut Position, clock: Micros) -> Result<Rows, ArrowError> {
+    fn judge(&self, position: &mut Position, clock: Micros) -> Result<ChunkRows, ArrowError> {
         let (rules, mut messages) = (self.stream.rules(), self.messages.iter());
         let names: ArrayRef = Arc::new(StringArray::from(Timing::NAMES.to_vec()));
         let (mut batches, mut least, mut greatest) = (Vec::new(), Micros::MAX, Micros::MIN);
@@ -219,6 +219,6 @@ impl ChunkBuilder<'_> {
         let rejected = RecordBatch::try_new(REJECTED.clone(), columns)?;
         let bytes = batches.iter().chain([&rejected]).map(RecordBatch::get_array_memory_size).sum();
         let times = (least <= greatest).then_some((least, greatest));
-        Ok(Rows { batches, rejected, times, bytes, is_full: self.is_full() })
+        Ok(ChunkRows { batches, rejected, times, bytes, is_full: self.is_full() })
     }
 }

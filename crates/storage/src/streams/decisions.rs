@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::shared_read::SharedRead;
-use super::{LEASE, Replay, Rows, Stream, decode, encode, fenced_put};
+use super::{ChunkRows, LEASE, Replay, Stream, decode, encode, fenced_put};
 use crate::meta::Version;
 
 /// How often a node asks after a partition that it maps but does not sequence.
@@ -136,7 +136,7 @@ impl Stream {
         partition: u32,
         expected: Option<Version>,
         head: &Head,
-        rows: Option<Rows>,
+        rows: Option<ChunkRows>,
     ) -> Result<Version, Failure> {
         let version = fenced_put(&self.stores.meta, &self.head_key(partition), expected, encode(head)).await?;
         if let Some(rows) = rows {

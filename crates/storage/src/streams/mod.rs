@@ -47,7 +47,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 pub use self::batch::Batch;
-pub use self::chunk::{ChunkBuilder, Rows};
+pub use self::chunk::{ChunkBuilder, ChunkRows};
 pub use self::decisions::Progress;
 use self::log::{Description, Topic};
 pub use self::log::{Log, Logs, Message, Reader, Stamp};
@@ -55,7 +55,7 @@ pub use self::pins::Start;
 use self::recent::Recent;
 use self::shared_read::SharedRead;
 pub use self::stream::{Replay, Stream};
-pub use self::table::{Recipe, Side, TableWriter};
+pub use self::table::{StreamTable, TableSnapshot, TableWriter};
 use crate::meta::{self, Listing, MetaStore, Put, Snapshot, Version};
 use crate::shared::SharedStore;
 
@@ -216,14 +216,14 @@ impl Streams {
     }
 
     /// The streams that were dropped, or whose creation has not got as far as a name.
-    pub async fn condemned(&self) -> Result<Vec<StreamId>, Failure> {
+    pub async fn unnamed(&self) -> Result<Vec<StreamId>, Failure> {
         let listing = self.stores.meta.list(DROPPED_PREFIX).await?;
         listing.values().map(|stored| Ok(decode::<Entry>(&stored.value)?.id)).collect()
     }
 
     /// Deletes all that is left of a condemned stream, unless it has a name after all. Called too soon, it makes a
     /// creation start again, or misses what a dropped stream's writers add later.
-    pub async fn clear_away(&self, id: StreamId) -> Result<(), Failure> {
+    pub async fn purge(&self, id: StreamId) -> Result<(), Failure> {
         let (Stores { meta, store, .. }, key) = (&*self.stores, format!("{DROPPED_PREFIX}{id}"));
         let Some(stored) = meta.get(&key).await? else { return Ok(()) };
         let entry: Entry = decode(&stored.value)?;

@@ -10,7 +10,7 @@ use firstlight_model::{BlockId, TableVersion};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
-use super::Rows;
+use super::ChunkRows;
 use crate::tables::Table;
 
 const CACHED_PAGES: usize = 256;
@@ -31,7 +31,7 @@ enum Key {
 
 #[derive(Clone)]
 enum Held {
-    Chunk(Arc<Rows>),
+    Chunk(Arc<ChunkRows>),
     Block(Arc<[RecordBatch]>, Instant),
 }
 
@@ -68,12 +68,12 @@ impl Recent {
         Recent { queue: Mutex::default(), bytes_max: bytes_max as usize, pages, parts }
     }
 
-    pub(super) fn chunk(&self, stream: StreamId, partition: u32, seq: u64) -> Option<Arc<Rows>> {
+    pub(super) fn chunk(&self, stream: StreamId, partition: u32, seq: u64) -> Option<Arc<ChunkRows>> {
         let Held::Chunk(rows) = self.get(&Key::Chunk(stream, partition, seq))? else { return None };
         Some(rows)
     }
 
-    pub(super) fn keep_chunk(&self, stream: StreamId, partition: u32, seq: u64, rows: Arc<Rows>) {
+    pub(super) fn keep_chunk(&self, stream: StreamId, partition: u32, seq: u64, rows: Arc<ChunkRows>) {
         self.forget_before(stream, partition, seq.saturating_sub(CHUNKS_PER_PARTITION));
         let bytes = rows.bytes;
         self.keep(Key::Chunk(stream, partition, seq), Held::Chunk(rows), bytes);

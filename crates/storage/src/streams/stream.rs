@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use super::admissions::Admissions;
 use super::decisions::Following;
 use super::log::Description;
-use super::{ChunkBuilder, Entry, Log, Logs, Reader, Rows, Stores};
+use super::{ChunkBuilder, ChunkRows, Entry, Log, Logs, Reader, Stores};
 use crate::objects;
 use crate::tables::parse_schema;
 
@@ -173,7 +173,7 @@ impl Stream {
     }
 
     /// All of a chunk that is not yet in the table, from memory or else from the log. It blocks.
-    pub fn rows(&self, partition: u32, decision: &Decision, replay: &mut Replay) -> Result<Arc<Rows>, Failure> {
+    pub fn rows(&self, partition: u32, decision: &Decision, replay: &mut Replay) -> Result<Arc<ChunkRows>, Failure> {
         let (Decision { from, to, clock, .. }, open) = (decision, replay.0.take());
         if let Some(held) = self.stores.recent.chunk(self.id(), partition, from.seq) {
             return Ok(held);
@@ -189,7 +189,7 @@ impl Stream {
         Ok(rows)
     }
 
-    fn rebuild(&self, reader: &mut dyn Reader, decision: &Decision) -> Result<Rows, Failure> {
+    fn rebuild(&self, reader: &mut dyn Reader, decision: &Decision) -> Result<ChunkRows, Failure> {
         let Decision { from, to, clock, duplicates, .. } = decision;
         let (mut builder, mut offset) = (ChunkBuilder::new(self), from.offset);
         while offset < to.offset {

@@ -89,11 +89,11 @@ impl Rig {
         self.runtime.block_on(async { open(&self.dir).await.get(self.stream.id()).await }).unwrap()
     }
 
-    fn recipe(&self) -> Recipe {
-        self.runtime.block_on(self.stream.recipe(Side::Records)).unwrap()
+    fn table_snapshot(&self) -> TableSnapshot {
+        self.runtime.block_on(self.stream.table_snapshot(StreamTable::Records)).unwrap()
     }
 
-    fn count_rows(&self, recipe: &Recipe) -> Result<usize, Failure> {
+    fn count_rows(&self, recipe: &TableSnapshot) -> Result<usize, Failure> {
         let table: Table = self.runtime.block_on(self.streams.table(recipe))?;
         let rows = |block| Ok(table.read(block, &[0])?.batches.iter().map(|batch| batch.num_rows()).sum::<usize>());
         (0..table.block_count()).map(rows).sum()
@@ -119,7 +119,7 @@ fn a_chunk_reads_the_same_from_memory_from_the_log_and_from_the_table() {
         }
     }
     assert!(first_reads[39].contains("late") && first_reads[39].contains("on_time"));
-    writer.collect(YEAR, &HashSet::new()).unwrap();
+    writer.collect_garbage(YEAR, &HashSet::new()).unwrap();
     rig.runtime.block_on(rig.stream.log(0).trim(writer.committed().offset)).unwrap();
 
     let elsewhere = rig.elsewhere();
@@ -136,8 +136,8 @@ fn a_deposed_writer_adds_nothing() {
     let mut writers = [(); 2].map(|()| TableWriter::claim(rig.stream.clone(), 0, 0).unwrap());
     writers.iter_mut().for_each(|writer| rig.add(writer, &decision));
     assert!(writers[1].commit(0).is_ok() && writers[0].commit(0).is_err());
-    writers[1].collect(YEAR, &HashSet::new()).unwrap();
-    assert_eq!(rig.count_rows(&rig.recipe()), Ok(2));
+    writers[1].collect_garbage(YEAR, &HashSet::new()).unwrap();
+    assert_eq!(rig.count_rows(&rig.table_snapshot()), Ok(2));
     let folder = rig.dir.path().join(format!("store/streams/{}/table", rig.stream.id()));
     assert_eq!(std::fs::read_dir(folder).unwrap().count(), 2, "the deposed writer's file was left");
 }
@@ -151,11 +151,11 @@ fn a_file_that_was_merged_away_stays_while_it_is_fresh_or_pinned() {
         let decision = rig.decide();
         rig.add(&mut writer, &decision);
         writer.commit(0).unwrap();
-        versions.push(rig.recipe());
+        versions.push(rig.table_snapshot());
     }
-    writer.collect(SECOND, &HashSet::new()).unwrap();
+    writer.collect_garbage(SECOND, &HashSet::new()).unwrap();
     assert_eq!(rig.count_rows(&versions[6]), Ok(14));
-    writer.collect(YEAR, &versions[2].keys().collect()).unwrap();
+    writer.collect_garbage(YEAR, &versions[2].keys().collect()).unwrap();
     assert_eq!((rig.count_rows(&versions[2]), rig.count_rows(&versions[7])), (Ok(6), Ok(16)));
     assert!(rig.count_rows(&versions[3]).is_err());
 }
@@ -189,15 +189,15 @@ fn a_slow_creation_gets_no_name_once_it_has_been_cleared_away() {
         assert!(streams.named("t").await.unwrap().is_none() && !streams.drop_stream("t", None).await.unwrap());
         assert_eq!(streams.list().await.unwrap().len(), 1);
 
-        open(&rig.dir).await.clear_away(slow.id).await.unwrap();
+        open(&rig.dir).await.purge(slow.id).await.unwrap();
         let (next, next_reservation) = streams.prepare("t", definition.clone()).await.unwrap().unwrap();
         streams.give_name(&slow, reservation).await.unwrap();
         assert!(streams.named("t").await.unwrap().is_none(), "a stream that was deleted has a name");
-        assert!(streams.condemned().await.unwrap().contains(&slow.id), "what it made late would stay for ever");
+        assert!(streams.unnamed().await.unwrap().contains(&slow.id), "what it made late would stay for ever");
 
         streams.give_name(&next, next_reservation).await.unwrap();
         for id in [slow.id, next.id] {
-            streams.clear_away(id).await.unwrap();
+            streams.purge(id).await.unwrap();
         }
         assert_eq!(streams.named("t").await.unwrap().unwrap().id(), next.id);
         assert!(rig.dir.path().join(format!("store/streams/{}/table", next.id)).exists());

@@ -47,7 +47,7 @@ impl DecodedColumns {
 
     /// Shrinks, or grows again, for jobs' state of this size. State would have to be spilled, where these are only
     /// decoded again, so a little of it is let be and then the cache gives way, twice as fast as the state grows.
-    pub fn give_way_to(&self, state_bytes: u64) {
+    pub fn resize_for_job_state(&self, state_bytes: u64) {
         let wanted_bytes = (2 * state_bytes).saturating_sub(self.most_bytes / 2);
         let bytes = wanted_bytes.next_multiple_of(self.most_bytes / STEPS + 1).min(self.most_bytes);
         if self.given_up_bytes.swap(bytes, Relaxed) != bytes {
@@ -101,9 +101,9 @@ mod tests {
         cache.keep(key, Arc::new(Int64Array::from_value(1, 8192)));
         assert!(matches!(cache.look_up((TableVersion(2), 7, 0)), Lookup::New));
 
-        cache.give_way_to(1 << 28);
+        cache.resize_for_job_state(1 << 28);
         assert!(matches!(cache.look_up(key), Lookup::Held(_)));
-        cache.give_way_to(1 << 30);
+        cache.resize_for_job_state(1 << 30);
         assert_eq!(cache.bytes(), 0);
     }
 }

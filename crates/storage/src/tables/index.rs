@@ -81,7 +81,7 @@ impl Index {
         for (field, statistics) in self.schema.fields().iter().zip(&self.statistics) {
             fields.extend([field.clone(), field.clone(), Arc::new(Field::new("nulls", DataType::UInt64, true))]);
             fields.push(Arc::new(Field::new("may_hide_values", DataType::Boolean, false)));
-            arrays.extend(statistics.rough.clone());
+            arrays.extend(statistics.loose_bounds.clone());
             arrays.push(Arc::new(statistics.null_counts.clone()));
             arrays.push(Arc::new(statistics.may_hide_values()?));
         }

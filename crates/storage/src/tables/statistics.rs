@@ -17,7 +17,7 @@ pub struct ColumnStatistics {
     /// Exactly how many values are null.
     pub null_counts: UInt64Array,
     /// `min` and `max`, and also the bounds of floats that may leave out a NaN. Good for estimating, not for skipping.
-    pub rough: [ArrayRef; 2],
+    pub loose_bounds: [ArrayRef; 2],
 }
 
 impl ColumnStatistics {
@@ -27,7 +27,7 @@ impl ColumnStatistics {
 
     /// From rough bounds, which are true ones too except in the blocks that `may_hide_values`.
     pub(super) fn new(
-        rough: [ArrayRef; 2],
+        loose_bounds: [ArrayRef; 2],
         may_hide_values: &BooleanArray,
         null_counts: UInt64Array,
     ) -> Result<Self, ArrowError> {
@@ -35,16 +35,21 @@ impl ColumnStatistics {
             0 => Ok(bounds.clone()),
             _ => nullif(bounds, may_hide_values),
         };
-        Ok(ColumnStatistics { min: sure(&rough[0])?, max: sure(&rough[1])?, null_counts, rough })
+        Ok(ColumnStatistics { min: sure(&loose_bounds[0])?, max: sure(&loose_bounds[1])?, null_counts, loose_bounds })
     }
 
     /// The blocks that have rough bounds but no true ones.
     pub(super) fn may_hide_values(&self) -> Result<BooleanArray, ArrowError> {
-        and(&is_null(&self.min)?, &is_not_null(&self.rough[0])?)
+        and(&is_null(&self.min)?, &is_not_null(&self.loose_bounds[0])?)
     }
 
     fn alike(bounds: ArrayRef, null_counts: UInt64Array) -> Self {
-        ColumnStatistics { min: bounds.clone(), max: bounds.clone(), null_counts, rough: [bounds.clone(), bounds] }
+        ColumnStatistics {
+            min: bounds.clone(),
+            max: bounds.clone(),
+            null_counts,
+            loose_bounds: [bounds.clone(), bounds],
+        }
     }
 
     /// For a column that has one `value` all through blocks of so many rows.
@@ -62,16 +67,21 @@ impl ColumnStatistics {
             return Ok(ColumnStatistics { null_counts, ..Self::unknown(to, self.min.len()) });
         }
         ColumnStatistics::new(
-            [cast(&self.rough[0], to)?, cast(&self.rough[1], to)?],
+            [cast(&self.loose_bounds[0], to)?, cast(&self.loose_bounds[1], to)?],
             &self.may_hide_values()?,
             null_counts,
         )
     }
 
     pub(super) fn slice(&self, first_block: usize, blocks: usize) -> Self {
-        let [min, max, low, high] =
-            [&self.min, &self.max, &self.rough[0], &self.rough[1]].map(|bounds| bounds.slice(first_block, blocks));
-        ColumnStatistics { min, max, null_counts: self.null_counts.slice(first_block, blocks), rough: [low, high] }
+        let [min, max, low, high] = [&self.min, &self.max, &self.loose_bounds[0], &self.loose_bounds[1]]
+            .map(|bounds| bounds.slice(first_block, blocks));
+        ColumnStatistics {
+            min,
+            max,
+            null_counts: self.null_counts.slice(first_block, blocks),
+            loose_bounds: [low, high],
+        }
     }
 
     pub(super) fn concat(data_type: &DataType, parts: &[Self]) -> Result<Self, ArrowError> {
@@ -83,7 +93,7 @@ impl ColumnStatistics {
         Ok(ColumnStatistics {
             min: joined(|part| &part.min)?,
             max: joined(|part| &part.max)?,
-            rough: [joined(|part| &part.rough[0])?, joined(|part| &part.rough[1])?],
+            loose_bounds: [joined(|part| &part.loose_bounds[0])?, joined(|part| &part.loose_bounds[1])?],
             null_counts: parts.iter().flat_map(|part| &part.null_counts).collect(),
         })
     }

@@ -13,10 +13,11 @@ use std::time::Duration;
 
 use firstlight_compute::budget::{Account, Alarm, Budget, Cause, Owner};
 use firstlight_model::{Failure, JobId};
+use firstlight_storage::retry::retry_transient;
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
-use crate::cluster::records::{Halt, QUARANTINE, Records, persistently};
+use crate::cluster::records::{Halt, QUARANTINE, Records};
 use crate::node::Context;
 use crate::scheduler::Pool;
 
@@ -88,7 +89,7 @@ async fn record(context: Arc<Context>, budget: Budget, alarm: Alarm) {
 
     let halts = [job.map(Halt::Fatal), Some(Halt::Statement(statement))];
     let store = || try_join_all(halts.iter().flatten().map(|&halt| records.store_halt(halt, &reason)));
-    if let Err(failure) = persistently(store).await {
+    if let Err(failure) = retry_transient(store).await {
         tracing::error!(%failure, "cannot record which query is bringing this node down");
     }
     sleep(SPREAD_TIME).await;
@@ -99,7 +100,7 @@ async fn record(context: Arc<Context>, budget: Budget, alarm: Alarm) {
         while !budget.has_room() {
             sleep(POLL_PERIOD).await;
         }
-        if let Err(failure) = persistently(|| records.lift_halt(Halt::Statement(statement))).await {
+        if let Err(failure) = retry_transient(|| records.lift_halt(Halt::Statement(statement))).await {
             tracing::warn!(%failure, "cannot end a statement's quarantine early");
         }
     }

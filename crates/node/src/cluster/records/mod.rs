@@ -25,12 +25,13 @@ use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, JobId, NodeId, Partition, Plan};
 use firstlight_protocol::JobState;
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
+use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
 use futures::{StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 pub(crate) use self::halts::{Halt, QUARANTINE};
 pub(crate) use self::remains::Ended;
@@ -41,9 +42,6 @@ use crate::jobs::job::Job;
 
 const READS_AT_ONCE: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-
-/// How long [`persistently`] keeps trying. It outlasts an election in etcd.
-const PERSISTENCE: Duration = Duration::from_secs(20);
 
 /// Tells a submit that is repeated from another with the same key.
 pub(crate) type RequestDigest = [u8; blake3::OUT_LEN];
@@ -87,8 +85,8 @@ pub(crate) struct Records {
 
 impl Records {
     pub(crate) async fn open(meta: MetaStore, store: SharedStore) -> Result<Records, Failure> {
-        let halts = persistently(|| meta.watch(halts::PREFIX)).await?;
-        Ok(Records { halts, running: persistently(|| meta.watch("running/")).await?, meta, store })
+        let halts = retry_transient(|| meta.watch(halts::PREFIX)).await?;
+        Ok(Records { halts, running: retry_transient(|| meta.watch("running/")).await?, meta, store })
     }
 
     pub(crate) fn store(&self) -> &SharedStore {
@@ -218,7 +216,7 @@ impl Records {
 
     /// Deletes checkpoints that were written after their job was tidied, by a reducer that had not heard of its end.
     pub(crate) async fn sweep(&self) -> Result<(), Failure> {
-        let jobs = self.store.branches("checkpoints").await?;
+        let jobs = self.store.list_prefixes("checkpoints").await?;
         for job in jobs.iter().filter_map(|name| name.parse().ok()).filter(|&job| !self.seems_running(job)) {
             if self.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_some()) {
                 self.delete_checkpoints(job).await?;
@@ -275,20 +273,6 @@ pub(crate) fn result_spill_prefix(job: &Job) -> String {
 
 fn result_is_gone(job: JobId) -> Failure {
     Failure::Permanent(format!("the result of job {job} is gone from the store; run the query again"))
-}
-
-/// Tries something that is safe to repeat until it works, fails for good, or has failed for a long time.
-pub(crate) async fn persistently<T, F>(mut attempt: impl FnMut() -> F) -> Result<T, Failure>
-where
-    F: Future<Output = Result<T, Failure>>,
-{
-    let deadline = Instant::now() + PERSISTENCE;
-    loop {
-        match attempt().await {
-            Err(Failure::Transient(_)) if Instant::now() < deadline => sleep(RETRY_PAUSE).await,
-            outcome => return outcome,
-        }
-    }
 }
 
 fn hint_key(job: JobId) -> String {

@@ -9,7 +9,7 @@ use firstlight_model::Failure;
 use firstlight_model::stream::{Admission, Head, PAGE_DECISIONS};
 use firstlight_protocol::{Probe, Sequencer};
 use firstlight_storage::meta::Version;
-use firstlight_storage::streams::{ChunkBuilder, Reader, Rows};
+use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Reader};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
@@ -139,7 +139,7 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn store(&mut self, rows: Option<Rows>) -> Result<(), Failure> {
+    fn store(&mut self, rows: Option<ChunkRows>) -> Result<(), Failure> {
         let post @ Post { stream, partition, .. } = self.post;
         self.version = post.wait(stream.store_head(*partition, Some(self.version), self.sequencer.head(), rows))?;
         Ok(())

@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 use firstlight_model::Failure;
 use firstlight_model::stream::StreamId;
 use firstlight_storage::meta::Snapshot;
+use firstlight_storage::retry::retry_transient;
 use firstlight_storage::streams::Stream;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -111,7 +112,7 @@ pub(crate) async fn take_turns(context: Arc<Context>, mut listings: watch::Recei
         tokio::select! {
             Ok(()) = members.changed() => {}
             Ok(()) = listings.changed() => {
-                if let Err(failure) = crate::cluster::records::persistently(|| context.streams.close_dropped()).await {
+                if let Err(failure) = retry_transient(|| context.streams.close_dropped()).await {
                     tracing::warn!(%failure, "cannot tell which streams have been dropped");
                 }
             }

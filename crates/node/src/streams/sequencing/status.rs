@@ -17,7 +17,7 @@ const LOG_PATIENCE: Duration = Duration::from_millis(700);
 
 pub(crate) async fn status_of(context: &Context, stream: &Stream) -> Result<StreamStatus, Failure> {
     // Each is read before what runs ahead of it.
-    let (tabled, heads) = (stream.tabled().await?, stream.heads().await?);
+    let (tabled, heads) = (stream.table_positions().await?, stream.heads().await?);
     let ends =
         (0..stream.partitions()).map(|partition| tokio::time::timeout(LOG_PATIENCE, stream.log(partition).bounds()));
     let (ends, mut warnings) = tokio::join!(join_all(ends), stream.warnings());

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use firstlight_model::stream::StreamId;
 use firstlight_model::{Failure, JobId};
-use firstlight_storage::streams::Recipe;
+use firstlight_storage::streams::TableSnapshot;
 
 use crate::node::Context;
 
@@ -32,9 +32,9 @@ pub(crate) async fn sweep(context: Arc<Context>) {
 }
 
 async fn clear_away(context: &Context, watched: &mut HashMap<StreamId, Instant>) -> Result<(), Failure> {
-    for stream in ripe(watched, context.streams.condemned().await?, DROPPED_FOR) {
+    for stream in ripe(watched, context.streams.unnamed().await?, DROPPED_FOR) {
         if pinned_parts(context, stream).await?.is_empty() {
-            context.streams.clear_away(stream).await?;
+            context.streams.purge(stream).await?;
         }
     }
     Ok(())
@@ -64,8 +64,8 @@ pub(super) async fn pinned_parts(context: &Context, stream: StreamId) -> Result<
     let pins = plans.iter().flat_map(|plan| plan.sampled.iter().chain(&plan.whole));
     let mut keys = HashSet::new();
     for version in pins.map(|pin| pin.version).collect::<HashSet<_>>() {
-        let recipe = context.catalog.recipe(version).await?;
-        keys.extend(recipe.iter().filter(|recipe| recipe.stream() == stream).flat_map(Recipe::keys));
+        let recipe = context.catalog.table_snapshot(version).await?;
+        keys.extend(recipe.iter().filter(|recipe| recipe.stream() == stream).flat_map(TableSnapshot::keys));
     }
     Ok(keys)
 }

@@ -60,7 +60,7 @@ pub(super) fn write(post: &Post) -> Result<(), Failure> {
             tidied = Instant::now();
             let now = now()?;
             if writer.has_garbage(now) {
-                writer.collect(now, &post.wait(pinned_parts(context, stream.id()))?)?;
+                writer.collect_garbage(now, &post.wait(pinned_parts(context, stream.id()))?)?;
             }
             let tabled = writer.committed();
             let (context, stream, partition) = (context.clone(), stream.clone(), *partition);
@@ -80,7 +80,9 @@ pub(super) fn write(post: &Post) -> Result<(), Failure> {
 /// Has the sequencer stop the partition if a chunk is neither in the log nor, by another's hand, in the table.
 fn note(post: &Post, decision: &Decision, failure: &Failure) {
     if let Failure::Permanent(why) = failure
-        && post.wait(post.stream.tabled()).is_ok_and(|tabled| tabled[post.partition as usize].seq <= decision.from.seq)
+        && post
+            .wait(post.stream.table_positions())
+            .is_ok_and(|tabled| tabled[post.partition as usize].seq <= decision.from.seq)
     {
         *post.loss.lock() = Some(why.clone());
     }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use backon::Retryable;
 use bytes::Bytes;
 use firstlight_model::Failure;
 use parking_lot::Mutex;
@@ -25,6 +26,7 @@ use super::kafka_describe::describe_topic;
 use super::kafka_reader::KafkaReader;
 use super::{Backend, Description, Inspection, Log, MESSAGE_BYTES_MAX, Reader, Topic};
 use crate::objects;
+use crate::retry;
 
 /// The longest that a call waits for the brokers.
 const DEADLINE: Duration = Duration::from_secs(5);
@@ -173,13 +175,8 @@ impl Backend for Kafka {
             (replicas == 1).then(|| "Kafka has one broker, so losing its disk loses records".to_owned()),
         );
         // The broker that is asked may not have heard of the topic yet.
-        let deadline = Instant::now() + DEADLINE;
-        loop {
-            match self.describe(name).await {
-                Err(_) if Instant::now() < deadline => tokio::time::sleep(CREATION_POLL_PERIOD).await,
-                described => return Ok(Inspection { description: described?, warnings }),
-            }
-        }
+        let description = (|| self.describe(name)).retry(retry::every(CREATION_POLL_PERIOD, DEADLINE)).await?;
+        Ok(Inspection { description, warnings })
     }
 
     async fn inspect(&self, name: &str) -> Result<Inspection, Failure> {

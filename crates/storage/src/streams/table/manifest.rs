@@ -5,7 +5,7 @@ use std::ops::Range;
 use firstlight_model::stream::{Micros, Position};
 use serde::{Deserialize, Serialize};
 
-use super::Side;
+use super::StreamTable;
 
 /// A file of this size is never written again.
 pub const FULL_BYTES: u64 = 32 << 20;
@@ -24,7 +24,7 @@ pub struct Manifest {
     /// By side, in the order of their rows. The full ones come first.
     pub parts: [Vec<Part>; 2],
     /// What no later version of the table has, and since when.
-    pub retired: Vec<(Side, String, Micros)>,
+    pub retired: Vec<(StreamTable, String, Micros)>,
 }
 
 impl Default for Manifest {

@@ -4,7 +4,7 @@
 //! conditional write of it adds files and moves past their chunks together, so **every record is in the table once**.
 //!
 //! A part is a Parquet file, or the index of many. Small files are merged into larger ones, and the indexes of full
-//! files into larger indexes, so a manifest stays a few dozen entries long. A version of the table is a [`Recipe`]:
+//! files into larger indexes, so a manifest stays a few dozen entries long. A version of the table is a [`TableSnapshot`]:
 //! a list of parts, which each node joins for itself. So neither a commit nor a version costs more as the table grows.
 
 mod manifest;
@@ -35,15 +35,15 @@ const PARTS_AT_ONCE: usize = 16;
 
 /// One of a stream's two tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Side {
+pub enum StreamTable {
     /// `NAME`
     Records,
     /// `NAME_rejected`
     Rejected,
 }
 
-impl Side {
-    const BOTH: [Side; 2] = [Side::Records, Side::Rejected];
+impl StreamTable {
+    const BOTH: [StreamTable; 2] = [StreamTable::Records, StreamTable::Rejected];
 
     fn key(self, stream: StreamId, name: &str) -> String {
         format!("streams/{stream}/{}/{name}", ["table", "rejected"][self as usize])
@@ -52,9 +52,9 @@ impl Side {
 
 /// One version of a stream's table. It can be loaded for as long as the stream exists, even once its files are gone.
 #[derive(Serialize, Deserialize)]
-pub struct Recipe {
+pub struct TableSnapshot {
     stream: StreamId,
-    side: Side,
+    side: StreamTable,
     /// The parts that are indexes.
     indexes: Vec<String>,
     /// The parts that are files, and one index of them all.
@@ -62,9 +62,9 @@ pub struct Recipe {
     index_of_files: Bytes,
 }
 
-impl Recipe {
+impl TableSnapshot {
     /// The recipe that [`Table::to_bytes`] gave, unless those bytes are a whole index.
-    pub fn from_bytes(bytes: &[u8]) -> Option<Recipe> {
+    pub fn from_bytes(bytes: &[u8]) -> Option<TableSnapshot> {
         decode(bytes.strip_prefix(RECIPE_MAGIC)?).ok()
     }
 
@@ -81,7 +81,7 @@ impl Recipe {
 
 impl Streams {
     /// Joins a recipe's parts.
-    pub async fn table(&self, recipe: &Recipe) -> Result<Table, Failure> {
+    pub async fn table(&self, recipe: &TableSnapshot) -> Result<Table, Failure> {
         let keys = recipe.indexes.iter().map(|name| recipe.side.key(recipe.stream, name));
         let (mut parts, files) = (self.stores.parts(keys.collect()).await?, recipe.index_of_files.clone());
         let bytes = [RECIPE_MAGIC, &encode(recipe)].concat().into();
@@ -114,24 +114,24 @@ impl Stores {
 
 impl Stream {
     /// One of its tables, as it is now.
-    pub async fn recipe(&self, side: Side) -> Result<Recipe, Failure> {
+    pub async fn table_snapshot(&self, side: StreamTable) -> Result<TableSnapshot, Failure> {
         let manifests = self.manifests().await?;
         let names = manifests.iter().flat_map(|manifest| &manifest.parts[side as usize]).map(|part| part.name.clone());
         let (files, indexes): (Vec<_>, _) =
             [FIRST_FILE.to_owned()].into_iter().chain(names).partition(|name| is_file(name));
         let parts = self.stores.parts(files.iter().map(|name| side.key(self.id(), name)).collect()).await?;
         let index_of_files = off_the_runtime(move || Table::join(&parts, None)).await?.to_bytes();
-        Ok(Recipe { stream: self.id(), side, indexes, files, index_of_files })
+        Ok(TableSnapshot { stream: self.id(), side, indexes, files, index_of_files })
     }
 
     /// By partition, how far the tables have got.
-    pub async fn tabled(&self) -> Result<Vec<Position>, Failure> {
+    pub async fn table_positions(&self) -> Result<Vec<Position>, Failure> {
         Ok(self.manifests().await?.into_iter().map(|manifest| manifest.position).collect())
     }
 
     pub(super) async fn create_tables(&self) -> Result<(), Failure> {
-        for side in Side::BOTH {
-            let bytes = writer::Draft::new(self.schema_of(side))?.finish()?;
+        for side in StreamTable::BOTH {
+            let bytes = writer::PartWriter::new(self.schema_of(side))?.finish()?;
             self.stores.store.put_file(&side.key(self.id(), FIRST_FILE), bytes).await?;
         }
         Ok(())
@@ -151,11 +151,12 @@ impl Stream {
             return Ok(None);
         }
         let mut found = Vec::new();
-        for (part, rows) in overlapping(&manifest.parts[Side::Records as usize], rows, |part: &&Part| part.rows) {
+        for (part, rows) in overlapping(&manifest.parts[StreamTable::Records as usize], rows, |part: &&Part| part.rows)
+        {
             // A file that was merged away, and deleted, while this thread stood still will not be asked for again.
             let passing = |failure: Failure| Failure::Transient(failure.to_string());
             let table =
-                runtime.block_on(self.stores.part(Side::Records.key(self.id(), &part.name))).map_err(passing)?;
+                runtime.block_on(self.stores.part(StreamTable::Records.key(self.id(), &part.name))).map_err(passing)?;
             for (block, rows) in overlapping(0..table.block_count(), rows, |&block| table.weight(block)) {
                 let read = || table.read(block, columns).map(|block| block.batches).map_err(passing);
                 let batches = recent.block((&table, block, columns), read)?;
@@ -167,10 +168,10 @@ impl Stream {
         Ok(Some(found))
     }
 
-    fn schema_of(&self, side: Side) -> &SchemaRef {
+    fn schema_of(&self, side: StreamTable) -> &SchemaRef {
         match side {
-            Side::Records => self.schema(),
-            Side::Rejected => &REJECTED,
+            StreamTable::Records => self.schema(),
+            StreamTable::Rejected => &REJECTED,
         }
     }
 

@@ -19,10 +19,10 @@ use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 
-use super::Side;
+use super::StreamTable;
 use super::manifest::{FULL_BYTES, Manifest, Merge, Part, merged, next_merge};
 use crate::meta::Version;
-use crate::streams::{Rows, Stream, decode, encode, fenced_put};
+use crate::streams::{ChunkRows, Stream, decode, encode, fenced_put};
 use crate::tables::Table;
 
 /// One block of a table.
@@ -48,7 +48,7 @@ pub struct TableWriter {
     version: Option<Version>,
     /// Where the chunks that have been added end.
     position: Position,
-    drafts: [Option<Draft>; 2],
+    drafts: [Option<PartWriter>; 2],
     is_in_backlog: bool,
 }
 
@@ -61,7 +61,7 @@ impl TableWriter {
         let mut writer =
             TableWriter { stream, partition, manifest, version, position, drafts: [None, None], is_in_backlog: false };
         // The last writer may have left these unfinished.
-        for side in Side::BOTH {
+        for side in StreamTable::BOTH {
             let names = ["parquet", "index"].map(|kind| writer.next_name(kind));
             writer.manifest.retired.extend(names.map(|name| (side, name, now)));
         }
@@ -91,14 +91,15 @@ impl TableWriter {
     }
 
     /// Adds the next chunk to what the next commit will hold.
-    pub fn add(&mut self, decision: &Decision, rows: &Rows) -> Result<(), Failure> {
+    pub fn add(&mut self, decision: &Decision, rows: &ChunkRows) -> Result<(), Failure> {
         assert_eq!(decision.from.seq, self.position.seq, "a table takes each chunk once, in order");
-        let batches = rows.batches.iter().map(|batch| (Side::Records, batch));
-        for (side, batch) in batches.chain([(Side::Rejected, &rows.rejected)]).filter(|(_, batch)| batch.num_rows() > 0)
+        let batches = rows.batches.iter().map(|batch| (StreamTable::Records, batch));
+        for (side, batch) in
+            batches.chain([(StreamTable::Rejected, &rows.rejected)]).filter(|(_, batch)| batch.num_rows() > 0)
         {
             match &mut self.drafts[side as usize] {
                 Some(draft) => draft.write(batch)?,
-                none => none.insert(Draft::new(self.stream.schema_of(side))?).write(batch)?,
+                none => none.insert(PartWriter::new(self.stream.schema_of(side))?).write(batch)?,
             }
         }
         (self.position, self.is_in_backlog) = (decision.to, rows.is_full);
@@ -107,7 +108,7 @@ impl TableWriter {
 
     /// Puts all that was added in the tables, and then merges what is due.
     pub fn commit(&mut self, now: Micros) -> Result<(), Failure> {
-        for side in Side::BOTH {
+        for side in StreamTable::BOTH {
             let Some(draft) = self.drafts[side as usize].take() else { continue };
             let (name, rows) = (self.next_name("parquet"), draft.rows);
             let bytes = self.store_file(side, &name, draft)?;
@@ -120,7 +121,7 @@ impl TableWriter {
         let held_from =
             self.position.seq.saturating_sub(if self.is_in_backlog { FULL_CHUNKS_HELD } else { CHUNKS_HELD });
         self.stream.stores.recent.forget_before(self.stream.id(), self.partition, held_from);
-        for side in Side::BOTH {
+        for side in StreamTable::BOTH {
             while let Some(merge) = next_merge(&self.manifest.parts[side as usize]) {
                 self.merge(side, merge, now)?;
             }
@@ -134,7 +135,7 @@ impl TableWriter {
     }
 
     /// Deletes the parts that were retired long enough before `now`, unless their keys have since been found `pinned`.
-    pub fn collect(&mut self, now: Micros, pinned: &HashSet<String>) -> Result<(), Failure> {
+    pub fn collect_garbage(&mut self, now: Micros, pinned: &HashSet<String>) -> Result<(), Failure> {
         let stores = &self.stream.stores;
         for (side, name, since) in std::mem::take(&mut self.manifest.retired) {
             let key = side.key(self.stream.id(), &name);
@@ -148,13 +149,13 @@ impl TableWriter {
         self.store_manifest()
     }
 
-    fn merge(&mut self, side: Side, merge: Merge, now: Micros) -> Result<(), Failure> {
+    fn merge(&mut self, side: StreamTable, merge: Merge, now: Micros) -> Result<(), Failure> {
         let (stream, Merge::Files(range) | Merge::Indexes(range)) = (self.stream.clone(), &merge);
         let old = &self.manifest.parts[side as usize][range.clone()];
         let keys = old.iter().map(|part| side.key(stream.id(), &part.name)).collect();
         let tables = stream.stores.runtime.block_on(stream.stores.parts(keys))?;
         let new = if let Merge::Files(_) = merge {
-            let mut draft = Draft::new(stream.schema_of(side))?;
+            let mut draft = PartWriter::new(stream.schema_of(side))?;
             let columns = Vec::from_iter(0..stream.schema_of(side).fields().len());
             for table in &tables {
                 for block in 0..table.block_count() {
@@ -181,7 +182,7 @@ impl TableWriter {
         format!("{}-{}-{}.{kind}", self.partition, self.manifest.serial, self.manifest.epoch)
     }
 
-    fn store_file(&self, side: Side, name: &str, draft: Draft) -> Result<u64, Failure> {
+    fn store_file(&self, side: StreamTable, name: &str, draft: PartWriter) -> Result<u64, Failure> {
         let (stores, bytes) = (&self.stream.stores, draft.finish()?);
         stores.runtime.block_on(stores.store.put_file(&side.key(self.stream.id(), name), bytes.clone()))?;
         Ok(bytes.len() as u64)
@@ -197,13 +198,13 @@ impl TableWriter {
 }
 
 /// A Parquet file that is being written, in memory.
-pub(super) struct Draft {
+pub(super) struct PartWriter {
     writer: ArrowWriter<Vec<u8>>,
     rows: u64,
 }
 
-impl Draft {
-    pub(super) fn new(schema: &SchemaRef) -> Result<Draft, Failure> {
+impl PartWriter {
+    pub(super) fn new(schema: &SchemaRef) -> Result<PartWriter, Failure> {
         let mut properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
             .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
@@ -218,7 +219,7 @@ impl Draft {
         }
         let options = ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
         let writer = ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options).map_err(unwritable)?;
-        Ok(Draft { writer, rows: 0 })
+        Ok(PartWriter { writer, rows: 0 })
     }
 
     fn write(&mut self, batch: &RecordBatch) -> Result<(), Failure> {

@@ -31,10 +31,10 @@ pub fn statistics(
     }
     let converter = StatisticsConverter::from_column_index(leaf, field, file.schema_descr())?;
     let trusted = |bounds: ArrayRef| nullif(&bounds, &untrusted);
-    let rough = [trusted(converter.row_group_mins(groups())?)?, trusted(converter.row_group_maxes(groups())?)?];
+    let loose_bounds = [trusted(converter.row_group_mins(groups())?)?, trusted(converter.row_group_maxes(groups())?)?];
     let may_hide_values: BooleanArray =
         groups().map(|group| Some(group.column(leaf).statistics().is_some_and(may_hide_floats))).collect();
-    Ok(ColumnStatistics::new(rough, &may_hide_values, null_counts)?)
+    Ok(ColumnStatistics::new(loose_bounds, &may_hide_values, null_counts)?)
 }
 
 /// Of a part of a row group, it is known only if the group has no nulls, or nothing else.

@@ -18,12 +18,12 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Keeps an announced key in the store. Dropping it withdraws the key in the background.
 #[must_use = "the key is withdrawn when this is dropped"]
-pub struct Announcement {
+pub struct Lease {
     stop: oneshot::Sender<()>,
     keeper: JoinHandle<()>,
 }
 
-impl Announcement {
+impl Lease {
     pub(super) async fn start(
         backend: Arc<dyn Backend>,
         key: String,

@@ -14,11 +14,11 @@ use crate::objects::Address;
 
 /// The folders that `--allow-output` names. Some may be URLs in object stores.
 #[derive(Clone, Debug)]
-pub struct Places(Vec<PathBuf>);
+pub struct AllowedOutputs(Vec<PathBuf>);
 
-impl Places {
+impl AllowedOutputs {
     /// Creates those that are missing.
-    pub fn open(folders: &[PathBuf]) -> Result<Places, Failure> {
+    pub fn open(folders: &[PathBuf]) -> Result<AllowedOutputs, Failure> {
         let open = |folder: &PathBuf| {
             if Address::parse(&folder.to_string_lossy())?.is_some() {
                 return Ok(folder.clone());
@@ -27,7 +27,7 @@ impl Places {
             opened
                 .map_err(|error| Failure::Permanent(format!("cannot use --allow-output {}: {error}", folder.display())))
         };
-        folders.iter().map(open).collect::<Result<_, _>>().map(Places)
+        folders.iter().map(open).collect::<Result<_, _>>().map(AllowedOutputs)
     }
 
     /// The true path of `target`, if a job may create it. It blocks while it asks a store.
