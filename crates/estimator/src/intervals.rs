@@ -1,65 +1,47 @@
-//! Intervals for the columns of an answer, which may be any expressions of the keys and calls.
+//! Confidence intervals for the columns of an answer, which may be any expressions of the keys and calls.
+//!
+//! Errors are propagated numerically: the expression is evaluated at both ends of each independent margin, and the
+//! effects are added in quadrature. Invariant: every cell gets either a finite interval or a [`Reason`].
 
 use arrow::array::{Array, ArrayRef, Float64Array, UInt64Array};
 
-use super::gauge::{Gauge, Groups};
-use super::luck::{Luck, Selection};
-use super::margin::{self, MIN_BLOCKS, Margin};
-use super::numbers::{from_floats, to_floats};
+use super::block_sample::{BlockSample, MeasureTotals};
+use super::cell::{Cell, OutputColumn};
+use super::floats::{from_floats, to_floats};
+use super::linearisation::{CallEstimate, Groups};
+use super::margin::{self, MIN_BLOCKS_FOR_INTERVALS, Margin};
 use super::precision::{Grade, is_rate};
 use super::reason::Reason;
-use super::sample::{BlockSample, Totals};
+use super::selection_bias::{Selection, SelectionBias};
 use firstlight_compute::aggregate::{Aggregation, Observations};
 use firstlight_compute::{Page, Result};
-
-/// A column of the answer that uses at least one aggregate call.
-pub struct OutputColumn<'a> {
-    /// Its name.
-    pub name: &'a str,
-    /// The calls that it uses, by their place in the aggregation, each once.
-    pub calls: Vec<usize>,
-    /// Whether the estimate is rough while this column is. Of a top-k answer, only what it is ranked by decides that.
-    pub is_decisive: bool,
-    /// From the aggregation's result (the keys, then every call's value) to this column. It must work row by row.
-    #[expect(clippy::type_complexity, reason = "an alias would only hide the signature")]
-    pub evaluate: Box<dyn Fn(&[ArrayRef]) -> Result<ArrayRef> + 'a>,
-}
 
 /// The intervals of some rows.
 #[derive(Debug)]
 pub struct Intervals {
-    /// One for each output.
+    /// The intervals of each output column.
     pub columns: Vec<ColumnIntervals>,
-    /// One for each row. Hand those of the rows that are shown to [`precision`](super::precision()).
+    /// A packed grade for each row. Pass those of the rows that are shown to [`precision`](super::precision()).
     pub grades: UInt64Array,
 }
 
 /// The 95% intervals of one column.
 #[derive(Debug)]
 pub struct ColumnIntervals {
-    /// NULL where there is no interval, and otherwise finite.
+    /// The lower limits: NULL where there is no interval, and otherwise finite.
     pub low: Float64Array,
-    /// Likewise.
+    /// The upper limits, NULL in the same rows.
     pub high: Float64Array,
     /// Why some or all of the cells have none.
     pub reason: Option<Reason>,
 }
 
-/// An estimate and its interval.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Cell {
-    pub(super) value: f64,
-    pub(super) low: f64,
-    pub(super) high: f64,
-    /// Whether a job may stop on the strength of it.
-    pub(super) may_stop: bool,
-}
-
 /// The estimated result of an aggregation, for the rows that are shown.
-struct Shown<'a> {
+struct ShownRows<'a> {
     aggregation: &'a Aggregation,
-    /// The keys, then the calls.
+    /// The keys, then each call's estimate.
     columns: Vec<ArrayRef>,
+    /// How many of `columns` are keys.
     keys: usize,
     rows: usize,
     groups: Result<Groups<'a>, Reason>,
@@ -75,16 +57,16 @@ impl BlockSample<'_> {
         selection: &Selection,
     ) -> Result<Intervals> {
         let (keys, values) = self.evaluate(aggregation, page)?;
-        let sampled = aggregation.forget_observations(page, &self.taken)?;
+        let sampled = aggregation.forget_observations(page, &self.read_take_all)?;
         let groups = self.groups(aggregation, page, aggregation.observations(&sampled), &keys)?;
         let shown =
-            Shown { aggregation, keys: keys.len(), columns: [keys, values].concat(), rows: page.rows(), groups };
-        let luck = shown.luck(selection)?;
+            ShownRows { aggregation, keys: keys.len(), columns: [keys, values].concat(), rows: page.rows(), groups };
+        let bias = shown.bias(selection)?;
         let mut grades: Vec<Grade> = (0..shown.rows).map(|row| Grade::new(shown.groups.as_ref().ok(), row)).collect();
 
         let mut columns = Vec::with_capacity(outputs.len());
         for output in outputs {
-            let cells = shown.cells(output, luck)?;
+            let cells = shown.cells(output, bias)?;
             grades.iter_mut().zip(&cells).for_each(|(grade, cell)| grade.add(output, cell, self.until_error));
             columns.push(ColumnIntervals {
                 low: cells.iter().map(|cell| Some(cell.ok()?.low)).collect(),
@@ -95,6 +77,7 @@ impl BlockSample<'_> {
         Ok(Intervals { columns, grades: grades.into_iter().map(u64::from).collect() })
     }
 
+    /// What is needed to compute variances for the rows of `page`, or the reason why the sample is too small for that.
     fn groups<'a>(
         &'a self,
         aggregation: &Aggregation,
@@ -102,14 +85,15 @@ impl BlockSample<'_> {
         sampled: Option<Observations<'a>>,
         keys: &[ArrayRef],
     ) -> Result<Result<Groups<'a>, Reason>> {
-        let observations = sampled.filter(|_| self.telling_blocks >= MIN_BLOCKS);
+        let observations = sampled.filter(|_| self.informative_blocks >= MIN_BLOCKS_FOR_INTERVALS);
         let Some(observations) = observations else { return Ok(Err(Reason::FewBlocks)) };
-        if self.untaken_weight > 0 {
+        if self.unread_take_all_weight > 0 {
             return Ok(Err(Reason::ExtremeBlocks));
         }
         let frames = self.frames(keys, page.rows())?;
-        let Totals { weighted: totals, sampled: sampled_totals } = self.totals(aggregation, page, &frames);
-        // Until the strata have been read about in proportion, the blocks read are not yet a picture of the table.
+        let MeasureTotals { weighted: totals, sampled: sampled_totals } = self.totals(aggregation, page, &frames);
+        // The stratified and unstratified estimates of the row count should roughly agree. Until they do, the strata
+        // have been read too unevenly for the sample to represent the table.
         let by_strata: f64 = totals[0].iter().zip(&frames).map(|(rows, frame)| rows * frame.scale()).sum();
         if !(0.55..1.8).contains(&(by_strata / (totals[0].iter().sum::<f64>() * self.scan.scale()))) {
             return Ok(Err(Reason::FewBlocks));
@@ -118,8 +102,13 @@ impl BlockSample<'_> {
     }
 }
 
-impl Shown<'_> {
-    fn gauges(&self, calls: &[usize], in_rate: bool) -> Result<Result<(&Groups<'_>, Vec<Gauge<'_>>), Reason>> {
+impl ShownRows<'_> {
+    /// The linearised estimates of `calls`, or the reason why one of them has no interval.
+    fn estimates(
+        &self,
+        calls: &[usize],
+        in_rate: bool,
+    ) -> Result<Result<(&Groups<'_>, Vec<CallEstimate<'_>>), Reason>> {
         if let Some(reason) = calls.iter().filter_map(|&call| Reason::of(self.aggregation.functions()[call])).min() {
             return Ok(Err(reason));
         }
@@ -127,46 +116,49 @@ impl Shown<'_> {
             Ok(groups) => groups,
             Err(reason) => return Ok(Err(*reason)),
         };
-        let mut gauges = Vec::with_capacity(calls.len());
+        let mut estimates = Vec::with_capacity(calls.len());
         for &call in calls {
             let Some(formula) = self.aggregation.formulas()[call] else { return Ok(Err(Reason::NotANumber)) };
-            gauges.push(Gauge::new(groups, call, formula, floats(&self.columns[self.keys + call])?, in_rate));
+            estimates.push(CallEstimate::new(groups, call, formula, floats(&self.columns[self.keys + call])?, in_rate));
         }
-        Ok(Ok((groups, gauges)))
+        Ok(Ok((groups, estimates)))
     }
 
-    fn luck(&self, selection: &Selection) -> Result<Luck> {
-        let mut luck = Luck::default();
+    /// The selection bias of these rows, which is zero if no candidate was dropped.
+    fn bias(&self, selection: &Selection) -> Result<SelectionBias> {
+        let mut bias = SelectionBias::default();
         for &call in selection.calls.iter().filter(|_| selection.candidates > self.rows) {
-            if let Ok((groups, gauges)) = self.gauges(&[call], false)? {
-                luck.add(selection, groups, call, &gauges);
+            if let Ok((groups, estimates)) = self.estimates(&[call], false)? {
+                bias.add(selection, groups, call, &estimates);
             }
         }
-        Ok(luck)
+        Ok(bias)
     }
 
-    fn cells(&self, output: &OutputColumn<'_>, luck: Luck) -> Result<Vec<Result<Cell, Reason>>> {
+    /// One column's interval in each row.
+    fn cells(&self, output: &OutputColumn<'_>, bias: SelectionBias) -> Result<Vec<Result<Cell, Reason>>> {
         let column = (output.evaluate)(&self.columns)?;
         let is_number = column.data_type().is_numeric() && !output.calls.is_empty();
-        let (groups, gauges) = match self.gauges(&output.calls, is_rate(output.name))? {
-            Err(reason) if is_number || reason.is_lasting() => return Ok(vec![Err(reason); self.rows]),
-            Ok(gauges) if is_number => gauges,
+        let (groups, estimates) = match self.estimates(&output.calls, is_rate(output.name))? {
+            Err(reason) if is_number || reason.is_permanent() => return Ok(vec![Err(reason); self.rows]),
+            Ok(estimates) if is_number => estimates,
             _ => return Ok(vec![Err(Reason::NotANumber); self.rows]),
         };
-        // "Between none and a hundred" is of use only as a share of something.
-        let allow_rare = gauges.len() > 1 || !gauges[0].is_total();
-        let axes = margin::axes(groups, &gauges, allow_rare);
-        let margins = luck.margins(groups, &output.calls, &gauges, &axes);
+        // An interval such as "0 to 100 events" is useful only as a share of something, so a lone total gets none.
+        let allow_rare = estimates.len() > 1 || !estimates[0].is_total();
+        let components = margin::components(groups, &estimates, allow_rare);
+        let margins = bias.margins(groups, &output.calls, &estimates, &components);
         let values = floats(&column)?;
-        let mut cells = self.stretch(output, &gauges, &margins, &values, 1.0);
+        let mut cells = self.propagate(output, &estimates, &margins, &values, 1.0);
 
-        // `round(x)` may be the same at both limits. To claim that it is certain, look twice as far.
+        // A step function such as `round(x)` may be the same at both limits. Before claiming that it is certain, try
+        // margins twice as wide.
         let is_flat = |cell: &Result<Cell, Reason>| cell.is_ok_and(|cell| cell.low == cell.high);
         if cells.iter().any(is_flat) {
-            let further = self.stretch(output, &gauges, &margins, &values, 2.0);
+            let further = self.propagate(output, &estimates, &margins, &values, 2.0);
             cells.iter_mut().zip(further).filter(|(cell, _)| is_flat(cell)).for_each(|(cell, wider)| *cell = wider);
         }
-        let may_stop = !margin::has_unbounded_tail(&gauges, &axes);
+        let may_stop = !margin::has_unbounded_tail(&estimates, &components);
         for cell in cells.iter_mut().flatten() {
             cell.may_stop = may_stop;
             if column.data_type().is_integer() {
@@ -179,21 +171,23 @@ impl Shown<'_> {
         Ok(cells)
     }
 
-    /// Evaluates the output at both ends of each margin, made `reach` times as long, and adds the effects as squares.
-    fn stretch(
+    /// Evaluates the output at both ends of each margin times `multiplier`, and adds the effects in quadrature.
+    fn propagate(
         &self,
         output: &OutputColumn<'_>,
-        gauges: &[Gauge<'_>],
+        estimates: &[CallEstimate<'_>],
         margins: &[Result<Vec<Margin>, Reason>],
         values: &[f64],
-        reach: f64,
+        multiplier: f64,
     ) -> Vec<Result<Cell, Reason>> {
         let at = |place: usize, side: fn(&Margin) -> &[f64]| -> Result<Vec<f64>> {
             let mut columns = self.columns.clone();
-            for (nth, (gauge, &call)) in gauges.iter().zip(&output.calls).enumerate() {
+            for (nth, (estimate, &call)) in estimates.iter().zip(&output.calls).enumerate() {
                 let moved = margins.iter().enumerate().map(|(row, margins)| match margins {
-                    Ok(margins) => gauge.possible(row, gauge.value(row) + reach * side(&margins[place])[nth]),
-                    Err(_) => gauge.value(row),
+                    Ok(margins) => {
+                        estimate.clamp_to_feasible(row, estimate.value(row) + multiplier * side(&margins[place])[nth])
+                    }
+                    Err(_) => estimate.value(row),
                 });
                 let column = &mut columns[self.keys + call];
                 *column =
@@ -203,7 +197,8 @@ impl Shown<'_> {
         };
         let mut effects = vec![Effects::default(); self.rows];
         for place in 0..margins.iter().flatten().next().map_or(0, Vec::len) {
-            // The query fails only if the expression does at the exact values, which these are not.
+            // An expression that fails at these trial values must not fail the query. NaN makes the cell `Erratic`
+            // instead.
             let [down, up] = [at(place, |margin| &margin.down), at(place, |margin| &margin.up)]
                 .map(|end| end.unwrap_or_else(|_| vec![f64::NAN; self.rows]));
             for (row, effects) in effects.iter_mut().enumerate() {
@@ -224,7 +219,7 @@ impl Shown<'_> {
 struct Effects {
     below: f64,
     above: f64,
-    /// Where both ends of a margin move it the same way, it has a turn or a pole between them.
+    /// Grows when both ends of a margin move the cell the same way, which means a turning point or a pole between them.
     turning: f64,
 }
 
@@ -238,12 +233,12 @@ impl Effects {
 
     fn around(self, value: f64) -> Result<Cell, Reason> {
         let cell = Cell { value, low: value - self.below.sqrt(), high: value + self.above.sqrt(), may_stop: true };
-        let is_steady = self.turning <= (self.below + self.above) / 16.0;
-        if is_steady && (cell.high - cell.low).is_finite() { Ok(cell) } else { Err(Reason::Erratic) }
+        let is_monotonic = self.turning <= (self.below + self.above) / 16.0;
+        if is_monotonic && (cell.high - cell.low).is_finite() { Ok(cell) } else { Err(Reason::Erratic) }
     }
 }
 
-/// With NaN for NULL.
+/// An array's values as floats, with NaN for NULL.
 fn floats(array: &ArrayRef) -> Result<Vec<f64>> {
     Ok(to_floats(array)?.iter().map(|value| value.unwrap_or(f64::NAN)).collect())
 }

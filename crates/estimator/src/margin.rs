@@ -1,37 +1,40 @@
-//! Margins: the independent ways in which some calls' estimates may be wrong together, each to its 95% limits.
+//! Margins of error: the joint error of several calls, split into uncorrelated components, each with its 95% limits.
 //!
-//! `sum(a)` and `count(b)` err mostly together, so their ratio is better known than either. Each call's series is
-//! therefore cleared of what moves with the calls before it. An expression can then be evaluated at the ends of each
-//! margin in turn, and the effects added as squares, with no derivative of the expression ever taken.
+//! The errors of `sum(a)` and `count(b)` are correlated, so their ratio is better known than either. Each call's
+//! residuals are therefore regressed on those of the calls before it (Gram-Schmidt orthogonalisation). An expression
+//! can then be evaluated at the ends of each margin in turn, and the effects added in quadrature, without
+//! differentiating it.
 
-use super::frame::Frame;
-use super::gauge::{Gauge, Groups};
+use super::frame::SamplingFrame;
+use super::linearisation::{CallEstimate, Groups};
 use super::reason::Reason;
-use super::series::{Series, Slots, Spread};
+use super::residuals::{Residuals, SamplingError, Slots};
 
 /// With fewer observed blocks, the sample could well miss a tenth of the table that differs from the rest.
-pub(super) const MIN_BLOCKS: usize = 16;
+pub(super) const MIN_BLOCKS_FOR_INTERVALS: usize = 16;
 /// A group, and what is counted in it, must have been seen in this many blocks, or in all of a smaller frame.
-const MIN_SIGHTINGS: usize = 4;
+const MIN_NONZERO_BLOCKS: usize = 4;
 /// With this many blocks, an event that has hardly been seen is taken to be rare, rather than to come in bursts.
 const MIN_BLOCKS_FOR_RARITY: u32 = 64;
-/// With fewer degrees of freedom, a variance is a guess.
-const MIN_FREEDOM: f64 = 2.0;
-/// The degrees of freedom that a group in a small frame borrows from the others, if they have four times as many.
-const BORROWED_FREEDOM: f64 = 4.0;
-/// A skewed error's long side gains this many standard errors for each unit of skew.
+/// With fewer degrees of freedom, a variance estimate is too unstable to give an interval.
+const MIN_DEGREES_OF_FREEDOM: f64 = 2.0;
+/// The weight of the pooled variance in a small frame's variance. It is used if the pool has four times as many.
+const PRIOR_DEGREES_OF_FREEDOM: f64 = 4.0;
+/// The long side of a skewed interval gains this many standard errors for each unit of the group's own skew.
 const OWN_SKEW_WIDENING: f64 = 1.5;
-/// It gains this many for the square of the skew that is typical of the column: a group that shows none has probably
-/// just missed its own large values.
+/// The long side also gains this many for the square of the column's typical skew: a group that shows no skew has
+/// probably just missed its own large values.
 const TYPICAL_SKEW_WIDENING: f64 = 12.0;
-/// Where the index cannot say how large the values may be, it gains this many more: for that skew, and for its square.
-const BLIND_SKEW_WIDENING: (f64, f64) = (8.0, 36.0);
-/// There, no widening is enough if many groups typically have more skew than this.
-const MAX_BLIND_SKEW: f64 = 0.45;
-/// There, a job does not stop early while its blocks typically show more skew than this.
-const MAX_BLIND_SKEW_TO_STOP: f64 = 0.2;
+/// For an argument with no known bounds, the long side gains this many more for each unit of the typical skew.
+const UNBOUNDED_SKEW_WIDENING: f64 = 8.0;
+/// For such an argument, the further standard errors for each unit of that skew squared.
+const UNBOUNDED_SQUARED_SKEW_WIDENING: f64 = 36.0;
+/// An argument with no known bounds gets no interval if many groups typically have more skew than this.
+const MAX_UNBOUNDED_SKEW: f64 = 0.45;
+/// A job does not stop early while an argument with no known bounds typically has more skew than this.
+const MAX_UNBOUNDED_SKEW_TO_STOP: f64 = 0.2;
 
-/// How far each call's estimate may be from the truth, in one respect, on either side.
+/// One independent source of error: for each call, how far it moves the estimate at its lower and upper 95% limits.
 #[derive(Clone, Debug)]
 pub(super) struct Margin {
     pub(super) down: Vec<f64>,
@@ -39,124 +42,155 @@ pub(super) struct Margin {
 }
 
 /// The error of one call's estimate that the calls before it do not explain.
-pub(super) struct Axis {
-    pub(super) spread: Spread,
-    /// How much each call moves with it.
+pub(super) struct ErrorComponent {
+    pub(super) error: SamplingError,
+    /// Each call's regression slope on this component.
     slopes: Vec<f64>,
 }
 
-/// For each group, an axis for each gauge. `allow_rare` admits events that have hardly been seen.
-pub(super) fn axes(groups: &Groups<'_>, gauges: &[Gauge<'_>], allow_rare: bool) -> Vec<Result<Vec<Axis>, Reason>> {
+/// For each group, one error component for each estimate. `allow_rare` admits events that have hardly been seen.
+pub(super) fn components(
+    groups: &Groups<'_>,
+    estimates: &[CallEstimate<'_>],
+    allow_rare: bool,
+) -> Vec<Result<Vec<ErrorComponent>, Reason>> {
     let allow_rare = allow_rare && groups.sample.scan.read.blocks >= MIN_BLOCKS_FOR_RARITY;
-    let (mut slots, mut series) = (Slots::default(), vec![Series::default(); gauges.len()]);
+    let (mut slots, mut residuals) = (Slots::default(), vec![Residuals::default(); estimates.len()]);
     let of_row = |row: usize| {
         let (frame, observations) = (groups.frames[row], groups.observations.of(row));
-        if gauges.iter().any(|gauge| !gauge.value(row).is_finite()) {
+        if estimates.iter().any(|estimate| !estimate.value(row).is_finite()) {
             return Err(Reason::NoValue);
         }
         if frame.is_complete {
-            return Ok(gauges.iter().map(|_| Axis { spread: Spread::NONE, slopes: vec![0.0; gauges.len()] }).collect());
+            return Ok(estimates
+                .iter()
+                .map(|_| ErrorComponent { error: SamplingError::NONE, slopes: vec![0.0; estimates.len()] })
+                .collect());
         }
-        let sightings = MIN_SIGHTINGS.min(frame.blocks.len()).max(2);
+        let min_nonzero = MIN_NONZERO_BLOCKS.min(frame.blocks.len()).max(2);
         let is_seen = |measure: usize| {
-            observations.clone().filter(|entry| entry.measures[measure] != 0.0).nth(sightings - 1).is_some()
+            observations.clone().filter(|entry| entry.measures[measure] != 0.0).nth(min_nonzero - 1).is_some()
         };
-        let is_known = |gauge: &Gauge<'_>| {
-            is_seen(gauge.sum) || (allow_rare && gauge.is_indicator && (gauge.is_total() || is_seen(gauge.count)))
+        let is_known = |estimate: &CallEstimate<'_>| {
+            is_seen(estimate.sum)
+                || (allow_rare && estimate.is_indicator && (estimate.is_total() || is_seen(estimate.count)))
         };
-        if !is_seen(0) || !gauges.iter().all(is_known) {
+        // Measure 0 is the group's row count.
+        if !is_seen(0) || !estimates.iter().all(is_known) {
             return Err(Reason::RareGroup);
         }
 
         slots.arrange(frame, groups.sample.evenness, observations.clone());
-        let mut axes: Vec<Axis> = Vec::with_capacity(gauges.len());
-        for (place, gauge) in gauges.iter().enumerate() {
-            let (earlier, later) = series.split_at_mut(place);
-            let (own, slopes) = (&mut later[0], gauge.slopes(row));
-            let of_cut: f64 = slopes.iter().map(|&(measure, slope)| groups.sampled_totals[measure][row] * slope).sum();
-            own.fill(&slots, &slopes, of_cut * frame.observed(), observations.clone());
-            for (axis, other) in axes.iter_mut().zip(earlier) {
-                axis.slopes[place] = own.remove(&slots, other);
+        let mut components: Vec<ErrorComponent> = Vec::with_capacity(estimates.len());
+        for (place, estimate) in estimates.iter().enumerate() {
+            let (earlier, later) = residuals.split_at_mut(place);
+            let own = &mut later[0];
+            let gradient = estimate.gradient(row);
+            let of_cut: f64 =
+                gradient.iter().map(|&(measure, slope)| groups.sampled_totals[measure][row] * slope).sum();
+            own.fill(&slots, &gradient, of_cut * frame.observed(), observations.clone());
+            for (component, other) in components.iter_mut().zip(earlier) {
+                component.slopes[place] = own.regress_out(&slots, other);
             }
-            // A mean rests only on the blocks that hold its rows. So may an expression, which could be a mean.
-            let counts = observations.clone().map(|entry| entry.measures[gauge.count]);
-            let blocks = match (gauge.is_total(), place) {
+            // A mean's effective sample is only the blocks that hold its rows. The same goes for an expression, which
+            // could be a mean.
+            let counts = observations.clone().map(|entry| entry.measures[estimate.count]);
+            let blocks = match (estimate.is_total(), place) {
                 (true, 0) => frame.effective_blocks(),
                 (true, _) => effective_count(observations.clone().map(|entry| entry.measures[0])),
                 (false, _) => effective_count(counts),
             };
-            let mut slopes = vec![0.0; gauges.len()];
+            let mut slopes = vec![0.0; estimates.len()];
             slopes[place] = 1.0;
-            // Each call that was taken out used up a block: of two, nothing would be left, and it would seem exact.
-            axes.push(Axis { spread: own.spread(&slots, frame, blocks - place as f64), slopes });
+            // Each regression uses up a degree of freedom. Otherwise two blocks would fit perfectly, and seem exact.
+            components.push(ErrorComponent { error: own.error(&slots, frame, blocks - place as f64), slopes });
         }
-        Ok(axes)
+        Ok(components)
     };
     let mut rows: Vec<_> = (0..groups.frames.len()).map(of_row).collect();
-    gauges.iter().enumerate().for_each(|(place, gauge)| lend_freedom(groups, gauge, place, &mut rows));
-    let is_sound = |axis: &Axis| axis.spread.freedom >= MIN_FREEDOM && axis.spread.variance.is_finite();
-    let vetted = |axes: Vec<Axis>| if axes.iter().all(is_sound) { Ok(axes) } else { Err(Reason::RareGroup) };
-    rows.into_iter().map(|row| row.and_then(vetted)).collect()
+    estimates.iter().enumerate().for_each(|(place, estimate)| pool_variances(groups, estimate, place, &mut rows));
+    let is_reliable = |component: &ErrorComponent| {
+        component.error.degrees_of_freedom >= MIN_DEGREES_OF_FREEDOM && component.error.variance.is_finite()
+    };
+    let checked = |components: Vec<ErrorComponent>| {
+        if components.iter().all(is_reliable) { Ok(components) } else { Err(Reason::RareGroup) }
+    };
+    rows.into_iter().map(|row| row.and_then(checked)).collect()
 }
 
-/// For each group, its margins. Each axis reaches `extra` standard errors further than its 95% limits.
+/// Each group's margins. Every component reaches `extra` standard errors further than its 95% limits.
 pub(super) fn margins(
     groups: &Groups<'_>,
-    gauges: &[Gauge<'_>],
-    axes: &[Result<Vec<Axis>, Reason>],
+    estimates: &[CallEstimate<'_>],
+    components: &[Result<Vec<ErrorComponent>, Reason>],
     extra: f64,
 ) -> Vec<Result<Vec<Margin>, Reason>> {
-    let typical_skew = |(place, gauge): (usize, _)| typical(gauge, axes, |axes| axes[place].spread.skew);
-    let typical: Vec<f64> = gauges.iter().enumerate().map(typical_skew).collect();
-    let has_many_groups = axes.iter().flatten().count() >= 16;
-    // A job that stops at its first narrow interval picks out the samples that underrate their variance.
-    let caution: f64 = if groups.sample.until_error.is_some() { 2.0 } else { 1.0 };
+    let typical_skew =
+        |(place, estimate): (usize, _)| typical(estimate, components, |components| components[place].error.skew);
+    let typical: Vec<f64> = estimates.iter().enumerate().map(typical_skew).collect();
+    let has_many_groups = components.iter().flatten().count() >= 16;
+    // Optional stopping: a job that stops at its first narrow interval selects samples that underestimate their
+    // variance.
+    let stopping_penalty: f64 = if groups.sample.until_error.is_some() { 2.0 } else { 1.0 };
     let scan = &groups.sample.scan;
-    // All the blocks read may agree, and yet a block be unlike them: one at the edge of a time filter, say.
-    let odd_blocks =
+    // All the blocks read may agree while an unread one differs, such as a block at the edge of a time filter.
+    let unlike_blocks =
         0.4 * scan.unread() * scan.observed() / scan.effective_blocks() + 1.0 / f64::from(scan.whole.blocks);
 
-    let of_row = |(row, axes): (usize, &Result<Vec<Axis>, Reason>)| {
-        let axes = axes.as_ref().map_err(|reason| *reason)?;
-        let mut margins = Vec::with_capacity(2 * gauges.len() + 1);
-        for (place, (gauge, axis)) in gauges.iter().zip(axes).enumerate() {
-            let is_blind = gauge.is_blind();
-            let spread = Spread { freedom: (axis.spread.freedom / caution).max(MIN_FREEDOM), ..axis.spread };
-            let (down, up) = limits(spread, typical[place], if is_blind { caution.powi(2) } else { 0.0 }, extra);
-            let (peaks_down, peaks_up) = gauge.unseen_peaks(row);
-            if (is_blind && has_many_groups && typical[place].abs() > MAX_BLIND_SKEW)
-                || peaks_down.max(peaks_up) > gauge.value(row).abs().max(down + up)
+    let of_row = |(row, components): (usize, &Result<Vec<ErrorComponent>, Reason>)| {
+        let components = components.as_ref().map_err(|reason| *reason)?;
+        let mut margins = Vec::with_capacity(2 * estimates.len() + 1);
+        for (place, (estimate, component)) in estimates.iter().zip(components).enumerate() {
+            let is_unbounded = estimate.is_unbounded();
+            let error = SamplingError {
+                degrees_of_freedom: (component.error.degrees_of_freedom / stopping_penalty).max(MIN_DEGREES_OF_FREEDOM),
+                ..component.error
+            };
+            let (down, up) =
+                limits(error, typical[place], if is_unbounded { stopping_penalty.powi(2) } else { 0.0 }, extra);
+            let (tails_down, tails_up) = estimate.unseen_tails(row);
+            if (is_unbounded && has_many_groups && typical[place].abs() > MAX_UNBOUNDED_SKEW)
+                || tails_down.max(tails_up) > estimate.value(row).abs().max(down + up)
             {
                 return Err(Reason::HeavyTail);
             }
-            margins.push(Margin::along(axis.slopes.iter().copied(), down, up));
-            let alone = (0..gauges.len()).map(|other| f64::from(other == place));
-            let rows = gauge.unseen_rows(row).hypot(gauge.unseen_incidents(row));
-            margins.push(Margin::along(alone, rows.hypot(peaks_down), rows.hypot(peaks_up)));
+            // Two margins for each call: its sampling error, which also moves the calls correlated with it, and the
+            // allowance for what the sample has missed, which moves this call alone.
+            margins.push(Margin::along(component.slopes.iter().copied(), down, up));
+            let alone = (0..estimates.len()).map(|other| f64::from(other == place));
+            let rows = estimate.unseen_rows(row).hypot(estimate.unseen_anomalies(row));
+            margins.push(Margin::along(alone, rows.hypot(tails_down), rows.hypot(tails_up)));
         }
-        let thickness = odd_blocks.hypot(2.0 * groups.frames[row].doubt());
-        let totals = gauges.iter().map(|gauge| if gauge.is_total() { gauge.value(row) } else { 0.0 });
-        margins.push(Margin::along(totals, thickness, thickness));
-        Ok(if gauges.len() == 1 { vec![Margin::joined(&margins)] } else { margins })
+        // The last margin is the error of the expansion factor, which moves all totals in proportion.
+        let scale_error = unlike_blocks.hypot(2.0 * groups.frames[row].scale_error());
+        let totals = estimates.iter().map(|estimate| if estimate.is_total() { estimate.value(row) } else { 0.0 });
+        margins.push(Margin::along(totals, scale_error, scale_error));
+        Ok(if estimates.len() == 1 { vec![Margin::joined(&margins)] } else { margins })
     };
-    axes.iter().enumerate().map(of_row).collect()
+    components.iter().enumerate().map(of_row).collect()
 }
 
-/// Whether a few blocks decide some call, and the index cannot say what the unread ones hold. Its intervals may pass
-/// the gate on the whole, but the narrow ones, at which a job would stop, are those that have missed a huge value.
-pub(super) fn has_unbounded_tail(gauges: &[Gauge<'_>], axes: &[Result<Vec<Axis>, Reason>]) -> bool {
-    gauges.iter().enumerate().any(|(place, gauge)| {
-        gauge.is_blind() && typical(gauge, axes, |axes| axes[place].spread.skew_so_far).abs() > MAX_BLIND_SKEW_TO_STOP
+/// Whether a few blocks dominate some call whose argument has no known bounds. Its intervals may have the right
+/// coverage overall, but the narrow ones, at which a job would stop, are those that have missed a huge value.
+pub(super) fn has_unbounded_tail(
+    estimates: &[CallEstimate<'_>],
+    components: &[Result<Vec<ErrorComponent>, Reason>],
+) -> bool {
+    estimates.iter().enumerate().any(|(place, estimate)| {
+        estimate.is_unbounded()
+            && typical(estimate, components, |components| components[place].error.skew_so_far).abs()
+                > MAX_UNBOUNDED_SKEW_TO_STOP
     })
 }
 
 impl Margin {
     fn along(slopes: impl Iterator<Item = f64>, down: f64, up: f64) -> Margin {
-        let (down, up) = slopes.map(|slope| (coarse(-down * slope), coarse(up * slope))).unzip();
+        let (down, up) = slopes.map(|slope| (round_to_16_bits(-down * slope), round_to_16_bits(up * slope))).unzip();
         Margin { down, up }
     }
 
-    /// One margin for all those of a single call, so that the steps of `round(x)` are met where they really are.
+    /// Joins a single call's margins into one, so that a step function such as `round(x)` is evaluated at the true
+    /// limits.
     fn joined(margins: &[Margin]) -> Margin {
         let moves = || margins.iter().flat_map(|margin| [margin.down[0], margin.up[0]]);
         let length = |sign: f64| moves().map(|by| (by * sign).max(0.0).powi(2)).sum::<f64>().sqrt();
@@ -164,65 +198,86 @@ impl Margin {
     }
 }
 
-/// To 16 significant bits. After a shuffle, a block's observation is added up from pieces in the order of their
-/// arrival, so its last bits are chance. They must not make two answers of one cut.
-fn coarse(length: f64) -> f64 {
+/// Rounds to 16 significant bits. After a shuffle, a block's observation is summed from pieces in their order of
+/// arrival, so its last bits vary. They must not give one cut two different answers.
+fn round_to_16_bits(length: f64) -> f64 {
     const DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - 16;
     let rounded = length.to_bits().saturating_add(1 << (DROPPED_BITS - 1)) >> DROPPED_BITS << DROPPED_BITS;
     if length.is_finite() { f64::from_bits(rounded) } else { length }
 }
 
 /// How far below and above an estimate its 95% limits lie.
-fn limits(spread: Spread, typical_skew: f64, blindness: f64, extra: f64) -> (f64, f64) {
-    let error = spread.variance.sqrt();
-    let skew = if spread.skew.abs() > typical_skew.abs() { spread.skew } else { typical_skew };
-    let short = student(spread.freedom) + extra;
-    let blind = blindness * (BLIND_SKEW_WIDENING.0 + BLIND_SKEW_WIDENING.1 * typical_skew.abs()) * typical_skew.abs();
-    let long = short + OWN_SKEW_WIDENING * skew.abs() + TYPICAL_SKEW_WIDENING * typical_skew.powi(2) + blind;
-    if skew < 0.0 { (long * error, short * error) } else { (short * error, long * error) }
+fn limits(error: SamplingError, typical_skew: f64, unbounded_factor: f64, extra: f64) -> (f64, f64) {
+    let standard_error = error.variance.sqrt();
+    let skew = if error.skew.abs() > typical_skew.abs() { error.skew } else { typical_skew };
+    let short = student_t_quantile(error.degrees_of_freedom) + extra;
+    let for_unbounded = unbounded_factor
+        * (UNBOUNDED_SKEW_WIDENING + UNBOUNDED_SQUARED_SKEW_WIDENING * typical_skew.abs())
+        * typical_skew.abs();
+    let long = short + OWN_SKEW_WIDENING * skew.abs() + TYPICAL_SKEW_WIDENING * typical_skew.powi(2) + for_unbounded;
+    if skew < 0.0 {
+        (long * standard_error, short * standard_error)
+    } else {
+        (short * standard_error, long * standard_error)
+    }
 }
 
-/// The mean of a skew over the groups. Larger groups count for more, up to a point, so that one outlier cannot widen them all.
-fn typical(gauge: &Gauge<'_>, rows: &[Result<Vec<Axis>, Reason>], skew_of: impl Fn(&[Axis]) -> f64) -> f64 {
-    let known = || rows.iter().enumerate().filter_map(|(row, axes)| Some((gauge.rows(row), axes.as_ref().ok()?)));
+/// The mean of a skew over the groups, weighted by their rows. Weights are capped so that one outlier cannot widen
+/// every interval.
+fn typical(
+    estimate: &CallEstimate<'_>,
+    rows: &[Result<Vec<ErrorComponent>, Reason>],
+    skew_of: impl Fn(&[ErrorComponent]) -> f64,
+) -> f64 {
+    let known = || {
+        rows.iter().enumerate().filter_map(|(row, components)| Some((estimate.rows(row), components.as_ref().ok()?)))
+    };
     let most = known().map(|(rows, _)| rows).sum::<f64>() / 50.0;
     let weight: f64 = known().map(|(rows, _)| rows.min(most)).sum();
-    let skew: f64 = known().map(|(rows, axes)| rows.min(most) * skew_of(axes)).sum();
+    let skew: f64 = known().map(|(rows, components)| rows.min(most) * skew_of(components)).sum();
     if weight > 0.0 { skew / weight } else { 0.0 }
 }
 
-/// A stratum of three blocks says little about its own variance, but thirty such strata say a lot together.
-fn lend_freedom(groups: &Groups<'_>, gauge: &Gauge<'_>, place: usize, rows: &mut [Result<Vec<Axis>, Reason>]) {
-    let is_small = |frame: &Frame| frame.blocks.len() < MIN_BLOCKS && !frame.is_complete;
-    let mut borrowers: Vec<(f64, &mut Spread)> = Vec::new();
-    for (row, axes) in rows.iter_mut().enumerate().filter(|(row, _)| is_small(groups.frames[*row])) {
-        let (Ok(axes), unit) = (axes, gauge.unit_variance(row)) else { continue };
-        let spread = &mut axes[place].spread;
-        if spread.freedom >= 0.5 && (spread.variance / unit).is_finite() {
-            borrowers.push((unit, spread));
+/// Shrinks the variances of groups in small frames toward their pooled value, as in a moderated t statistic. A stratum
+/// of three blocks says little about its own variance, but thirty such strata say a lot together.
+fn pool_variances(
+    groups: &Groups<'_>,
+    estimate: &CallEstimate<'_>,
+    place: usize,
+    rows: &mut [Result<Vec<ErrorComponent>, Reason>],
+) {
+    let is_small = |frame: &SamplingFrame| frame.blocks.len() < MIN_BLOCKS_FOR_INTERVALS && !frame.is_complete;
+    let mut pooled: Vec<(f64, &mut SamplingError)> = Vec::new();
+    for (row, components) in rows.iter_mut().enumerate().filter(|(row, _)| is_small(groups.frames[*row])) {
+        let (Ok(components), unit) = (components, estimate.unit_variance(row)) else { continue };
+        let error = &mut components[place].error;
+        if error.degrees_of_freedom >= 0.5 && (error.variance / unit).is_finite() {
+            pooled.push((unit, error));
         }
     }
-    let freedom: f64 = borrowers.iter().map(|(_, spread)| spread.freedom).sum();
-    if freedom < 4.0 * BORROWED_FREEDOM {
+    let degrees_of_freedom: f64 = pooled.iter().map(|(_, error)| error.degrees_of_freedom).sum();
+    if degrees_of_freedom < 4.0 * PRIOR_DEGREES_OF_FREEDOM {
         return;
     }
-    let typical = borrowers.iter().map(|(unit, spread)| spread.freedom * spread.variance / unit).sum::<f64>() / freedom;
-    for (unit, spread) in borrowers {
-        let freedom = spread.freedom + BORROWED_FREEDOM;
-        spread.variance = (spread.freedom * spread.variance + BORROWED_FREEDOM * typical * unit) / freedom;
-        spread.freedom = freedom;
+    let typical = pooled.iter().map(|(unit, error)| error.degrees_of_freedom * error.variance / unit).sum::<f64>()
+        / degrees_of_freedom;
+    for (unit, error) in pooled {
+        let degrees_of_freedom = error.degrees_of_freedom + PRIOR_DEGREES_OF_FREEDOM;
+        error.variance = (error.degrees_of_freedom * error.variance + PRIOR_DEGREES_OF_FREEDOM * typical * unit)
+            / degrees_of_freedom;
+        error.degrees_of_freedom = degrees_of_freedom;
     }
 }
 
-/// How many equal weights would tell as much as these.
+/// Kish's effective sample size for these weights.
 fn effective_count(weights: impl Iterator<Item = f64>) -> f64 {
     let (sum, squares) = weights.fold((0.0, 0.0), |(sum, squares), weight| (sum + weight, squares + weight * weight));
     sum * sum / squares
 }
 
 /// The 97.5th percentile of Student's t, by Fisher's series: within 1% from two degrees of freedom up.
-fn student(freedom: f64) -> f64 {
-    [1.5895, 2.5558, 2.8225, 2.3723, 1.96].into_iter().fold(0.0, |sum, term| sum / freedom + term)
+fn student_t_quantile(degrees_of_freedom: f64) -> f64 {
+    [1.5895, 2.5558, 2.8225, 2.3723, 1.96].into_iter().fold(0.0, |sum, term| sum / degrees_of_freedom + term)
 }
 
 #[cfg(test)]
@@ -240,8 +295,8 @@ mod tests {
 
     #[test]
     fn student_agrees_with_the_tables() {
-        for (freedom, expected) in [(2.0, 4.303), (3.0, 3.182), (10.0, 2.228), (1000.0, 1.962)] {
-            assert!((super::student(freedom) / expected - 1.0).abs() < 0.01);
+        for (degrees_of_freedom, expected) in [(2.0, 4.303), (3.0, 3.182), (10.0, 2.228), (1000.0, 1.962)] {
+            assert!((super::student_t_quantile(degrees_of_freedom) / expected - 1.0).abs() < 0.01);
         }
     }
 }

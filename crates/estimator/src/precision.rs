@@ -1,54 +1,61 @@
 //! Whether an estimate is good enough to act on, or to stop at.
 //!
-//! Each row is graded where its intervals are made. The verdict needs the rows of every partition, because a group
-//! matters only if it has 0.1% of all the rows.
+//! Each row is graded on the partition that computes its intervals. The verdict needs the grades of every partition,
+//! because a group counts only if it has 0.1% of all the rows.
 
 use arrow::array::UInt64Array;
 
-use super::gauge::Groups;
-use super::intervals::{Cell, OutputColumn};
+use super::cell::{Cell, OutputColumn};
+use super::linearisation::Groups;
 use super::reason::Reason;
 use firstlight_compute::Precision;
 
-/// A group matters if it has this share of the rows.
-pub(super) const MATTERS: f64 = 0.001;
+/// A group counts toward the verdict if it has this share of the rows.
+pub(super) const MIN_GROUP_SHARE: f64 = 0.001;
 /// An estimate is usable once all but a tenth of its cells are within 5%, both in their intervals and in truth.
 const USABLE_ERROR: f64 = 0.05;
+/// The share of cells that may be outside [`USABLE_ERROR`] in a usable estimate.
 const BAD_SHARE: f64 = 0.1;
-/// A cell whose interval is only just narrow enough may still be off by more. One this narrow is, once in a thousand.
+/// A cell whose interval is only just narrow enough may still be off by more than [`USABLE_ERROR`]. For a cell this
+/// narrow, that happens once in a thousand.
 const SURE_ERROR: f64 = 0.6 * USABLE_ERROR;
-/// The share of the cells between the two that are allowed for being off. One in twenty is, at worst, but they tend to
-/// be off together. And a job that is settled too soon waits behind all the others, where one settled late costs a few blocks.
+/// The share of the cells between the two widths that are assumed to be off. At worst one in twenty is, but their
+/// errors are correlated. The costs also differ: a job called usable too soon waits behind all the others, while one
+/// called usable late only reads a few more blocks first.
 const UNSURE_RISK: f64 = 0.15;
-/// To stop at the first narrow interval favours samples that underrate their variance. That fades with more blocks.
-const MIN_BLOCKS: u32 = 32;
+/// Stopping at the first narrow interval (optional stopping) favours samples that underestimate their variance. The
+/// effect is small from this many blocks on.
+const MIN_BLOCKS_FOR_USABLE: u32 = 32;
 
-/// How good the rows with these grades are. In a `top_k` answer every row matters, however small its group.
+/// The precision of an answer whose rows have these grades. In a `top_k` answer every row counts, however small its
+/// group.
 pub fn precision(grades: &UInt64Array, top_k: bool) -> Precision {
     let mut grades: Vec<Grade> = grades.values().iter().map(|&bits| Grade::from(bits)).collect();
     if grades.is_empty() {
         return Precision::Imprecise;
     }
+    // More reading will never give this query an interval, so there is nothing to wait for.
     if grades.iter().all(|grade| !grade.can_have_intervals) {
         return Precision::Usable;
     }
-    let least = MATTERS * grades.iter().map(|grade| f64::from(grade.rows)).sum::<f64>();
-    if !top_k && grades.iter().any(|grade| f64::from(grade.rows) >= least) {
-        grades.retain(|grade| f64::from(grade.rows) >= least);
+    let min_rows = MIN_GROUP_SHARE * grades.iter().map(|grade| f64::from(grade.rows)).sum::<f64>();
+    if !top_k && grades.iter().any(|grade| f64::from(grade.rows) >= min_rows) {
+        grades.retain(|grade| f64::from(grade.rows) >= min_rows);
     }
-    if grades.iter().any(|grade| !grade.is_established) || grades.iter().all(|grade| grade.cells == 0) {
+    if grades.iter().any(|grade| !grade.is_group_set_stable) || grades.iter().all(|grade| grade.cells == 0) {
         return Precision::Imprecise;
     }
     if grades.iter().all(|grade| grade.is_sufficient) {
         return Precision::Sufficient;
     }
-    let is_settled_by = |weight: fn(&Grade) -> f64| {
+    let is_usable_by = |weight: fn(&Grade) -> f64| {
         let total = |cells: fn(&Grade) -> u8| grades.iter().map(|it| weight(it) * f64::from(cells(it))).sum::<f64>();
         let (all, narrow, sure) = (total(|it| it.cells), total(|it| it.narrow_cells), total(|it| it.sure_cells));
         let largest_unsure = grades.iter().filter(|it| it.sure_cells < it.narrow_cells).map(weight).fold(0.0, f64::max);
         (all - narrow) + (UNSURE_RISK * (narrow - sure)).max(largest_unsure) <= BAD_SHARE * all
     };
-    if is_settled_by(|_| 1.0) && is_settled_by(|grade| grade.rows.into()) {
+    // The test must pass both by the number of cells and weighted by the groups' rows.
+    if is_usable_by(|_| 1.0) && is_usable_by(|grade| grade.rows.into()) {
         Precision::Usable
     } else {
         Precision::Imprecise
@@ -60,27 +67,30 @@ pub(super) fn is_rate(name: &str) -> bool {
     name.ends_with("_rate")
 }
 
-/// How good one row is.
+/// The precision of one row. It is packed into a `u64` to travel with the row in a partial result.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Grade {
-    /// The estimated rows of its group.
+    /// The estimated number of input rows in the row's group.
     rows: f32,
-    /// Its cells that have an interval, or will.
+    /// How many of its decisive cells have an interval, or will have one.
     cells: u8,
+    /// How many of those are within [`USABLE_ERROR`].
     narrow_cells: u8,
+    /// How many are within [`SURE_ERROR`].
     sure_cells: u8,
+    /// Whether every cell meets the job's `until_error`.
     is_sufficient: bool,
     can_have_intervals: bool,
-    /// Enough has been read that no group of its size is likely to be missing.
-    is_established: bool,
+    /// Whether enough has been read that no group of this size is likely to be missing.
+    is_group_set_stable: bool,
 }
 
 impl Grade {
     pub(super) fn new(groups: Option<&Groups<'_>>, row: usize) -> Grade {
-        // A group that has been met just once suggests others that have not been met at all.
-        let is_established = groups.is_some_and(|groups| {
-            groups.sample.scan.read.blocks >= MIN_BLOCKS
-                && groups.sample.largest_unread_stratum < MATTERS
+        // A group seen in just one block suggests others that have not been seen at all (the Good-Turing argument).
+        let is_group_set_stable = groups.is_some_and(|groups| {
+            groups.sample.scan.read.blocks >= MIN_BLOCKS_FOR_USABLE
+                && groups.sample.largest_unread_stratum < MIN_GROUP_SHARE
                 && (groups.observations.of(row).len() > 1 || groups.frames[row].is_complete)
         });
         let rows = groups.map_or(0.0, |groups| groups.totals[0][row] * groups.frames[row].scale()) as f32;
@@ -91,17 +101,19 @@ impl Grade {
             sure_cells: 0,
             is_sufficient: true,
             can_have_intervals: false,
-            is_established,
+            is_group_set_stable,
         }
     }
 
+    /// Counts one of the row's cells.
     pub(super) fn add(&mut self, output: &OutputColumn<'_>, cell: &Result<Cell, Reason>, until_error: Option<f64>) {
-        self.can_have_intervals |= !cell.is_err_and(Reason::is_lasting);
-        if cell.is_err_and(|reason| reason.is_lasting() || reason == Reason::NoValue) {
+        self.can_have_intervals |= !cell.is_err_and(Reason::is_permanent);
+        if cell.is_err_and(|reason| reason.is_permanent() || reason == Reason::NoValue) {
             return;
         }
-        let is_within =
-            |error: f64| cell.is_ok_and(|cell| (cell.high - cell.low) / 2.0 <= error * size(output.name, cell.value));
+        let is_within = |error: f64| {
+            cell.is_ok_and(|cell| (cell.high - cell.low) / 2.0 <= error * error_scale(output.name, cell.value))
+        };
         self.is_sufficient &= until_error.is_some_and(is_within) && cell.is_ok_and(|cell| cell.may_stop);
         if output.is_decisive && self.cells < u8::MAX {
             self.cells += 1;
@@ -111,8 +123,9 @@ impl Grade {
     }
 }
 
-/// What an error is a share of. For a rate that is its standard deviation, so 5% is 1.1 points at a rate of 5%.
-fn size(name: &str, value: f64) -> f64 {
+/// The denominator of a relative error. For a rate it is the Bernoulli standard deviation, so 5% is 1.1 points at a
+/// rate of 5%.
+fn error_scale(name: &str, value: f64) -> f64 {
     if is_rate(name) && (0.0..=1.0).contains(&value) { (value * (1.0 - value)).sqrt().max(0.02) } else { value.abs() }
 }
 
@@ -121,7 +134,7 @@ impl From<Grade> for u64 {
         let [a, b, c, d] = grade.rows.to_le_bytes();
         let flags = u8::from(grade.is_sufficient)
             | u8::from(grade.can_have_intervals) << 1
-            | u8::from(grade.is_established) << 2;
+            | u8::from(grade.is_group_set_stable) << 2;
         u64::from_le_bytes([a, b, c, d, grade.cells, grade.narrow_cells, grade.sure_cells, flags])
     }
 }
@@ -136,7 +149,7 @@ impl From<u64> for Grade {
             sure_cells,
             is_sufficient: flags & 1 != 0,
             can_have_intervals: flags & 2 != 0,
-            is_established: flags & 4 != 0,
+            is_group_set_stable: flags & 4 != 0,
         }
     }
 }

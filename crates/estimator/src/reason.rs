@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use firstlight_compute::aggregate::Function;
 
-/// Why a cell has no interval, as a sentence for an analyst. Of several reasons in one column, show the least.
+/// Why a cell has no interval, as a sentence for an analyst. If several apply to a column, the first in this order is
+/// shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's sentence says it all")]
 pub enum Reason {
@@ -35,7 +36,7 @@ pub enum Reason {
 }
 
 impl Reason {
-    /// For a function that does not follow from additive measures.
+    /// The reason why a function can never have an interval, if it is not a function of additive measures.
     pub(super) fn of(function: Function) -> Option<Reason> {
         match function {
             Function::Count | Function::Sum | Function::Mean | Function::Variance { .. } => None,
@@ -49,7 +50,7 @@ impl Reason {
     }
 
     /// Whether no amount of reading, short of all, will give an interval.
-    pub(super) fn is_lasting(self) -> bool {
+    pub(super) fn is_permanent(self) -> bool {
         self <= Reason::NotANumber
     }
 }

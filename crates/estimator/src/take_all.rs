@@ -1,8 +1,9 @@
 //! The take-all stratum: the blocks with the most extreme statistics, which are read early and never scaled up.
 //!
-//! Three blocks in two thousand whose values are a hundred times too large hold an eighth of a sum. A sample that misses
-//! them looks tame and is far too low, and one that holds them is far too high. But the index shows where they are. So,
-//! as in a business survey that visits every large firm, they are all read, and only the other blocks are sampled.
+//! Three blocks in two thousand whose values are a hundred times too large hold an eighth of a sum. A sample that
+//! misses them has a small variance and is far too low, and one that holds them is far too high. The block statistics
+//! show where they are. So, as in a business survey that visits every large firm, all of them are read, and only the
+//! other blocks are sampled.
 //!
 //! Invariant: the blocks are chosen from the index alone, before anything is read. A poor choice costs some reading,
 //! and biases nothing.
@@ -13,32 +14,35 @@ use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use firstlight_model::BlockId;
 
-use super::clue::{BlockStatistics, Role};
-use super::numbers::{failure, to_floats};
+use super::block_statistics::{BlockStatistics, Role};
+use super::floats::{failure, to_floats};
 use firstlight_compute::Result;
 
-/// A block is extreme if one of its bounds lies this many usual ranges beyond the median of that bound.
+/// A block is extreme if one of its bounds lies this many typical ranges beyond the median of that bound.
 const MIN_SCORE: f64 = 3.0;
 /// A heavy tail has no natural end, so only this many of its blocks are taken.
 const MAX_TAIL_BLOCKS: usize = 32;
-/// More are taken, up to this many, if that reaches a gap in the scores: the blocks above it are a kind of their own.
+/// More are taken, up to this many, if that reaches a gap in the scores: the blocks above a gap are a separate
+/// population.
 const MAX_BLOCKS: usize = 128;
 /// A gap is where one score is this many times the next.
 const GAP_RATIO: f64 = 2.0;
 /// At most one block in this many is taken, or a small table would give no interval until most of it had been read.
 const MIN_BLOCKS_PER_TAKEN: usize = 8;
-/// What is usual is judged from about this many evenly spaced blocks.
-const USUAL_BLOCKS: usize = 1024;
+/// The quartiles are computed from about this many evenly spaced blocks.
+const QUARTILE_BLOCKS: usize = 1024;
 
 /// Those of the `needed` blocks that are extreme in an aggregate's argument, or in a column that it depends on. Sorted.
-pub(super) fn extreme_blocks(clues: &BlockStatistics, needed: &[BlockId]) -> Vec<BlockId> {
+pub(super) fn extreme_blocks(statistics: &BlockStatistics, needed: &[BlockId]) -> Vec<BlockId> {
     let places = UInt32Array::from(needed.to_vec());
     let of_needed = |bounds: &ArrayRef| take(bounds, &places, None).map_err(failure);
-    let columns = clues.inputs.iter().map(|input| Ok([of_needed(&input.bounds[0])?, of_needed(&input.bounds[1])?]));
-    let arguments = clues.expressions.iter().filter(|clue| matches!(clue.role, Role::Argument(_)));
-    let arguments = arguments.map(|clue| Ok([clue.probe(needed, &[0.0])?, clue.probe(needed, &[1.0])?]));
+    let columns =
+        statistics.inputs.iter().map(|input| Ok([of_needed(&input.bounds[0])?, of_needed(&input.bounds[1])?]));
+    let arguments = statistics.expressions.iter().filter(|expression| matches!(expression.role, Role::Argument(_)));
+    let arguments =
+        arguments.map(|expression| Ok([expression.probe(needed, &[0.0])?, expression.probe(needed, &[1.0])?]));
 
-    // An expression may fail on bounds and still be right for every row, so one that fails is passed over.
+    // An expression may fail on bounds and still be valid for every row, so one that fails is skipped.
     let scored = columns.chain(arguments).flat_map(|bounds: Result<_>| scores(&bounds?, needed)).flatten();
     let mut highest = BTreeMap::<BlockId, f64>::new();
     for (block, score) in scored {
@@ -47,6 +51,7 @@ pub(super) fn extreme_blocks(clues: &BlockStatistics, needed: &[BlockId]) -> Vec
     let mut ranked = Vec::from_iter(highest);
     ranked.sort_by(|a, b| b.1.total_cmp(&a.1));
 
+    // Take the blocks above the last gap within the limit, or else the head of the tail.
     let score_at = |place: usize| ranked.get(place).map_or(MIN_SCORE, |&(_, score)| score);
     let most = ranked.len().min(MAX_BLOCKS).min(needed.len() / MIN_BLOCKS_PER_TAKEN);
     let down_to_gap = (1..=most).rfind(|&count| score_at(count - 1) >= GAP_RATIO * score_at(count)).unwrap_or(0);
@@ -59,7 +64,7 @@ pub(super) fn extreme_blocks(clues: &BlockStatistics, needed: &[BlockId]) -> Vec
 /// The extreme ones among `blocks`, with their scores, given the value at each one's two bounds.
 fn scores(bounds: &[ArrayRef; 2], blocks: &[BlockId]) -> Result<Vec<(BlockId, f64)>> {
     let (one, other) = (to_floats(&bounds[0])?, to_floats(&bounds[1])?);
-    // An expression may turn a column's order round, and is NULL at a bound that the query filters out.
+    // An expression may reverse a column's order, and is NULL at a bound that the query filters out.
     let ranges = || {
         one.iter().zip(&other).zip(blocks).filter_map(|((one, other), &block)| {
             let (one, other) = (one.or(other)?, other.or(one)?);
@@ -67,13 +72,13 @@ fn scores(bounds: &[ArrayRef; 2], blocks: &[BlockId]) -> Result<Vec<(BlockId, f6
         })
     };
     let (lows, highs): (Vec<f64>, Vec<f64>) =
-        ranges().step_by(blocks.len().div_ceil(USUAL_BLOCKS).max(1)).map(|(_, low, high)| (low, high)).unzip();
+        ranges().step_by(blocks.len().div_ceil(QUARTILE_BLOCKS).max(1)).map(|(_, low, high)| (low, high)).unzip();
     let (Some(lows), Some(highs)) = (quartiles(lows), quartiles(highs)) else { return Ok(Vec::new()) };
 
     // Quartiles, so that the range also covers the drift of a column that the table is sorted by. Where nearly every
     // block is constant the range is zero, and the value's own size stands in for it.
-    let usual_range = [highs[2] - lows[0], highs[1].abs(), f64::MIN_POSITIVE].into_iter().find(|&range| range > 0.0);
-    let score = |low: f64, high: f64| Some((high - highs[1]).max(lows[1] - low) / usual_range?);
+    let typical_range = [highs[2] - lows[0], highs[1].abs(), f64::MIN_POSITIVE].into_iter().find(|&range| range > 0.0);
+    let score = |low: f64, high: f64| Some((high - highs[1]).max(lows[1] - low) / typical_range?);
     let scored = ranges().filter_map(|(block, low, high)| Some((block, score(low, high)?)));
     Ok(scored.filter(|&(_, score)| score > MIN_SCORE).collect())
 }

@@ -1,17 +1,17 @@
-//! Single answers: what is scaled, what is refused, and when a job may stop.
+//! Tests of single answers: what is scaled, what gets no interval, and when a job may stop.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, TimestampSecondArray};
 
-use super::log::{Dice, Row, log};
-use super::query::{COUNT, JOB, Job, LATE_RATE, MAX, MEAN, Query, SUM, day_clue, formula, plain};
+use super::log::{Rng, Row, log};
+use super::query::{COUNT, JOB, Job, LATE_RATE, MAX, MEAN, Query, SUM, day_bounds, formula, plain};
 use crate::strata::Strata;
 use crate::{Reason, precision};
 use firstlight_compute::Precision;
 
 fn steady() -> Query {
-    Query::new(log(&[1000; 300], 1, |dice, _| Some(dice.row(4))), false)
+    Query::new(log(&[1000; 300], 1, |rng, _| Some(rng.row(4))), false)
 }
 
 #[test]
@@ -39,26 +39,26 @@ fn a_missing_interval_has_its_reason() {
     assert_eq!(reason(32, formula("pole", &[MEAN], |calls| 1.0 / (calls[0] - 10.0))), Some(Reason::Erratic));
     assert_eq!(reason(32, formula("nan", &[MEAN], |calls| (-calls[0]).sqrt())), Some(Reason::NoValue));
 
-    let lone = Query::new(log(&[10; 300], 1, |dice, at| Some(Row { key: (at * 300.0) as i64, ..dice.row(1) })), false);
+    let lone = Query::new(log(&[10; 300], 1, |rng, at| Some(Row { key: (at * 300.0) as i64, ..rng.row(1) })), false);
     assert_eq!(lone.estimate(JOB, 64, &[plain("n", COUNT)], None).1.columns[0].reason, Some(Reason::RareGroup));
-    let wild = |groups| {
-        Query::new(log(&[100; 300], 1, |dice, _| Some(Row { amount: dice.pareto(0.5), ..dice.row(groups) })), false)
+    let heavy_tailed = |groups| {
+        Query::new(log(&[100; 300], 1, |rng, _| Some(Row { amount: rng.pareto(0.5), ..rng.row(groups) })), false)
     };
     let sum = [plain("sum", SUM)];
     // The extreme blocks hold nearly all of such a sum, so it can be bounded once they are in.
-    let few = wild(4);
+    let few = heavy_tailed(4);
     let [before, after] = [47, 48].map(|chunks| few.estimate(JOB, chunks, &sum, None).1.columns.remove(0));
     assert_eq!([before.reason, after.reason], [Some(Reason::ExtremeBlocks), None]);
     for (row, exact) in few.exact(&sum).values[0].iter().enumerate() {
         assert!((after.low.value(row)..=after.high.value(row)).contains(exact));
     }
-    let blind = wild(16).estimate(Job { has_clues: false, ..JOB }, 48, &sum, None).1;
-    assert_eq!(blind.columns[0].reason, Some(Reason::HeavyTail));
+    let unbounded = heavy_tailed(16).estimate(Job { has_statistics: false, ..JOB }, 48, &sum, None).1;
+    assert_eq!(unbounded.columns[0].reason, Some(Reason::HeavyTail));
 }
 
 #[test]
 fn a_rate_that_has_only_been_zero_is_not_certain() {
-    let query = Query::new(log(&[100; 300], 1, |dice, _| Some(Row { is_late: false, ..dice.row(1) })), false);
+    let query = Query::new(log(&[100; 300], 1, |rng, _| Some(Row { is_late: false, ..rng.row(1) })), false);
     let column = query.estimate(JOB, 100, &[plain("late_rate", LATE_RATE)], None).1.columns.remove(0);
     assert_eq!(column.low.value(0), 0.0);
     assert!((2.0..4.0).contains(&(column.high.value(0) * 10_000.0)), "about three in the rows read");
@@ -66,20 +66,20 @@ fn a_rate_that_has_only_been_zero_is_not_certain() {
 
 #[test]
 fn an_outlier_among_the_unobserved_blocks_widens_the_interval() {
-    let job = Job { observed_ranks: 32, has_clues: false, ..JOB };
-    let whale = |dice: &mut Dice, at| Some(Row { amount: if at == 0.5 { 1e5 } else { 1.0 }, ..dice.row(1) });
-    let (query, outputs) = (Query::new(log(&[100; 300], 1, whale), false), [plain("sum", SUM)]);
+    let job = Job { observed_ranks: 32, has_statistics: false, ..JOB };
+    let outlier = |rng: &mut Rng, at| Some(Row { amount: if at == 0.5 { 1e5 } else { 1.0 }, ..rng.row(1) });
+    let (query, outputs) = (Query::new(log(&[100; 300], 1, outlier), false), [plain("sum", SUM)]);
     let answers = (0..20).map(|seed| query.estimate(Job { seed, ..job }, 150, &outputs, None));
-    let with_whale: Vec<_> = answers.filter(|(shown, _)| shown.values[0][0] > 1e5).collect();
-    assert!(with_whale.len() >= 5);
-    for (_, intervals) in with_whale {
+    let with_outlier: Vec<_> = answers.filter(|(shown, _)| shown.values[0][0] > 1e5).collect();
+    assert!(with_outlier.len() >= 5);
+    for (_, intervals) in with_outlier {
         assert!(intervals.columns[0].low.value(0) < 150_000.0, "the estimate is 230,000, and the truth 130,000");
     }
 }
 
 #[test]
-fn a_sliver_of_a_day_is_read_at_once_and_is_then_exact() {
-    let mut blocks = log(&[500; 1200], 1, |dice, _| Some(dice.row(1)));
+fn a_day_of_one_block_is_read_at_once_and_is_then_exact() {
+    let mut blocks = log(&[500; 1200], 1, |rng, _| Some(rng.row(1)));
     blocks.truncate(20 * 40 + 1);
     let (query, outputs) = (Query::new(blocks, true), [plain("mean", MEAN)]);
     let exact = query.exact(&outputs);
@@ -92,14 +92,14 @@ fn a_sliver_of_a_day_is_read_at_once_and_is_then_exact() {
 }
 
 #[test]
-fn two_million_blocks_are_shared_out_among_their_days() {
+fn two_million_blocks_are_apportioned_to_their_days() {
     // Blocks of one row, each lasting two seconds, of which every 43,200th straddles midnight.
     let times =
         |offset: i64| Arc::new(TimestampSecondArray::from_iter_values((0..2_000_000).map(|it| 2 * it + offset)));
     let needed = Vec::from_iter(0..2_000_000);
-    let strata = Strata::new(&[day_clue(times(1), times(2))], &needed, &|_| 1).unwrap().unwrap();
-    assert_eq!(strata.extents().len(), 47);
-    assert_eq!(strata.extents().iter().filter(|day| (day.weight - 43_200.0).abs() < 1e-6).count(), 45);
+    let strata = Strata::new(&[day_bounds(times(1), times(2))], &needed, &|_| 1).unwrap().unwrap();
+    assert_eq!(strata.block_totals().len(), 47);
+    assert_eq!(strata.block_totals().iter().filter(|day| (day.weight - 43_200.0).abs() < 1e-6).count(), 45);
     assert_eq!([43_198, 43_199, 43_200].map(|block| strata.shares_of(block, 1).count()), [1, 2, 1]);
 }
 

@@ -1,12 +1,13 @@
-//! The honesty gate: over many seeds, at least 90% of the intervals hold the exact value, and at most 1% miss it by
-//! over three half-widths. Run with `--nocapture` to see the figures.
+//! The gate on the intervals' coverage probability, by Monte Carlo: over many seeds, at least 90% of the intervals
+//! contain the exact value, and at most 1% miss it by over three half-widths. Run with `--nocapture` to see the
+//! figures.
 
 use std::f64::consts::TAU;
 
 use arrow::array::Array;
 
-use super::log::{Dice, Row, log};
-use super::query::{self, COUNT, Job, LATE_RATE, MEAN, Query, STDDEV, SUM, Table, formula, plain};
+use super::log::{Rng, Row, log};
+use super::query::{self, COUNT, Evaluated, Job, LATE_RATE, MEAN, Query, STDDEV, SUM, formula, plain};
 use crate::{Intervals, OutputColumn, precision};
 use firstlight_compute::Precision;
 
@@ -18,12 +19,12 @@ const EVEN: [u64; 600] = [1500; 600];
 /// How many chunks are in each of a job's answers.
 const CUTS: [u32; 12] = [1, 8, 16, 24, 32, 48, 64, 96, 128, 200, 300, 450];
 
-/// By how many half-widths some intervals' middles were off.
+/// For each of some intervals, the distance from its midpoint to the exact value, in half-widths.
 #[derive(Default)]
 struct Misses(Vec<f64>);
 
 impl Misses {
-    fn of(exact: &Table, (shown, intervals): &(Table, Intervals)) -> Misses {
+    fn of(exact: &Evaluated, (shown, intervals): &(Evaluated, Intervals)) -> Misses {
         let (places, mut misses) = (exact.places(), Vec::new());
         for (column, exact) in intervals.columns.iter().zip(&exact.values) {
             for (row, group) in shown.groups.iter().enumerate().filter(|(row, _)| column.low.is_valid(*row)) {
@@ -34,7 +35,7 @@ impl Misses {
         Misses(misses)
     }
 
-    fn held_and_wild(&self) -> (f64, f64) {
+    fn covered_and_far_off(&self) -> (f64, f64) {
         (self.share(|miss| miss <= 1.0), self.share(|miss| miss > 3.0))
     }
 
@@ -44,7 +45,7 @@ impl Misses {
 }
 
 /// Whether every group with 0.1% of the rows is shown, and 90% of their cells are known to within 5%.
-fn is_usable(outputs: &[OutputColumn<'_>], exact: &Table, (shown, intervals): &(Table, Intervals)) -> bool {
+fn is_usable(outputs: &[OutputColumn<'_>], exact: &Evaluated, (shown, intervals): &(Evaluated, Intervals)) -> bool {
     let (places, least) = (shown.places(), 0.001 * exact.rows.iter().sum::<f64>());
     let mut cells = Vec::new();
     for (place, group) in exact.groups.iter().enumerate().filter(|(place, _)| exact.rows[*place] >= least) {
@@ -62,7 +63,7 @@ fn is_usable(outputs: &[OutputColumn<'_>], exact: &Table, (shown, intervals): &(
 }
 
 /// Whether 90% of the rows shown belong among as many largest groups, within 5%, and have a count known that well.
-fn is_usable_top(exact: &Table, (shown, intervals): &(Table, Intervals)) -> bool {
+fn is_usable_top(exact: &Evaluated, (shown, intervals): &(Evaluated, Intervals)) -> bool {
     let (places, mut ranked, counts) = (exact.places(), exact.rows.clone(), &intervals.columns[0]);
     ranked.sort_by(|a, b| b.total_cmp(a));
     let is_good = |&row: &usize| {
@@ -77,7 +78,7 @@ fn is_usable_top(exact: &Table, (shown, intervals): &(Table, Intervals)) -> bool
 /// together. Returns the median chunks until an answer is usable.
 fn check(name: &str, queries: &[Query], job: Job, outputs: &[OutputColumn<'_>], top: Option<usize>) -> u32 {
     let (mut misses, mut misses_of_few): ([Misses; 4], [Misses; 4]) = Default::default();
-    let (mut waits, mut settled_too_soon) = (Vec::new(), 0);
+    let (mut waits, mut usable_too_soon) = (Vec::new(), 0);
     for (query, nth) in queries.iter().zip(0..) {
         let exact = query.exact(outputs);
         for seed in (nth..SEEDS).step_by(queries.len()) {
@@ -86,8 +87,8 @@ fn check(name: &str, queries: &[Query], job: Job, outputs: &[OutputColumn<'_>], 
             let is_usable = |it| if top.is_some() { is_usable_top(&exact, it) } else { is_usable(outputs, &exact, it) };
             let usable = answers.iter().rposition(|answer| !is_usable(answer)).map_or(0, |at| at + 1);
             waits.push(CUTS.get(usable).copied().unwrap_or(query.blocks()));
-            let precision = |(_, intervals): &(Table, Intervals)| precision(&intervals.grades, top.is_some());
-            settled_too_soon +=
+            let precision = |(_, intervals): &(Evaluated, Intervals)| precision(&intervals.grades, top.is_some());
+            usable_too_soon +=
                 u64::from(answers[..usable].iter().any(|answer| precision(answer) > Precision::Imprecise));
 
             let stopping = Job { seed, ..job };
@@ -107,16 +108,16 @@ fn check(name: &str, queries: &[Query], job: Job, outputs: &[OutputColumn<'_>], 
         }
     }
     waits.sort_unstable();
-    let shares = misses.each_ref().map(Misses::held_and_wild);
-    let shown = shares.map(|(held, wild)| format!("{:5.1} {:3.1}", 100.0 * held, 100.0 * wild)).join(" | ");
-    println!("{name:28} usable at {:3} | {shown} | settled too soon {settled_too_soon}", waits[waits.len() / 2]);
+    let shares = misses.each_ref().map(Misses::covered_and_far_off);
+    let shown = shares.map(|(covered, far_off)| format!("{:5.1} {:3.1}", 100.0 * covered, 100.0 * far_off)).join(" | ");
+    println!("{name:28} usable at {:3} | {shown} | usable too soon {usable_too_soon}", waits[waits.len() / 2]);
     assert!(!misses[3].0.is_empty(), "{name} never had an interval");
     for (seeds, misses) in [(SEEDS, &misses), (FEW_SEEDS, &misses_of_few)] {
-        let shares = misses.each_ref().map(Misses::held_and_wild);
-        let fails = shares.iter().any(|&(held, wild)| held < 0.9 || wild > 0.01);
+        let shares = misses.each_ref().map(Misses::covered_and_far_off);
+        let fails = shares.iter().any(|&(covered, far_off)| covered < 0.9 || far_off > 0.01);
         assert!(!fails, "{name} fails the gate on {seeds} seeds: {shares:?}");
     }
-    assert!(settled_too_soon <= SEEDS / 10, "{name} was settled before it was usable");
+    assert!(usable_too_soon <= SEEDS / 10, "{name} was graded usable before it was");
     waits[waits.len() / 2]
 }
 
@@ -125,19 +126,19 @@ fn usual() -> Vec<OutputColumn<'static>> {
     vec![plain("n", COUNT), plain("late_rate", LATE_RATE), plain("sum", SUM), plain("spread", STDDEV), ratio]
 }
 
-fn query(row: impl FnMut(&mut Dice, f64) -> Option<Row>) -> [Query; 1] {
+fn query(row: impl FnMut(&mut Rng, f64) -> Option<Row>) -> [Query; 1] {
     [Query::new(log(&EVEN, 1, row), false)]
 }
 
-fn drifting(dice: &mut Dice, at: f64) -> Option<Row> {
-    let row = Row { amount: dice.row(1).amount * (1.0 + at), is_late: dice.unit() < 0.02 + 0.2 * at, ..dice.row(8) };
-    (dice.unit() < 0.2 + 0.8 * at * at).then_some(row)
+fn drifting(rng: &mut Rng, at: f64) -> Option<Row> {
+    let row = Row { amount: rng.row(1).amount * (1.0 + at), is_late: rng.unit() < 0.02 + 0.2 * at, ..rng.row(8) };
+    (rng.unit() < 0.2 + 0.8 * at * at).then_some(row)
 }
 
 #[test]
 fn independent_rows_need_few_more_blocks_than_theory_says() {
     // A standard deviation of these amounts is within 5% after 3,100 rows, which a group has in 42 blocks.
-    assert!(check("independent", &query(|dice, _| Some(dice.row(20))), JOB, &usual(), None) <= 64);
+    assert!(check("independent", &query(|rng, _| Some(rng.row(20))), JOB, &usual(), None) <= 64);
 }
 
 #[test]
@@ -154,20 +155,20 @@ fn ragged_cuts_pass() {
 
 #[test]
 fn daily_cycles_pass() {
-    let cycle = |dice: &mut Dice, at: f64| {
-        let row = dice.row(12);
-        (dice.unit() < 0.55 + 0.45 * (30.0 * TAU * at + row.key as f64).sin()).then_some(row)
+    let cycle = |rng: &mut Rng, at: f64| {
+        let row = rng.row(12);
+        (rng.unit() < 0.55 + 0.45 * (30.0 * TAU * at + row.key as f64).sin()).then_some(row)
     };
     check("cycles", &query(cycle), JOB, &usual(), None);
 }
 
 #[test]
 fn bursts_pass() {
-    let burst = |dice: &mut Dice, at: f64| {
-        let row = dice.row(20);
+    let burst = |rng: &mut Rng, at: f64| {
+        let row = rng.row(20);
         let (start, length) = (row.key as f64 / 22.0, [0.005, 0.02, 0.05, 0.1][row.key as usize % 4]);
         let is_burst = (start..start + length).contains(&at);
-        (is_burst || dice.unit() < 0.33).then(|| Row { is_late: row.is_late || (is_burst && dice.unit() < 0.3), ..row })
+        (is_burst || rng.unit() < 0.33).then(|| Row { is_late: row.is_late || (is_burst && rng.unit() < 0.3), ..row })
     };
     let (query, outputs) = (query(burst), [plain("n", COUNT), plain("late_rate", LATE_RATE)]);
     check("bursts", &query, JOB, &outputs, None);
@@ -176,14 +177,14 @@ fn bursts_pass() {
 
 #[test]
 fn keys_that_the_table_is_sorted_by_pass() {
-    let sorted = |dice: &mut Dice, at: f64| Some(Row { key: (at * at * 30.0) as i64, ..dice.row(1) });
+    let sorted = |rng: &mut Rng, at: f64| Some(Row { key: (at * at * 30.0) as i64, ..rng.row(1) });
     check("sorted by key", &query(sorted), JOB, &usual(), None);
 }
 
 #[test]
 fn very_uneven_blocks_pass() {
-    let mut dice = Dice(0);
-    let sizes: Vec<u64> = (0..600).map(|_| (6.0 + 1.5 * dice.normal()).exp().ceil() as u64).collect();
+    let mut rng = Rng(0);
+    let sizes: Vec<u64> = (0..600).map(|_| (6.0 + 1.5 * rng.normal()).exp().ceil() as u64).collect();
     let query = [Query::new(log(&sizes, 1, drifting), false)];
     check("uneven blocks", &query, JOB, &usual(), None);
     check("uneven blocks, early stop", &query, Job { until_error: Some("30%"), ..JOB }, &usual(), None);
@@ -191,57 +192,57 @@ fn very_uneven_blocks_pass() {
 
 #[test]
 fn rare_groups_and_rare_events_pass() {
-    let rare_groups = |dice: &mut Dice, _| Some(Row { key: dice.pareto(1.5) as i64, ..dice.row(1) });
+    let rare_groups = |rng: &mut Rng, _| Some(Row { key: rng.pareto(1.5) as i64, ..rng.row(1) });
     check("rare groups", &query(rare_groups), JOB, &usual(), None);
-    let rare_events = |dice: &mut Dice, _| {
-        let row = dice.row(12);
-        Some(Row { is_late: dice.unit() < 0.01 * 0.5f64.powi(row.key as i32), ..row })
+    let rare_events = |rng: &mut Rng, _| {
+        let row = rng.row(12);
+        Some(Row { is_late: rng.unit() < 0.01 * 0.5f64.powi(row.key as i32), ..row })
     };
     assert!(check("rare events", &query(rare_events), JOB, &[plain("late_rate", LATE_RATE)], None) <= 96);
 }
 
-/// A blind job is one on a table whose index has no bounds.
-fn check_tail(name: &str, draw: fn(&mut Dice) -> f64) {
+/// Checks a heavy-tailed distribution, both with block statistics and on a table whose index has no bounds.
+fn check_tail(name: &str, draw: fn(&mut Rng) -> f64) {
     for keys in [3, 40] {
-        let row = |dice: &mut Dice, _| Some(Row { amount: draw(dice), ..dice.row(keys) });
+        let row = |rng: &mut Rng, _| Some(Row { amount: draw(rng), ..rng.row(keys) });
         let queries: Vec<Query> = (0..8).map(|seed| Query::new(log(&[200; 500], seed, row), false)).collect();
         let outputs = [plain("sum", SUM), plain("mean", MEAN)];
         check(&format!("{name} x{keys}"), &queries, JOB, &outputs, None);
         check(&format!("{name} x{keys} sd"), &queries, JOB, &[plain("sd", STDDEV)], None);
-        check(&format!("{name} x{keys} blind"), &queries, Job { has_clues: false, ..JOB }, &outputs, None);
+        check(&format!("{name} x{keys} no bounds"), &queries, Job { has_statistics: false, ..JOB }, &outputs, None);
     }
 }
 
 #[test]
 fn a_tail_with_barely_a_mean_passes() {
-    check_tail("Pareto 1.2", |dice| dice.pareto(1.2));
+    check_tail("Pareto 1.2", |rng| rng.pareto(1.2));
 }
 
 #[test]
 fn a_tail_with_no_variance_passes() {
-    check_tail("Pareto 1.5", |dice| dice.pareto(1.5));
+    check_tail("Pareto 1.5", |rng| rng.pareto(1.5));
 }
 
 #[test]
 fn a_heavy_lower_tail_passes() {
-    check_tail("Pareto 2.5", |dice| -dice.pareto(2.5));
+    check_tail("Pareto 2.5", |rng| -rng.pareto(2.5));
 }
 
 #[test]
 fn a_lognormal_tail_passes() {
-    check_tail("lognormal 3", |dice| (3.0 * dice.normal()).exp());
+    check_tail("lognormal 3", |rng| (3.0 * rng.normal()).exp());
 }
 
 #[test]
 fn a_light_tail_stops_early_even_if_the_index_has_no_bounds() {
-    type Draw = fn(&mut Dice) -> f64;
-    // The limits are what each needs if its skew is not looked at.
-    let (exponential, lognormal): (Draw, Draw) = (|dice| dice.row(1).amount, |dice| dice.normal().exp());
+    type Draw = fn(&mut Rng) -> f64;
+    // Each limit is the number of blocks that the case needs when skew is ignored.
+    let (exponential, lognormal): (Draw, Draw) = (|rng| rng.row(1).amount, |rng| rng.normal().exp());
     for (draw, keys, most) in [(exponential, 3, 32), (exponential, 40, 64), (lognormal, 3, 32), (lognormal, 40, 128)] {
-        let [query] = query(|dice, _| Some(Row { amount: draw(dice), ..dice.row(keys) }));
+        let [query] = query(|rng, _| Some(Row { amount: draw(rng), ..rng.row(keys) }));
         let has_stopped = |&seed: &u64| {
             let (_, intervals) =
-                query.estimate(Job { seed, has_clues: false, ..JOB }, most, &[plain("sum", SUM)], None);
+                query.estimate(Job { seed, has_statistics: false, ..JOB }, most, &[plain("sum", SUM)], None);
             precision(&intervals.grades, false) == Precision::Sufficient
         };
         let stopped = (0..FEW_SEEDS).filter(has_stopped).count() as u64;
@@ -251,72 +252,71 @@ fn a_light_tail_stops_early_even_if_the_index_has_no_bounds() {
 
 #[test]
 fn one_huge_value_that_only_the_index_has_seen_is_allowed_for() {
-    let whale =
-        |dice: &mut Dice, at: f64| Some(if at == 0.5 { Row { amount: 1e6, ..dice.row(3) } } else { dice.row(3) });
-    check("one whale", &query(whale), JOB, &[plain("sum", SUM)], None);
+    let outlier = |rng: &mut Rng, at: f64| Some(if at == 0.5 { Row { amount: 1e6, ..rng.row(3) } } else { rng.row(3) });
+    check("one outlier", &query(outlier), JOB, &[plain("sum", SUM)], None);
 }
 
 #[test]
 fn the_index_makes_groups_of_a_day_usable_much_sooner() {
-    let stormy = |dice: &mut Dice, at: f64| {
-        let row = Row { is_late: dice.unit() < if (0.7..0.8).contains(&at) { 0.3 } else { 0.07 }, ..dice.row(2) };
-        (dice.unit() < 0.8).then_some(row)
+    let stormy = |rng: &mut Rng, at: f64| {
+        let row = Row { is_late: rng.unit() < if (0.7..0.8).contains(&at) { 0.3 } else { 0.07 }, ..rng.row(2) };
+        (rng.unit() < 0.8).then_some(row)
     };
     let query = [Query::new(log(&[3000; 1000], 1, stormy), true)];
     let outputs = [plain("n", COUNT), plain("late_rate", LATE_RATE)];
     assert!(check("by day", &query, JOB, &outputs, None) <= 128);
     check("by day, ragged", &query, Job { lead: 10, ..JOB }, &outputs, None);
-    assert!(check("by day, no index", &query, Job { has_clues: false, ..JOB }, &outputs, None) >= 450);
+    assert!(check("by day, no index", &query, Job { has_statistics: false, ..JOB }, &outputs, None) >= 450);
 }
 
 #[test]
 fn days_with_a_cycle_of_their_own_pass() {
-    let cycle = |dice: &mut Dice, at: f64| (dice.unit() < 0.55 + 0.45 * (30.0 * TAU * at).sin()).then(|| dice.row(4));
+    let cycle = |rng: &mut Rng, at: f64| (rng.unit() < 0.55 + 0.45 * (30.0 * TAU * at).sin()).then(|| rng.row(4));
     check("by day, cycles", &[Query::new(log(&EVEN, 1, cycle), true)], JOB, &usual(), None);
-    let unfiltered = [Query::new(log(&[100; 611], 1, |dice, _| Some(dice.row(1))), true)];
+    let unfiltered = [Query::new(log(&[100; 611], 1, |rng, _| Some(rng.row(1))), true)];
     check("by day, every row", &unfiltered, JOB, &[plain("n", COUNT)], None);
 }
 
 #[test]
 fn the_top_of_many_equal_groups_is_not_trusted_to_be_as_high_as_it_looks() {
-    let query = [Query::new(log(&[400; 500], 1, |dice, _| Some(dice.row(400))), false)];
+    let query = [Query::new(log(&[400; 500], 1, |rng, _| Some(rng.row(400))), false)];
     check("top 10 of equals", &query, JOB, &[plain("n", COUNT), plain("sum", SUM)], Some(10));
 }
 
 #[test]
 fn the_top_of_close_groups_is_trusted_to_be_no_higher_than_it_looks() {
     let outputs = [plain("n", COUNT)];
-    check("top 10 of 100", &query(|dice, _| Some(dice.row(100))), JOB, &outputs, Some(10));
-    let graded = |dice: &mut Dice, _| Some(dice.row(100)).filter(|row| dice.unit() < 1.0 - 0.003 * row.key as f64);
+    check("top 10 of 100", &query(|rng, _| Some(rng.row(100))), JOB, &outputs, Some(10));
+    let graded = |rng: &mut Rng, _| Some(rng.row(100)).filter(|row| rng.unit() < 1.0 - 0.003 * row.key as f64);
     check("top 10 of a slope", &query(graded), JOB, &outputs, Some(10));
-    // The groups' errors are mostly one and the same, so they crowd without luck.
-    let together =
-        |dice: &mut Dice, at: f64| (dice.unit() < 0.1 + Dice((at * 600.0) as u64).unit()).then(|| dice.row(30));
+    // The groups share most of their error, so they crowd the cut-off without any selection bias.
+    let together = |rng: &mut Rng, at: f64| (rng.unit() < 0.1 + Rng((at * 600.0) as u64).unit()).then(|| rng.row(30));
     check("top 10, moving together", &query(together), JOB, &outputs, Some(10));
 }
 
 #[test]
-fn incidents_that_the_sample_has_missed_are_allowed_for() {
+fn anomalies_that_the_sample_has_missed_are_allowed_for() {
     let outputs = [plain("sum", SUM), plain("mean", MEAN), plain("spread", STDDEV)];
-    let check_incidents = |name, share: f64, change: fn(f64) -> f64| {
-        let row = |dice: &mut Dice, at: f64| {
-            let (row, is_odd) = (dice.row(4), Dice((at * 600.0) as u64).unit() < share);
-            Some(Row { amount: if is_odd { change(row.amount) } else { row.amount }, ..row })
+    let check_anomalies = |name, share: f64, change: fn(f64) -> f64| {
+        let row = |rng: &mut Rng, at: f64| {
+            let (row, is_anomalous) = (rng.row(4), Rng((at * 600.0) as u64).unit() < share);
+            Some(Row { amount: if is_anomalous { change(row.amount) } else { row.amount }, ..row })
         };
         check(name, &query(row), JOB, &outputs, None);
     };
-    check_incidents("5% of blocks fourfold", 0.05, |amount| 4.0 * amount);
-    check_incidents("2% of blocks tenfold", 0.02, |amount| 10.0 * amount);
-    check_incidents("15% of blocks shifted", 0.15, |amount| amount + 20.0);
-    check_incidents("5% of blocks zero", 0.05, |_| 0.0);
+    check_anomalies("5% of blocks fourfold", 0.05, |amount| 4.0 * amount);
+    check_anomalies("2% of blocks tenfold", 0.02, |amount| 10.0 * amount);
+    check_anomalies("15% of blocks shifted", 0.15, |amount| amount + 20.0);
+    check_anomalies("5% of blocks zero", 0.05, |_| 0.0);
 }
 
-/// A table of 2,048 blocks, of which `odd` hold values a hundred times too large: in one stretch, or scattered.
-fn with_inflated_blocks(odd: u64, is_scattered: bool, draw: fn(&mut Dice) -> f64) -> [Query; 1] {
-    let row = |dice: &mut Dice, at: f64| {
+/// A table of 2,048 blocks, of which `anomalous` hold values a hundred times too large: in one stretch, or scattered.
+fn with_inflated_blocks(anomalous: u64, is_scattered: bool, draw: fn(&mut Rng) -> f64) -> [Query; 1] {
+    let row = |rng: &mut Rng, at: f64| {
         let block = (at * 2048.0) as u64;
-        let is_odd = if is_scattered { block * 1103 % 2048 < odd } else { (900..900 + odd).contains(&block) };
-        Some(Row { amount: draw(dice) * if is_odd { 100.0 } else { 1.0 }, ..dice.row(3) })
+        let is_anomalous =
+            if is_scattered { block * 1103 % 2048 < anomalous } else { (900..900 + anomalous).contains(&block) };
+        Some(Row { amount: draw(rng) * if is_anomalous { 100.0 } else { 1.0 }, ..rng.row(3) })
     };
     [Query::new(log(&[256; 2048], 1, row), false)]
 }
@@ -324,29 +324,29 @@ fn with_inflated_blocks(odd: u64, is_scattered: bool, draw: fn(&mut Dice) -> f64
 #[test]
 fn a_few_blocks_of_inflated_values_are_read_first_and_count_once() {
     let outputs = [plain("n", COUNT), plain("sum", SUM), plain("mean", MEAN), plain("spread", STDDEV)];
-    for (odd, is_scattered) in [(3, false), (20, true), (100, false)] {
-        let query = with_inflated_blocks(odd, is_scattered, |dice| 1.0 + 8.0 * dice.unit());
-        let usable_at = check(&format!("{odd} blocks inflated"), &query, JOB, &outputs, None);
-        assert!(usable_at <= 200, "{odd} inflated blocks put off a usable estimate until {usable_at} were read");
+    for (anomalous, is_scattered) in [(3, false), (20, true), (100, false)] {
+        let query = with_inflated_blocks(anomalous, is_scattered, |rng| 1.0 + 8.0 * rng.unit());
+        let usable_at = check(&format!("{anomalous} blocks inflated"), &query, JOB, &outputs, None);
+        assert!(usable_at <= 200, "{anomalous} inflated blocks put off a usable estimate until {usable_at} were read");
     }
 }
 
 #[test]
 fn inflated_blocks_that_are_too_many_to_read_first_or_hide_in_a_heavy_tail_pass() {
     let outputs = [plain("sum", SUM), plain("mean", MEAN)];
-    let too_many = with_inflated_blocks(135, true, |dice| 1.0 + 8.0 * dice.unit());
+    let too_many = with_inflated_blocks(135, true, |rng| 1.0 + 8.0 * rng.unit());
     check("135 blocks inflated", &too_many, JOB, &outputs, None);
-    for (odd, is_scattered) in [(20, true), (40, false)] {
-        let query = with_inflated_blocks(odd, is_scattered, |dice| dice.pareto(2.5));
-        check(&format!("{odd} inflated, Pareto"), &query, JOB, &outputs, None);
+    for (anomalous, is_scattered) in [(20, true), (40, false)] {
+        let query = with_inflated_blocks(anomalous, is_scattered, |rng| rng.pareto(2.5));
+        check(&format!("{anomalous} inflated, Pareto"), &query, JOB, &outputs, None);
     }
 }
 
 #[test]
-fn runs_of_like_blocks_pass_when_most_of_the_table_has_been_read() {
-    let row = |dice: &mut Dice, at: f64| {
-        let (row, is_odd) = (dice.row(2), Dice((at * 100.0) as u64).unit() < 0.15);
-        Some(Row { amount: row.amount * if is_odd { 4.0 } else { 1.0 }, ..row })
+fn autocorrelated_blocks_pass_when_most_of_the_table_has_been_read() {
+    let row = |rng: &mut Rng, at: f64| {
+        let (row, is_anomalous) = (rng.row(2), Rng((at * 100.0) as u64).unit() < 0.15);
+        Some(Row { amount: row.amount * if is_anomalous { 4.0 } else { 1.0 }, ..row })
     };
     let ([query], outputs) = (query(row), [plain("mean", MEAN)]);
     let exact = query.exact(&outputs);
@@ -354,14 +354,14 @@ fn runs_of_like_blocks_pass_when_most_of_the_table_has_been_read() {
         let of = |seed| {
             Misses::of(&exact, &query.estimate(Job { seed, observed_ranks: 600, ..JOB }, chunks, &outputs, None))
         };
-        let held = Misses((0..SEEDS).flat_map(|seed| of(seed).0).collect()).share(|miss| miss <= 1.0);
-        assert!(held >= 0.9, "{held} of the intervals held at {chunks} blocks");
+        let covered = Misses((0..SEEDS).flat_map(|seed| of(seed).0).collect()).share(|miss| miss <= 1.0);
+        assert!(covered >= 0.9, "{covered} of the intervals held at {chunks} blocks");
     }
 }
 
 #[test]
 fn expressions_with_steps_and_differences_pass() {
-    let query = query(|dice, _| Some(dice.row(20)));
+    let query = query(|rng, _| Some(rng.row(20)));
     let outputs = [
         formula("rounded", &[MEAN], |calls| (calls[0] * 4.0).round()),
         formula("whole ratio", &[SUM, COUNT], |calls| (calls[0] / calls[1]).floor()),

@@ -1,4 +1,4 @@
-//! Made-up logs of thirty days, in time order.
+//! Synthetic logs of thirty days, in time order.
 
 use firstlight_model::mix;
 
@@ -6,10 +6,10 @@ pub const DAY_SECONDS: i64 = 86_400;
 const LOG_SECONDS: f64 = 30.0 * DAY_SECONDS as f64;
 
 /// Seeded random numbers.
-pub struct Dice(pub u64);
+pub struct Rng(pub u64);
 
-impl Dice {
-    /// Above zero, and at most one.
+impl Rng {
+    /// A uniform number above zero and at most one.
     pub fn unit(&mut self) -> f64 {
         self.0 += 1;
         ((mix(1, self.0) >> 11) + 1) as f64 / (1u64 << 53) as f64
@@ -47,15 +47,16 @@ pub struct Block {
     pub rows: Vec<(i64, Row)>,
 }
 
-/// `row` is given how far through the log it is, from zero to one, and gives `None` for a row that is filtered out.
-pub fn log(sizes: &[u64], seed: u64, mut row: impl FnMut(&mut Dice, f64) -> Option<Row>) -> Vec<Block> {
-    let (mut dice, total, mut first) = (Dice(seed << 40), sizes.iter().sum::<u64>() as f64, 0);
+/// Builds a log with blocks of these sizes. `row` is given its position in the log, from zero to one, and returns
+/// `None` for a row that the query's filter rejects.
+pub fn log(sizes: &[u64], seed: u64, mut row: impl FnMut(&mut Rng, f64) -> Option<Row>) -> Vec<Block> {
+    let (mut rng, total, mut first) = (Rng(seed << 40), sizes.iter().sum::<u64>() as f64, 0);
     let second = |place: u64| (place as f64 / total * LOG_SECONDS) as i64;
     let block = |&weight: &u64| {
         let places = first..first + weight;
         first = places.end;
         let seconds = (second(places.start), second(places.end - 1));
-        let rows = places.filter_map(|place| Some((second(place), row(&mut dice, place as f64 / total)?)));
+        let rows = places.filter_map(|place| Some((second(place), row(&mut rng, place as f64 / total)?)));
         Block { weight, seconds, rows: rows.collect() }
     };
     sizes.iter().map(block).collect()

@@ -1,4 +1,4 @@
-//! The estimator on made-up logs, through real pages, judged as an outsider would judge it.
+//! Tests of the estimator on synthetic logs. They go through real pages, and compare estimates with the exact answer.
 
 mod cases;
 mod gate;

@@ -1,4 +1,4 @@
-//! One grouped query over a made-up log, run as a job would run it.
+//! One grouped query over a synthetic log, run as a job would run it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -18,14 +18,14 @@ use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function};
 use firstlight_compute::{Coverage, Page};
 
 const MAPS: u32 = 16;
-/// The places of the calls.
+/// The positions of the calls in the aggregation.
 pub const COUNT: usize = 0;
 pub const LATE_RATE: usize = 1;
 pub const SUM: usize = 2;
 pub const MEAN: usize = 3;
 pub const STDDEV: usize = 4;
 pub const MAX: usize = 5;
-/// The keys are a row's own, and its day or zero.
+/// There are two keys: a row's own, and its day (or zero, if the query is not by day).
 const KEYS: usize = 2;
 
 /// How a job is run.
@@ -34,13 +34,13 @@ pub struct Job {
     pub seed: u64,
     pub observed_ranks: u32,
     /// Whether the index has bounds.
-    pub has_clues: bool,
+    pub has_statistics: bool,
     /// How many times faster a quarter of the maps are than the rest.
     pub lead: u32,
     pub until_error: Option<&'static str>,
 }
 
-pub const JOB: Job = Job { seed: 0, observed_ranks: 256, has_clues: true, lead: 1, until_error: None };
+pub const JOB: Job = Job { seed: 0, observed_ranks: 256, has_statistics: true, lead: 1, until_error: None };
 
 pub struct Query {
     pub aggregation: Aggregation,
@@ -53,7 +53,7 @@ pub struct Query {
 }
 
 /// Some outputs' values for each group, as `values[output][row]`.
-pub struct Table {
+pub struct Evaluated {
     pub groups: Vec<(i64, i64)>,
     pub rows: Vec<f64>,
     pub values: Vec<Vec<f64>>,
@@ -95,9 +95,9 @@ impl Query {
         self.blocks.len() as u32
     }
 
-    pub fn exact(&self, outputs: &[OutputColumn<'_>]) -> Table {
+    pub fn exact(&self, outputs: &[OutputColumn<'_>]) -> Evaluated {
         let pages: Vec<Page> = self.pages.iter().map(|[page, _]| page.clone()).collect();
-        Table::new(self.aggregation.evaluate(&self.aggregation.combine(&pages).unwrap()).unwrap(), outputs)
+        Evaluated::new(self.aggregation.evaluate(&self.aggregation.combine(&pages).unwrap()).unwrap(), outputs)
     }
 
     /// The estimate once `chunks` have been read, of the `top` groups by count or of all.
@@ -107,26 +107,27 @@ impl Query {
         chunks: u32,
         outputs: &[OutputColumn<'_>],
         top: Option<usize>,
-    ) -> (Table, Intervals) {
+    ) -> (Evaluated, Intervals) {
         let (estimator, coverage, mut state) = self.run(job, chunks);
         let (sample, mut selection) = (estimator.at(&coverage).unwrap(), Selection::default());
         if let Some(top) = top {
-            let counts = Table::new(sample.evaluate(&self.aggregation, &state).unwrap(), &[]).rows;
+            let counts = Evaluated::new(sample.evaluate(&self.aggregation, &state).unwrap(), &[]).rows;
             let mut rows: Vec<usize> = (0..counts.len()).collect();
             rows.sort_by(|&a, &b| counts[b].total_cmp(&counts[a]));
             let kept: Vec<Page> = rows[..top].iter().map(|&row| Page::new(state.batch().slice(row, 1))).collect();
             selection = Selection { candidates: counts.len(), calls: vec![COUNT], keeps_greatest: true };
             state = self.aggregation.combine(&kept).unwrap();
         }
-        let table = Table::new(sample.evaluate(&self.aggregation, &state).unwrap(), outputs);
+        let table = Evaluated::new(sample.evaluate(&self.aggregation, &state).unwrap(), outputs);
         (table, sample.intervals(&self.aggregation, &state, outputs, &selection).unwrap())
     }
 
+    /// The estimator, the coverage and the combined state once `chunks` have been read.
     pub fn run(&self, job: Job, chunks: u32) -> (Estimator, Coverage, Page) {
         let weights: Vec<u64> = self.blocks.iter().map(|block| block.weight).collect();
-        let clues = if job.has_clues { self.clues() } else { BlockStatistics::default() };
+        let statistics = if job.has_statistics { self.statistics() } else { BlockStatistics::default() };
         let scan =
-            prioritize_scan(Scan::new(job.seed, MAPS, 0..self.blocks()), |block| weights[block as usize], &clues);
+            prioritize_scan(Scan::new(job.seed, MAPS, 0..self.blocks()), |block| weights[block as usize], &statistics);
         let observed_ranks = job.observed_ranks + scan.take_all().len() as u32;
         let plan = Plan {
             nonce: 0,
@@ -152,14 +153,14 @@ impl Query {
             weight += weights[chunk.block as usize];
             pages.push(self.pages[chunk.block as usize][usize::from(chunk.rank < observed_ranks)].clone());
         }
-        let estimator = Estimator::new(&plan, move |block| weights[block as usize], clues);
+        let estimator = Estimator::new(&plan, move |block| weights[block as usize], statistics);
         let coverage = Coverage { cut: Cut::from(prefixes), weight, complete: false, windows: 0..0 };
         (estimator, coverage, self.aggregation.combine(&pages).unwrap())
     }
 
-    fn clues(&self) -> BlockStatistics {
+    fn statistics(&self) -> BlockStatistics {
         let [min, max] = &self.amounts;
-        let mut clues = Vec::from([SUM, MEAN, STDDEV].map(|call| ExpressionBounds {
+        let mut statistics = Vec::from([SUM, MEAN, STDDEV].map(|call| ExpressionBounds {
             role: Role::Argument(call),
             min: min.clone(),
             max: max.clone(),
@@ -167,18 +168,19 @@ impl Query {
         }));
         let times =
             |end: fn(&Block) -> i64| Arc::new(TimestampSecondArray::from_iter_values(self.blocks.iter().map(end)));
-        clues.extend(self.by_day.then(|| day_clue(times(|block| block.seconds.0), times(|block| block.seconds.1))));
+        statistics
+            .extend(self.by_day.then(|| day_bounds(times(|block| block.seconds.0), times(|block| block.seconds.1))));
         let null_counts = self.blocks.iter().map(|_| 0).collect();
         let amounts = InputColumn { calls: vec![SUM, MEAN, STDDEV], bounds: self.amounts.clone(), null_counts };
-        BlockStatistics { expressions: clues, inputs: vec![amounts] }
+        BlockStatistics { expressions: statistics, inputs: vec![amounts] }
     }
 }
 
-impl Table {
-    fn new((keys, values): (Vec<ArrayRef>, Vec<ArrayRef>), outputs: &[OutputColumn<'_>]) -> Table {
+impl Evaluated {
+    fn new((keys, values): (Vec<ArrayRef>, Vec<ArrayRef>), outputs: &[OutputColumn<'_>]) -> Evaluated {
         let key = |place: usize| keys[place].as_primitive::<Int64Type>().values().iter().copied();
         let columns = [&keys[..], &values].concat();
-        Table {
+        Evaluated {
             groups: key(0).zip(key(1)).collect(),
             rows: numbers(&values[COUNT]),
             values: outputs.iter().map(|output| numbers(&(output.evaluate)(&columns).unwrap())).collect(),
@@ -190,8 +192,8 @@ impl Table {
     }
 }
 
-/// The clue to the key that is a row's day, from each block's first and last second.
-pub fn day_clue(min: ArrayRef, max: ArrayRef) -> ExpressionBounds {
+/// The bounds of the key that is a row's day, from each block's first and last second.
+pub fn day_bounds(min: ArrayRef, max: ArrayRef) -> ExpressionBounds {
     let day = |times: &ArrayRef| div(&cast(times, &DataType::Int64).unwrap(), &Int64Array::new_scalar(DAY_SECONDS));
     ExpressionBounds { role: Role::Key(1), min, max, evaluate: Box::new(move |times| Ok(day(times).unwrap())) }
 }

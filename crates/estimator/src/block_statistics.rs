@@ -1,23 +1,25 @@
-//! Clues: what the index says about an expression in blocks that nobody has read.
+//! Block statistics: what the table's index says about a query's expressions in blocks that have not been read.
+//!
+//! An expression of one column is *probed* by evaluating it at points between that column's minimum and maximum in a
+//! block. The results shape the sample design and widen intervals. They never enter an exact answer.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array, UInt64Array};
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{binary, cast, take};
 use arrow::datatypes::{DataType, Int64Type};
 use firstlight_model::BlockId;
 
-use super::incidents::InputColumn;
-use super::numbers::failure;
+use super::floats::failure;
 use firstlight_compute::Result;
 
-/// All that the index can tell about one query.
+/// The block statistics that bear on one query.
 #[derive(Default)]
 pub struct BlockStatistics {
-    /// About its keys, filters and arguments.
+    /// Those of the query's keys, filters and arguments that depend on a single column.
     pub expressions: Vec<ExpressionBounds>,
-    /// About the columns behind its calls.
+    /// The numeric columns that the query's calls depend on.
     pub inputs: Vec<InputColumn>,
 }
 
@@ -27,45 +29,55 @@ pub struct ExpressionBounds {
     pub role: Role,
     /// The column's lower bound in each block of the table, or NULL if it is unknown.
     pub min: ArrayRef,
-    /// Its upper bound.
+    /// The column's upper bound in each block, or NULL.
     pub max: ArrayRef,
-    /// From values of the column to values of the expression.
+    /// Evaluates the expression on values of the column.
     #[expect(clippy::type_complexity, reason = "an alias would only hide the signature")]
     pub evaluate: Box<dyn Fn(&ArrayRef) -> Result<ArrayRef> + Send + Sync>,
+}
+
+/// A numeric column of the sampled table that some calls depend on, through their arguments or through filters.
+pub struct InputColumn {
+    /// The positions of those calls in the aggregation.
+    pub calls: Vec<usize>,
+    /// The column's lower and upper bound in each block of the table, or NULL if it is unknown.
+    pub bounds: [ArrayRef; 2],
+    /// How many of its values are NULL in each block.
+    pub null_counts: UInt64Array,
 }
 
 /// What a query uses an expression for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// It is the key at this place.
+    /// The grouping key at this position.
     Key(usize),
-    /// Only rows for which it is true are aggregated.
+    /// A predicate: only rows for which it is true are aggregated.
     Filter,
-    /// It is the argument of the call at this place, or NULL for a value that the query filters out.
+    /// The argument of the call at this position. It is NULL for a value that the query filters out.
     Argument(usize),
 }
 
 impl ExpressionBounds {
-    /// The expression at each of `fractions` of the way from a block's lower bound to its upper one, block by block.
-    /// In a type with nothing known to lie between two values, the nearer bound is taken.
+    /// Evaluates the expression at each of `fractions` of the way from a block's lower bound to its upper one, block by
+    /// block. Only times and signed integers are interpolated; for other types the nearer bound is taken.
     pub(super) fn probe(&self, blocks: &[BlockId], fractions: &[f64]) -> Result<ArrayRef> {
         self.probe_between(blocks, blocks, fractions)
     }
 
-    /// The same over each run of `length` of the blocks, from its least lower bound to its greatest upper one. Unless
-    /// `length` is one, this must be a clue of time.
-    pub(super) fn probe_runs(&self, blocks: &[BlockId], length: usize, fractions: &[f64]) -> Result<ArrayRef> {
+    /// Like [`probe`](Self::probe), over each range of `length` blocks, from its least lower bound to its greatest
+    /// upper one. Unless `length` is one, the column must be a time.
+    pub(super) fn probe_ranges(&self, blocks: &[BlockId], length: usize, fractions: &[f64]) -> Result<ArrayRef> {
         if length == 1 {
             return self.probe(blocks, fractions);
         }
         let (min, max) = (integers(&self.min)?, integers(&self.max)?);
-        let runs = || blocks.chunks(length).map(|run| run.iter().copied());
-        let earliest = runs().filter_map(|run| run.min_by_key(|&block| min.value(block as usize)));
-        let latest = runs().filter_map(|run| run.max_by_key(|&block| max.value(block as usize)));
+        let ranges = || blocks.chunks(length).map(|range| range.iter().copied());
+        let earliest = ranges().filter_map(|range| range.min_by_key(|&block| min.value(block as usize)));
+        let latest = ranges().filter_map(|range| range.max_by_key(|&block| max.value(block as usize)));
         self.probe_between(&Vec::from_iter(earliest), &Vec::from_iter(latest), fractions)
     }
 
-    /// For a clue of time, how long each block of the table lasts.
+    /// For a time column, a function that gives the span of time that a block covers.
     pub(super) fn durations(&self) -> Result<impl Fn(BlockId) -> f64> {
         let (min, max) = (integers(&self.min)?, integers(&self.max)?);
         Ok(move |block| max.value(block as usize).saturating_sub(min.value(block as usize)) as f64)
@@ -92,7 +104,7 @@ impl ExpressionBounds {
         (self.evaluate)(&cast(&values, data_type).map_err(failure)?)
     }
 
-    /// Whether rows can be expected to lie about evenly between a block's bounds.
+    /// Whether the column is a time, so that rows can be expected to lie about evenly between a block's bounds.
     pub(super) fn is_time(&self) -> bool {
         matches!(self.min.data_type(), DataType::Timestamp(..) | DataType::Date32 | DataType::Date64)
     }

@@ -1,49 +1,59 @@
-//! Gauges: one call's estimate for each group, and how each block's measures would move it.
+//! Taylor linearisation of one aggregate call: each group's estimate, and its gradient with respect to the measures.
+//!
+//! The gradient turns a block's measures into one number, from which `residuals` estimates a variance. A variance
+//! cannot reflect what the sample does not contain, so this module also gives allowances for unseen rows, tails and
+//! anomalies.
 
-use super::frame::Frame;
-use super::incidents::Unseen;
-use super::peaks::{Peaks, ROOM};
-use super::sample::BlockSample;
+use super::anomalies::UnseenAnomalies;
+use super::block_sample::BlockSample;
+use super::frame::SamplingFrame;
+use super::tails::{SAFETY_FACTOR, Tails};
 use firstlight_compute::aggregate::{Formula, Observations};
 
-/// Having seen none of a thing, one can be 97.5% sure that a sample like this holds fewer than this many on average.
+/// The 97.5% upper confidence limit of a Poisson mean after no events: the two-sided form of the rule of three.
 const UNSEEN_ROWS: f64 = 3.7;
 
-/// The rows of a page that are to have intervals.
+/// The groups that need intervals, one for each row of a page.
 pub(super) struct Groups<'a> {
     pub(super) sample: &'a BlockSample<'a>,
-    pub(super) frames: Vec<&'a Frame>,
-    /// By measure, then by row: see [`Totals`](super::sample::Totals) for these two.
+    /// Each group's sampling frame.
+    pub(super) frames: Vec<&'a SamplingFrame>,
+    /// [`MeasureTotals::weighted`](super::block_sample::MeasureTotals::weighted), by measure and then by row. Measure 0 counts a
+    /// group's rows.
     pub(super) totals: Vec<Vec<f64>>,
+    /// The same totals, over the sampled blocks only.
     pub(super) sampled_totals: Vec<Vec<f64>>,
-    /// Those of the sampled blocks only.
+    /// The observations of the sampled blocks, without those of the take-all stratum.
     pub(super) observations: Observations<'a>,
 }
 
-/// One call, over all the groups.
-pub(super) struct Gauge<'a> {
+/// One call's estimates for all the groups.
+pub(super) struct CallEstimate<'a> {
     groups: &'a Groups<'a>,
     formula: Formula,
-    /// NaN for NULL.
+    /// Each group's point estimate, with NaN for NULL.
     values: Vec<f64>,
-    pub(super) peaks: Option<&'a Peaks>,
-    incidents: Unseen,
-    /// The places of the call's count, and of the total of its argument (for a count, the same).
+    pub(super) tails: Option<&'a Tails>,
+    anomalies: UnseenAnomalies,
+    /// The position of the measure that counts the call's rows.
     pub(super) count: usize,
+    /// The position of the measure that sums its argument. For a count, this equals `count`.
     pub(super) sum: usize,
-    /// No block has given a negative sum.
+    /// Whether no observed block has a negative sum.
     is_positive: bool,
-    /// The argument looks as if it is always zero or one.
+    /// Whether the argument appears to be an indicator variable: always zero or one.
     pub(super) is_indicator: bool,
     /// The argument's mean over all the groups.
     mean: f64,
 }
 
-/// A block adds the sum of these measures, each times its factor, to an estimate.
-pub(super) type Slopes = [(usize, f64); 3];
+/// Pairs of a measure and the estimate's derivative by it. A block's linearised contribution is their dot product with
+/// its measures.
+pub(super) type Gradient = [(usize, f64); 3];
 
-impl<'a> Gauge<'a> {
-    /// A column that calls itself a rate, `in_rate`, is believed even if all its values so far are zero.
+impl<'a> CallEstimate<'a> {
+    /// `in_rate` says that the column is named as a rate, so its argument is taken for an indicator even if it has only
+    /// been zero.
     pub(super) fn new(groups: &'a Groups<'a>, call: usize, formula: Formula, values: Vec<f64>, in_rate: bool) -> Self {
         let (count, sum) = match formula {
             Formula::Count { count } => (count, count),
@@ -53,29 +63,30 @@ impl<'a> Gauge<'a> {
         };
         let entries = || (0..values.len()).flat_map(|row| groups.observations.of(row)).map(|entry| entry.measures);
         let total = |measure: usize| groups.totals[measure].iter().filter(|total| total.is_finite()).sum::<f64>();
-        let is_tally = |entry: &[f64]| entry[sum] == entry[sum] as u32 as f64 && entry[sum] <= entry[count];
-        let is_indicator = count == sum || ((in_rate || total(sum) > 0.0) && entries().all(is_tally));
+        let is_count_like = |entry: &[f64]| entry[sum] == entry[sum] as u32 as f64 && entry[sum] <= entry[count];
+        let is_indicator = count == sum || ((in_rate || total(sum) > 0.0) && entries().all(is_count_like));
         let is_positive = is_indicator || entries().all(|entry| entry[sum] >= 0.0);
-        let (peaks, mean) = (groups.sample.peaks(call), total(sum) / total(count));
-        let incidents = groups.sample.incidents(call);
-        Gauge { groups, formula, values, peaks, incidents, count, sum, is_positive, is_indicator, mean }
+        let mean = total(sum) / total(count);
+        let tails = groups.sample.tails(call);
+        let anomalies = groups.sample.anomalies(call);
+        CallEstimate { groups, formula, values, tails, anomalies, count, sum, is_positive, is_indicator, mean }
     }
 
     pub(super) fn value(&self, row: usize) -> f64 {
         self.values[row]
     }
 
-    /// Whether it grows with the rows, as a count or a sum does.
+    /// Whether the call's value grows with the number of rows, as a count or a sum does.
     pub(super) fn is_total(&self) -> bool {
         self.formula.is_total()
     }
 
-    /// Whether nothing but the sample says how large its argument can be.
-    pub(super) fn is_blind(&self) -> bool {
-        self.peaks.is_none() && !self.is_indicator
+    /// Whether no bound is known on the call's argument, so that only the sample says how large it can be.
+    pub(super) fn is_unbounded(&self) -> bool {
+        self.tails.is_none() && !self.is_indicator
     }
 
-    /// The rows of a group that have gone into it so far.
+    /// How many of a group's rows the call has aggregated so far.
     pub(super) fn rows(&self, row: usize) -> f64 {
         self.groups.totals[self.count][row]
     }
@@ -85,7 +96,7 @@ impl<'a> Gauge<'a> {
     }
 
     /// The estimate's derivatives by the measures.
-    pub(super) fn slopes(&self, row: usize) -> Slopes {
+    pub(super) fn gradient(&self, row: usize) -> Gradient {
         const NONE: (usize, f64) = (0, 0.0);
         let (rows, mean) = (self.rows(row), self.mean_of(row));
         match self.formula {
@@ -99,7 +110,8 @@ impl<'a> Gauge<'a> {
         }
     }
 
-    /// A variance that the estimate's is about proportional to, from group to group, if rows are independent.
+    /// A model of the estimate's variance for independent rows, up to a factor common to all groups. Dividing by it
+    /// makes the variances of different groups comparable.
     pub(super) fn unit_variance(&self, row: usize) -> f64 {
         let (value, unread) = (self.value(row), self.groups.frames[row].unread());
         match self.formula {
@@ -109,7 +121,7 @@ impl<'a> Gauge<'a> {
         }
     }
 
-    /// How far a few rows unlike any seen would move the estimate. It keeps a rate of zero from seeming certain.
+    /// How far a few rows unlike any seen would move the estimate. This keeps a rate of zero from seeming certain.
     pub(super) fn unseen_rows(&self, row: usize) -> f64 {
         let frame = self.groups.frames[row];
         let one_row = match self.formula {
@@ -120,18 +132,19 @@ impl<'a> Gauge<'a> {
         UNSEEN_ROWS * frame.unread() * one_row
     }
 
-    /// How far the odd blocks that the index shows, and of which none has been read, could move the estimate.
-    pub(super) fn unseen_incidents(&self, row: usize) -> f64 {
-        let (Unseen { rows, possible, lift }, frame) = (self.incidents, self.groups.frames[row]);
+    /// How far the estimate could be moved by anomalous blocks of a kind that the sample does not yet contain.
+    pub(super) fn unseen_anomalies(&self, row: usize) -> f64 {
+        let (UnseenAnomalies { rows, possible, certain }, frame) = (self.anomalies, self.groups.frames[row]);
         if rows == 0.0 || frame.is_complete {
             return 0.0;
         }
-        // Evenly spread values have a span of twice their mean, and its square is twelve times their variance. The true
-        // span may be far more, owing to a thin tail. It counts where rows surely moved, or have no mean to go by.
-        let span = self.peaks.map_or(0.0, Peaks::span);
-        let by_span = span * if self.is_positive { lift.spans } else { possible.spans };
+        // For a uniform distribution from zero, the range is twice the mean, and its square is twelve times the
+        // variance. A block's real range may be far more, owing to a few values in the tail. So the real range is used
+        // only where rows have certainly moved, or where mixed signs make the mean no guide.
+        let span = self.tails.map_or(0.0, Tails::span);
+        let by_span = span * if self.is_positive { certain.spans } else { possible.spans };
         let shift = by_span.max(2.0 * self.mean_of(row).abs() * possible.spans);
-        let grown = |variance: f64| variance + (12.0 * variance * possible.squares).max(span * span * lift.squares);
+        let grown = |variance: f64| variance + (12.0 * variance * possible.squares).max(span * span * certain.squares);
         let effect = match self.formula {
             Formula::Mean { .. } if self.is_indicator => rows,
             Formula::Mean { .. } => shift,
@@ -140,34 +153,35 @@ impl<'a> Gauge<'a> {
             _ if self.is_indicator => rows * self.groups.totals[0][row] * frame.scale(),
             Formula::Count { .. } | Formula::Sum { .. } => shift * self.rows(row) * frame.scale(),
         };
-        ROOM * effect
+        SAFETY_FACTOR * effect
     }
 
-    /// How far down, and up, the peaks that the index shows in other blocks could move the estimate.
-    pub(super) fn unseen_peaks(&self, row: usize) -> (f64, f64) {
-        let Some(Peaks { upper, lower }) = self.peaks.filter(|_| !self.groups.frames[row].is_complete) else {
+    /// How far down, and how far up, the extreme values that the block statistics show could move the estimate.
+    pub(super) fn unseen_tails(&self, row: usize) -> (f64, f64) {
+        let Some(Tails { upper, lower }) = self.tails.filter(|_| !self.groups.frames[row].is_complete) else {
             return (0.0, 0.0);
         };
         let (scale, mean) = (self.groups.frames[row].scale(), self.mean_of(row));
         let rows = self.rows(row) * scale;
-        // A group of small values is the less likely to own a peak.
+        // A group whose values are small is less likely to contain an extreme one.
         let size = if self.is_positive && self.mean > 0.0 { mean / self.mean } else { 1.0 };
         let share = (size * rows / self.groups.sample.scan.whole.weight).clamp(f64::MIN_POSITIVE, 1.0);
-        let (down, up) = (lower.hidden_sum(share, scale), upper.hidden_sum(share, scale));
+        let (down, up) = (lower.unseen_sum(share, scale), upper.unseen_sum(share, scale));
         match self.formula {
             Formula::Count { .. } => (0.0, 0.0),
             Formula::Sum { .. } => (down, up),
             Formula::Mean { .. } => (down / rows, up / rows),
             Formula::Variance { sqrt, .. } => {
                 let more =
-                    (upper.hidden_squares(share, scale, mean) + lower.hidden_squares(share, scale, -mean)) / rows;
+                    (upper.unseen_squares(share, scale, mean) + lower.unseen_squares(share, scale, -mean)) / rows;
                 (0.0, if sqrt { self.value(row).hypot(more.sqrt()) - self.value(row) } else { more })
             }
         }
     }
 
-    /// The nearest value that the exact answer could have.
-    pub(super) fn possible(&self, row: usize, value: f64) -> f64 {
+    /// Clamps a limit to the values that the exact answer could have. A count, for example, is at least the count so
+    /// far.
+    pub(super) fn clamp_to_feasible(&self, row: usize, value: f64) -> f64 {
         match self.formula {
             Formula::Count { .. } => value.max(self.rows(row).min(self.value(row))),
             Formula::Variance { .. } => value.max(0.0),

@@ -1,4 +1,4 @@
-//! Between SQL's numeric types and the floats that estimates are computed in.
+//! Conversions between SQL's numeric types and the floats in which estimates are computed.
 
 use arrow::array::{ArrayRef, AsArray, Float64Array};
 use arrow::compute::cast;
@@ -12,7 +12,7 @@ pub(super) fn to_floats(array: &ArrayRef) -> Result<Float64Array> {
     Ok(cast(array, &DataType::Float64).map_err(failure)?.as_primitive::<Float64Type>().clone())
 }
 
-/// The nearest values of a type. One that does not fit becomes NULL.
+/// Converts floats to the nearest values of `data_type`. A value that does not fit becomes NULL.
 pub(super) fn from_floats(floats: &Float64Array, data_type: &DataType) -> Result<ArrayRef> {
     if data_type.is_integer() {
         return cast(&floats.unary::<_, Float64Type>(f64::round), data_type).map_err(failure);
@@ -20,7 +20,7 @@ pub(super) fn from_floats(floats: &Float64Array, data_type: &DataType) -> Result
     cast(floats, data_type).map_err(failure)
 }
 
-/// Arrow's kernels do no I/O, so whatever stops one would stop it anywhere.
+/// Arrow's kernels do no I/O, so their errors would recur on any node, and are permanent.
 pub(super) fn failure(error: ArrowError) -> Failure {
     Failure::Permanent(format!("could not estimate: {error}"))
 }

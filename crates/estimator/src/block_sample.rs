@@ -1,0 +1,228 @@
+//! A cut, seen as a cluster sample of the table's blocks, and the point estimates that follow from it.
+//!
+//! Invariant: each block in the cut counts either in the take-all stratum, at its own weight, or in a sampling frame,
+//! where it is scaled up. It never counts in both.
+
+use std::collections::BTreeMap;
+
+use arrow::array::{Array, ArrayRef, Float64Array};
+use firstlight_model::{BlockId, Cut};
+
+use super::anomalies::UnseenAnomalies;
+use super::estimator::{Estimator, Population};
+use super::floats::{from_floats, to_floats};
+use super::frame::SamplingFrame;
+use super::strata::{BlockTotals, StratumShare};
+use super::tails::Tails;
+use firstlight_compute::aggregate::Aggregation;
+use firstlight_compute::{Coverage, Page, Result};
+
+/// Stratifying takes a pass over the cut for each answer. Past this many blocks, one expansion factor is as good.
+const MAX_STRATIFIED_BLOCKS: u32 = 1 << 18;
+/// Any anomaly large enough to matter has been sampled within this many ranks, so later ones are not examined.
+const ANOMALY_RANKS: u32 = 1 << 13;
+
+/// The blocks in one cut, as a sample. It turns the state at that cut into estimates.
+pub struct BlockSample<'a> {
+    population: &'a Population,
+    pub(super) until_error: Option<f64>,
+    /// The unstratified frame: all the blocks of the scan outside the take-all stratum.
+    pub(super) scan: SamplingFrame,
+    /// The blocks of the take-all stratum that are in the cut, sorted.
+    pub(super) read_take_all: Vec<BlockId>,
+    /// The weight of the take-all blocks that are not in the cut yet.
+    pub(super) unread_take_all_weight: u64,
+    strata: Vec<SamplingFrame>,
+    /// For each call, the anomalies in its inputs that the cut does not represent.
+    anomalies: BTreeMap<usize, UnseenAnomalies>,
+    /// How many observed blocks may hold rows of the answer.
+    pub(super) informative_blocks: usize,
+    /// One if the cut is a prefix of the planned order, and so a systematic sample. It nears zero as the maps' progress
+    /// grows so uneven that the cut is no better than a simple random sample.
+    pub(super) evenness: f64,
+    /// The largest share of the weight that lies in one stratum of which nothing has been read.
+    pub(super) largest_unread_stratum: f64,
+}
+
+/// The additive measures of some groups, by measure and then by group.
+pub(super) struct MeasureTotals {
+    /// The totals over the sampled blocks in the cut.
+    pub(super) sampled: Vec<Vec<f64>>,
+    /// `sampled`, plus the take-all blocks' measures divided by the group's expansion factor, so that scaling up counts
+    /// those blocks exactly once.
+    pub(super) weighted: Vec<Vec<f64>>,
+}
+
+impl Estimator {
+    /// The sample that an incomplete cut amounts to.
+    pub fn at(&self, coverage: &Coverage) -> Result<BlockSample<'_>> {
+        BlockSample::new(self, self.population()?, coverage)
+    }
+}
+
+impl<'a> BlockSample<'a> {
+    fn new(estimator: &Estimator, population: &'a Population, coverage: &Coverage) -> Result<BlockSample<'a>> {
+        let chunks_read: u32 = coverage.cut.prefixes().iter().sum();
+        let take_all = estimator.scan.take_all();
+        let take_all_chunks =
+            estimator.scan.in_order().filter(|it| !estimator.is_sampled(it.block)).take(take_all.len());
+        let mut read_take_all =
+            Vec::from_iter(take_all_chunks.filter(|it| coverage.cut.contains(it.id)).map(|it| it.block));
+        read_take_all.sort_unstable();
+        let weight_of = |blocks: &[BlockId]| blocks.iter().map(|&block| (estimator.weight)(block)).sum::<u64>();
+        // The take-all stratum is not scaled up, so it is no part of any sampling frame.
+        let blocks = chunks_read - read_take_all.len() as u32;
+        let weight = coverage.weight - weight_of(&read_take_all);
+        let read = BlockTotals { blocks, weight: weight as f64, ..BlockTotals::default() };
+        let mut scan = SamplingFrame::new(population.whole, read);
+        let known_strata = population.strata.as_ref().filter(|_| chunks_read <= MAX_STRATIFIED_BLOCKS);
+        let block_totals = known_strata.into_iter().flat_map(|strata| strata.block_totals());
+        let mut strata: Vec<SamplingFrame> =
+            block_totals.map(|&whole| SamplingFrame::new(whole, BlockTotals::default())).collect();
+        let shares_of =
+            |block| known_strata.into_iter().flat_map(move |strata| strata.shares_of(block, (estimator.weight)(block)));
+
+        // Only strata need to know which blocks were read past the observed ones.
+        let ranks = if strata.is_empty() { estimator.observed_ranks } else { u32::MAX };
+        let in_cut = estimator.scan.in_order().take(ranks as usize).filter(|chunk| coverage.cut.contains(chunk.id));
+        let mut observed: Vec<BlockId> = Vec::new();
+        // `in_sequence` counts the chunks that directly follow another of the cut in the planned order.
+        let mut walked = 0;
+        let mut in_sequence = 0;
+        let mut next_rank = 0;
+        for chunk in in_cut.take(chunks_read as usize) {
+            walked += 1;
+            in_sequence += u32::from(chunk.rank == next_rank);
+            next_rank = chunk.rank + 1;
+            if !estimator.is_sampled(chunk.block) {
+                continue;
+            }
+            shares_of(chunk.block).for_each(|share| strata[share.stratum].read.add(&share));
+            observed.extend((chunk.rank < estimator.observed_ranks).then_some(chunk.block));
+        }
+        observed.sort_unstable();
+        // A block that a time filter is known to reject says nothing about the variance of the others.
+        let is_informative = |&&block: &&BlockId| strata.is_empty() || shares_of(block).next().is_some();
+        let informative_blocks = observed.iter().filter(is_informative).count();
+        for block in observed {
+            scan.observe(block, &StratumShare::whole((estimator.weight)(block)));
+            shares_of(block).for_each(|share| strata[share.stratum].observe(block, &share));
+        }
+        if known_strata.is_some_and(|strata| strata.is_by_time) {
+            strata.iter_mut().for_each(|frame| frame.is_complete = frame.read.blocks == frame.whole.blocks);
+        }
+
+        let mut evenness = f64::from(in_sequence) / f64::from(walked.max(1));
+        // The walk stopped short of the cut's end, so judge the rest by the lengths of the maps' prefixes.
+        if walked < chunks_read {
+            evenness = evenness.min(prefix_evenness(&coverage.cut));
+        }
+        let total: f64 = strata.iter().map(|frame| frame.whole.weight).sum();
+        let unread = strata.iter().filter(|frame| frame.read.blocks == 0);
+        let largest_unread_stratum = unread.map(|frame| frame.whole.weight / total).fold(0.0, f64::max);
+        Ok(BlockSample {
+            population,
+            anomalies: unseen_anomalies(estimator, population, &coverage.cut)?,
+            until_error: estimator.until_error,
+            scan,
+            unread_take_all_weight: weight_of(take_all) - weight_of(&read_take_all),
+            read_take_all,
+            strata,
+            informative_blocks,
+            evenness,
+            largest_unread_stratum,
+        })
+    }
+
+    /// Like [`Aggregation::evaluate`], with sums and counts scaled up, and with the take-all stratum given no more than
+    /// its own weight in means and variances. Every other call has its value so far.
+    pub fn evaluate(&self, aggregation: &Aggregation, page: &Page) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>)> {
+        let (keys, mut values) = aggregation.evaluate(page)?;
+        let frames = self.frames(&keys, page.rows())?;
+        let weighted = (!self.read_take_all.is_empty()).then(|| self.totals(aggregation, page, &frames).weighted);
+        // While some take-all blocks are unread, they are assumed to be like the sampled ones.
+        let for_unread_take_all = 1.0 + self.unread_take_all_weight as f64 / self.scan.whole.weight;
+        for (value, formula) in values.iter_mut().zip(aggregation.formulas()) {
+            let Some(formula) = formula.filter(|formula| formula.is_total() || weighted.is_some()) else { continue };
+            let so_far = to_floats(value)?;
+            let estimates = frames.iter().enumerate().map(|(row, frame)| {
+                let unscaled =
+                    weighted.as_ref().map_or(so_far.value(row), |totals| formula.value(|it| totals[it][row]));
+                if formula.is_total() { unscaled * frame.scale() * for_unread_take_all } else { unscaled }
+            });
+            *value = from_floats(&Float64Array::new(estimates.collect(), so_far.nulls().cloned()), value.data_type())?;
+        }
+        Ok((keys, values))
+    }
+
+    /// Every group's measures, given the group's frame.
+    pub(super) fn totals(&self, aggregation: &Aggregation, page: &Page, frames: &[&SamplingFrame]) -> MeasureTotals {
+        let mut sampled = aggregation.totals(page);
+        let mut weighted = sampled.clone();
+        if let Some(observations) = aggregation.observations(page).filter(|_| !self.read_take_all.is_empty()) {
+            for (row, frame) in frames.iter().enumerate() {
+                for observation in observations.of(row).filter(|it| self.read_take_all.binary_search(&it.block).is_ok())
+                {
+                    for (measure, amount) in observation.measures.iter().enumerate() {
+                        sampled[measure][row] -= amount;
+                        weighted[measure][row] -= amount * (1.0 - 1.0 / frame.scale());
+                    }
+                }
+            }
+        }
+        MeasureTotals { sampled, weighted }
+    }
+
+    /// Each group's sampling frame: its stratum if it has one of which something has been read, or else the whole scan.
+    pub(super) fn frames(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<&SamplingFrame>> {
+        let Some(strata) = self.population.strata.as_ref().filter(|_| !self.strata.is_empty()) else {
+            return Ok(vec![&self.scan; rows]);
+        };
+        let frame = |stratum: Option<usize>| {
+            stratum.map(|stratum| &self.strata[stratum]).filter(|frame| frame.read.weight > 0.0).unwrap_or(&self.scan)
+        };
+        Ok(strata.of_groups(keys, rows)?.into_iter().map(frame).collect())
+    }
+
+    pub(super) fn tails(&self, call: usize) -> Option<&'a Tails> {
+        self.population.tails.get(&call).filter(|tails| !tails.is_empty())
+    }
+
+    pub(super) fn anomalies(&self, call: usize) -> UnseenAnomalies {
+        self.anomalies.get(&call).copied().unwrap_or_default()
+    }
+}
+
+/// For each call, the anomalies in its inputs of which the cut holds no block.
+fn unseen_anomalies(
+    estimator: &Estimator,
+    population: &Population,
+    cut: &Cut,
+) -> Result<BTreeMap<usize, UnseenAnomalies>> {
+    let mut by_call = BTreeMap::<usize, UnseenAnomalies>::new();
+    if population.anomalies.is_empty() {
+        return Ok(by_call);
+    }
+    let in_cut = estimator.scan.in_order().take(ANOMALY_RANKS as usize).filter(|chunk| cut.contains(chunk.id));
+    let read = in_cut.take(cut.prefixes().iter().sum::<u32>() as usize).map(|it| it.block);
+    // A take-all block is not scaled up, so it does not represent other blocks of its kind.
+    let read = Vec::from_iter(read.filter(|&block| estimator.is_sampled(block)));
+    for (&place, anomalies) in &population.anomalies {
+        let input = &estimator.statistics.inputs[place];
+        let unseen = anomalies.unseen(input, &read, &estimator.weight)?;
+        for &call in &input.calls {
+            by_call.entry(call).and_modify(|other| *other = other.max(unseen)).or_insert(unseen);
+        }
+    }
+    Ok(by_call)
+}
+
+/// The share of maps that have got as far as a chunk of the cut, averaged over its chunks. It is one if all the maps'
+/// prefixes are equally long.
+fn prefix_evenness(cut: &Cut) -> f64 {
+    let mut prefixes = cut.prefixes().to_vec();
+    prefixes.sort_unstable_by(|a, b| b.cmp(a));
+    let pairs: f64 =
+        prefixes.iter().zip(0..).map(|(&prefix, ahead)| f64::from(prefix) * f64::from(2 * ahead + 1)).sum();
+    pairs / (prefixes.len() as f64 * prefixes.iter().copied().map(f64::from).sum::<f64>())
+}

@@ -1,0 +1,27 @@
+//! The columns of an answer that are estimated, and their cells.
+
+use arrow::array::ArrayRef;
+use firstlight_compute::Result;
+
+/// A column of the answer that uses at least one aggregate call.
+pub struct OutputColumn<'a> {
+    /// The column's name.
+    pub name: &'a str,
+    /// The calls that the column uses, by their position in the aggregation, each once.
+    pub calls: Vec<usize>,
+    /// Whether the answer counts as imprecise while this column is. In a top-k answer, only the ranking column does.
+    pub is_decisive: bool,
+    /// Computes this column from the aggregation's result (the keys, then every call's value). It must work row by row.
+    #[expect(clippy::type_complexity, reason = "an alias would only hide the signature")]
+    pub evaluate: Box<dyn Fn(&[ArrayRef]) -> Result<ArrayRef> + 'a>,
+}
+
+/// An estimate and its interval.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Cell {
+    pub(super) value: f64,
+    pub(super) low: f64,
+    pub(super) high: f64,
+    /// Whether the interval is reliable enough for a job to stop early on it.
+    pub(super) may_stop: bool,
+}

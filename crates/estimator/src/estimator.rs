@@ -1,0 +1,101 @@
+//! What a job knows about its population of blocks before it has read any of them.
+//!
+//! Invariant: all of it follows from the plan and the block statistics, so every node arrives at the same values.
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
+use firstlight_compute::{Result, budget};
+use firstlight_model::{BlockId, Plan, Scan};
+
+use super::anomalies::Anomalies;
+use super::block_statistics::{BlockStatistics, Role};
+use super::strata::{BlockTotals, Strata, StratumShare};
+use super::tails::Tails;
+
+/// How many chunks should be observed, given about how many groups one block has.
+///
+/// Observations are shuffled and merged like any state, so their number is limited. Later blocks still narrow the
+/// intervals, but add nothing to the estimate of the variance between blocks.
+pub fn observed_ranks(groups_per_block: u64) -> u32 {
+    const OBSERVATIONS: u64 = 1 << 18;
+    (OBSERVATIONS / groups_per_block.max(1)).clamp(32, 8192) as u32
+}
+
+/// One job's sample design. [`Estimator::at`] applies it to a cut.
+pub struct Estimator {
+    pub(super) scan: Scan,
+    pub(super) observed_ranks: u32,
+    pub(super) until_error: Option<f64>,
+    /// The rows (bytes, for text) of a block: the size measure of the ratio estimator.
+    pub(super) weight: Box<dyn Fn(BlockId) -> u64 + Send + Sync>,
+    pub(super) statistics: BlockStatistics,
+    /// Computed on first use, because most nodes only map and never need it.
+    population: OnceLock<Population>,
+}
+
+/// What the block statistics say about all the blocks of the scan, read or not.
+pub(super) struct Population {
+    /// Totals over the blocks that are sampled: all that the query needs, less the take-all stratum.
+    pub(super) whole: BlockTotals,
+    pub(super) strata: Option<Strata>,
+    /// The tails of each call's argument, by the call's position.
+    pub(super) tails: BTreeMap<usize, Tails>,
+    /// The anomalous blocks of each input column, by its position in [`BlockStatistics::inputs`].
+    pub(super) anomalies: BTreeMap<usize, Anomalies>,
+}
+
+impl Estimator {
+    /// `weight` gives the rows (bytes, for text) of a block of the sampled table. Estimates are valid without `statistics`,
+    /// but with them are tighter for groups tied to time, and safer on heavy tails.
+    pub fn new(
+        plan: &Plan,
+        weight: impl Fn(BlockId) -> u64 + Send + Sync + 'static,
+        statistics: BlockStatistics,
+    ) -> Estimator {
+        Estimator {
+            scan: plan.scan.clone(),
+            observed_ranks: plan.observed_ranks,
+            until_error: plan.options.until_error.map(|share| share.fraction()),
+            weight: Box::new(weight),
+            statistics,
+            population: OnceLock::new(),
+        }
+    }
+
+    /// The population, computed outside the `OnceLock` because that evaluates the query's expressions, and a task must
+    /// hold no lock when it is preempted.
+    pub(super) fn population(&self) -> Result<&Population> {
+        if let Some(population) = self.population.get() {
+            return Ok(population);
+        }
+        let population = self.describe_population();
+        // In a task that was stopped, valid statistics failed to evaluate and were dropped. Do not cache that result.
+        budget::check()?;
+        Ok(self.population.get_or_init(|| population))
+    }
+
+    /// Whether a block is outside the take-all stratum.
+    pub(super) fn is_sampled(&self, block: BlockId) -> bool {
+        self.scan.take_all().binary_search(&block).is_err()
+    }
+
+    /// Statistics that cannot be evaluated are dropped. Bounds, and the values between them, need not occur in any row,
+    /// so an expression may fail on them and still be valid for the query.
+    fn describe_population(&self) -> Population {
+        let all_needed: Vec<BlockId> = self.scan.needed().flatten().collect();
+        let needed: Vec<BlockId> = all_needed.iter().copied().filter(|&block| self.is_sampled(block)).collect();
+        let tails = self.statistics.expressions.iter().filter_map(|expression| match expression.role {
+            Role::Argument(call) => Some((call, Tails::new(expression, &needed).ok()?)),
+            Role::Key(_) | Role::Filter => None,
+        });
+        let inputs = self.statistics.inputs.iter().enumerate();
+        let anomalies = inputs.filter_map(|(place, input)| {
+            Some((place, Anomalies::new(input, &all_needed, self.scan.take_all(), &self.weight).ok()??))
+        });
+        let mut whole = BlockTotals::default();
+        needed.iter().for_each(|&block| whole.add(&StratumShare::whole((self.weight)(block))));
+        let strata = Strata::new(&self.statistics.expressions, &needed, &self.weight).ok().flatten();
+        Population { whole, strata, tails: tails.collect(), anomalies: anomalies.collect() }
+    }
+}

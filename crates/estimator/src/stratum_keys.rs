@@ -1,0 +1,122 @@
+//! Finds the expressions that the table is clustered by, and the stratum of any point between a block's bounds.
+
+use std::collections::HashMap;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::cast;
+use arrow::compute::kernels::cmp::distinct;
+use arrow::datatypes::DataType;
+use arrow::row::{RowConverter, SortField};
+use firstlight_model::{BlockId, mix};
+
+use super::block_statistics::{ExpressionBounds, Role};
+use super::floats::failure;
+use firstlight_compute::Result;
+
+/// How many blocks are drawn to test whether the table is clustered by an expression.
+const TRIAL_BLOCKS: usize = 256;
+
+/// Numbers the strata by the values of their keys.
+pub(super) struct StratumKeys {
+    /// Each stratifying key's position among the aggregation's keys, and its type. With no keys, there is one stratum.
+    keys: Vec<(usize, DataType)>,
+    converter: RowConverter,
+    /// From a stratum's keys, in Arrow's row format, to its number.
+    numbers: HashMap<Box<[u8]>, usize>,
+}
+
+impl StratumKeys {
+    pub(super) fn new(expressions: &[&ExpressionBounds]) -> Result<StratumKeys> {
+        let mut keys = Vec::new();
+        for expression in expressions {
+            if let Role::Key(place) = expression.role {
+                // Evaluating on no blocks gives the expression's type.
+                keys.push((place, expression.probe(&[], &[])?.data_type().clone()));
+            }
+        }
+        let fields = keys.iter().map(|(_, data_type)| SortField::new(data_type.clone())).collect();
+        Ok(StratumKeys { keys, converter: RowConverter::new(fields).map_err(failure)?, numbers: HashMap::new() })
+    }
+
+    /// How many strata the probes have found so far.
+    pub(super) fn count(&self) -> usize {
+        self.numbers.len().max(1)
+    }
+
+    /// The stratum of each of `rows` groups, given all their keys. A group whose keys no probe found has none.
+    pub(super) fn of_groups(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<Option<usize>>> {
+        let StratumKeys { keys: stratifying, converter, numbers } = self;
+        if stratifying.is_empty() {
+            return Ok(vec![Some(0); rows]);
+        }
+        let keys = stratifying.iter().map(|(place, data_type)| cast(&keys[*place], data_type).map_err(failure));
+        let rows = converter.convert_columns(&keys.collect::<Result<Vec<_>>>()?).map_err(failure)?;
+        Ok(rows.iter().map(|key| numbers.get(key.as_ref()).copied()).collect())
+    }
+
+    /// The stratum at each of `fractions` through each range of `length` blocks, or `None` where a filter rejects the
+    /// point.
+    pub(super) fn probe(
+        &mut self,
+        expressions: &[&ExpressionBounds],
+        blocks: &[BlockId],
+        length: usize,
+        fractions: &[f64],
+    ) -> Result<Vec<Option<usize>>> {
+        let mut strata = vec![Some(0); blocks.len().div_ceil(length) * fractions.len()];
+        let mut keys = Vec::new();
+        for expression in expressions {
+            let values = expression.probe_ranges(blocks, length, fractions)?;
+            match values.as_boolean_opt().filter(|_| expression.role == Role::Filter) {
+                Some(passes) => {
+                    let failing = strata.iter_mut().zip(passes).filter(|(_, passes)| *passes != Some(true));
+                    failing.for_each(|(stratum, _)| *stratum = None);
+                }
+                None => keys.push(values),
+            }
+        }
+        if keys.is_empty() {
+            return Ok(strata);
+        }
+        let rows = self.converter.convert_columns(&keys).map_err(failure)?;
+        let mut last = None;
+        for (stratum, key) in strata.iter_mut().zip(&rows).filter(|(stratum, _)| stratum.is_some()) {
+            // Neighbouring probes mostly agree, which saves nearly all the hashing.
+            if last.is_none_or(|(last_key, _)| last_key != key) {
+                let next = self.numbers.len();
+                last = Some((key, *self.numbers.entry(key.as_ref().into()).or_insert(next)));
+            }
+            *stratum = last.map(|(_, number)| number);
+        }
+        Ok(strata)
+    }
+}
+
+/// Whether the table is clustered by an expression: its value varies much less within a block than between two blocks.
+///
+/// That also rules out expressions that bounds say nothing about. `id % 10` differs as often within blocks as between
+/// them, and `depot = 'D007'` is false at all bounds alike.
+pub(super) fn is_clustered_by(expression: &ExpressionBounds, needed: &[BlockId]) -> Result<bool> {
+    let is_unknown =
+        |&block: &BlockId| expression.min.is_null(block as usize) || expression.max.is_null(block as usize);
+    let has_gaps = expression.min.logical_null_count() + expression.max.logical_null_count() > 0;
+    if matches!(expression.role, Role::Argument(_)) || (has_gaps && needed.iter().any(is_unknown)) {
+        return Ok(false);
+    }
+    let draw = |salt: u64| -> Vec<BlockId> {
+        (0..TRIAL_BLOCKS as u64).map(|n| needed[(mix(salt, n) % needed.len() as u64) as usize]).collect()
+    };
+    let (blocks, others) = (draw(0), draw(1));
+    let start = expression.probe(&blocks, &[0.0])?;
+    let differs = |blocks: &[BlockId], fraction: f64| -> Result<_> {
+        Ok(distinct(&start, &expression.probe(blocks, &[fraction])?).map_err(failure)?.values().clone())
+    };
+    let within = (&differs(&blocks, 0.5)? | &differs(&blocks, 1.0)?).count_set_bits();
+    let between = differs(&others, 1.0)?.count_set_bits();
+    // A time range that nearly all needed blocks pass separates only its two edge blocks from the rest. It is used all
+    // the same, or those two would look like outliers.
+    let mostly_passes = start.as_boolean_opt().is_some_and(|passes| 2 * passes.true_count() > TRIAL_BLOCKS);
+    let separates_edges =
+        expression.is_time() && 4 * within <= TRIAL_BLOCKS && (mostly_passes || expression.role != Role::Filter);
+    Ok(separates_edges || between >= TRIAL_BLOCKS / 16 && 2 * within < between)
+}
