@@ -58,12 +58,12 @@ pub fn print_columns(table: &TableSummary) -> Result<()> {
     output::print(Table::new(["column", "type"], columns.collect()).lines())
 }
 
-/// A table's definition. A relative path is taken from here, since nodes have their own working folders.
+/// Builds a table's definition. A relative path is resolved here, because nodes have other working directories.
 pub fn definition(path: &str, schema: Option<String>, skip_bad_records: bool) -> Result<TableDefinition> {
     Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records })
 }
 
-/// A URL as it is, or a path made absolute.
+/// Makes a path absolute, and leaves a URL unchanged.
 pub fn absolute(place: &str) -> Result<String> {
     if place.contains("://") {
         return Ok(place.into());

@@ -1,4 +1,4 @@
-//! Finding the cluster that a command is meant for.
+//! Resolves `--cluster` and the environment to a client of the cluster.
 
 use std::env;
 use std::path::PathBuf;
@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use firstlight_client::Client;
 
-use crate::cluster::Manifest;
+use crate::cluster::ClusterManifest;
 
 const CLUSTER_VARIABLE: &str = "FIRSTLIGHT_CLUSTER";
 const TOKEN_VARIABLE: &str = "FIRSTLIGHT_TOKEN";
@@ -25,12 +25,12 @@ pub struct Remote {
 }
 
 impl Remote {
-    /// The cluster that was named, if any was.
+    /// The value of `--cluster`, or else of its environment variable.
     pub fn named(&self) -> Option<String> {
         self.cluster.clone().or_else(|| env::var(CLUSTER_VARIABLE).ok().filter(|cluster| !cluster.is_empty()))
     }
 
-    /// The cluster's folder, if that is how it was named.
+    /// The cluster's folder, if the cluster was given as a folder rather than as URLs.
     pub fn folder(&self) -> Option<PathBuf> {
         self.named().map(PathBuf::from).filter(|path| path.is_dir())
     }
@@ -39,9 +39,9 @@ impl Remote {
     pub fn client(&self) -> Result<Client> {
         let token = env::var(TOKEN_VARIABLE).unwrap_or_default();
         if let Some(folder) = self.folder() {
-            // Whoever names a token means to act as its user, not as the folder's administrator.
-            let manifest = Manifest::read(&folder)?;
-            return if token.is_empty() { manifest } else { Manifest { token, ..manifest } }.client();
+            // An explicit token overrides the administrator's token in the folder, so that the caller acts as its user.
+            let manifest = ClusterManifest::read(&folder)?;
+            return if token.is_empty() { manifest } else { ClusterManifest { token, ..manifest } }.client();
         }
         let urls = self.named().with_context(|| format!("which cluster? Give --cluster, or set {CLUSTER_VARIABLE}"))?;
         let client =

@@ -9,7 +9,7 @@ use firstlight_model::progress::{NodeProgress, Progress};
 use crate::connect::Remote;
 use crate::output::{self, Cell, Screen, Table, counted, percent};
 
-/// Lists the jobs, with the newest last, where the eye is.
+/// Lists the jobs with the newest last, nearest to the prompt.
 pub async fn list(remote: &Remote) -> Result<()> {
     let mut jobs = remote.client()?.jobs().await?;
     jobs.sort_by_key(|job| job.submitted);
@@ -40,13 +40,13 @@ pub async fn progress(job: &str, remote: &Remote) -> Result<()> {
     let Progress { summary, error, takeovers, stats, maps, reducers, nodes, .. } =
         remote.client()?.progress(job).await?;
     let maps_done = maps.iter().filter(|map| map.committed == map.chunks).count();
-    // A continuous job has no end to be a share of.
-    let (reach, of_maps) = match (summary.windows, counted(maps.len() as u64, "map")) {
+    // A continuous job's input is unbounded, so it has a count of windows instead of a percentage.
+    let (extent, of_maps) = match (summary.windows, counted(maps.len() as u64, "map")) {
         (Some(windows), all) => (format!("{} published", counted(windows, "window")), all),
         (None, all) => (format!("{} read", percent(summary.coverage)), format!("{maps_done} of {all} done")),
     };
     output::print([
-        format!("Job {job} of {}: {}, {reach}.", summary.user, summary.state),
+        format!("Job {job} of {}: {}, {extent}.", summary.user, summary.state),
         format!("{of_maps}; {}.", counted(reducers.len() as u64, "reducer")),
         format!(
             "Recoveries: {}, {} moved, {} mapped again.",
@@ -77,7 +77,7 @@ pub async fn log(job: &str, remote: &Remote) -> Result<()> {
     output::print(remote.client()?.log(job).await?.lines())
 }
 
-/// Stops a job, if it still runs. The node replies once it has ended.
+/// Stops a job if it is still running. The node replies once the job has ended.
 pub async fn cancel(job: &str, remote: &Remote) -> Result<()> {
     remote.client()?.cancel(job).await?;
     output::print([format!("Job {job} has ended. For its last answer: firstlight watch {job}")])

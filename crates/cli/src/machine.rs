@@ -1,4 +1,4 @@
-//! What this machine, or the container that the command runs in, has to offer.
+//! The resources of this machine or container, and control of the processes on it.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use sysinfo::{MemoryRefreshKind, Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, RefreshKind, System};
 
-/// The rest is for the page cache, which holds the tables, and for whatever else runs here.
+/// The part of the memory that nodes may use. The rest is left for the page cache and for other processes.
 const MEMORY_PERCENT_FOR_NODES: u64 = 70;
 
 /// The cores that this process may use.
@@ -18,19 +18,19 @@ pub fn cores() -> u32 {
 /// The memory that nodes may share among them.
 pub fn memory_for_nodes() -> Result<ByteSize> {
     let me = std::process::id();
-    let mut system = look_at(me)?;
+    let mut system = inspect_process(me)?;
     system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
     let limits = system.process(Pid::from_u32(me)).and_then(|process| process.cgroup_limits());
     let bytes = system.total_memory().min(limits.map_or(u64::MAX, |limits| limits.total_memory));
     Ok(ByteSize(bytes / 100 * MEMORY_PERCENT_FOR_NODES))
 }
 
-/// How much of this process is in memory. It is asked up to a hundred times a second, so it costs one system call.
-pub struct Residence(File);
+/// Reads this process's resident set size. The file stays open, because it is polled up to a hundred times a second.
+pub struct ResidentMemory(File);
 
-impl Residence {
-    pub fn of_this_process() -> Result<Residence> {
-        File::open("/proc/self/status").map(Residence).context("could not look at this process")
+impl ResidentMemory {
+    pub fn of_this_process() -> Result<ResidentMemory> {
+        File::open("/proc/self/status").map(ResidentMemory).context("could not look at this process")
     }
 
     pub fn bytes(&self) -> u64 {
@@ -42,14 +42,14 @@ impl Residence {
     }
 }
 
-/// Unmaps the pages of this program's code. Those that are still in use come back from the page cache as they run.
-pub fn let_go_of_code() {
+/// Drops this program's code from its resident set. Pages that are still in use fault back in from the page cache.
+pub fn release_code_pages() {
     let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
     let code = maps.lines().filter_map(|line| {
         let (start, end) = line.split_once(" r-xp ")?.0.split_once('-')?;
         Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
     });
-    for range in code.filter(|range| range.contains(&(let_go_of_code as *const () as usize))) {
+    for range in code.filter(|range| range.contains(&(release_code_pages as *const () as usize))) {
         // SAFETY: the range is the mapping of the program's own file that holds this function. It has never been
         // writable, so every page reads the same after this as before.
         #[expect(unsafe_code, reason = "no safe call gives up mapped pages")]
@@ -61,14 +61,14 @@ pub fn let_go_of_code() {
 
 /// Whether a process has been stopped, as by SIGSTOP.
 pub fn is_frozen(pid: u32) -> bool {
-    look_at(pid).is_ok_and(|system| {
+    inspect_process(pid).is_ok_and(|system| {
         system.process(Pid::from_u32(pid)).is_some_and(|process| process.status() == ProcessStatus::Stop)
     })
 }
 
 /// Sends a signal to a process, if it is still there.
 pub fn signal(pid: u32, signal: sysinfo::Signal) -> Result<()> {
-    look_at(pid)?.process(Pid::from_u32(pid)).and_then(|process| process.kill_with(signal));
+    inspect_process(pid)?.process(Pid::from_u32(pid)).and_then(|process| process.kill_with(signal));
     Ok(())
 }
 
@@ -77,7 +77,7 @@ pub fn raise_open_file_limit() -> Result<()> {
     rlimit::increase_nofile_limit(u64::MAX).map(drop).context("could not raise the limit on open files")
 }
 
-fn look_at(pid: u32) -> Result<System> {
+fn inspect_process(pid: u32) -> Result<System> {
     let mut system = System::new_with_specifics(RefreshKind::nothing()).context("could not look at processes")?;
     let only_status = ProcessRefreshKind::nothing().without_tasks();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[Pid::from_u32(pid)]), true, only_status);

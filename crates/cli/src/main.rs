@@ -1,4 +1,4 @@
-//! The `firstlight` command: the node itself, and everything that people do with nodes.
+//! The `firstlight` command: runs a node, and is the command-line client and administration tool of a cluster.
 //!
 //! Results go to standard output, and all else to standard error. The exit code is 0 for success, 1 for an error, 2 for
 //! a command that is not understood, and 130 if Ctrl-C cut the work short.
@@ -74,7 +74,7 @@ enum Command {
     Explain(Query),
     /// Attach to a job, and show what `sql` would. Ctrl-C leaves it running
     Watch {
-        /// Its id or its name, from `firstlight jobs`
+        /// The job's id or name, from `firstlight jobs`
         job: String,
         /// Leave out the windows up to the one with this number
         #[arg(long, value_name = "SEQ", default_value_t = 0)]
@@ -87,9 +87,9 @@ enum Command {
     },
     /// List a cluster's jobs
     Jobs(Remote),
-    /// Show how far a job has got: its maps, its reducers' homes, its spills and its recoveries
+    /// Show how far a job has got: its maps, its reducers, its spills and its recoveries
     Progress {
-        /// Its id, from `firstlight jobs`
+        /// The job's id, from `firstlight jobs`
         job: String,
         #[command(flatten)]
         remote: Remote,
@@ -98,7 +98,7 @@ enum Command {
     Nodes(Remote),
     /// Have a node hand its work to the others, and exit
     Drain {
-        /// Its name, from `firstlight nodes`
+        /// The node's name, from `firstlight nodes`
         node: String,
         #[command(flatten)]
         remote: Remote,
@@ -106,14 +106,14 @@ enum Command {
     /// Print what a job's commands have written to standard error
     #[command(alias = "logs")]
     Log {
-        /// Its id, from `firstlight jobs`
+        /// The job's id, from `firstlight jobs`
         job: String,
         #[command(flatten)]
         remote: Remote,
     },
     /// Stop a job at its last estimate
     Cancel {
-        /// Its id or its name, from `firstlight jobs`
+        /// The job's id or name, from `firstlight jobs`
         job: String,
         #[command(flatten)]
         remote: Remote,
@@ -127,21 +127,21 @@ enum Command {
     /// Make, list and revoke the tokens of a cluster's users
     #[command(subcommand)]
     Token(token::Command),
-    /// Start, end and look at a cluster, on this machine or on Ray
+    /// Start, stop and inspect a cluster, on this machine or on Ray
     #[command(subcommand)]
     Cluster(cluster::Command),
-    /// Run one node. SIGTERM drains it, and Ctrl-C stops it at once. It logs to standard error, at the level in FIRSTLIGHT_LOG
+    /// Run one node, logging to standard error at the level in FIRSTLIGHT_LOG. SIGTERM drains it; Ctrl-C stops it
     #[command(args_override_self = true, arg = settings::file_option())]
     Node(firstlight_node::Settings),
-    /// Be the engine of the program that runs this: print how to reach it, and end when standard input does
+    /// Run a private node for the parent process: print its URL and token, and exit when standard input closes
     #[command(hide = true)]
     Embedded,
     /// Print the reference to a node's settings, in Markdown
     Settings,
-    /// Print a script that completes this command's words in your shell
+    /// Print a script that adds tab completion for this command to your shell
     #[command(after_help = "Example:\n  source <(firstlight completions bash)")]
     Completions {
-        /// Which shell
+        /// The shell to complete for
         shell: clap_complete::Shell,
     },
     /// Write a month of made-up shipment scans, and their depots, as Parquet
@@ -191,7 +191,8 @@ impl Command {
         Ok(ExitCode::SUCCESS)
     }
 
-    /// A mere client starts no threads for its I/O: its start-up is part of the wait for an estimate.
+    /// Builds the async runtime. A command that is only a client gets a single-threaded one, because the time to start
+    /// threads would add to the wait for the first estimate.
     fn runtime(&self) -> io::Result<runtime::Runtime> {
         let compute_threads = match self {
             Command::Node(settings) => settings.threads.unwrap_or_else(machine::cores),
@@ -201,9 +202,9 @@ impl Command {
             Command::Mapreduce { job, .. } if job.is_local() => machine::cores(),
             _ => return runtime::Builder::new_current_thread().enable_all().build(),
         };
-        // A node computes on threads of its own. These only move messages.
+        // A node has a separate compute pool. The runtime's threads only do network I/O, so a few suffice.
         let workers = compute_threads.div_ceil(2).clamp(2, 8);
-        // The last holder of a job, which frees its plan by recursion, may be one of them.
+        // A runtime thread may drop the last reference to a job, and freeing a deep plan recurses, so stacks are large.
         runtime::Builder::new_multi_thread()
             .worker_threads(workers as usize)
             .thread_stack_size(firstlight_node::STACK_BYTES)
@@ -213,7 +214,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    let command = match settings::spelled_out(std::env::args_os().collect()) {
+    let command = match settings::expand_config_file(std::env::args_os().collect()) {
         Ok(words) => Command::parse_from(words),
         Err(error) => return report(&error, false),
     };
@@ -225,20 +226,22 @@ fn main() -> ExitCode {
     );
     let outcome = command.runtime().map_err(Into::into).and_then(|runtime| {
         let outcome = runtime.block_on(command.run());
+        // Do not wait for blocking tasks: one may be reading standard input, which need never close.
         runtime.shutdown_background();
         outcome
     });
     outcome.unwrap_or_else(|error| report(&error, prints_events))
 }
 
+/// Prints an error, also as a JSON event if the command prints events, and returns the exit code.
 fn report(error: &anyhow::Error, prints_events: bool) -> ExitCode {
-    // A reader such as `head` has seen all that it wants.
+    // A broken pipe means that a reader such as `head` has all that it wants, which is not a failure.
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
-    output::complain(error);
+    output::print_error(error);
     if prints_events {
-        // The error has been told once already, so it is no loss if this fails.
+        // The error is already on standard error, so a failure to print it here loses nothing.
         output::print(serde_json::to_string(&Event::<()>::Error { message: format!("{error:#}") })).ok();
     }
     ExitCode::FAILURE

@@ -13,10 +13,10 @@ use crate::catalog::absolute;
 use crate::connect::Remote;
 use crate::node;
 use crate::output::Format;
-use crate::query::{Continuous, OnInterrupt, STOP_HINT, Tuning, follow};
+use crate::query::{ContinuousOptions, OnInterrupt, STOP_HINT, Tuning, follow};
 use crate::signals::Signals;
 
-/// Commands, what they read, and where the result goes.
+/// A streaming job's commands, input and output.
 #[derive(clap::Args)]
 pub struct MapReduce {
     /// A text file, or a folder that is read at any depth. Files may be compressed with gzip or zstd
@@ -28,13 +28,13 @@ pub struct MapReduce {
     /// How long each window is
     #[arg(long, value_name = "SPAN", value_parser = humantime::parse_duration, requires = "stream")]
     window: Option<Duration>,
-    /// How often one starts, if they overlap
+    /// How often a window starts, if windows overlap
     #[arg(long, value_name = "SPAN", value_parser = humantime::parse_duration, requires = "window")]
     slide: Option<Duration>,
     /// Reads lines of the input, and writes lines of a key, a tab and a value
     #[arg(long, value_name = "CMD")]
     mapper: String,
-    /// Shortens each mapper's lines, which it gets sorted, before they are sent
+    /// Pre-aggregates each mapper's sorted lines before they are shuffled
     #[arg(long, value_name = "CMD")]
     combiner: Option<String>,
     /// Reads a partition's lines, sorted by key, and writes the result
@@ -58,7 +58,7 @@ pub struct MapReduce {
     #[arg(long, value_name = "PERIOD", default_value = "1s", value_parser = humantime::parse_duration)]
     every: Duration,
     #[command(flatten)]
-    continuous: Continuous,
+    continuous: ContinuousOptions,
     #[command(flatten)]
     tuning: Tuning,
 }

@@ -14,13 +14,13 @@ use tracing_subscriber::EnvFilter;
 use crate::signals::Signals;
 use crate::{allocator, cluster, machine, output};
 
-/// Less than this is a number whose unit was forgotten.
+/// A smaller `--memory` is almost certainly a number whose unit was forgotten.
 const MEMORY_MIN: ByteSize = ByteSize::mib(16);
 
-/// Serves until it has drained, at SIGTERM or an operator's request; or until Ctrl-C.
+/// Runs a node until it has drained, after SIGTERM or an operator's request, or until Ctrl-C stops it immediately.
 pub async fn serve(settings: Settings) -> Result<()> {
     ensure!(settings.memory >= MEMORY_MIN, "--memory {} is too little: give a size such as 4GiB", settings.memory);
-    allocator::shed_huge_pages(settings.memory)?;
+    allocator::disable_huge_pages_if_small(settings.memory)?;
     allocator::keep_within(settings.memory)?;
     prepare_process("info")?;
     let mut node = Node::start(settings).await?;
@@ -42,7 +42,8 @@ pub async fn serve(settings: Settings) -> Result<()> {
     Ok(())
 }
 
-/// Serves the program that started it, until that closes its standard input: as the kernel does, however it dies.
+/// Runs a private node for the parent process, until standard input closes. The kernel closes the pipe however the
+/// parent dies, so the node is never orphaned.
 pub async fn serve_parent() -> Result<()> {
     let signals = Signals::listen()?;
     let (folder, token) = (signals.temporary_folder()?, cluster::new_token());
@@ -54,7 +55,7 @@ pub async fn serve_parent() -> Result<()> {
     Ok(())
 }
 
-/// Starts a node that nothing outlives, for this command alone.
+/// Starts a node for this command alone, in a temporary folder that is removed on exit.
 pub async fn start_private(signals: &Signals) -> Result<(Node, Client)> {
     let token = cluster::new_token();
     let node = start_in(&signals.temporary_folder()?, &token).await?;
@@ -62,7 +63,7 @@ pub async fn start_private(signals: &Signals) -> Result<(Node, Client)> {
     Ok((node, client))
 }
 
-/// Starts a node that has the whole machine. It may write wherever its user may.
+/// Starts a node that uses the whole machine, and whose jobs may write wherever the current user may.
 async fn start_in(folder: &Path, token: &str) -> Result<Node> {
     prepare_process("off")?;
     let mut settings = Settings::new("local".into(), folder.join("node"), folder.join("shared"), token.into());
@@ -75,7 +76,7 @@ async fn start_in(folder: &Path, token: &str) -> Result<Node> {
 fn prepare_process(default_log_level: &str) -> Result<()> {
     let filter = EnvFilter::try_from_env("FIRSTLIGHT_LOG").unwrap_or_else(|_| EnvFilter::new(default_log_level));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    // People read terminals, and programs read the rest.
+    // Log text for a person at a terminal, and JSON for a log collector otherwise.
     if io::stderr().is_terminal() {
         logger.with_ansi(console::colors_enabled_stderr()).init();
     } else {

@@ -15,6 +15,7 @@ const POLL: Duration = Duration::from_millis(100);
 /// Lists the members, with their load.
 pub async fn list(remote: &Remote) -> Result<()> {
     let mut members = remote.client()?.loads().await?;
+    // Sorting by length first puts node2 before node10.
     members.sort_by_key(|member| (member.id.len(), member.id.clone()));
     let names = ["node", "state", "url", "starts", "threads", "memory", "busy", "jobs", "held", "spilled"];
     output::print(Table::new(names, members.iter().map(row).collect()).lines())
@@ -33,7 +34,7 @@ fn row(member: &NodeSummary) -> Vec<Cell> {
     [[&member.id, state, &member.url].map(Cell::text).into(), resources(Some(member)), load].concat()
 }
 
-/// How often a node has started, and its threads and memory.
+/// The cells for a node's incarnation, threads and memory.
 pub fn resources(node: Option<&NodeSummary>) -> Vec<Cell> {
     let Some(node) = node else { return vec![Cell::text("-"); 3] };
     [node.incarnation.to_string(), node.threads.to_string(), ByteSize(node.memory_bytes).to_string()]
@@ -41,7 +42,7 @@ pub fn resources(node: Option<&NodeSummary>) -> Vec<Cell> {
         .into()
 }
 
-/// Returns once the node has left.
+/// Asks a node to drain, and waits until it has left the cluster.
 pub async fn drain(name: &str, remote: &Remote) -> Result<()> {
     let client = remote.client()?;
     let was_last = client.nodes().await?.len() == 1;
@@ -52,6 +53,7 @@ pub async fn drain(name: &str, remote: &Remote) -> Result<()> {
                 tokio::time::sleep(POLL).await;
             }
             Ok(_) => break,
+            // When the last node leaves, nobody remains to confirm it.
             Err(Error::Unavailable(_)) if was_last => break,
             Err(error) => return Err(error.into()),
         }

@@ -17,10 +17,10 @@ use crate::output::{self, Format, View};
 use crate::signals::{INTERRUPTED, Signals};
 use crate::{catalog, node};
 
-/// How often the clock on the terminal moves.
+/// How often the elapsed time on the terminal is redrawn.
 const TICK: Duration = Duration::from_millis(100);
 
-/// What the terminal says of Ctrl-C while it follows a job that it started.
+/// The hint about Ctrl-C that is shown while following a job that this command started.
 pub const STOP_HINT: &str = "Ctrl-C stops the job";
 
 /// A query, and where and how to run it.
@@ -45,7 +45,7 @@ pub struct Query {
     #[arg(long, value_name = "FORMAT", default_value = "parquet", requires = "output")]
     output_format: OutputFormat,
     #[command(flatten)]
-    continuous: Continuous,
+    continuous: ContinuousOptions,
     #[command(flatten)]
     tables: LocalTables,
     #[command(flatten)]
@@ -56,20 +56,20 @@ pub struct Query {
 #[command(next_help_heading = "With no cluster")]
 pub struct LocalTables {
     /// A table: a file, or a folder that is read at any depth. Parquet, CSV or JSON lines. May be repeated
-    #[arg(long, value_name = "NAME=PATH", value_parser = named, conflicts_with = "cluster")]
+    #[arg(long, value_name = "NAME=PATH", value_parser = parse_named_value, conflicts_with = "cluster")]
     table: Vec<(String, String)>,
     /// A text table's columns, in place of those that would be inferred. May be repeated
-    #[arg(long, value_name = "NAME=\"col TYPE, ...\"", value_parser = named, requires = "table")]
+    #[arg(long, value_name = "NAME=\"col TYPE, ...\"", value_parser = parse_named_value, requires = "table")]
     schema: Vec<(String, String)>,
     /// Count and skip text records that cannot be parsed, instead of failing
     #[arg(long, requires = "table")]
     skip_bad_records: bool,
 }
 
-/// What a job that never ends may be told.
+/// The options of a continuous job.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Over a stream's windows")]
-pub struct Continuous {
+pub struct ContinuousOptions {
     /// What to call the job, and the table of its windows. If the same one already runs under that name, follow it
     #[arg(long)]
     name: Option<String>,
@@ -78,8 +78,8 @@ pub struct Continuous {
     since: Option<Since>,
 }
 
-impl Continuous {
-    /// `options`, with these.
+impl ContinuousOptions {
+    /// Returns `options` with these options filled in.
     pub fn added_to(&self, options: Options) -> Options {
         Options { name: self.name.clone(), since: self.since, ..options }
     }
@@ -109,11 +109,13 @@ pub struct Tuning {
     receipt: bool,
 }
 
-fn named(text: &str) -> Result<(String, String), &'static str> {
+fn parse_named_value(text: &str) -> Result<(String, String), &'static str> {
     let pair = text.split_once('=').filter(|(name, value)| !name.is_empty() && !value.is_empty());
     pair.map(|(name, value)| (name.into(), value.into())).ok_or("put the table's name and = first, like scans=...")
 }
 
+/// Rejects a mistyped option, which `allow_hyphen_values` would otherwise accept as SQL. A query that opens with a `--`
+/// comment always has a second line.
 fn not_an_option(text: &str) -> Result<String, &'static str> {
     let is_option = text.len() > 1 && text.starts_with('-') && !text.contains('\n');
     if is_option { Err("there is no such option") } else { Ok(text.into()) }
@@ -144,7 +146,7 @@ impl Query {
 
     /// Whether the query runs inside this process.
     pub fn is_local(&self) -> bool {
-        self.tables.are_meant(&self.remote)
+        self.tables.is_local(&self.remote)
     }
 
     fn text(&self) -> Result<String> {
@@ -155,6 +157,7 @@ impl Query {
         }
     }
 
+    /// The job's options.
     fn options(&self) -> Options {
         let Query { every, until_error, output_format, .. } = *self;
         let options =
@@ -173,7 +176,7 @@ impl Tuning {
 
 impl LocalTables {
     /// Whether to run with no cluster.
-    pub fn are_meant(&self, remote: &Remote) -> bool {
+    pub fn is_local(&self, remote: &Remote) -> bool {
         !self.table.is_empty() || remote.named().is_none()
     }
 
@@ -184,7 +187,7 @@ impl LocalTables {
         work: impl AsyncFnOnce(&Client, &Signals) -> Result<ExitCode>,
     ) -> Result<ExitCode> {
         let signals = Signals::listen()?;
-        if !self.are_meant(remote) {
+        if !self.is_local(remote) {
             return work(&remote.client()?, &signals).await;
         }
         let (node, client) = node::start_private(&signals).await?;
@@ -211,7 +214,7 @@ impl LocalTables {
     }
 }
 
-/// Follows a job that is already there. Ctrl-C leaves it running.
+/// Follows an existing job. Ctrl-C leaves it running.
 pub async fn watch(job: &str, after: u64, remote: &Remote, format: Format) -> Result<ExitCode> {
     let (events, signals) = (remote.client()?.watch_after(job, after), Signals::listen()?);
     follow(events, format.view("Ctrl-C detaches").as_mut(), &signals, OnInterrupt::Detach).await
@@ -219,9 +222,9 @@ pub async fn watch(job: &str, after: u64, remote: &Remote, format: Format) -> Re
 
 /// What Ctrl-C does to the job that is being followed.
 pub enum OnInterrupt<'a> {
-    /// Stops it, and waits for its last estimate.
+    /// Cancels the job, and waits for its last estimate.
     Cancel(&'a Client),
-    /// Leaves it running.
+    /// Leaves the job running.
     Detach,
 }
 
@@ -236,7 +239,7 @@ pub async fn follow(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut interrupt = pin!(signals.interrupted().fuse());
     let mut cancel = pin!(Fuse::terminated());
-    // A job cannot be cancelled until `started` has named it.
+    // A job cannot be cancelled until `started` has given its id.
     let mut uncancelled_job: Option<String> = None;
     let (mut is_exact, mut has_ended) = (false, false);
     let outcome = loop {
@@ -265,6 +268,7 @@ pub async fn follow(
         if signals.is_interrupted() && matches!(on_interrupt, OnInterrupt::Detach) {
             break Ok(INTERRUPTED.into());
         }
+        // The cancel request is polled alongside the events, since the last estimate arrives among those.
         if let OnInterrupt::Cancel(client) = on_interrupt
             && let Some(job) = uncancelled_job.take_if(|_| signals.is_interrupted())
         {

@@ -40,15 +40,15 @@ pub fn file_option() -> Arg {
     Arg::new("config").long(&OPTION[2..]).value_name("FILE").help(help)
 }
 
-/// The command line, with a node's settings file spelled out ahead of its other options.
-pub fn spelled_out(mut words: Vec<OsString>) -> Result<Vec<OsString>> {
-    if words.get(1).is_some_and(|command| command == "node")
-        && let Some(path) = file_in(&words)
+/// Expands `--config FILE` into options, placed ahead of the explicit ones so that those take precedence.
+pub fn expand_config_file(mut arguments: Vec<OsString>) -> Result<Vec<OsString>> {
+    if arguments.get(1).is_some_and(|command| command == "node")
+        && let Some(path) = file_in(&arguments)
     {
         let options = options_in(&path).with_context(|| format!("cannot use the settings in {}", path.display()))?;
-        words.splice(2..2, options.into_iter().map(OsString::from));
+        arguments.splice(2..2, options.into_iter().map(OsString::from));
     }
-    Ok(words)
+    Ok(arguments)
 }
 
 /// `docs/settings.md`, line by line.
@@ -70,32 +70,36 @@ pub fn reference() -> Vec<String> {
         };
         Some(format!("| `{}` | {takes} | {default} | {}. |", setting.get_long()?, meaning.trim_end_matches('.')))
     };
-    [INTRODUCTION.to_owned()].into_iter().chain(known().get_arguments().filter_map(row)).collect()
+    [INTRODUCTION.to_owned()].into_iter().chain(node_options().get_arguments().filter_map(row)).collect()
 }
 
-fn known() -> clap::Command {
+fn node_options() -> clap::Command {
     Settings::augment_args(clap::Command::new("node"))
 }
 
-fn file_in(words: &[OsString]) -> Option<PathBuf> {
-    let path = words.iter().enumerate().rev().find_map(|(at, word)| match word.to_str()?.strip_prefix(OPTION)? {
-        "" => words.get(at + 1).cloned(),
-        rest => rest.strip_prefix('=').map(OsString::from),
+/// The path given by the last `--config FILE` or `--config=FILE`.
+fn file_in(arguments: &[OsString]) -> Option<PathBuf> {
+    let path = arguments.iter().enumerate().rev().find_map(|(at, argument)| {
+        match argument.to_str()?.strip_prefix(OPTION)? {
+            "" => arguments.get(at + 1).cloned(),
+            rest => rest.strip_prefix('=').map(OsString::from),
+        }
     });
     path.map(PathBuf::from)
 }
 
+/// Converts a TOML settings file into command-line options.
 fn options_in(path: &Path) -> Result<Vec<String>> {
     let text = std::fs::read_to_string(path)?;
-    // The parser's own report quotes the line, on which someone may have put a secret.
+    // Report only the line number: the parser's own message quotes the line, which might contain a secret.
     let table: Table = text.parse().map_err(|error: toml::de::Error| {
         let line = 1 + text[..error.span().map_or(0, |span| span.start)].matches('\n').count();
         anyhow!("line {line}: {}", error.message())
     })?;
-    let (known, mut options) = (known(), Vec::new());
+    let (node_options, mut options) = (node_options(), Vec::new());
     for (key, value) in table {
         let name = key.replace('_', "-");
-        let setting = known.get_arguments().find(|setting| setting.get_long() == Some(&name));
+        let setting = node_options.get_arguments().find(|setting| setting.get_long() == Some(&name));
         let setting =
             setting.with_context(|| format!("there is no setting {key}; `firstlight settings` lists them"))?;
         let values = match (setting.get_action(), value) {

@@ -1,10 +1,10 @@
-//! What signals do to a command that has something to finish or to clean up.
+//! Signal handling for commands that have work to finish or to clean up.
 //!
-//! The first Ctrl-C is a request, which the command answers in its own way. A second, a SIGTERM or the loss of the
-//! terminal ends the process at once, and leaves any job on a cluster running.
+//! The first Ctrl-C asks the command to stop gracefully. A second Ctrl-C, a SIGTERM or the loss of the terminal ends
+//! the process immediately, and leaves any job on a cluster running.
 //!
-//! Invariant: the clean-up runs exactly once, whichever way the command ends. Signals have a thread of their own, so
-//! this holds even while the command is stuck writing to a full pipe.
+//! Invariant: each clean-up runs exactly once, however the command ends. Signals are handled on a dedicated thread, so
+//! this holds even while the command is blocked writing to a full pipe.
 
 use std::fs;
 use std::io::{self, IsTerminal};
@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::output;
 
-/// As shells have it, the exit code after a signal is this plus its number.
+/// By shell convention, the exit code after a signal is this plus the signal's number.
 const SIGNALLED: i32 = 128;
 
 /// The exit code of a command that was cut short by Ctrl-C.
@@ -26,7 +26,7 @@ pub const INTERRUPTED: u8 = (SIGNALLED + SIGINT) as u8;
 
 type CleanUps = Mutex<Vec<Box<dyn FnOnce() + Send>>>;
 
-/// Listens for signals. Dropping it cleans up.
+/// Listens for signals, and runs the registered clean-ups when dropped.
 pub struct Signals {
     interrupted: Arc<Mutex<CancellationToken>>,
     clean_ups: Arc<CleanUps>,
@@ -43,6 +43,7 @@ impl Signals {
             for signal in incoming.forever() {
                 let interrupted = interrupted.lock().clone();
                 if signal != SIGINT || interrupted.is_cancelled() {
+                    // The lock is held through the exit, so no clean-up can be registered after these have run.
                     let mut clean_ups = clean_ups.lock();
                     clean_ups.drain(..).rev().for_each(|clean_up| clean_up());
                     std::process::exit(SIGNALLED + signal);
@@ -67,8 +68,8 @@ impl Signals {
         self.interrupt().is_cancelled()
     }
 
-    /// Makes the next Ctrl-C a first one again.
-    pub fn forget_interrupt(&self) {
+    /// Clears an earlier Ctrl-C, so that the next one is again a request to stop gracefully.
+    pub fn reset_interrupt(&self) {
         *self.interrupted.lock() = CancellationToken::new();
     }
 
@@ -76,18 +77,19 @@ impl Signals {
         self.interrupted.lock().clone()
     }
 
-    /// Runs `clean_up` when the command ends, before those that were added earlier.
+    /// Registers `clean_up` to run when the command ends. Clean-ups run in reverse order of registration.
     pub fn at_exit(&self, clean_up: impl FnOnce() + Send + 'static) {
         self.clean_ups.lock().push(Box::new(clean_up));
     }
 
     /// A folder, readable by its owner only, that is removed when the command ends.
     pub fn temporary_folder(&self) -> io::Result<PathBuf> {
+        // Lock before creating the folder, so that a signal cannot exit between its creation and its registration.
         let mut clean_ups = self.clean_ups.lock();
         let owner_only = fs::Permissions::from_mode(0o700);
         let folder = tempfile::Builder::new().prefix("firstlight-").permissions(owner_only).tempdir()?.keep();
-        let doomed = folder.clone();
-        clean_ups.push(Box::new(move || remove_folder(&doomed)));
+        let to_clean_up = folder.clone();
+        clean_ups.push(Box::new(move || remove_folder(&to_clean_up)));
         Ok(folder)
     }
 }
@@ -98,7 +100,7 @@ impl Drop for Signals {
     }
 }
 
-/// Other threads may still be writing there, and a new file makes a removal fail. So it tries again.
+/// Removes a folder, with retries: another thread may still create a file in it, which makes a removal fail.
 fn remove_folder(folder: &Path) {
     if (0..10).all(|_| fs::remove_dir_all(folder).is_err()) && folder.exists() {
         output::note(format!("Could not remove {}. Nothing in it is needed.", folder.display()));

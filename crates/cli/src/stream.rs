@@ -12,13 +12,13 @@ use tokio::sync::mpsc;
 use crate::connect::Remote;
 use crate::output::{self, Cell, Table, counted, grouped};
 
-/// Standard input is read this much at a time, and on to the end of the line.
+/// The size of the buffer for standard input. Each read is cut at a line boundary.
 const PIECE_BYTES: usize = 64 << 10;
 
-/// A batch is whatever has been read while the last was being sent, up to this many pieces.
+/// A batch holds whatever was read while the previous one was in flight, up to this many pieces.
 const BATCH_PIECES: usize = 32;
 
-/// The rest are in `NAME_rejected`.
+/// How many rejected lines are printed. All of them can be queried in `NAME_rejected`.
 const SHOWN_REJECTIONS: u64 = 10;
 
 /// What to do with streams.
@@ -33,7 +33,7 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         remote: Remote,
-        /// Its columns
+        /// The stream's columns
         #[arg(long, value_name = "\"col TYPE, ...\"")]
         schema: String,
         /// The TIMESTAMP column that says when each record happened
@@ -42,7 +42,7 @@ pub enum Command {
         /// How far out of order a record may be, and still count in its window
         #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
         lateness: Duration,
-        /// How many partitions its log has [default: 4]
+        /// How many partitions the stream's log has [default: 4]
         #[arg(long, value_name = "N", conflicts_with = "topic")]
         partitions: Option<u32>,
         /// Read this existing Kafka topic, which has one JSON object in each message
@@ -108,8 +108,10 @@ impl Command {
     }
 }
 
-/// One batch is under way at a time, so that old records reach the log in the order in which they were read.
+/// Sends standard input to a stream. Only one batch is in flight at a time, so that a backfill reaches the log in the
+/// order in which it was read.
 async fn send(client: &Client, stream: &str) -> Result<()> {
+    // Discover the other nodes first, so that a batch can fail over to them.
     client.nodes().await?;
     let (sender, mut pieces) = mpsc::channel(BATCH_PIECES);
     let reading = std::thread::spawn(move || read_pieces(&sender));
@@ -123,21 +125,23 @@ async fn send(client: &Client, stream: &str) -> Result<()> {
         for (rejection, _) in reply.rejected.iter().zip(rejected..SHOWN_REJECTIONS) {
             output::note(format!("line {} was rejected: {}", lines + rejection.line, rejection.why));
         }
-        (lines, accepted, rejected) =
-            (lines + count, accepted + reply.accepted, rejected + reply.rejected.len() as u64);
+        lines += count;
+        accepted += reply.accepted;
+        rejected += reply.rejected.len() as u64;
     }
     reading.join().expect("reading does not panic").context("cannot read standard input")?;
     let others = (rejected > 0).then(|| format!(" {stream}_rejected has the other {}.", counted(rejected, "line")));
     output::print([format!("Stored {} in {stream}.{}", counted(accepted, "record"), others.unwrap_or_default())])
 }
 
-/// Passes on whole lines as soon as they have come.
+/// Reads standard input, and forwards complete lines as soon as they arrive.
 fn read_pieces(pieces: &mpsc::Sender<Vec<u8>>) -> io::Result<()> {
     let mut input = BufReader::with_capacity(PIECE_BYTES, io::stdin().lock());
     loop {
         let buffered = input.fill_buf()?;
         let mut piece = buffered[..buffered.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1)].to_vec();
         input.consume(piece.len());
+        // The buffer holds no complete line, so block until the line or the input ends.
         if piece.is_empty() {
             input.read_until(b'\n', &mut piece)?;
         }

@@ -7,7 +7,7 @@ use firstlight_model::access::{Grant, Role, TokenSummary};
 use crate::connect::Remote;
 use crate::output::{self, Cell, Table};
 
-/// What to do with tokens. Each needs an administrator's.
+/// The subcommands for tokens. Each requires an administrator's token.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make a token and print it. The cluster keeps only its digest, so it cannot be shown again
@@ -15,7 +15,7 @@ pub enum Command {
   firstlight token create ana
   firstlight token create scanners --role ingest > scanners.token")]
     Create {
-        /// Whose it is. Nodes share their time fairly among users
+        /// The token's user. Nodes share their time fairly among users
         user: String,
         /// analyst: query. programmer: also run programs. ingest: only append to streams. administrator: anything
         #[arg(long, default_value_t = Role::Analyst)]
@@ -28,9 +28,9 @@ pub enum Command {
         #[command(flatten)]
         remote: Remote,
     },
-    /// Make every node refuse a token, and end the streams that it has open. Its jobs run on
+    /// Make every node refuse a token, and end the streams that it has open. Its jobs keep running
     Revoke {
-        /// Its id, from `firstlight token list`
+        /// The token's id, from `firstlight token list`
         id: String,
         #[command(flatten)]
         remote: Remote,

@@ -1,7 +1,7 @@
-//! One job's events, as one stream over as many connections as it takes.
+//! Follows one job's events as a single stream, reconnecting to other nodes as needed.
 //!
-//! Invariant: the stream ends only with the job's last answer, or with an error. A connection that ends sooner, falls
-//! silent or sends nonsense is replaced by one to another node, which is asked for what comes after the floor.
+//! Invariant: the stream ends only with the job's last answer, or with an error. A connection that closes early, times
+//! out or sends an unreadable line is replaced by one to another node, which resumes after the last `seq` delivered.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,33 +13,31 @@ use futures::stream::{self, BoxStream};
 use reqwest::{Method, Response, Url};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::floor::Floor;
-use crate::lines::{Kind, Line, LineCutter};
-use crate::nodes::{self, Patience, Request};
+use crate::lines::{Kind, Line, LineSplitter};
+use crate::monotonic::MonotonicFilter;
+use crate::nodes::{self, ApiRequest, Timeouts};
 use crate::{Client, Error};
 
-/// A node that has nothing to say still sends a space twice a second. After this long, it is frozen or cut off.
-const LONGEST_SILENCE: Duration = Duration::from_millis(1500);
+/// An idle node sends a space twice a second as a heartbeat, so one that is silent for this long is frozen or cut off.
+const READ_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// A job's events, from `started` to `final` or `stopped`. Dropping it leaves the job running.
+/// A job's events, from `started` to `final` or `stopped`. Dropping the stream leaves the job running.
 ///
-/// While the client looks for another node, it says so in `status` events of its own.
+/// While the client is reconnecting, it reports that in `status` events of its own.
 pub type Events = BoxStream<'static, Result<Line, Error>>;
 
 /// The job to follow.
-pub(crate) enum Target {
-    /// It may not exist yet. Sending the same key again names the same job.
-    New {
-        submission: Box<Submission>,
-        key: String,
-    },
-    Known {
-        job: String,
-    },
+pub(crate) enum JobTarget {
+    /// A job that may not exist yet. Every retry sends the same idempotency key, so at most one job is started.
+    New { submission: Box<Submission>, key: String },
+    /// A job whose id or name is known.
+    Known { job: String },
 }
 
-pub(crate) fn follow(client: Client, target: Target, after: u64) -> Events {
-    let follower = Follower { client, target, floor: Floor::after(after), connection: None, outage: None };
+/// Returns the job's events, without the answers or windows numbered up to `after`.
+pub(crate) fn follow(client: Client, target: JobTarget, after: u64) -> Events {
+    let follower =
+        JobFollower { client, target, filter: MonotonicFilter::after(after), connection: None, outage: None };
     let lines = stream::try_unfold(Some(follower), |follower| async {
         let Some(mut follower) = follower else { return Ok(None) };
         let line = follower.next().await?;
@@ -49,131 +47,139 @@ pub(crate) fn follow(client: Client, target: Target, after: u64) -> Events {
     lines.boxed()
 }
 
-struct Follower {
+/// The state of one event stream, which outlives its connections.
+struct JobFollower {
     client: Client,
-    target: Target,
-    floor: Floor,
-    connection: Option<Connection>,
+    target: JobTarget,
+    filter: MonotonicFilter,
+    connection: Option<EventConnection>,
     outage: Option<Outage>,
 }
 
-/// Lasts from the loss of a connection until another has shown that it works. Accepting one shows too little.
+/// The time from losing a connection until another delivers a heartbeat or an answer. Merely connecting does not end an
+/// outage, because a node that cannot reach the job accepts connections too.
 struct Outage {
     since: Instant,
     connections_lost: u32,
-    last_trouble: String,
+    last_error: String,
+    /// Whether the caller's latest status is our own "reconnecting", which a "running" must then retract.
     announced: bool,
 }
 
-impl Follower {
+impl JobFollower {
     async fn next(&mut self) -> Result<Line, Error> {
         loop {
             let mut connection = match self.connection.take() {
                 Some(connection) => connection,
                 None => self.connect().await?,
             };
-            let news = match connection.hear().await {
-                Ok(heard) => {
+            let to_emit = match connection.receive().await {
+                Ok(received) => {
                     self.connection = Some(connection);
-                    self.on_heard(heard)?
+                    self.on_received(received)?
                 }
                 Err(why) => self.on_lost(&connection.node, &why),
             };
-            if let Some(line) = news {
+            if let Some(line) = to_emit {
                 return Ok(line);
             }
         }
     }
 
-    fn on_heard(&mut self, heard: Heard) -> Result<Option<Line>, Error> {
-        let Heard::Event(line) = heard else {
+    /// Returns the line to hand to the caller, if there is one.
+    fn on_received(&mut self, received: Received) -> Result<Option<Line>, Error> {
+        let Received::Event(line) = received else {
             let announced = self.outage.take().is_some_and(|outage| outage.announced);
             return Ok(announced.then(|| Line::status("running", "connected again".into())).flatten());
         };
         if line.kind() == Kind::Error {
-            return Err(Error::Failed(line.head.message.unwrap_or_default()));
+            return Err(Error::Failed(line.header.message.unwrap_or_default()));
         }
-        if !self.floor.admit(&line.head) {
+        if !self.filter.admit(&line.header) {
             return Ok(None);
         }
         match (line.kind(), line.job()) {
-            (Kind::Started, Some(job)) => self.target = Target::Known { job: job.into() },
-            // A new answer says well enough that the outage is over.
+            // From here on, a reconnect resumes the job by its id instead of submitting it again.
+            (Kind::Started, Some(job)) => self.target = JobTarget::Known { job: job.into() },
+            // A new answer shows the caller that the outage is over, so no status is needed.
             (Kind::Estimate | Kind::Window | Kind::Provisional, _) => self.outage = None,
-            // The node's news replaces the client's, which must not then say that all is well.
+            // The node's status supersedes ours. A later "running" from us would hide that the job is recovering.
             (Kind::Status, _) => self.outage.iter_mut().for_each(|outage| outage.announced = false),
             _ => {}
         }
         Ok(Some(line))
     }
 
+    /// Records a lost connection. Returns a "reconnecting" status once per outage, but never before `started`.
     fn on_lost(&mut self, node: &Url, why: &str) -> Option<Line> {
         self.client.nodes.demote(node);
         let begun =
-            || Outage { since: Instant::now(), connections_lost: 0, last_trouble: String::new(), announced: false };
+            || Outage { since: Instant::now(), connections_lost: 0, last_error: String::new(), announced: false };
         let outage = self.outage.get_or_insert_with(begun);
         outage.connections_lost += 1;
-        outage.last_trouble = format!("lost {}: {why}", nodes::name(node));
-        if outage.announced || !self.floor.has_started() {
+        outage.last_error = format!("lost {}: {why}", nodes::name(node));
+        if outage.announced || !self.filter.has_started() {
             return None;
         }
         outage.announced = true;
-        Line::status("reconnecting", outage.last_trouble.clone())
+        Line::status("reconnecting", outage.last_error.clone())
     }
 
-    async fn connect(&self) -> Result<Connection, Error> {
-        let (request, mut patience) = match &self.target {
-            Target::New { submission, key } => {
-                let request = Request::new(Method::POST, &["jobs"]).query("follow=true").idempotency_key(key);
-                (request.json(submission)?, Patience::PLANNING)
+    async fn connect(&self) -> Result<EventConnection, Error> {
+        let (request, mut timeouts) = match &self.target {
+            JobTarget::New { submission, key } => {
+                let request = ApiRequest::new(Method::POST, &["jobs"]).query("follow=true").idempotency_key(key);
+                (request.json(submission)?, Timeouts::PLANNING)
             }
-            Target::Known { job } => {
-                let request = Request::new(Method::GET, &["jobs", job, "events"]);
-                (request.query(format!("after={}", self.floor.seq())), Patience::BRIEF)
+            JobTarget::Known { job } => {
+                let request = ApiRequest::new(Method::GET, &["jobs", job, "events"]);
+                (request.query(format!("after={}", self.filter.seq())), Timeouts::BRIEF)
             }
         };
+        // All the reconnects of one outage share a deadline, which is long enough for the whole cluster to restart.
         if let Some(outage) = &self.outage {
-            let left = Patience::RESTART.total.checked_sub(outage.since.elapsed());
-            patience = Patience::RESTART.at_most(left.ok_or_else(|| Error::Unavailable(outage.last_trouble.clone()))?);
+            let left = Timeouts::RESTART.total.checked_sub(outage.since.elapsed());
+            timeouts = Timeouts::RESTART.at_most(left.ok_or_else(|| Error::Unavailable(outage.last_error.clone()))?);
             if outage.connections_lost > 1 {
-                sleep(nodes::pause()).await;
+                sleep(nodes::jittered_delay()).await;
             }
         }
 
-        // Learn of the other nodes on the side, so that the first estimate does not wait for it. If this fails, the
-        // client still has the nodes that it had.
+        // Discover the other nodes in the background, so that the first estimate does not wait. If discovery fails, the
+        // client keeps the nodes that it already knows.
         let client = self.client.clone();
         tokio::spawn(async move { client.nodes().await });
 
-        let (node, response) = self.client.nodes.send(&request, patience, |response| ready(Ok(response))).await?;
-        Ok(Connection { node, response, cutter: LineCutter::default(), lines: VecDeque::new() })
+        let (node, response) = self.client.nodes.send(&request, timeouts, |response| ready(Ok(response))).await?;
+        Ok(EventConnection { node, response, splitter: LineSplitter::default(), lines: VecDeque::new() })
     }
 }
 
-struct Connection {
+/// An open response from one node, with the complete lines that have not been consumed yet.
+struct EventConnection {
     node: Url,
     response: Response,
-    cutter: LineCutter,
+    splitter: LineSplitter,
     lines: VecDeque<Vec<u8>>,
 }
 
-enum Heard {
+enum Received {
     Event(Line),
     Heartbeat,
 }
 
-impl Connection {
-    /// The next thing that the node says, or why it will say no more.
-    async fn hear(&mut self) -> Result<Heard, String> {
+impl EventConnection {
+    /// Returns the next event or heartbeat, or the reason why the connection is unusable.
+    async fn receive(&mut self) -> Result<Received, String> {
         loop {
             if let Some(line) = self.lines.pop_front() {
-                return Line::parse(line).map(Heard::Event);
+                return Line::parse(line).map(Received::Event);
             }
-            let received = timeout(LONGEST_SILENCE, self.response.chunk()).await.map_err(|_| "it fell silent")?;
+            let received = timeout(READ_TIMEOUT, self.response.chunk()).await.map_err(|_| "it fell silent")?;
             let bytes = received.ok().flatten().ok_or("the connection closed")?;
-            self.lines.extend(self.cutter.push(&bytes));
+            self.lines.extend(self.splitter.push(&bytes));
             if self.lines.is_empty() && bytes.trim_ascii().is_empty() {
-                return Ok(Heard::Heartbeat);
+                return Ok(Received::Heartbeat);
             }
         }
     }

@@ -1,8 +1,8 @@
 //! Submits jobs, follows their answers, and fails over between nodes.
 //!
-//! Any node serves any request, and every request can be repeated safely. So failing over is one loop, in `nodes`,
-//! that asks another node whenever one fails or is slow. A job's events are one unbroken stream, kept in order by
-//! `floor`, however many connections they took.
+//! Any node serves any request, and requests are safe to retry. Failover is therefore a single loop, in `nodes`, that
+//! asks another node whenever one fails or is slow. A job's events form one stream however many connections they take,
+//! and `monotonic` keeps that stream from repeating or going backward.
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), firstlight_client::Error> {
@@ -17,8 +17,8 @@
 //! ```
 
 mod events;
-mod floor;
 mod lines;
+mod monotonic;
 mod nodes;
 
 use std::collections::BTreeMap;
@@ -37,9 +37,9 @@ use reqwest::{Method, Response};
 use serde::de::DeserializeOwned;
 
 pub use crate::events::Events;
-use crate::events::Target;
+use crate::events::JobTarget;
 pub use crate::lines::{Kind, Line};
-use crate::nodes::{Nodes, Patience, Request};
+use crate::nodes::{ApiRequest, NodePool, Timeouts};
 
 /// Files to send with a program, by name.
 pub type Files = BTreeMap<String, Vec<u8>>;
@@ -50,39 +50,40 @@ pub enum Error {
     /// The client was given something that it cannot use.
     #[error("{0}")]
     Invalid(String),
-    /// A node understood the request and said no. Another would say the same.
+    /// A node understood the request and rejected it, as any other node would.
     #[error("{0}")]
     Refused(String),
     /// The job failed.
     #[error("{0}")]
     Failed(String),
-    /// No node could serve the request in time. This holds the last thing that went wrong.
+    /// No node could serve the request in time. Holds the last error.
     #[error("no node of the cluster could serve the request: {0}")]
     Unavailable(String),
 }
 
-/// A way in to one cluster. Clones share their connections, and what they know of its nodes.
+/// A client of one cluster. Clones share their connections and their list of nodes.
 #[derive(Clone)]
 pub struct Client {
-    nodes: Arc<Nodes>,
+    nodes: Arc<NodePool>,
 }
 
 impl Client {
-    /// A client that tries `urls` in order, and later the other nodes that it learns of. It does not connect yet.
+    /// A client that tries `urls` in order, and later any other nodes that it discovers. It connects lazily.
     pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>, token: &str) -> Result<Client, Error> {
         Client::trusting(None, urls, token)
     }
 
-    /// As [`Client::new`]. With an `authority`, a file in PEM, it trusts that in place of the system's authorities.
+    /// Like [`Client::new`], but trusts the certificates in the PEM file `authority`, if given, instead of the
+    /// system's.
     pub fn trusting(
         authority: Option<&Path>,
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         token: &str,
     ) -> Result<Client, Error> {
-        Ok(Client { nodes: Arc::new(Nodes::new(urls, token, authority)?) })
+        Ok(Client { nodes: Arc::new(NodePool::new(urls, token, authority)?) })
     }
 
-    /// Starts one job, however many tries that takes, and follows it. Nothing is sent until the stream is polled.
+    /// Starts a job exactly once, despite retries, and follows it. Nothing is sent until the stream is polled.
     pub fn submit(&self, sql: impl Into<String>, options: Options) -> Events {
         self.start(Submission { sql: Some(sql.into()), options, ..Submission::default() })
     }
@@ -95,7 +96,7 @@ impl Client {
 
     fn start(&self, submission: Submission) -> Events {
         let key = format!("{:032x}", rand::random::<u128>());
-        events::follow(self.clone(), Target::New { submission: Box::new(submission), key }, 0)
+        events::follow(self.clone(), JobTarget::New { submission: Box::new(submission), key }, 0)
     }
 
     /// Follows a job from its latest answer on, or a continuous one from its first window.
@@ -103,120 +104,121 @@ impl Client {
         self.watch_after(job, 0)
     }
 
-    /// The same, leaving out the answers or windows up to this `seq`.
+    /// Like [`Client::watch`], but skips the answers or windows up to `seq`.
     pub fn watch_after(&self, job: &str, seq: u64) -> Events {
-        events::follow(self.clone(), Target::Known { job: job.into() }, seq)
+        events::follow(self.clone(), JobTarget::Known { job: job.into() }, seq)
     }
 
-    /// Stops a job. Those who follow it get its last estimate.
+    /// Stops a job. Its followers receive its last estimate.
     pub async fn cancel(&self, job: &str) -> Result<(), Error> {
-        let request = Request::new(Method::DELETE, &["jobs", job]);
-        self.nodes.send(&request, Patience::BRIEF, |_| ready(Ok(()))).await.map(drop)
+        let request = ApiRequest::new(Method::DELETE, &["jobs", job]);
+        self.nodes.send(&request, Timeouts::BRIEF, |_| ready(Ok(()))).await.map(drop)
     }
 
     /// What a job's commands have written to standard error so far.
     pub async fn log(&self, job: &str) -> Result<String, Error> {
-        let request = Request::new(Method::GET, &["jobs", job, "log"]);
-        Ok(self.nodes.send(&request, Patience::PLANNING, Response::text).await?.1)
+        let request = ApiRequest::new(Method::GET, &["jobs", job, "log"]);
+        Ok(self.nodes.send(&request, Timeouts::PLANNING, Response::text).await?.1)
     }
 
-    /// The jobs that run, and those that ended lately.
+    /// The running jobs, and those that ended recently.
     pub async fn jobs(&self) -> Result<Vec<JobSummary>, Error> {
-        self.fetch(Request::new(Method::GET, &["jobs"]), Patience::BRIEF).await
+        self.fetch(ApiRequest::new(Method::GET, &["jobs"]), Timeouts::BRIEF).await
     }
 
-    /// How far a job has got, and where its parts are.
+    /// A job's progress, and which nodes run its maps and reducers.
     pub async fn progress(&self, job: &str) -> Result<Progress, Error> {
-        self.fetch(Request::new(Method::GET, &["jobs", job]), Patience::PLANNING).await
+        self.fetch(ApiRequest::new(Method::GET, &["jobs", job]), Timeouts::PLANNING).await
     }
 
     /// How a query would run.
     pub async fn explain(&self, sql: impl Into<String>, options: Options) -> Result<Explanation, Error> {
         let submission = Submission { sql: Some(sql.into()), options, ..Submission::default() };
-        let request = Request::new(Method::POST, &["explain"]).json(&submission)?;
-        self.fetch(request, Patience::PLANNING).await
+        let request = ApiRequest::new(Method::POST, &["explain"]).json(&submission)?;
+        self.fetch(request, Timeouts::PLANNING).await
     }
 
     /// Indexes a table's files, and gives it a name. A large table takes minutes.
     pub async fn add_table(&self, name: &str, definition: &TableDefinition) -> Result<TableSummary, Error> {
-        // Slow work cannot be told from a frozen node, so first find one that is awake.
+        // Indexing is not hedged, and a frozen node would look like slow indexing. So first move a responsive node to
+        // the front of the queue.
         self.nodes().await?;
-        self.fetch(Request::new(Method::PUT, &["tables", name]).json(definition)?, Patience::INDEXING).await
+        self.fetch(ApiRequest::new(Method::PUT, &["tables", name]).json(definition)?, Timeouts::INDEXING).await
     }
 
-    /// The catalog.
+    /// The tables in the catalog.
     pub async fn tables(&self) -> Result<Vec<TableSummary>, Error> {
-        self.fetch(Request::new(Method::GET, &["tables"]), Patience::BRIEF).await
+        self.fetch(ApiRequest::new(Method::GET, &["tables"]), Timeouts::BRIEF).await
     }
 
     /// Creates a stream, unless there is one of this name and definition already.
     pub async fn create_stream(&self, name: &str, definition: &StreamDefinition) -> Result<StreamStatus, Error> {
-        self.fetch(Request::new(Method::PUT, &["streams", name]).json(definition)?, Patience::PLANNING).await
+        self.fetch(ApiRequest::new(Method::PUT, &["streams", name]).json(definition)?, Timeouts::PLANNING).await
     }
 
-    /// Stores a batch of JSON lines in a stream, once, however many tries that takes.
+    /// Appends a batch of JSON lines to a stream. An idempotency key makes it count once, despite retries.
     pub async fn send_records(&self, stream: &str, lines: Vec<u8>) -> Result<Ingested, Error> {
         let key = format!("{:032x}", rand::random::<u128>());
-        let request = Request::new(Method::POST, &["streams", stream, "records"]).idempotency_key(&key).lines(lines);
-        self.fetch(request, Patience::RESTART).await
+        let request = ApiRequest::new(Method::POST, &["streams", stream, "records"]).idempotency_key(&key).lines(lines);
+        self.fetch(request, Timeouts::RESTART).await
     }
 
     /// The streams, and how far each has got.
     pub async fn streams(&self) -> Result<Vec<StreamStatus>, Error> {
-        self.fetch(Request::new(Method::GET, &["streams"]), Patience::BRIEF).await
+        self.fetch(ApiRequest::new(Method::GET, &["streams"]), Timeouts::BRIEF).await
     }
 
-    /// One of them.
+    /// The status of one stream.
     pub async fn stream(&self, name: &str) -> Result<StreamStatus, Error> {
-        self.fetch(Request::new(Method::GET, &["streams", name]), Patience::BRIEF).await
+        self.fetch(ApiRequest::new(Method::GET, &["streams", name]), Timeouts::BRIEF).await
     }
 
     /// Deletes a stream and its tables.
     pub async fn drop_stream(&self, name: &str) -> Result<(), Error> {
-        // With the id, a second try finds its work done, and one that comes late spares a new stream of the name.
+        // Naming the id makes the delete idempotent: a delayed retry cannot drop a new stream of the same name.
         let id = self.stream(name).await?.id;
-        let request = Request::new(Method::DELETE, &["streams", name]).query(format!("id={id}"));
-        self.nodes.send(&request, Patience::PLANNING, |_| ready(Ok(()))).await.map(drop)
+        let request = ApiRequest::new(Method::DELETE, &["streams", name]).query(format!("id={id}"));
+        self.nodes.send(&request, Timeouts::PLANNING, |_| ready(Ok(()))).await.map(drop)
     }
 
-    /// Makes a token. A try that is cut short may leave another behind, whose secret no one knows.
+    /// Creates a token. An interrupted attempt may leave an extra token behind, whose secret nobody knows.
     pub async fn create_token(&self, grant: &Grant) -> Result<NewToken, Error> {
-        self.fetch(Request::new(Method::POST, &["tokens"]).json(grant)?, Patience::PLANNING).await
+        self.fetch(ApiRequest::new(Method::POST, &["tokens"]).json(grant)?, Timeouts::PLANNING).await
     }
 
     /// Every token, revoked or not.
     pub async fn tokens(&self) -> Result<Vec<TokenSummary>, Error> {
-        self.fetch(Request::new(Method::GET, &["tokens"]), Patience::BRIEF).await
+        self.fetch(ApiRequest::new(Method::GET, &["tokens"]), Timeouts::BRIEF).await
     }
 
     /// Revokes the token with this id.
     pub async fn revoke_token(&self, id: &str) -> Result<TokenSummary, Error> {
-        self.fetch(Request::new(Method::DELETE, &["tokens", id]), Patience::BRIEF).await
+        self.fetch(ApiRequest::new(Method::DELETE, &["tokens", id]), Timeouts::BRIEF).await
     }
 
-    /// The nodes that hold their leases. From now on the client can fail over to them.
+    /// The cluster's current members. The client also remembers them, to fail over to.
     pub async fn nodes(&self) -> Result<Vec<NodeSummary>, Error> {
-        let members: Vec<NodeSummary> = self.fetch(Request::new(Method::GET, &["nodes"]), Patience::BRIEF).await?;
+        let members: Vec<NodeSummary> = self.fetch(ApiRequest::new(Method::GET, &["nodes"]), Timeouts::BRIEF).await?;
         self.nodes.learn(&members);
         Ok(members)
     }
 
     /// The nodes, each with its load if it answers.
     pub async fn loads(&self) -> Result<Vec<NodeSummary>, Error> {
-        self.fetch(Request::new(Method::GET, &["nodes"]).query("load=true"), Patience::PLANNING).await
+        self.fetch(ApiRequest::new(Method::GET, &["nodes"]).query("load=true"), Timeouts::PLANNING).await
     }
 
-    /// Asks a node to hand its work over and exit. It returns as soon as the node has heard.
+    /// Asks a node to hand over its work and exit. Returns once the node has accepted, not once it has left.
     pub async fn drain(&self, node: &str) -> Result<NodeSummary, Error> {
-        self.fetch(Request::new(Method::POST, &["nodes", node, "drain"]), Patience::BRIEF).await
+        self.fetch(ApiRequest::new(Method::POST, &["nodes", node, "drain"]), Timeouts::BRIEF).await
     }
 
-    /// The members as the node at `url` sees them. It asks once, asks no other node, and waits for as long as it takes.
+    /// The members as the node at `url` sees them. Makes one attempt, with no failover and no deadline.
     pub async fn nodes_seen_by(&self, url: &str) -> Result<Vec<NodeSummary>, Error> {
-        self.nodes.send_once(url, &Request::new(Method::GET, &["nodes"]), Response::json).await
+        self.nodes.send_once(url, &ApiRequest::new(Method::GET, &["nodes"]), Response::json).await
     }
 
-    async fn fetch<T: DeserializeOwned>(&self, request: Request, patience: Patience) -> Result<T, Error> {
-        Ok(self.nodes.send(&request, patience, Response::json).await?.1)
+    async fn fetch<T: DeserializeOwned>(&self, request: ApiRequest, timeouts: Timeouts) -> Result<T, Error> {
+        Ok(self.nodes.send(&request, timeouts, Response::json).await?.1)
     }
 }

@@ -1,6 +1,6 @@
-//! Events as lines of JSON, and the cutting of one connection's bytes into them.
+//! Splits a connection's bytes into events, one line of JSON each.
 //!
-//! Invariant: a [`Line`] is whole, valid JSON. What a dying node left half written is never passed on.
+//! Invariant: a [`Line`] is complete, valid JSON. A line that a dying node left half written is never delivered.
 
 use firstlight_model::api::Event;
 use serde::Deserialize;
@@ -8,7 +8,7 @@ use serde::Deserialize;
 /// One event, exactly as the node wrote it. Its rows are not parsed until someone needs them.
 #[derive(Clone, Debug)]
 pub struct Line {
-    pub(crate) head: Head,
+    pub(crate) header: EventHeader,
     json: String,
 }
 
@@ -20,15 +20,15 @@ pub enum Kind {
     Started,
     /// An early answer.
     Estimate,
-    /// The exact answer. It is the last event.
+    /// The exact answer, which ends the stream.
     Final,
-    /// The estimate at which the job was stopped. It is the last event.
+    /// The estimate at which the job was stopped, which ends the stream.
     Stopped,
     /// A published window of a continuous job.
     Window,
-    /// Its open windows, so far.
+    /// The results so far of a continuous job's open windows.
     Provisional,
-    /// News that is not an answer.
+    /// A change in the job's or the connection's state, such as a recovery.
     Status,
     /// The job failed. The stream of events gives this as [`crate::Error::Failed`].
     Error,
@@ -37,9 +37,9 @@ pub enum Kind {
     Unknown,
 }
 
-/// What the client itself needs to know of an event.
+/// The few fields of an event that the client needs for ordering and failover.
 #[derive(Clone, Debug, Deserialize)]
-pub(crate) struct Head {
+pub(crate) struct EventHeader {
     #[serde(rename = "type")]
     pub(crate) kind: Kind,
     pub(crate) job: Option<String>,
@@ -52,22 +52,22 @@ pub(crate) struct Head {
 }
 
 impl Line {
-    /// Its type.
+    /// The event's type.
     pub fn kind(&self) -> Kind {
-        self.head.kind
+        self.header.kind
     }
 
-    /// The job that it names, if it names one.
+    /// The id of the job, if the event carries one.
     pub fn job(&self) -> Option<&str> {
-        self.head.job.as_deref()
+        self.header.job.as_deref()
     }
 
-    /// Whether it is the `started` of a job that never ends.
+    /// Whether this is the `started` event of a continuous job.
     pub fn is_continuous_start(&self) -> bool {
-        self.head.stream.is_some()
+        self.header.stream.is_some()
     }
 
-    /// Its text, with no line break. [`firstlight_model::api`] has the types to parse it into.
+    /// The event's text, without the line break. [`firstlight_model::api`] has the types to parse it into.
     pub fn json(&self) -> &str {
         &self.json
     }
@@ -75,26 +75,27 @@ impl Line {
     pub(crate) fn parse(bytes: Vec<u8>) -> Result<Line, String> {
         let unreadable = |error: &dyn std::error::Error| format!("it sent an event that cannot be read: {error}");
         let json = String::from_utf8(bytes).map_err(|error| unreadable(&error))?;
-        Ok(Line { head: serde_json::from_str(&json).map_err(|error| unreadable(&error))?, json })
+        Ok(Line { header: serde_json::from_str(&json).map_err(|error| unreadable(&error))?, json })
     }
 
-    /// News from the client itself.
+    /// A `status` event made by the client itself, rather than by a node.
     pub(crate) fn status(state: &str, message: String) -> Option<Line> {
         Line::parse(serde_json::to_vec(&Event::<()>::Status { state: state.into(), message }).ok()?).ok()
     }
 }
 
-/// Gathers bytes into lines. The spaces that an idle node sends between lines are dropped.
+/// Reassembles lines from network reads, dropping the heartbeat spaces that an idle node sends between lines.
 #[derive(Default)]
-pub(crate) struct LineCutter {
+pub(crate) struct LineSplitter {
     unfinished: Vec<u8>,
 }
 
-impl LineCutter {
+impl LineSplitter {
     /// Takes the next bytes, and returns the lines that they finish.
     pub(crate) fn push(&mut self, mut bytes: &[u8]) -> Vec<Vec<u8>> {
         let mut lines = Vec::new();
         loop {
+            // Whitespace is a heartbeat only between lines. Inside one it may be part of a string.
             if self.unfinished.is_empty() {
                 bytes = bytes.trim_ascii_start();
             }
@@ -117,8 +118,8 @@ mod tests {
     fn lines_are_the_same_wherever_the_bytes_are_split() {
         let bytes = "  {\"a\": \"é b\"}\n \n  {}\n {\"half".as_bytes();
         for size in 1..=bytes.len() {
-            let mut cutter = LineCutter::default();
-            let lines: Vec<_> = bytes.chunks(size).flat_map(|piece| cutter.push(piece)).collect();
+            let mut splitter = LineSplitter::default();
+            let lines: Vec<_> = bytes.chunks(size).flat_map(|piece| splitter.push(piece)).collect();
             assert_eq!(lines, ["{\"a\": \"é b\"}".as_bytes(), b"{}"]);
         }
     }

@@ -1,8 +1,9 @@
-//! The nodes that a client knows of, and the loop that gets one of them to answer.
+//! The nodes that a client knows, and the failover loop that gets one of them to answer.
 //!
-//! Invariant: a node that fails or is slow goes to the back of the queue, so the front is the best guess there is.
-//! A slow request is never abandoned for being slow: another node is asked as well, and the first reply wins. That
-//! way a frozen node costs little, and a busy one is not made to start again.
+//! Invariant: a node that fails or is slow moves to the back of the queue, so the front is the likeliest to answer.
+//!
+//! Slow requests are hedged rather than abandoned: another node is asked as well, and the first reply wins. A frozen
+//! node therefore costs little, and a busy one does not have to start its work again.
 
 use std::net::IpAddr;
 use std::path::Path;
@@ -23,35 +24,36 @@ use crate::Error;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// In a large cluster, this many busy nodes in a row say as much as a round of all. Trying a dead one burdens no one.
+/// Back off after this many busy replies, even if some nodes are untried: a large cluster that is overloaded should not
+/// be sent a full round. Failed connections do not count, since they put no load on anyone.
 const BUSY_NODES_BEFORE_PAUSE: usize = 8;
 
-/// How long a request is worth trying.
+/// When to hedge a request, and when to give up on it.
 #[derive(Clone, Copy)]
-pub(crate) struct Patience {
-    /// Before another node is asked as well.
+pub(crate) struct Timeouts {
+    /// How long to wait for a reply before asking another node as well.
     hedge: Duration,
-    /// From the first failure, if no node has so much as accepted a connection.
+    /// How long to retry after the first failure, while no node has accepted a connection.
     unreachable: Duration,
-    /// From the first failure, if some node has.
+    /// How long to retry after the first failure, once some node has accepted a connection.
     failing: Duration,
-    /// In all.
+    /// The deadline for the whole request.
     pub(crate) total: Duration,
 }
 
-impl Patience {
-    /// For what a node answers at once.
-    pub(crate) const BRIEF: Patience = Patience::seconds(1, 3, 15, 15);
-    /// For what a node answers once it has planned a query.
-    pub(crate) const PLANNING: Patience = Patience::seconds(2, 3, 60, 120);
-    /// For work that is too heavy to start twice.
-    pub(crate) const INDEXING: Patience = Patience::seconds(3600, 3, 15, 3600);
-    /// For a job that is known to exist, or records that have nowhere else to go: long enough for every node to restart.
-    pub(crate) const RESTART: Patience = Patience::seconds(1, 150, 150, 150);
+impl Timeouts {
+    /// For requests that a node answers immediately.
+    pub(crate) const BRIEF: Timeouts = Timeouts::seconds(1, 3, 15, 15);
+    /// For requests that may need a query to be planned first.
+    pub(crate) const PLANNING: Timeouts = Timeouts::seconds(2, 3, 60, 120);
+    /// For work that is too expensive to hedge.
+    pub(crate) const INDEXING: Timeouts = Timeouts::seconds(3600, 3, 15, 3600);
+    /// Long enough for every node to restart. For following an existing job, and for records that would be lost.
+    pub(crate) const RESTART: Timeouts = Timeouts::seconds(1, 150, 150, 150);
 
-    const fn seconds(hedge: u64, unreachable: u64, failing: u64, total: u64) -> Patience {
+    const fn seconds(hedge: u64, unreachable: u64, failing: u64, total: u64) -> Timeouts {
         let seconds = Duration::from_secs;
-        Patience {
+        Timeouts {
             hedge: seconds(hedge),
             unreachable: seconds(unreachable),
             failing: seconds(failing),
@@ -59,68 +61,70 @@ impl Patience {
         }
     }
 
-    /// The same, but no longer than `limit` in all.
-    pub(crate) fn at_most(self, limit: Duration) -> Patience {
-        Patience { total: self.total.min(limit), ..self }
+    /// These timeouts, with the total capped at `limit`.
+    pub(crate) fn at_most(self, limit: Duration) -> Timeouts {
+        Timeouts { total: self.total.min(limit), ..self }
     }
 }
 
 /// A request that can be sent to any node, any number of times.
-pub(crate) struct Request {
+pub(crate) struct ApiRequest {
     method: Method,
     path: Vec<String>,
     query: Option<String>,
     idempotency_key: Option<String>,
-    /// Its content type, and its bytes.
+    /// The content type and the bytes of the body.
     body: Option<(&'static str, Bytes)>,
 }
 
-impl Request {
+impl ApiRequest {
     /// `path` is what follows `/v1`.
-    pub(crate) fn new(method: Method, path: &[&str]) -> Request {
+    pub(crate) fn new(method: Method, path: &[&str]) -> ApiRequest {
         let path = ["v1"].iter().chain(path).map(|segment| segment.to_string()).collect();
-        Request { method, path, query: None, idempotency_key: None, body: None }
+        ApiRequest { method, path, query: None, idempotency_key: None, body: None }
     }
 
-    pub(crate) fn query(self, query: impl Into<String>) -> Request {
-        Request { query: Some(query.into()), ..self }
+    pub(crate) fn query(self, query: impl Into<String>) -> ApiRequest {
+        ApiRequest { query: Some(query.into()), ..self }
     }
 
-    pub(crate) fn idempotency_key(self, key: &str) -> Request {
-        Request { idempotency_key: Some(key.into()), ..self }
+    pub(crate) fn idempotency_key(self, key: &str) -> ApiRequest {
+        ApiRequest { idempotency_key: Some(key.into()), ..self }
     }
 
-    pub(crate) fn json(self, body: &impl Serialize) -> Result<Request, Error> {
+    pub(crate) fn json(self, body: &impl Serialize) -> Result<ApiRequest, Error> {
         let json = serde_json::to_string(body).map_err(|error| Error::Invalid(error.to_string()))?;
-        Ok(Request { body: Some(("application/json", json.into())), ..self })
+        Ok(ApiRequest { body: Some(("application/json", json.into())), ..self })
     }
 
-    pub(crate) fn lines(self, lines: Vec<u8>) -> Request {
-        Request { body: Some(("application/jsonl", lines.into())), ..self }
+    pub(crate) fn lines(self, lines: Vec<u8>) -> ApiRequest {
+        ApiRequest { body: Some(("application/jsonl", lines.into())), ..self }
     }
 }
 
-/// Why one try at one node came to nothing.
-enum Miss {
-    /// The request never left.
+/// Why one attempt at one node failed.
+enum AttemptError {
+    /// The request was never sent.
     Unreachable(String),
     /// The node was busy, or the connection broke. The request may have taken effect.
     Interrupted(String),
+    /// The node rejected the request, as any other node would.
     Refused(String),
 }
 
-pub(crate) struct Nodes {
+/// The known nodes in order of preference, and the HTTP client that reaches them.
+pub(crate) struct NodePool {
     http: reqwest::Client,
     token: String,
     queue: Mutex<Vec<Url>>,
 }
 
-impl Nodes {
+impl NodePool {
     pub(crate) fn new(
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         token: &str,
         authority: Option<&Path>,
-    ) -> Result<Nodes, Error> {
+    ) -> Result<NodePool, Error> {
         let mut queue = Vec::new();
         enqueue(&mut queue, urls.into_iter().map(|url| parse_url(url.as_ref())).collect::<Result<_, _>>()?);
         if queue.is_empty() {
@@ -130,17 +134,18 @@ impl Nodes {
             return Err(Error::Invalid("the token has characters that no token has; copy it again".into()));
         }
         let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
+        // A proxy from the environment could not reach this machine's loopback addresses.
         if queue.iter().any(is_loopback) {
             http = http.no_proxy();
         }
         if let Some(path) = authority {
             http = http.tls_certs_only(read_authority(path)?);
         } else if !queue.iter().any(|url| url.scheme() == "https") {
-            // Reading the system's would be part of the wait for an estimate.
+            // Loading the system's root certificates would delay the first estimate, and plain HTTP needs none.
             http = http.tls_certs_only([]);
         }
         let http = http.build().map_err(|error| Error::Invalid(format!("could not set up HTTP: {}", cause(&error))))?;
-        Ok(Nodes { http, token: token.trim().into(), queue: Mutex::new(queue) })
+        Ok(NodePool { http, token: token.trim().into(), queue: Mutex::new(queue) })
     }
 
     /// Adds members to the queue, shuffled so that the clients of a dead node do not all turn to the same one.
@@ -148,7 +153,7 @@ impl Nodes {
         let mut urls: Vec<Url> = members.iter().filter_map(|member| parse_url(&member.url).ok()).collect();
         urls.shuffle(&mut rand::rng());
         let mut queue = self.queue.lock();
-        // A token that was entrusted to TLS never travels without it.
+        // Never downgrade: a token that was given for HTTPS must not be sent over plain HTTP.
         urls.retain(|url| queue.iter().any(|known| known.scheme() == url.scheme()));
         enqueue(&mut queue, urls);
     }
@@ -158,79 +163,82 @@ impl Nodes {
         self.queue.lock().sort_by_key(|queued| queued == node);
     }
 
-    /// Tries nodes until one replies and `read` gets what it needs of the reply. Returns that, and which node it was.
+    /// Tries nodes until one replies and `read` succeeds on the reply. Returns that node and what `read` returned.
     pub(crate) async fn send<T, Reading: Future<Output = reqwest::Result<T>>>(
         &self,
-        request: &Request,
-        patience: Patience,
+        request: &ApiRequest,
+        timeouts: Timeouts,
         read: impl Fn(Response) -> Reading,
     ) -> Result<(Url, T), Error> {
         let began = Instant::now();
-        let mut tries = FuturesUnordered::new();
-        let mut awaited: Vec<Url> = Vec::new();
-        let mut next_try = began;
+        let mut attempts = FuturesUnordered::new();
+        let mut in_flight: Vec<Url> = Vec::new();
+        let mut next_attempt = began;
         let (mut failures, mut interruptions) = (0, 0);
-        let (mut first_failure, mut last_trouble) = (None, None);
+        let (mut first_failure, mut last_error) = (None, None);
         loop {
-            // Checked here, not left to the timer, which would round the first try up to the next millisecond.
-            if Instant::now() >= next_try {
-                awaited.iter().for_each(|slow| self.demote(slow));
-                let idle = self.queue.lock().iter().find(|node| !awaited.contains(node)).cloned();
+            // Checked here rather than left to the timer, which would round the first attempt up to the next
+            // millisecond.
+            if Instant::now() >= next_attempt {
+                in_flight.iter().for_each(|slow| self.demote(slow));
+                let idle = self.queue.lock().iter().find(|node| !in_flight.contains(node)).cloned();
                 if let Some(node) = idle {
-                    awaited.push(node.clone());
-                    tries.push(self.try_node(node.clone(), request, &read).map(|outcome| (outcome, node)));
+                    in_flight.push(node.clone());
+                    attempts.push(self.try_node(node.clone(), request, &read).map(|outcome| (outcome, node)));
                 }
-                next_try = Instant::now() + patience.hedge;
+                next_attempt = Instant::now() + timeouts.hedge;
             }
             let (outcome, node) = tokio::select! {
                 biased;
-                Some(tried) = tries.next() => tried,
-                () = sleep_until(began + patience.total) => break,
-                () = sleep_until(next_try) => continue,
+                Some(tried) = attempts.next() => tried,
+                () = sleep_until(began + timeouts.total) => break,
+                () = sleep_until(next_attempt) => continue,
             };
-            let was_interrupted = matches!(outcome, Err(Miss::Interrupted(_)));
+            let was_interrupted = matches!(outcome, Err(AttemptError::Interrupted(_)));
             match outcome {
                 Ok(reply) => return Ok((node, reply)),
-                Err(Miss::Refused(message)) => return Err(Error::Refused(message)),
-                Err(Miss::Unreachable(why) | Miss::Interrupted(why)) => last_trouble = Some(why),
+                Err(AttemptError::Refused(message)) => return Err(Error::Refused(message)),
+                Err(AttemptError::Unreachable(why) | AttemptError::Interrupted(why)) => last_error = Some(why),
             }
-            awaited.retain(|other| *other != node);
+            in_flight.retain(|other| *other != node);
             self.demote(&node);
             failures += 1;
             interruptions += usize::from(was_interrupted);
             let known = self.queue.lock().len();
-            let limit = if interruptions == 0 { patience.unreachable } else { patience.failing };
+            let limit = if interruptions == 0 { timeouts.unreachable } else { timeouts.failing };
             let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
-            if awaited.is_empty() && failures >= known && failing_for >= limit {
+            // Give up only once no attempt is outstanding, and there have been as many failures as there are nodes.
+            if in_flight.is_empty() && failures >= known && failing_for >= limit {
                 break;
             }
-            let round_is_over = failures % (known - awaited.len()) == 0
+            // Fail over immediately within a round of the nodes, and back off between rounds.
+            let round_is_over = failures % (known - in_flight.len()) == 0
                 || (was_interrupted && interruptions % BUSY_NODES_BEFORE_PAUSE == 0);
-            next_try = Instant::now() + if round_is_over { pause() } else { Duration::ZERO };
+            next_attempt = Instant::now() + if round_is_over { jittered_delay() } else { Duration::ZERO };
         }
-        let silent = awaited.first().map(|node| format!("{} did not reply", name(node)));
-        Err(Error::Unavailable(silent.or(last_trouble).unwrap_or_default()))
+        let silent = in_flight.first().map(|node| format!("{} did not reply", name(node)));
+        Err(Error::Unavailable(silent.or(last_error).unwrap_or_default()))
     }
 
-    /// One try, at one node.
+    /// Makes a single attempt at the node at `url`, with no failover and no deadline.
     pub(crate) async fn send_once<T, Reading: Future<Output = reqwest::Result<T>>>(
         &self,
         url: &str,
-        request: &Request,
+        request: &ApiRequest,
         read: impl Fn(Response) -> Reading,
     ) -> Result<T, Error> {
         self.try_node(parse_url(url)?, request, &read).await.map_err(|miss| match miss {
-            Miss::Refused(message) => Error::Refused(message),
-            Miss::Unreachable(why) | Miss::Interrupted(why) => Error::Unavailable(why),
+            AttemptError::Refused(message) => Error::Refused(message),
+            AttemptError::Unreachable(why) | AttemptError::Interrupted(why) => Error::Unavailable(why),
         })
     }
 
     async fn try_node<T, Reading: Future<Output = reqwest::Result<T>>>(
         &self,
         node: Url,
-        request: &Request,
+        request: &ApiRequest,
         read: &impl Fn(Response) -> Reading,
-    ) -> Result<T, Miss> {
+    ) -> Result<T, AttemptError> {
         let mut url = node.clone();
         if let Ok(mut segments) = url.path_segments_mut() {
             segments.pop_if_empty().extend(&request.path);
@@ -244,36 +252,37 @@ impl Nodes {
             builder = builder.header(CONTENT_TYPE, *content_type).body(bytes.clone());
         }
 
-        let missed = |error: reqwest::Error| match format!("{}: {}", name(&node), cause(&error)) {
-            why if error.is_builder() => Miss::Refused(why),
+        let classify = |error: reqwest::Error| match format!("{}: {}", name(&node), cause(&error)) {
+            why if error.is_builder() => AttemptError::Refused(why),
             why if why.contains("UnknownIssuer") => {
-                Miss::Unreachable(format!("{why}; give --ca, or FIRSTLIGHT_CA, the cluster's secrets/ca.pem"))
+                AttemptError::Unreachable(format!("{why}; give --ca, or FIRSTLIGHT_CA, the cluster's secrets/ca.pem"))
             }
             why if error.is_connect() => {
-                Miss::Unreachable(format!("{why}; check that the cluster is up, and that its URL is right"))
+                AttemptError::Unreachable(format!("{why}; check that the cluster is up, and that its URL is right"))
             }
-            why => Miss::Interrupted(why),
+            why => AttemptError::Interrupted(why),
         };
-        let response = builder.send().await.map_err(missed)?;
+        let response = builder.send().await.map_err(classify)?;
         let status = response.status();
         if status.is_success() {
-            return read(response).await.map_err(missed);
+            return read(response).await.map_err(classify);
         }
         let refusal = response.json::<Refusal>().await.map(|refusal| refusal.message);
         let message =
             refusal.unwrap_or_else(|_| format!("{} replied {status}; is that the URL of a node?", name(&node)));
+        // These statuses describe the node or a proxy, not the request, so another node may succeed.
         Err(match status {
             StatusCode::TOO_MANY_REQUESTS
             | StatusCode::BAD_GATEWAY
             | StatusCode::SERVICE_UNAVAILABLE
-            | StatusCode::GATEWAY_TIMEOUT => Miss::Interrupted(message),
-            _ => Miss::Refused(message),
+            | StatusCode::GATEWAY_TIMEOUT => AttemptError::Interrupted(message),
+            _ => AttemptError::Refused(message),
         })
     }
 }
 
-/// A wait between rounds of tries. It is random, so that clients that failed together do not return together.
-pub(crate) fn pause() -> Duration {
+/// The backoff between rounds of attempts. Jitter keeps clients that failed together from retrying together.
+pub(crate) fn jittered_delay() -> Duration {
     Duration::from_millis(rand::random_range(100..300))
 }
 
@@ -282,7 +291,7 @@ pub(crate) fn name(node: &Url) -> &str {
     node.as_str().trim_end_matches('/')
 }
 
-/// The innermost cause, which is the one that says something: "Connection refused".
+/// The innermost cause of an error, which is the informative one, such as "Connection refused".
 fn cause(error: &dyn std::error::Error) -> String {
     error.source().map_or_else(|| error.to_string(), cause)
 }

@@ -1,4 +1,4 @@
-//! The client against scripted nodes that die, freeze, lag and refuse.
+//! Tests the client's failover against scripted nodes that die, freeze, lag and refuse.
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
@@ -21,7 +21,7 @@ use tokio::net::TcpListener;
 const STARTED: &str = "{\"type\":\"started\",\"job\":\"j1\",\"coordinator\":\"a\",\"columns\":[]}\n";
 
 /// What a node does with one request about a job.
-enum Reply {
+enum ScriptedReply {
     SendThenClose(String),
     SendInPieces(Vec<String>),
     SendThenFreeze(String),
@@ -29,38 +29,42 @@ enum Reply {
     Refuse(StatusCode),
 }
 
-struct Node {
+struct ScriptedNode {
     url: String,
     /// Each request's URI and idempotency key.
     requests: Arc<Mutex<Vec<(String, String)>>>,
 }
 
-async fn node(script: impl Into<VecDeque<Reply>>, peers: &[&Node]) -> Node {
+/// Starts a node that answers successive job requests from `script`, and lists `peers` as the cluster's members.
+async fn node(script: impl Into<VecDeque<ScriptedReply>>, peers: &[&ScriptedNode]) -> ScriptedNode {
     let script = Arc::new(Mutex::new(script.into()));
     let requests = Arc::new(Mutex::new(Vec::new()));
     let log = requests.clone();
-    let member = |peer: &&Node| json!({"id": "", "incarnation": 1, "url": peer.url, "threads": 1, "memory_bytes": 1});
+    let member =
+        |peer: &&ScriptedNode| json!({"id": "", "incarnation": 1, "url": peer.url, "threads": 1, "memory_bytes": 1});
     let members = Json(peers.iter().map(member).collect::<Value>());
     let app = Router::new().route("/v1/nodes", get(members)).fallback(move |request: Request| {
         let key = request.headers().get("idempotency-key").map_or("", |key| key.to_str().unwrap());
         log.lock().push((request.uri().to_string(), key.to_string()));
-        perform(script.lock().pop_front().unwrap_or(Reply::Refuse(StatusCode::GONE)))
+        perform(script.lock().pop_front().unwrap_or(ScriptedReply::Refuse(StatusCode::GONE)))
     });
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, app).into_future());
-    Node { url, requests }
+    ScriptedNode { url, requests }
 }
 
-async fn perform(reply: Reply) -> Response {
+async fn perform(reply: ScriptedReply) -> Response {
     match reply {
-        Reply::SendThenClose(text) => text.into_response(),
-        Reply::SendInPieces(pieces) => Body::from_stream(stream::iter(pieces).map(Ok::<_, Infallible>)).into_response(),
-        Reply::SendThenFreeze(text) => {
+        ScriptedReply::SendThenClose(text) => text.into_response(),
+        ScriptedReply::SendInPieces(pieces) => {
+            Body::from_stream(stream::iter(pieces).map(Ok::<_, Infallible>)).into_response()
+        }
+        ScriptedReply::SendThenFreeze(text) => {
             Body::from_stream(stream::iter([Ok::<_, Infallible>(text)]).chain(stream::pending())).into_response()
         }
-        Reply::Freeze => std::future::pending().await,
-        Reply::Refuse(status) => (status, Json(json!({"message": "no"}))).into_response(),
+        ScriptedReply::Freeze => std::future::pending().await,
+        ScriptedReply::Refuse(status) => (status, Json(json!({"message": "no"}))).into_response(),
     }
 }
 
@@ -70,11 +74,11 @@ fn answers(answers: &[(&str, u64, f64)]) -> String {
     lines.fold(STARTED.to_string(), |text, line| format!("{text} {line}\n"))
 }
 
-fn submit(nodes: &[&Node]) -> Events {
+fn submit(nodes: &[&ScriptedNode]) -> Events {
     Client::new(nodes.iter().map(|node| &node.url), "token").unwrap().submit("SELECT 1", Default::default())
 }
 
-/// The type and seq of everything but the news of reconnecting.
+/// The type and `seq` of every event except the `status` ones.
 async fn seen(events: Events) -> Vec<(Kind, u64)> {
     let lines: Vec<_> = events.try_collect().await.unwrap();
     let seq = |json| serde_json::from_str::<Value>(json).unwrap()["seq"].as_u64().unwrap_or(0);
@@ -85,8 +89,10 @@ async fn seen(events: Events) -> Vec<(Kind, u64)> {
 async fn nothing_repeats_or_goes_backward_across_nodes() {
     let torn = answers(&[("estimate", 2, 0.2)]) + "{\"type\":\"estimate\",\"seq\":9,";
     let lagging = answers(&[("estimate", 1, 0.1), ("estimate", 3, 0.2), ("estimate", 4, 0.4), ("stopped", 3, 0.2)]);
-    let a = node([Reply::SendThenClose(torn), Reply::SendThenClose(answers(&[("stopped", 4, 0.4)]))], &[]).await;
-    let b = node([Reply::SendThenClose(lagging)], &[]).await;
+    let a =
+        node([ScriptedReply::SendThenClose(torn), ScriptedReply::SendThenClose(answers(&[("stopped", 4, 0.4)]))], &[])
+            .await;
+    let b = node([ScriptedReply::SendThenClose(lagging)], &[]).await;
     let expected = [(Kind::Started, 0), (Kind::Estimate, 2), (Kind::Estimate, 4), (Kind::Stopped, 4)];
     assert_eq!(seen(submit(&[&a, &b])).await, expected);
     assert_eq!(b.requests.lock()[0].0, "/v1/jobs/j1/events?after=2");
@@ -94,16 +100,16 @@ async fn nothing_repeats_or_goes_backward_across_nodes() {
 
 #[tokio::test]
 async fn a_frozen_node_is_left_for_one_that_was_learned_from_it() {
-    let b = node([Reply::SendThenClose(answers(&[("final", 2, 1.0)]))], &[]).await;
-    let a = node([Reply::SendThenFreeze(answers(&[("estimate", 1, 0.5)]))], &[&b]).await;
+    let b = node([ScriptedReply::SendThenClose(answers(&[("final", 2, 1.0)]))], &[]).await;
+    let a = node([ScriptedReply::SendThenFreeze(answers(&[("estimate", 1, 0.5)]))], &[&b]).await;
     assert_eq!(seen(submit(&[&a])).await, [(Kind::Started, 0), (Kind::Estimate, 1), (Kind::Final, 2)]);
 }
 
 #[tokio::test]
 async fn a_new_connection_does_not_hide_that_the_job_is_recovering() {
     let recovering = format!("{STARTED}{}\n", json!({"type": "status", "state": "recovering", "message": ""}));
-    let b = node([Reply::SendInPieces(vec![recovering, " ".into(), answers(&[("final", 1, 1.0)])])], &[]).await;
-    let a = node([Reply::SendThenClose(STARTED.into())], &[]).await;
+    let b = node([ScriptedReply::SendInPieces(vec![recovering, " ".into(), answers(&[("final", 1, 1.0)])])], &[]).await;
+    let a = node([ScriptedReply::SendThenClose(STARTED.into())], &[]).await;
     let lines: Vec<_> = submit(&[&a, &b]).try_collect().await.unwrap();
     let state = |json| serde_json::from_str::<Value>(json).unwrap()["state"].as_str().map(String::from);
     assert_eq!(lines.iter().filter_map(|line| state(line.json())).collect::<Vec<_>>(), ["reconnecting", "recovering"]);
@@ -111,10 +117,10 @@ async fn a_new_connection_does_not_hide_that_the_job_is_recovering() {
 
 #[tokio::test]
 async fn every_try_of_a_submit_has_the_same_key() {
-    let busy = node([Reply::Refuse(StatusCode::TOO_MANY_REQUESTS)], &[]).await;
-    let frozen = node([Reply::Freeze], &[]).await;
-    let dying = node([Reply::SendThenClose(String::new())], &[]).await;
-    let well = node([Reply::SendThenClose(answers(&[("final", 1, 1.0)]))], &[]).await;
+    let busy = node([ScriptedReply::Refuse(StatusCode::TOO_MANY_REQUESTS)], &[]).await;
+    let frozen = node([ScriptedReply::Freeze], &[]).await;
+    let dying = node([ScriptedReply::SendThenClose(String::new())], &[]).await;
+    let well = node([ScriptedReply::SendThenClose(answers(&[("final", 1, 1.0)]))], &[]).await;
     let nodes = [&busy, &frozen, &dying, &well];
     assert_eq!(seen(submit(&nodes)).await, [(Kind::Started, 0), (Kind::Final, 1)]);
     let requests = nodes.map(|node| node.requests.lock().clone());
@@ -124,7 +130,7 @@ async fn every_try_of_a_submit_has_the_same_key() {
 #[tokio::test]
 async fn a_refusal_and_a_failure_are_final() {
     let failure = format!("{STARTED}{}\n", json!({"type": "error", "message": "overflow"}));
-    let a = node([Reply::Refuse(StatusCode::BAD_REQUEST), Reply::SendThenClose(failure)], &[]).await;
+    let a = node([ScriptedReply::Refuse(StatusCode::BAD_REQUEST), ScriptedReply::SendThenClose(failure)], &[]).await;
     let b = node([], &[]).await;
     assert!(matches!(submit(&[&a, &b]).try_collect::<Vec<_>>().await, Err(Error::Refused(why)) if why == "no"));
     assert!(matches!(submit(&[&a, &b]).try_collect::<Vec<_>>().await, Err(Error::Failed(why)) if why == "overflow"));

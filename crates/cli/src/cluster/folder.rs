@@ -5,13 +5,13 @@
 //! secrets/        where that file really is, with any keys and passwords. No job can read it
 //! shared/         the embedded metadata and store
 //! nodes/ID/       a node's own folder
-//! logs/ID.log     what it printed, over all its lives
+//! logs/ID.log     what it printed, across restarts
 //! run/ID.pid      its pid, locked for as long as it lives
 //! ```
 //!
 //! Invariant: a node is alive exactly while its pid file is locked. The node gets the locked file as its standard
-//! input, and the kernel lets go when the process dies. So a zombie, or a stranger with a reused pid, counts as dead
-//! and is never signalled; and a frozen node counts as alive.
+//! input, and the kernel releases the lock when the process dies. So a zombie, or an unrelated process that reuses
+//! the pid, counts as dead and is never signalled, while a frozen node counts as alive.
 
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use sysinfo::Signal;
 
-use super::manifest::{Manifest, Member};
+use super::manifest::{ClusterManifest, NodeEntry};
 use crate::machine;
 
 pub const SECRETS: &str = "secrets";
@@ -36,13 +36,13 @@ const LOG_LINES_QUOTED: usize = 8;
 
 /// The folder of one cluster.
 #[derive(Clone)]
-pub struct Folder {
+pub struct ClusterFolder {
     root: PathBuf,
 }
 
-impl Folder {
-    /// The folder at `path`, with whatever is missing of it created, for its owner only.
-    pub fn create(path: &Path) -> Result<Folder> {
+impl ClusterFolder {
+    /// Opens the folder at `path`, creating any missing subfolders with access for the owner only.
+    pub fn create(path: &Path) -> Result<ClusterFolder> {
         let create = || {
             fs::create_dir_all(path)?;
             for part in [SECRETS, "shared", "nodes", "logs", "run"] {
@@ -50,13 +50,13 @@ impl Folder {
             }
             path.canonicalize()
         };
-        Ok(Folder { root: create().with_context(|| format!("could not create {}", path.display()))? })
+        Ok(ClusterFolder { root: create().with_context(|| format!("could not create {}", path.display()))? })
     }
 
     /// The folder of a cluster that has been started before.
-    pub fn open(path: &Path) -> Result<(Folder, Manifest)> {
-        let manifest = Manifest::read(path)?;
-        Ok((Folder::create(path)?, manifest))
+    pub fn open(path: &Path) -> Result<(ClusterFolder, ClusterManifest)> {
+        let manifest = ClusterManifest::read(path)?;
+        Ok((ClusterFolder::create(path)?, manifest))
     }
 
     pub fn path(&self) -> &Path {
@@ -71,22 +71,22 @@ impl Folder {
         self.root.join("nodes").join(id)
     }
 
-    /// Keeps any other `up` or `down` waiting until the file is dropped.
+    /// Takes the lock that serializes `up` and `down`. Dropping the file releases it.
     pub fn lock(&self) -> Result<File> {
         let lock = File::create(self.root.join("run/lock"))?;
         lock.lock()?;
         Ok(lock)
     }
 
-    /// A node's process, if it is alive.
+    /// The pid of a node, if the node is alive.
     pub fn live_pid(&self, id: &str) -> Option<u32> {
         let file = File::open(self.pid_path(id)).ok()?;
         let is_held = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
         is_held.then(|| std::io::read_to_string(file).ok()?.trim().parse().ok())?
     }
 
-    /// Starts a dead node.
-    pub fn spawn(&self, member: &Member, options: &[String]) -> Result<Child> {
+    /// Starts the process of a node that is not running.
+    pub fn spawn(&self, member: &NodeEntry, options: &[String]) -> Result<Child> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["node", "--name", &member.id, "--listen", &member.address()?.to_string()]);
         command.args(member.postgres_address().map(|address| format!("--postgres-listen={address}")));
@@ -97,7 +97,7 @@ impl Folder {
     /// Starts a process that outlives this one, and that the terminal's Ctrl-C does not reach.
     pub fn detach(&self, id: &str, mut command: Command) -> Result<Child> {
         let mut spawn = || -> Result<Child> {
-            // A new file, so that a lock on the old one can never be taken for this life's.
+            // Use a new file, so that a lock left on the old one cannot be mistaken for this process's.
             let mut pid_file = tempfile::NamedTempFile::new_in(self.root.join("run"))?;
             pid_file.as_file().lock()?;
             let log = File::options().create(true).append(true).open(self.log_path(id))?;
@@ -106,7 +106,7 @@ impl Folder {
             let mut child = command.spawn()?;
             let noted = writeln!(pid_file, "{}", child.id()).and_then(|()| Ok(pid_file.persist(self.pid_path(id))?));
             if let Err(error) = noted {
-                // `down` could never find it.
+                // Without a pid file, `down` could never find the process.
                 child.kill().and_then(|()| child.wait())?;
                 return Err(error.into());
             }
@@ -126,7 +126,8 @@ impl Folder {
     pub fn end(&self, ids: &[String]) -> Result<usize> {
         let alive = || ids.iter().filter_map(|id| self.live_pid(id)).collect::<Vec<_>>();
         let count = alive().len();
-        // SIGTERM would drain them into each other. A frozen node acts on a signal only once it is woken.
+        // Use SIGINT, because on SIGTERM the nodes would hand their work to each other. SIGCONT wakes a frozen node so
+        // that it can act on the signal.
         for signals in [&[Signal::Interrupt, Signal::Continue][..], &[Signal::Kill]] {
             for pid in alive() {
                 signals.iter().try_for_each(|&signal| machine::signal(pid, signal))?;
@@ -142,8 +143,8 @@ impl Folder {
         bail!("could not end the nodes with pids {:?}. Do they belong to another user?", alive())
     }
 
-    /// The end of a node's log, and where the rest is.
-    pub fn last_words(&self, id: &str) -> String {
+    /// The path and the last lines of a node's log, for error messages.
+    pub fn log_tail(&self, id: &str) -> String {
         let log = fs::read(self.log_path(id)).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines: Vec<&str> = log.lines().collect();

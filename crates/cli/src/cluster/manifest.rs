@@ -1,7 +1,7 @@
-//! `cluster.json`: all that is needed to reach a cluster, and to restart its nodes as they were.
+//! `cluster.json`: what is needed to reach a cluster, and to restart its nodes with the same settings.
 //!
-//! Invariant: the file is always whole, and only its owner can ever read it, for it holds the token. It is a link
-//! into the secrets' folder, since a folder stays hidden from jobs even when a file in it is replaced.
+//! Invariant: the file is replaced atomically, and only its owner can read it, because it holds the token. It is a
+//! symbolic link into the secrets folder: that folder stays hidden from jobs even when a file in it is replaced.
 
 use std::fs;
 use std::io::Write;
@@ -23,36 +23,36 @@ pub const FILE_NAME: &str = "cluster.json";
 
 /// One cluster, on this machine or on Ray.
 #[derive(Serialize, Deserialize)]
-pub struct Manifest {
+pub struct ClusterManifest {
     /// The administrator's token.
     pub token: String,
     /// The authority that clients are to trust, if the nodes use TLS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca: Option<PathBuf>,
-    pub nodes: Vec<Member>,
-    pub settings: Shared,
+    pub nodes: Vec<NodeEntry>,
+    pub settings: ClusterSettings,
 }
 
 /// One node, dead or alive.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Member {
+pub struct NodeEntry {
     pub id: String,
-    /// Its process when it was last started.
+    /// The pid of the node's most recent process.
     pub pid: u32,
-    /// Its own folder, which may be lost at any time.
+    /// The node's local folder, which may be lost at any time.
     pub dir: PathBuf,
     pub url: String,
-    /// Where PostgreSQL's clients reach it, with the token as their password.
+    /// The URL for PostgreSQL clients, which give the token as their password.
     #[serde(default)]
     pub postgres: String,
-    /// Ray's id for its machine, which `pid` and `dir` are then on.
+    /// Ray's id for the node's machine, to which `pid` and `dir` then refer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub machine: Option<String>,
 }
 
 /// What every node is started with. An option that is left out keeps the value that it had the last time.
 #[derive(Clone, Default, clap::Args, Serialize, Deserialize)]
-pub struct Shared {
+pub struct ClusterSettings {
     /// Put one node on each machine of this Ray cluster, given as HOST:PORT or `auto`. DIR is made on each machine
     #[arg(long, value_name = "ADDRESS", conflicts_with = "nodes")]
     pub ray: Option<String>,
@@ -106,13 +106,13 @@ fn ports(range: &str) -> Result<RangeInclusive<u16>, &'static str> {
         .ok_or("give a range of three ports or more, such as 7400-7499")
 }
 
-impl Manifest {
+impl ClusterManifest {
     /// Whether `dir` holds a cluster.
     pub fn exists(dir: &Path) -> bool {
         dir.join(FILE_NAME).exists()
     }
 
-    pub fn read(dir: &Path) -> Result<Manifest> {
+    pub fn read(dir: &Path) -> Result<ClusterManifest> {
         let path = dir.join(FILE_NAME);
         ensure!(Self::exists(dir), "{} holds no cluster. Start one with `firstlight cluster up`", dir.display());
         let json = fs::read(&path).with_context(|| format!("could not read {}", path.display()))?;
@@ -135,7 +135,7 @@ impl Manifest {
         write().with_context(|| format!("could not write {}", dir.join(FILE_NAME).display()))
     }
 
-    /// Forgets a cluster that never ran. If that fails, the next `up` reports what is wrong with the file.
+    /// Removes the manifest of a cluster that never ran. If that fails, the next `up` reports the problem.
     pub fn remove(dir: &Path) {
         fs::remove_file(dir.join(FILE_NAME)).ok();
     }
@@ -148,21 +148,21 @@ impl Manifest {
     }
 }
 
-impl Member {
-    /// Where it listens.
+impl NodeEntry {
+    /// The address of the node's HTTP port.
     pub fn address(&self) -> Result<SocketAddr> {
         let address = self.url.trim_start_matches("http://").trim_start_matches("https://").parse();
         address
             .with_context(|| format!("{FILE_NAME} gives {} the URL {}, which cannot be listened at", self.id, self.url))
     }
 
-    /// Where it listens for PostgreSQL's clients. A node from before it did so has no such place yet.
+    /// The address of the node's PostgreSQL port, or `None` if it has not been assigned one yet.
     pub fn postgres_address(&self) -> Option<SocketAddr> {
         self.postgres.split(['@', '/']).find_map(|part| part.parse().ok())
     }
 }
 
-impl Shared {
+impl ClusterSettings {
     /// Whether nodes on different machines could form a cluster with these settings.
     pub fn is_networked(&self) -> bool {
         self.etcd.is_some() && self.store.is_some() && (self.tls || self.allows_plain_text())
@@ -172,9 +172,10 @@ impl Shared {
         self.node_options.iter().any(|option| option == "--allow-plain-text")
     }
 
-    /// These settings, with whatever `given` gives in their place.
-    pub fn updated(self, given: Shared) -> Result<Shared> {
+    /// Overrides these settings with those in `given`. Refuses changes that would strand the cluster's data or URLs.
+    pub fn updated(self, given: ClusterSettings) -> Result<ClusterSettings> {
         let moved = |old: &Option<String>, new: &Option<String>| new.is_some() && new != old;
+        // Endpoints may change, but embedded metadata or logs cannot become external, and the store cannot move.
         let places_stay = self.etcd.is_some() >= given.etcd.is_some()
             && self.kafka.is_some() >= given.kafka.is_some()
             && !moved(&self.store, &given.store);
@@ -191,7 +192,7 @@ impl Shared {
             self.ray.is_some() || given.ray.is_none(),
             "this cluster is not on Ray. For one that is, use another --dir"
         );
-        Ok(Shared {
+        Ok(ClusterSettings {
             ray: given.ray.or(self.ray),
             ports: given.ports.or(self.ports),
             etcd: given.etcd.or(self.etcd),

@@ -13,8 +13,8 @@ use futures::future::join_all;
 
 pub use firstlight_node::new_token;
 
-pub use self::folder::Folder;
-pub use self::manifest::{Manifest, Shared};
+pub use self::folder::ClusterFolder;
+pub use self::manifest::{ClusterManifest, ClusterSettings};
 pub use self::up::up;
 use crate::connect::Remote;
 use crate::machine;
@@ -39,7 +39,7 @@ pub enum Command {
         #[arg(long)]
         dir: PathBuf,
         #[command(flatten)]
-        settings: Shared,
+        settings: ClusterSettings,
     },
     /// End the nodes. The folder stays, so that `up` brings back the same tables and jobs
     Down {
@@ -47,14 +47,14 @@ pub enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
-    /// Make a certificate authority for nodes that are started by hand. Copy the folder to each, and give it as --secrets
+    /// Make a certificate authority for nodes started by hand. Copy the folder to each, and give it as --secrets
     Certify {
         /// The folder. It gets ca.pem, which clients are to trust, and ca.key, which only nodes may have
         dir: PathBuf,
     },
-    /// Follow Ray's machines. `up --ray` starts this
+    /// Monitor Ray's machines, and keep a node on each. `up --ray` starts this
     #[command(hide = true)]
-    Keep {
+    Monitor {
         #[arg(long)]
         dir: PathBuf,
     },
@@ -72,8 +72,8 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Command::Up { nodes, dir, settings } => {
-                let folder = Folder::create(&dir)?;
-                let was_on_ray = Manifest::exists(&dir) && Manifest::read(&dir)?.settings.ray.is_some();
+                let folder = ClusterFolder::create(&dir)?;
+                let was_on_ray = ClusterManifest::exists(&dir) && ClusterManifest::read(&dir)?.settings.ray.is_some();
                 if settings.ray.is_none() && !was_on_ray {
                     return report(&up(&folder, nodes, settings).await?, &folder);
                 }
@@ -81,15 +81,15 @@ impl Command {
                 report(&ray::up(&folder, settings).await?, &folder)
             }
             Command::Down { dir } => {
-                let (folder, manifest) = Folder::open(&dir)?;
+                let (folder, manifest) = ClusterFolder::open(&dir)?;
                 let _lock = folder.lock()?;
                 let ended =
                     if manifest.settings.ray.is_some() { ray::down(&folder).await? } else { folder.end_nodes()? };
                 output::print([format!("Ended {}.", counted(ended as u64, "node"))])
             }
-            Command::Keep { dir } => {
-                let (folder, manifest) = Folder::open(&dir)?;
-                ray::keep(&folder, manifest).await
+            Command::Monitor { dir } => {
+                let (folder, manifest) = ClusterFolder::open(&dir)?;
+                ray::monitor(&folder, manifest).await
             }
             Command::Certify { dir } => {
                 let authority = std::path::absolute(firstlight_node::certify(&dir)?)?.display().to_string();
@@ -103,7 +103,7 @@ impl Command {
     }
 }
 
-fn report(report: &up::Report, folder: &Folder) -> Result<()> {
+fn report(report: &up::UpReport, folder: &ClusterFolder) -> Result<()> {
     for id in &report.silent {
         output::note(format!("{id} is alive, but frozen or cut off. It was left as it is."));
     }
@@ -116,9 +116,9 @@ fn report(report: &up::Report, folder: &Folder) -> Result<()> {
 }
 
 async fn status_of_processes(dir: &Path) -> Result<()> {
-    let (folder, manifest) = Folder::open(dir)?;
+    let (folder, manifest) = ClusterFolder::open(dir)?;
     machine::raise_open_file_limit()?;
-    if manifest.settings.ray.is_some() && folder.live_pid(ray::KEEPER).is_none() {
+    if manifest.settings.ray.is_some() && folder.live_pid(ray::MONITOR).is_none() {
         output::note("Machines that join Ray get no node just now. Run `firstlight cluster up` again.");
     }
     let client = manifest.client()?;

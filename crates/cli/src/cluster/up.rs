@@ -12,11 +12,12 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures::future::join_all;
 
-use super::folder::Folder;
-use super::manifest::{Manifest, Member, Shared};
+use super::folder::ClusterFolder;
+use super::manifest::{ClusterManifest, ClusterSettings, NodeEntry};
 use crate::machine;
 
-/// Below the ports that the kernel lends to outgoing connections. One of those could take a dead node's port.
+/// The ports for nodes. They lie below the kernel's ephemeral range, so that an outgoing connection cannot take the
+/// port of a node that is down.
 pub(super) const PORTS: RangeInclusive<u16> = 10_000..=31_999;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -29,9 +30,9 @@ const OLD_NODE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a port may stay taken before its node is given up on.
 const PORT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// What came of bringing a cluster up.
-pub struct Report {
-    pub manifest: Manifest,
+/// The outcome of bringing a cluster up.
+pub struct UpReport {
+    pub manifest: ClusterManifest,
     /// How many nodes were started.
     pub started: usize,
     /// The nodes that are alive, but frozen or cut off.
@@ -40,36 +41,37 @@ pub struct Report {
 
 /// Makes the cluster in `folder` run, with `count` nodes or else as many as before. If that fails, the nodes that
 /// were started for it are ended.
-pub async fn up(folder: &Folder, count: Option<u32>, given: Shared) -> Result<Report> {
+pub async fn up(folder: &ClusterFolder, count: Option<u32>, given: ClusterSettings) -> Result<UpReport> {
     let _lock = folder.lock()?;
     machine::raise_open_file_limit()?;
-    let is_new = !Manifest::exists(folder.path());
+    let is_new = !ClusterManifest::exists(folder.path());
     let mut manifest = if is_new {
         let ca = given.tls.then(|| firstlight_node::certify(&folder.secrets())).transpose()?;
-        Manifest { token: super::new_token(), ca, nodes: Vec::new(), settings: given }
+        ClusterManifest { token: super::new_token(), ca, nodes: Vec::new(), settings: given }
     } else {
-        let old = Manifest::read(folder.path())?;
-        Manifest { settings: old.settings.updated(given)?, ..old }
+        let old = ClusterManifest::read(folder.path())?;
+        ClusterManifest { settings: old.settings.updated(given)?, ..old }
     };
-    let settled = manifest.nodes.len();
+    let established = manifest.nodes.len();
     resize(&mut manifest, folder, count)?;
 
     let options = node_options(folder, &manifest)?;
-    let mut launch = Launch { folder, manifest, options, settled, children: HashMap::new(), began: Instant::now() };
+    let mut launch = Launch { folder, manifest, options, established, children: HashMap::new(), began: Instant::now() };
     match launch.run().await {
-        Ok(silent) => Ok(Report { started: launch.children.len(), manifest: launch.manifest, silent }),
+        Ok(silent) => Ok(UpReport { started: launch.children.len(), manifest: launch.manifest, silent }),
         Err(error) => {
             folder.end(&launch.children.into_keys().collect::<Vec<_>>())?;
             if is_new {
-                // Settings that never worked should not bind the next try.
-                Manifest::remove(folder.path());
+                // Do not let settings that never worked constrain the next attempt.
+                ClusterManifest::remove(folder.path());
             }
             Err(error)
         }
     }
 }
 
-fn resize(manifest: &mut Manifest, folder: &Folder, count: Option<u32>) -> Result<()> {
+/// Adds or removes manifest entries until there are `count`. Refuses to remove a running node.
+fn resize(manifest: &mut ClusterManifest, folder: &ClusterFolder, count: Option<u32>) -> Result<()> {
     let count = count.map_or(manifest.nodes.len(), |count| count as usize);
     ensure!(count > 0, "how many nodes? Give --nodes N");
     if let Some(extra) = manifest.nodes.iter().skip(count).find(|member| folder.live_pid(&member.id).is_some()) {
@@ -78,7 +80,7 @@ fn resize(manifest: &mut Manifest, folder: &Folder, count: Option<u32>) -> Resul
     manifest.nodes.truncate(count);
     for index in manifest.nodes.len()..count {
         let id = format!("node{index}");
-        manifest.nodes.push(Member {
+        manifest.nodes.push(NodeEntry {
             pid: 0,
             dir: folder.node_dir(&id),
             url: free_url(manifest)?,
@@ -91,7 +93,7 @@ fn resize(manifest: &mut Manifest, folder: &Folder, count: Option<u32>) -> Resul
 }
 
 /// An address that is free just now. It is drawn at random, so that clusters seldom race for one.
-fn free_address(manifest: &Manifest) -> Result<SocketAddr> {
+fn free_address(manifest: &ClusterManifest) -> Result<SocketAddr> {
     let is_ours =
         |it| manifest.nodes.iter().any(|node| [node.address().ok(), node.postgres_address()].contains(&Some(it)));
     let ports = std::iter::repeat_with(|| rand::random_range(PORTS)).take(PORTS.len());
@@ -99,15 +101,15 @@ fn free_address(manifest: &Manifest) -> Result<SocketAddr> {
     addresses.find(|&it| !is_ours(it) && TcpListener::bind(it).is_ok()).context("found no free port for a node")
 }
 
-fn free_url(manifest: &Manifest) -> Result<String> {
+fn free_url(manifest: &ClusterManifest) -> Result<String> {
     Ok(format!("{}://{}", if manifest.settings.tls { "https" } else { "http" }, free_address(manifest)?))
 }
 
-fn free_postgres_url(manifest: &Manifest) -> Result<String> {
+fn free_postgres_url(manifest: &ClusterManifest) -> Result<String> {
     Ok(format!("postgresql://admin@{}/firstlight", free_address(manifest)?))
 }
 
-fn node_options(folder: &Folder, manifest: &Manifest) -> Result<Vec<String>> {
+fn node_options(folder: &ClusterFolder, manifest: &ClusterManifest) -> Result<Vec<String>> {
     let (settings, nodes) = (&manifest.settings, manifest.nodes.len() as u32);
     let threads = settings.threads.unwrap_or(machine::cores().div_ceil(nodes));
     let share_of_memory = ByteSize::mib(machine::memory_for_nodes()?.as_u64() / u64::from(nodes) / bytesize::MIB);
@@ -115,8 +117,8 @@ fn node_options(folder: &Folder, manifest: &Manifest) -> Result<Vec<String>> {
     Ok([vec![format!("--threads={threads}"), format!("--memory={memory}")], common_options(folder, manifest)].concat())
 }
 
-/// The options that are the same on any machine. None is a secret.
-pub(super) fn common_options(folder: &Folder, manifest: &Manifest) -> Vec<String> {
+/// The node options that are the same on every machine. They appear on command lines, so none may be a secret.
+pub(super) fn common_options(folder: &ClusterFolder, manifest: &ClusterManifest) -> Vec<String> {
     let settings = &manifest.settings;
     let options = [
         ("cluster-dir", Some(folder.path().join("shared").display().to_string())),
@@ -135,47 +137,49 @@ pub(super) fn common_options(folder: &Folder, manifest: &Manifest) -> Vec<String
     options.chain(tls).chain(places).chain(settings.node_options.iter().cloned()).collect()
 }
 
+/// One attempt to bring a cluster up.
 struct Launch<'a> {
-    folder: &'a Folder,
-    manifest: Manifest,
+    folder: &'a ClusterFolder,
+    manifest: ClusterManifest,
     options: Vec<String>,
-    /// This many of the nodes have URLs that clients may know. The others can still move to another port.
-    settled: usize,
+    /// How many nodes existed before this attempt. Clients may know their URLs, so only later nodes may change ports.
+    established: usize,
     /// The processes started so far, by node.
     children: HashMap<String, Child>,
     began: Instant,
 }
 
 /// The members that one node sees, each with its incarnation.
-type Sight = HashMap<String, u32>;
+type MemberView = HashMap<String, u32>;
 
 impl Launch<'_> {
-    /// Returns the nodes that were not waited for.
+    /// Starts nodes until all see each other. Returns the nodes that are alive but unresponsive, which it gave up on.
     async fn run(&mut self) -> Result<Vec<String>> {
         loop {
             // This is done on every round: a node that was killed a moment ago may only now be dead.
-            self.start_the_dead()?;
+            self.start_dead_nodes()?;
             let is_frozen =
-                |member: &&Member| !self.children.contains_key(&member.id) && machine::is_frozen(member.pid);
-            let awake: Vec<&Member> = self.manifest.nodes.iter().filter(|member| !is_frozen(member)).collect();
-            let mut sights = sights(&self.manifest, &awake).await?;
+                |member: &&NodeEntry| !self.children.contains_key(&member.id) && machine::is_frozen(member.pid);
+            let awake: Vec<&NodeEntry> = self.manifest.nodes.iter().filter(|member| !is_frozen(member)).collect();
+            let mut member_views = member_views(&self.manifest, &awake).await?;
             let mut awaited: HashSet<&str> = awake.iter().map(|member| member.id.as_str()).collect();
+            // Stop waiting for unresponsive nodes that were already running. Nodes started here must become ready.
             if self.began.elapsed() > OLD_NODE_TIMEOUT {
-                awaited.retain(|id| self.children.contains_key(*id) || is_seen_by_all(id, &sights));
-                sights.retain(|id, _| awaited.contains(id.as_str()));
+                awaited.retain(|id| self.children.contains_key(*id) || is_seen_by_all(id, &member_views));
+                member_views.retain(|id, _| awaited.contains(id.as_str()));
             }
-            let Some(laggard) = awaited.iter().find(|id| !is_seen_by_all(id, &sights)) else {
+            let Some(unready) = awaited.iter().find(|id| !is_seen_by_all(id, &member_views)) else {
                 let ids = self.manifest.nodes.iter().map(|member| member.id.clone());
                 return Ok(ids.filter(|id| !awaited.contains(id.as_str())).collect());
             };
             if self.began.elapsed() > READY_TIMEOUT {
-                bail!("{laggard} was not ready after {READY_TIMEOUT:?}. {}", self.folder.last_words(laggard));
+                bail!("{unready} was not ready after {READY_TIMEOUT:?}. {}", self.folder.log_tail(unready));
             }
             tokio::time::sleep(POLL).await;
         }
     }
 
-    fn start_the_dead(&mut self) -> Result<()> {
+    fn start_dead_nodes(&mut self) -> Result<()> {
         let mut changed = false;
         for index in 0..self.manifest.nodes.len() {
             let member = &self.manifest.nodes[index];
@@ -195,8 +199,9 @@ impl Launch<'_> {
         }
         let member = &self.manifest.nodes[index];
         let mut addresses = [member.address()?].into_iter().chain(member.postgres_address());
+        // A new node whose port is taken picks another. An established one must keep its URL, so it waits for the port.
         let taken = addresses.find(|&address| TcpListener::bind(address).is_err());
-        if taken.is_some() && index >= self.settled {
+        if taken.is_some() && index >= self.established {
             self.manifest.nodes[index].url = free_url(&self.manifest)?;
             self.manifest.nodes[index].postgres = free_postgres_url(&self.manifest)?;
         } else if let Some(address) = taken {
@@ -204,7 +209,7 @@ impl Launch<'_> {
             ensure!(self.began.elapsed() < PORT_TIMEOUT, "{id} cannot restart: another program listens at {url}");
             return Ok(None);
         } else if let Some(child) = self.children.get_mut(&member.id) {
-            bail!("{} ended as it started ({}). {}", member.id, child.wait()?, self.folder.last_words(&member.id));
+            bail!("{} ended as it started ({}). {}", member.id, child.wait()?, self.folder.log_tail(&member.id));
         }
         let member = &self.manifest.nodes[index];
         let child = self.folder.spawn(member, &self.options)?;
@@ -214,21 +219,26 @@ impl Launch<'_> {
     }
 }
 
-/// What each of these nodes sees, if it answers. Only this cluster's nodes accept its token.
-pub(super) async fn sights(manifest: &Manifest, members: &[&Member]) -> Result<HashMap<String, Sight>> {
+/// The membership as each of these nodes sees it. A node of another cluster on the same port rejects our token, and so
+/// counts as not answering.
+pub(super) async fn member_views(
+    manifest: &ClusterManifest,
+    members: &[&NodeEntry],
+) -> Result<HashMap<String, MemberView>> {
     if members.is_empty() {
         return Ok(HashMap::new());
     }
     let client = manifest.client()?;
-    let sights = members.iter().map(async |member| {
+    let member_views = members.iter().map(async |member| {
         let seen = tokio::time::timeout(REPLY_TIMEOUT, client.nodes_seen_by(&member.url)).await.ok()?.ok()?;
         Some((member.id.clone(), seen.into_iter().map(|node| (node.id, node.incarnation)).collect()))
     });
-    Ok(join_all(sights).await.into_iter().flatten().collect())
+    Ok(join_all(member_views).await.into_iter().flatten().collect())
 }
 
-/// Whether a node answers, and every node that answers sees this life of it, not one whose lease has yet to run out.
-pub(super) fn is_seen_by_all(id: &str, sights: &HashMap<String, Sight>) -> bool {
-    let incarnation = sights.get(id).and_then(|own| own.get(id));
-    incarnation.is_some() && sights.values().all(|sight| sight.get(id) == incarnation)
+/// Whether node `id` answers, and every node that answers sees its current incarnation rather than an earlier one whose
+/// lease has not expired yet.
+pub(super) fn is_seen_by_all(id: &str, member_views: &HashMap<String, MemberView>) -> bool {
+    let incarnation = member_views.get(id).and_then(|own| own.get(id));
+    incarnation.is_some() && member_views.values().all(|view| view.get(id) == incarnation)
 }

@@ -15,7 +15,7 @@ const LATENESS: Duration = Duration::from_secs(1);
 const BATCH_PERIOD: Duration = Duration::from_millis(200);
 const LATE_SHARE: f64 = 0.002;
 
-/// Each with the scans that it usually has in a batch.
+/// Each service, with its typical number of scans per batch.
 const SERVICES: [(&str, f64); 3] = [("ground", 125.0), ("express", 50.0), ("overnight", 25.0)];
 
 const QUERY: &str = "\
@@ -49,12 +49,12 @@ pub async fn send_for_ever(client: &Client) -> Result<()> {
     }
 }
 
-/// Each service swells and ebbs at a pace of its own, so that there is something to watch.
+/// One batch of scans. Each service's rate follows a sine wave with its own period, so that the windows differ.
 fn batch() -> String {
     let now = Utc::now();
     let scans = SERVICES.into_iter().flat_map(|(service, usual)| {
-        let tide = (now.timestamp_millis() as f64 / 1000.0 / usual.sqrt()).sin();
-        (0..(usual * (0.9 + 0.3 * tide + 0.2 * rand::random::<f64>())) as u32).map(move |_| {
+        let wave = (now.timestamp_millis() as f64 / 1000.0 / usual.sqrt()).sin();
+        (0..(usual * (0.9 + 0.3 * wave + 0.2 * rand::random::<f64>())) as u32).map(move |_| {
             let age = TimeDelta::seconds(if rand::random_bool(LATE_SHARE) { 30 } else { 0 });
             let charge = format!("{:.2}", rand::random_range(100.0..1000.0) / usual);
             format!("{}\n", json!({"scan_time": now - age, "service": service, "charge": charge}))

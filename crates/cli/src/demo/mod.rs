@@ -1,4 +1,4 @@
-//! `firstlight demo`: the main job, from nothing to its exact answer, leaving nothing behind.
+//! `firstlight demo`: generates data, starts a cluster, runs a query to its exact answer, and cleans up.
 
 mod live;
 
@@ -10,8 +10,8 @@ use console::style;
 use firstlight_client::Client;
 use firstlight_model::Options;
 
-use crate::cluster::{self, Folder, Manifest, Shared};
-use crate::generate::{Dataset, Share};
+use crate::cluster::{self, ClusterFolder, ClusterManifest, ClusterSettings};
+use crate::generate::{Dataset, Shard};
 use crate::output::{self, Live, counted, seconds};
 use crate::query::{self, OnInterrupt};
 use crate::signals::{INTERRUPTED, Signals};
@@ -19,7 +19,7 @@ use crate::{catalog, machine};
 
 const NODES: u32 = 4;
 
-/// A few seconds of generating, on any machine.
+/// Scales the data with the cores, so that generating it takes a few seconds on any machine.
 const ROWS_PER_CORE: u64 = 6_000_000;
 const ROWS: std::ops::RangeInclusive<u64> = 12_000_000..=120_000_000;
 
@@ -35,7 +35,7 @@ SELECT depot,
 FROM scans WHERE event = 'delivered'
 GROUP BY depot ORDER BY depot";
 
-/// Runs the demo on `rows` scans, or on as many as suit the machine. To `stay` is to go on until Ctrl-C.
+/// Runs the demo on `rows` scans, or on as many as suit the machine. With `stay`, keeps running until Ctrl-C.
 pub async fn run(rows: Option<u64>, stay: bool) -> Result<ExitCode> {
     let signals = Signals::listen()?;
     let prepared = signals.unless_interrupted(prepare(rows, &signals)).await;
@@ -51,6 +51,7 @@ pub async fn run(rows: Option<u64>, stay: bool) -> Result<ExitCode> {
     if stay {
         signals.unless_interrupted(go_live(&client, &manifest)).await.transpose()?;
     }
+    // This runs the clean-ups, which must happen before the message below says that they have.
     drop(signals);
     output::print([
         "",
@@ -63,22 +64,22 @@ pub async fn run(rows: Option<u64>, stay: bool) -> Result<ExitCode> {
     Ok(code)
 }
 
-async fn prepare(rows: Option<u64>, signals: &Signals) -> Result<Manifest> {
+async fn prepare(rows: Option<u64>, signals: &Signals) -> Result<ClusterManifest> {
     let scratch = signals.temporary_folder()?;
     let suited = (u64::from(machine::cores()) * ROWS_PER_CORE).clamp(*ROWS.start(), *ROWS.end());
     let affordable = (machine::memory_for_nodes()?.as_u64() / MEMORY_BYTES_PER_ROW).next_multiple_of(1_000_000);
     let dataset =
-        Dataset { rows: rows.unwrap_or(suited.min(affordable)), out: scratch.join("data"), seed: 1, share: Share::ALL };
+        Dataset { rows: rows.unwrap_or(suited.min(affordable)), out: scratch.join("data"), seed: 1, share: Shard::ALL };
     let began = Instant::now();
     dataset.write_with_progress(signals)?;
     let scans = counted(dataset.rows, "shipment scan");
     step(1, &format!("Generated a month of logs, {scans}, in {}.", seconds(began.elapsed())))?;
 
     let began = Instant::now();
-    let folder = Folder::create(&scratch.join("cluster"))?;
-    let doomed = folder.clone();
-    signals.at_exit(move || doomed.end_nodes().map_or_else(|error| output::note(format!("{error:#}")), drop));
-    let settings = Shared { threads: Some(1), ..Shared::default() };
+    let folder = ClusterFolder::create(&scratch.join("cluster"))?;
+    let to_clean_up = folder.clone();
+    signals.at_exit(move || to_clean_up.end_nodes().map_or_else(|error| output::note(format!("{error:#}")), drop));
+    let settings = ClusterSettings { threads: Some(1), ..ClusterSettings::default() };
     let manifest = cluster::up(&folder, Some(NODES), settings).await?.manifest;
     let client = manifest.client()?;
     for name in ["scans", "depots"] {
@@ -89,7 +90,7 @@ async fn prepare(rows: Option<u64>, signals: &Signals) -> Result<Manifest> {
     Ok(manifest)
 }
 
-async fn go_live(client: &Client, manifest: &Manifest) -> Result<()> {
+async fn go_live(client: &Client, manifest: &ClusterManifest) -> Result<()> {
     live::start(client).await?;
     output::print([""])?;
     step(4, "Scans are now arriving in a stream, and a continuous query counts them. Open the page:\n")?;
@@ -97,8 +98,9 @@ async fn go_live(client: &Client, manifest: &Manifest) -> Result<()> {
     live::send_for_ever(client).await
 }
 
-/// A browser sends no fragment to a server, and the page takes this one out of its address at once.
-fn sign_in_link(manifest: &Manifest) -> String {
+/// A link that signs in to the web page. The token is in the fragment, which browsers never send to a server, and which
+/// the page removes from its address at once.
+fn sign_in_link(manifest: &ClusterManifest) -> String {
     style(format!("{}/#token={}", manifest.nodes[0].url, manifest.token)).underlined().to_string()
 }
 

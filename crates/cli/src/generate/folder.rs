@@ -9,20 +9,20 @@ use anyhow::{Context, Result, bail};
 use firstlight_storage::objects::{Address, Upload};
 use tempfile::NamedTempFile;
 
-pub struct Folder {
+pub struct TableFolder {
     pub path: PathBuf,
     address: Option<Address>,
 }
 
-/// A file that has no name until it is finished.
-pub enum Draft {
+/// A file being written, which appears under its final name only once it is finished.
+pub enum PendingFile {
     File(NamedTempFile, PathBuf),
     Object(Box<Upload>),
 }
 
-impl Folder {
-    /// Makes the folder. Files about to be replaced may be in it, but any other would become part of the table.
-    pub fn prepare(path: PathBuf, names: &[String]) -> Result<Folder> {
+impl TableFolder {
+    /// Creates the folder. Fails if it holds visible files other than `names`, which would become part of the table.
+    pub fn prepare(path: PathBuf, names: &[String]) -> Result<TableFolder> {
         let address = Address::parse(&path.to_string_lossy())?;
         let found = match &address {
             Some(address) => address.names()?,
@@ -40,33 +40,33 @@ impl Folder {
                 stray.display()
             );
         }
-        Ok(Folder { path, address })
+        Ok(TableFolder { path, address })
     }
 
-    pub fn draft(&self, name: &str) -> Result<Draft> {
+    pub fn pending(&self, name: &str) -> Result<PendingFile> {
         if let Some(address) = &self.address {
-            return Ok(Draft::Object(Box::new(address.join(name)?.upload())));
+            return Ok(PendingFile::Object(Box::new(address.join(name)?.upload())));
         }
-        let file = tempfile::Builder::new().make_in(&self.path, |draft| File::create_new(draft))?;
-        Ok(Draft::File(file, self.path.join(name)))
+        let file = tempfile::Builder::new().make_in(&self.path, |pending| File::create_new(pending))?;
+        Ok(PendingFile::File(file, self.path.join(name)))
     }
 }
 
-impl Draft {
+impl PendingFile {
     pub fn finish(self) -> Result<()> {
         match self {
-            Draft::File(file, path) => drop(file.persist(path)?),
-            Draft::Object(upload) => upload.finish()?,
+            PendingFile::File(file, path) => drop(file.persist(path)?),
+            PendingFile::Object(upload) => upload.finish()?,
         }
         Ok(())
     }
 }
 
-impl Write for Draft {
+impl Write for PendingFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         match self {
-            Draft::File(file, _) => file.write(bytes),
-            Draft::Object(upload) => upload.write(bytes),
+            PendingFile::File(file, _) => file.write(bytes),
+            PendingFile::Object(upload) => upload.write(bytes),
         }
     }
 

@@ -23,7 +23,7 @@ use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use rayon::prelude::*;
 
-use self::folder::Folder;
+use self::folder::TableFolder;
 use self::rows::ScanLog;
 use crate::output::{self, Screen, bar, counted, percent, seconds};
 use crate::signals::{INTERRUPTED, Signals};
@@ -52,35 +52,35 @@ pub struct Dataset {
     pub seed: u64,
     /// Write only share I of N, counting from 0, so that N machines can make one table between them
     #[arg(long, value_name = "I/N", default_value = "0/1")]
-    pub share: Share,
+    pub share: Shard,
 }
 
-/// Every `count`-th file, from the one at `index`.
+/// The files that one of several generators writes: every `count`-th, starting at `index`.
 #[derive(Clone, Copy, Debug)]
-pub struct Share {
+pub struct Shard {
     index: usize,
     count: usize,
 }
 
-impl Share {
-    pub const ALL: Share = Share { index: 0, count: 1 };
+impl Shard {
+    pub const ALL: Shard = Shard { index: 0, count: 1 };
 }
 
-impl FromStr for Share {
+impl FromStr for Shard {
     type Err = &'static str;
 
-    fn from_str(text: &str) -> Result<Share, Self::Err> {
+    fn from_str(text: &str) -> Result<Shard, Self::Err> {
         let numbers = text.split_once('/').and_then(|(index, count)| index.parse().ok().zip(count.parse().ok()));
-        let share = numbers.filter(|(index, count)| index < count).map(|(index, count)| Share { index, count });
+        let share = numbers.filter(|(index, count)| index < count).map(|(index, count)| Shard { index, count });
         share.ok_or("give I/N, such as 0/16, with I below N")
     }
 }
 
-/// Told how many more rows have been made. It can break off the work.
+/// A progress callback, given the number of rows just made. Returning `Break` aborts the work.
 type OnRows<'a> = &'a (dyn Fn(u64) -> ControlFlow<()> + Sync);
 
 impl Dataset {
-    /// Writes both tables, and says so.
+    /// Writes both tables, and prints a summary.
     pub fn run(&self) -> Result<ExitCode> {
         let (began, signals) = (Instant::now(), Signals::listen()?);
         if let Err(error) = self.write_with_progress(&signals) {
@@ -89,7 +89,7 @@ impl Dataset {
             return Ok(INTERRUPTED.into());
         }
         let (scans, took) = (counted(self.rows, "scan"), seconds(began.elapsed()));
-        let Share { index, count } = self.share;
+        let Shard { index, count } = self.share;
         let scans = if count == 1 { scans } else { format!("share {index}/{count} of {scans}") };
         output::print([format!("Wrote {scans}, and their depots, to {} in {took}.", self.out.display())])?;
         Ok(ExitCode::SUCCESS)
@@ -119,41 +119,43 @@ impl Dataset {
             files.push(0..0);
         }
         let names: Vec<String> = (0..files.len()).map(|file| format!("part-{file:05}.parquet")).collect();
-        let scans = Folder::prepare(self.out.join("scans"), &names)?;
+        let scans = TableFolder::prepare(self.out.join("scans"), &names)?;
         // A file's blocks wait in memory until all are encoded. So only as many files are open as keep every core busy.
-        let lanes = rayon::current_num_threads().div_ceil(16) + 1;
-        let write_lane = |lane| {
+        let writer_count = rayon::current_num_threads().div_ceil(16) + 1;
+        let write_files = |writer_index| {
             let share = files.iter().zip(&names).skip(self.share.index).step_by(self.share.count);
-            let mut mine = share.skip(lane).step_by(lanes);
+            let mut mine = share.skip(writer_index).step_by(writer_count);
             mine.try_for_each(|(rows, name)| write_file(&scans, name, rows.clone(), &|rows| log.batch(rows), on_rows))
         };
         thread::scope(|scope| {
-            let writers: Vec<_> = (0..lanes).map(|lane| scope.spawn(move || write_lane(lane))).collect();
+            let writers: Vec<_> =
+                (0..writer_count).map(|writer_index| scope.spawn(move || write_files(writer_index))).collect();
             writers.into_iter().try_for_each(|writer| writer.join().unwrap_or_else(|panic| resume_unwind(panic)))
         })?;
 
+        // The depots are a single file, which the first shard writes.
         if self.share.index > 0 {
             return Ok(());
         }
         let depots = rows::depots()?;
-        let folder = Folder::prepare(self.out.join("depots"), &["depots.parquet".into()])?;
+        let folder = TableFolder::prepare(self.out.join("depots"), &["depots.parquet".into()])?;
         let slice = |block: Range<u64>| Ok(depots.slice(block.start as usize, (block.end - block.start) as usize));
         write_file(&folder, "depots.parquet", 0..depots.num_rows() as u64, &slice, &|_| ControlFlow::Continue(()))
     }
 }
 
 fn write_file(
-    folder: &Folder,
+    folder: &TableFolder,
     name: &str,
     positions: Range<u64>,
     batch: &(dyn Fn(Range<u64>) -> Result<RecordBatch, ArrowError> + Sync),
     on_rows: OnRows,
 ) -> Result<()> {
     let write = || -> Result<()> {
-        let draft = folder.draft(name)?;
+        let pending = folder.pending(name)?;
         let options = ArrowWriterOptions::new().with_properties(properties()?).with_skip_arrow_metadata(true);
         let (mut writer, encoders) =
-            ArrowWriter::try_new_with_options(draft, batch(0..0)?.schema(), options)?.into_serialized_writer()?;
+            ArrowWriter::try_new_with_options(pending, batch(0..0)?.schema(), options)?.into_serialized_writer()?;
         let blocks = split(positions, BLOCK_ROWS).into_par_iter().enumerate().map(|(index, block)| {
             let mut columns = encoders.create_column_writers(index)?;
             for positions in split(block.clone(), BATCH_ROWS) {
@@ -206,7 +208,7 @@ mod tests {
     use super::*;
 
     fn generate(out: &Path, rows: u64) -> Result<()> {
-        Dataset { rows, out: out.into(), seed: 3, share: Share::ALL }.write(&|_| ControlFlow::Continue(()))
+        Dataset { rows, out: out.into(), seed: 3, share: Shard::ALL }.write(&|_| ControlFlow::Continue(()))
     }
 
     #[test]
@@ -225,7 +227,7 @@ mod tests {
     }
 
     #[test]
-    fn leftovers_of_a_larger_table_are_refused() {
+    fn files_left_by_a_larger_table_are_refused() {
         let out = tempfile::tempdir().unwrap();
         fs::create_dir(out.path().join("scans")).unwrap();
         fs::write(out.path().join("scans/part-00001.parquet"), "").unwrap();

@@ -28,7 +28,7 @@ const START_MICROS: i64 = 1_796_083_200_000_000;
 const MINUTE_MICROS: i64 = 60_000_000;
 const DAY_MICROS: f64 = 86_400e6;
 
-/// A log of scans. Each tick of its clock has six rows: one shipment at each step of its way.
+/// A synthetic log of scans. Each tick of its clock has six rows, one for each step of a shipment's journey.
 pub struct ScanLog {
     seed: u64,
     ticks_per_step: u64,
@@ -139,10 +139,10 @@ impl ScanLog {
         (tick as f64 * self.micros_per_tick).round_ties_even() as i64
     }
 
-    /// A number in `[0, 1)`, fixed by its arguments and the seed.
+    /// A uniform number in `[0, 1)` from a counter-based generator: a pure function of the arguments and the seed.
     fn unit(&self, id: u64, draw: Draw) -> f64 {
         const PRIME: u64 = 1_000_000_007;
-        (scramble((scramble(id * 64 + draw as u64) / 4).wrapping_add(self.seed)) % PRIME) as f64 / PRIME as f64
+        (hash_integer((hash_integer(id * 64 + draw as u64) / 4).wrapping_add(self.seed)) % PRIME) as f64 / PRIME as f64
     }
 }
 
@@ -170,7 +170,7 @@ fn zipf(unit: f64, ranks: u32) -> u32 {
 }
 
 /// Gives the values of DuckDB's `hash` of an integer, so that the SQL definition of this data checks it row for row.
-fn scramble(x: u64) -> u64 {
+fn hash_integer(x: u64) -> u64 {
     let round = |x: u64| (x ^ (x >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93);
     let x = round(round(x));
     x ^ (x >> 32)

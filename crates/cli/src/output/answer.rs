@@ -1,4 +1,4 @@
-//! An answer's JSON as cells.
+//! Converts an answer's JSON into table cells.
 //!
 //! Invariant: an exact value keeps the very digits that the node wrote. It never passes through a float.
 
@@ -12,16 +12,16 @@ use serde_json::value::RawValue;
 use super::table::Cell;
 use super::{counted, figures};
 
-/// One answer. Each row stays as text until it is asked for: a window shows few of an estimate's thousands.
-pub struct Answer {
-    /// Everything that the node said.
+/// One answer. Rows are parsed lazily, because a terminal shows only a few of an estimate's thousands.
+pub struct ParsedAnswer {
+    /// The event as the node sent it.
     pub event: api::Answer<Vec<Box<RawValue>>>,
-    /// Whether it is the job's result, and no estimate.
+    /// Whether this is the job's final result rather than an estimate.
     pub is_exact: bool,
 }
 
-/// A value as JSON has it.
-pub enum Value {
+/// One value of a row. A number stays as text, to keep all its digits.
+pub enum JsonValue {
     Null,
     Number(String),
     Text(String),
@@ -35,29 +35,29 @@ pub fn columns(started: &Line) -> Result<Vec<Column>> {
 }
 
 /// The values of a row.
-pub fn values(row: &RawValue, columns: &[Column]) -> Result<Vec<Value>> {
+pub fn values(row: &RawValue, columns: &[Column]) -> Result<Vec<JsonValue>> {
     let fields: Fields = serde_json::from_str(row.get())?;
-    columns.iter().map(|column| Value::parse(fields.get(&column.name).copied(), column)).collect()
+    columns.iter().map(|column| JsonValue::parse(fields.get(&column.name).copied(), column)).collect()
 }
 
-impl From<Value> for Cell {
-    fn from(value: Value) -> Cell {
+impl From<JsonValue> for Cell {
+    fn from(value: JsonValue) -> Cell {
         match value {
-            Value::Null => Cell::Null,
-            Value::Text(text) => Cell::text(text),
-            Value::Number(digits) => Cell::Number(digits),
+            JsonValue::Null => Cell::Null,
+            JsonValue::Text(text) => Cell::text(text),
+            JsonValue::Number(digits) => Cell::Number(digits),
         }
     }
 }
 
-impl Answer {
+impl ParsedAnswer {
     /// Reads an `estimate`, `final` or `stopped` event.
-    pub fn parse(line: &Line) -> Result<Answer> {
-        Ok(Answer { event: serde_json::from_str(line.json())?, is_exact: line.kind() == Kind::Final })
+    pub fn parse(line: &Line) -> Result<ParsedAnswer> {
+        Ok(ParsedAnswer { event: serde_json::from_str(line.json())?, is_exact: line.kind() == Kind::Final })
     }
 
     /// One row's values, with all their digits.
-    pub fn values(&self, row: usize, columns: &[Column]) -> Result<Vec<Value>> {
+    pub fn values(&self, row: usize, columns: &[Column]) -> Result<Vec<JsonValue>> {
         values(&self.event.rows[row], columns)
     }
 
@@ -73,8 +73,9 @@ impl Answer {
         (0..self.event.rows.len().min(limit)).map(row_cells).collect()
     }
 
-    fn cell(&self, value: Value, column: &Column, interval: Option<&RawValue>) -> Cell {
-        let Value::Number(digits) = value else { return value.into() };
+    fn cell(&self, value: JsonValue, column: &Column, interval: Option<&RawValue>) -> Cell {
+        let JsonValue::Number(digits) = value else { return value.into() };
+        // Group keys are numbers too. Only a column with an interval, or a reason for having none, is an estimate.
         let is_estimated = !self.is_exact && (interval.is_some() || self.event.no_interval.contains_key(&column.name));
         let Some(value) = digits.parse::<f64>().ok().filter(|_| is_estimated) else { return Cell::Number(digits) };
         let is_integer = !digits.contains(['.', 'e', 'E']);
@@ -86,7 +87,7 @@ impl Answer {
         Cell::Estimate(shown, interval.filter(|[low, high]| low == high).map(|_| "0".into()))
     }
 
-    /// What a reader must know beside the rows: why cells have no interval, what was skipped, counted and written.
+    /// Notes to print with the rows: why cells have no interval, skipped records, counters and the output folder.
     pub fn caveats(&self) -> Vec<String> {
         let mut columns_by_reason: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
         for (column, reason) in self.event.no_interval.iter().filter(|_| !self.is_exact) {
@@ -107,15 +108,15 @@ impl Answer {
     }
 }
 
-impl Value {
-    fn parse(json: Option<&RawValue>, column: &Column) -> Result<Value> {
+impl JsonValue {
+    fn parse(json: Option<&RawValue>, column: &Column) -> Result<JsonValue> {
         let json = json.map_or("null", RawValue::get);
         Ok(match json.as_bytes().first() {
-            Some(b'n') => Value::Null,
-            Some(b'-' | b'0'..=b'9') => Value::Number(json.into()),
-            Some(b'"') if is_decimal(column) => Value::Number(serde_json::from_str(json)?),
-            Some(b'"') => Value::Text(serde_json::from_str(json)?),
-            _ => Value::Text(json.into()),
+            Some(b'n') => JsonValue::Null,
+            Some(b'-' | b'0'..=b'9') => JsonValue::Number(json.into()),
+            Some(b'"') if is_decimal(column) => JsonValue::Number(serde_json::from_str(json)?),
+            Some(b'"') => JsonValue::Text(serde_json::from_str(json)?),
+            _ => JsonValue::Text(json.into()),
         })
     }
 }
@@ -143,7 +144,7 @@ mod tests {
                       "partitions_rebuilt": 0}}"#;
         let columns = [("year", "INT"), ("n", "HUGEINT"), ("paid", "DECIMAL(12,2)"), ("most", "DOUBLE")];
         let columns = columns.map(|(name, sql_type)| Column { name: name.into(), sql_type: sql_type.into() });
-        Answer { event: serde_json::from_str(event).unwrap(), is_exact }.cells(&columns, 1).unwrap().remove(0)
+        ParsedAnswer { event: serde_json::from_str(event).unwrap(), is_exact }.cells(&columns, 1).unwrap().remove(0)
     }
 
     #[test]

@@ -1,14 +1,15 @@
-//! Numbers as people read them.
+//! Formats numbers for people to read.
 //!
-//! Invariant: no figure claims more than is known. An estimate has no digit finer than its margin, and only the whole
-//! is ever 100%.
+//! Invariant: no figure claims more precision than is known. An estimate is rounded to match its margin of error, and a
+//! percentage is rounded down, so that 100% always means complete.
 
 use std::time::Duration;
 
-/// Beyond these, digits in a row are too many to read.
+/// The powers of ten that are written out in full. Others use scientific notation.
 const PLAIN_PLACES: std::ops::RangeInclusive<i32> = -12..=15;
 
-/// An estimate and its margin, both rounded to the margin's second digit. The margin reaches the interval's far end.
+/// Formats an estimate and its margin, both rounded to the margin's second significant digit. If the interval is
+/// asymmetric, the margin is the distance to its farther end.
 pub fn with_margin(value: f64, [low, high]: [f64; 2], is_integer: bool) -> Option<(String, String)> {
     let margin = (value - low).max(high - value);
     if !(margin > 0.0 && margin.is_finite()) {
@@ -54,7 +55,7 @@ pub fn grouped(number: &str) -> String {
     text
 }
 
-/// A share, rounded down.
+/// Formats a fraction as a percentage, rounded down.
 pub fn percent(share: f64) -> String {
     let decimals = match share {
         ..=0.0 | 0.1.. => 0,
@@ -105,7 +106,7 @@ mod tests {
     }
 
     #[test]
-    fn only_the_whole_is_a_hundred_percent() {
+    fn percentages_are_rounded_down() {
         let shares = [0.0, 0.000_01, 0.0031, 0.0319, 0.29, 0.999_999, 1.0];
         assert_eq!(shares.map(percent), ["0%", "<0.01%", "0.31%", "3.1%", "29%", "99%", "100%"]);
     }

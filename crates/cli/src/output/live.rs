@@ -1,6 +1,6 @@
 //! A job on a terminal: a table that refreshes in place, and then the whole of the last answer.
 //!
-//! Invariant: an estimate is always drawn with the word ESTIMATE and its coverage. In a small window, rows give way.
+//! Invariant: an estimate always shows the word ESTIMATE and its coverage. In a small terminal, rows are dropped first.
 
 use std::time::{Duration, Instant};
 
@@ -9,8 +9,8 @@ use console::style;
 use firstlight_client::{Kind, Line};
 use firstlight_model::api::{Column, Event};
 
-use super::answer::{self, Answer};
-use super::pace::Pace;
+use super::answer::{self, ParsedAnswer};
+use super::eta::Eta;
 use super::{Cell, Screen, Table, View, bar, counted, grouped, percent, print, seconds};
 
 /// While the table must fit the window, text is cut to this.
@@ -30,11 +30,11 @@ pub struct Live {
     job: String,
     columns: Vec<Column>,
     widths: Vec<usize>,
-    latest: Option<Answer>,
+    latest: Option<ParsedAnswer>,
     first_estimate: Option<Duration>,
-    pace: Pace,
-    /// Why answers are late, while they are.
-    trouble: Option<String>,
+    eta: Eta,
+    /// The latest status, such as a recovery, while it is delaying answers.
+    status_note: Option<String>,
     /// The first row of each answer, after its time and coverage.
     history: Option<Vec<Vec<Cell>>>,
 }
@@ -51,8 +51,8 @@ impl Live {
             widths: Vec::new(),
             latest: None,
             first_estimate: None,
-            pace: Pace::default(),
-            trouble: None,
+            eta: Eta::default(),
+            status_note: None,
             history: None,
         }
     }
@@ -62,10 +62,10 @@ impl Live {
         Live { history: Some(Vec::new()), ..self }
     }
 
-    fn record(&mut self, answer: &Answer) -> Result<()> {
+    fn record(&mut self, answer: &ParsedAnswer) -> Result<()> {
         let now = self.began.elapsed();
-        self.pace.record(now, answer.event.coverage);
-        self.trouble = None;
+        self.eta.record(now, answer.event.coverage);
+        self.status_note = None;
         if let Some(history) = &mut self.history {
             let read = (answer.event.coverage * 1000.0).floor() / 10.0;
             let when = [Cell::Number(now.as_millis().to_string()), Cell::Number(format!("{read:.1}%"))];
@@ -84,17 +84,17 @@ impl Live {
         let Some(answer) = &self.latest else { return Ok(footer) };
         let (height, width) = self.screen.room();
         let below = [self.history_lines(), vec![String::new()], footer, dimmed(answer.caveats(), width)].concat();
-        let room = height.saturating_sub(HEADER_LINES + 1 + below.len()).min(self.most_rows());
+        let room = height.saturating_sub(HEADER_LINES + 1 + below.len()).min(self.rows_max());
         let clip = |row: Vec<Cell>| row.into_iter().map(|cell| cell.clipped(WIDEST_TEXT)).collect();
         let rows: Vec<_> = answer.cells(&self.columns, room)?.into_iter().map(clip).collect();
         let hidden_rows = answer.event.row_count.saturating_sub(rows.len() as u64);
         let mut table = Table::new(self.names(), rows);
-        table.hold_still(&mut self.widths);
+        table.keep_widths(&mut self.widths);
         let hidden_columns = table.fit(width);
         Ok(table.lines().chain(and_more(hidden_rows, hidden_columns as u64)).chain(below).collect())
     }
 
-    fn most_rows(&self) -> usize {
+    fn rows_max(&self) -> usize {
         if self.history.is_some() { EXCERPT_ROWS } else { usize::MAX }
     }
 
@@ -115,23 +115,23 @@ impl Live {
         let mut lines = match &self.latest {
             None => vec![format!("Waiting for the first answer · {clock}"), style(self.hint).dim().to_string()],
             Some(answer) => {
-                let left = self.pace.time_left(now).filter(|_| self.trouble.is_none());
+                let left = self.eta.time_left(now).filter(|_| self.status_note.is_none());
                 let left = left.map(|left| format!(" · about {} left", whole_seconds(left))).unwrap_or_default();
                 let legend = format!("± is a 95% interval · {} · job {}", self.hint, self.job);
                 vec![format!("{} · {clock}{left}", self.estimate_banner(answer)), style(legend).dim().to_string()]
             }
         };
-        lines.extend(self.trouble.iter().map(|trouble| style(trouble).magenta().to_string()));
+        lines.extend(self.status_note.iter().map(|status_note| style(status_note).magenta().to_string()));
         lines
     }
 
-    fn estimate_banner(&self, answer: &Answer) -> String {
+    fn estimate_banner(&self, answer: &ParsedAnswer) -> String {
         let bar = bar(answer.event.coverage, self.screen.room().1.saturating_sub(56).clamp(10, 30));
         format!("{} {bar} {} read", style(" ESTIMATE ").yellow().reverse().bold(), percent(answer.event.coverage))
     }
 
-    /// Prints the answer that ends the job, to stay.
-    fn finish(&mut self, answer: &Answer) -> Result<()> {
+    /// Prints the answer that ends the job as ordinary output, which is not redrawn.
+    fn finish(&mut self, answer: &ParsedAnswer) -> Result<()> {
         let took = seconds(self.began.elapsed());
         self.screen.clear()?;
         if !answer.is_exact && answer.event.coverage == 0.0 {
@@ -148,7 +148,7 @@ impl Live {
         if answer.event.output.is_some() {
             return print(footer.into_iter().chain(answer.caveats()));
         }
-        let cells = answer.cells(&self.columns, self.most_rows())?;
+        let cells = answer.cells(&self.columns, self.rows_max())?;
         let more = and_more(answer.event.row_count.saturating_sub(cells.len() as u64), 0);
         let below = [self.history_lines(), vec![String::new()], footer, dimmed(answer.caveats(), self.screen.room().1)];
         print(Table::new(self.names(), cells).lines().chain(more).chain(below.concat()))
@@ -163,13 +163,13 @@ impl View for Live {
                 self.columns = answer::columns(line)?;
             }
             Kind::Estimate => {
-                let answer = Answer::parse(line)?;
+                let answer = ParsedAnswer::parse(line)?;
                 self.first_estimate.get_or_insert(self.began.elapsed());
                 self.record(&answer)?;
                 self.latest = Some(answer);
             }
             Kind::Final | Kind::Stopped => {
-                let answer = Answer::parse(line)?;
+                let answer = ParsedAnswer::parse(line)?;
                 if answer.is_exact {
                     self.record(&answer)?;
                 }
@@ -177,7 +177,7 @@ impl View for Live {
             }
             Kind::Status => {
                 if let Event::<()>::Status { state, message } = serde_json::from_str(line.json())? {
-                    self.trouble = (state != "running").then(|| format!("{state}: {}", message.replace('\n', " ")));
+                    self.status_note = (state != "running").then(|| format!("{state}: {}", message.replace('\n', " ")));
                 }
             }
             Kind::Window | Kind::Provisional | Kind::Error | Kind::Unknown => {}
@@ -200,7 +200,7 @@ impl View for Live {
     }
 }
 
-/// An exact number, written so that it lines up under its estimates.
+/// Shortens an exact number so that it lines up under its estimates in the history.
 fn abridged(cell: Cell) -> Cell {
     let Cell::Number(digits) = cell else { return cell };
     let cut = digits.find('.').map(|point| point + 1 + HISTORY_DECIMALS).filter(|_| !digits.contains('e'));
@@ -216,13 +216,13 @@ fn and_more(rows: u64, columns: u64) -> Option<String> {
     (!hidden.is_empty()).then(|| style(format!("… {}", hidden.join(", "))).dim().to_string())
 }
 
-/// Notes, wrapped to the window: a reason that is cut short explains nothing.
+/// Dims notes and wraps them to the terminal, rather than truncating an explanation.
 fn dimmed(notes: Vec<String>, width: usize) -> Vec<String> {
     let options = textwrap::Options::new(width).subsequent_indent("    ");
     notes.iter().flat_map(|note| textwrap::wrap(note, &options)).map(|line| style(line).dim().to_string()).collect()
 }
 
-/// A forecast is not good to a tenth of a second.
+/// Rounds an estimated time up to whole seconds, since it is no more precise than that.
 fn whole_seconds(time: Duration) -> String {
     let whole = time.as_secs() + 1;
     if whole < 60 { format!("{whole} s") } else { seconds(Duration::from_secs(whole)) }

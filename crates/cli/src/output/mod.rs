@@ -1,11 +1,11 @@
-//! What the command prints.
+//! Formats answers and listings for terminals and pipes.
 //!
 //! Invariant: an estimate is never printed in a way that could pass for the exact answer.
 
 mod answer;
+mod eta;
 mod figures;
 mod live;
-mod pace;
 mod piped;
 mod screen;
 mod table;
@@ -20,7 +20,7 @@ pub use self::figures::{grouped, percent, seconds};
 pub use self::live::Live;
 pub use self::screen::{Screen, bar};
 pub use self::table::{Cell, Table};
-use self::windows::Windows;
+use self::windows::WindowsView;
 
 /// How to print a job's answers.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -34,31 +34,31 @@ pub enum Format {
 }
 
 impl Format {
-    /// What prints in this format to standard output. `hint` says what Ctrl-C will do.
+    /// The view that prints this format to standard output. `hint` tells the user what Ctrl-C will do.
     pub fn view(self, hint: &'static str) -> Box<dyn View> {
         match self {
-            Format::Table if io::stdout().is_terminal() => Box::new(Windows::or(Live::new(hint), self)),
-            Format::Table => Box::new(Windows::or(piped::LastAnswer::new(piped::print_table), self)),
-            Format::Csv => Box::new(Windows::or(piped::LastAnswer::new(piped::print_csv), self)),
+            Format::Table if io::stdout().is_terminal() => Box::new(WindowsView::or(Live::new(hint), self)),
+            Format::Table => Box::new(WindowsView::or(piped::LastAnswer::new(piped::print_table), self)),
+            Format::Csv => Box::new(WindowsView::or(piped::LastAnswer::new(piped::print_csv), self)),
             Format::Jsonl => Box::new(piped::JsonLines),
         }
     }
 }
 
-/// Shows one job.
+/// Renders the events of one job.
 pub trait View {
     /// Takes the job's next event.
     fn show(&mut self, line: &Line) -> Result<()>;
 
-    /// Says that time has passed.
+    /// Called periodically, to redraw whatever depends on the time.
     fn tick(&mut self) -> Result<()> {
         Ok(())
     }
 
-    /// Says that the job has been asked to stop.
+    /// Called when the user has asked for the job to stop.
     fn stopping(&mut self) {}
 
-    /// Says that no more events will come, though the job may go on.
+    /// Called when no more events will be shown, although the job may still be running.
     fn leave(&mut self) -> Result<()> {
         Ok(())
     }
@@ -71,14 +71,14 @@ pub fn print(lines: impl IntoIterator<Item = impl AsRef<str>>) -> Result<()> {
     Ok(out.flush()?)
 }
 
-/// Prints what is not the command's result to standard error.
+/// Prints a message that is not part of the command's result to standard error.
 pub fn note(text: impl AsRef<str>) {
-    // With standard error gone there is nowhere left to complain.
+    // If standard error is closed, there is nowhere to report that.
     writeln!(io::stderr(), "{}", text.as_ref()).ok();
 }
 
 /// Prints an error, with its causes, to standard error.
-pub fn complain(error: &anyhow::Error) {
+pub fn print_error(error: &anyhow::Error) {
     note(format!("{} {error:#}", console::style("error:").for_stderr().red().bold()));
 }
 

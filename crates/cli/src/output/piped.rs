@@ -6,7 +6,7 @@ use anyhow::Result;
 use firstlight_client::{Kind, Line};
 use firstlight_model::api::Column;
 
-use super::answer::{self, Answer, Value};
+use super::answer::{self, JsonValue, ParsedAnswer};
 use super::{Table, View, counted, note, percent, print};
 
 /// Passes each event through as the node wrote it.
@@ -21,11 +21,11 @@ impl View for JsonLines {
 /// Prints only the answer that ends the job. Anything else worth knowing goes to standard error.
 pub struct LastAnswer {
     columns: Vec<Column>,
-    print: fn(&Answer, &[Column]) -> Result<()>,
+    print: fn(&ParsedAnswer, &[Column]) -> Result<()>,
 }
 
 impl LastAnswer {
-    pub fn new(print: fn(&Answer, &[Column]) -> Result<()>) -> Self {
+    pub fn new(print: fn(&ParsedAnswer, &[Column]) -> Result<()>) -> Self {
         LastAnswer { columns: Vec::new(), print }
     }
 }
@@ -35,7 +35,7 @@ impl View for LastAnswer {
         match line.kind() {
             Kind::Started => self.columns = answer::columns(line)?,
             Kind::Final | Kind::Stopped => {
-                let answer = Answer::parse(line)?;
+                let answer = ParsedAnswer::parse(line)?;
                 if answer.event.output.is_none() {
                     (self.print)(&answer, &self.columns)?;
                 }
@@ -48,15 +48,15 @@ impl View for LastAnswer {
 }
 
 /// Aligned columns. An estimate has its margins, and a last line that says what it is.
-pub fn print_table(answer: &Answer, columns: &[Column]) -> Result<()> {
+pub fn print_table(answer: &ParsedAnswer, columns: &[Column]) -> Result<()> {
     let table = Table::new(columns.iter().map(|column| &column.name), answer.cells(columns, usize::MAX)?);
     print(table.lines().chain(warning(answer)))
 }
 
 /// RFC 4180, in which NULL is an empty field and the empty string is `""`.
-pub fn print_csv(answer: &Answer, columns: &[Column]) -> Result<()> {
+pub fn print_csv(answer: &ParsedAnswer, columns: &[Column]) -> Result<()> {
     let mut out = io::BufWriter::new(io::stdout().lock());
-    writeln!(out, "{}", csv_record(columns.iter().map(|column| Value::Text(column.name.clone()))))?;
+    writeln!(out, "{}", csv_record(columns.iter().map(|column| JsonValue::Text(column.name.clone()))))?;
     for row in 0..answer.event.rows.len() {
         writeln!(out, "{}", csv_record(answer.values(row, columns)?))?;
     }
@@ -65,18 +65,18 @@ pub fn print_csv(answer: &Answer, columns: &[Column]) -> Result<()> {
     Ok(())
 }
 
-pub fn csv_record(values: impl IntoIterator<Item = Value>) -> String {
+pub fn csv_record(values: impl IntoIterator<Item = JsonValue>) -> String {
     let fields = values.into_iter().map(|value| match value {
-        Value::Null => String::new(),
-        Value::Text(text) if text.is_empty() || text.contains(['"', ',', '\n', '\r']) => {
+        JsonValue::Null => String::new(),
+        JsonValue::Text(text) if text.is_empty() || text.contains(['"', ',', '\n', '\r']) => {
             format!("\"{}\"", text.replace('"', "\"\""))
         }
-        Value::Text(text) | Value::Number(text) => text,
+        JsonValue::Text(text) | JsonValue::Number(text) => text,
     });
     fields.collect::<Vec<_>>().join(",")
 }
 
-fn warning(answer: &Answer) -> Option<String> {
+fn warning(answer: &ParsedAnswer) -> Option<String> {
     let event = &answer.event;
     let mut warning =
         format!("This is an ESTIMATE: the job stopped with {} of its input read.", percent(event.coverage));
@@ -92,8 +92,8 @@ mod tests {
 
     #[test]
     fn csv_tells_null_from_the_empty_string() {
-        let text = |text: &str| Value::Text(text.into());
-        let values = [Value::Null, text(""), text("a \"b\",\nc"), text("d"), Value::Number("-1.50".into())];
+        let text = |text: &str| JsonValue::Text(text.into());
+        let values = [JsonValue::Null, text(""), text("a \"b\",\nc"), text("d"), JsonValue::Number("-1.50".into())];
         assert_eq!(csv_record(values), ",\"\",\"a \"\"b\"\",\nc\",d,-1.50");
     }
 }

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 
 use console::{Term, measure_text_width, style, truncate_str};
 
-/// Asks the terminal to show nothing until the frame is whole, and hides the cursor meanwhile.
+/// Begins a synchronized update, so that the terminal shows no half-drawn frame, and hides the cursor during it.
 const BEGIN_FRAME: &str = "\x1b[?2026h\x1b[?25l";
 const END_FRAME: &str = "\x1b[?25h\x1b[?2026l";
 const ERASE_REST_OF_LINE: &str = "\x1b[K";
@@ -34,7 +34,8 @@ impl Screen {
         (usize::from(height).max(2) - 1, usize::from(width).max(2) - 1)
     }
 
-    /// Replaces the frame. Of too many lines, the last are kept. Each is written over the old, so nothing flickers.
+    /// Replaces the frame, keeping the last lines if there are too many. Lines are overwritten rather than erased
+    /// first, which avoids flicker.
     pub fn draw(&mut self, lines: &[String]) -> io::Result<()> {
         let (height, width) = self.room();
         let fitted = lines[lines.len().saturating_sub(height)..].iter().map(|line| truncate_str(line, width, "…"));
@@ -55,14 +56,14 @@ impl Screen {
         if self.drawn.is_empty() {
             return Ok(());
         }
-        // Erased from its top corner, a screen is first copied to the scrollback by some terminals. So keep one line.
+        // Some terminals copy the screen to the scrollback when it is erased from the top corner, so keep one line.
         self.draw(&[String::new()])?;
         self.drawn.clear();
         self.term.write_all(b"\x1b[A")
     }
 }
 
-/// A bar of `width` columns, with `share` of it filled. Only nothing leaves it empty, and only the whole fills it.
+/// A progress bar of `width` columns. The bar is empty only if `share` is 0, and full only if it is 1.
 pub fn bar(share: f64, width: usize) -> String {
     let halves = (share.clamp(0.0, 1.0) * (2 * width) as f64) as usize;
     let halves = halves.max(usize::from(share > 0.0));

@@ -1,4 +1,4 @@
-//! Rows and columns as lines of text. Numbers line up on their decimal points, and so do their margins.
+//! JsonRows and columns as lines of text. Numbers line up on their decimal points, and so do their margins.
 
 use console::{Alignment, Style, measure_text_width, pad_str, style, truncate_str};
 
@@ -7,9 +7,9 @@ const GAP: &str = "   ";
 /// What one row has in one column.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Cell {
-    /// Words, set to the left.
+    /// Text, aligned left.
     Text(String),
-    /// A number, set to the right.
+    /// A number, aligned right.
     Number(String),
     /// An estimate: a number, and how far off it may be, if that is known.
     Estimate(String, Option<String>),
@@ -18,7 +18,7 @@ pub enum Cell {
 }
 
 impl Cell {
-    /// Text from anywhere. Control characters are spelled out, or they would break rows and command the terminal.
+    /// A cell of untrusted text. Control characters are escaped, so they cannot break rows or control the terminal.
     pub fn text(text: impl AsRef<str>) -> Cell {
         let mut safe = String::new();
         for c in text.as_ref().chars() {
@@ -27,7 +27,7 @@ impl Cell {
         Cell::Text(safe)
     }
 
-    /// The same, with text cut to `width`. A number is never cut.
+    /// Truncates a text cell to `width`. Numbers are never truncated.
     pub fn clipped(self, width: usize) -> Cell {
         match self {
             Cell::Text(text) => Cell::Text(truncate_str(&text, width, "…").into_owned()),
@@ -36,13 +36,14 @@ impl Cell {
     }
 }
 
-/// Rows under named columns.
+/// JsonRows under named columns.
 pub struct Table {
-    columns: Vec<Column>,
+    columns: Vec<ColumnLayout>,
     rows: Vec<Vec<Cell>>,
 }
 
-struct Column {
+/// The widths that one column's cells need.
+struct ColumnLayout {
     name: String,
     text: usize,
     value: Digits,
@@ -58,24 +59,25 @@ struct Digits {
 }
 
 impl Table {
-    /// Each row has a cell for each name.
+    /// Lays out a table. Each row must have one cell per name.
     pub fn new(names: impl IntoIterator<Item = impl AsRef<str>>, rows: Vec<Vec<Cell>>) -> Table {
         let named = names.into_iter().enumerate();
-        let columns = named.map(|(at, name)| Column::around(name.as_ref(), rows.iter().map(|row| &row[at]))).collect();
+        let columns =
+            named.map(|(at, name)| ColumnLayout::fitting(name.as_ref(), rows.iter().map(|row| &row[at]))).collect();
         Table { columns, rows }
     }
 
-    /// Makes no column narrower than in `widths`, and records the new widths there. So a table that is drawn again and
-    /// again stands still.
-    pub fn hold_still(&mut self, widths: &mut Vec<usize>) {
+    /// Makes each column at least as wide as in `widths`, and records the new widths there. This keeps the columns of a
+    /// table that is redrawn from jumping about.
+    pub fn keep_widths(&mut self, widths: &mut Vec<usize>) {
         self.columns.iter_mut().zip(&*widths).for_each(|(column, &width)| column.least_width = width);
-        *widths = self.columns.iter().map(Column::width).collect();
+        *widths = self.columns.iter().map(ColumnLayout::width).collect();
     }
 
-    /// Drops the columns that end beyond `width`, but never the first. Returns how many it dropped.
+    /// Drops the columns that end beyond `width`, except the first. Returns how many were dropped.
     pub fn fit(&mut self, width: usize) -> usize {
         let all = self.columns.len();
-        let used = |columns: &[Column]| columns.iter().map(|column| column.width() + GAP.len()).sum::<usize>();
+        let used = |columns: &[ColumnLayout]| columns.iter().map(|column| column.width() + GAP.len()).sum::<usize>();
         while self.columns.len() > 1 && used(&self.columns) > width + GAP.len() {
             self.columns.pop();
         }
@@ -85,10 +87,10 @@ impl Table {
     /// The names, a rule, and the rows.
     pub fn lines(&self) -> impl Iterator<Item = String> + '_ {
         let stroke = if console::user_attended() { "─" } else { "-" };
-        let names = self.columns.iter().map(|column| column.place(&style(&column.name).bold().to_string()));
+        let names = self.columns.iter().map(|column| column.pad(&style(&column.name).bold().to_string()));
         let rule = self.columns.iter().map(|column| style(stroke.repeat(column.width())).dim().to_string());
         let rows =
-            self.rows.iter().map(|row| join(self.columns.iter().zip(row).map(|(column, cell)| column.set(cell))));
+            self.rows.iter().map(|row| join(self.columns.iter().zip(row).map(|(column, cell)| column.render(cell))));
         [join(names), join(rule)].into_iter().chain(rows)
     }
 }
@@ -99,22 +101,22 @@ fn join(cells: impl Iterator<Item = String>) -> String {
     line
 }
 
-impl Column {
+impl ColumnLayout {
     const NULL: &str = "NULL";
     const UNKNOWN_MARGIN: &str = "?";
     const PLUS_OR_MINUS_WIDTH: usize = 3;
 
-    fn around<'a>(name: &str, cells: impl Iterator<Item = &'a Cell>) -> Column {
+    fn fitting<'a>(name: &str, cells: impl Iterator<Item = &'a Cell>) -> ColumnLayout {
         let name = name.replace(char::is_control, " ");
-        let mut column = Column { name, text: 0, value: Digits::default(), margin: None, least_width: 0 };
+        let mut column = ColumnLayout { name, text: 0, value: Digits::default(), margin: None, least_width: 0 };
         for cell in cells {
             match cell {
                 Cell::Text(text) => column.text = column.text.max(measure_text_width(text)),
                 Cell::Null => column.text = column.text.max(Self::NULL.len()),
-                Cell::Number(number) => column.value.admit(number),
+                Cell::Number(number) => column.value.widen_for(number),
                 Cell::Estimate(number, margin) => {
-                    column.value.admit(number);
-                    column.margin.get_or_insert_default().admit(margin.as_deref().unwrap_or(Self::UNKNOWN_MARGIN));
+                    column.value.widen_for(number);
+                    column.margin.get_or_insert_default().widen_for(margin.as_deref().unwrap_or(Self::UNKNOWN_MARGIN));
                 }
             }
         }
@@ -130,20 +132,20 @@ impl Column {
         measure_text_width(&self.name).max(self.text).max(numbers).max(self.least_width)
     }
 
-    fn place(&self, text: &str) -> String {
+    fn pad(&self, text: &str) -> String {
         let side = if self.value.width() > 0 { Alignment::Right } else { Alignment::Left };
         pad_str(text, self.width(), side, None).into_owned()
     }
 
-    fn set(&self, cell: &Cell) -> String {
+    fn render(&self, cell: &Cell) -> String {
         match cell {
-            Cell::Text(text) => self.place(text),
-            Cell::Null => self.place(&style(Self::NULL).dim().to_string()),
-            Cell::Number(number) => self.place(&(self.value.align(number) + &" ".repeat(self.margin_width()))),
+            Cell::Text(text) => self.pad(text),
+            Cell::Null => self.pad(&style(Self::NULL).dim().to_string()),
+            Cell::Number(number) => self.pad(&(self.value.align(number) + &" ".repeat(self.margin_width()))),
             Cell::Estimate(number, margin) => {
                 let digits = self.margin.unwrap_or_default().align(margin.as_deref().unwrap_or(Self::UNKNOWN_MARGIN));
                 let margin = Style::new().dim().apply_to(format!("± {digits}"));
-                self.place(&format!("{} {margin}", style(self.value.align(number)).yellow()))
+                self.pad(&format!("{} {margin}", style(self.value.align(number)).yellow()))
             }
         }
     }
@@ -154,7 +156,7 @@ impl Digits {
         number.split_at(number.find('.').unwrap_or(number.len()))
     }
 
-    fn admit(&mut self, number: &str) {
+    fn widen_for(&mut self, number: &str) {
         let (whole, fraction) = Self::split(number);
         *self = Digits { whole: self.whole.max(whole.len()), fraction: self.fraction.max(fraction.chars().count()) };
     }

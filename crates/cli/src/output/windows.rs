@@ -1,4 +1,4 @@
-//! A continuous job. Each window is printed once, to stay; on a terminal, the oldest open one is drawn below them.
+//! Shows a continuous job. Each published window is printed once, and a terminal shows the oldest open one below.
 //!
 //! Invariant: an open window is always drawn with the word PROVISIONAL, and never goes to a pipe.
 
@@ -9,33 +9,41 @@ use firstlight_client::{Kind, Line};
 use firstlight_model::api::{Column, Event, Provisional, Window};
 use serde_json::value::RawValue;
 
-use super::answer::{self, Value};
+use super::answer::{self, JsonValue};
 use super::piped::csv_record;
 use super::{Cell, Format, Screen, Table, View, counted, print};
 
-/// The open window takes little of the screen, so that the last final one stays in sight.
+/// The open window takes little of the screen, so that the last final one stays in view.
 const OPEN_ROWS: usize = 8;
 
-type Rows = Vec<Box<RawValue>>;
+type JsonRows = Vec<Box<RawValue>>;
 
-/// Shows a job as `batch` does, unless it turns out to be continuous.
-pub struct Windows {
+/// Shows a continuous job's windows. Only `started` tells whether a job is continuous, so this wraps a view for batch
+/// jobs, and delegates to that unless the job turns out to be continuous.
+pub struct WindowsView {
     batch: Option<Box<dyn View>>,
     is_csv: bool,
     screen: Screen,
     columns: Vec<Column>,
-    open: Option<Provisional<Rows>>,
-    /// Why windows are late, while they are.
-    trouble: Option<String>,
+    open: Option<Provisional<JsonRows>>,
+    /// The latest status, such as a recovery, while it is delaying windows.
+    status_note: Option<String>,
 }
 
-impl Windows {
-    pub fn or(batch: impl View + 'static, format: Format) -> Windows {
+impl WindowsView {
+    pub fn or(batch: impl View + 'static, format: Format) -> WindowsView {
         let (batch, is_csv): (Box<dyn View>, _) = (Box::new(batch), format == Format::Csv);
-        Windows { batch: Some(batch), is_csv, screen: Screen::stdout(), columns: Vec::new(), open: None, trouble: None }
+        WindowsView {
+            batch: Some(batch),
+            is_csv,
+            screen: Screen::stdout(),
+            columns: Vec::new(),
+            open: None,
+            status_note: None,
+        }
     }
 
-    /// In CSV, nothing else says which window a row is of.
+    /// Whether CSV output needs an extra `window_start` column, because no column identifies a row's window.
     fn adds_start(&self) -> bool {
         !self.columns.iter().any(|column| ["window_start", "window_end"].contains(&column.name.as_str()))
     }
@@ -43,19 +51,19 @@ impl Windows {
     fn print_header(&self) -> Result<()> {
         let names = self.columns.iter().map(|column| column.name.as_str());
         let names = self.adds_start().then_some("window_start").into_iter().chain(names);
-        print(self.is_csv.then(|| csv_record(names.map(|name| Value::Text(name.into())))))
+        print(self.is_csv.then(|| csv_record(names.map(|name| JsonValue::Text(name.into())))))
     }
 
-    fn print_window(&mut self, window: &Window<Rows>) -> Result<()> {
+    fn print_window(&mut self, window: &Window<JsonRows>) -> Result<()> {
         self.screen.clear()?;
         self.open = None;
         if self.is_csv {
-            let start = || self.adds_start().then(|| Value::Text(moment(window.start))).into_iter();
+            let start = || self.adds_start().then(|| JsonValue::Text(rfc3339(window.start))).into_iter();
             let record = |row: &Box<_>| Ok(csv_record(start().chain(answer::values(row, &self.columns)?)));
             return print(window.rows.iter().map(record).collect::<Result<Vec<_>>>()?);
         }
         let (banner, rows) = (style(format!("Window {}", window.seq)).green().bold(), counted(window.row_count, "row"));
-        let heading = format!("{banner} · {} to {} · {rows}", moment(window.start), moment(window.end));
+        let heading = format!("{banner} · {} to {} · {rows}", rfc3339(window.start), rfc3339(window.end));
         let table = self.table(&window.rows)?;
         print([heading].into_iter().chain(table.lines().filter(|_| window.row_count > 0)).chain([String::new()]))
     }
@@ -71,21 +79,21 @@ impl Windows {
             let room = OPEN_ROWS.min(self.screen.room().0.saturating_sub(5));
             lines.extend(self.table(&window.rows[..window.rows.len().min(room)])?.lines());
             let (banner, rows) = (style(" PROVISIONAL ").yellow().reverse().bold(), counted(window.row_count, "row"));
-            lines.push(format!("{banner} {} to {} · {rows} so far", moment(window.start), moment(window.end)));
+            lines.push(format!("{banner} {} to {} · {rows} so far", rfc3339(window.start), rfc3339(window.end)));
         }
-        let reach = match &self.open {
+        let progress = match &self.open {
             Some(Provisional { records, watermark: Some(watermark), .. }) => {
-                format!("{} into the stream, watermark {}", counted(*records, "record"), moment(*watermark))
+                format!("{} into the stream, watermark {}", counted(*records, "record"), rfc3339(*watermark))
             }
             _ => "Waiting for records".to_owned(),
         };
-        lines.push(style(format!("{reach} · Ctrl-C leaves the job running")).dim().to_string());
-        lines.extend(self.trouble.iter().map(|trouble| style(trouble).magenta().to_string()));
+        lines.push(style(format!("{progress} · Ctrl-C leaves the job running")).dim().to_string());
+        lines.extend(self.status_note.iter().map(|status_note| style(status_note).magenta().to_string()));
         Ok(lines)
     }
 }
 
-impl View for Windows {
+impl View for WindowsView {
     fn show(&mut self, line: &Line) -> Result<()> {
         self.batch.take_if(|_| line.is_continuous_start());
         if let Some(batch) = &mut self.batch {
@@ -97,10 +105,13 @@ impl View for Windows {
                 self.print_header()?;
             }
             Kind::Window => self.print_window(&serde_json::from_str(line.json())?)?,
-            Kind::Provisional => (self.open, self.trouble) = (Some(serde_json::from_str(line.json())?), None),
+            Kind::Provisional => {
+                self.open = Some(serde_json::from_str(line.json())?);
+                self.status_note = None;
+            }
             Kind::Status => {
                 if let Event::<()>::Status { state, message } = serde_json::from_str(line.json())? {
-                    self.trouble = (state != "running").then(|| format!("{state}: {}", message.replace('\n', " ")));
+                    self.status_note = (state != "running").then(|| format!("{state}: {}", message.replace('\n', " ")));
                 }
             }
             Kind::Stopped => return self.leave(),
@@ -126,6 +137,6 @@ impl View for Windows {
     }
 }
 
-fn moment(time: DateTime<Utc>) -> String {
+fn rfc3339(time: DateTime<Utc>) -> String {
     time.to_rfc3339_opts(SecondsFormat::AutoSi, true)
 }

@@ -1,6 +1,6 @@
 //! `firstlight shell`: one query after another, each shown as `firstlight sql` would.
 //!
-//! Invariant: on a terminal, neither an error nor one Ctrl-C ends it. Ctrl-C stops the query, or clears the line.
+//! Invariant: an interactive shell survives errors and a single Ctrl-C, which only stops the query or clears the line.
 
 mod prompt;
 
@@ -19,7 +19,7 @@ use rustyline::history::FileHistory;
 use rustyline::{CompletionType, Config, Editor};
 use tokio::time::timeout;
 
-use self::prompt::{Prompt, is_whole, statements};
+use self::prompt::{Prompt, is_complete, statements};
 use crate::catalog;
 use crate::connect::Remote;
 use crate::output::{self, Format};
@@ -28,7 +28,7 @@ use crate::signals::{INTERRUPTED, Signals};
 
 const HISTORY_ENTRIES_MAX: usize = 10_000;
 
-/// The prompt waits no longer for the catalog, and completes from the last one that it got.
+/// The timeout for refreshing the catalog between queries. After it, completion uses the previous catalog.
 const CATALOG_WAIT: Duration = Duration::from_secs(1);
 
 const HELP: &str = r"End a query with ; and watch its estimates tighten. Ctrl-C stops it, and keeps the last one.
@@ -55,7 +55,8 @@ pub struct Shell {
     tables: LocalTables,
 }
 
-struct Session<'a> {
+/// The connection, and the settings that backslash commands change.
+struct ShellSession<'a> {
     client: &'a Client,
     signals: &'a Signals,
     until_error: Option<Fraction>,
@@ -65,19 +66,19 @@ struct Session<'a> {
 impl Shell {
     /// Whether the queries run inside this process.
     pub fn is_local(&self) -> bool {
-        self.tables.are_meant(&self.remote)
+        self.tables.is_local(&self.remote)
     }
 
     pub async fn run(&self) -> Result<ExitCode> {
-        let converse = async |client: &Client, signals: &Signals| {
-            let session = Session { client, signals, until_error: self.until_error, format: Format::Table };
-            if io::stdin().is_terminal() { self.converse(session).await } else { session.run_script().await }
+        let run_interactive = async |client: &Client, signals: &Signals| {
+            let session = ShellSession { client, signals, until_error: self.until_error, format: Format::Table };
+            if io::stdin().is_terminal() { self.run_interactive(session).await } else { session.run_script().await }
         };
-        self.tables.with_client(&self.remote, converse).await
+        self.tables.with_client(&self.remote, run_interactive).await
     }
 
-    async fn converse(&self, mut session: Session<'_>) -> Result<ExitCode> {
-        // A wrong token or URL is told at once, rather than after the first query has been typed.
+    async fn run_interactive(&self, mut session: ShellSession<'_>) -> Result<ExitCode> {
+        // Fetching the catalog first reports a wrong token or URL before the user has typed a query.
         let Some(tables) = session.signals.unless_interrupted(session.client.tables()).await else {
             return Ok(INTERRUPTED.into());
         };
@@ -86,7 +87,7 @@ impl Shell {
         editor.set_helper(Some(Prompt { tables: tables? }));
         let mut history = self.history.clone().or_else(|| Some(env::home_dir()?.join(".firstlight_history")));
         if let Some(file) = &history {
-            // There is none the first time.
+            // The file does not exist on first use.
             editor.load_history(file).ok();
         }
         output::note(r"End a query with ; and type \? for help.");
@@ -104,10 +105,10 @@ impl Shell {
                 output::note(format!("The history cannot be saved: {error}. Choose another file with --history."));
                 history = None;
             }
-            if let Err(error) = session.obey(entry.trim()).await {
-                output::complain(&error);
+            if let Err(error) = session.execute(entry.trim()).await {
+                output::print_error(&error);
             }
-            session.signals.forget_interrupt();
+            session.signals.reset_interrupt();
             if let Ok(Ok(tables)) = timeout(CATALOG_WAIT, session.client.tables()).await {
                 editor.set_helper(Some(Prompt { tables }));
             }
@@ -115,8 +116,8 @@ impl Shell {
     }
 }
 
-impl Session<'_> {
-    /// Obeys standard input, up to its first error.
+impl ShellSession<'_> {
+    /// Executes the statements on standard input, stopping at the first error.
     async fn run_script(mut self) -> Result<ExitCode> {
         let (mut entry, mut lines) = (String::new(), io::stdin().lines().peekable());
         while let Some(line) = lines.next() {
@@ -124,20 +125,21 @@ impl Session<'_> {
             if entry.trim() == r"\q" || self.signals.is_interrupted() {
                 break;
             }
-            if is_whole(&entry) || lines.peek().is_none() {
-                self.obey(std::mem::take(&mut entry).trim()).await?;
+            if is_complete(&entry) || lines.peek().is_none() {
+                self.execute(std::mem::take(&mut entry).trim()).await?;
             }
         }
         Ok(if self.signals.is_interrupted() { INTERRUPTED.into() } else { ExitCode::SUCCESS })
     }
 
-    /// It shows when answers will be estimates.
+    /// The prompt, which includes the error bound if one is set, as a reminder that answers will be estimates.
     fn prompt(&self) -> String {
         let error = self.until_error.map(|share| format!(" ±{}%", (share.fraction() * 100.0) as f32));
         format!("firstlight{}> ", error.unwrap_or_default())
     }
 
-    async fn obey(&mut self, entry: &str) -> Result<()> {
+    /// Executes a backslash command, or each SQL statement in `entry`.
+    async fn execute(&mut self, entry: &str) -> Result<()> {
         if !entry.starts_with('\\') {
             for sql in statements(entry).0 {
                 if !self.signals.is_interrupted() {

@@ -1,4 +1,4 @@
-//! What the line editor needs to know of SQL: when an entry is whole, and how a word might end.
+//! The line editor's SQL support: detecting the end of a statement, and tab completion.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +20,8 @@ pub(super) struct Prompt {
     pub tables: Vec<TableSummary>,
 }
 
-/// The statements in an entry, and whether a semicolon ends the last. One in a string or a comment does not count.
+/// Splits an entry into statements, and says whether the last is terminated. Semicolons in strings and comments do not
+/// count.
 pub(super) fn statements(entry: &str) -> (Vec<String>, bool) {
     let Ok(tokens) = Tokenizer::new(&DuckDbDialect, entry).with_unescape(false).tokenize() else {
         return (vec![entry.to_owned()], false);
@@ -31,8 +32,8 @@ pub(super) fn statements(entry: &str) -> (Vec<String>, bool) {
     (parts.collect(), tokens.iter().rfind(|token| is_word(token)).is_none_or(|last| *last == Token::SemiColon))
 }
 
-/// A command is one line. A query goes on until its semicolon.
-pub(super) fn is_whole(entry: &str) -> bool {
+/// Whether an entry is ready to run. A backslash command ends with its line, and a query with a semicolon.
+pub(super) fn is_complete(entry: &str) -> bool {
     entry.trim_start().starts_with('\\') || statements(entry).1
 }
 
@@ -41,7 +42,8 @@ fn is_in_name(letter: char) -> bool {
 }
 
 impl Prompt {
-    /// What can stand after `before`: a table where one is due, or else a column of the entry's tables, or of any.
+    /// The names that may follow `before`: tables after FROM, JOIN or `\d`, and otherwise columns. Columns come from
+    /// the tables that the entry mentions, or from all tables if it mentions none.
     fn names(&self, entry: &str, before: &str) -> Vec<String> {
         let tables = self.tables.iter().map(|table| table.name.clone());
         let previous = before.split_whitespace().next_back().unwrap_or_default().to_lowercase();
@@ -69,7 +71,7 @@ impl Completer for Prompt {
         let typed = &entry[before.len()..cursor];
         let fits = |name: &String| name.trim_start_matches('"').to_lowercase().starts_with(&typed.to_lowercase());
         let mut found: BTreeSet<String> = self.names(entry, before).into_iter().filter(fits).collect();
-        // Keywords are offered in the case that was typed, and do not crowd out a name.
+        // Keywords follow the case that was typed. In lower case they are offered only if no name matches.
         let is_upper = typed.chars().any(char::is_uppercase);
         if found.is_empty() || is_upper {
             let keywords =
@@ -83,7 +85,7 @@ impl Completer for Prompt {
 
 impl Validator for Prompt {
     fn validate(&self, context: &mut ValidationContext) -> Result<ValidationResult> {
-        Ok(if is_whole(context.input()) { ValidationResult::Valid(None) } else { ValidationResult::Incomplete })
+        Ok(if is_complete(context.input()) { ValidationResult::Valid(None) } else { ValidationResult::Incomplete })
     }
 }
 

@@ -7,7 +7,7 @@ is only to say which machines there are, to reserve their resources, and to carr
 Secrets go only into the arguments of an actor's methods, which travel from worker to worker. A constructor's arguments
 and a runtime environment would be kept at the head, and the dashboard shows the latter.
 
-It reads one line of JSON, `Brief` in `ray/launcher.rs`, and writes a `Survey` on each line.
+It reads one line of JSON, `LauncherRequest` in `ray/launcher.rs`, and writes a `RayStatus` on each line.
 """
 
 import contextlib
@@ -39,33 +39,33 @@ PERIOD_S = 1
 MEMORY_SHARE = 0.9
 
 # Ray's reasons for the end of a machine, other than that it fell silent: `ray stop`, and the autoscaler's two.
-DISMISSALS = {1, 3, 4}
+DELIBERATE_REMOVALS = {1, 3, 4}
 
 # $0 is the file for the node's pid. A node that exits with 0 has drained, or was told to stop.
 SUPERVISOR = """until sh -c 'echo $$ >"$0"; exec "$@"' "$0" "$@"; do sleep 1; done"""
 
 
-class Post:
-    """An actor on one machine. It holds the reservation, and uses the same folder there as the cluster has at home."""
+class NodeAgent:
+    """An actor on one machine. It reserves the node's resources, and uses the same folder path as `cluster up`."""
 
     def __init__(self, folder: str, address: str):
         self.folder, self.address, self.name = Path(folder), address, None
 
-    def tend(self, brief: dict, budget: list[str], parcel: list) -> dict:
-        """Starts the node unless it runs, and describes it. The binary is in a list, so it is fetched only at need."""
+    def ensure_node(self, request: dict, budget: list[str], binary_ref: list) -> dict:
+        """Starts the node unless it runs, and describes it. Ray fetches a reference in a list only on `ray.get`."""
         self.take_name()
-        host = self.address if brief["is_networked"] else "127.0.0.1"
+        host = self.address if request["is_networked"] else "127.0.0.1"
         host = f"[{host}]" if ":" in host else host
         if life := self.lock(self.run_file("life")):
             with life:
-                self.start(brief, budget, self.install(brief, parcel), host, life)
+                self.start(request, budget, self.install(request, binary_ref), host, life)
         with self.log.open("rb") as log:
             log.seek(max(0, self.log.stat().st_size - 1000))
-            last_words = log.read().decode(errors="replace")
-        url = f"{'https' if brief['tls'] else 'http'}://{host}:{self.run_file('port').read_text()}"
+            log_tail = log.read().decode(errors="replace")
+        url = f"{'https' if request['tls'] else 'http'}://{host}:{self.run_file('port').read_text()}"
         member = {"id": self.name, "pid": self.pid() or 0, "dir": str(self.folder / "nodes" / self.name), "url": url}
-        member["postgres"] = f"postgresql://admin@{self.choose_address('postgres-port', brief, host)}/firstlight"
-        return {"member": member, "last_words": last_words}
+        member["postgres"] = f"postgresql://admin@{self.choose_address('postgres-port', request, host)}/firstlight"
+        return {"member": member, "log_tail": log_tail}
 
     def stop(self) -> None:
         self.take_name()
@@ -76,8 +76,8 @@ class Post:
             deadline = time.monotonic() + STOP_TIMEOUT_S / 2
             while self.is_running() and time.monotonic() < deadline:
                 time.sleep(0.02)
-        is_home = (self.folder / "cluster.json").exists()
-        for shipped in [*self.folder.glob("bin/*"), *([] if is_home else self.folder.glob("secrets/*"))]:
+        is_launch_machine = (self.folder / "cluster.json").exists()
+        for shipped in [*self.folder.glob("bin/*"), *([] if is_launch_machine else self.folder.glob("secrets/*"))]:
             shipped.unlink(missing_ok=True)
 
     def take_name(self) -> None:
@@ -94,20 +94,20 @@ class Post:
                 self.name, self.claim, self.log = name, claim, self.folder / "logs" / f"{name}.log"
                 return
 
-    def install(self, brief: dict, parcel: list) -> Path:
-        """Nothing that is there is trusted: after a loss of power, a file may have its name and not its bytes."""
-        for name, text in brief["secrets"].items():
-            write_whole(self.folder / "secrets" / name, bytes(text), 0o600)
-        binary = self.folder / "bin" / f"firstlight-{brief['build']}"
-        write_whole(binary, ray.get(parcel[0]), 0o700)
+    def install(self, request: dict, binary_ref: list) -> Path:
+        """Always rewrites the secrets and the binary: after a power loss, a file may exist without its contents."""
+        for name, text in request["secrets"].items():
+            write_atomically(self.folder / "secrets" / name, bytes(text), 0o600)
+        binary = self.folder / "bin" / f"firstlight-{request['build']}"
+        write_atomically(binary, ray.get(binary_ref[0]), 0o700)
         return binary
 
-    def start(self, brief: dict, budget: list[str], binary: Path, host: str, life) -> None:
+    def start(self, request: dict, budget: list[str], binary: Path, host: str, life) -> None:
         """The lock on `life` passes to the node and its supervisor, and lasts until both are gone."""
         command = [binary, "node", "--name", self.name, "--dir", self.folder / "nodes" / self.name]
-        command += ["--listen", self.choose_address("port", brief, host), *budget]
-        command += ["--postgres-listen", self.choose_address("postgres-port", brief, host)]
-        command += ["--exchange-listen", self.choose_address("exchange-port", brief, host)]
+        command += ["--listen", self.choose_address("port", request, host), *budget]
+        command += ["--postgres-listen", self.choose_address("postgres-port", request, host)]
+        command += ["--exchange-listen", self.choose_address("exchange-port", request, host)]
         variables = {name: value for name, value in os.environ.items() if not name.startswith("RAY_")}
         self.run_file("node").unlink(missing_ok=True)
         # Ray makes its workers the first to be slowed or killed, and a node would inherit that.
@@ -118,25 +118,25 @@ class Post:
         with self.log.open("ab") as log:
             # This process exits at once, and so leaves the supervisor with no parent of Ray's.
             detach = "import subprocess, sys; subprocess.Popen(sys.argv[1:])"
-            supervised = ["sh", "-c", SUPERVISOR, self.run_file("node"), *command, *brief["options"]]
+            supervised = ["sh", "-c", SUPERVISOR, self.run_file("node"), *command, *request["options"]]
             parent = subprocess.Popen(
                 [sys.executable, "-c", detach, *supervised],
                 stdin=life,
                 stdout=log,
                 stderr=log,
                 cwd="/",
-                env=variables | brief["variables"],
+                env=variables | request["variables"],
                 start_new_session=True,
             )
         self.run_file("group").write_text(str(parent.pid))
         parent.wait()
 
-    def choose_address(self, kind: str, brief: dict, host: str) -> str:
-        """A port is kept for good. It is drawn the same way each time, so it is likely to outlive its file too."""
-        file, ports = self.run_file(kind), range(brief["ports"]["start"], brief["ports"]["end"] + 1)
+    def choose_address(self, kind: str, request: dict, host: str) -> str:
+        """A node keeps its port. The draw is seeded, so it likely gets the same one even if the file is lost."""
+        file, ports = self.run_file(kind), range(request["ports"]["start"], request["ports"]["end"] + 1)
         if not (file.exists() and file.read_text().isdigit() and int(file.read_text()) in ports):
             taken = {other.read_text() for other in file.parent.glob("*port")}
-            drawn = random.Random(f"{brief['cluster']} {self.name} {kind}").sample(ports, len(ports))
+            drawn = random.Random(f"{request['cluster']} {self.name} {kind}").sample(ports, len(ports))
             port = next((it for it in drawn if str(it) not in taken and can_listen(host.strip("[]"), it)), None)
             if port is None:
                 raise ValueError(f"too few of the ports {ports[0]} to {ports[-1]} are free; give other --ports")
@@ -163,7 +163,7 @@ class Post:
         return file
 
 
-def write_whole(path: Path, contents: bytes, mode: int) -> None:
+def write_atomically(path: Path, contents: bytes, mode: int) -> None:
     with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:
         draft.write(contents)
         os.fchmod(draft.fileno(), mode)
@@ -187,16 +187,16 @@ def is_elsewhere(machine: dict) -> bool:
     return not can_listen(machine["NodeManagerAddress"], 0)
 
 
-def open_post(brief: dict, machine: dict):
+def get_agent(request: dict, machine: dict):
     """The actor on a machine, which is made if there is none; and the options that keep its node within its share."""
-    threads = brief["threads"] or int(machine["Resources"]["CPU"])
-    memory = brief["memory"] or int(machine["Resources"]["memory"] * MEMORY_SHARE)
+    threads = request["threads"] or int(machine["Resources"]["CPU"])
+    memory = request["memory"] or int(machine["Resources"]["memory"] * MEMORY_SHARE)
     if threads > machine["Resources"]["CPU"] or memory > machine["Resources"]["memory"]:
         raise ValueError("Ray offers less there than --threads and --memory ask for")
-    if not brief["is_networked"] and is_elsewhere(machine):
+    if not request["is_networked"] and is_elsewhere(machine):
         raise ValueError("this cluster was made for one machine. For more, give a new --dir, --etcd, --store and --tls")
-    actor = ray.remote(Post).options(
-        name=f"{brief['cluster']}-{machine['NodeID']}",
+    actor = ray.remote(NodeAgent).options(
+        name=f"{request['cluster']}-{machine['NodeID']}",
         get_if_exists=True,
         lifetime="detached",
         max_restarts=-1,
@@ -204,13 +204,13 @@ def open_post(brief: dict, machine: dict):
         memory=memory,
         scheduling_strategy=NodeAffinitySchedulingStrategy(machine["NodeID"], soft=False),
     )
-    return actor.remote(brief["folder"], machine["NodeManagerAddress"]), [f"--threads={threads}", f"--memory={memory}"]
+    return actor.remote(request["folder"], machine["NodeManagerAddress"]), [f"--threads={threads}", f"--memory={memory}"]
 
 
-def keep(brief: dict, tell) -> None:
+def monitor(request: dict, report) -> None:
     """No machine is waited for, so one that is frozen or full holds up no other."""
-    parcel = [ray.put(Path(brief["binary"]).read_bytes())]
-    posts, calls, states = {}, {}, {}
+    binary_ref = [ray.put(Path(request["binary"]).read_bytes())]
+    agents, calls, states = {}, {}, {}
     while True:
         alive = machines()
         for key, machine in alive.items():
@@ -218,24 +218,24 @@ def keep(brief: dict, tell) -> None:
             states.setdefault(key, {"waiting": f"{address} has yet to free the cores and memory for a node"})
             try:
                 if key in calls and ray.wait([calls[key]], timeout=0)[0]:
-                    states[key] = {"posted": ray.get(calls.pop(key))}
+                    states[key] = {"placed": ray.get(calls.pop(key))}
                 if key not in calls:
-                    post, budget = posts[key] = posts.get(key) or open_post(brief, machine)
-                    calls[key] = post.tend.remote(brief, budget, parcel)
+                    agent, budget = agents[key] = agents.get(key) or get_agent(request, machine)
+                    calls[key] = agent.ensure_node.remote(request, budget, binary_ref)
             except (ValueError, ray.exceptions.RayError) as error:
-                posts.pop(key, None)
+                agents.pop(key, None)
                 states[key] = {"refused": f"{address}: {getattr(error, 'cause', error)}"}
-        dismissed = [it["NodeID"] for it in ray.nodes() if not it["Alive"] and it["DeathReason"] in DISMISSALS]
-        tell({"machines": {key: states[key] for key in alive}, "dismissed": dismissed})
+        removed = [it["NodeID"] for it in ray.nodes() if not it["Alive"] and it["DeathReason"] in DELIBERATE_REMOVALS]
+        report({"machines": {key: states[key] for key in alive}, "removed": removed})
         time.sleep(PERIOD_S)
 
 
-def stop(brief: dict) -> None:
-    names = [name for name in ray.util.list_named_actors() if name.startswith(brief["cluster"])]
-    posts = [ray.get_actor(name) for name in names]
-    ray.wait([post.stop.remote() for post in posts], num_returns=len(posts), timeout=STOP_TIMEOUT_S + 2)
-    for post in posts:
-        ray.kill(post)
+def stop(request: dict) -> None:
+    names = [name for name in ray.util.list_named_actors() if name.startswith(request["cluster"])]
+    agents = [ray.get_actor(name) for name in names]
+    ray.wait([agent.stop.remote() for agent in agents], num_returns=len(agents), timeout=STOP_TIMEOUT_S + 2)
+    for agent in agents:
+        ray.kill(agent)
 
 
 def give_up(why: str | None) -> None:
@@ -244,26 +244,26 @@ def give_up(why: str | None) -> None:
 
 
 def main() -> None:
-    brief = json.loads(sys.stdin.readline())
+    request = json.loads(sys.stdin.readline())
     # Ray prints to standard output too.
-    surveys = os.fdopen(os.dup(1), "w")
+    statuses = os.fdopen(os.dup(1), "w")
     os.dup2(2, 1)
     threading.Thread(target=lambda: give_up(os.read(0, 1).decode()), daemon=True).start()
 
-    impatience = threading.Timer(CONNECT_TIMEOUT_S, give_up, [f"Ray does not answer at {brief['address']}"])
-    impatience.daemon = True
-    impatience.start()
-    ray.init(brief["address"], namespace="firstlight", log_to_driver=False, logging_level="ERROR")
-    impatience.cancel()
+    connect_timer = threading.Timer(CONNECT_TIMEOUT_S, give_up, [f"Ray does not answer at {request['address']}"])
+    connect_timer.daemon = True
+    connect_timer.start()
+    ray.init(request["address"], namespace="firstlight", log_to_driver=False, logging_level="ERROR")
+    connect_timer.cancel()
 
-    def tell(survey: dict) -> None:
-        print(json.dumps(survey), file=surveys, flush=True)
+    def report(status: dict) -> None:
+        print(json.dumps(status), file=statuses, flush=True)
 
-    if brief["task"] == "keep":
-        keep(brief, tell)
-    elif brief["task"] == "stop":
-        stop(brief)
-    tell({"spans_machines": any(map(is_elsewhere, machines().values()))})
+    if request["task"] == "monitor":
+        monitor(request, report)
+    elif request["task"] == "stop":
+        stop(request)
+    report({"spans_machines": any(map(is_elsewhere, machines().values()))})
 
 
 main()

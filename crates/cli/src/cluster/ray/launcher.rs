@@ -1,4 +1,4 @@
-//! Runs `launcher.py`, which is all that knows Ray. Its instructions go through a pipe, since they hold secrets.
+//! Runs `launcher.py`, the only code that talks to Ray. Its request is sent through a pipe, because it holds secrets.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -11,30 +11,31 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
-use crate::cluster::folder::Folder;
-use crate::cluster::manifest::{self, Manifest, Member};
+use crate::cluster::folder::ClusterFolder;
+use crate::cluster::manifest::{self, ClusterManifest, NodeEntry};
 use crate::cluster::up::{PORTS, common_options};
 
-/// Nodes get those of this process's variables that start so. A machine's own are there too.
-const CARRIED: [&str; 3] = ["AWS_", "HADOOP_", "FIRSTLIGHT_LOG"];
+/// Environment variables with these prefixes are forwarded to the nodes, on top of each machine's own.
+const FORWARDED_VARIABLES: [&str; 3] = ["AWS_", "HADOOP_", "FIRSTLIGHT_LOG"];
 
-/// What the file that `--kafka-properties` names is called, among each machine's secrets.
+/// The name under which the `--kafka-properties` file is copied into each machine's secrets folder.
 const KAFKA_PROPERTIES: &str = "kafka-properties";
 
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Task {
+pub enum LauncherTask {
     /// Say once whether Ray has other machines than this.
-    Look,
+    Inspect,
     /// Keep a node on each machine, and report every second.
-    Keep,
+    Monitor,
     /// End the nodes, and give their resources back.
     Stop,
 }
 
+/// The launcher's input, sent as one line of JSON.
 #[derive(Serialize)]
-struct Brief {
-    task: Task,
+struct LauncherRequest {
+    task: LauncherTask,
     address: Option<String>,
     /// Names this cluster's actors.
     cluster: String,
@@ -51,34 +52,34 @@ struct Brief {
     secrets: BTreeMap<String, Vec<u8>>,
 }
 
-/// What the launcher sees. Machines go by Ray's ids.
+/// The launcher's report on the Ray cluster. Machines are keyed by Ray's ids.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Survey {
+pub struct RayStatus {
     pub spans_machines: bool,
-    pub machines: BTreeMap<String, Standing>,
+    pub machines: BTreeMap<String, MachineState>,
     /// Machines that were taken out of Ray on purpose.
-    pub dismissed: Vec<String>,
+    pub removed: Vec<String>,
 }
 
-/// How it is with a machine that Ray holds to be alive.
+/// The state of the node on a machine that Ray considers alive.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Standing {
+pub enum MachineState {
     Waiting(String),
     Refused(String),
-    Posted { member: Member, last_words: String },
+    Placed { member: NodeEntry, log_tail: String },
 }
 
-/// A run of the launcher. It ends when this is dropped, or this process dies.
+/// A running launcher. It exits when its standard input closes, so it cannot outlive this value or this process.
 pub struct Launcher {
     python: Child,
-    _lifeline: ChildStdin,
-    surveys: Lines<BufReader<ChildStdout>>,
+    _stdin: ChildStdin,
+    statuses: Lines<BufReader<ChildStdout>>,
 }
 
 impl Launcher {
-    pub async fn start(task: Task, folder: &Folder, manifest: &Manifest) -> Result<Launcher> {
+    pub async fn start(task: LauncherTask, folder: &ClusterFolder, manifest: &ClusterManifest) -> Result<Launcher> {
         let program = env::var("FIRSTLIGHT_PYTHON").unwrap_or_else(|_| "python3".to_owned());
         let mut command = Command::new(&program);
         // A file, because Ray shows a driver's command line as its title.
@@ -87,28 +88,28 @@ impl Launcher {
         command.arg(script).env_remove("FIRSTLIGHT_TOKEN").stdin(Stdio::piped()).stdout(Stdio::piped());
         let advice = || format!("cannot run {program}; name a Python that has Ray in FIRSTLIGHT_PYTHON");
         let mut python = command.kill_on_drop(true).spawn().with_context(advice)?;
-        let (mut lifeline, output) = python.stdin.take().zip(python.stdout.take()).context("it has no pipes")?;
-        let brief = serde_json::to_string(&Brief::new(task, folder, manifest)?)? + "\n";
-        // If Python has already ended, the next survey says so.
-        lifeline.write_all(brief.as_bytes()).await.ok();
-        Ok(Launcher { python, _lifeline: lifeline, surveys: BufReader::new(output).lines() })
+        let (mut stdin, output) = python.stdin.take().zip(python.stdout.take()).context("it has no pipes")?;
+        let request = serde_json::to_string(&LauncherRequest::new(task, folder, manifest)?)? + "\n";
+        // If Python has already ended, the next status says so.
+        stdin.write_all(request.as_bytes()).await.ok();
+        Ok(Launcher { python, _stdin: stdin, statuses: BufReader::new(output).lines() })
     }
 
-    pub async fn next(&mut self) -> Result<Survey> {
-        match self.surveys.next_line().await? {
+    pub async fn next(&mut self) -> Result<RayStatus> {
+        match self.statuses.next_line().await? {
             Some(line) => Ok(serde_json::from_str(&line)?),
             None => bail!("could not use Ray ({}); the reason is above", self.python.wait().await?),
         }
     }
 }
 
-impl Brief {
-    fn new(task: Task, folder: &Folder, manifest: &Manifest) -> Result<Brief> {
+impl LauncherRequest {
+    fn new(task: LauncherTask, folder: &ClusterFolder, manifest: &ClusterManifest) -> Result<LauncherRequest> {
         let (settings, digest) = (&manifest.settings, firstlight_node::digest_of(manifest.token.as_bytes()));
         let mut secrets = BTreeMap::new();
         for file in fs::read_dir(folder.secrets())? {
             let (file, is_shared) = (file?, |name: &str| name != manifest::FILE_NAME && !name.starts_with('.'));
-            // The administrator's token stays at home. Nodes get its digest.
+            // The manifest holds the administrator's token, so it is not copied. Nodes get only the token's digest.
             if let Some(name) = file.file_name().to_str().filter(|name| is_shared(name)) {
                 secrets.insert(name.to_owned(), fs::read(file.path())?);
             }
@@ -119,7 +120,7 @@ impl Brief {
             options.push(format!("--kafka-properties={}", folder.secrets().join(KAFKA_PROPERTIES).display()));
         }
         let variables = env::vars_os().filter_map(|(name, it)| name.into_string().ok().zip(it.into_string().ok()));
-        Ok(Brief {
+        Ok(LauncherRequest {
             task,
             address: settings.ray.clone(),
             cluster: digest.to_string()[..12].to_owned(),
@@ -132,7 +133,9 @@ impl Brief {
             threads: settings.threads,
             memory: settings.memory,
             options,
-            variables: variables.filter(|(name, _)| CARRIED.iter().any(|start| name.starts_with(start))).collect(),
+            variables: variables
+                .filter(|(name, _)| FORWARDED_VARIABLES.iter().any(|start| name.starts_with(start)))
+                .collect(),
             secrets,
         })
     }

@@ -2,8 +2,8 @@
 //!
 //! Ray only places nodes. They find each other in the metadata store, and move data through their own exchange.
 
-mod keeper;
 mod launcher;
+mod monitor;
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
@@ -15,12 +15,12 @@ use futures::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use self::keeper::survey_path;
-pub use self::keeper::{KEEPER, keep};
-use self::launcher::{Launcher, Standing, Survey, Task};
-use super::folder::Folder;
-use super::manifest::{Manifest, Member, Shared};
-use super::up::{Report, is_seen_by_all, sights};
+use self::launcher::{Launcher, LauncherTask, MachineState, RayStatus};
+use self::monitor::status_path;
+pub use self::monitor::{MONITOR, monitor};
+use super::folder::ClusterFolder;
+use super::manifest::{ClusterManifest, ClusterSettings, NodeEntry};
+use super::up::{UpReport, is_seen_by_all, member_views};
 use crate::output;
 
 /// Long enough to copy the binary to hundreds of machines.
@@ -34,36 +34,37 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(90);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(100);
 
-/// Starts the keeper afresh, and waits until every machine's node is ready. Nodes that run are left as they are.
-pub async fn up(folder: &Folder, given: Shared) -> Result<Report> {
+/// Starts the monitor afresh, and waits until every machine's node is ready. Nodes that run are left as they are.
+pub async fn up(folder: &ClusterFolder, given: ClusterSettings) -> Result<UpReport> {
     let _lock = folder.lock()?;
-    let is_new = !Manifest::exists(folder.path());
+    let is_new = !ClusterManifest::exists(folder.path());
     let manifest = if is_new {
-        found(folder, given).await?
+        new_manifest(folder, given).await?
     } else {
-        let settings = Manifest::read(folder.path())?.settings.updated(given)?;
-        folder.end(&[KEEPER.to_owned()])?;
-        Manifest { settings, ..Manifest::read(folder.path())? }
+        let settings = ClusterManifest::read(folder.path())?.settings.updated(given)?;
+        folder.end(&[MONITOR.to_owned()])?;
+        ClusterManifest { settings, ..ClusterManifest::read(folder.path())? }
     };
     manifest.write(folder.path())?;
-    fs::write(survey_path(folder), "")?;
-    let mut keeper = Command::new(std::env::current_exe()?);
-    keeper.args(["cluster", "keep", "--dir"]).arg(folder.path());
-    folder.detach(KEEPER, keeper)?;
+    fs::write(status_path(folder), "")?;
+    let mut monitor = Command::new(std::env::current_exe()?);
+    monitor.args(["cluster", "monitor", "--dir"]).arg(folder.path());
+    folder.detach(MONITOR, monitor)?;
 
     let outcome = await_nodes(folder, &manifest.nodes).await;
     if outcome.is_err() && is_new {
         // Settings that never worked should not bind the next try.
         down(folder).await?;
-        Manifest::remove(folder.path());
+        // Do not let settings that never worked constrain the next attempt.
+        ClusterManifest::remove(folder.path());
     }
     outcome
 }
 
-/// A new cluster listens beyond loopback, with TLS, if Ray has other machines than this one.
-async fn found(folder: &Folder, settings: Shared) -> Result<Manifest> {
-    let mut manifest = Manifest { token: super::new_token(), ca: None, nodes: Vec::new(), settings };
-    if Launcher::start(Task::Look, folder, &manifest).await?.next().await?.spans_machines {
+/// The manifest of a new cluster. If Ray has other machines, the nodes listen beyond loopback, by default with TLS.
+async fn new_manifest(folder: &ClusterFolder, settings: ClusterSettings) -> Result<ClusterManifest> {
+    let mut manifest = ClusterManifest { token: super::new_token(), ca: None, nodes: Vec::new(), settings };
+    if Launcher::start(LauncherTask::Inspect, folder, &manifest).await?.next().await?.spans_machines {
         manifest.settings.tls |= !manifest.settings.allows_plain_text();
         ensure!(
             manifest.settings.is_networked(),
@@ -74,37 +75,39 @@ async fn found(folder: &Folder, settings: Shared) -> Result<Manifest> {
     Ok(manifest)
 }
 
-async fn await_nodes(folder: &Folder, before: &[Member]) -> Result<Report> {
-    let (began, mut lives) = (Instant::now(), HashMap::<String, HashSet<u32>>::new());
+/// Polls the monitor's status until the nodes are ready. `before` lists the nodes that existed before this `up`.
+async fn await_nodes(folder: &ClusterFolder, before: &[NodeEntry]) -> Result<UpReport> {
+    let (began, mut pids_seen) = (Instant::now(), HashMap::<String, HashSet<u32>>::new());
     loop {
         sleep(POLL).await;
-        // It may be only half written.
-        let Ok(survey) = serde_json::from_slice::<Survey>(&fs::read(survey_path(folder))?) else {
-            ensure!(began.elapsed() < STRAGGLER_TIMEOUT, "Ray did not answer. {}", folder.last_words(KEEPER));
+        // The monitor does not write the file atomically, so it may be empty or incomplete.
+        let Ok(status) = serde_json::from_slice::<RayStatus>(&fs::read(status_path(folder))?) else {
+            ensure!(began.elapsed() < STRAGGLER_TIMEOUT, "Ray did not answer. {}", folder.log_tail(MONITOR));
             continue;
         };
-        let manifest = Manifest::read(folder.path())?;
-        let sights = sights(&manifest, &manifest.nodes.iter().collect::<Vec<_>>()).await?;
+        let manifest = ClusterManifest::read(folder.path())?;
+        let member_views = member_views(&manifest, &manifest.nodes.iter().collect::<Vec<_>>()).await?;
         let mut missing = Vec::new();
-        for standing in survey.machines.values() {
-            match standing {
-                Standing::Refused(why) => bail!("cannot start a node at {why}"),
-                Standing::Waiting(why) => missing.push(why.clone()),
-                Standing::Posted { member: Member { id, pid, .. }, last_words } => {
-                    let pids = lives.entry(id.clone()).or_default();
+        for state in status.machines.values() {
+            match state {
+                MachineState::Refused(why) => bail!("cannot start a node at {why}"),
+                MachineState::Waiting(why) => missing.push(why.clone()),
+                MachineState::Placed { member: NodeEntry { id, pid, .. }, log_tail } => {
+                    let pids = pids_seen.entry(id.clone()).or_default();
                     pids.extend(Some(pid).filter(|&&pid| pid > 0));
-                    ensure!(pids.len() < 3, "{id} ends each time that it starts. Its log ends:\n{last_words}");
-                    let is_ready = *pid > 0 && is_seen_by_all(id, &sights);
-                    missing.extend((!is_ready).then(|| format!("{id} is not ready. Its log ends:\n{last_words}")));
+                    // A third pid means that the node is in a crash loop.
+                    ensure!(pids.len() < 3, "{id} ends each time that it starts. Its log ends:\n{log_tail}");
+                    let is_ready = *pid > 0 && is_seen_by_all(id, &member_views);
+                    missing.extend((!is_ready).then(|| format!("{id} is not ready. Its log ends:\n{log_tail}")));
                 }
             }
         }
-        ensure!(!survey.machines.is_empty(), "Ray has no machine with a core to offer; `ray start --address` adds one");
-        if !sights.is_empty() && (missing.is_empty() || began.elapsed() > STRAGGLER_TIMEOUT) {
+        ensure!(!status.machines.is_empty(), "Ray has no machine with a core to offer; `ray start --address` adds one");
+        if !member_views.is_empty() && (missing.is_empty() || began.elapsed() > STRAGGLER_TIMEOUT) {
             missing.iter().for_each(output::note);
-            let is_started = |node: &&Member| before.iter().all(|old| (&old.id, old.pid) != (&node.id, node.pid));
-            let silent = manifest.nodes.iter().map(|node| node.id.clone()).filter(|id| !sights.contains_key(id));
-            return Ok(Report {
+            let is_started = |node: &&NodeEntry| before.iter().all(|old| (&old.id, old.pid) != (&node.id, node.pid));
+            let silent = manifest.nodes.iter().map(|node| node.id.clone()).filter(|id| !member_views.contains_key(id));
+            return Ok(UpReport {
                 started: manifest.nodes.iter().filter(is_started).count(),
                 silent: silent.collect(),
                 manifest,
@@ -114,18 +117,18 @@ async fn await_nodes(folder: &Folder, before: &[Member]) -> Result<Report> {
     }
 }
 
-/// Ends the keeper and the nodes, even if Ray's head is gone. Returns how many nodes there were.
-pub async fn down(folder: &Folder) -> Result<usize> {
-    folder.end(&[KEEPER.to_owned()])?;
-    let manifest = Manifest::read(folder.path())?;
-    let count = living(folder, &manifest).await.len();
-    let through_ray = async { Launcher::start(Task::Stop, folder, &manifest).await?.next().await };
+/// Ends the monitor and the nodes, even if Ray's head is gone. Returns how many nodes there were.
+pub async fn down(folder: &ClusterFolder) -> Result<usize> {
+    folder.end(&[MONITOR.to_owned()])?;
+    let manifest = ClusterManifest::read(folder.path())?;
+    let count = live_nodes(folder, &manifest).await.len();
+    let through_ray = async { Launcher::start(LauncherTask::Stop, folder, &manifest).await?.next().await };
     if !matches!(timeout(STOP_TIMEOUT, through_ray).await, Ok(Ok(_))) {
         output::note("Ray did not answer, so the nodes are asked themselves.");
     }
     let began = Instant::now();
     loop {
-        let left = living(folder, &manifest).await;
+        let left = live_nodes(folder, &manifest).await;
         if left.is_empty() {
             return Ok(count);
         }
@@ -136,9 +139,10 @@ pub async fn down(folder: &Folder) -> Result<usize> {
     }
 }
 
-/// A node that is slow or frozen still has its port. One on this machine also has its lock, until its very end.
-async fn living<'a>(folder: &Folder, manifest: &'a Manifest) -> Vec<&'a str> {
-    let is_alive = async |node: &Member| {
+/// The nodes that are still running. A slow or frozen node still accepts connections, and one on this machine also
+/// holds its lock file until it has exited.
+async fn live_nodes<'a>(folder: &ClusterFolder, manifest: &'a ClusterManifest) -> Vec<&'a str> {
+    let is_alive = async |node: &NodeEntry| {
         let life = File::open(folder.path().join(format!("run/{}.life", node.id)));
         let connect = async { anyhow::Ok(TcpStream::connect(node.address()?).await?) };
         life.is_ok_and(|file| file.try_lock_shared().is_err())
