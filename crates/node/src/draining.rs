@@ -35,7 +35,7 @@ pub(crate) async fn drain(context: &Context) -> Option<Lease> {
     let relief = async {
         join_all(context.workers.all().into_iter().map(|working| working.wait_for_handover())).await;
         // A job may have begun meanwhile, before its coordinator saw the notice.
-        while context.coordinations.count() > 0 || context.workers.all().iter().any(|working| working.has_roles()) {
+        while context.coordinators.count() > 0 || context.workers.all().iter().any(|working| working.has_roles()) {
             sleep(POLL).await;
         }
     };

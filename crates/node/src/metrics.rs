@@ -103,10 +103,10 @@ pub(crate) fn render(context: &Context) -> String {
         ("busy_threads", "Compute threads that are at work", context.pool.busy_threads()),
         ("memory_budget_bytes", "What --memory allows", metrics.memory_budget_bytes as usize),
         ("disk_budget_bytes", "What --disk allows", metrics.disk_budget_bytes as usize),
-        ("jobs_coordinated", "Jobs that this node now coordinates", context.coordinations.count()),
+        ("jobs_coordinated", "Jobs that this node now coordinates", context.coordinators.count()),
         ("jobs_working", "Jobs that this node now has a worker in", context.workers.count()),
         ("decoded_bytes", "Tables' columns that are held decoded", context.catalog.decoded().bytes() as usize),
-        ("ingest_bytes", "Memory held by batches that are being taken in", context.intake.bodies.held_bytes()),
+        ("ingest_bytes", "Memory held by batches that are being taken in", context.ingest_bodies.held_bytes()),
         ("cache_bytes", "How much of the disk the cache takes", context.catalog.cache.bytes() as usize),
     ] {
         registry.register(name, help, ConstGauge::new(level as i64));
@@ -120,7 +120,7 @@ pub(crate) fn render(context: &Context) -> String {
         registry.register(name, help, histogram.clone());
     }
     registry.register("jobs_ended", "Jobs that this node's coordinators ended", metrics.jobs_ended.clone());
-    let delay = ConstGauge::new(context.coordinations.worst_delay().as_secs_f64());
+    let delay = ConstGauge::new(context.coordinators.worst_delay().as_secs_f64());
     registry.register("refresh_delay_seconds", "How overdue the latest of this node's jobs is", delay);
     registry.register(
         "build",

@@ -18,6 +18,7 @@ use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::{Logs, Streams};
 use firstlight_transport::Exchange;
 use tokio::net::{TcpListener, lookup_host};
+use tokio::sync::Semaphore;
 
 use crate::cluster::access::{self, Access};
 use crate::cluster::catalog::Catalog;
@@ -29,14 +30,15 @@ use crate::cluster::quarantine;
 use crate::cluster::records::Records;
 use crate::cluster::suspicion::Suspicion;
 use crate::cluster::versions::{self, BUILD};
-use crate::coordinator::{self, Coordinations};
+use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover};
 use crate::jobs::hosting::Hosting;
 use crate::jobs::job::Jobs;
 use crate::jobs::loader::ProgramLoader;
 use crate::metrics::Metrics;
 use crate::scheduler::Pool;
-use crate::streams::ingest::Intake;
-use crate::streams::sequencing;
+use crate::streams::continuous::ContinuousPlanner;
+use crate::streams::ingest::{BATCH_BYTES_MAX, Ingest};
+use crate::streams::sequencing::Sequencing;
 use crate::worker::{Inflow, Workers};
 use crate::{Settings, api, collection, draining, perimeter, router};
 
@@ -62,9 +64,12 @@ pub(crate) struct Context {
     pub(crate) suspicion: Arc<Suspicion>,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
-    pub(crate) intake: Arc<Intake>,
+    pub(crate) ingest: Arc<Ingest>,
+    pub(crate) ingest_bodies: Arc<api::BodyBudget>,
+    pub(crate) continuous: Arc<ContinuousPlanner>,
+    pub(crate) runner: Arc<CoordinatorRunner>,
+    pub(crate) takeover: Arc<Takeover>,
     pub(crate) clock: MonotonicClock,
-    pub(crate) cluster_clock: ClusterClock,
     pub(crate) records: Arc<Records>,
     pub(crate) exchange: Exchange,
     pub(crate) pool: Pool,
@@ -74,7 +79,7 @@ pub(crate) struct Context {
     pub(crate) loader: ProgramLoader,
     pub(crate) jobs: Arc<Jobs>,
     pub(crate) workers: Arc<Workers>,
-    pub(crate) coordinations: Arc<Coordinations>,
+    pub(crate) coordinators: Arc<CoordinatorRegistry>,
     pub(crate) metrics: Arc<Metrics>,
     /// Each submit that is under way holds a clone, by which they are counted.
     pub(crate) submitting: Arc<()>,
@@ -152,18 +157,76 @@ impl Node {
             hosting: Arc::new(hosting),
         };
 
+        let suspicion = Arc::new(Suspicion::new(membership.clone(), exchange.clone()));
+        let cluster_clock = ClusterClock::new(clock, membership.clone(), exchange.clone());
+        let metrics = Arc::new(Metrics::new(&settings));
+        let jobs = Arc::new(Jobs::default());
+        let coordinators = Arc::new(CoordinatorRegistry::default());
+        let ingest = Arc::new(Ingest {
+            streams: streams.clone(),
+            membership: membership.clone(),
+            exchange: exchange.clone(),
+            cluster_clock: cluster_clock.clone(),
+            metrics: metrics.clone(),
+            parsers: Semaphore::new(limits.threads),
+        });
+        let sequencing = Arc::new(Sequencing {
+            membership: membership.clone(),
+            records: records.clone(),
+            catalog: catalog.clone(),
+            streams: streams.clone(),
+            cluster_clock,
+            metrics: metrics.clone(),
+            lifecycle: lifecycle.clone(),
+        });
+        let continuous = Arc::new(ContinuousPlanner {
+            membership: membership.clone(),
+            records: records.clone(),
+            catalog: catalog.clone(),
+            streams: streams.clone(),
+            jobs: jobs.clone(),
+            loader: loader.clone(),
+        });
+        let runner = Arc::new(CoordinatorRunner {
+            membership: membership.clone(),
+            suspicion: suspicion.clone(),
+            records: records.clone(),
+            catalog: catalog.clone(),
+            streams: streams.clone(),
+            exchange: exchange.clone(),
+            loader: loader.clone(),
+            metrics: metrics.clone(),
+            clock,
+            lifecycle: lifecycle.clone(),
+        });
+        let takeover = Arc::new(Takeover {
+            membership: membership.clone(),
+            suspicion: suspicion.clone(),
+            records: records.clone(),
+            streams: streams.clone(),
+            exchange: exchange.clone(),
+            jobs: jobs.clone(),
+            registry: coordinators.clone(),
+            runner: runner.clone(),
+            metrics: metrics.clone(),
+            lifecycle: lifecycle.clone(),
+        });
+
         let context = Arc::new(Context {
             id,
             name: settings.name.clone(),
             access: Arc::new(access),
             load: Arc::default(),
             max_jobs: settings.max_jobs,
-            suspicion: Arc::new(Suspicion::new(membership.clone(), exchange.clone())),
-            cluster_clock: ClusterClock::new(clock, membership.clone(), exchange.clone()),
+            suspicion,
             membership,
             catalog,
             streams,
-            intake: Arc::new(Intake::new(settings.stream_bytes() / 4, limits.threads)),
+            ingest,
+            ingest_bodies: Arc::new(api::BodyBudget::new((settings.stream_bytes() as usize / 4).max(BATCH_BYTES_MAX))),
+            continuous,
+            runner,
+            takeover,
             clock,
             records,
             exchange,
@@ -172,10 +235,10 @@ impl Node {
             space,
             places,
             loader,
-            jobs: Arc::default(),
+            jobs,
             workers: Arc::default(),
-            coordinations: Arc::default(),
-            metrics: Arc::new(Metrics::new(&settings)),
+            coordinators,
+            metrics,
             submitting: Arc::default(),
             lifecycle,
         });
@@ -191,15 +254,15 @@ impl Node {
         context.spawn(lineage::keep_beating(context.clone(), lineage.clone()));
         context.spawn(quarantine::record_alarms(context.clone(), budget));
         context.spawn(context.suspicion.clone().keep_watch(context.pool.clone()));
-        context.spawn(coordinator::take_over_orphans(context.clone()));
-        context.spawn(coordinator::sweep_leftovers(context.clone()));
+        context.spawn(context.takeover.clone().take_over_orphans());
+        context.spawn(coordinator::collect_job_garbage(context.membership.clone(), context.records.clone()));
         context.spawn(collection::collect_garbage(context.clone(), settings.retention));
         let preloader = context.clone();
         context.spawn(async move { preloader.catalog.preload().await });
         context.spawn(api::postgres::serve(context.clone(), analysts, tls.clone()));
         context.spawn(api::serve(context.clone(), clients, tls));
-        context.spawn(sequencing::take_turns(context.clone(), stream_listings));
-        context.spawn(sequencing::sweep(context.clone()));
+        context.spawn(sequencing.clone().run(stream_listings));
+        context.spawn(sequencing.collect_garbage());
         tracing::info!(name = context.name, %id, url, postgres, build = BUILD, threads = limits.threads, "the node is up");
         Ok(Node { context, url, lineage, lease, notice: None })
     }

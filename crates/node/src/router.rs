@@ -10,10 +10,10 @@ use tokio::sync::mpsc;
 
 use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, Request, decode, encode};
 use crate::cluster::{clock, load};
-use crate::coordinator::{self, Input};
+use crate::coordinator::{self, CoordinatorInput};
 use crate::jobs::follow;
 use crate::node::Context;
-use crate::streams::sequencing;
+use crate::streams::key_conflicts;
 use crate::worker;
 
 pub(crate) async fn route(context: Arc<Context>, mut incoming: mpsc::Receiver<Incoming>) {
@@ -37,9 +37,13 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
             }
         }
         Request::Pull(pull) => context.spawn(worker::serve_pull(context.clone(), job, from, pull, call)),
-        Request::PartialResult { reduce_task, seq } => {
-            context.spawn(coordinator::receive_partial_result(context.clone(), job, reduce_task, seq, call))
-        }
+        Request::PartialResult { reduce_task, seq } => context.spawn(coordinator::receive_partial_result(
+            context.coordinators.clone(),
+            job,
+            reduce_task,
+            seq,
+            call,
+        )),
         Request::FollowFor(coordinator) => context.spawn(follow::pass_on(context.clone(), job, coordinator, call)),
         Request::Testify(suspect) => context.spawn(call.reply(encode(&context.suspicion.is_suspected(suspect)))),
         Request::Load => context.spawn(call.reply(encode(&load::here(context, job)))),
@@ -48,10 +52,10 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
             context.spawn(call.reply(ACKNOWLEDGEMENT));
         }
         Request::IsConflict { stream, partition, offset } => {
-            context.spawn(sequencing::tell_conflict(context.clone(), stream, partition, offset, call))
+            context.spawn(key_conflicts::tell_conflict(context.streams.clone(), stream, partition, offset, call))
         }
         Request::Time => context.spawn(clock::tell_time(call)),
-        Request::Follow => context.spawn(coordinator::serve_follower(context.clone(), job, call)),
+        Request::Follow => context.spawn(coordinator::serve_follower(context.coordinators.clone(), job, call)),
     }
     Ok(())
 }
@@ -64,8 +68,8 @@ fn on_message(context: &Arc<Context>, from: NodeId, message: Message) {
                 working.step(|worker, _| worker.on_collect(map_task));
             }
         }
-        Message::Report(job, report) => drop(context.coordinations.tell(job, Input::Report(from, report))),
-        Message::HandOver(job) => context.spawn(coordinator::take_over(context.clone(), job)),
-        Message::Cancel(job) => drop(context.coordinations.tell(job, Input::Cancel)),
+        Message::Report(job, report) => drop(context.coordinators.tell(job, CoordinatorInput::Report(from, report))),
+        Message::HandOver(job) => context.spawn(context.takeover.clone().take_over(job)),
+        Message::Cancel(job) => drop(context.coordinators.tell(job, CoordinatorInput::Cancel)),
     }
 }

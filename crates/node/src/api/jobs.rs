@@ -184,7 +184,7 @@ pub(super) async fn find(context: &Context, id: &str) -> Result<Arc<Job>, Refuse
     };
     let id: JobId = match id.parse().ok().filter(|_| id.len() == 16) {
         Some(id) => id,
-        None => continuous::named(context, id).await?.ok_or_else(unknown)?,
+        None => continuous::job_named(&context.records, id).await?.ok_or_else(unknown)?,
     };
     let plan = context.records.plan(id).await?.ok_or_else(unknown)?;
     Ok(context.jobs.share(id, Arc::new(plan)))

@@ -33,7 +33,7 @@ use tower_http::timeout::RequestBodyDeadlineLayer;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use self::bodies::{BodyBudget, Charge};
+pub(crate) use self::bodies::BodyBudget;
 pub(crate) use self::load::Load;
 use self::refusal::{Refused, parse};
 use crate::metrics;

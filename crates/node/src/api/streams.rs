@@ -14,8 +14,8 @@ use super::Node;
 use super::bodies::{Limits, Unread};
 use super::refusal::{Refused, parse};
 use crate::cluster::access::Caller;
-use crate::streams::ingest::{self, Appended, BATCH_BYTES_MAX};
-use crate::streams::sequencing::status_of;
+use crate::streams::ingest::{Appended, BATCH_BYTES_MAX};
+use crate::streams::status::status_of;
 
 const BATCH_LIMITS: Limits = Limits {
     bytes_max: BATCH_BYTES_MAX,
@@ -40,7 +40,7 @@ pub(super) async fn create(
     body: Bytes,
 ) -> Result<Json<StreamStatus>, Refused> {
     let stream = context.catalog.add_stream(&name, parse(&body)?).await?;
-    Ok(Json(status_of(&context, &stream).await?))
+    Ok(Json(status_of(&context.membership, &stream).await?))
 }
 
 /// Every stream.
@@ -49,7 +49,7 @@ pub(super) async fn create(
 )]
 pub(super) async fn list(State(context): Node) -> Result<Json<Vec<StreamStatus>>, Refused> {
     let streams = context.streams.list().await?;
-    Ok(Json(try_join_all(streams.iter().map(|stream| status_of(&context, stream))).await?))
+    Ok(Json(try_join_all(streams.iter().map(|stream| status_of(&context.membership, stream))).await?))
 }
 
 /// A stream's counts, watermarks, lag and warnings.
@@ -62,7 +62,7 @@ pub(super) async fn list(State(context): Node) -> Result<Json<Vec<StreamStatus>>
 )]
 pub(super) async fn show(State(context): Node, Path(name): Path<String>) -> Result<Json<StreamStatus>, Refused> {
     let stream = context.streams.named(&name.to_lowercase()).await?.ok_or_else(|| unknown(&name))?;
-    Ok(Json(status_of(&context, &stream).await?))
+    Ok(Json(status_of(&context.membership, &stream).await?))
 }
 
 #[derive(Deserialize)]
@@ -107,13 +107,13 @@ pub(super) async fn ingest(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Ingested>, Refused> {
-    let read = context.intake.bodies.read(&caller.user, body, BATCH_LIMITS).await;
+    let read = context.ingest_bodies.read(&caller.user, body, BATCH_LIMITS).await;
     if matches!(read, Err(Unread::NoRoom)) {
         context.metrics.streams.overloads.inc();
     }
     let (lines, room) = read?;
     let key = headers.get("Idempotency-Key").filter(|key| !key.is_empty()).map(|key| key.as_bytes().to_vec());
-    match ingest::append(context, name.to_lowercase(), key, lines, room).await? {
+    match context.ingest.clone().append(name.to_lowercase(), key, lines, room).await? {
         Appended::Accepted(reply) => Ok(Json(reply)),
         Appended::NoSuchStream => Err(unknown(&name)),
         Appended::KeyReused => Err(Refused::new(

@@ -25,7 +25,7 @@ pub(crate) async fn ask(context: &Context, node: NodeId, job: JobId) -> Option<(
 pub(crate) fn here(context: &Context, job: JobId) -> (Load, Held) {
     let load = Load {
         busy_threads: context.pool.busy_threads() as u32,
-        jobs_coordinated: context.coordinations.count() as u32,
+        jobs_coordinated: context.coordinators.count() as u32,
         jobs_working: context.workers.count() as u32,
         chunks_mapped: context.metrics.chunks_mapped.get(),
         held: total(&Purpose::ALL.map(|purpose| context.space.usage(purpose))),

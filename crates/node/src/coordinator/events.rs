@@ -11,13 +11,17 @@ use firstlight_storage::tables::sql_type_name;
 
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage};
-use crate::node::Context;
+use crate::jobs::loader::ProgramLoader;
 use crate::scheduler::Priority;
 
 pub(super) type Answer = api::Answer<ArrowRows>;
 
-pub(crate) async fn started_event(context: &Context, job: &Job, coordinator: String) -> Result<EncodedEvent, Failure> {
-    let schema = job.schema(&context.loader).await?;
+pub(crate) async fn started_event(
+    loader: &ProgramLoader,
+    job: &Job,
+    coordinator: String,
+) -> Result<EncodedEvent, Failure> {
+    let schema = job.schema(loader).await?;
     let fields = schema.fields().iter();
     let columns =
         fields.map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) }).collect();
@@ -26,12 +30,12 @@ pub(crate) async fn started_event(context: &Context, job: &Job, coordinator: Str
     let Some(sampled) = job.plan.sampled.as_ref().filter(|_| job.plan.options.receipt) else {
         return Ok(EncodedEvent::new(Event::Started(started)));
     };
-    let (plan, tables) = (job.plan.clone(), context.catalog.pinned(vec![sampled.clone()]).await?);
+    let (plan, tables) = (job.plan.clone(), loader.catalog.pinned(vec![sampled.clone()]).await?);
     let task = async move {
         started.plan = tables.values().next().map(|table| sql::plan_receipt(&plan, table));
         Ok(EncodedEvent::new(Event::Started(started)))
     };
-    context.pool.run(Priority::Quick, task).await
+    loader.pool.run(Priority::Quick, task).await
 }
 
 pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> Answer {

@@ -1,189 +1,33 @@
-//! The jobs that this node coordinates: how to reach one, and how it reaches its followers.
+//! Runs the coordinators of the jobs that this node has taken.
+//!
+//! [`firstlight_protocol::Coordinator`] makes every decision. This module feeds it events and carries out its actions.
+//!
+//! Invariant: a coordinator shows nothing before the job state that commits it is stored, and each such write is
+//! conditional on the previous one. A coordinator that has been replaced is therefore fenced at its next write.
+//!
+//! | Module | Role |
+//! | --- | --- |
+//! | `registry` | routes inputs to each job's coordinator, and its answers to followers |
+//! | `runner` | a coordinator's slow work: storing job states, checking files, computing answers |
+//! | `window_driver` | the slow work of a continuous job: finding target frontiers, emitting windows |
+//! | `driver` | one coordinator's event loop |
+//! | `takeover` | gives orphaned jobs a new coordinator, and cleans up after ended ones |
+//! | `garbage` | deletes what ended jobs and failed submits left behind |
+//! | `events`, `latency` | the events that clients get, and metrics of how long they waited |
 
 mod driver;
 mod events;
+mod garbage;
+mod latency;
+mod registry;
+mod runner;
 mod takeover;
-mod timing;
-
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
-
-use bytes::Bytes;
-use firstlight_model::{JobId, NodeId};
-use firstlight_protocol::{JobState, ReduceTask, Report};
-use firstlight_transport::Call;
-use parking_lot::Mutex;
-use tokio::sync::{broadcast, mpsc};
+mod window_driver;
 
 pub(crate) use self::events::{error_event, recovery_event, started_event};
-pub(crate) use self::takeover::{sweep_leftovers, take_over, take_over_orphans};
-use crate::cluster::records::Stored;
-use crate::cluster::wire::{ACKNOWLEDGEMENT, News, encode};
-use crate::jobs::job::Job;
-use crate::node::Context;
-
-/// Room for a few reports from each of a thousand nodes. What does not fit is lost, and is said again.
-const INPUTS_MAX: usize = 8192;
-
-/// A follower that falls further behind than this misses estimates.
-const NEWS_MAX: usize = 32;
-
-/// Something for a coordinator.
-pub(crate) enum Input {
-    Report(NodeId, Box<Report>),
-    PartialResult(ReduceTask, u64, Bytes),
-    Cancel,
-    Fail(String),
-}
-
-#[derive(Default)]
-pub(crate) struct Coordinations(Mutex<HashMap<JobId, Handle>>);
-
-struct Handle {
-    /// False while the job is only being submitted, looked at or cleared up after.
-    is_coordinating: bool,
-    inputs: mpsc::Sender<Input>,
-    news: broadcast::Sender<News>,
-    latest_estimate: Option<News>,
-    latest_status: Option<News>,
-    /// When its next estimate is due, if it gives any.
-    refresh_due: Option<Instant>,
-}
-
-/// The sole right, on this node, to coordinate one job. Dropping it gives that up.
-pub(crate) struct Claim {
-    context: Arc<Context>,
-    job: JobId,
-    inputs: mpsc::Receiver<Input>,
-}
-
-/// A job's news from some moment on. It ends when its coordinator does.
-pub(crate) struct Subscription {
-    backlog: Vec<News>,
-    news: broadcast::Receiver<News>,
-}
-
-impl Coordinations {
-    /// Says whether the input was taken.
-    pub(crate) fn tell(&self, job: JobId, input: Input) -> bool {
-        self.0.lock().get(&job).is_some_and(|handle| handle.inputs.try_send(input).is_ok())
-    }
-
-    pub(crate) fn subscribe(&self, job: JobId) -> Option<Subscription> {
-        let handles = self.0.lock();
-        let handle = handles.get(&job)?;
-        let backlog = handle.latest_status.iter().chain(&handle.latest_estimate).cloned().collect();
-        Some(Subscription { backlog, news: handle.news.subscribe() })
-    }
-
-    /// How late the most overdue refresh is.
-    pub(crate) fn worst_delay(&self) -> Duration {
-        self.0
-            .lock()
-            .values()
-            .filter_map(|handle| handle.refresh_due)
-            .map(|due| due.elapsed())
-            .max()
-            .unwrap_or_default()
-    }
-
-    pub(crate) fn count(&self) -> usize {
-        self.0.lock().values().filter(|handle| handle.is_coordinating).count()
-    }
-}
-
-impl Claim {
-    pub(crate) fn new(context: &Arc<Context>, job: JobId) -> Option<Claim> {
-        let mut handles = context.coordinations.0.lock();
-        let Entry::Vacant(vacancy) = handles.entry(job) else { return None };
-        let (sender, inputs) = mpsc::channel(INPUTS_MAX);
-        let news = broadcast::Sender::new(NEWS_MAX);
-        vacancy.insert(Handle {
-            is_coordinating: false,
-            inputs: sender,
-            news,
-            latest_estimate: None,
-            latest_status: None,
-            refresh_due: None,
-        });
-        Some(Claim { context: context.clone(), job, inputs })
-    }
-
-    /// Coordinates the job in a new epoch, until it ends or another node takes it.
-    pub(crate) fn coordinate(self, job: Arc<Job>, stored: Option<Stored<JobState>>) {
-        self.context.coordinations.0.lock().entry(self.job).and_modify(|handle| handle.is_coordinating = true);
-        self.context.clone().spawn(driver::drive(self, job, stored));
-    }
-
-    fn expect_refresh(&self, within: Duration) {
-        let mut handles = self.context.coordinations.0.lock();
-        handles.entry(self.job).and_modify(|handle| handle.refresh_due = Some(Instant::now() + within));
-    }
-
-    fn publish(&self, news: News) {
-        let mut handles = self.context.coordinations.0.lock();
-        let Some(handle) = handles.get_mut(&self.job) else { return };
-        match news {
-            News::Estimate { .. } | News::Windows { .. } => {
-                (handle.latest_estimate, handle.latest_status) = (Some(news.clone()), None)
-            }
-            News::Status(_) => handle.latest_status = Some(news.clone()),
-            News::Ending(_) => {}
-        }
-        // A job needs no audience.
-        let _ = handle.news.send(news);
-    }
-}
-
-impl Drop for Claim {
-    fn drop(&mut self) {
-        self.context.coordinations.0.lock().remove(&self.job);
-    }
-}
-
-impl Subscription {
-    pub(crate) async fn next(&mut self) -> Option<News> {
-        if let Some(news) = self.backlog.pop() {
-            return Some(news);
-        }
-        loop {
-            match self.news.recv().await {
-                Ok(news) => return Some(news),
-                Err(broadcast::error::RecvError::Lagged(_)) => {}
-                Err(broadcast::error::RecvError::Closed) => return None,
-            }
-        }
-    }
-}
-
-pub(crate) async fn receive_partial_result(
-    context: Arc<Context>,
-    job: JobId,
-    reduce_task: ReduceTask,
-    seq: u64,
-    mut call: Call,
-) {
-    if let Ok(Some(bytes)) = call.recv().await
-        && context.coordinations.tell(job, Input::PartialResult(reduce_task, seq, bytes))
-        && call.send(ACKNOWLEDGEMENT).await.is_ok()
-    {
-        call.finish();
-    }
-}
-
-/// Passes a job's news to another node, for a client there.
-pub(crate) async fn serve_follower(context: Arc<Context>, job: JobId, mut call: Call) {
-    let Some(mut subscription) = context.coordinations.subscribe(job) else { return };
-    loop {
-        let news = tokio::select! {
-            news = subscription.next() => news,
-            () = call.closed() => return,
-        };
-        let Some(news) = news else { return call.finish() };
-        if call.send(encode(&news)).await.is_err() {
-            return;
-        }
-    }
-}
+pub(crate) use self::garbage::collect_job_garbage;
+pub(crate) use self::registry::{
+    Claim, CoordinatorInput, CoordinatorRegistry, Subscription, receive_partial_result, serve_follower,
+};
+pub(crate) use self::runner::CoordinatorRunner;
+pub(crate) use self::takeover::Takeover;

@@ -190,7 +190,7 @@ impl Follower {
 
     async fn introduce(&self, coordinator: NodeId) -> Result<(), Failure> {
         let name = self.context.membership.members().name_of(coordinator);
-        self.send(started_event(&self.context, &self.job, name).await?).await;
+        self.send(started_event(&self.context.loader, &self.job, name).await?).await;
         Ok(())
     }
 
@@ -234,7 +234,7 @@ impl Follower {
     async fn catch_up(&mut self, published: &Published) -> Result<(), Failure> {
         let context = self.context.clone();
         let job = self.job.clone();
-        let mut windows = pin!(windows_after(&context, &job, published, self.windows));
+        let mut windows = pin!(windows_after(context.records.store(), &job, published, self.windows));
         while let Some(event) = windows.try_next().await? {
             self.send(event).await;
             self.windows += 1;

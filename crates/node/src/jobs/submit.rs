@@ -22,7 +22,7 @@ use crate::jobs::job::Job;
 use crate::jobs::output;
 use crate::node::Context;
 use crate::scheduler::Priority;
-use crate::streams::continuous::{self, Wanted};
+use crate::streams::continuous::WindowRequest;
 
 const MAPS_MAX: u32 = 20_000;
 const REDUCERS_MAX: u32 = 2_000;
@@ -95,12 +95,12 @@ pub(crate) async fn submit(
         }
         Err(refusal) => return Err(refusal.into()),
     };
-    if let Some((id, plan)) = continuous::claim_name(context, id, &mut plan).await? {
+    if let Some((id, plan)) = context.continuous.claim_name(id, &mut plan).await? {
         return Ok(Accepted { job: context.jobs.share(id, Arc::new(plan)), news: None });
     }
 
     let plan = Arc::new(plan);
-    let claim = Claim::new(context, id);
+    let claim = Claim::new(&context.coordinators, id);
     let created = store(context, id, &plan, request).await?;
     if !created {
         let vanished = || Failure::Transient(format!("job {id} was collected just now; submit it again"));
@@ -113,8 +113,8 @@ pub(crate) async fn submit(
     context.metrics.jobs_submitted.inc();
     let job = context.jobs.share(id, plan);
     let news = claim.and_then(|claim| {
-        let news = context.coordinations.subscribe(id);
-        claim.coordinate(job.clone(), None);
+        let news = context.coordinators.subscribe(id);
+        context.runner.start(claim, job.clone(), None);
         news
     });
     Ok(Accepted { job, news })
@@ -211,7 +211,7 @@ async fn plan(context: &Context, job: JobId, user: &str, mut submission: Submiss
         }
         Submission { sql: None, program: Some(program), files, options } => {
             let request = request(context, user, String::new(), options)?;
-            let wanted = Wanted::by_program(context, &program.input).await?;
+            let wanted = context.continuous.windows_of_program(&program.input).await?;
             (
                 context
                     .loader
@@ -224,7 +224,7 @@ async fn plan(context: &Context, job: JobId, user: &str, mut submission: Submiss
         _ => return Err(Failure::Permanent("give either `sql` or `program`; docs/api.md has the shapes".to_owned())),
     };
     match wanted {
-        Some(wanted) => wanted.complete(context, job, plan).await,
+        Some(wanted) => context.continuous.make_continuous(wanted, job, plan).await,
         None if plan.options.name.is_none() && plan.options.since.is_none() => Ok(plan),
         None => Err(Failure::Permanent("only a job over a stream's windows takes a name or since".to_owned())),
     }
@@ -251,7 +251,7 @@ fn request(context: &Context, user: &str, sql: String, mut options: Options) -> 
 /// decoded once. A job that runs alone has nothing to share, and gets a sample of its own.
 fn choose_seed(context: &Context) -> u64 {
     let others = Arc::strong_count(&context.submitting).saturating_sub(2)
-        + context.coordinations.count()
+        + context.coordinators.count()
         + context.workers.count();
     let seed =
         if others > 0 { mix(0, Utc::now().timestamp() as u64 / SHARED_SEED_LIFE.as_secs()) } else { rand::random() };
@@ -264,7 +264,7 @@ async fn with_tables<T: Send + 'static>(
     context: &Context,
     request: Request,
     planner: fn(&Request, &Tables) -> Result<T, Failure>,
-) -> Result<(T, Option<Wanted>), Failure> {
+) -> Result<(T, Option<WindowRequest>), Failure> {
     let statement = Statement::new(&request.user, &request.sql);
     let account = statement.account(&context.pool, None);
     let parsing =
@@ -272,12 +272,12 @@ async fn with_tables<T: Send + 'static>(
     let ((names, call), request) = statement.unless_quarantined(&context.records, parsing).await?;
     let looking_up = || async {
         let mut tables = context.catalog.latest(names.clone()).await?;
-        continuous::add_tables(context, &names, &mut tables).await.map(|()| tables)
+        context.continuous.add_tables(&names, &mut tables).await.map(|()| tables)
     };
     let mut tables = retry_transient_with(attempts(STORE_TRIES), looking_up).await?;
-    let wanted = OptionFuture::from(call.map(|call| Wanted::by_query(context, call))).await.transpose()?;
+    let wanted = OptionFuture::from(call.map(|call| context.continuous.windows_of_query(call))).await.transpose()?;
     if let Some(wanted) = &wanted {
-        continuous::refuse_live_tables(context, &tables).await?;
+        context.continuous.refuse_live_tables(&tables).await?;
         tables.insert(sql::WINDOWED.to_owned(), sql::table_of_a_window(wanted.stream.schema())?);
     }
     let may_wait = tables.values().any(|table| table.is_remote());

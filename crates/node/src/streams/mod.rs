@@ -1,5 +1,7 @@
-//! Streams on this node: taking in records, sequencing them, and the windows of continuous jobs.
+//! Streams on this node: ingesting records, sequencing them into chunks, and planning continuous jobs over them.
 
 pub(crate) mod continuous;
 pub(crate) mod ingest;
+pub(crate) mod key_conflicts;
 pub(crate) mod sequencing;
+pub(crate) mod status;

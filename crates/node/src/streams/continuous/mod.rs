@@ -1,26 +1,46 @@
-//! What a node adds for continuous jobs. Their maps, parcels, reducers and recovery are those of any job.
+//! What continuous jobs need beyond a batch job. Their maps, parcels, reducers and recovery are those of any job.
 //!
 //! | Module | Role |
 //! | --- | --- |
-//! | `planning` | gives a plan its stream, its first window and its name |
-//! | `window_driver` | does what a coordinator asks: finds the next target frontier, makes and saves windows |
-//! | `archive` | published windows, for followers and as a table |
+//! | `names` | the names of continuous jobs, and the numbering of windows under a name |
+//! | `window_store` | published windows in the shared store |
+//! | `window_tables` | a job's published windows as a table that queries can read |
+//! | `planning` | gives a plan its stream and its first window |
 
-mod archive;
+mod names;
 mod planning;
-mod window_driver;
+pub(crate) mod window_store;
+mod window_tables;
+
+use std::sync::Arc;
 
 use firstlight_model::{Failure, JobId, Plan};
+use firstlight_storage::streams::Streams;
 
-pub(crate) use self::archive::{add_tables, reads_windows_of, windows_after};
-pub(crate) use self::planning::{Wanted, claim_name, named, refuse_live_tables};
-pub(crate) use self::window_driver::{Reaped, WindowDriver};
-use crate::node::Context;
+pub(crate) use self::names::job_named;
+pub(crate) use self::planning::{WindowRequest, chunk_count};
+pub(crate) use self::window_store::windows_after;
+pub(crate) use self::window_tables::reads_windows_of;
+use crate::cluster::catalog::Catalog;
+use crate::cluster::membership::Membership;
+use crate::cluster::records::Records;
+use crate::jobs::job::Jobs;
+use crate::jobs::loader::ProgramLoader;
+
+/// Plans and names continuous jobs at submit, and offers their published windows to other queries as tables.
+pub(crate) struct ContinuousPlanner {
+    pub(crate) membership: Membership,
+    pub(crate) records: Arc<Records>,
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) streams: Arc<Streams>,
+    pub(crate) jobs: Arc<Jobs>,
+    pub(crate) loader: ProgramLoader,
+}
 
 /// Lets the stream forget what only this job needed. It has ended.
-pub(crate) async fn release(context: &Context, job: JobId, plan: &Plan) -> Result<(), Failure> {
+pub(crate) async fn release(streams: &Streams, job: JobId, plan: &Plan) -> Result<(), Failure> {
     let Some(continuous) = &plan.continuous else { return Ok(()) };
-    match context.streams.get(continuous.stream).await {
+    match streams.get(continuous.stream).await {
         Ok(stream) => stream.unpin(job).await,
         Err(Failure::Permanent(_dropped)) => Ok(()),
         Err(failure) => Err(failure),

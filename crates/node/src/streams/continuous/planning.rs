@@ -7,52 +7,53 @@
 
 use std::sync::Arc;
 
-use chrono::{DateTime, TimeDelta, Utc};
+use chrono::DateTime;
 use firstlight_model::stream::{MIN_TIME, micros};
 use firstlight_model::{Continuous, Failure, JobId, Plan, Scan, Since, Source, TargetFrontier, Windowing};
 use firstlight_sql::{Tables, WindowCall};
 use firstlight_storage::streams::Stream;
 
-use super::archive::job_behind;
-use super::window_driver::chunk_count;
+use super::ContinuousPlanner;
+use super::window_tables::job_behind;
 use crate::cluster::catalog::is_plain;
-use crate::cluster::records::Holder;
-use crate::node::Context;
 
 /// Each cut costs a slice from every mapping node to every reducer, so more are had only by asking.
 const REDUCERS_MAX: u32 = 8;
 
-/// A name is claimed just before its job is stored. A claim that has had no job for this long will never get one.
-const CLAIM_LIFE: TimeDelta = TimeDelta::minutes(1);
-
 /// The windows that a submit asks for.
-pub(crate) struct Wanted {
+pub(crate) struct WindowRequest {
     pub(crate) stream: Arc<Stream>,
     windowing: Windowing,
 }
 
-impl Wanted {
-    pub(crate) async fn by_query(context: &Context, call: WindowCall) -> Result<Wanted, Failure> {
-        let stream = find_stream(context, &call.stream).await?;
+impl ContinuousPlanner {
+    pub(crate) async fn windows_of_query(&self, call: WindowCall) -> Result<WindowRequest, Failure> {
+        let stream = self.find_stream(&call.stream).await?;
         let time = &stream.definition().time;
         if !time.eq_ignore_ascii_case(&call.time) {
             let why = format!("Only {time} has a watermark in the stream {}, so windows must be of that", call.stream);
             return Err(Failure::Permanent(why));
         }
-        Ok(Wanted { stream, windowing: call.windowing })
+        Ok(WindowRequest { stream, windowing: call.windowing })
     }
 
-    pub(crate) async fn by_program(context: &Context, input: &Source) -> Result<Option<Wanted>, Failure> {
+    pub(crate) async fn windows_of_program(&self, input: &Source) -> Result<Option<WindowRequest>, Failure> {
         let Source::Windows { stream, size, slide, .. } = input else { return Ok(None) };
         let windowing = Windowing::new(micros(slide.unwrap_or(*size)), micros(*size)).map_err(Failure::Permanent)?;
-        Ok(Some(Wanted { stream: find_stream(context, &stream.to_lowercase()).await?, windowing }))
+        Ok(Some(WindowRequest { stream: self.find_stream(&stream.to_lowercase()).await?, windowing }))
     }
 
     /// Makes `plan` continuous, and pins the stream where the job will start.
     ///
     /// A submit that comes to nothing must leave the pin to the sweeper: another with its key may have started the job.
-    pub(crate) async fn complete(self, context: &Context, job: JobId, mut plan: Plan) -> Result<Plan, Failure> {
-        let (Wanted { stream, windowing }, options) = (self, &plan.options);
+    pub(crate) async fn make_continuous(
+        &self,
+        wanted: WindowRequest,
+        job: JobId,
+        mut plan: Plan,
+    ) -> Result<Plan, Failure> {
+        let WindowRequest { stream, windowing } = wanted;
+        let options = &plan.options;
         if options.blocking || options.receipt || options.until_error.is_some() || options.output.is_some() {
             let why =
                 "a continuous job has no end and no estimates; leave out blocking, receipt, until_error and output";
@@ -83,9 +84,10 @@ impl Wanted {
         }
         let end = start.positions.iter().map(|position| chunk_count(position.seq)).collect::<Result<Vec<_>, _>>()?;
         let start = TargetFrontier { end: end.into(), first_open, is_behind: true };
-        let nodes = context.membership.members().iter().count() as u32;
+        let nodes = self.membership.members().iter().count() as u32;
         plan.reducers = options.reducers.unwrap_or(nodes.clamp(1, REDUCERS_MAX));
-        (plan.sampled, plan.scan) = (None, Scan::new(plan.scan.seed(), stream.partitions(), []));
+        plan.sampled = None;
+        plan.scan = Scan::new(plan.scan.seed(), stream.partitions(), []);
         plan.continuous = Some(Continuous {
             name: stream.name().to_owned(),
             stream: stream.id(),
@@ -95,88 +97,40 @@ impl Wanted {
         });
         Ok(plan)
     }
-}
 
-/// A continuous job joins to its `tables` as they were at the submit. For one that is still growing, that is a wrong
-/// answer to the question that the query seems to ask.
-pub(crate) async fn refuse_live_tables(context: &Context, tables: &Tables) -> Result<(), Failure> {
-    for name in tables.keys() {
-        let what = if context.catalog.of_stream(&name.to_lowercase()).await?.is_some() {
-            "a stream's table"
-        } else if let Some(job) = job_behind(context, name).await?
-            && context.records.job_state(job).await?.is_none_or(|job_state| job_state.value.ending.is_none())
-        {
-            "the windows of a query that is still running"
-        } else {
-            continue;
-        };
-        return Err(Failure::Permanent(format!(
-            "Not supported: a continuous query cannot also read {name}, which is {what}. It would see only the rows \
+    /// A continuous job joins to its `tables` as they were at the submit. For one that is still growing, that is a wrong
+    /// answer to the question that the query seems to ask.
+    pub(crate) async fn refuse_live_tables(&self, tables: &Tables) -> Result<(), Failure> {
+        for name in tables.keys() {
+            let what = if self.catalog.of_stream(&name.to_lowercase()).await?.is_some() {
+                "a stream's table"
+            } else if let Some(job) = job_behind(&self.records, name).await?
+                && self.records.job_state(job).await?.is_none_or(|job_state| job_state.value.ending.is_none())
+            {
+                "the windows of a query that is still running"
+            } else {
+                continue;
+            };
+            return Err(Failure::Permanent(format!(
+                "Not supported: a continuous query cannot also read {name}, which is {what}. It would see only the rows \
              that are there now. To join to those, write them out with --output and add that as a table"
-        )));
-    }
-    Ok(())
-}
-
-/// The job that last had this name.
-pub(crate) async fn named(context: &Context, name: &str) -> Result<Option<JobId>, Failure> {
-    let holder = if is_plain(name) { context.records.name(&name.to_lowercase()).await? } else { None };
-    Ok(holder.and_then(|holder| holder.value.job))
-}
-
-/// Gives `job` the name that its plan asks for, if any, and notes in the plan how many windows that name has had. If the
-/// same work already runs under it, says which job that is.
-pub(crate) async fn claim_name(
-    context: &Context,
-    job: JobId,
-    plan: &mut Plan,
-) -> Result<Option<(JobId, Plan)>, Failure> {
-    let Some(name) = plan.options.name.as_deref().map(str::to_lowercase) else { return Ok(None) };
-    if !is_plain(&name) || !context.catalog.latest(vec![name.clone()]).await?.is_empty() {
-        let rule = "use letters, digits and underscores, and no table's name, since its windows become a table";
-        return Err(Failure::Permanent(format!("{name:?} cannot name a query: {rule}")));
-    }
-    let records = &context.records;
-    // The submit repeats an idempotency key, perhaps with another name. That name must not lead to this job.
-    if records.plan(job).await?.is_some() {
-        return Ok(None);
-    }
-    let stored = records.name(&name).await?;
-    let mut windows_before = stored.as_ref().map_or(0, |stored| stored.value.windows_before);
-    let busy = || Failure::Transient(format!("another query is being given the name {name}; try again"));
-    if let Some(Holder { job: Some(holder), since, .. }) = stored.as_ref().map(|stored| &stored.value)
-        && *holder != job
-    {
-        let job_state = records.job_state(*holder).await?.map(|job_state| job_state.value);
-        let has_ended = job_state.as_ref().is_some_and(|job_state| job_state.ending.is_some());
-        match records.plan(*holder).await? {
-            None if Utc::now() - since < CLAIM_LIFE => return Err(busy()),
-            Some(theirs) if !has_ended && (&theirs.work, &theirs.user) == (&plan.work, &plan.user) => {
-                return Ok(Some((*holder, theirs)));
-            }
-            Some(_) if !has_ended => {
-                let advice = format!("choose another name, or run `firstlight cancel {name}` first");
-                return Err(Failure::Permanent(format!("another query called {name} is running: {advice}")));
-            }
-            _ => {
-                windows_before +=
-                    job_state.and_then(|job_state| job_state.window_progress).map_or(0, |it| it.published.count())
-            }
+            )));
         }
+        Ok(())
     }
-    if let Some(continuous) = &mut plan.continuous {
-        continuous.windows_before = windows_before;
-    }
-    let holder = Holder { job: Some(job), since: Utc::now(), windows_before };
-    let is_claimed = records.replace_name(&name, stored.map(|stored| stored.version), &holder).await?;
-    if is_claimed { Ok(None) } else { Err(busy()) }
-}
 
-async fn find_stream(context: &Context, name: &str) -> Result<Arc<Stream>, Failure> {
-    let stream = if is_plain(name) { context.streams.named(name).await? } else { None };
-    stream.ok_or_else(|| {
+    async fn find_stream(&self, name: &str) -> Result<Arc<Stream>, Failure> {
+        let stream = if is_plain(name) { self.streams.named(name).await? } else { None };
+        stream.ok_or_else(|| {
         Failure::Permanent(format!(
             "There is no stream named {name}; see `firstlight stream list`. To cut a table by time, group by time_bucket()"
         ))
     })
+    }
+}
+
+/// At ten chunks a second, this lasts thirteen years.
+pub(crate) fn chunk_count(seq: u64) -> Result<u32, Failure> {
+    let advice = "a partition of the stream has had more chunks than a job can count; create a new stream";
+    u32::try_from(seq).map_err(|_| Failure::Permanent(advice.to_owned()))
 }

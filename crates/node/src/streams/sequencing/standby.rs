@@ -9,26 +9,27 @@ use firstlight_model::stream::Head;
 use firstlight_storage::streams::Stream;
 use tokio_util::sync::DropGuard;
 
-use super::take_up;
-use crate::node::Context;
+use super::Sequencing;
 
 /// A sequencer that can read its log stores a decision or a heartbeat at least every second and a half.
 const STALL: Duration = Duration::from_secs(4);
 
-pub(super) fn stand_by(context: &Arc<Context>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
-    let (node, stream, over) = (context.clone(), stream.clone(), context.lifecycle.stopping.child_token());
-    let guard = over.clone().drop_guard();
-    context.spawn(async move {
-        while let Some(is_stalled) = over.run_until_cancelled(is_stalled(&stream, partition)).await {
-            if is_stalled == Ok(true) {
-                tracing::info!(stream = stream.name(), partition, "standing in for a sequencer that has stalled");
-                let turn = over.child_token();
-                take_up(&node, &stream, partition, turn.clone(), true);
-                turn.cancelled().await;
+impl Sequencing {
+    pub(super) fn stand_by(self: &Arc<Self>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
+        let (node, stream, over) = (self.clone(), stream.clone(), self.lifecycle.stopping.child_token());
+        let guard = over.clone().drop_guard();
+        self.lifecycle.spawn(async move {
+            while let Some(is_stalled) = over.run_until_cancelled(is_stalled(&stream, partition)).await {
+                if is_stalled == Ok(true) {
+                    tracing::info!(stream = stream.name(), partition, "standing in for a sequencer that has stalled");
+                    let turn = over.child_token();
+                    node.take_up(&stream, partition, turn.clone(), true);
+                    turn.cancelled().await;
+                }
             }
-        }
-    });
-    guard
+        });
+        guard
+    }
 }
 
 /// Whether the head stands still for a while, though the log can be reached from here.

@@ -63,10 +63,10 @@ impl Cluster {
             self.jobs.push(job);
         }
         let context = self.first();
-        let claim = Claim::new(context, id).unwrap();
+        let claim = Claim::new(&context.coordinators, id).unwrap();
         context.records.create_plan(id, &plan, Default::default()).await.unwrap();
         context.records.hint(id, None, context.id).await.unwrap();
-        claim.coordinate(context.jobs.share(id, plan), None);
+        context.runner.start(claim, context.jobs.share(id, plan), None);
         id
     }
 

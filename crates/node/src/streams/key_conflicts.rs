@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use firstlight_model::stream::StreamId;
 use firstlight_model::{Failure, JobId};
-use firstlight_storage::streams::Stream;
-use firstlight_transport::Call;
+use firstlight_storage::streams::{Stream, Streams};
+use firstlight_transport::{Call, Exchange};
 use tokio::time::sleep;
 
+use crate::cluster::membership::Membership;
 use crate::cluster::wire::{Request, decode, encode};
-use crate::node::Context;
 
 /// How long the sequencer's node has to answer, before the decisions are followed as well.
 const HEAD_START: Duration = Duration::from_millis(250);
@@ -24,15 +24,16 @@ const DEADLINE: Duration = Duration::from_secs(5);
 
 /// Whether the batch at `offset` is left out, because another body came first with its key.
 pub(crate) async fn is_conflict(
-    context: &Context,
+    membership: &Membership,
+    exchange: &Exchange,
     stream: &Arc<Stream>,
     partition: u32,
     offset: u64,
 ) -> Result<bool, Failure> {
     let asked = async {
-        let places = stream.id().place(stream.partitions(), &context.membership.members().ids());
+        let places = stream.id().place(stream.partitions(), &membership.members().ids());
         let request = encode(&Request::IsConflict { stream: stream.id(), partition, offset });
-        let reply = context.exchange.call(*places.get(partition as usize)?, JobId(0), request).recv().await.ok()??;
+        let reply = exchange.call(*places.get(partition as usize)?, JobId(0), request).recv().await.ok()??;
         decode::<bool>(&reply).ok()
     };
     let decided = async {
@@ -51,14 +52,14 @@ pub(crate) async fn is_conflict(
 
 /// Answers [`is_conflict`], if this node reads the batch while the caller still listens.
 pub(crate) async fn tell_conflict(
-    context: Arc<Context>,
+    streams: Arc<Streams>,
     stream: StreamId,
     partition: u32,
     offset: u64,
     mut call: Call,
 ) {
     let read = async {
-        let stream = context.streams.get(stream).await.ok().filter(|stream| partition < stream.partitions())?;
+        let stream = streams.get(stream).await.ok().filter(|stream| partition < stream.partitions())?;
         stream.is_conflict_as_read(partition, offset).await
     };
     let is_conflict = tokio::select! {

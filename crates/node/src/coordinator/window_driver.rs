@@ -11,18 +11,20 @@ use firstlight_model::api::{Counters, Event, OpenWindow, Provisional, Window};
 use firstlight_model::stream::{Decision, MIN_TIME, Position};
 use firstlight_model::{Continuous, Cut, Failure, TargetFrontier, WindowId};
 use firstlight_protocol::{Commit, EmittedWindows, EpochStart};
-use firstlight_storage::streams::{Progress, Stream};
+use firstlight_storage::shared::SharedStore;
+use firstlight_storage::streams::{Progress, Stream, Streams};
 use futures::future::{select_all, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::archive;
+use crate::cluster::records::Records;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of};
-use crate::node::Context;
+use crate::jobs::loader::ProgramLoader;
 use crate::scheduler::Priority;
+use crate::streams::continuous::{chunk_count, window_store};
 
 /// The most that one target frontier adds. It bounds the windows that one cut closes, and so what a backlog holds at once.
 const RECORDS_MAX: u64 = 4 << 20;
@@ -41,8 +43,10 @@ const SAVES_AT_ONCE: usize = 16;
 const PIN_PERIOD: Duration = Duration::from_secs(60);
 
 /// Serves one coordinator.
-pub(crate) struct WindowDriver {
-    context: Arc<Context>,
+pub(super) struct WindowDriver {
+    streams: Arc<Streams>,
+    store: SharedStore,
+    loader: ProgramLoader,
     job: Arc<Job>,
     continuous: Continuous,
     /// The stream, and how far each partition has got. Holding these keeps the node following it.
@@ -53,10 +57,10 @@ pub(crate) struct WindowDriver {
 }
 
 /// What came of one cut.
-pub(crate) struct Reaped {
-    pub(crate) harvest: EmittedWindows,
+pub(super) struct Reaped {
+    pub(super) harvest: EmittedWindows,
     /// The early answer.
-    pub(crate) provisional: Option<EncodedEvent>,
+    pub(super) provisional: Option<EncodedEvent>,
 }
 
 /// One partition's place in the search for a target frontier.
@@ -68,12 +72,18 @@ struct Trail {
 }
 
 impl WindowDriver {
-    pub(crate) fn new(context: &Arc<Context>, job: &Arc<Job>) -> Option<Arc<WindowDriver>> {
-        let (context, job, continuous) = (context.clone(), job.clone(), job.plan.continuous.clone()?);
+    pub(super) fn new(
+        streams: &Arc<Streams>,
+        records: &Records,
+        loader: &ProgramLoader,
+        job: &Arc<Job>,
+    ) -> Option<Arc<WindowDriver>> {
         Some(Arc::new(WindowDriver {
-            context,
-            job,
-            continuous,
+            continuous: job.plan.continuous.clone()?,
+            streams: streams.clone(),
+            store: records.store().clone(),
+            loader: loader.clone(),
+            job: job.clone(),
             followed: OnceCell::new(),
             pinned_at: Instant::now().into(),
             debuted: OnceCell::new(),
@@ -81,7 +91,7 @@ impl WindowDriver {
     }
 
     /// Waits for chunks past `from` that close a window, or are many, or have gathered for `rest`.
-    pub(crate) async fn scout(
+    pub(super) async fn scout(
         self: Arc<Self>,
         from: TargetFrontier,
         rest: Duration,
@@ -105,27 +115,25 @@ impl WindowDriver {
     }
 
     /// Makes the windows that `commit` closes, and saves them for `epoch` to publish.
-    pub(crate) async fn harvest(
+    pub(super) async fn harvest(
         self: Arc<Self>,
         commit: Commit,
         partial_results: Vec<Bytes>,
         (first_seq, epoch): (u64, u32),
     ) -> Result<Reaped, Failure> {
-        let WindowDriver { context, job, .. } = &*self;
+        let WindowDriver { store, loader, job, .. } = &*self;
         let finish = async || {
             let (program, partial_results, reach) =
-                (job.program(&context.loader).await?, partial_results.clone(), coverage_of(&commit));
-            job.pool(&context.loader)
-                .run_task(Priority::Quick, job.account(&context.loader), move || {
-                    program.finish(&partial_results, &reach)
-                })
+                (job.program(loader).await?, partial_results.clone(), coverage_of(&commit));
+            job.pool(loader)
+                .run_task(Priority::Quick, job.account(loader), move || program.finish(&partial_results, &reach))
                 .await
         };
         let answers = self.until_done(finish).await?.windows;
         let harvest = EmittedWindows { saved: answers.closed.len() as u64, last_held: answers.last_held };
 
         if harvest.saved > 0 {
-            let save = || archive::save_epoch_start(context, job, EpochStart { seq: first_seq, epoch });
+            let save = || window_store::save_epoch_start(store, job, EpochStart { seq: first_seq, epoch });
             self.debuted.get_or_try_init(|| self.until_done(save)).await?;
         }
         // Each is made once, so a save that seemed to fail and lands late has the same bytes as the one that counted.
@@ -141,7 +149,7 @@ impl WindowDriver {
                 counters,
             };
             let event = EncodedEvent::new(Event::Window(window));
-            self.until_done(|| archive::save(context, job, (seq, epoch), &event)).await
+            self.until_done(|| window_store::save(store, job, (seq, epoch), &event)).await
         };
         let closed = futures::stream::iter(answers.closed.into_iter().zip(first_seq..).map(Ok));
         closed.try_for_each_concurrent(SAVES_AT_ONCE, save).await?;
@@ -154,7 +162,7 @@ impl WindowDriver {
 
     async fn followed(&self) -> Result<&(Arc<Stream>, Vec<watch::Receiver<Progress>>), Failure> {
         let follow = async || {
-            let stream = self.context.streams.get(self.continuous.stream).await?;
+            let stream = self.streams.get(self.continuous.stream).await?;
             let watches = (0..stream.partitions()).map(|partition| stream.watch(partition)).collect();
             Ok((stream, watches))
         };
@@ -256,10 +264,4 @@ impl WindowDriver {
 fn fail_if_halted(from: &TargetFrontier, progress: &[Progress]) -> Result<(), Failure> {
     let mut read_out = progress.iter().zip(from.end.prefixes()).filter(|(it, seq)| it.position.seq <= u64::from(**seq));
     read_out.find_map(|(progress, _)| progress.halted.clone()).map_or(Ok(()), |why| Err(Failure::Permanent(why)))
-}
-
-/// At ten chunks a second, this lasts thirteen years.
-pub(super) fn chunk_count(seq: u64) -> Result<u32, Failure> {
-    let advice = "a partition of the stream has had more chunks than a job can count; create a new stream";
-    u32::try_from(seq).map_err(|_| Failure::Permanent(advice.to_owned()))
 }

@@ -7,8 +7,7 @@ use firstlight_model::Failure;
 use firstlight_model::stream::Decision;
 use firstlight_storage::streams::{Replay, TableWriter};
 
-use super::Post;
-use super::sweeping::pinned_parts;
+use super::partition::Post;
 
 /// How soon fresh records can be queried.
 const COMMIT_PERIOD: Duration = Duration::from_secs(2);
@@ -20,11 +19,11 @@ const TIDY_PERIOD: Duration = Duration::from_secs(10);
 const LOOK_PERIOD: Duration = Duration::from_millis(250);
 
 /// Takes the manifest over, and writes the partition's chunks until this node's turn is over.
-pub(super) fn write(post: &Post) -> Result<(), Failure> {
-    let Post { context, stream, partition, .. } = post;
-    let now = || post.wait(context.cluster_clock.now());
+pub(super) fn run(post: &Post) -> Result<(), Failure> {
+    let Post { node, stream, partition, .. } = post;
+    let now = || post.wait(node.cluster_clock.now());
     // The manifest follows the head, or a sequencer that stands in could not keep it.
-    while post.wait(stream.head(*partition))?.is_none_or(|(head, _)| head.sequencer != context.id) {
+    while post.wait(stream.head(*partition))?.is_none_or(|(head, _)| head.sequencer != node.membership.id()) {
         std::thread::sleep(LOOK_PERIOD);
     }
     let mut writer = TableWriter::claim(stream.clone(), *partition, now()?)?;
@@ -60,13 +59,13 @@ pub(super) fn write(post: &Post) -> Result<(), Failure> {
             tidied = Instant::now();
             let now = now()?;
             if writer.has_garbage(now) {
-                writer.collect_garbage(now, &post.wait(pinned_parts(context, stream.id()))?)?;
+                writer.collect_garbage(now, &post.wait(node.pinned_parts(stream.id()))?)?;
             }
             let tabled = writer.committed();
-            let (context, stream, partition) = (context.clone(), stream.clone(), *partition);
+            let (node, stream, partition) = (node.clone(), stream.clone(), *partition);
             let is_longer = std::mem::replace(&mut trimmed, tabled.offset) < tabled.offset;
             // This can wait on a broker that is away, and the table should not.
-            context.spawn(async move {
+            node.lifecycle.spawn(async move {
                 let trimming =
                     async { if is_longer { stream.log(partition).trim(tabled.offset).await } else { Ok(()) } };
                 if let Err(failure) = trimming.await.and(stream.forget(partition, tabled.seq, now).await) {

@@ -10,18 +10,18 @@ use firstlight_storage::streams::Stream;
 use firstlight_storage::tables::sql_type_name;
 use futures::future::join_all;
 
-use crate::node::Context;
+use crate::cluster::membership::Membership;
 
 /// A log that takes longer to say where it ends is shown with no lag.
 const LOG_PATIENCE: Duration = Duration::from_millis(700);
 
-pub(crate) async fn status_of(context: &Context, stream: &Stream) -> Result<StreamStatus, Failure> {
+pub(crate) async fn status_of(membership: &Membership, stream: &Stream) -> Result<StreamStatus, Failure> {
     // Each is read before what runs ahead of it.
     let (tabled, heads) = (stream.table_positions().await?, stream.heads().await?);
     let ends =
         (0..stream.partitions()).map(|partition| tokio::time::timeout(LOG_PATIENCE, stream.log(partition).bounds()));
     let (ends, mut warnings) = tokio::join!(join_all(ends), stream.warnings());
-    let members = context.membership.members();
+    let members = membership.members();
     let all = |tally: RecordCounts| tally.rows() + tally.rejected;
 
     let mut partitions = Vec::new();

@@ -13,7 +13,7 @@ use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Reader};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
-use super::Post;
+use super::partition::Post;
 
 /// How long a chunk gathers records, unless it is full first.
 const CHUNK_PERIOD: Duration = Duration::from_millis(200);
@@ -30,7 +30,7 @@ const READER_PATIENCE: Duration = Duration::from_secs(2);
 const PAGES_AT_ONCE: usize = 32;
 
 /// Takes the partition over, and decides its chunks until this node's turn is over.
-pub(super) fn decide(post: &Post) -> Result<(), Failure> {
+pub(super) fn run(post: &Post) -> Result<(), Failure> {
     let (sequencer, version) = post.wait(take_over(post))?;
     if sequencer.head().halted.is_some() {
         return Ok(());
@@ -46,19 +46,19 @@ pub(super) fn decide(post: &Post) -> Result<(), Failure> {
 }
 
 async fn take_over(post: &Post) -> Result<(Sequencer, Version), Failure> {
-    let Post { context, stream, partition, .. } = post;
+    let Post { node, stream, partition, .. } = post;
     let (head, version) = match stream.head(*partition).await? {
         Some((head, version)) => (head, Some(version)),
         None if stream.definition().topic.is_some() => {
-            (Head::start(context.id, stream.log(*partition).bounds().await?.0), None)
+            (Head::start(node.membership.id(), stream.log(*partition).bounds().await?.0), None)
         }
-        None => (Head::start(context.id, 0), None),
+        None => (Head::start(node.membership.id(), 0), None),
     };
-    if head.sequencer != context.id && context.membership.members().ids().contains(&head.sequencer) {
+    if head.sequencer != node.membership.id() && node.membership.members().ids().contains(&head.sequencer) {
         // The other may be standing in because this node cannot reach the log.
         stream.log(*partition).bounds().await?;
     }
-    let head = Head { sequencer: context.id, ..head };
+    let head = Head { sequencer: node.membership.id(), ..head };
     let version = stream.store_head(*partition, version, &head, None).await?;
     let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
     let pages = futures::stream::iter(head.keys_from / PAGE_DECISIONS..last_page);
@@ -81,7 +81,7 @@ struct Driver<'a> {
 
 impl Driver<'_> {
     fn decide_one(&mut self) -> Result<(), Failure> {
-        let (post @ Post { context, stream, partition, .. }, sequencer) = (self.post, &mut self.sequencer);
+        let (post @ Post { node, stream, partition, .. }, sequencer) = (self.post, &mut self.sequencer);
         let mut builder = ChunkBuilder::new(stream);
         let read = self.reader.read(Instant::now() + CHUNK_PERIOD, u64::MAX, &mut |message| {
             let admit = |(batch, arrival)| sequencer.admit(message.offset, batch, arrival);
@@ -118,7 +118,7 @@ impl Driver<'_> {
             (self.reader, self.last_fed) = (stream.log(*partition).reader(offset)?, Instant::now());
         }
 
-        let clock = post.wait(context.cluster_clock.now())?;
+        let clock = post.wait(node.cluster_clock.now())?;
         let (rows, judged) = builder.finish(position, clock)?;
         let Some(decision) = sequencer.decide(offset, judged, rows.times, clock) else {
             return if sequencer.head().caught_up == caught_up { Ok(()) } else { self.store(None) };
@@ -130,7 +130,7 @@ impl Driver<'_> {
         }
         let is_backlogged = rows.is_full;
         self.store(Some(rows))?;
-        context.metrics.streams.count(stream.name(), *partition, &decision);
+        node.metrics.streams.count(stream.name(), *partition, &decision);
         if is_backlogged {
             let mut taken = post.taken.subscribe();
             let caught_up = taken.wait_for(|&taken| taken + LEAD_CHUNKS >= decision.to.seq);
@@ -150,8 +150,8 @@ impl Driver<'_> {
     }
 
     fn probe_if_due(&mut self) -> Result<(), Failure> {
-        let post @ Post { context, stream, partition, .. } = self.post;
-        let clock = post.wait(context.cluster_clock.now())?;
+        let post @ Post { node, stream, partition, .. } = self.post;
+        let clock = post.wait(node.cluster_clock.now())?;
         if self.probing.is_some() {
             return Ok(());
         }
@@ -162,7 +162,7 @@ impl Driver<'_> {
         }
         if let Some(probe) = probe.or_else(|| self.sequencer.probe_end(clock, stream.definition().topic.is_some())) {
             let (log, (answer, answered)) = (stream.log(*partition).clone(), oneshot::channel());
-            context.spawn(async move { drop(answer.send(log.confirm_end().await)) });
+            node.lifecycle.spawn(async move { drop(answer.send(log.confirm_end().await)) });
             self.probing = Some((probe, answered));
         }
         Ok(())

@@ -1,0 +1,174 @@
+//! X
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use firstlight_compute::Precision;
+use firstlight_model::Failure;
+use firstlight_protocol::{Commit, Ending, JobState, Verdict};
+use firstlight_storage::meta::Version;
+use firstlight_storage::output::Part;
+use firstlight_storage::retry::retry_transient;
+use firstlight_storage::streams::Streams;
+use firstlight_transport::Exchange;
+use futures::future::{BoxFuture, Shared};
+
+use super::events::{self, Answer};
+use crate::cluster::catalog::Catalog;
+use crate::cluster::clock::MonotonicClock;
+use crate::cluster::lifecycle::Lifecycle;
+use crate::cluster::membership::Membership;
+use crate::cluster::records::Records;
+use crate::cluster::suspicion::Suspicion;
+use crate::jobs::event::EncodedEvent;
+use crate::jobs::job::{Job, coverage_of, state_of};
+use crate::jobs::loader::ProgramLoader;
+use crate::jobs::output;
+use crate::metrics::Metrics;
+use crate::scheduler::Priority;
+
+/// Starts coordinators on this node, and holds the services that carry out their actions.
+pub(crate) struct CoordinatorRunner {
+    pub(crate) membership: Membership,
+    pub(crate) suspicion: Arc<Suspicion>,
+    pub(crate) records: Arc<Records>,
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) streams: Arc<Streams>,
+    pub(crate) exchange: Exchange,
+    pub(crate) loader: ProgramLoader,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) clock: MonotonicClock,
+    pub(crate) lifecycle: Lifecycle,
+}
+
+/// Whether the tables' files are as they were indexed. Estimates do not wait for this. Whatever is final does: the
+/// exact answer, an estimate that ends the job, and windows.
+pub(super) type FileCheck = Shared<BoxFuture<'static, Result<(), Failure>>>;
+
+/// A successful write of a job state.
+pub(super) struct StoredJobState {
+    pub(super) version: Version,
+    /// The event to end the followers' streams with, if this write ended the job and the event can be sent as it is.
+    pub(super) last_event: Option<EncodedEvent>,
+}
+
+/// What came of finishing a cut.
+pub(super) struct Made {
+    pub(super) answer: Option<Answer>,
+    pub(super) elsewhere: Elsewhere,
+    pub(super) verdict: Verdict,
+}
+
+/// The rows of an exact answer that does not hold them.
+#[derive(Clone)]
+pub(super) struct Elsewhere {
+    parts: Vec<Part>,
+    spilled: Option<String>,
+}
+
+impl Elsewhere {
+    pub(super) const NOWHERE: Elsewhere = Elsewhere { parts: Vec::new(), spilled: None };
+}
+
+impl Made {
+    const NOTHING: Made = Made { answer: None, elsewhere: Elsewhere::NOWHERE, verdict: Verdict::NoAnswer };
+}
+
+impl CoordinatorRunner {
+    /// Stores a job state. If it ends the job, the result is saved first, and this write is what commits it.
+    pub(super) async fn store(
+        self: Arc<Self>,
+        job: Arc<Job>,
+        previous: Option<Version>,
+        mut job_state: JobState,
+        answer: Option<Answer>,
+        Elsewhere { parts, spilled }: Elsewhere,
+    ) -> Option<StoredJobState> {
+        tracing::debug!(job = %job.id, job_state.revision, job_state.commit.seq, map_tasks = job_state.map_tasks.len(), "storing a job state");
+        if job_state.ending == Some(Ending::Finished)
+            && let Err(failure) = output::assemble(&job.plan, job_state.epoch, parts).await
+        {
+            job_state.ending = Some(Ending::Failed(failure.to_string()));
+        }
+        let mut last_event = events::last_event(&job, &job_state, answer);
+        if let (Some(Ending::Finished | Ending::Stopped), Some(event)) = (&job_state.ending, &last_event)
+            && let Err(failure) =
+                retry_transient(|| self.records.save_result(&job, job_state.epoch, event, spilled.as_deref())).await
+        {
+            last_event = Some(events::error_event(&failure));
+            job_state.ending = Some(Ending::Failed(failure.to_string()));
+        }
+        self.metrics.job_state_writes.inc();
+        let began = self.clock.now();
+        let version = self.records.replace_job_state(job.id, previous, &job_state).await?;
+        self.metrics.job_state_write_seconds.observe((self.clock.now() - began).as_secs_f64());
+        if let Some(ending) = &job_state.ending {
+            let why = if let Ending::Failed(why) = ending { Some(why) } else { None };
+            tracing::info!(job = %job.id, user = job.plan.user, state = state_of(&job_state), why, "a job has ended");
+            self.metrics.jobs_ended.get_or_create(&[("state", state_of(&job_state))]).inc();
+        }
+        if spilled.is_some() || job_state.ending.is_some() && output::settle(&job.plan, &job_state).await.is_err() {
+            // Each follower then reads the job state, and the result, for itself.
+            last_event = None;
+        }
+        Some(StoredJobState { version, last_event })
+    }
+
+    pub(super) async fn check_files(self: Arc<Self>, job: Arc<Job>, has_published: bool) -> Result<(), Failure> {
+        // A published window shows that an earlier coordinator's check passed. A continuous query keeps the tables that it
+        // began with, and the loss of a node is no reason to end it.
+        if has_published {
+            return Ok(());
+        }
+        let pins = || job.plan.sampled.iter().chain(&job.plan.whole).cloned().collect();
+        // An outage of any length says nothing about the files. The driver drops this future when the job ends.
+        loop {
+            match retry_transient(|| self.catalog.check_files(pins())).await {
+                Err(Failure::Transient(why)) => {
+                    tracing::warn!(job = %job.id, why, "cannot check the tables' files yet")
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    pub(super) async fn finish(
+        self: Arc<Self>,
+        job: Arc<Job>,
+        commit: Commit,
+        partial_results: Vec<Bytes>,
+        file_check: FileCheck,
+    ) -> Result<Made, Failure> {
+        if !job.answers_at(&commit) {
+            return Ok(Made::NOTHING);
+        }
+        let program = retry_transient(|| job.program(&self.loader)).await?;
+        // It may write the job's output, and a disk's hiccup must not cost the whole job.
+        let attempt = || {
+            let (program, partial_results, reach) = (program.clone(), partial_results.clone(), coverage_of(&commit));
+            job.pool(&self.loader)
+                .run_task(Priority::Quick, job.account(&self.loader), move || program.finish(&partial_results, &reach))
+        };
+        let mut finished = match retry_transient(attempt).await {
+            Err(Failure::Permanent(why)) if !commit.complete => {
+                tracing::info!(job = %job.id, why, "this cut has no answer");
+                return Ok(Made::NOTHING);
+            }
+            outcome => outcome?,
+        };
+        if commit.complete || finished.precision == Precision::Sufficient {
+            file_check.await?;
+        }
+        let verdict = match finished.precision {
+            Precision::Imprecise => Verdict::Imprecise,
+            Precision::Usable => Verdict::Usable,
+            Precision::Sufficient => Verdict::Sufficient,
+        };
+        if commit.complete && job.plan.options.output.is_some() && finished.written.is_none() {
+            return Err(Failure::Permanent("this program writes no files; run it without an output".to_owned()));
+        }
+        let elsewhere =
+            Elsewhere { parts: finished.written.take().unwrap_or_default(), spilled: finished.spilled.take() };
+        Ok(Made { answer: Some(events::answer(&job, &commit, finished)), elsewhere, verdict })
+    }
+}

@@ -1,0 +1,63 @@
+//! X
+
+use chrono::{TimeDelta, Utc};
+use firstlight_model::{Failure, JobId, Plan};
+
+use super::ContinuousPlanner;
+use crate::cluster::catalog::is_plain;
+use crate::cluster::records::{Holder, Records};
+
+/// A name is claimed just before its job is stored. A claim that has had no job for this long will never get one.
+const CLAIM_LIFE: TimeDelta = TimeDelta::minutes(1);
+
+/// The job that last had this name.
+pub(crate) async fn job_named(records: &Records, name: &str) -> Result<Option<JobId>, Failure> {
+    let holder = if is_plain(name) { records.name(&name.to_lowercase()).await? } else { None };
+    Ok(holder.and_then(|holder| holder.value.job))
+}
+
+impl ContinuousPlanner {
+    /// Gives `job` the name that its plan asks for, if any, and notes in the plan how many windows that name has had. If the
+    /// same work already runs under it, says which job that is.
+    pub(crate) async fn claim_name(&self, job: JobId, plan: &mut Plan) -> Result<Option<(JobId, Plan)>, Failure> {
+        let Some(name) = plan.options.name.as_deref().map(str::to_lowercase) else { return Ok(None) };
+        if !is_plain(&name) || !self.catalog.latest(vec![name.clone()]).await?.is_empty() {
+            let rule = "use letters, digits and underscores, and no table's name, since its windows become a table";
+            return Err(Failure::Permanent(format!("{name:?} cannot name a query: {rule}")));
+        }
+        let records = &self.records;
+        // The submit repeats an idempotency key, perhaps with another name. That name must not lead to this job.
+        if records.plan(job).await?.is_some() {
+            return Ok(None);
+        }
+        let stored = records.name(&name).await?;
+        let mut windows_before = stored.as_ref().map_or(0, |stored| stored.value.windows_before);
+        let busy = || Failure::Transient(format!("another query is being given the name {name}; try again"));
+        if let Some(Holder { job: Some(holder), since, .. }) = stored.as_ref().map(|stored| &stored.value)
+            && *holder != job
+        {
+            let job_state = records.job_state(*holder).await?.map(|job_state| job_state.value);
+            let has_ended = job_state.as_ref().is_some_and(|job_state| job_state.ending.is_some());
+            match records.plan(*holder).await? {
+                None if Utc::now() - since < CLAIM_LIFE => return Err(busy()),
+                Some(theirs) if !has_ended && (&theirs.work, &theirs.user) == (&plan.work, &plan.user) => {
+                    return Ok(Some((*holder, theirs)));
+                }
+                Some(_) if !has_ended => {
+                    let advice = format!("choose another name, or run `firstlight cancel {name}` first");
+                    return Err(Failure::Permanent(format!("another query called {name} is running: {advice}")));
+                }
+                _ => {
+                    windows_before +=
+                        job_state.and_then(|job_state| job_state.window_progress).map_or(0, |it| it.published.count())
+                }
+            }
+        }
+        if let Some(continuous) = &mut plan.continuous {
+            continuous.windows_before = windows_before;
+        }
+        let holder = Holder { job: Some(job), since: Utc::now(), windows_before };
+        let is_claimed = records.replace_name(&name, stored.map(|stored| stored.version), &holder).await?;
+        if is_claimed { Ok(None) } else { Err(busy()) }
+    }
+}

@@ -1,0 +1,77 @@
+//! Windows in the shared store.
+//!
+//! | Key | Holds | Written |
+//! | --- | --- | --- |
+//! | `windows/JOB/events/SEQ-EPOCH-NONCE` | a window's event, with its rows as Arrow | by that epoch's coordinator, before the job state that publishes it |
+//! | `windows/JOB/epoch_starts/SEQ-EPOCH-NONCE` | nothing: the key says where that epoch's windows begin | likewise, once |
+//! | `windows/JOB/table/NONCE/FIRST-LAST-RANDOM.parquet` | published windows' rows | by the first query that needs them |
+//!
+//! Invariant: an event is read only under the epoch that published it. Every reader, live or late, is
+//! served from here, so all get the same bytes. The table's files are derived from those, and need no fence.
+
+use bytes::Bytes;
+use firstlight_model::Failure;
+use firstlight_protocol::{EpochStart, Published};
+use firstlight_storage::shared::SharedStore;
+use futures::{Stream, StreamExt, TryFutureExt};
+
+use crate::jobs::event::EncodedEvent;
+use crate::jobs::job::Job;
+
+const READS_AT_ONCE: usize = 8;
+
+pub(crate) async fn save(
+    store: &SharedStore,
+    job: &Job,
+    (seq, epoch): (u64, u32),
+    event: &EncodedEvent,
+) -> Result<(), Failure> {
+    store.put(&event_key(job, seq, epoch), event.to_bytes()).await
+}
+
+pub(crate) async fn save_epoch_start(
+    store: &SharedStore,
+    job: &Job,
+    EpochStart { seq, epoch }: EpochStart,
+) -> Result<(), Failure> {
+    let key = format!("windows/{}/epoch_starts/{seq}-{epoch}-{:016x}", job.id, job.plan.nonce);
+    store.put(&key, Bytes::new()).await
+}
+
+async fn epoch_starts(store: &SharedStore, job: &Job) -> Result<Vec<EpochStart>, Failure> {
+    let own_suffix = format!("-{:016x}", job.plan.nonce);
+    let parse = |key: &String| {
+        let (seq, epoch) = key.strip_suffix(&own_suffix)?.rsplit('/').next()?.split_once('-')?;
+        Some(EpochStart { seq: seq.parse().ok()?, epoch: epoch.parse().ok()? })
+    };
+    let keys = store.list(&format!("windows/{}/epoch_starts", job.id)).await?;
+    let mut epoch_starts: Vec<EpochStart> = keys.iter().filter_map(parse).collect();
+    epoch_starts.sort_unstable();
+    Ok(epoch_starts)
+}
+
+/// The events of the published windows after the first `seen`, in order.
+pub(crate) fn windows_after<'a>(
+    store: &'a SharedStore,
+    job: &'a Job,
+    published: &'a Published,
+    seen: u64,
+) -> impl Stream<Item = Result<EncodedEvent, Failure>> + 'a {
+    let read = move |(seq, author): (u64, Option<u32>)| async move {
+        let gone = || Failure::Permanent(format!("window {seq} of job {} is gone from the shared store", job.id));
+        let stored = store.get(&event_key(job, seq, author.ok_or_else(gone)?)).await?;
+        EncodedEvent::from_bytes(&stored.ok_or_else(gone)?)
+    };
+    let events = async move {
+        let first = seen.saturating_add(1);
+        let epoch_starts =
+            if published.needs_epoch_starts(first) { epoch_starts(store, job).await? } else { Vec::new() };
+        let authors = (first..=published.count()).map(move |seq| (seq, published.author(seq, &epoch_starts)));
+        Ok(futures::stream::iter(authors).map(read).buffered(READS_AT_ONCE))
+    };
+    events.try_flatten_stream()
+}
+
+fn event_key(job: &Job, seq: u64, epoch: u32) -> String {
+    format!("windows/{}/events/{seq:012}-{epoch}-{:016x}", job.id, job.plan.nonce)
+}

@@ -1,0 +1,120 @@
+//! X
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use bytes::Bytes;
+use firstlight_compute::windows::TableFile;
+use firstlight_model::api::{Event, JobSummary};
+use firstlight_model::{Failure, JobId, Plan};
+use firstlight_protocol::Published;
+use firstlight_sql::Tables;
+use firstlight_storage::tables::Table;
+use futures::{StreamExt, TryStreamExt};
+
+use super::ContinuousPlanner;
+use super::names::job_named;
+use super::window_store::windows_after;
+use crate::cluster::records::Records;
+use crate::jobs::event::EncodedEvent;
+use crate::jobs::job::Job;
+use crate::scheduler::Priority;
+
+/// How many windows a file of the table holds. A table is as many of each size as fit, so few files are ever new.
+const WINDOWS_IN_A_FILE: [u64; 3] = [256, 16, 1];
+
+impl ContinuousPlanner {
+    /// Adds a table of the windows published so far for each of `names` that is a continuous job's, and no other table's.
+    pub(crate) async fn add_tables(&self, names: &[String], tables: &mut Tables) -> Result<(), Failure> {
+        for name in names.iter().filter(|name| !tables.contains_key(*name)).cloned().collect::<Vec<_>>() {
+            if let Some(job) = job_behind(&self.records, &name).await?
+                && let Some(table) = self.table_of(job, &name).await?
+            {
+                tables.insert(name, table);
+            }
+        }
+        Ok(())
+    }
+
+    async fn table_of(&self, id: JobId, name: &str) -> Result<Option<Arc<Table>>, Failure> {
+        let (plan, job_state) = tokio::try_join!(self.records.plan(id), self.records.job_state(id))?;
+        // A program may have read what analysts cannot, so its windows are theirs only if its author named it.
+        let is_open = |plan: &Plan| {
+            !plan.work.is_user_code() || plan.options.name.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(name))
+        };
+        let Some(plan) = plan.filter(|plan| plan.continuous.is_some() && is_open(plan)) else { return Ok(None) };
+        let published = job_state
+            .and_then(|job_state| job_state.value.window_progress)
+            .map(|window_progress| window_progress.published)
+            .unwrap_or_default();
+        let job = self.jobs.share(id, Arc::new(plan));
+        let schema = job.program(&self.loader).await?.schema();
+
+        let (store, folder) = (self.records.store(), format!("windows/{id}/table/{:016x}", job.plan.nonce));
+        let (stored, mut paths) = (store.list(&folder).await?, Vec::new());
+        for seqs in files_for(published.count()) {
+            let prefix = format!("{folder}/{}-{}-", seqs.start(), seqs.end());
+            let mut key = stored.get(stored.partition_point(|key| *key < prefix)).cloned().unwrap_or_default();
+            if !key.starts_with(&prefix) {
+                // A job pins its files by their times of change, so two writers must not make the same one.
+                key = format!("{prefix}{:08x}.parquet", rand::random::<u32>());
+                store.put_file(&key, self.file_of(&job, &published, seqs, &schema).await?).await?;
+            }
+            paths.push(store.location_of(&key));
+        }
+        self.catalog.files(paths).await.map(Some)
+    }
+
+    async fn file_of(
+        &self,
+        job: &Job,
+        published: &Published,
+        seqs: RangeInclusive<u64>,
+        schema: &Schema,
+    ) -> Result<Bytes, Failure> {
+        let events = windows_after(self.records.store(), job, published, seqs.start() - 1).take(seqs.count());
+        let add = |mut file: TableFile, event: EncodedEvent| {
+            self.loader.pool.run(Priority::Quick, async move {
+                let Event::Window(window) = event.decode()? else {
+                    return Err(Failure::Permanent("a stored window is some other event".to_owned()));
+                };
+                file.add(&window).map(|()| file)
+            })
+        };
+        events.try_fold(TableFile::new(schema)?, add).await?.finish()
+    }
+}
+
+/// The job whose windows a table of this name would hold.
+pub(super) async fn job_behind(records: &Records, table: &str) -> Result<Option<JobId>, Failure> {
+    match job_in(table) {
+        Some(job) => Ok(Some(job)),
+        None => job_named(records, table).await,
+    }
+}
+
+/// Whether `plan` may have pinned the table of that job's windows. A name that two jobs have had stands for both.
+pub(crate) fn reads_windows_of(plan: &Plan, summary: &JobSummary) -> bool {
+    plan.sampled.iter().chain(&plan.whole).any(|table| {
+        job_in(&table.name).is_some_and(|job| job.to_string() == summary.job)
+            || summary.name.as_ref().is_some_and(|name| name.eq_ignore_ascii_case(&table.name))
+    })
+}
+
+/// The job in the name `windows_JOB`.
+fn job_in(table: &str) -> Option<JobId> {
+    table.strip_prefix("windows_")?.parse().ok()
+}
+
+/// The windows in each file of a table of `count`. With none, one empty file gives the columns.
+fn files_for(count: u64) -> Vec<RangeInclusive<u64>> {
+    let (mut files, mut done) = (Vec::new(), 0);
+    for size in WINDOWS_IN_A_FILE {
+        while done + size <= count {
+            files.push(done + 1..=done + size);
+            done += size;
+        }
+    }
+    if files.is_empty() { vec![done + 1..=done] } else { files }
+}
