@@ -16,6 +16,8 @@ const SOURCES: &[&str] = &[
     "../programs/src",
     "../transport/src",
     "../node/src",
+    // Of the server, only tokens' records pass between nodes.
+    "../server/src/auth",
 ];
 
 fn main() -> io::Result<()> {

@@ -23,7 +23,7 @@ pub async fn serve(settings: Settings) -> Result<()> {
     allocator::disable_huge_pages_if_small(settings.memory)?;
     allocator::keep_within(settings.memory)?;
     prepare_process("info")?;
-    let mut node = Node::start(settings).await?;
+    let mut node = firstlight_server::start(settings).await?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let serve_and_drain = async {
         tokio::select! {
@@ -70,7 +70,7 @@ async fn start_in(folder: &Path, token: &str) -> Result<Node> {
     settings.memory = machine::memory_for_nodes()?;
     settings.allow_output = vec!["/".into()];
     allocator::keep_within(settings.memory)?;
-    Node::start(settings).await
+    firstlight_server::start(settings).await
 }
 
 fn prepare_process(default_log_level: &str) -> Result<()> {

@@ -23,7 +23,7 @@
 //!
 //! Network I/O runs on the caller's tokio runtime. Whatever computes, or waits for a local disk, runs on the pool.
 
-mod api;
+pub mod api;
 mod cluster;
 mod collection;
 mod coordinator;
@@ -40,11 +40,10 @@ mod settings;
 mod streams;
 mod worker;
 
-pub use cluster::access::{digest_of, new_token};
 pub use cluster::versions::BUILD;
 pub use firstlight_compute::budget::Counting;
 pub use firstlight_programs::Registry;
 pub use firstlight_transport::certify;
 pub use node::Node;
 pub use scheduler::STACK_BYTES;
-pub use settings::Settings;
+pub use settings::{Settings, digest_of};

@@ -69,7 +69,7 @@ impl Metrics {
 }
 
 /// The node's metrics, in Prometheus's text format.
-pub(crate) fn render(context: &Context) -> String {
+pub(crate) fn render(context: &Context, ingest_bytes: usize) -> String {
     let Context { metrics, space, .. } = context;
     let mut registry = Registry::with_prefix("firstlight");
     for (name, help, count) in [
@@ -106,7 +106,7 @@ pub(crate) fn render(context: &Context) -> String {
         ("jobs_coordinated", "Jobs that this node now coordinates", context.coordinators.count()),
         ("jobs_working", "Jobs that this node now has a worker in", context.workers.count()),
         ("decoded_bytes", "Tables' columns that are held decoded", context.catalog.decoded().bytes() as usize),
-        ("ingest_bytes", "Memory held by batches that are being taken in", context.ingest_bodies.held_bytes()),
+        ("ingest_bytes", "Memory held by batches that are being taken in", ingest_bytes),
         ("cache_bytes", "How much of the disk the cache takes", context.catalog.cache.bytes() as usize),
     ] {
         registry.register(name, help, ConstGauge::new(level as i64));

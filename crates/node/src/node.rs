@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context as _, bail, ensure};
 use firstlight_compute::budget::Budget;
 use firstlight_compute::runs::RunStore;
-use firstlight_model::NodeId;
+use firstlight_model::{Failure, NodeId};
 use firstlight_programs::Registry;
 use firstlight_protocol::Time;
 use firstlight_storage::meta::{Lease, MetaStore};
@@ -20,7 +20,8 @@ use firstlight_transport::Exchange;
 use tokio::net::{TcpListener, lookup_host};
 use tokio::sync::Semaphore;
 
-use crate::cluster::access::{self, Access};
+use crate::api::{CatalogApi, ClientListeners, ClusterApi, ComputeApi, JobsApi, NodeApi, StreamsApi, Tasks};
+use crate::cluster::access;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::lifecycle::Lifecycle;
@@ -37,10 +38,10 @@ use crate::jobs::loader::ProgramLoader;
 use crate::metrics::Metrics;
 use crate::scheduler::Pool;
 use crate::streams::continuous::ContinuousPlanner;
-use crate::streams::ingest::{BATCH_BYTES_MAX, Ingest};
+use crate::streams::ingest::Ingest;
 use crate::streams::sequencing::Sequencing;
 use crate::worker::{Inflow, Workers};
-use crate::{Settings, api, collection, draining, perimeter, router};
+use crate::{Settings, collection, draining, perimeter, router};
 
 /// A running node.
 pub struct Node {
@@ -57,15 +58,11 @@ pub struct Node {
 pub(crate) struct Context {
     pub(crate) id: NodeId,
     pub(crate) name: String,
-    pub(crate) access: Arc<Access>,
-    pub(crate) load: Arc<api::Load>,
-    pub(crate) max_jobs: usize,
     pub(crate) membership: Membership,
     pub(crate) suspicion: Arc<Suspicion>,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
     pub(crate) ingest: Arc<Ingest>,
-    pub(crate) ingest_bodies: Arc<api::BodyBudget>,
     pub(crate) continuous: Arc<ContinuousPlanner>,
     pub(crate) runner: Arc<CoordinatorRunner>,
     pub(crate) takeover: Arc<Takeover>,
@@ -87,21 +84,24 @@ pub(crate) struct Context {
 }
 
 impl Node {
-    /// Starts a node on the current runtime. It returns once the node serves clients and is a member of its cluster.
-    pub async fn start(settings: Settings) -> anyhow::Result<Node> {
-        Node::start_with(settings, Registry::default()).await
-    }
-
-    /// Starts a node that can also run these Rust programs. `examples/rust` has such a node.
-    pub async fn start_with(settings: Settings, programs: Registry) -> anyhow::Result<Node> {
+    /// Starts a node on the current runtime for a server, which is to accept clients on the returned listeners. Returns
+    /// once the node is a member of its cluster. To run a whole node, use `firstlight_server::start`.
+    ///
+    /// `before_joining` lets the server open its own records in the metadata store before anyone can learn of this
+    /// node. It is retried on transient failures, and its result is returned.
+    pub async fn start_for<T, F: Future<Output = Result<T, Failure>>>(
+        settings: Settings,
+        programs: Registry,
+        before_joining: impl Fn(MetaStore) -> F,
+    ) -> anyhow::Result<(Node, ClientListeners, T)> {
         let (meta, store) = open_stores(&settings)?;
         store.check_access().await?;
         versions::check(&meta).await?;
         let lineage = Lineage::open(&meta, &store).await?;
         let store = lineage.store().clone();
         perimeter::protect_secrets(&settings)?;
-        let (clients, client_address) = listen(&settings, settings.listen, "--listen").await?;
-        let (analysts, postgres) = listen(&settings, settings.postgres_address(), "--postgres-listen").await?;
+        let (http, client_address) = listen(&settings, settings.listen, "--listen").await?;
+        let (postgres, postgres_address) = listen(&settings, settings.postgres_address(), "--postgres-listen").await?;
         let (peers, exchange_address) = listen(&settings, settings.exchange_listen, "--exchange-listen").await?;
         let exchange_address = resolve(&exchange_address, settings.exchange_listen).await?;
         let tls =
@@ -123,7 +123,7 @@ impl Node {
             store.clone(),
         )?;
 
-        let access = Access::open(meta.clone(), settings.first_token_digest()).await?;
+        let opened = retry_transient(|| before_joining(meta.clone())).await?;
         let id = membership::claim_id(&meta, &settings.name).await?;
         let (exchange, incoming) = Exchange::start(peers, id, &access::nodes_secret(&meta).await?, tls.clone());
         let url = format!("{}://{client_address}", tls.scheme());
@@ -215,15 +215,11 @@ impl Node {
         let context = Arc::new(Context {
             id,
             name: settings.name.clone(),
-            access: Arc::new(access),
-            load: Arc::default(),
-            max_jobs: settings.max_jobs,
             suspicion,
             membership,
             catalog,
             streams,
             ingest,
-            ingest_bodies: Arc::new(api::BodyBudget::new((settings.stream_bytes() as usize / 4).max(BATCH_BYTES_MAX))),
             continuous,
             runner,
             takeover,
@@ -259,12 +255,41 @@ impl Node {
         context.spawn(collection::collect_garbage(context.clone(), settings.retention));
         let preloader = context.clone();
         context.spawn(async move { preloader.catalog.preload().await });
-        context.spawn(api::postgres::serve(context.clone(), analysts, tls.clone()));
-        context.spawn(api::serve(context.clone(), clients, tls));
         context.spawn(sequencing.clone().run(stream_listings));
         context.spawn(sequencing.collect_garbage());
-        tracing::info!(name = context.name, %id, url, postgres, build = BUILD, threads = limits.threads, "the node is up");
-        Ok(Node { context, url, lineage, lease, notice: None })
+        tracing::info!(name = context.name, %id, url, postgres = postgres_address, build = BUILD, threads = limits.threads, "the node is up");
+        Ok((Node { context, url, lineage, lease, notice: None }, ClientListeners { http, postgres, tls }, opened))
+    }
+
+    /// Starts a node without a server, for tests that drive it directly.
+    #[cfg(test)]
+    pub(crate) async fn start(settings: Settings) -> anyhow::Result<Node> {
+        Node::start_with(settings, Registry::default()).await
+    }
+
+    #[cfg(test)]
+    pub(crate) async fn start_with(settings: Settings, programs: Registry) -> anyhow::Result<Node> {
+        let (node, _, ()) = Node::start_for(settings, programs, |_| async { Ok(()) }).await?;
+        Ok(node)
+    }
+
+    /// The handles through which a server uses this node.
+    pub fn api(&self) -> NodeApi {
+        let context = &self.context;
+        NodeApi {
+            jobs: JobsApi { context: context.clone() },
+            catalog: CatalogApi(context.catalog.clone()),
+            streams: StreamsApi {
+                streams: context.streams.clone(),
+                catalog: context.catalog.clone(),
+                ingest: context.ingest.clone(),
+                membership: context.membership.clone(),
+                metrics: context.metrics.clone(),
+            },
+            cluster: ClusterApi { context: context.clone() },
+            compute: ComputeApi { pool: context.pool.clone(), records: context.records.clone() },
+            tasks: Tasks(context.lifecycle.clone()),
+        }
     }
 
     /// Where it serves clients.

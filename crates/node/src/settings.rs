@@ -7,8 +7,6 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use firstlight_compute::runs::Limits;
 
-use crate::cluster::access::digest_of;
-
 /// How to run one node.
 #[derive(Clone, clap::Args)]
 pub struct Settings {
@@ -115,6 +113,11 @@ const BASE_BYTES: u64 = 88 << 20;
 /// What a thread needs to decode and group one block in which every row has a key of its own.
 const THREAD_BYTES: u64 = 32 << 20;
 
+/// The digest that settings and the metadata store hold in place of a token. Tokens are random, so it needs no salt.
+pub fn digest_of(token: &[u8]) -> blake3::Hash {
+    blake3::hash(token)
+}
+
 fn retention(text: &str) -> Result<Duration, String> {
     let time = humantime::parse_duration(text).map_err(|error| error.to_string())?;
     if time < Duration::from_secs(1) { Err("give at least 1s".to_owned()) } else { Ok(time) }
@@ -154,7 +157,8 @@ impl Settings {
         self.postgres_listen.unwrap_or(SocketAddr::new(self.listen.ip(), 0))
     }
 
-    pub(crate) fn first_token_digest(&self) -> Option<blake3::Hash> {
+    /// The digest of the first administrator's token: `--token-digest`, or else that of `FIRSTLIGHT_TOKEN`.
+    pub fn first_token_digest(&self) -> Option<blake3::Hash> {
         let token = std::env::var("FIRSTLIGHT_TOKEN").unwrap_or_default();
         self.token_digest.or_else(|| (!token.trim().is_empty()).then(|| digest_of(token.trim().as_bytes())))
     }
@@ -181,9 +185,14 @@ impl Settings {
         self.memory.as_u64().saturating_sub(ByteSize::gib(1).as_u64()) / 3
     }
 
-    /// How much of the memory may hold streams' latest chunks. A quarter as much again may hold batches on their way in.
+    /// How much of the memory may hold streams' latest chunks.
     pub(crate) fn stream_bytes(&self) -> u64 {
         (self.memory.as_u64() / 8).min(ByteSize::mib(512).as_u64())
+    }
+
+    /// How much of the memory may hold batches of records that are being ingested.
+    pub fn ingest_bytes(&self) -> u64 {
+        self.stream_bytes() / 4
     }
 
     /// Clusters that share an etcd keep apart. What makes nodes one cluster is that they share a store.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use clap::Parser;
 use firstlight_compute::{ArrowRows, Coverage, MapOutput, Page, Pages, Program, ProgramAnswer, Result};
 use firstlight_model::{Chunk, Failure, mix};
-use firstlight_node::{Node, Registry, Settings};
+use firstlight_node::{Registry, Settings};
 use firstlight_programs::Setup;
 
 #[derive(Parser)]
@@ -22,7 +22,7 @@ struct Arguments {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let programs = Registry::default().with("line-lengths", LineLengths::new);
-    let node = Node::start_with(Arguments::parse().settings, programs).await?;
+    let node = firstlight_server::start_with(Arguments::parse().settings, programs).await?;
     println!("{}", node.url());
     tokio::signal::ctrl_c().await?;
     node.shutdown().await;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 
-pub use firstlight_node::new_token;
+pub use firstlight_server::new_token;
 
 pub use self::folder::ClusterFolder;
 pub use self::manifest::{ClusterManifest, ClusterSettings};

@@ -1,108 +1,110 @@
-//! The HTTP API, as `docs/api.md` lists it. `guard` says which role may use each route.
+//! The node's public interface: all that a server in front of it can ask for, as one handle for each subject.
 //!
-//! [`postgres`] is the other way in.
+//! Every node serves every request, for any job. Results leave here as Arrow, and callers are already authenticated: a
+//! `user` is only a name under which jobs are recorded. Each handle is cheap to clone.
 
-mod bodies;
-mod connections;
-mod description;
-mod guard;
+mod cluster;
 mod jobs;
-mod json_lines;
-mod load;
-mod operations;
-mod page;
-pub(crate) mod postgres;
-mod refusal;
-mod result;
+mod progress;
 mod streams;
-mod tokens;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::extract::{Path, State};
-use axum::http::{StatusCode, header};
-use axum::middleware;
-use axum::response::IntoResponse;
-use axum::{Extension, Json};
-use bytes::Bytes;
+use firstlight_model::Failure;
 use firstlight_model::api::{TableDefinition, TableSummary};
 use firstlight_transport::Tls;
 use tokio::net::TcpListener;
-use tower_http::timeout::RequestBodyDeadlineLayer;
-use utoipa_axum::router::OpenApiRouter;
-use utoipa_axum::routes;
 
-pub(crate) use self::bodies::BodyBudget;
-pub(crate) use self::load::Load;
-use self::refusal::{Refused, parse};
-use crate::metrics;
-use crate::node::Context;
+pub use self::cluster::ClusterApi;
+pub use self::jobs::{AcceptedJob, JobHandle, JobOutcome, JobsApi};
+pub use self::streams::StreamsApi;
+use crate::cluster::catalog::Catalog;
+use crate::cluster::lifecycle::Lifecycle;
+use crate::cluster::quarantine::Statement;
+use crate::cluster::records::Records;
+pub use crate::jobs::event::{Delivery, EncodedEvent, MoreRows};
+pub use crate::jobs::submit::SubmitError;
+use crate::scheduler::{Pool, Priority};
+pub use crate::streams::ingest::Appended;
 
-/// A request whose body takes longer is given up, however steadily it trickles.
-const BODY_DEADLINE: Duration = Duration::from_secs(120);
-
-type Node = State<Arc<Context>>;
-
-pub(crate) async fn serve(context: Arc<Context>, listener: TcpListener, tls: Tls) {
-    let (guarded, guarded_described) = OpenApiRouter::new()
-        .routes(routes!(jobs::submit, jobs::list))
-        .routes(routes!(jobs::cancel, operations::progress))
-        .routes(routes!(jobs::events))
-        .routes(routes!(result::as_arrow))
-        .routes(routes!(jobs::log))
-        .routes(routes!(jobs::explain))
-        .routes(routes!(list_tables))
-        .routes(routes!(add_table))
-        .routes(routes!(streams::list))
-        .routes(routes!(streams::create, streams::show, streams::remove))
-        .routes(routes!(streams::ingest))
-        .routes(routes!(operations::nodes))
-        .routes(routes!(operations::drain))
-        .routes(routes!(tokens::holder))
-        .routes(routes!(tokens::create, tokens::list))
-        .routes(routes!(tokens::revoke))
-        .routes(routes!(report_metrics))
-        .routes(routes!(description::describe))
-        .split_for_parts();
-    let (open, open_described) = OpenApiRouter::new()
-        .routes(routes!(operations::health))
-        .routes(routes!(operations::readiness))
-        .split_for_parts();
-    let routes = guarded
-        .layer(Extension(Arc::new(description::complete(guarded_described, open_described))))
-        .fallback(async || Refused::new(StatusCode::NOT_FOUND, "there is no such path; docs/api.md lists them"))
-        .layer(middleware::from_fn_with_state(context.clone(), guard::admit))
-        .merge(open)
-        .merge(page::routes())
-        .layer(middleware::from_fn(page::allow_other_origins))
-        .layer(RequestBodyDeadlineLayer::new(BODY_DEADLINE))
-        .with_state(context.clone());
-    connections::accept(&context, listener, tls, routes).await;
+/// The handles to one running node.
+#[derive(Clone)]
+pub struct NodeApi {
+    /// Submits, finds and lists jobs.
+    pub jobs: JobsApi,
+    /// Registers and lists tables.
+    pub catalog: CatalogApi,
+    /// Manages streams, and ingests their records.
+    pub streams: StreamsApi,
+    /// Reports on nodes, and drains them.
+    pub cluster: ClusterApi,
+    /// Runs the server's own computations on the compute threads.
+    pub compute: ComputeApi,
+    /// Runs the server's tasks for as long as the node lives.
+    pub tasks: Tasks,
 }
 
-/// Indexes a table's files, and gives it a name.
-#[utoipa::path(
-    put,
-    path = "/v1/tables/{name}",
-    request_body = TableDefinition,
-    params(("name" = String, Path)),
-    responses((status = OK, body = TableSummary))
-)]
-async fn add_table(State(context): Node, Path(name): Path<String>, body: Bytes) -> Result<Json<TableSummary>, Refused> {
-    Ok(Json(context.catalog.add(&name, parse(&body)?).await?))
+/// The sockets on which clients reach a node. The node binds them, because it advertises its URL when it joins.
+pub struct ClientListeners {
+    /// For the HTTP API.
+    pub http: TcpListener,
+    /// For the PostgreSQL protocol.
+    pub postgres: TcpListener,
+    /// How connections to either must be secured.
+    pub tls: Tls,
 }
 
-/// Every table, with its columns.
-#[utoipa::path(get, path = "/v1/tables", responses((status = OK, body = Vec<TableSummary>)))]
-async fn list_tables(State(context): Node) -> Result<Json<Vec<TableSummary>>, Refused> {
-    Ok(Json(context.catalog.list().await?))
+/// The cluster's tables.
+#[derive(Clone)]
+pub struct CatalogApi(pub(crate) Arc<Catalog>);
+
+impl CatalogApi {
+    /// Indexes a table's files, and registers it under `name`.
+    pub async fn add_table(&self, name: &str, definition: TableDefinition) -> Result<TableSummary, Failure> {
+        self.0.add(name, definition).await
+    }
+
+    /// Every table, with its columns.
+    pub async fn list_tables(&self) -> Result<Vec<TableSummary>, Failure> {
+        self.0.list().await
+    }
 }
 
-/// This node's metrics, for Prometheus.
-#[utoipa::path(
-    get, path = "/metrics", responses((status = OK, body = String, content_type = "application/openmetrics-text"))
-)]
-async fn report_metrics(State(context): Node) -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], metrics::render(&context))
+/// The compute threads, for short work that would otherwise stall the network runtime. It runs ahead of jobs' chunks.
+#[derive(Clone)]
+pub struct ComputeApi {
+    pub(crate) pool: Pool,
+    pub(crate) records: Arc<Records>,
+}
+
+impl ComputeApi {
+    /// Runs `work`, which must not block.
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Failure> {
+        self.pool.run(Priority::Quick, async move { Ok(work()) }).await
+    }
+
+    /// Runs `work`, which evaluates a user's `sql` outside any job, and may block. As with a job, its memory is
+    /// accounted for, and the statement is quarantined if it brings a node down.
+    pub async fn run_statement<T: Send + 'static>(
+        &self,
+        user: &str,
+        sql: &str,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Failure> {
+        let statement = Statement::new(user, sql);
+        let account = statement.account(&self.pool, None);
+        let running = self.pool.run_reading(Priority::Quick, account, true, move || Ok(work()));
+        statement.unless_quarantined(&self.records, running).await
+    }
+}
+
+/// Spawns tasks that are dropped when the node stops.
+#[derive(Clone)]
+pub struct Tasks(pub(crate) Lifecycle);
+
+impl Tasks {
+    /// Runs `task` on the network runtime, until it ends or the node stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(task);
+    }
 }

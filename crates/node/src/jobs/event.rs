@@ -1,6 +1,6 @@
 //! Events on their way to clients: between nodes, in the shared store, and from a follower to the API.
 //!
-//! Their rows are Arrow all the way. [`api`](crate::api) makes JSON lines, an Arrow stream or PostgreSQL's rows of them.
+//! Their rows are Arrow all the way. The server makes JSON lines, an Arrow stream or PostgreSQL's rows of them.
 
 use std::convert::Infallible;
 
@@ -16,7 +16,7 @@ use crate::cluster::wire;
 
 /// An event as a header and bodies, much as Arrow Flight sends one. A clone shares the bytes.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct EncodedEvent {
+pub struct EncodedEvent {
     /// The event, with a place in `bodies` for each set of rows. It is JSON because the API's types leave out their
     /// empty fields, which only a format that names its fields can read back.
     header: Bytes,
@@ -24,7 +24,8 @@ pub(crate) struct EncodedEvent {
 }
 
 impl EncodedEvent {
-    pub(crate) fn new(event: Event<ArrowRows>) -> EncodedEvent {
+    /// Splits an event into its header and its Arrow bodies.
+    pub fn new(event: Event<ArrowRows>) -> EncodedEvent {
         let mut bodies = Vec::new();
         let Ok(header) = event.try_map_rows(|rows, _| {
             bodies.push(rows);
@@ -33,17 +34,19 @@ impl EncodedEvent {
         EncodedEvent { header: serde_json::to_vec(&header).expect("an event is plain data").into(), bodies }
     }
 
-    pub(crate) fn decode(&self) -> Result<Event<ArrowRows>, Failure> {
+    /// Puts the event together again.
+    pub fn decode(&self) -> Result<Event<ArrowRows>, Failure> {
         let header: Event<usize> = serde_json::from_slice(&self.header).map_err(unreadable)?;
         header.try_map_rows(|place, _| self.bodies.get(place).cloned().ok_or_else(|| unreadable("rows are missing")))
     }
 
     /// About how many bytes it takes.
-    pub(crate) fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         self.header.len() + self.bodies.iter().map(|rows| rows.bytes().len()).sum::<usize>()
     }
 
-    pub(crate) fn to_bytes(&self) -> Bytes {
+    /// The event as it is stored, and sent between nodes.
+    pub fn to_bytes(&self) -> Bytes {
         wire::encode(self)
     }
 
@@ -54,10 +57,11 @@ impl EncodedEvent {
 }
 
 /// An event for one client.
-pub(crate) struct Delivery {
-    pub(crate) event: EncodedEvent,
+pub struct Delivery {
+    /// The event itself.
+    pub event: EncodedEvent,
     /// The rows of an exact answer that is too large to hold. Its event then has none of its own.
-    pub(crate) more_rows: Option<MoreRows>,
+    pub more_rows: Option<MoreRows>,
 }
 
 impl From<EncodedEvent> for Delivery {
@@ -67,7 +71,7 @@ impl From<EncodedEvent> for Delivery {
 }
 
 /// Rows that are read from the shared store a piece at a time, as fast as the client takes them.
-pub(crate) struct MoreRows {
+pub struct MoreRows {
     first: Option<Bytes>,
     /// It is never locked. The mutex makes it `Sync`, which a PostgreSQL session needs of all that it holds.
     rest: Mutex<FrameReader>,
@@ -80,7 +84,7 @@ impl MoreRows {
     }
 
     /// The next piece, which is never empty. It is not safe to cancel.
-    pub(crate) async fn next(&mut self) -> Result<Option<ArrowRows>, Failure> {
+    pub async fn next(&mut self) -> Result<Option<ArrowRows>, Failure> {
         let frame = match self.first.take() {
             Some(first) => Some(first),
             None => self.rest.get_mut().next().await?,

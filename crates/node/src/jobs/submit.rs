@@ -53,9 +53,10 @@ pub(crate) struct Accepted {
 
 /// Why a submit started no job.
 #[derive(Debug)]
-pub(crate) enum SubmitError {
+pub enum SubmitError {
     /// Its idempotency key names a job that another request started.
     KeyReused,
+    /// The job could not be planned or stored.
     Failed(Failure),
 }
 

@@ -13,9 +13,6 @@ use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
 use crate::metrics::Metrics;
 
-/// The largest body of a batch.
-pub(crate) const BATCH_BYTES_MAX: usize = 16 << 20;
-
 /// Parses batches of records, and appends them to their streams' logs.
 pub(crate) struct Ingest {
     pub(crate) streams: Arc<Streams>,
@@ -27,9 +24,10 @@ pub(crate) struct Ingest {
 }
 
 /// What became of a batch.
-pub(crate) enum Appended {
+pub enum Appended {
     /// It counts, or the same batch already did.
     Accepted(Ingested),
+    /// No stream has that name.
     NoSuchStream,
     /// Its idempotency key was first used with another body, so it is left out.
     KeyReused,

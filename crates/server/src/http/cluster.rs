@@ -1,0 +1,76 @@
+//! Requests from those who run the cluster: how jobs and nodes are doing, and draining.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use firstlight_model::api::NodeSummary;
+use firstlight_node::api::ClusterApi;
+use serde::Deserialize;
+
+use super::streams::IngestBudget;
+use crate::refusal::Refused;
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Wanted {
+    load: bool,
+}
+
+/// Whether the process answers at all. Restarting it would mend nothing else.
+#[utoipa::path(get, path = "/healthz", responses((status = OK, body = String)))]
+pub(super) async fn health() -> &'static str {
+    "ok\n"
+}
+
+/// Whether to send clients here. Anyone may ask, so the reply gives no particulars.
+#[utoipa::path(get, path = "/readyz", responses((status = OK, body = String), (status = 503, body = String)))]
+pub(super) async fn readiness(State(cluster): State<ClusterApi>) -> (StatusCode, &'static str) {
+    if cluster.is_draining() {
+        return (StatusCode::SERVICE_UNAVAILABLE, "draining\n");
+    }
+    match cluster.holds_lease().await {
+        Ok(true) => (StatusCode::OK, "ok\n"),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "holds no lease in the metadata store\n"),
+    }
+}
+
+/// The members.
+#[utoipa::path(
+    get,
+    path = "/v1/nodes",
+    operation_id = "list_nodes",
+    params(("load" = Option<bool>, Query, description = "Ask each how busy it is.")),
+    responses((status = OK, body = Vec<NodeSummary>))
+)]
+pub(super) async fn nodes(State(cluster): State<ClusterApi>, Query(wanted): Query<Wanted>) -> Json<Vec<NodeSummary>> {
+    Json(cluster.nodes(wanted.load).await)
+}
+
+/// Has a node hand its work over, and leave.
+#[utoipa::path(
+    post,
+    path = "/v1/nodes/{name}/drain",
+    params(("name" = String, Path)),
+    responses((status = OK, body = NodeSummary))
+)]
+pub(super) async fn drain(
+    State(cluster): State<ClusterApi>,
+    Path(name): Path<String>,
+) -> Result<Json<NodeSummary>, Refused> {
+    let unknown =
+        || Refused::new(StatusCode::NOT_FOUND, format!("there is no node {name}; `firstlight nodes` lists them"));
+    Ok(Json(cluster.drain(&name).await?.ok_or_else(unknown)?))
+}
+
+/// This node's metrics, for Prometheus.
+#[utoipa::path(
+    get, path = "/metrics", responses((status = OK, body = String, content_type = "application/openmetrics-text"))
+)]
+pub(super) async fn report_metrics(
+    State(cluster): State<ClusterApi>,
+    State(ingest): State<IngestBudget>,
+) -> impl IntoResponse {
+    let text = cluster.metrics(ingest.held_bytes());
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}

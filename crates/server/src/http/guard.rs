@@ -1,0 +1,100 @@
+//! What every request passes before its handler: is the token good, does its role allow this, and is there room?
+//!
+//! Invariant: a route that [`needed_role`] does not name is for administrators only. So one that is forgotten is closed.
+
+use std::sync::Arc;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use firstlight_model::access::Role;
+use futures::StreamExt;
+
+use super::result::ARROW_STREAM;
+use crate::admission::Quotas;
+use crate::admission::connections::Connection;
+use crate::auth::Tokens;
+use crate::refusal::Refused;
+
+/// The least role that may use a route, or `None` if any token may. Handlers check what depends on the body or the job.
+pub(super) fn needed_role(method: &Method, route: &str) -> Option<Role> {
+    match (method.as_str(), route) {
+        ("GET", "/v1/me" | "/v1/nodes" | "/v1/openapi.json" | "/metrics") => None,
+        ("POST", "/v1/streams/{name}/records") => Some(Role::Ingest),
+        (
+            "GET",
+            "/v1/jobs"
+            | "/v1/jobs/{job}"
+            | "/v1/jobs/{job}/events"
+            | "/v1/jobs/{job}/result"
+            | "/v1/tables"
+            | "/v1/streams"
+            | "/v1/streams/{name}",
+        )
+        | ("POST", "/v1/jobs" | "/v1/explain")
+        | ("DELETE", "/v1/jobs/{job}") => Some(Role::Analyst),
+        ("GET", "/v1/jobs/{job}/log") => Some(Role::Programmer),
+        _ => Some(Role::Administrator),
+    }
+}
+
+pub(super) async fn admit(
+    State(tokens): State<Arc<Tokens>>,
+    State(quotas): State<Arc<Quotas>>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Refused> {
+    let caller = match bearer_token(&request) {
+        Some(token) => tokens.authenticate(token).await?,
+        None => None,
+    };
+    let Some(caller) = caller else { return Ok(unauthorized()) };
+    if let Some(connection) = request.extensions().get::<Arc<Connection>>() {
+        connection.recognise(&quotas, &caller.user)?;
+    }
+    if let Some(route) = request.extensions().get::<MatchedPath>()
+        && let Some(role) = needed_role(request.method(), route.as_str())
+    {
+        caller.require(role, &format!("{} {}", request.method(), route.as_str()))?;
+    }
+    let place = quotas.enter(&caller.user)?;
+    request.extensions_mut().insert(caller.clone());
+    let response = next.run(request).await;
+    let is_arrow = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == ARROW_STREAM);
+    Ok(response.map(|body| match body.size_hint().exact() {
+        Some(_) => body,
+        None => until(body, is_arrow, async move {
+            let _place = place;
+            caller.revoked().await;
+        }),
+    }))
+}
+
+/// Cuts a streamed body short once its token is `revoked`. The client sees that it broke off, asks again, and is told why.
+///
+/// An Arrow stream that merely ends looks whole to its readers, so that one `must_abort` the connection.
+fn until(body: Body, must_abort: bool, revoked: impl Future<Output = ()> + Send + 'static) -> Body {
+    let unsent = (body.into_data_stream(), Box::pin(revoked));
+    Body::from_stream(futures::stream::try_unfold(unsent, move |(mut pieces, mut revoked)| async move {
+        let piece = tokio::select! {
+            biased;
+            () = &mut revoked => if must_abort { Some(Err(axum::Error::new("the token was revoked"))) } else { None },
+            piece = pieces.next() => piece,
+        };
+        Ok::<_, axum::Error>(piece.transpose()?.map(|piece| (piece, (pieces, revoked))))
+    }))
+}
+
+fn bearer_token(request: &Request) -> Option<&[u8]> {
+    let (scheme, token) = request.headers().get(header::AUTHORIZATION)?.as_bytes().split_at_checked("Bearer ".len())?;
+    scheme.eq_ignore_ascii_case(b"Bearer ").then_some(token)
+}
+
+fn unauthorized() -> Response {
+    let advice = "the token is missing, wrong or revoked; set FIRSTLIGHT_TOKEN to one from `firstlight token create`, \
+                  or to the one in the cluster's cluster.json";
+    let challenge = [(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))];
+    (challenge, Refused::new(StatusCode::UNAUTHORIZED, advice)).into_response()
+}

@@ -1,0 +1,200 @@
+//! Requests about jobs.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use bytes::Bytes;
+use firstlight_model::access::Role;
+use firstlight_model::api::{Event, Explanation, JobSummary, Submission, Submitted};
+use firstlight_model::progress::Progress;
+use firstlight_node::api::{Delivery, JobHandle, JobsApi};
+use futures::StreamExt;
+use serde::Deserialize;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::json_lines;
+use super::openapi::Rows;
+use crate::admission::Quotas;
+use crate::auth::Caller;
+use crate::refusal::{Refused, parse};
+
+/// While there is no event, a space is sent this often. JSON ignores it, and a client can tell that the node is not frozen.
+const KEEPALIVE: Duration = Duration::from_millis(500);
+
+const QUERY_BYTES_MAX: usize = 2 << 20;
+
+/// A program may bring its files.
+const PROGRAM_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Parameters {
+    follow: bool,
+    after: u64,
+    omit_large: bool,
+}
+
+/// Starts a job: a query, or a program.
+#[utoipa::path(
+    post,
+    path = "/v1/jobs",
+    request_body = Submission,
+    params(
+        ("follow" = Option<bool>, Query, description = "Reply with its events, one a line, instead of its id."),
+        ("omit_large" = Option<bool>, Query, description = "As for a job's events."),
+        ("Idempotency-Key" = Option<String>, Header, description = "The same again, at any node, adds nothing. With another body: 409.")
+    ),
+    responses((status = OK, content((Submitted = "application/json"), (Event<Rows> = "application/x-ndjson"))))
+)]
+pub(super) async fn submit(
+    State(jobs): State<JobsApi>,
+    State(quotas): State<Arc<Quotas>>,
+    Extension(caller): Extension<Caller>,
+    Query(parameters): Query<Parameters>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Refused> {
+    let key = headers.get("idempotency-key").map(|key| key.as_bytes());
+    let bytes_max = if caller.role.includes(Role::Programmer) { PROGRAM_BYTES_MAX } else { QUERY_BYTES_MAX };
+    let (body, _room) = quotas.read(&caller.user, body, bytes_max).await?;
+    let submission: Submission = parse(&body)?;
+    if submission.program.is_some() {
+        caller.require(Role::Programmer, "running a program")?;
+    }
+    // If the client hangs up, this future is dropped, and that stops the planning.
+    let accepted = quotas.submit(&jobs, &caller.user, key, submission, &CancellationToken::new()).await?;
+    let job = accepted.job().clone();
+    if !parameters.follow {
+        return Ok(Json(Submitted { job: job.id().to_string() }).into_response());
+    }
+    let events = match accepted.follow_from_start() {
+        Some(events) => events,
+        None => job.follow_after(0).await?,
+    };
+    Ok(event_stream(events, parameters.omit_large))
+}
+
+/// A job's events, one a line, until it ends.
+#[utoipa::path(
+    get,
+    path = "/v1/jobs/{job}/events",
+    params(
+        ("job" = String, Path),
+        ("after" = Option<u64>, Query, description = "The last `seq` that was seen."),
+        ("omit_large" = Option<bool>, Query, description = "Leave out a large `final`'s rows, to get them as Arrow.")
+    ),
+    responses((status = OK, body = Event<Rows>, content_type = "application/x-ndjson"))
+)]
+pub(super) async fn events(
+    State(jobs): State<JobsApi>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+    Query(parameters): Query<Parameters>,
+) -> Result<Response, Refused> {
+    let job = find_to_read(&jobs, &caller, &id).await?;
+    // A reader that resumes by name may have left off in the windows of an earlier job.
+    let before = job.plan().continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
+    if id != job.id().to_string() && (1..before).contains(&parameters.after) {
+        let why = format!(
+            "windows {} to {before} of {id} were published by earlier jobs of that name. Follow those by their ids, \
+             which `firstlight jobs` lists, or resume after {before}",
+            parameters.after + 1
+        );
+        return Err(Refused::new(StatusCode::CONFLICT, why));
+    }
+    Ok(event_stream(job.follow_after(parameters.after.saturating_sub(before)).await?, parameters.omit_large))
+}
+
+/// What a job's programs have written to standard error.
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/log", params(("job" = String, Path)), responses((status = OK, body = String))
+)]
+pub(super) async fn log(State(jobs): State<JobsApi>, Path(id): Path<String>) -> Result<Response, Refused> {
+    let entries = find(&jobs, &id).await?.log().await?;
+    Ok(([(header::CONTENT_TYPE, "text/plain; charset=utf-8")], Body::from_stream(entries)).into_response())
+}
+
+/// Stops a job at its last estimate.
+#[utoipa::path(
+    delete, path = "/v1/jobs/{job}", params(("job" = String, Path)), responses((status = OK, body = Submitted))
+)]
+pub(super) async fn cancel(
+    State(jobs): State<JobsApi>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Result<Json<Submitted>, Refused> {
+    let job = find(&jobs, &id).await?;
+    caller.require_owner(&job.plan().user)?;
+    job.cancel().await?;
+    Ok(Json(Submitted { job: id }))
+}
+
+/// How a query would run.
+#[utoipa::path(post, path = "/v1/explain", request_body = Submission, responses((status = OK, body = Explanation)))]
+pub(super) async fn explain(
+    State(jobs): State<JobsApi>,
+    State(quotas): State<Arc<Quotas>>,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Json<Explanation>, Refused> {
+    let (body, _room) = quotas.read(&caller.user, body, QUERY_BYTES_MAX).await?;
+    Ok(Json(Explanation { text: jobs.explain(&caller.user, parse(&body)?).await? }))
+}
+
+/// Every job, the oldest first.
+#[utoipa::path(get, path = "/v1/jobs", operation_id = "list_jobs", responses((status = OK, body = Vec<JobSummary>)))]
+pub(super) async fn list(State(jobs): State<JobsApi>) -> Result<Json<Vec<JobSummary>>, Refused> {
+    Ok(Json(jobs.list().await?))
+}
+
+/// How far a job has got, and where it runs.
+#[utoipa::path(get, path = "/v1/jobs/{job}", params(("job" = String, Path)), responses((status = OK, body = Progress)))]
+pub(super) async fn progress(
+    State(jobs): State<JobsApi>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Result<Json<Progress>, Refused> {
+    let job = find(&jobs, &id).await?;
+    if job.plan().work.is_user_code() {
+        // A program's error may quote files that are in no table.
+        caller.require(Role::Programmer, "looking into a program")?;
+    }
+    Ok(Json(job.progress().await?))
+}
+
+async fn find(jobs: &JobsApi, id: &str) -> Result<JobHandle, Refused> {
+    let unknown = || {
+        Refused::new(
+            StatusCode::NOT_FOUND,
+            format!("there is no job {id}, or it has been collected; `firstlight jobs` lists them"),
+        )
+    };
+    jobs.find(id).await?.ok_or_else(unknown)
+}
+
+/// A job whose answers `caller` may see.
+pub(super) async fn find_to_read(jobs: &JobsApi, caller: &Caller, id: &str) -> Result<JobHandle, Refused> {
+    let job = find(jobs, id).await?;
+    if job.plan().work.is_user_code() {
+        // It may have read files that are in no table.
+        caller.require(Role::Programmer, "following a program")?;
+    }
+    Ok(job)
+}
+
+fn event_stream(events: mpsc::Receiver<Delivery>, omit_large: bool) -> Response {
+    let lines = json_lines::write(events, omit_large);
+    let lines = futures::stream::unfold(lines, async |mut lines| {
+        let line = timeout(KEEPALIVE, lines.next()).await.unwrap_or(Some(Bytes::from_static(b" ")))?;
+        Some((Ok::<_, Infallible>(line), lines))
+    });
+    ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
+}

@@ -1,0 +1,91 @@
+//! The HTTP API, as `docs/api.md` lists it. `guard` says which role may use each route.
+
+mod cluster;
+mod connection;
+mod guard;
+mod jobs;
+mod json_lines;
+mod openapi;
+mod result;
+mod streams;
+mod tables;
+mod tokens;
+mod web_page;
+
+use std::sync::Arc;
+
+use axum::extract::FromRef;
+use axum::http::StatusCode;
+use axum::{Extension, Router, middleware};
+use firstlight_node::api::{CatalogApi, ClusterApi, JobsApi, NodeApi, StreamsApi};
+use tower_http::timeout::RequestBodyDeadlineLayer;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+pub(crate) use self::connection::serve;
+use self::streams::IngestBudget;
+use crate::admission::{BODY_DEADLINE, Quotas};
+use crate::auth::Tokens;
+use crate::refusal::Refused;
+
+/// Declares the router's state, from which each handler extracts just the fields that it uses, by their types.
+macro_rules! router_state {
+    ($($field:ident: $type:ty),*) => {
+        #[derive(Clone)]
+        struct RouterState { $($field: $type),* }
+
+        $(impl FromRef<RouterState> for $type {
+            fn from_ref(state: &RouterState) -> $type {
+                state.$field.clone()
+            }
+        })*
+    };
+}
+
+router_state! {
+    jobs: JobsApi,
+    catalog: CatalogApi,
+    streams: StreamsApi,
+    cluster: ClusterApi,
+    tokens: Arc<Tokens>,
+    quotas: Arc<Quotas>,
+    ingest_budget: IngestBudget
+}
+
+/// Every route. Batches of records that are being ingested may hold `ingest_bytes` of memory between them.
+pub(crate) fn routes(api: &NodeApi, tokens: Arc<Tokens>, quotas: Arc<Quotas>, ingest_bytes: u64) -> Router {
+    let NodeApi { jobs, catalog, streams, cluster, .. } = api.clone();
+    let ingest_budget = IngestBudget::new(ingest_bytes);
+    let state = RouterState { jobs, catalog, streams, cluster, tokens, quotas, ingest_budget };
+    let (guarded, guarded_described) = OpenApiRouter::new()
+        .routes(routes!(jobs::submit, jobs::list))
+        .routes(routes!(jobs::cancel, jobs::progress))
+        .routes(routes!(jobs::events))
+        .routes(routes!(result::as_arrow))
+        .routes(routes!(jobs::log))
+        .routes(routes!(jobs::explain))
+        .routes(routes!(tables::list_tables))
+        .routes(routes!(tables::add_table))
+        .routes(routes!(streams::list))
+        .routes(routes!(streams::create, streams::show, streams::remove))
+        .routes(routes!(streams::ingest))
+        .routes(routes!(cluster::nodes))
+        .routes(routes!(cluster::drain))
+        .routes(routes!(tokens::holder))
+        .routes(routes!(tokens::create, tokens::list))
+        .routes(routes!(tokens::revoke))
+        .routes(routes!(cluster::report_metrics))
+        .routes(routes!(openapi::describe))
+        .split_for_parts();
+    let (open, open_described) =
+        OpenApiRouter::new().routes(routes!(cluster::health)).routes(routes!(cluster::readiness)).split_for_parts();
+    guarded
+        .layer(Extension(Arc::new(openapi::complete(guarded_described, open_described))))
+        .fallback(async || Refused::new(StatusCode::NOT_FOUND, "there is no such path; docs/api.md lists them"))
+        .layer(middleware::from_fn_with_state(state.clone(), guard::admit))
+        .merge(open)
+        .merge(web_page::routes())
+        .layer(middleware::from_fn(web_page::allow_other_origins))
+        .layer(RequestBodyDeadlineLayer::new(BODY_DEADLINE))
+        .with_state(state)
+}

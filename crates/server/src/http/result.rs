@@ -1,0 +1,132 @@
+//! An ended job's rows, as an Arrow stream.
+//!
+//! Invariant: a reply that does not hold every row breaks off, and does not end as HTTP ends a body. Arrow's readers take
+//! a stream that stops between two batches for a whole one, so they could not tell by themselves.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Schema, SchemaRef};
+use arrow::error::ArrowError;
+use arrow::ipc::writer::StreamWriter;
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use firstlight_compute::answer::conform;
+use firstlight_model::Failure;
+use firstlight_model::api::Event;
+use firstlight_node::api::{Delivery, JobHandle, JobOutcome, JobsApi, MoreRows};
+use futures::{StreamExt, stream};
+
+use super::jobs::find_to_read;
+use crate::auth::Caller;
+use crate::refusal::Refused;
+
+pub(super) const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
+
+/// An ended job's rows, as an Arrow IPC stream. Its schema's metadata has `exact`, `coverage` and `row_count`.
+#[utoipa::path(
+    get,
+    path = "/v1/jobs/{job}/result",
+    operation_id = "result",
+    params(("job" = String, Path)),
+    responses((status = OK, content_type = "application/vnd.apache.arrow.stream"))
+)]
+pub(super) async fn as_arrow(
+    State(jobs): State<JobsApi>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Result<Response, Refused> {
+    let job = find_to_read(&jobs, &caller, &id).await?;
+    if !accepts_arrow(&headers) {
+        let advice = format!("a result is served as {ARROW_STREAM}; /v1/jobs/{id}/events has it as JSON");
+        return Err(Refused::new(StatusCode::NOT_ACCEPTABLE, advice));
+    }
+    let Delivery { event, more_rows } = stored_result(&job).await?;
+    let (answer, is_exact) = match event.decode()? {
+        Event::Final(answer) => (answer, true),
+        Event::Stopped(answer) => (answer, false),
+        _ => return Err(Failure::Permanent(format!("the stored result of job {id} is not an answer")).into()),
+    };
+    if let Some(output) = &answer.output {
+        return Err(Refused::new(
+            StatusCode::CONFLICT,
+            format!("job {id} wrote its rows to {output}; read them there"),
+        ));
+    }
+
+    let own_rows = answer.rows.decode()?;
+    // An event that holds no rows of its own may not say what the columns are.
+    let schema = if own_rows.num_columns() > 0 { own_rows.schema() } else { job.schema().await? };
+    let metadata = HashMap::from([
+        ("exact".to_owned(), is_exact.to_string()),
+        ("coverage".to_owned(), answer.coverage.to_string()),
+        ("row_count".to_owned(), answer.row_count.to_string()),
+    ]);
+    let mut encoder = Encoder::new(Arc::new(Schema::new_with_metadata(schema.fields().clone(), metadata)))?;
+    let first = encoder.write(&own_rows)?;
+    let pieces = stream::iter([Ok(first)]).chain(stream::try_unfold(Some((encoder, more_rows)), next_piece));
+    Ok(([(header::CONTENT_TYPE, ARROW_STREAM)], Body::from_stream(pieces)).into_response())
+}
+
+fn accepts_arrow(headers: &HeaderMap) -> bool {
+    let accepted = headers.get_all(header::ACCEPT).iter().filter_map(|value| value.to_str().ok());
+    let mut ranges = accepted.flat_map(|list| list.split(',')).filter_map(|range| range.split(';').next()).peekable();
+    ranges.peek().is_none() || ranges.any(|range| [ARROW_STREAM, "application/*", "*/*"].contains(&range.trim()))
+}
+
+async fn stored_result(job: &JobHandle) -> Result<Delivery, Refused> {
+    let id = job.id();
+    let why_not = match job.outcome().await? {
+        JobOutcome::Continuous => format!("job {id} is continuous; query its table, windows_{id}"),
+        JobOutcome::Running => format!("job {id} is still running; follow /v1/jobs/{id}/events until it ends"),
+        JobOutcome::Failed(why) => format!("job {id} failed: {why}"),
+        JobOutcome::Answered(result) => return Ok(result),
+    };
+    Err(Refused::new(StatusCode::CONFLICT, why_not))
+}
+
+/// What is left to send, until the stream's end has been.
+type Unsent = Option<(Encoder, Option<MoreRows>)>;
+
+async fn next_piece(unsent: Unsent) -> Result<Option<(Bytes, Unsent)>, Failure> {
+    let Some((mut encoder, mut more_rows)) = unsent else { return Ok(None) };
+    if let Some(more) = &mut more_rows
+        && let Some(rows) = more.next().await?
+    {
+        return Ok(Some((encoder.write(&rows.decode()?)?, Some((encoder, more_rows)))));
+    }
+    Ok(Some((encoder.finish()?, None)))
+}
+
+/// Writes one stream, and hands over its bytes as they are made.
+struct Encoder {
+    schema: SchemaRef,
+    writer: StreamWriter<Vec<u8>>,
+}
+
+impl Encoder {
+    fn new(schema: SchemaRef) -> Result<Encoder, Failure> {
+        Ok(Encoder { writer: StreamWriter::try_new(Vec::new(), &schema).map_err(unwritable)?, schema })
+    }
+
+    fn write(&mut self, batch: &RecordBatch) -> Result<Bytes, Failure> {
+        if batch.num_rows() > 0 {
+            conform(batch.columns(), &self.schema).and_then(|batch| self.writer.write(&batch)).map_err(unwritable)?;
+        }
+        Ok(std::mem::take(self.writer.get_mut()).into())
+    }
+
+    fn finish(self) -> Result<Bytes, Failure> {
+        self.writer.into_inner().map(Bytes::from).map_err(unwritable)
+    }
+}
+
+fn unwritable(error: ArrowError) -> Failure {
+    Failure::Permanent(format!("cannot write the result as Arrow: {error}; read it from the job's events"))
+}

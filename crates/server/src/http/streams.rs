@@ -1,0 +1,148 @@
+//! The requests about streams.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
+use firstlight_model::stream::{Ingested, StreamDefinition, StreamStatus};
+use firstlight_node::api::{Appended, StreamsApi};
+use serde::Deserialize;
+
+use crate::admission::bodies::{BodyBudget, Limits, Unread};
+use crate::auth::Caller;
+use crate::refusal::{Refused, parse};
+
+/// The largest body of a batch of records.
+const BATCH_BYTES_MAX: usize = 16 << 20;
+
+const BATCH_LIMITS: Limits = Limits {
+    bytes_max: BATCH_BYTES_MAX,
+    free_bytes: 0,
+    // Even a small batch may hold a thread while it is appended.
+    charge_bytes_min: 256 << 10,
+    deadline: Duration::from_secs(30),
+};
+
+/// The memory for batches of records that are being ingested.
+#[derive(Clone)]
+pub(super) struct IngestBudget(Arc<BodyBudget>);
+
+impl IngestBudget {
+    /// However small the node, the largest batch must fit, or it would be told to try again for ever.
+    pub(super) fn new(capacity_bytes: u64) -> IngestBudget {
+        IngestBudget(Arc::new(BodyBudget::new((capacity_bytes as usize).max(BATCH_BYTES_MAX))))
+    }
+
+    pub(super) fn held_bytes(&self) -> usize {
+        self.0.held_bytes()
+    }
+}
+
+/// Creates a stream, unless the same one exists.
+#[utoipa::path(
+    put,
+    path = "/v1/streams/{name}",
+    operation_id = "create_stream",
+    request_body = StreamDefinition,
+    params(("name" = String, Path)),
+    responses((status = OK, body = StreamStatus))
+)]
+pub(super) async fn create(
+    State(streams): State<StreamsApi>,
+    Path(name): Path<String>,
+    body: Bytes,
+) -> Result<Json<StreamStatus>, Refused> {
+    Ok(Json(streams.create(&name, parse(&body)?).await?))
+}
+
+/// Every stream.
+#[utoipa::path(
+    get, path = "/v1/streams", operation_id = "list_streams", responses((status = OK, body = Vec<StreamStatus>))
+)]
+pub(super) async fn list(State(streams): State<StreamsApi>) -> Result<Json<Vec<StreamStatus>>, Refused> {
+    Ok(Json(streams.list().await?))
+}
+
+/// A stream's counts, watermarks, lag and warnings.
+#[utoipa::path(
+    get,
+    path = "/v1/streams/{name}",
+    operation_id = "show_stream",
+    params(("name" = String, Path)),
+    responses((status = OK, body = StreamStatus))
+)]
+pub(super) async fn show(
+    State(streams): State<StreamsApi>,
+    Path(name): Path<String>,
+) -> Result<Json<StreamStatus>, Refused> {
+    Ok(Json(streams.status(&name).await?.ok_or_else(|| unknown(&name))?))
+}
+
+#[derive(Deserialize)]
+pub(super) struct Which {
+    id: Option<String>,
+}
+
+/// Drops a stream.
+#[utoipa::path(
+    delete,
+    path = "/v1/streams/{name}",
+    operation_id = "drop_stream",
+    params(
+        ("name" = String, Path),
+        ("id" = Option<String>, Query, description = "Only the stream with this id. It is then safe to repeat.")
+    ),
+    responses((status = NO_CONTENT))
+)]
+pub(super) async fn remove(
+    State(streams): State<StreamsApi>,
+    Path(name): Path<String>,
+    Query(Which { id }): Query<Which>,
+) -> Result<StatusCode, Refused> {
+    let existed = streams.drop_stream(&name, id.as_deref()).await?;
+    if existed || id.is_some() { Ok(StatusCode::NO_CONTENT) } else { Err(unknown(&name)) }
+}
+
+/// Appends records, one JSON object a line. It replies once they are durable.
+#[utoipa::path(
+    post,
+    path = "/v1/streams/{name}/records",
+    request_body(content = Object, content_type = "application/x-ndjson"),
+    params(("name" = String, Path), 
+        ("Idempotency-Key" = Option<String>, Header, description = "The same again, at any node, adds nothing. With another body: 409.")
+    ),
+    responses((status = OK, body = Ingested))
+)]
+pub(super) async fn ingest(
+    State(streams): State<StreamsApi>,
+    State(IngestBudget(budget)): State<IngestBudget>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Ingested>, Refused> {
+    let read = budget.read(&caller.user, body, BATCH_LIMITS).await;
+    if matches!(read, Err(Unread::NoRoom)) {
+        streams.count_overload();
+    }
+    let (lines, room) = read?;
+    let key = headers.get("Idempotency-Key").filter(|key| !key.is_empty()).map(|key| key.as_bytes().to_vec());
+    match streams.append(&name, key, lines, room).await? {
+        Appended::Accepted(reply) => Ok(Json(reply)),
+        Appended::NoSuchStream => Err(unknown(&name)),
+        Appended::KeyReused => Err(Refused::new(
+            StatusCode::CONFLICT,
+            "that Idempotency-Key was used for another batch, so this one does not count; send it with a new key",
+        )),
+    }
+}
+
+fn unknown(name: &str) -> Refused {
+    Refused::new(
+        StatusCode::NOT_FOUND,
+        format!("there is no stream {name}; `firstlight stream list` shows those there are"),
+    )
+}

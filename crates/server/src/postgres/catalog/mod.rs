@@ -1,0 +1,144 @@
+//! `pg_catalog` and `information_schema`: what tools ask before they ask about data.
+//!
+//! Invariant: such a query sees only the list of tables and its own session.
+//!
+//! It is no job. DataFusion runs it whole, over a few [tables] made for it, once it has been [rewritten](rewrite).
+
+mod rewrite;
+mod tables;
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, AsArray, StringArray};
+use arrow::compute::concat_batches;
+use arrow::datatypes::{DataType, Int64Type};
+use arrow::record_batch::RecordBatch;
+use datafusion::catalog::MemorySchemaProvider;
+use datafusion::common::DataFusionError;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SessionStateBuilder, SessionStateDefaults};
+use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
+use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
+use datafusion::sql::parser;
+use firstlight_model::api::TableSummary;
+use firstlight_sql as sql;
+use firstlight_storage::tables::sql_type_name;
+use sqlparser::ast;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::tokenizer::Token;
+
+use crate::postgres::error::{Error, Result, code};
+use crate::postgres::rows::Rows;
+use crate::postgres::statement::is_word;
+use crate::postgres::types::{Field, Type};
+
+/// The memory limit does not see inside a function, so there is none that makes much of little, as `repeat` does.
+const FUNCTIONS: &str = "abs array_element array_has array_length btrim character_length coalesce concat ends_with \
+    left lower ltrim make_array now nullif regexp_like right rtrim split_part starts_with string_to_array strpos \
+    substr upper";
+
+const MEMORY_BYTES_MAX: usize = 64 << 20;
+const TIME_MAX: Duration = Duration::from_secs(10);
+const ROWS_MAX: usize = 200_000;
+
+/// All that a query of the catalog can see.
+pub(crate) struct World {
+    /// The cluster's tables.
+    pub(crate) tables: Vec<TableSummary>,
+    /// Whose token the session has.
+    pub user: String,
+    /// The session's number.
+    pub(crate) session: i32,
+    /// Its settings.
+    pub(crate) settings: BTreeMap<String, String>,
+}
+
+/// Whether a statement names one of the catalog's tables or functions.
+pub(crate) fn is_asked(tokens: &[&Token]) -> bool {
+    tokens.iter().enumerate().any(|(place, token)| {
+        let Token::Word(word) = token else { return false };
+        let (name, next) = (word.value.to_lowercase(), tokens.get(place + 1));
+        let is_qualified = place >= 2 && is_word(tokens[place - 2], "pg_catalog");
+        match next {
+            Some(Token::Period) if name == "information_schema" => true,
+            Some(Token::LParen) => name.starts_with("pg_") || rewrite::is_function(&name),
+            _ if name.starts_with("pg_") => is_qualified || tables::is_known(&name),
+            _ => word.quote_style.is_none() && rewrite::BARE_FUNCTIONS.contains(&&*name),
+        }
+    })
+}
+
+/// The columns and rows of a query's answer. It blocks.
+pub(crate) fn answer(sql: &str, world: &World) -> Result<(Vec<Field>, Rows)> {
+    let mut statement = ast::Statement::Query(sql::parse(&PostgreSqlDialect {}, sql)?);
+    let wanted = rewrite::rewrite(&mut statement, world)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
+    let runtime = runtime.map_err(|error| Error::new(code::INTERNAL_ERROR, error.to_string()))?;
+    let outcome = runtime.block_on(async { tokio::time::timeout(TIME_MAX, run(statement, &wanted, world)).await });
+    let outcome = outcome.map_err(|_| Error::new(code::QUERY_CANCELED, "this query of the catalog takes too long"))?;
+    let (fields, rows) = outcome.map_err(|error| {
+        let message = format!("{}; docs/postgres.md says what the catalog has", error.find_root().message());
+        Error::from_words(message, code::FEATURE_NOT_SUPPORTED)
+    })?;
+    if rows.num_rows() > ROWS_MAX {
+        return Err(Error::new(code::CONFIGURATION_LIMIT_EXCEEDED, "this query of the catalog has too many rows"));
+    }
+    Ok((fields, rows.into()))
+}
+
+async fn run(
+    statement: ast::Statement,
+    wanted: &rewrite::Wanted,
+    world: &World,
+) -> Result<(Vec<Field>, RecordBatch), DataFusionError> {
+    let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
+    let limits = RuntimeEnvBuilder::new().with_memory_limit(MEMORY_BYTES_MAX, 1.0).with_disk_manager_builder(no_disk);
+    let mut config = SessionConfig::new().with_target_partitions(1);
+    config.options_mut().sql_parser.map_string_types_to_utf8view = false;
+    let mut functions = SessionStateDefaults::default_scalar_functions();
+    functions.retain(|function| FUNCTIONS.split_whitespace().any(|name| name == function.name()));
+    let state = SessionStateBuilder::new().with_config(config).with_runtime_env(limits.build_arc()?);
+    let state = state.with_default_features().with_scalar_functions(functions).with_table_functions(HashMap::new());
+    let context = SessionContext::new_with_state(state.with_relation_planners(vec![sql::type_limiter()]).build());
+    if let Some(catalog) = context.catalog("datafusion") {
+        catalog.register_schema("information_schema", Arc::new(MemorySchemaProvider::new()))?;
+    }
+    for (name, columns) in wanted {
+        context.register_batch(name.as_str(), tables::build(name, columns, world)?)?;
+    }
+    let two_integers = vec![DataType::Int64, DataType::Int64];
+    context.register_udf(create_udf(
+        "format_type",
+        two_integers,
+        DataType::Utf8,
+        Volatility::Immutable,
+        Arc::new(format_type),
+    ));
+
+    let plan = context.state().statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
+    SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(&plan)?;
+    sql::check_inlining(&plan)?;
+    let frame = context.execute_logical_plan(plan).await?.limit(0, Some(ROWS_MAX + 1))?;
+    let fields = frame.schema().fields().iter().map(|field| Field {
+        // Names that repeat were padded, to be distinct.
+        name: field.name().trim_end().to_owned(),
+        of: Type::of(&sql_type_name(field.data_type())),
+    });
+    let fields = fields.collect();
+    let planned = frame.schema().inner().clone();
+    let batches = frame.collect().await?;
+    Ok((fields, concat_batches(&batches.first().map_or(planned, RecordBatch::schema), &batches)?))
+}
+
+fn format_type(arguments: &[ColumnarValue]) -> Result<ColumnarValue, DataFusionError> {
+    let arguments = ColumnarValue::values_to_arrays(arguments)?;
+    let [oids, modifiers] = [0, 1].map(|place| arguments[place].as_primitive::<Int64Type>());
+    let names = oids.iter().zip(modifiers).map(|(oid, modifier)| {
+        let plain = Type::with_oid(oid?.try_into().ok()?)?;
+        Some(Type { modifier: modifier.map_or(plain.modifier, |it| it as i32), ..plain }.long_name())
+    });
+    Ok(ColumnarValue::Array(Arc::new(names.collect::<StringArray>()) as ArrayRef))
+}

@@ -1,0 +1,115 @@
+//! The statements that are about the session, which drivers send by themselves. None of them starts a job.
+
+use sqlparser::tokenizer::Token;
+
+use super::error::{Error, Result, code};
+
+/// A statement about the session. Names are in lower case, unless they were quoted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Command {
+    Begin,
+    Commit,
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    /// With no value, it is `RESET`.
+    Set {
+        name: String,
+        value: Option<String>,
+        is_local: bool,
+    },
+    ResetAll,
+    DiscardAll,
+    /// With no name, it is of all.
+    Show(Option<String>),
+    /// With no name, it is of all.
+    Deallocate(Option<String>),
+    /// With no name, it is of all.
+    Close(Option<String>),
+    /// So many of a cursor's rows, or with no number all.
+    Fetch(String, Option<u64>),
+    /// One that changes nothing where nothing can be written. It has the tag of its reply.
+    Idle(&'static str),
+}
+
+impl Command {
+    /// `None` if the words are not a command.
+    pub(crate) fn parse(tokens: &[&Token]) -> Result<Option<Command>> {
+        // Every command is short, and a query may be long.
+        let words: Vec<String> = tokens.iter().take(64).map(|token| word_of(token)).collect();
+        let words: Vec<&str> = words.iter().map(String::as_str).collect();
+        let one_or_all = |name: &str| (name != "all").then(|| name.to_owned());
+        Ok(Some(match words[..] {
+            ["begin", ..] | ["start", "transaction", ..] => Command::Begin,
+            ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => Command::Commit,
+            ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => Command::Rollback,
+            ["rollback", .., "to", name] | ["rollback", .., "to", "savepoint", name] => {
+                Command::RollbackTo(name.into())
+            }
+            ["savepoint", name] => Command::Savepoint(name.to_owned()),
+            ["release", .., name] => Command::Release(name.to_owned()),
+            ["set", "transaction", "snapshot", ..] => {
+                return Err(Error::new(code::FEATURE_NOT_SUPPORTED, "snapshots are not supported"));
+            }
+            ["set", "transaction" | "constraints", ..] | ["set", "session", "characteristics", ..] => {
+                Command::Idle("SET")
+            }
+            ["set", "local", ref rest @ ..] => set(rest, true)?,
+            ["set", "session", ref rest @ ..] | ["set", ref rest @ ..] => set(rest, false)?,
+            ["reset", "all"] => Command::ResetAll,
+            ["reset", ref name @ ..] => Command::Set { name: name_of(name), value: None, is_local: false },
+            ["show", ref name @ ..] => Command::Show(one_or_all(&name_of(name))),
+            ["discard", "all"] => Command::DiscardAll,
+            ["discard", _] => Command::Idle("DISCARD"),
+            ["deallocate", .., name] => Command::Deallocate(one_or_all(name)),
+            ["close", name] => Command::Close(one_or_all(name)),
+            ["fetch", ref how @ .., name] => Command::Fetch(name.to_owned(), rows_to_fetch(how)?),
+            ["unlisten", _] => Command::Idle("UNLISTEN"),
+            _ => return Ok(None),
+        }))
+    }
+}
+
+pub(crate) fn word_of(token: &Token) -> String {
+    match token {
+        Token::Word(word) if word.quote_style.is_none() => word.value.to_lowercase(),
+        Token::Word(word) => word.value.clone(),
+        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text.clone(),
+        _ => token.to_string(),
+    }
+}
+
+fn name_of(words: &[&str]) -> String {
+    match words {
+        ["transaction", "isolation", "level"] => "transaction_isolation".to_owned(),
+        ["time", "zone"] => "timezone".to_owned(),
+        ["session", "authorization"] => "session_authorization".to_owned(),
+        _ => words.concat().to_lowercase(),
+    }
+}
+
+fn rows_to_fetch(how: &[&str]) -> Result<Option<u64>> {
+    match how.iter().filter(|word| !["forward", "next", "from", "in"].contains(word)).collect::<Vec<_>>()[..] {
+        [] => Ok(Some(1)),
+        [&"all"] => Ok(None),
+        [count] if let Ok(count @ 1..) = count.parse() => Ok(Some(count)),
+        _ => Err(Error::new(code::FEATURE_NOT_SUPPORTED, "a cursor can only go forward")),
+    }
+}
+
+fn set(words: &[&str], is_local: bool) -> Result<Command> {
+    let (name, value) = match words {
+        ["time", "zone", "local"] => ("timezone".to_owned(), &["default"][..]),
+        ["time", "zone", value @ ..] => ("timezone".to_owned(), value),
+        ["names", value @ ..] => ("client_encoding".to_owned(), value),
+        ["schema", value @ ..] => ("search_path".to_owned(), value),
+        _ => match words.iter().position(|word| ["=", "to"].contains(word)) {
+            Some(sign) => (name_of(&words[..sign]), &words[sign + 1..]),
+            None => return Err(Error::new(code::SYNTAX_ERROR, "Syntax error: write SET name = 'value'")),
+        },
+    };
+    let value =
+        (value != ["default"]).then(|| value.iter().map(|&word| if word == "," { ", " } else { word }).collect());
+    Ok(Command::Set { name, value, is_local })
+}

@@ -1,0 +1,182 @@
+//! Parameters' values, as the SQL that stands in their place.
+//!
+//! Invariant: whatever a client sends ends up inside one [`quoted`] string, so it can never be read as SQL. A plan is
+//! stored as its text, and every node derives the same job from that alone.
+
+use bytes::Buf;
+use chrono::{NaiveDate, NaiveDateTime, TimeDelta};
+
+use super::error::{Error, Result, code};
+use super::types::{Format, Scalar, Type};
+use super::values::{EPOCH, Interval, NUMERIC_NEGATIVE, clock};
+
+const DECIMAL_DIGITS_MAX: usize = 76;
+
+/// The expression for a value, or for NULL.
+pub(crate) fn literal(value: Option<&[u8]>, of: Type, format: Format) -> Result<String> {
+    let Some(bytes) = value else { return Ok(null(of)) };
+    let written = match (format, of.is_array) {
+        (Format::Text, false) => str::from_utf8(bytes).ok().and_then(|text| scalar(text, of)),
+        (Format::Binary, false) => text_of_binary(bytes, of.entry.scalar).and_then(|text| scalar(&text, of)),
+        (Format::Text, true) => items_of_text(bytes).and_then(|items| list(items, of.item())),
+        (Format::Binary, true) => items_of_binary(bytes, of.entry.scalar).and_then(|items| list(items, of.item())),
+    };
+    written.ok_or_else(|| {
+        let shown = String::from_utf8_lossy(&bytes[..bytes.len().min(100)]);
+        Error::new(code::INVALID_TEXT_REPRESENTATION, format!("{shown:?} is not a valid {}", of.long_name()))
+    })
+}
+
+/// Our SQL has no other escape than the doubled quote.
+pub(crate) fn quoted(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+fn our_type(of: Type) -> &'static str {
+    match of.entry.scalar {
+        // Drivers pick the narrowest type for each value, and the query's own integers are this wide.
+        Scalar::Int2 | Scalar::Int4 => "BIGINT",
+        _ => of.entry.ours[0],
+    }
+}
+
+fn null(of: Type) -> String {
+    format!("CAST(NULL AS {}{})", our_type(of), if of.is_array { "[]" } else { "" })
+}
+
+fn scalar(text: &str, of: Type) -> Option<String> {
+    let word = text.trim();
+    let text = match of.entry.scalar {
+        // Bare, since some functions take only a plain string, such as the name of a unit.
+        Scalar::Text | Scalar::Json | Scalar::Uuid => return Some(quoted(text)),
+        Scalar::Bytea => return Some(format!("decode({}, 'hex')", quoted(word.strip_prefix("\\x")?))),
+        Scalar::Numeric => return decimal(word),
+        Scalar::Int2 | Scalar::Int4 | Scalar::Int8 => word.parse::<i64>().ok()?.to_string(),
+        // These types ignore an offset, and JDBC sends one.
+        Scalar::Date => NaiveDate::parse_and_remainder(word, "%Y-%m-%d").ok().filter(is_common_era)?.0.to_string(),
+        Scalar::Timestamp => {
+            let spaced = word.replacen('T', " ", 1);
+            let moment = NaiveDateTime::parse_and_remainder(&spaced, "%Y-%m-%d %H:%M:%S%.f").ok().filter(is_common_era);
+            moment.map_or_else(|| word.to_owned(), |(moment, _)| moment.to_string())
+        }
+        Scalar::Interval => Interval::parse(word).map_or_else(
+            || word.to_owned(),
+            |Interval { months, days, micros }| format!("{months} months {days} days {micros} microseconds"),
+        ),
+        _ => word.to_owned(),
+    };
+    Some(format!("CAST({} AS {})", quoted(&text), our_type(of)))
+}
+
+fn is_common_era<T>((_, rest): &(T, &str)) -> bool {
+    !rest.contains("BC")
+}
+
+/// A decimal of just the size that holds it.
+fn decimal(text: &str) -> Option<String> {
+    let lowered = text.to_lowercase();
+    let (digits, power) = lowered.split_once('e').unwrap_or((&lowered, "0"));
+    let (digits, power) = (digits.trim_start_matches(['+', '-']), i64::from(power.parse::<i16>().ok()?));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let (whole, scale) = ((whole.len() as i64 + power).max(1), (fraction.len() as i64 - power).max(0));
+    let is_finite = digits.ends_with(|last: char| last.is_ascii_digit() || last == '.');
+    text.parse::<f64>().ok()?;
+    match is_finite {
+        true if (whole + scale) as usize > DECIMAL_DIGITS_MAX => None,
+        true => Some(format!("CAST({} AS DECIMAL({},{scale}))", quoted(text), whole + scale)),
+        false => Some(format!("CAST({} AS DOUBLE)", quoted(text))),
+    }
+}
+
+fn list(items: Vec<Option<String>>, item: Type) -> Option<String> {
+    let items = items.iter().map(|text| text.as_ref().map_or_else(|| Some(null(item)), |text| scalar(text, item)));
+    match items.collect::<Option<Vec<_>>>()?.join(", ") {
+        none if none.is_empty() => Some(format!("CAST([] AS {}[])", our_type(item))),
+        some => Some(format!("[{some}]")),
+    }
+}
+
+/// Reads `{a,"b c",NULL}`.
+fn items_of_text(bytes: &[u8]) -> Option<Vec<Option<String>>> {
+    let inside = str::from_utf8(bytes).ok()?.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
+    let (mut items, mut letters) = (Vec::new(), inside.chars().peekable());
+    while letters.peek().is_some() {
+        let (mut item, mut is_open, mut was_quoted) = (String::new(), false, false);
+        while let Some(letter) = letters.next() {
+            match letter {
+                '\\' => item.push(letters.next()?),
+                '"' => (is_open, was_quoted) = (!is_open, true),
+                _ if is_open => item.push(letter),
+                ',' => break,
+                '{' | '}' => return None,
+                _ if letter.is_whitespace() && (was_quoted || item.is_empty()) => {}
+                _ => item.push(letter),
+            }
+        }
+        let bare = || Some(item.trim_end().to_owned()).filter(|item| !item.eq_ignore_ascii_case("NULL"));
+        items.push(if was_quoted { Some(item) } else { bare() });
+    }
+    Some(items)
+}
+
+fn items_of_binary(mut bytes: &[u8], scalar: Scalar) -> Option<Vec<Option<String>>> {
+    let (dimensions, _flags_and_type) = (bytes.try_get_i32().ok()?, bytes.try_get_u64().ok()?);
+    let (count, _first_index) = match dimensions {
+        0 => (0, 0),
+        1 => (bytes.try_get_u32().ok()?, bytes.try_get_i32().ok()?),
+        _ => return None,
+    };
+    let next = |_| match usize::try_from(bytes.try_get_i32().ok()?) {
+        Ok(length) => text_of_binary(bytes.split_off(..length)?, scalar).map(Some),
+        Err(_) => Some(None),
+    };
+    (0..count).map(next).collect()
+}
+
+fn text_of_binary(mut bytes: &[u8], scalar: Scalar) -> Option<String> {
+    let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    let text = match scalar {
+        Scalar::Text | Scalar::Json => return String::from_utf8(bytes.to_vec()).ok(),
+        Scalar::Bytea => return Some(format!("\\x{}", hex(bytes))),
+        Scalar::Uuid => [4, 2, 2, 2, 6].map(|length| bytes.split_off(..length).map(hex).unwrap_or_default()).join("-"),
+        Scalar::Bool => (bytes.try_get_u8().ok()? != 0).to_string(),
+        Scalar::Int2 => bytes.try_get_i16().ok()?.to_string(),
+        Scalar::Int4 => bytes.try_get_i32().ok()?.to_string(),
+        Scalar::Int8 => bytes.try_get_i64().ok()?.to_string(),
+        Scalar::Float4 => format!("{:e}", bytes.try_get_f32().ok()?),
+        Scalar::Float8 => format!("{:e}", bytes.try_get_f64().ok()?),
+        Scalar::Numeric => text_of_numeric(&mut bytes)?,
+        Scalar::Date => EPOCH.date().checked_add_signed(TimeDelta::days(bytes.try_get_i32().ok()?.into()))?.to_string(),
+        Scalar::Time => clock(bytes.try_get_i64().ok()?),
+        Scalar::Timestamp | Scalar::Timestamptz => {
+            EPOCH.checked_add_signed(TimeDelta::microseconds(bytes.try_get_i64().ok()?))?.to_string()
+        }
+        Scalar::Interval => {
+            let (micros, days, months) =
+                (bytes.try_get_i64().ok()?, bytes.try_get_i32().ok()?, bytes.try_get_i32().ok()?);
+            Interval { months, days, micros }.to_string()
+        }
+    };
+    bytes.is_empty().then_some(text)
+}
+
+fn text_of_numeric(bytes: &mut &[u8]) -> Option<String> {
+    let mut next = || bytes.try_get_u16().ok();
+    let (count, first_power, sign, scale) = (next()?, i32::from(next()? as i16), next()?, usize::from(next()?));
+    let digits = (0..count).map(|_| next().filter(|&digit| digit < 10_000)).collect::<Option<Vec<_>>>()?;
+    let sign = match sign {
+        0 => "",
+        NUMERIC_NEGATIVE => "-",
+        0xd000 => return Some("Infinity".to_owned()),
+        0xf000 => return Some("-Infinity".to_owned()),
+        _ => return Some("NaN".to_owned()),
+    };
+    let at = |power: i32| {
+        let digit = usize::try_from(first_power - power).ok().and_then(|place| digits.get(place));
+        format!("{:04}", digit.unwrap_or(&0))
+    };
+    let whole: String = (0..=first_power).rev().map(at).collect();
+    let fraction: String = (1..=scale.div_ceil(4) as i32).map(|place| at(-place)).collect();
+    let point = if scale > 0 { "." } else { "" };
+    Some(format!("{sign}{:0>1}{point}{}", whole.trim_start_matches('0'), &fraction[..scale]))
+}

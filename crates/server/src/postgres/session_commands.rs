@@ -1,0 +1,85 @@
+//! Carries out the statements that are about the session.
+
+use super::command::Command;
+use super::error::{Error, Result, code};
+use super::session::Session;
+use super::settings::Standing;
+use super::statement::Kind;
+use super::types::{Field, Type};
+use super::values::Value;
+
+pub(super) fn fields_of(command: &Command) -> Vec<Field> {
+    let names = match command {
+        Command::Show(Some(name)) => vec![name.as_str()],
+        Command::Show(None) => vec!["name", "setting"],
+        _ => Vec::new(),
+    };
+    names.into_iter().map(|name| Field { name: name.to_owned(), of: Type::TEXT }).collect()
+}
+
+impl Session<'_> {
+    /// A transaction that has failed can only be ended.
+    pub(super) fn check_standing(&self, kind: &Kind) -> Result<()> {
+        match (self.settings.standing(), kind) {
+            (_, Kind::Empty | Kind::Command(Command::Commit | Command::Rollback | Command::RollbackTo(_)))
+            | (Standing::Idle | Standing::Open, _) => Ok(()),
+            (Standing::Failed, _) => Err(Error::new(
+                code::IN_FAILED_SQL_TRANSACTION,
+                "current transaction is aborted, commands ignored until end of transaction block",
+            )),
+        }
+    }
+
+    /// Returns the tag of its reply, and its rows.
+    pub(super) fn obey(&mut self, command: &Command) -> Result<(&'static str, Vec<Vec<Value>>)> {
+        let (settings, mut rows) = (&mut self.settings, Vec::new());
+        let tag = match command {
+            Command::Idle(tag) => tag,
+            Command::Fetch(..) => unreachable!("a portal fetches from its cursor itself"),
+            Command::Begin => {
+                settings.begin();
+                "BEGIN"
+            }
+            Command::Commit | Command::Rollback => {
+                self.portals.clear();
+                if settings.end(*command == Command::Commit) { "COMMIT" } else { "ROLLBACK" }
+            }
+            Command::Savepoint(name) => settings.save(name).map(|()| "SAVEPOINT")?,
+            Command::Release(name) => settings.release(name).map(|()| "RELEASE")?,
+            Command::RollbackTo(name) => settings.roll_back_to(name).map(|()| "ROLLBACK")?,
+            Command::Set { name, value, is_local } => {
+                if let Some(warning) = settings.set(name, value.as_deref(), *is_local)? {
+                    self.wire.report("WARNING", warning);
+                }
+                if value.is_some() { "SET" } else { "RESET" }
+            }
+            Command::ResetAll => {
+                settings.reset_all();
+                "RESET"
+            }
+            Command::DiscardAll => {
+                settings.reset_all();
+                self.statements.clear();
+                self.portals.clear();
+                "DISCARD ALL"
+            }
+            Command::Show(Some(name)) => {
+                rows.push(vec![settings.get(name)?.into()]);
+                "SHOW"
+            }
+            Command::Show(None) => {
+                rows.extend(settings.all().into_iter().map(|(name, value)| vec![name.into(), value.into()]));
+                "SHOW"
+            }
+            Command::Deallocate(name) => {
+                self.statements.retain(|held, _| name.as_ref().is_some_and(|name| held != name));
+                if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }
+            }
+            Command::Close(name) => {
+                self.portals.retain(|held, _| name.as_ref().is_some_and(|name| held != name));
+                "CLOSE CURSOR"
+            }
+        };
+        Ok((tag, rows))
+    }
+}

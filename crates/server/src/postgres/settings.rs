@@ -1,0 +1,231 @@
+//! A session's settings, and its transaction, which with nothing to write matters only to them.
+//!
+//! Invariant: a setting lasts exactly as long as it would in PostgreSQL. An `until_error` that outlived its `SET LOCAL`
+//! would give estimates to the next user of a pooled connection.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firstlight_model::Fraction;
+
+use super::error::{Error, Result, code};
+use super::supported_settings;
+
+const UNTIL_ERROR: &str = "firstlight.until_error";
+const STATEMENT_TIMEOUT: &str = "statement_timeout";
+
+/// What clients are told when they connect. These never change.
+const REPORTED: [(&str, &str); 11] = [
+    ("server_version", "16.0"),
+    ("server_encoding", "UTF8"),
+    ("client_encoding", "UTF8"),
+    ("DateStyle", "ISO, MDY"),
+    ("IntervalStyle", "postgres"),
+    ("TimeZone", "UTC"),
+    ("integer_datetimes", "on"),
+    ("standard_conforming_strings", "on"),
+    ("is_superuser", "off"),
+    ("in_hot_standby", "off"),
+    ("default_transaction_read_only", "off"),
+];
+
+const DEFAULTS: [(&str, &str); 11] = [
+    (UNTIL_ERROR, "off"),
+    (STATEMENT_TIMEOUT, "0"),
+    ("application_name", ""),
+    ("default_transaction_isolation", "read committed"),
+    ("extra_float_digits", "1"),
+    ("max_identifier_length", "63"),
+    ("max_index_keys", "32"),
+    ("search_path", "public"),
+    ("server_version_num", "160000"),
+    ("transaction_isolation", "read committed"),
+    ("transaction_read_only", "off"),
+];
+
+const SETTINGS_BYTES_MAX: usize = 16 << 10;
+const SAVEPOINTS_MAX: usize = 64;
+
+/// Where a session is in its transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// In none.
+    Idle,
+    /// In one.
+    Open,
+    /// In one that has had an error, and must be rolled back.
+    Failed,
+}
+
+/// The settings of one session.
+#[derive(Clone)]
+pub(crate) struct Settings {
+    /// What `RESET` goes back to.
+    initial: BTreeMap<String, String>,
+    now: Values,
+    /// How they were at `BEGIN`, and then at each savepoint.
+    marks: Vec<(String, Values)>,
+    has_failed: bool,
+}
+
+#[derive(Clone, Default)]
+struct Values {
+    session: BTreeMap<String, String>,
+    local: BTreeMap<String, String>,
+}
+
+impl Settings {
+    /// With what a client asked for as it connected, directly or in `options`.
+    pub(crate) fn new(asked: &BTreeMap<String, String>) -> Result<Settings> {
+        let initial = DEFAULTS.iter().chain(&REPORTED).map(|(name, value)| (name.to_lowercase(), (*value).to_owned()));
+        let mut settings =
+            Settings { initial: initial.collect(), now: Values::default(), marks: Vec::new(), has_failed: false };
+        let options = asked.get("options").into_iter().flat_map(|options| options.split_whitespace());
+        let options = options.filter_map(|it| it.trim_start_matches("-c").trim_start_matches("--").split_once('='));
+        // Only the last value of each counts, so that `options` can overrule the time zone that JDBC always sends.
+        let asked = asked.iter().map(|(name, value)| (&**name, &**value)).chain(options);
+        let asked: BTreeMap<_, _> = asked.map(|(name, value)| (name.to_lowercase().replace('-', "_"), value)).collect();
+        for (name, value) in asked {
+            if !["user", "database", "options"].contains(&&*name) {
+                settings.set(&name, Some(value), false)?;
+            }
+        }
+        settings.initial.append(&mut settings.now.session);
+        Ok(settings)
+    }
+
+    /// What a client is told when it connects.
+    pub(crate) fn reported(&self) -> impl Iterator<Item = (&str, &str)> {
+        REPORTED.into_iter().chain(self.get("application_name").map(|name| ("application_name", name)))
+    }
+
+    /// The value of a setting, by its name in lower case.
+    pub(crate) fn get(&self, name: &str) -> Result<&str> {
+        let value = [&self.now.local, &self.now.session, &self.initial].into_iter().find_map(|layer| layer.get(name));
+        let unknown = || Error::new(code::UNDEFINED_OBJECT, format!("there is no setting {name}; SHOW ALL lists them"));
+        value.map(String::as_str).ok_or_else(unknown)
+    }
+
+    /// Every setting.
+    pub(crate) fn all(&self) -> BTreeMap<String, String> {
+        [&self.initial, &self.now.session, &self.now.local].into_iter().flat_map(Clone::clone).collect()
+    }
+
+    /// Sets one, or resets it. Returns a warning if `SET LOCAL` has no transaction to last for.
+    pub(crate) fn set(&mut self, name: &str, asked: Option<&str>, is_local: bool) -> Result<Option<Error>> {
+        let value = asked.or(self.initial.get(name).map(String::as_str)).unwrap_or_default().to_owned();
+        let invalid = |why| Error::new(code::INVALID_PARAMETER_VALUE, format!("cannot set {name}: {why}"));
+        match name {
+            UNTIL_ERROR => drop(share(&value).map_err(invalid)?),
+            STATEMENT_TIMEOUT => drop(duration(&value).map_err(invalid)?),
+            _ if name.starts_with("firstlight.") => return Err(invalid(format!("there is only {UNTIL_ERROR}"))),
+            _ => asked.map_or(Ok(()), |value| supported_settings::check(name, value))?,
+        }
+        if REPORTED.iter().any(|(fixed, _)| fixed.eq_ignore_ascii_case(name)) {
+            return Ok(None);
+        }
+        let held: usize = self.all().iter().map(|(name, value)| name.len() + value.len()).sum();
+        if held + name.len() + value.len() > SETTINGS_BYTES_MAX {
+            return Err(Error::new(
+                code::CONFIGURATION_LIMIT_EXCEEDED,
+                "this session has too many settings; RESET ALL",
+            ));
+        }
+        match (is_local, self.standing()) {
+            (true, Standing::Idle) => return Ok(Some(Error::new(code::WARNING, "SET LOCAL needs a transaction"))),
+            (true, _) => self.now.local.insert(name.to_owned(), value),
+            (false, _) => {
+                self.now.local.remove(name);
+                self.now.session.insert(name.to_owned(), value)
+            }
+        };
+        Ok(None)
+    }
+
+    /// `RESET ALL`.
+    pub(crate) fn reset_all(&mut self) {
+        self.now = Values::default();
+    }
+
+    /// How tight an estimate must be to serve as the answer, if one may.
+    pub(crate) fn until_error(&self) -> Option<Fraction> {
+        share(self.get(UNTIL_ERROR).ok()?).ok()?
+    }
+
+    /// How long a statement may take, if there is a limit.
+    pub(crate) fn statement_timeout(&self) -> Option<Duration> {
+        duration(self.get(STATEMENT_TIMEOUT).ok()?).ok().filter(|limit| !limit.is_zero())
+    }
+
+    /// Where the session is in its transaction.
+    pub(crate) fn standing(&self) -> Standing {
+        match (self.marks.is_empty(), self.has_failed) {
+            (true, _) => Standing::Idle,
+            (false, false) => Standing::Open,
+            (false, true) => Standing::Failed,
+        }
+    }
+
+    /// Notes that a statement has failed.
+    pub(crate) fn fail(&mut self) {
+        self.has_failed = !self.marks.is_empty();
+    }
+
+    /// Opens a transaction, unless one is open.
+    pub(crate) fn begin(&mut self) {
+        if self.marks.is_empty() {
+            self.marks.push((String::new(), self.now.clone()));
+        }
+    }
+
+    /// Ends the transaction. Says whether it was committed, which one that has failed cannot be.
+    pub(crate) fn end(&mut self, commit: bool) -> bool {
+        let is_committed = !std::mem::take(&mut self.has_failed) && commit;
+        if let Some((_, before)) = self.marks.drain(..).next().filter(|_| !is_committed) {
+            self.now = before;
+        }
+        self.now.local.clear();
+        is_committed
+    }
+
+    /// `SAVEPOINT`.
+    pub(crate) fn save(&mut self, name: &str) -> Result<()> {
+        if self.marks.is_empty() {
+            return Err(Error::new(code::INVALID_SAVEPOINT_SPECIFICATION, "a savepoint needs a transaction"));
+        }
+        // Some drivers make one before each statement, and release none.
+        if self.marks.len() > SAVEPOINTS_MAX {
+            self.marks.remove(1);
+        }
+        self.marks.push((name.to_owned(), self.now.clone()));
+        Ok(())
+    }
+
+    /// `RELEASE`.
+    pub(crate) fn release(&mut self, name: &str) -> Result<()> {
+        self.marks.truncate(self.place_of(name)?);
+        Ok(())
+    }
+
+    /// `ROLLBACK TO`.
+    pub(crate) fn roll_back_to(&mut self, name: &str) -> Result<()> {
+        let place = self.place_of(name)?;
+        self.marks.truncate(place + 1);
+        (self.now, self.has_failed) = (self.marks[place].1.clone(), false);
+        Ok(())
+    }
+
+    fn place_of(&self, name: &str) -> Result<usize> {
+        let place = self.marks.iter().rposition(|(mark, _)| mark == name).filter(|&place| place > 0);
+        place.ok_or_else(|| Error::new(code::INVALID_SAVEPOINT_SPECIFICATION, format!("there is no savepoint {name}")))
+    }
+}
+
+fn share(text: &str) -> Result<Option<Fraction>, String> {
+    if ["", "0", "off"].contains(&text) { Ok(None) } else { text.parse().map(Some) }
+}
+
+/// A bare number is of milliseconds.
+fn duration(text: &str) -> Result<Duration, String> {
+    text.parse().map(Duration::from_millis).or_else(|_| humantime::parse_duration(text)).map_err(|why| why.to_string())
+}

@@ -1,0 +1,80 @@
+//! Which settings a client may ask for, apart from the two that Firstlight acts on.
+//!
+//! Invariant: a setting is accepted only if the session then answers as PostgreSQL would with it. Either it already has
+//! that value, or it has no bearing on answers. Any other is refused, because a client that believes it has set a time
+//! zone would misread every day's total.
+
+use super::error::{Error, Result, code};
+
+/// These tune PostgreSQL's own planner, executor, log or locks. A trailing `_` makes a prefix.
+const NO_BEARING: [&str; 24] = [
+    "application_name",
+    "check_function_bodies",
+    "client_min_messages",
+    "cursor_tuple_fraction",
+    "default_transaction_",
+    "effective_cache_size",
+    "enable_",
+    "escape_string_warning",
+    "idle_in_transaction_session_timeout",
+    "idle_session_timeout",
+    "jit",
+    "jit_",
+    "lc_messages",
+    "lock_timeout",
+    "log_",
+    "max_parallel_workers_per_gather",
+    "plan_cache_mode",
+    "random_page_cost",
+    "row_security",
+    "synchronous_commit",
+    "tcp_",
+    "transaction_isolation",
+    "transaction_read_only",
+    "work_mem",
+];
+
+const UTC: [&str; 7] = ["utc", "uct", "universal", "zulu", "gmt", "greenwich", "z"];
+
+/// Refuses a setting that would be ignored though it changes answers. `name` is in lower case.
+pub(crate) fn check(name: &str, value: &str) -> Result<()> {
+    let lowered = value.to_lowercase();
+    let asked = lowered.trim();
+    let mut words = asked.split([',', ' ']).map(|word| word.trim_matches('"')).filter(|word| !word.is_empty());
+    let (is_met, fixed) = match name {
+        "timezone" => (is_utc(asked), "UTC"),
+        // With SQL_ASCII, PostgreSQL converts nothing either.
+        "client_encoding" => (["utf8", "unicode", "sqlascii"].contains(&&*asked.replace(['-', '_', '\''], "")), "UTF8"),
+        "datestyle" => (words.all(|word| ["iso", "mdy", "us"].contains(&word)), "ISO, MDY"),
+        "intervalstyle" => (asked == "postgres", "postgres"),
+        "bytea_output" => (asked == "hex", "hex"),
+        // Below 1, PostgreSQL rounds the floats that it sends.
+        "extra_float_digits" => (["1", "2", "3"].contains(&asked), "above 0"),
+        "search_path" => (words.any(|schema| schema == "public"), "public"),
+        "standard_conforming_strings" | "array_nulls" => (["on", "true", "yes", "1"].contains(&asked), "on"),
+        "transform_null_equals" => (["off", "false", "no", "0"].contains(&asked), "off"),
+        // As in PostgreSQL, an application may keep values of its own under names with a dot.
+        _ if name.contains('.') || has_no_bearing(name) => return Ok(()),
+        _ => return Err(Error::new(code::FEATURE_NOT_SUPPORTED, format!("the setting {name} is not supported"))),
+    };
+    if is_met {
+        return Ok(());
+    }
+    let advice = if name == "timezone" { ZONE_ADVICE } else { "" };
+    let why = format!("cannot set {name} to '{value}': in Firstlight it is always {fixed}{advice}");
+    Err(Error::new(code::FEATURE_NOT_SUPPORTED, why))
+}
+
+const ZONE_ADVICE: &str = ". Convert with AT TIME ZONE. If your driver sends its own zone, as JDBC does, connect with \
+    options=-cTimeZone=UTC";
+
+fn has_no_bearing(name: &str) -> bool {
+    NO_BEARING.iter().any(|&known| name == known || (known.ends_with('_') && name.starts_with(known)))
+}
+
+/// One of UTC's names, an offset of zero, or both, as in `Etc/GMT+0`.
+fn is_utc(zone: &str) -> bool {
+    let zone = zone.strip_prefix("etc/").unwrap_or(zone);
+    let name = zone.trim_end_matches(['+', '-', '0', ':']);
+    UTC.contains(&name) || (name.is_empty() && zone.contains('0'))
+}
