@@ -24,7 +24,8 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::cluster::wire::{Message, News, Request, decode, encode};
+use crate::cluster::wire::{Message, Request, decode, encode};
+use crate::jobs::event::News;
 
 /// Zeros are the least value of nearly any type, and the fuzzer finds the rest from there.
 fn fuzz_value<T: DeserializeOwned>(start: &[u8]) {

@@ -25,16 +25,13 @@
 
 pub mod api;
 mod cluster;
-mod collection;
 mod coordinator;
-mod draining;
 #[cfg(test)]
 mod fuzz;
 mod jobs;
 mod metrics;
 mod node;
-mod perimeter;
-mod router;
+mod operations;
 mod scheduler;
 mod settings;
 mod streams;

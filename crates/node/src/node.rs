@@ -1,5 +1,9 @@
 //! Starting and stopping a node, and what its parts share.
 
+mod drain;
+mod router;
+mod security;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,14 +24,15 @@ use firstlight_transport::Exchange;
 use tokio::net::{TcpListener, lookup_host};
 use tokio::sync::Semaphore;
 
+use crate::Settings;
 use crate::api::{CatalogApi, ClientListeners, ClusterApi, ComputeApi, JobsApi, NodeApi, StreamsApi, Tasks};
 use crate::cluster::access;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::lifecycle::Lifecycle;
-use crate::cluster::lineage::{self, Lineage};
+use crate::cluster::lineage::Lineage;
 use crate::cluster::membership::{self, Member, Membership};
-use crate::cluster::quarantine;
+use crate::cluster::quarantine::AlarmRecorder;
 use crate::cluster::records::Records;
 use crate::cluster::suspicion::Suspicion;
 use crate::cluster::versions::{self, BUILD};
@@ -35,13 +40,17 @@ use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover}
 use crate::jobs::hosting::Hosting;
 use crate::jobs::job::Jobs;
 use crate::jobs::loader::ProgramLoader;
+use crate::jobs::output::Outputs;
 use crate::metrics::Metrics;
+use crate::operations::follow::Followers;
+use crate::operations::garbage::GarbageCollector;
+use crate::operations::planning::Planner;
+use crate::operations::submit::{SubmitCounter, Submitter};
 use crate::scheduler::Pool;
 use crate::streams::continuous::ContinuousPlanner;
 use crate::streams::ingest::Ingest;
 use crate::streams::sequencing::Sequencing;
 use crate::worker::{Inflow, Workers};
-use crate::{Settings, collection, draining, perimeter, router};
 
 /// A running node.
 pub struct Node {
@@ -63,8 +72,6 @@ pub(crate) struct Context {
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
     pub(crate) ingest: Arc<Ingest>,
-    pub(crate) continuous: Arc<ContinuousPlanner>,
-    pub(crate) runner: Arc<CoordinatorRunner>,
     pub(crate) takeover: Arc<Takeover>,
     pub(crate) clock: MonotonicClock,
     pub(crate) records: Arc<Records>,
@@ -72,14 +79,12 @@ pub(crate) struct Context {
     pub(crate) pool: Pool,
     pub(crate) inflow: Arc<Inflow>,
     pub(crate) space: RunStore,
-    pub(crate) places: AllowedOutputs,
     pub(crate) loader: ProgramLoader,
     pub(crate) jobs: Arc<Jobs>,
     pub(crate) workers: Arc<Workers>,
     pub(crate) coordinators: Arc<CoordinatorRegistry>,
     pub(crate) metrics: Arc<Metrics>,
-    /// Each submit that is under way holds a clone, by which they are counted.
-    pub(crate) submitting: Arc<()>,
+    pub(crate) submitter: Arc<Submitter>,
     pub(crate) lifecycle: Lifecycle,
 }
 
@@ -99,13 +104,13 @@ impl Node {
         versions::check(&meta).await?;
         let lineage = Lineage::open(&meta, &store).await?;
         let store = lineage.store().clone();
-        perimeter::protect_secrets(&settings)?;
+        security::protect_secrets(&settings)?;
         let (http, client_address) = listen(&settings, settings.listen, "--listen").await?;
         let (postgres, postgres_address) = listen(&settings, settings.postgres_address(), "--postgres-listen").await?;
         let (peers, exchange_address) = listen(&settings, settings.exchange_listen, "--exchange-listen").await?;
         let exchange_address = resolve(&exchange_address, settings.exchange_listen).await?;
         let tls =
-            perimeter::tls(&settings, [settings.listen.ip(), settings.postgres_address().ip(), exchange_address.ip()])?;
+            security::tls(&settings, [settings.listen.ip(), settings.postgres_address().ip(), exchange_address.ip()])?;
         let limits = settings.limits();
         let space = RunStore::new(&settings.dir.join("spills"), limits)?;
         let places = AllowedOutputs::open(&settings.allow_output)?;
@@ -212,6 +217,38 @@ impl Node {
             lifecycle: lifecycle.clone(),
         });
 
+        let workers = Arc::new(Workers::default());
+        let outputs = Outputs::new(records.clone(), places);
+        let submits = SubmitCounter::default();
+        let is_busy = {
+            let (submits, coordinators, workers) = (submits.clone(), coordinators.clone(), workers.clone());
+            move || submits.count() > 1 || coordinators.count() + workers.count() > 0
+        };
+        let planner = Arc::new(Planner {
+            continuous: continuous.clone(),
+            catalog: catalog.clone(),
+            records: records.clone(),
+            membership: membership.clone(),
+            pool: pool.clone(),
+            hosting: loader.hosting.clone(),
+            outputs: outputs.clone(),
+            is_busy: Box::new(is_busy),
+        });
+        let submitter = Arc::new(Submitter {
+            planner,
+            continuous,
+            coordinators: coordinators.clone(),
+            runner,
+            records: records.clone(),
+            outputs,
+            jobs: jobs.clone(),
+            membership: membership.clone(),
+            exchange: exchange.clone(),
+            metrics: metrics.clone(),
+            draining: lifecycle.draining.clone(),
+            under_way: submits,
+        });
+
         let context = Arc::new(Context {
             id,
             name: settings.name.clone(),
@@ -220,8 +257,6 @@ impl Node {
             catalog,
             streams,
             ingest,
-            continuous,
-            runner,
             takeover,
             clock,
             records,
@@ -229,13 +264,12 @@ impl Node {
             pool,
             inflow: Arc::new(Inflow::new(limits.threads)),
             space,
-            places,
             loader,
             jobs,
-            workers: Arc::default(),
+            workers,
             coordinators,
             metrics,
-            submitting: Arc::default(),
+            submitter,
             lifecycle,
         });
         if settings.has_room_for_a_shuffle_thread() {
@@ -247,12 +281,24 @@ impl Node {
             stopping.cancel();
         });
         context.spawn(router::route(context.clone(), incoming));
-        context.spawn(lineage::keep_beating(context.clone(), lineage.clone()));
-        context.spawn(quarantine::record_alarms(context.clone(), budget));
+        context.spawn(lineage.clone().send_heartbeats(context.membership.clone()));
+        context.spawn(
+            AlarmRecorder { records: context.records.clone(), budget, node_name: settings.name.clone() }
+                .run(context.lifecycle.clone()),
+        );
         context.spawn(context.suspicion.clone().keep_watch(context.pool.clone()));
         context.spawn(context.takeover.clone().take_over_orphans());
         context.spawn(coordinator::collect_job_garbage(context.membership.clone(), context.records.clone()));
-        context.spawn(collection::collect_garbage(context.clone(), settings.retention));
+        context.spawn(
+            GarbageCollector {
+                records: context.records.clone(),
+                catalog: context.catalog.clone(),
+                membership: context.membership.clone(),
+                metrics: context.metrics.clone(),
+                retention: settings.retention,
+            }
+            .run(),
+        );
         let preloader = context.clone();
         context.spawn(async move { preloader.catalog.preload().await });
         context.spawn(sequencing.clone().run(stream_listings));
@@ -277,7 +323,23 @@ impl Node {
     pub fn api(&self) -> NodeApi {
         let context = &self.context;
         NodeApi {
-            jobs: JobsApi { context: context.clone() },
+            jobs: JobsApi {
+                planner: context.submitter.planner.clone(),
+                submitter: context.submitter.clone(),
+                followers: Followers {
+                    loader: context.loader.clone(),
+                    records: context.records.clone(),
+                    membership: context.membership.clone(),
+                    suspicion: context.suspicion.clone(),
+                    exchange: context.exchange.clone(),
+                    lifecycle: context.lifecycle.clone(),
+                },
+                jobs: context.jobs.clone(),
+                loader: context.loader.clone(),
+                records: context.records.clone(),
+                membership: context.membership.clone(),
+                exchange: context.exchange.clone(),
+            },
             catalog: CatalogApi(context.catalog.clone()),
             streams: StreamsApi {
                 streams: context.streams.clone(),
@@ -311,7 +373,7 @@ impl Node {
 
     /// Hands its part in every job to other nodes. Shut it down afterwards.
     pub async fn drain(&mut self) {
-        self.notice = draining::drain(&self.context).await;
+        self.notice = drain::drain(&self.context).await;
     }
 
     /// Stops at once, as a crash would, except that the others need not wait for its lease to run out.
@@ -332,11 +394,6 @@ impl Context {
         self.clock.now()
     }
 
-    /// Whether chores that one node does for all are this node's.
-    pub(crate) fn is_first_member(&self) -> bool {
-        self.membership.is_first_member()
-    }
-
     /// Runs `task` on the network runtime, until it ends or the node stops.
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.lifecycle.spawn(task);
@@ -354,7 +411,7 @@ fn open_stores(settings: &Settings) -> anyhow::Result<(MetaStore, SharedStore)> 
     };
     let meta = match settings.etcd.as_slice() {
         [] => MetaStore::embedded(embedded("metadata")?)?,
-        _ => perimeter::open_etcd(settings)?,
+        _ => security::open_etcd(settings)?,
     };
     let store = match &settings.store {
         Some(location) => SharedStore::open(location)?,
@@ -369,7 +426,7 @@ fn open_logs(settings: &Settings) -> anyhow::Result<Option<Logs>> {
         let dir = settings.cluster_dir.as_ref().filter(|_| settings.exchange_listen.ip().is_loopback());
         return Ok(dir.map(|dir| Logs::embedded(&dir.join("log"))));
     }
-    perimeter::open_kafka(settings).map(Some)
+    security::open_kafka(settings).map(Some)
 }
 
 /// A listener, and the `host:port` at which others reach it.

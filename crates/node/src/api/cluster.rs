@@ -42,7 +42,7 @@ impl ClusterApi {
     pub async fn nodes(&self, with_load: bool) -> Vec<NodeSummary> {
         let members = self.context.membership.members();
         let summaries = members.iter().map(async |member: &Member| {
-            let reply = if with_load { load::ask(&self.context, member.id, NO_JOB).await } else { None };
+            let reply = if with_load { load::ask(&self.context.exchange, member.id, NO_JOB).await } else { None };
             NodeSummary { load: reply.map(|(load, _)| load), ..member.summary() }
         });
         join_all(summaries.collect::<Vec<_>>()).await

@@ -9,19 +9,23 @@ use firstlight_model::api::{Column, JobSummary, Submission};
 use firstlight_model::progress::Progress;
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::Ending;
+use firstlight_transport::Exchange;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use super::progress;
+use crate::cluster::membership::Membership;
+use crate::cluster::records::Records;
 use crate::coordinator::Subscription;
 use crate::jobs::event::Delivery;
-use crate::jobs::follow::{Start, current_job_state, follow};
-use crate::jobs::hosting;
-use crate::jobs::job::{Job, summary};
-use crate::jobs::submit::{self, Accepted, SubmitError};
-use crate::node::Context;
+use crate::jobs::job::{Job, Jobs, summary};
+use crate::jobs::loader::ProgramLoader;
+use crate::jobs::{hosting, result};
+use crate::operations::follow::{Followers, Start};
+use crate::operations::planning::Planner;
+use crate::operations::submit::{Accepted, SubmitError, Submitter};
 use crate::streams::continuous;
 
 /// The length of a job's id in hexadecimal. Anything else is a continuous job's name, even if it is all digits.
@@ -30,13 +34,20 @@ const ID_DIGITS: usize = 16;
 /// The cluster's jobs.
 #[derive(Clone)]
 pub struct JobsApi {
-    pub(crate) context: Arc<Context>,
+    pub(crate) planner: Arc<Planner>,
+    pub(crate) submitter: Arc<Submitter>,
+    pub(crate) followers: Followers,
+    pub(crate) jobs: Arc<Jobs>,
+    pub(crate) loader: ProgramLoader,
+    pub(crate) records: Arc<Records>,
+    pub(crate) membership: Membership,
+    pub(crate) exchange: Exchange,
 }
 
 /// One job, running or ended.
 #[derive(Clone)]
 pub struct JobHandle {
-    context: Arc<Context>,
+    api: JobsApi,
     job: Arc<Job>,
 }
 
@@ -69,7 +80,7 @@ impl JobsApi {
         submission: Submission,
         abandoned: &CancellationToken,
     ) -> Result<AcceptedJob, SubmitError> {
-        let Accepted { job, news } = submit::submit(&self.context, user, key, submission, abandoned).await?;
+        let Accepted { job, news } = self.submitter.submit(user, key, submission, abandoned).await?;
         Ok(AcceptedJob { handle: self.handle(job), news })
     }
 
@@ -77,19 +88,19 @@ impl JobsApi {
     pub async fn find(&self, id_or_name: &str) -> Result<Option<JobHandle>, Failure> {
         let id = match id_or_name.parse::<JobId>() {
             Ok(id) if id_or_name.len() == ID_DIGITS => Some(id),
-            _ => continuous::job_named(&self.context.records, id_or_name).await?,
+            _ => continuous::job_named(&self.records, id_or_name).await?,
         };
         let Some(id) = id else { return Ok(None) };
-        let plan = self.context.records.plan(id).await?;
-        Ok(plan.map(|plan| self.handle(self.context.jobs.share(id, Arc::new(plan)))))
+        let plan = self.records.plan(id).await?;
+        Ok(plan.map(|plan| self.handle(self.jobs.share(id, Arc::new(plan)))))
     }
 
     /// Every job, the oldest first.
     pub async fn list(&self) -> Result<Vec<JobSummary>, Failure> {
-        let members = self.context.membership.members();
+        let members = self.membership.members();
         // In this order, a job that ends between the two reads is in both lists rather than in neither.
-        let current = self.context.records.current_jobs().await?;
-        let ended = self.context.records.ended_jobs().await?;
+        let current = self.records.current_jobs().await?;
+        let ended = self.records.ended_jobs().await?;
         let current = current.iter().filter(|(job, ..)| !ended.contains_key(job));
         let mut jobs: Vec<_> = current.map(|(job, plan, state)| summary(*job, plan, state, &members)).collect();
         jobs.extend(ended.into_values().map(|ended| ended.value.summary));
@@ -99,31 +110,31 @@ impl JobsApi {
 
     /// How many of a user's running jobs this node takes part in.
     pub fn running_for(&self, user: &str) -> usize {
-        self.context.jobs.running_for(user)
+        self.jobs.running_for(user)
     }
 
     /// How many jobs are running in the whole cluster, as far as this node has heard.
     pub fn running_count(&self) -> usize {
-        self.context.records.running_count()
+        self.records.running_count()
     }
 
     /// Describes how a query would run, without running it.
     pub async fn explain(&self, user: &str, submission: Submission) -> Result<String, Failure> {
-        submit::explain(&self.context, user, submission).await
+        self.planner.explain(user, submission).await
     }
 
     /// The columns of a query's answer, without running it. A continuous query is refused.
     pub async fn columns(&self, user: &str, sql: String) -> Result<Vec<Column>, Failure> {
-        submit::columns(&self.context, user, sql).await
+        self.planner.columns(user, sql).await
     }
 
     /// The SQL types that the planner infers for a query's parameters, by their names, such as `$1`.
     pub async fn parameter_types(&self, user: &str, sql: String) -> Result<HashMap<String, String>, Failure> {
-        submit::parameter_types(&self.context, user, sql).await
+        self.planner.parameter_types(user, sql).await
     }
 
     fn handle(&self, job: Arc<Job>) -> JobHandle {
-        JobHandle { context: self.context.clone(), job }
+        JobHandle { api: self.clone(), job }
     }
 }
 
@@ -136,8 +147,8 @@ impl AcceptedJob {
     /// The job's events from its very first, without a read of the metadata store. `None` if an earlier submit had
     /// already started the job; use [`JobHandle::follow_after`] then.
     pub fn follow_from_start(self) -> Option<mpsc::Receiver<Delivery>> {
-        let JobHandle { context, job } = self.handle;
-        self.news.map(|news| follow(context, job, Start::Birth(news)))
+        let JobHandle { api, job } = self.handle;
+        self.news.map(|news| api.followers.follow(job, Start::Birth(news)))
     }
 }
 
@@ -154,41 +165,42 @@ impl JobHandle {
 
     /// The columns of the job's answer.
     pub async fn schema(&self) -> Result<SchemaRef, Failure> {
-        self.job.schema(&self.context.loader).await
+        self.job.schema(&self.api.loader).await
     }
 
     /// The job's events after the estimate or window numbered `after`. If this node cannot go on following the job, the
     /// channel closes without a last event, and the client should try another node.
     pub async fn follow_after(&self, after: u64) -> Result<mpsc::Receiver<Delivery>, Failure> {
-        let job_state = current_job_state(&self.context, &self.job).await?;
-        Ok(follow(self.context.clone(), self.job.clone(), Start::After(after, Box::new(job_state))))
+        let job_state = self.api.followers.current_job_state(&self.job).await?;
+        Ok(self.api.followers.follow(self.job.clone(), Start::After(after, Box::new(job_state))))
     }
 
     /// Reads the job's stored result, if it has one.
     pub async fn outcome(&self) -> Result<JobOutcome, Failure> {
-        let job_state = current_job_state(&self.context, &self.job).await?;
+        let job_state = self.api.followers.current_job_state(&self.job).await?;
         Ok(match job_state.ending {
             _ if self.job.plan.continuous.is_some() => JobOutcome::Continuous,
             None => JobOutcome::Running,
             Some(Ending::Failed(why)) => JobOutcome::Failed(why),
             Some(Ending::Finished | Ending::Stopped) => {
-                JobOutcome::Answered(self.context.records.result(&self.job, job_state.epoch).await?)
+                JobOutcome::Answered(result::load(self.api.records.store(), &self.job, job_state.epoch).await?)
             }
         })
     }
 
     /// How far the job has got, and where it runs.
     pub async fn progress(&self) -> Result<Progress, Failure> {
-        progress::of(&self.context, &self.job).await
+        let job_state = self.api.followers.current_job_state(&self.job).await?;
+        Ok(progress::of(&self.job, &job_state, &self.api.membership.members(), &self.api.exchange).await)
     }
 
     /// What the job's programs have written to standard error.
     pub async fn log(&self) -> Result<BoxStream<'static, Result<Bytes, Failure>>, Failure> {
-        Ok(hosting::log(self.context.records.store().clone(), self.job.id).await?.boxed())
+        Ok(hosting::log(self.api.records.store().clone(), self.job.id).await?.boxed())
     }
 
     /// Stops the job at its last estimate, and returns once its end is stored. It is safe to repeat.
     pub async fn cancel(&self) -> Result<(), Failure> {
-        submit::cancel(&self.context, self.job.id).await
+        self.api.submitter.cancel(self.job.id).await
     }
 }

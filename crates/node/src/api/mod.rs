@@ -23,7 +23,7 @@ use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::quarantine::Statement;
 use crate::cluster::records::Records;
 pub use crate::jobs::event::{Delivery, EncodedEvent, MoreRows};
-pub use crate::jobs::submit::SubmitError;
+pub use crate::operations::submit::SubmitError;
 use crate::scheduler::{Pool, Priority};
 pub use crate::streams::ingest::Appended;
 

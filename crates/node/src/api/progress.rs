@@ -3,19 +3,17 @@
 use std::collections::BTreeSet;
 
 use firstlight_model::progress::{MapProgress, NodeProgress, Progress, ReducerProgress};
-use firstlight_model::{Failure, NodeId, Plan};
+use firstlight_model::{NodeId, Plan};
 use firstlight_protocol::{Ending, JobState, MapPurpose};
+use firstlight_transport::Exchange;
 use futures::future::join_all;
 
 use crate::cluster::load;
 use crate::cluster::membership::Members;
-use crate::jobs::follow::current_job_state;
 use crate::jobs::job::{Job, summary};
-use crate::node::Context;
 
-pub(super) async fn of(context: &Context, job: &Job) -> Result<Progress, Failure> {
-    let job_state = current_job_state(context, job).await?;
-    let members = context.membership.members();
+/// Asks each of a running job's nodes what it holds. One that does not reply is listed without that.
+pub(super) async fn of(job: &Job, job_state: &JobState, members: &Members, exchange: &Exchange) -> Progress {
     let holders = job_state
         .reduce_tasks
         .iter()
@@ -24,7 +22,7 @@ pub(super) async fn of(context: &Context, job: &Job) -> Result<Progress, Failure
     // A node whose tasks have ended or moved is still listed, for what it has shuffled.
     let nodes: BTreeSet<NodeId> = holders.chain(job_state.costs.keys().copied()).collect();
     let nodes = nodes.into_iter().map(async |node| {
-        let reply = if job_state.ending.is_none() { load::ask(context, node, job.id).await } else { None };
+        let reply = if job_state.ending.is_none() { load::ask(exchange, node, job.id).await } else { None };
         NodeProgress {
             node: members.name_of(node),
             chunks_left: job_state
@@ -42,17 +40,17 @@ pub(super) async fn of(context: &Context, job: &Job) -> Result<Progress, Failure
         .reduce_tasks
         .iter()
         .map(|reduce_task| ReducerProgress { node: members.name_of(reduce_task.node), moves: reduce_task.moves });
-    Ok(Progress {
-        summary: summary(job.id, &job.plan, &job_state, &members),
+    Progress {
+        summary: summary(job.id, &job.plan, job_state, members),
         error: if let Some(Ending::Failed(why)) = &job_state.ending { Some(why.clone()) } else { None },
         seq: job_state.commit.seq,
         usable: job_state.usable,
         takeovers: job_state.epoch.saturating_sub(1),
         stats: job_state.stats(),
-        maps: maps(&job.plan, &job_state, &members),
+        maps: maps(&job.plan, job_state, members),
         reducers: reducers.collect(),
         nodes,
-    })
+    }
 }
 
 /// How many chunks each map has, how many of them are committed, and which node is mapping the rest.

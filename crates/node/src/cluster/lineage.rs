@@ -11,7 +11,6 @@
 //! when it is restored from a backup, and it stays ahead for good. Such a store would hand out epochs a second time,
 //! and has forgotten windows and records that clients were told of, so no node may run on it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,8 +21,8 @@ use firstlight_storage::shared::SharedStore;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use crate::cluster::membership::Membership;
 use crate::cluster::wire::{decode, encode};
-use crate::node::Context;
 
 const CLUSTER_KEY: &str = "cluster";
 const WITNESSES: &str = "heartbeats";
@@ -68,6 +67,18 @@ impl Lineage {
         let _at_worst_the_last_beat_stands = timeout(HEARTBEAT_PERIOD, self.beat()).await;
     }
 
+    /// Records a heartbeat every period. Only the first member does, so the stores' load does not grow with the cluster.
+    pub(crate) async fn send_heartbeats(self, membership: Membership) {
+        loop {
+            if membership.is_first_member()
+                && let Err(failure) = self.beat().await
+            {
+                tracing::debug!(%failure, "cannot record a heartbeat; will try again");
+            }
+            sleep(HEARTBEAT_PERIOD).await;
+        }
+    }
+
     async fn beat(&self) -> Result<(), Failure> {
         let (witnesses, mut cluster, version) = self.check().await?;
         cluster.heartbeats += 1;
@@ -94,18 +105,6 @@ impl Lineage {
             ))),
             None => Ok((witnesses, cluster, version)),
         }
-    }
-}
-
-/// The first member beats for all, so the stores' load does not grow with the cluster.
-pub(crate) async fn keep_beating(context: Arc<Context>, lineage: Lineage) {
-    loop {
-        if context.is_first_member()
-            && let Err(failure) = lineage.beat().await
-        {
-            tracing::debug!(%failure, "cannot record a heartbeat; will try again");
-        }
-        sleep(HEARTBEAT_PERIOD).await;
     }
 }
 

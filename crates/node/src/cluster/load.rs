@@ -5,6 +5,7 @@ use std::time::Duration;
 use firstlight_compute::runs::{Purpose, Usage};
 use firstlight_model::progress::{Held, Load};
 use firstlight_model::{JobId, NodeId};
+use firstlight_transport::Exchange;
 use tokio::time::timeout;
 
 use crate::cluster::wire::{Request, decode, encode};
@@ -17,8 +18,8 @@ const PATIENCE: Duration = Duration::from_millis(700);
 pub(crate) const NO_JOB: JobId = JobId(0);
 
 /// A node's load, and what it holds for `job`.
-pub(crate) async fn ask(context: &Context, node: NodeId, job: JobId) -> Option<(Load, Held)> {
-    let mut call = context.exchange.call(node, job, encode(&Request::Load));
+pub(crate) async fn ask(exchange: &Exchange, node: NodeId, job: JobId) -> Option<(Load, Held)> {
+    let mut call = exchange.call(node, job, encode(&Request::Load));
     decode(&timeout(PATIENCE, call.recv()).await.ok()?.ok()??).ok()
 }
 

@@ -5,11 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use firstlight_model::stream::StreamId;
 use firstlight_model::{Failure, JobId, Label, NodeId, Partition, Plan};
-use firstlight_protocol::{Assignment, MapTaskId, Published, Pull, ReduceTask, Report, Slice};
+use firstlight_protocol::{Assignment, MapTaskId, Pull, ReduceTask, Report, Slice};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::jobs::event::EncodedEvent;
 
 /// A message about one job. It may be lost.
 #[derive(Serialize, Deserialize)]
@@ -34,7 +32,7 @@ pub(crate) enum Request {
     Kept { partition: Partition, wanted: Label },
     /// The reply is the label that was asked for, then its pages; or nothing, if they are not yet made.
     Pull(Pull),
-    /// The replies are the job's [`News`], from the latest estimate on.
+    /// The replies are the job's [`News`](crate::jobs::event::News), from the latest estimate on.
     Follow,
     /// The same, passed on from a coordinator that the caller cannot reach.
     FollowFor(NodeId),
@@ -51,23 +49,6 @@ pub(crate) enum Request {
 }
 
 pub(crate) const ACKNOWLEDGEMENT: Bytes = Bytes::from_static(b"held");
-
-/// What a coordinator tells the nodes that serve its clients.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum News {
-    Estimate {
-        seq: u64,
-        event: EncodedEvent,
-    },
-    /// All that a continuous job has published, and its early answer at cut `seq`.
-    Windows {
-        published: Published,
-        seq: u64,
-        provisional: Option<EncodedEvent>,
-    },
-    Status(EncodedEvent),
-    Ending(EncodedEvent),
-}
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("plain data always serialises").into()

@@ -19,8 +19,8 @@ use super::registry::{Claim, CoordinatorInput};
 use super::runner::{CoordinatorRunner, Elsewhere, FileCheck, Made, StoredJobState};
 use super::window_driver::{Reaped, WindowDriver};
 use crate::cluster::records::{Halt, Stored};
-use crate::cluster::wire::{Message, News, encode};
-use crate::jobs::event::EncodedEvent;
+use crate::cluster::wire::{Message, encode};
+use crate::jobs::event::{EncodedEvent, News};
 use crate::jobs::job::Job;
 
 /// A poll takes time in proportion to the cluster, and so does the number of reports. So after one that came to nothing,

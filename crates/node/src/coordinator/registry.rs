@@ -12,7 +12,8 @@ use firstlight_transport::Call;
 use parking_lot::Mutex;
 use tokio::sync::{broadcast, mpsc};
 
-use crate::cluster::wire::{ACKNOWLEDGEMENT, News, encode};
+use crate::cluster::wire::{ACKNOWLEDGEMENT, encode};
+use crate::jobs::event::News;
 
 /// Room for a few reports from each of a thousand nodes. What does not fit is lost, and is said again.
 const INPUTS_MAX: usize = 8192;

@@ -23,7 +23,7 @@ use crate::cluster::suspicion::Suspicion;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of, state_of};
 use crate::jobs::loader::ProgramLoader;
-use crate::jobs::output;
+use crate::jobs::{output, result};
 use crate::metrics::Metrics;
 use crate::scheduler::Priority;
 
@@ -93,7 +93,8 @@ impl CoordinatorRunner {
         let mut last_event = events::last_event(&job, &job_state, answer);
         if let (Some(Ending::Finished | Ending::Stopped), Some(event)) = (&job_state.ending, &last_event)
             && let Err(failure) =
-                retry_transient(|| self.records.save_result(&job, job_state.epoch, event, spilled.as_deref())).await
+                retry_transient(|| result::save(self.records.store(), &job, job_state.epoch, event, spilled.as_deref()))
+                    .await
         {
             last_event = Some(events::error_event(&failure));
             job_state.ending = Some(Ending::Failed(failure.to_string()));

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use firstlight_compute::ArrowRows;
 use firstlight_model::Failure;
 use firstlight_model::api::Event;
+use firstlight_protocol::Published;
 use firstlight_storage::shared::FrameReader;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,19 @@ impl EncodedEvent {
     pub(crate) fn from_bytes(bytes: &[u8]) -> Result<EncodedEvent, Failure> {
         postcard::from_bytes(bytes).map_err(unreadable)
     }
+}
+
+/// What a coordinator tells the nodes that serve its job's clients.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum News {
+    /// The estimate at cut `seq`.
+    Estimate { seq: u64, event: EncodedEvent },
+    /// All the windows that a continuous job has published, and its provisional answer at cut `seq`.
+    Windows { published: Published, seq: u64, provisional: Option<EncodedEvent> },
+    /// An event that carries no answer, such as the start or the end of a recovery.
+    Status(EncodedEvent),
+    /// The job's last event. The job state that ends the job is already stored.
+    Ending(EncodedEvent),
 }
 
 /// An event for one client.

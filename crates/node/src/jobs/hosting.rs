@@ -31,6 +31,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cluster::catalog::Catalog;
 use crate::cluster::copies;
+use crate::cluster::records::log_prefix;
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::job::Job;
 use crate::scheduler::{Pool, Priority};
@@ -208,10 +209,6 @@ pub(crate) fn files_of(plan: &Plan) -> Option<String> {
 
 fn files_name(digest: &str) -> String {
     format!("{FILES}/{digest}")
-}
-
-pub(crate) fn log_prefix(job: JobId) -> String {
-    format!("logs/{job}")
 }
 
 struct JobHost {

@@ -7,7 +7,7 @@ use arrow::datatypes::SchemaRef;
 use firstlight_compute::budget::Account;
 use firstlight_compute::{Coverage, Program};
 use firstlight_model::api::JobSummary;
-use firstlight_model::{Failure, JobId, Plan};
+use firstlight_model::{Failure, JobId, Partition, Plan};
 use firstlight_protocol::{Commit, Ending, JobSpec, JobState};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cluster::membership::Members;
 use crate::cluster::quarantine::Statement;
+use crate::cluster::records::checkpoints_prefix;
 use crate::jobs::loader::ProgramLoader;
 use crate::scheduler::Pool;
 
@@ -52,6 +53,17 @@ impl Job {
     /// Users' programs have threads of their own, so that one that hangs holds up no query.
     pub(crate) fn pool<'a>(&self, loader: &'a ProgramLoader) -> &'a Pool {
         if self.plan.work.is_user_code() { &loader.hosting.pool } else { &loader.pool }
+    }
+
+    /// Where a partition's checkpoints are in the shared store. The plan's nonce is part of it, so what an earlier plan
+    /// with the same job id left behind is never read.
+    pub(crate) fn checkpoint_prefix(&self, partition: Partition) -> String {
+        format!("{}/{partition}-{:016x}", checkpoints_prefix(self.id), self.plan.nonce)
+    }
+
+    /// Where the rows of a large exact answer are spilled. It is among the checkpoints, and so is deleted with them.
+    pub(super) fn result_spill_prefix(&self) -> String {
+        format!("{}/result_spill/{:016x}", checkpoints_prefix(self.id), self.plan.nonce)
     }
 
     #[cfg(test)]

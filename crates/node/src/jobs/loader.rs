@@ -17,7 +17,6 @@ use firstlight_storage::tables::Table;
 use tokio::runtime::Handle;
 
 use crate::cluster::catalog::Catalog;
-use crate::cluster::records::result_spill_prefix;
 use crate::jobs::hosting::Hosting;
 use crate::jobs::job::Job;
 use crate::scheduler::{Pool, Priority};
@@ -61,7 +60,7 @@ impl ProgramLoader {
         let result_spill = ResultSpill {
             space: self.space.clone(),
             store: self.store.clone(),
-            prefix: result_spill_prefix(job),
+            prefix: job.result_spill_prefix(),
             runtime: Handle::current(),
         };
         // Loading reads the tables that are joined whole, and so may wait for an object store.

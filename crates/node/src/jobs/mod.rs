@@ -1,9 +1,17 @@
-//! A job as clients see it: submitting it, loading its code, following its answers and committing its output.
+//! A job as every part of a node sees it: its plan, its program, its events, and where its results go.
+//!
+//! | Module | Role |
+//! | --- | --- |
+//! | `job` | one shared copy of each job's plan and program |
+//! | `loader` | builds a job's program from its plan |
+//! | `hosting` | plans and loads users' programs, and keeps their files and logs |
+//! | `event` | what a job tells its clients, as nodes send and store it |
+//! | `result` | a job's final result in the shared store |
+//! | `output` | commits the files that a job writes |
 
 pub(crate) mod event;
-pub(crate) mod follow;
 pub(crate) mod hosting;
 pub(crate) mod job;
 pub(crate) mod loader;
 pub(crate) mod output;
-pub(crate) mod submit;
+pub(crate) mod result;

@@ -1,37 +1,54 @@
 //! The node's part in committing a job's output. [`firstlight_storage::output`] has the steps, and why they are safe.
 
+use std::sync::Arc;
+
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Ending, JobState};
-use firstlight_storage::output::{Output, Part};
+use firstlight_storage::output::{AllowedOutputs, Output, Part};
 use firstlight_storage::retry::retry_transient;
 
 use crate::cluster::records::Records;
-use crate::node::Context;
 
-/// Comes before the job's plan is stored. It first declares its intent: to the collector, in case the plan never is
-/// stored, and to other submits. Each declares before it looks, so of two whose outputs nest, at least one sees the other.
-pub(crate) async fn prepare(context: &Context, job: JobId, plan: &Plan) -> Result<(), Failure> {
-    let Some(target) = &plan.options.output else { return Ok(()) };
-    let intent = context.records.declare_output_intent(job, plan).await?;
-    let checked = async {
-        check_unfinished_outputs(&context.records, job, plan).await?;
-        // A job that has finished since the target was first admitted is no longer among those.
-        admit(context, target).await
-    };
-    if let Err(refusal) = checked.await {
-        if let Some((key, version)) = intent {
-            context.records.withdraw_output_intent(&key, version).await?;
-        }
-        return Err(refusal);
-    }
-    with_output(plan, Output::prepare).await
+/// Decides which outputs jobs may write. It is cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Outputs {
+    records: Arc<Records>,
+    /// The places below which the operator allows output.
+    places: AllowedOutputs,
 }
 
-/// The true path of `target`, if a job may create it.
-pub(crate) async fn admit(context: &Context, target: &str) -> Result<String, Failure> {
-    let (places, target) = (context.places.clone(), target.to_owned());
-    let admitted = tokio::task::spawn_blocking(move || places.admit(&target)).await;
-    admitted.map_err(|error| Failure::Transient(error.to_string()))?
+impl Outputs {
+    pub(crate) fn new(records: Arc<Records>, places: AllowedOutputs) -> Outputs {
+        Outputs { records, places }
+    }
+
+    /// The canonical path of `target`, if a job may create it.
+    pub(crate) async fn admit(&self, target: &str) -> Result<String, Failure> {
+        let (places, target) = (self.places.clone(), target.to_owned());
+        let admitted = tokio::task::spawn_blocking(move || places.admit(&target)).await;
+        admitted.map_err(|error| Failure::Transient(error.to_string()))?
+    }
+
+    /// Reserves the plan's output, if it has one, and makes its hidden folder. Call it before the plan is stored.
+    ///
+    /// It first stores an intent. That tells the garbage collector of the folder, in case the plan is never stored. It
+    /// also tells other submits: each declares before it looks, so of two whose outputs nest, one sees the other.
+    pub(crate) async fn prepare(&self, job: JobId, plan: &Plan) -> Result<(), Failure> {
+        let Some(target) = &plan.options.output else { return Ok(()) };
+        let intent = self.records.declare_output_intent(job, plan).await?;
+        let checked = async {
+            check_unfinished_outputs(&self.records, job, plan).await?;
+            // A job may have finished, and so have left the intents, since the target was first admitted.
+            self.admit(target).await
+        };
+        if let Err(refusal) = checked.await {
+            if let Some((key, version)) = intent {
+                self.records.withdraw_output_intent(&key, version).await?;
+            }
+            return Err(refusal);
+        }
+        with_output(plan, Output::prepare).await
+    }
 }
 
 /// Fails if the output lies inside or around that of a job which is running, or is being submitted.
@@ -58,7 +75,7 @@ async fn check_unfinished_outputs(records: &Records, job: JobId, plan: &Plan) ->
     Ok(())
 }
 
-/// Undoes [`prepare`], and all that was written since. What it cannot remove is hidden, and harms only the disk.
+/// Undoes [`Outputs::prepare`], and all that was written since. What it cannot remove is hidden, and harms only the disk.
 pub(crate) async fn discard(plan: &Plan) {
     if let Err(failure) = remove_drafts(plan).await {
         tracing::warn!(%failure, "cannot remove a job's drafts");

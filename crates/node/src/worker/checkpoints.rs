@@ -16,7 +16,6 @@ use futures::StreamExt;
 use super::computing::snapshot_of;
 use super::pages::{Mishap, Reading, Saving};
 use super::{Data, Working};
-use crate::cluster::records::checkpoint_prefix;
 use crate::cluster::wire::encode;
 
 /// Writing this much takes about a fiftieth of a second.
@@ -92,7 +91,7 @@ impl Working {
 
     /// All that the newest chain has of `wanted`.
     pub(super) async fn restore(&self, partition: Partition, wanted: &Label) -> Result<Option<Piece<Data>>, Failure> {
-        let keys = self.context.records.store().list(&checkpoint_prefix(&self.job, partition)).await?;
+        let keys = self.context.records.store().list(&self.job.checkpoint_prefix(partition)).await?;
         let Some(first) = keys.iter().rposition(|key| key.ends_with(FIRST_LINK)) else { return Ok(None) };
         let whole = self.read_link(keys[first].clone(), wanted).await;
         let rest = whole.as_ref().map_or_else(|| wanted.clone(), |whole| wanted.minus(&whole.label));
@@ -124,7 +123,7 @@ impl Working {
 
         if before.links == 0 && reduce_task.moves > 0 {
             let (store, own) = (self.context.records.store(), self.key_of(reduce_task, 0));
-            let keys = store.list(&checkpoint_prefix(&self.job, reduce_task.partition)).await?;
+            let keys = store.list(&self.job.checkpoint_prefix(reduce_task.partition)).await?;
             for former in keys.iter().filter(|&key| *key < own) {
                 store.delete(former).await?;
             }
@@ -179,7 +178,7 @@ impl Working {
     }
 
     fn key_of(&self, reduce_task: ReduceTask, link: u32) -> String {
-        format!("{}/{:010}-{link:02}", checkpoint_prefix(&self.job, reduce_task.partition), reduce_task.moves)
+        format!("{}/{:010}-{link:02}", self.job.checkpoint_prefix(reduce_task.partition), reduce_task.moves)
     }
 
     async fn read_link(&self, key: String, wanted: &Label) -> Option<Piece<Data>> {

@@ -17,8 +17,8 @@ use firstlight_storage::retry::retry_transient;
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
+use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::records::{Halt, QUARANTINE, Records};
-use crate::node::Context;
 use crate::scheduler::Pool;
 
 /// A thread that raises an alarm cannot wake a task, so alarms are looked for.
@@ -62,46 +62,59 @@ impl Statement {
     }
 }
 
-pub(crate) async fn record_alarms(context: Arc<Context>, budget: Budget) {
-    signals::catch_faults();
-    loop {
-        for alarm in budget.take_alarms() {
-            context.spawn(record(context.clone(), budget.clone(), alarm));
-        }
-        sleep(POLL_PERIOD).await;
-    }
+/// Turns the alarms that this node's threads raise into stored halts.
+#[derive(Clone)]
+pub(crate) struct AlarmRecorder {
+    pub(crate) records: Arc<Records>,
+    pub(crate) budget: Budget,
+    pub(crate) node_name: String,
 }
 
-async fn record(context: Arc<Context>, budget: Budget, alarm: Alarm) {
-    let (Context { records, name, .. }, Owner { job, statement }, cause) = (&*context, alarm.owner, alarm.cause);
-    let reason = match cause {
-        Cause::Fault => format!(
-            "This query crashed node {name}, and was stopped before it could crash others; this is a bug, please report \
-             it with that node's log"
-        ),
-        Cause::Memory => format!(
-            "This query ran out of memory: it took node {name} far past its budget, and was stopped before it could do \
-             so to others. Make it smaller, or give the nodes more --memory"
-        ),
-    };
-    tracing::error!(job = job.map(|job| job.to_string()), reason, "a query is bringing this node down");
-    alarm.fail_tasks(Failure::Permanent(reason.clone()));
-
-    let halts = [job.map(Halt::Fatal), Some(Halt::Statement(statement))];
-    let store = || try_join_all(halts.iter().flatten().map(|&halt| records.store_halt(halt, &reason)));
-    if let Err(failure) = retry_transient(store).await {
-        tracing::error!(%failure, "cannot record which query is bringing this node down");
-    }
-    sleep(SPREAD_TIME).await;
-    drop(alarm);
-
-    // If the node lives to see its memory come back, the statement was only too large, and may be tried again.
-    if cause == Cause::Memory {
-        while !budget.has_room() {
+impl AlarmRecorder {
+    /// Installs the fault handler, and then records each alarm in a task of its own.
+    pub(crate) async fn run(self, lifecycle: Lifecycle) {
+        signals::catch_faults();
+        loop {
+            for alarm in self.budget.take_alarms() {
+                lifecycle.spawn(self.clone().record(alarm));
+            }
             sleep(POLL_PERIOD).await;
         }
-        if let Err(failure) = retry_transient(|| records.lift_halt(Halt::Statement(statement))).await {
-            tracing::warn!(%failure, "cannot end a statement's quarantine early");
+    }
+
+    async fn record(self, alarm: Alarm) {
+        let AlarmRecorder { records, budget, node_name: name } = self;
+        let Owner { job, statement } = alarm.owner;
+        let cause = alarm.cause;
+        let reason = match cause {
+            Cause::Fault => format!(
+                "This query crashed node {name}, and was stopped before it could crash others; this is a bug, please report \
+             it with that node's log"
+            ),
+            Cause::Memory => format!(
+                "This query ran out of memory: it took node {name} far past its budget, and was stopped before it could do \
+             so to others. Make it smaller, or give the nodes more --memory"
+            ),
+        };
+        tracing::error!(job = job.map(|job| job.to_string()), reason, "a query is bringing this node down");
+        alarm.fail_tasks(Failure::Permanent(reason.clone()));
+
+        let halts = [job.map(Halt::Fatal), Some(Halt::Statement(statement))];
+        let store = || try_join_all(halts.iter().flatten().map(|&halt| records.store_halt(halt, &reason)));
+        if let Err(failure) = retry_transient(store).await {
+            tracing::error!(%failure, "cannot record which query is bringing this node down");
+        }
+        sleep(SPREAD_TIME).await;
+        drop(alarm);
+
+        // If the node lives to see its memory come back, the statement was only too large, and may be tried again.
+        if cause == Cause::Memory {
+            while !budget.has_room() {
+                sleep(POLL_PERIOD).await;
+            }
+            if let Err(failure) = retry_transient(|| records.lift_halt(Halt::Statement(statement))).await {
+                tracing::warn!(%failure, "cannot end a statement's quarantine early");
+            }
         }
     }
 }

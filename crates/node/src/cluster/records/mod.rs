@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use firstlight_model::{Failure, JobId, NodeId, Partition, Plan};
+use firstlight_model::{Failure, JobId, NodeId, Plan};
 use firstlight_protocol::JobState;
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
 use firstlight_storage::retry::retry_transient;
@@ -37,8 +37,6 @@ pub(crate) use self::halts::{Halt, QUARANTINE};
 pub(crate) use self::remains::Ended;
 use crate::cluster::versions::BUILD;
 use crate::cluster::wire::{decode, encode};
-use crate::jobs::event::{Delivery, EncodedEvent, MoreRows};
-use crate::jobs::job::Job;
 
 const READS_AT_ONCE: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -226,33 +224,7 @@ impl Records {
     }
 
     async fn delete_checkpoints(&self, job: JobId) -> Result<(), Failure> {
-        self.store.delete_prefix(&format!("checkpoints/{job}")).await
-    }
-
-    /// Saves a job's last event, as the first frame of its result. If its rows are `spilled`, their frames follow it.
-    pub(crate) async fn save_result(
-        &self,
-        job: &Job,
-        epoch: u32,
-        event: &EncodedEvent,
-        spilled: Option<&str>,
-    ) -> Result<(), Failure> {
-        let mut writer = self.store.writer(&result_key(job, epoch))?;
-        writer.write(event.to_bytes()).await?;
-        if let Some(spilled) = spilled {
-            let mut rows = self.store.reader(spilled).await?.ok_or_else(|| result_is_gone(job.id))?;
-            while let Some(frame) = rows.next().await? {
-                writer.write(frame).await?;
-            }
-        }
-        writer.finish().await
-    }
-
-    /// A job's last event, and the way to any rows that it does not hold.
-    pub(crate) async fn result(&self, job: &Job, epoch: u32) -> Result<Delivery, Failure> {
-        let mut frames = self.store.reader(&result_key(job, epoch)).await?.ok_or_else(|| result_is_gone(job.id))?;
-        let event = EncodedEvent::from_bytes(&frames.next().await?.ok_or_else(|| result_is_gone(job.id))?)?;
-        Ok(Delivery { event, more_rows: MoreRows::in_rest_of(frames).await? })
+        self.store.delete_prefix(&checkpoints_prefix(job)).await
     }
 
     async fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<Stored<T>>, Failure> {
@@ -261,26 +233,23 @@ impl Records {
     }
 }
 
-/// Where a partition's checkpoints are.
-pub(crate) fn checkpoint_prefix(job: &Job, partition: Partition) -> String {
-    format!("checkpoints/{}/{partition}-{:016x}", job.id, job.plan.nonce)
+/// Where a job's checkpoints and result spills are in the shared store.
+pub(crate) fn checkpoints_prefix(job: JobId) -> String {
+    format!("checkpoints/{job}")
 }
 
-/// It is among the checkpoints, and so is deleted with them.
-pub(crate) fn result_spill_prefix(job: &Job) -> String {
-    format!("checkpoints/{}/result_spill/{:016x}", job.id, job.plan.nonce)
+/// Where a job's final result is in the shared store.
+pub(crate) fn result_prefix(job: JobId) -> String {
+    format!("results/{job}")
 }
 
-fn result_is_gone(job: JobId) -> Failure {
-    Failure::Permanent(format!("the result of job {job} is gone from the store; run the query again"))
+/// Where the log of a user's program is in the shared store.
+pub(crate) fn log_prefix(job: JobId) -> String {
+    format!("logs/{job}")
 }
 
 fn hint_key(job: JobId) -> String {
     format!("running/{job}")
-}
-
-fn result_key(job: &Job, epoch: u32) -> String {
-    format!("results/{}/{epoch}-{:016x}", job.id, job.plan.nonce)
 }
 
 fn by_job<T: DeserializeOwned>(listing: &Listing) -> BTreeMap<JobId, Stored<T>> {

@@ -10,9 +10,8 @@ use firstlight_model::{Failure, JobId, Plan};
 use firstlight_storage::meta::{Put, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Holder, PlanRecord, Records, Stored, by_job};
+use super::{Holder, PlanRecord, Records, Stored, by_job, log_prefix, result_prefix};
 use crate::cluster::wire::{decode, encode};
-use crate::jobs::hosting::log_prefix;
 
 /// A job that has been cleared up after. It is small, so that a day's jobs can be listed without their job states.
 #[derive(Serialize, Deserialize)]
@@ -59,7 +58,7 @@ impl Records {
     }
 
     async fn delete_remains(&self, job: JobId) -> Result<(), Failure> {
-        self.store.delete_prefix(&format!("results/{job}")).await?;
+        self.store.delete_prefix(&result_prefix(job)).await?;
         // The events go before the epoch starts, without which a reader could take a deposed coordinator's copy.
         self.store.delete_prefix(&format!("windows/{job}/events")).await?;
         self.store.delete_prefix(&format!("windows/{job}")).await?;

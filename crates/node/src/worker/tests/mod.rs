@@ -22,7 +22,6 @@ use tokio::time::{sleep, timeout};
 use self::program::{Hook, PRICES, REVENUE, SHARES, Sales};
 use crate::coordinator::Claim;
 use crate::jobs::job::Job;
-use crate::jobs::submit;
 use crate::node::Context;
 use crate::{Node, Settings};
 
@@ -66,7 +65,7 @@ impl Cluster {
         let claim = Claim::new(&context.coordinators, id).unwrap();
         context.records.create_plan(id, &plan, Default::default()).await.unwrap();
         context.records.hint(id, None, context.id).await.unwrap();
-        context.runner.start(claim, context.jobs.share(id, plan), None);
+        context.submitter.runner.start(claim, context.jobs.share(id, plan), None);
         id
     }
 
@@ -181,7 +180,7 @@ async fn an_endless_stage_shares_its_thread_and_stops_on_cancel() {
 
     let other = cluster.submit(|_, _, _| Ok(())).await;
     assert_eq!(cluster.last_job_state(other).await.ending, Some(Ending::Finished));
-    submit::cancel(cluster.first(), endless).await.unwrap();
+    cluster.first().submitter.cancel(endless).await.unwrap();
     cluster.jobs.clear();
     until(|| Arc::strong_count(&reached) == 1).await;
 }

@@ -15,18 +15,22 @@ use std::time::Duration;
 use firstlight_model::{Failure, JobId, NodeId};
 use firstlight_protocol::{Ending, Floor, JobState, Published};
 use firstlight_storage::retry::retry_transient;
-use firstlight_transport::Call;
+use firstlight_transport::{Call, Exchange};
 use futures::TryStreamExt;
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::cluster::wire::{News, Request, decode, encode};
+use crate::cluster::lifecycle::Lifecycle;
+use crate::cluster::membership::Membership;
+use crate::cluster::records::Records;
+use crate::cluster::suspicion::Suspicion;
+use crate::cluster::wire::{Request, decode, encode};
 use crate::coordinator::{Subscription, error_event, recovery_event, started_event};
-use crate::jobs::event::{Delivery, EncodedEvent};
+use crate::jobs::event::{Delivery, EncodedEvent, News};
 use crate::jobs::job::Job;
-use crate::jobs::output;
-use crate::node::Context;
+use crate::jobs::loader::ProgramLoader;
+use crate::jobs::{output, result};
 use crate::streams::continuous::windows_after;
 
 /// After this long without news, the job state is read again: the coordinator may be deposed, and not know it.
@@ -47,38 +51,57 @@ pub(crate) enum Start {
     After(u64, Box<JobState>),
 }
 
-/// The job's events. They end without a last event if this node cannot go on, so that the client tries another.
-pub(crate) fn follow(context: Arc<Context>, job: Arc<Job>, start: Start) -> mpsc::Receiver<Delivery> {
-    let (events, receiver) = mpsc::channel(1);
-    context.clone().spawn(async move {
-        let follower =
-            Follower { context, job, events: events.clone(), floor: Floor::new(0, 0), windows: 0, lost: None };
-        tokio::select! {
-            () = events.closed() => {}
-            outcome = follower.run(start) => match outcome {
-                Ok(last_event) => drop(events.send(last_event).await),
-                Err(Failure::Permanent(why)) => drop(events.send(error_event(&why).into()).await),
-                Err(Failure::Transient(why)) => tracing::warn!(why, "gave up a client's stream"),
+/// Serves jobs' events to this node's clients.
+#[derive(Clone)]
+pub(crate) struct Followers {
+    pub(crate) loader: ProgramLoader,
+    pub(crate) records: Arc<Records>,
+    pub(crate) membership: Membership,
+    pub(crate) suspicion: Arc<Suspicion>,
+    pub(crate) exchange: Exchange,
+    pub(crate) lifecycle: Lifecycle,
+}
+
+impl Followers {
+    /// The job's events. If this node cannot go on, they end without a last event, so that the client tries another.
+    pub(crate) fn follow(&self, job: Arc<Job>, start: Start) -> mpsc::Receiver<Delivery> {
+        let (events, receiver) = mpsc::channel(1);
+        let follower = Follower {
+            node: self.clone(),
+            job,
+            events: events.clone(),
+            floor: Floor::new(0, 0),
+            windows: 0,
+            lost: None,
+        };
+        self.lifecycle.spawn(async move {
+            tokio::select! {
+                () = events.closed() => {}
+                outcome = follower.run(start) => match outcome {
+                    Ok(last_event) => drop(events.send(last_event).await),
+                    Err(Failure::Permanent(why)) => drop(events.send(error_event(&why).into()).await),
+                    Err(Failure::Transient(why)) => tracing::warn!(why, "gave up a client's stream"),
+                }
             }
-        }
-    });
-    receiver
-}
-
-/// The job's job state, read linearizably. A job that was just submitted gets one within moments.
-pub(crate) async fn current_job_state(context: &Context, job: &Job) -> Result<JobState, Failure> {
-    for _ in 0..100 {
-        if let Some(job_state) = context.records.job_state(job.id).await? {
-            return Ok(job_state.value);
-        }
-        sleep(Duration::from_millis(10)).await;
+        });
+        receiver
     }
-    Err(Failure::Transient(format!("job {} is waiting for a coordinator; try again", job.id)))
+
+    /// The job's state, read linearizably. A job that was just submitted has none yet, so this waits about a second.
+    pub(crate) async fn current_job_state(&self, job: &Job) -> Result<JobState, Failure> {
+        for _ in 0..100 {
+            if let Some(job_state) = self.records.job_state(job.id).await? {
+                return Ok(job_state.value);
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+        Err(Failure::Transient(format!("job {} is waiting for a coordinator; try again", job.id)))
+    }
 }
 
-/// Relays a coordinator's news to a node that cannot reach it.
-pub(crate) async fn pass_on(context: Arc<Context>, job: JobId, coordinator: NodeId, mut follower: Call) {
-    let mut source = context.exchange.call(coordinator, job, encode(&Request::Follow));
+/// Forwards a coordinator's news to a node that cannot reach it.
+pub(crate) async fn forward_news(exchange: Exchange, job: JobId, coordinator: NodeId, mut follower: Call) {
+    let mut source = exchange.call(coordinator, job, encode(&Request::Follow));
     loop {
         let news = tokio::select! {
             news = source.recv() => news,
@@ -91,8 +114,9 @@ pub(crate) async fn pass_on(context: Arc<Context>, job: JobId, coordinator: Node
     }
 }
 
+/// One client's stream of events.
 struct Follower {
-    context: Arc<Context>,
+    node: Followers,
     job: Arc<Job>,
     events: mpsc::Sender<Delivery>,
     floor: Floor,
@@ -121,11 +145,11 @@ impl Follower {
     async fn run(mut self, start: Start) -> Result<Delivery, Failure> {
         let mut job_state = match start {
             Start::Birth(news) => {
-                self.introduce(self.context.id).await?;
-                if let Some(last_event) = self.relay(Feed::Here(news), self.context.id, 1).await? {
+                self.introduce(self.node.membership.id()).await?;
+                if let Some(last_event) = self.relay(Feed::Here(news), self.node.membership.id(), 1).await? {
                     return Ok(last_event);
                 }
-                self.on_feed_lost(1, self.context.id).await?
+                self.on_feed_lost(1, self.node.membership.id()).await?
             }
             Start::After(after, job_state) => {
                 self.floor =
@@ -144,7 +168,10 @@ impl Follower {
             }
             match &job_state.ending {
                 Some(Ending::Failed(why)) => return Ok(error_event(why).into()),
-                Some(_) => return retry_transient(|| self.context.records.result(&self.job, job_state.epoch)).await,
+                Some(_) => {
+                    return retry_transient(|| result::load(self.node.records.store(), &self.job, job_state.epoch))
+                        .await;
+                }
                 None => {}
             }
             let call = self.call(job_state.coordinator, self.lost.is_some_and(|lost| lost.epoch == job_state.epoch));
@@ -160,11 +187,11 @@ impl Follower {
         let before = self.lost;
         let since = before.map_or_else(Instant::now, |lost| lost.since);
         self.lost = Some(Lost { since, epoch });
-        let job_state = current_job_state(&self.context, &self.job).await?;
+        let job_state = self.node.current_job_state(&self.job).await?;
         if job_state.ending.is_some() || job_state.epoch != epoch {
             return Ok(job_state);
         }
-        if since.elapsed() > UNREACHED_MAX && self.context.membership.is_alive(job_state.coordinator).await? {
+        if since.elapsed() > UNREACHED_MAX && self.node.membership.is_alive(job_state.coordinator).await? {
             return Err(Failure::Transient(format!("cannot reach node {}", job_state.coordinator)));
         }
         // A coordinator that named its successor did not fail, and the job needs no recovery.
@@ -178,19 +205,21 @@ impl Follower {
 
     /// Asks for the coordinator's news. Once that has failed, it asks through any member, in case only a link is down.
     fn call(&self, coordinator: NodeId, has_failed: bool) -> Call {
-        let members = self.context.membership.members().ids();
-        let others: Vec<NodeId> =
-            members.into_iter().filter(|&node| has_failed && node != coordinator && node != self.context.id).collect();
+        let members = self.node.membership.members().ids();
+        let others: Vec<NodeId> = members
+            .into_iter()
+            .filter(|&node| has_failed && node != coordinator && node != self.node.membership.id())
+            .collect();
         let (to, request) = match others.choose(&mut rand::rng()) {
             Some(&other) => (other, Request::FollowFor(coordinator)),
             None => (coordinator, Request::Follow),
         };
-        self.context.exchange.call(to, self.job.id, encode(&request))
+        self.node.exchange.call(to, self.job.id, encode(&request))
     }
 
     async fn introduce(&self, coordinator: NodeId) -> Result<(), Failure> {
-        let name = self.context.membership.members().name_of(coordinator);
-        self.send(started_event(&self.context.loader, &self.job, name).await?).await;
+        let name = self.node.membership.members().name_of(coordinator);
+        self.send(started_event(&self.node.loader, &self.job, name).await?).await;
         Ok(())
     }
 
@@ -200,8 +229,8 @@ impl Follower {
     /// that its client looks there.
     async fn relay(&mut self, mut feed: Feed, coordinator: NodeId, epoch: u32) -> Result<Option<Delivery>, Failure> {
         loop {
-            let Some(news) = feed.next_unless_doubted(&self.context, coordinator).await else {
-                let stored = self.context.records.job_state(self.job.id).await?;
+            let Some(news) = feed.next_unless_doubted(&self.node.suspicion, coordinator).await else {
+                let stored = self.node.records.job_state(self.job.id).await?;
                 if stored.is_some_and(|stored| stored.value.epoch != epoch || stored.value.ending.is_some()) {
                     return Ok(None);
                 }
@@ -232,9 +261,9 @@ impl Follower {
     }
 
     async fn catch_up(&mut self, published: &Published) -> Result<(), Failure> {
-        let context = self.context.clone();
+        let records = self.node.records.clone();
         let job = self.job.clone();
-        let mut windows = pin!(windows_after(context.records.store(), &job, published, self.windows));
+        let mut windows = pin!(windows_after(records.store(), &job, published, self.windows));
         while let Some(event) = windows.try_next().await? {
             self.send(event).await;
             self.windows += 1;
@@ -250,12 +279,12 @@ impl Follower {
 
 impl Feed {
     /// `None` once it is time to read the job state. That is sooner if the coordinator is silent, for its successor is on the way.
-    async fn next_unless_doubted(&mut self, context: &Context, coordinator: NodeId) -> Option<Option<News>> {
+    async fn next_unless_doubted(&mut self, suspicion: &Suspicion, coordinator: NodeId) -> Option<Option<News>> {
         let since = Instant::now();
         loop {
             match timeout(SUSPECT_DOUBT, self.next()).await {
                 Ok(news) => return Some(news),
-                Err(_) if since.elapsed() >= DOUBT || context.suspicion.is_suspected(coordinator) => return None,
+                Err(_) if since.elapsed() >= DOUBT || suspicion.is_suspected(coordinator) => return None,
                 Err(_) => {}
             }
         }

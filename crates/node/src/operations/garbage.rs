@@ -14,10 +14,12 @@ use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, JobId, Plan};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::records::{Ended, PlanRecord, Stored};
-use crate::cluster::{catalog, copies};
+use crate::cluster::catalog::{self, Catalog};
+use crate::cluster::copies;
+use crate::cluster::membership::Membership;
+use crate::cluster::records::{Ended, PlanRecord, Records, Stored};
 use crate::jobs::{hosting, output};
-use crate::node::Context;
+use crate::metrics::Metrics;
 use crate::streams::continuous;
 
 /// The longest that a submit, or an addition of a table, may take between its writes and still be sure to succeed.
@@ -31,48 +33,68 @@ const PERIOD_MAX: Duration = Duration::from_secs(10 * 60);
 /// Eighty jobs' job states can fill etcd's usual quota in a quarter of an hour.
 const COMPACTION_PERIOD_MAX: Duration = Duration::from_secs(60);
 
-/// The first member collects for all. It does no harm if, for a while, two believe that they are first.
-pub(crate) async fn collect_garbage(context: Arc<Context>, retention: Duration) {
-    let report = |outcome: Result<(), Failure>| {
-        if let Err(failure) = outcome {
-            context.metrics.collection_failures.inc();
-            tracing::warn!(%failure, "cannot collect garbage; will try again");
-        }
-    };
-    let compact = async {
-        loop {
-            sleep(COMPACTION_PERIOD_MAX.min(retention / 4)).await;
-            if context.is_first_member() {
-                report(context.records.compact().await);
-            }
-        }
-    };
-    let collect = async {
-        let mut watched = HashMap::new();
-        loop {
-            sleep(PERIOD_MAX.min(retention / 4)).await;
-            let mut pass = Pass { context: &context, retention, before: watched, watched: HashMap::new() };
-            if context.is_first_member() {
-                report(pass.run().await.inspect_err(|_| pass.watched.extend(pass.before.drain())));
-            }
-            watched = pass.watched;
-        }
-    };
-    tokio::join!(compact, collect);
+/// Deletes garbage, and compacts the metadata store's history, for the whole cluster.
+pub(crate) struct GarbageCollector {
+    pub(crate) records: Arc<Records>,
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) membership: Membership,
+    pub(crate) metrics: Arc<Metrics>,
+    /// How long an ended job is kept.
+    pub(crate) retention: Duration,
 }
 
-/// One look at everything.
+impl GarbageCollector {
+    /// Runs on every node, but works only on the first member. It does no harm if two believe for a while that they
+    /// are first.
+    pub(crate) async fn run(self) {
+        tokio::join!(self.compact_periodically(), self.collect_periodically());
+    }
+
+    async fn compact_periodically(&self) {
+        loop {
+            sleep(COMPACTION_PERIOD_MAX.min(self.retention / 4)).await;
+            if self.membership.is_first_member()
+                && let Err(failure) = self.records.compact().await
+            {
+                self.report(&failure);
+            }
+        }
+    }
+
+    async fn collect_periodically(&self) {
+        let mut candidates = HashMap::new();
+        loop {
+            sleep(PERIOD_MAX.min(self.retention / 4)).await;
+            let mut pass = Pass { collector: self, earlier_candidates: candidates, candidates: HashMap::new() };
+            if self.membership.is_first_member()
+                && let Err(failure) = pass.run().await
+            {
+                // A pass that failed has not looked at everything, so no grace period starts again.
+                pass.candidates.extend(pass.earlier_candidates.drain());
+                self.report(&failure);
+            }
+            candidates = pass.candidates;
+        }
+    }
+
+    fn report(&self, failure: &Failure) {
+        self.metrics.collection_failures.inc();
+        tracing::warn!(%failure, "cannot collect garbage; will try again");
+    }
+}
+
+/// One mark-and-sweep pass over everything that is stored.
 struct Pass<'a> {
-    context: &'a Context,
-    retention: Duration,
-    /// Since when each thing has seemed to be garbage at every look, up to the last pass and up to this one.
-    before: HashMap<String, Instant>,
-    watched: HashMap<String, Instant>,
+    collector: &'a GarbageCollector,
+    /// What looked like garbage at the previous pass, and since when it has at every pass.
+    earlier_candidates: HashMap<String, Instant>,
+    /// The same for this pass. Whatever is not seen again is dropped, and its grace period starts afresh.
+    candidates: HashMap<String, Instant>,
 }
 
 impl Pass<'_> {
     async fn run(&mut self) -> Result<(), Failure> {
-        let Context { records, catalog, metrics, .. } = self.context;
+        let GarbageCollector { records, catalog, membership, metrics, retention } = self.collector;
         // Copies are listed before their pins, so one that is made meanwhile is not taken to be unpinned.
         let mut stored = records.store().list(catalog::INDEXES).await?;
         stored.extend(records.store().list(hosting::FILES).await?);
@@ -82,7 +104,7 @@ impl Pass<'_> {
         let running = records.running_plans().await?;
         for (&job, record) in &ended {
             let is_read = running.iter().any(|plan| continuous::reads_windows_of(plan, &record.value.summary));
-            if self.is_ripe(format!("ended {job}")) && is_older(record.value.at, self.retention) && !is_read {
+            if self.has_outlived_grace(format!("ended {job}")) && is_older(record.value.at, *retention) && !is_read {
                 records.release_name(job, &record.value.summary).await?;
                 metrics.jobs_collected.inc_by(records.collect(job, record.version).await?.into());
             }
@@ -94,12 +116,12 @@ impl Pass<'_> {
                         pinned.extend(pins_of(&plan));
                         // Its submit died between two writes. With a hint it is run, or cleared up after.
                         let is_lost = !ended.contains_key(&job) && !records.seems_running(job);
-                        if is_lost && self.is_ripe(format!("lost {job}")) {
-                            records.hint(job, None, self.context.id).await?;
+                        if is_lost && self.has_outlived_grace(format!("lost {job}")) {
+                            records.hint(job, None, membership.id()).await?;
                         }
                     }
                     PlanRecord::Tombstone(at) => {
-                        if is_older(at, TOMBSTONE_LIFE) && self.is_ripe(format!("tombstone {job}")) {
+                        if is_older(at, TOMBSTONE_LIFE) && self.has_outlived_grace(format!("tombstone {job}")) {
                             records.remove_tombstone(job, record.version).await?;
                         }
                     }
@@ -107,7 +129,7 @@ impl Pass<'_> {
             }
         }
         for copy in copies::spare(&stored, &pinned) {
-            if self.is_ripe(copy.clone()) {
+            if self.has_outlived_grace(copy.clone()) {
                 copies::delete(records.store(), copy).await?;
             }
         }
@@ -115,10 +137,10 @@ impl Pass<'_> {
     }
 
     async fn remove_abandoned_outputs(&mut self, ended: &BTreeMap<JobId, Stored<Ended>>) -> Result<(), Failure> {
-        let records = &self.context.records;
+        let records = &self.collector.records;
         for (key, intent) in records.output_intents().await? {
             let (job, plan) = &intent.value;
-            if !self.is_ripe(key.clone()) {
+            if !self.has_outlived_grace(key.clone()) {
                 continue;
             }
             // The submit may only be frozen. Once the id is taken, by a tombstone if need be, it cannot begin the job.
@@ -134,10 +156,10 @@ impl Pass<'_> {
     }
 
     /// Notes that something seems to be garbage, and says whether it has for long enough.
-    fn is_ripe(&mut self, name: String) -> bool {
-        let since = self.before.get(&name).copied().unwrap_or_else(Instant::now);
-        self.watched.insert(name, since);
-        since.elapsed() >= self.retention.min(GRACE_MAX)
+    fn has_outlived_grace(&mut self, name: String) -> bool {
+        let since = self.earlier_candidates.get(&name).copied().unwrap_or_else(Instant::now);
+        self.candidates.insert(name, since);
+        since.elapsed() >= self.collector.retention.min(GRACE_MAX)
     }
 }
 

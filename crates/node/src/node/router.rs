@@ -11,8 +11,8 @@ use tokio::sync::mpsc;
 use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, Request, decode, encode};
 use crate::cluster::{clock, load};
 use crate::coordinator::{self, CoordinatorInput};
-use crate::jobs::follow;
 use crate::node::Context;
+use crate::operations::follow;
 use crate::streams::key_conflicts;
 use crate::worker;
 
@@ -44,7 +44,9 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
             seq,
             call,
         )),
-        Request::FollowFor(coordinator) => context.spawn(follow::pass_on(context.clone(), job, coordinator, call)),
+        Request::FollowFor(coordinator) => {
+            context.spawn(follow::forward_news(context.exchange.clone(), job, coordinator, call))
+        }
         Request::Testify(suspect) => context.spawn(call.reply(encode(&context.suspicion.is_suspected(suspect)))),
         Request::Load => context.spawn(call.reply(encode(&load::here(context, job)))),
         Request::Drain => {

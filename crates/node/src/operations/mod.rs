@@ -1,0 +1,30 @@
+//! What clients can do with jobs, on any node: plan, submit, follow and cancel them. Garbage collection is the last
+//! step of a job's life, and so is here too.
+//!
+//! Nothing here knows of HTTP or PostgreSQL. The server's ports are thin layers over these operations.
+//!
+//! | Module | Role |
+//! | --- | --- |
+//! | `planning` | turns a submission into a plan, or describes a query without running it |
+//! | `submit` | stores a plan exactly once and starts its coordinator; cancels a job |
+//! | `follow` | streams a job's events to one client, across changes of coordinator |
+//! | `garbage` | deletes old jobs, and whatever only they kept alive |
+
+pub(crate) mod follow;
+pub(crate) mod garbage;
+pub(crate) mod planning;
+pub(crate) mod submit;
+
+use firstlight_model::Failure;
+use firstlight_storage::retry::{attempts, retry_transient_with};
+
+/// A burst of submits can make the metadata store miss a deadline. That is a reason to try again, not to refuse.
+const STORE_ATTEMPTS: usize = 3;
+
+/// Retries a store operation that a client is waiting for: only a few times, so that an outage is reported promptly.
+async fn retry_briefly<T, F>(attempt: impl FnMut() -> F) -> Result<T, Failure>
+where
+    F: Future<Output = Result<T, Failure>>,
+{
+    retry_transient_with(attempts(STORE_ATTEMPTS), attempt).await
+}

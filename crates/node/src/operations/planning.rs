@@ -1,0 +1,204 @@
+//! Turns a query or a user's program into a [`Plan`], or describes a query without running it.
+//!
+//! The SQL planner itself does no look-ups. This module gives it the latest versions of the tables that a query names,
+//! the size of the cluster and a seed, and runs it on the compute threads under a limit of processor time.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chrono::Utc;
+use firstlight_compute::budget;
+use firstlight_model::api::{Column, Submission};
+use firstlight_model::{Failure, JobId, Options, Plan, mix};
+use firstlight_sql::{self as sql, Request, Tables};
+use futures::future::OptionFuture;
+use tokio::time::sleep;
+
+use super::retry_briefly;
+use crate::cluster::catalog::Catalog;
+use crate::cluster::membership::Membership;
+use crate::cluster::quarantine::Statement;
+use crate::cluster::records::Records;
+use crate::jobs::hosting::Hosting;
+use crate::jobs::output::Outputs;
+use crate::scheduler::{Pool, Priority};
+use crate::streams::continuous::{ContinuousPlanner, WindowRequest};
+
+const MAPS_MAX: u32 = 20_000;
+const REDUCERS_MAX: u32 = 2_000;
+const EVERY_MIN: Duration = Duration::from_millis(10);
+const EVERY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// How long busy nodes keep to one seed. An unlucky sample then misleads no one for long.
+const SHARED_SEED_LIFE: Duration = Duration::from_secs(300);
+
+/// How long to wait for the planning sample of a remote table before planning without one. The sample's block is most
+/// likely not in this node's cache, so reading it waits for the object store, however busy that is.
+const PLANNING_SAMPLE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The processor time that planning may take. A query that is being planned is in no listing, and only its own client
+/// can stop it, so it must end by itself.
+const PLANNING_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// Plans and describes clients' queries.
+pub(crate) struct Planner {
+    pub(crate) continuous: Arc<ContinuousPlanner>,
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) records: Arc<Records>,
+    pub(crate) membership: Membership,
+    pub(crate) pool: Pool,
+    pub(crate) hosting: Arc<Hosting>,
+    pub(crate) outputs: Outputs,
+    /// Whether this node has other work than the submit that is being planned. It decides the seed.
+    pub(crate) is_busy: Box<dyn Fn() -> bool + Send + Sync>,
+}
+
+impl Planner {
+    /// The text of `EXPLAIN` for a query.
+    pub(crate) async fn explain(&self, user: &str, submission: Submission) -> Result<String, Failure> {
+        let not_a_query = || Failure::Permanent("only a query can be explained; give `sql`".to_owned());
+        let request = self.request(user, submission.sql.ok_or_else(not_a_query)?, submission.options)?;
+        self.with_tables(request, sql::explain).await.map(|(text, _)| text)
+    }
+
+    /// The columns of a batch query's answer. Nothing is run.
+    pub(crate) async fn columns(&self, user: &str, sql: String) -> Result<Vec<Column>, Failure> {
+        match self.with_tables(self.request(user, sql, Options::default())?, sql::columns).await? {
+            (columns, None) => Ok(columns),
+            (_, Some(_)) => Err(Failure::Permanent(
+                "Not supported here: a continuous query never ends. Start it with `firstlight sql --name NAME`, \
+                 and its windows can be read from the table of that name"
+                    .to_owned(),
+            )),
+        }
+    }
+
+    /// The SQL type that is inferred for each placeholder, such as `$1`, of a prepared statement.
+    pub(crate) async fn parameter_types(&self, user: &str, sql: String) -> Result<HashMap<String, String>, Failure> {
+        Ok(self.with_tables(self.request(user, sql, Options::default())?, sql::parameter_types).await?.0)
+    }
+
+    /// The plan for a submission, with its tables pinned. A continuous job's stream is pinned in the name of `job`.
+    pub(super) async fn plan(&self, job: JobId, user: &str, mut submission: Submission) -> Result<Plan, Failure> {
+        if let Some(target) = &mut submission.options.output {
+            *target = self.outputs.admit(target).await?;
+        }
+        let (plan, windows) = match submission {
+            Submission { sql: Some(sql), program: None, options, .. } => {
+                self.with_tables(self.request(user, sql, options)?, sql::plan).await?
+            }
+            Submission { sql: None, program: Some(program), files, options } => {
+                let request = self.request(user, String::new(), options)?;
+                let windows = self.continuous.windows_of_program(&program.input).await?;
+                let stream = windows.as_ref().map(|windows| &*windows.stream);
+                (self.hosting.plan(&self.catalog, program, files, request, stream).await?, windows)
+            }
+            _ => {
+                return Err(Failure::Permanent(
+                    "give either `sql` or `program`; docs/api.md has the shapes".to_owned(),
+                ));
+            }
+        };
+        match windows {
+            Some(windows) => self.continuous.make_continuous(windows, job, plan).await,
+            None if plan.options.name.is_none() && plan.options.since.is_none() => Ok(plan),
+            None => Err(Failure::Permanent("only a job over a stream's windows takes a name or since".to_owned())),
+        }
+    }
+
+    /// What a planner needs to know of a submit, and of the cluster.
+    fn request(&self, user: &str, sql: String, mut options: Options) -> Result<Request, Failure> {
+        check_options(&options)?;
+        options.seed.get_or_insert_with(|| self.choose_seed());
+        let members = self.membership.members();
+        let nodes = members.iter().count() as u32;
+        let threads = members.iter().map(|member| member.threads).sum();
+        Ok(Request {
+            sql,
+            user: user.to_owned(),
+            submitted: Utc::now(),
+            options,
+            nodes,
+            threads,
+            skip_planning_sample: false,
+        })
+    }
+
+    /// Jobs that run together get one seed, on whichever node they start, so that their first blocks are the same and
+    /// are decoded once. A job that runs alone has nothing to share, and gets a sample of its own.
+    fn choose_seed(&self) -> u64 {
+        let period = Utc::now().timestamp() as u64 / SHARED_SEED_LIFE.as_secs();
+        let seed = if (self.is_busy)() { mix(0, period) } else { rand::random() };
+        // Clients that read numbers as doubles must be able to repeat the seed.
+        seed >> 32
+    }
+
+    /// Runs `planner` on a query and the latest versions of the tables that it names. Also returns the windows that the
+    /// query asks for, if it is continuous.
+    async fn with_tables<T: Send + 'static>(
+        &self,
+        request: Request,
+        planner: fn(&Request, &Tables) -> Result<T, Failure>,
+    ) -> Result<(T, Option<WindowRequest>), Failure> {
+        let statement = Statement::new(&request.user, &request.sql);
+        let account = statement.account(&self.pool, None);
+        // Even parsing runs on the pool, and under quarantine: a hostile statement can be slow, or overflow the stack.
+        let parsing =
+            self.pool.run_task(Priority::Quick, account.clone(), || Ok((sql::sources(&request.sql)?, request)));
+        let ((names, window_call), request) = statement.unless_quarantined(&self.records, parsing).await?;
+
+        let look_up = || async {
+            let mut tables = self.catalog.latest(names.clone()).await?;
+            self.continuous.add_tables(&names, &mut tables).await.map(|()| tables)
+        };
+        let mut tables = retry_briefly(look_up).await?;
+        let windows = window_call.map(|call| self.continuous.windows_of_query(call));
+        let windows = OptionFuture::from(windows).await.transpose()?;
+        if let Some(windows) = &windows {
+            self.continuous.refuse_live_tables(&tables).await?;
+            tables.insert(sql::WINDOWED.to_owned(), sql::table_of_a_window(windows.stream.schema())?);
+        }
+
+        let may_wait = tables.values().any(|table| table.is_remote());
+        let plan = |skip_planning_sample| {
+            let request = Request { skip_planning_sample, ..request.clone() };
+            let tables = tables.clone();
+            let task =
+                move || budget::within(PLANNING_TIME_MAX, || planner(&request, &tables))?.ok_or_else(too_large)?;
+            let planning = self.pool.run_reading(Priority::Quick, account.clone(), may_wait, task);
+            statement.unless_quarantined(&self.records, planning)
+        };
+        // A hedged request: if the planning sample is slow to come, a second attempt that skips it races the first.
+        let without_sample = async {
+            sleep(PLANNING_SAMPLE_TIMEOUT).await;
+            plan(true).await
+        };
+        let planned = tokio::select! {
+            planned = plan(false) => planned,
+            planned = without_sample, if may_wait => planned,
+        };
+        Ok((planned?, windows))
+    }
+}
+
+fn too_large() -> Failure {
+    Failure::Permanent(format!("The query is too large: it takes over {PLANNING_TIME_MAX:?} to plan. Split it up"))
+}
+
+fn check_options(options: &Options) -> Result<(), Failure> {
+    let complaint = if options.maps.is_some_and(|maps| !(1..=MAPS_MAX).contains(&maps)) {
+        format!("maps must be from 1 to {MAPS_MAX}")
+    } else if options.reducers.is_some_and(|reducers| !(1..=REDUCERS_MAX).contains(&reducers)) {
+        format!("reducers must be from 1 to {REDUCERS_MAX}")
+    } else if !(EVERY_MIN..=EVERY_MAX).contains(&options.every) {
+        format!("every must be from {EVERY_MIN:?} to a day")
+    } else if options.blocking && options.until_error.is_some() {
+        "a blocking job has no estimates, so it cannot stop at an error; leave out one of the two options".to_owned()
+    } else if options.output.is_some() && options.until_error.is_some() {
+        "only an exact answer is written to an output; leave out until_error or output".to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(Failure::Permanent(complaint))
+}

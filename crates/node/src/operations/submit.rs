@@ -1,0 +1,215 @@
+//! Starts jobs and cancels them.
+//!
+//! Invariant: a job exists from the moment that its plan is stored, and a plan is stored only where there is none. A
+//! client's idempotency key decides the job's id, so however often a submit is repeated, and on whichever nodes, it
+//! starts at most one job.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use firstlight_model::api::Submission;
+use firstlight_model::{Failure, JobId, Plan};
+use firstlight_transport::Exchange;
+use futures::future::try_join;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::planning::Planner;
+use super::retry_briefly;
+use crate::cluster::membership::Membership;
+use crate::cluster::records::{Halt, Records, RequestDigest};
+use crate::cluster::wire::{Message, encode};
+use crate::coordinator::{Claim, CoordinatorRegistry, CoordinatorRunner, Subscription};
+use crate::jobs::job::{Job, Jobs};
+use crate::jobs::output::{self, Outputs};
+use crate::metrics::Metrics;
+use crate::streams::continuous::ContinuousPlanner;
+
+/// How long a cancel waits to see that it has taken effect. It outlasts a change of coordinator.
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A cancel polls the job state with exponential backoff between these two pauses.
+const CANCEL_POLL_MIN: Duration = Duration::from_millis(5);
+const CANCEL_POLL_MAX: Duration = Duration::from_millis(200);
+
+/// A job that is stored, and will run whatever happens to this node.
+pub(crate) struct Accepted {
+    pub(crate) job: Arc<Job>,
+    /// The job's news from its very start, unless an earlier submit with the same key had already started it.
+    pub(crate) news: Option<Subscription>,
+}
+
+/// Why a submit started no job.
+#[derive(Debug)]
+pub enum SubmitError {
+    /// The idempotency key names a job that a different request started.
+    KeyReused,
+    /// The job could not be planned or stored.
+    Failed(Failure),
+}
+
+impl From<Failure> for SubmitError {
+    fn from(failure: Failure) -> SubmitError {
+        SubmitError::Failed(failure)
+    }
+}
+
+/// Counts the submits that are under way on this node. Clones share the count.
+#[derive(Clone, Default)]
+pub(crate) struct SubmitCounter(Arc<AtomicUsize>);
+
+/// One submit's place in the count, which it gives up when this is dropped.
+struct CountedSubmit<'a>(&'a AtomicUsize);
+
+impl SubmitCounter {
+    pub(crate) fn count(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    fn enter(&self) -> CountedSubmit<'_> {
+        self.0.fetch_add(1, Relaxed);
+        CountedSubmit(&self.0)
+    }
+}
+
+impl Drop for CountedSubmit<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Starts and cancels jobs for this node's clients.
+pub(crate) struct Submitter {
+    pub(crate) planner: Arc<Planner>,
+    pub(crate) continuous: Arc<ContinuousPlanner>,
+    pub(crate) coordinators: Arc<CoordinatorRegistry>,
+    pub(crate) runner: Arc<CoordinatorRunner>,
+    pub(crate) records: Arc<Records>,
+    pub(crate) outputs: Outputs,
+    pub(crate) jobs: Arc<Jobs>,
+    pub(crate) membership: Membership,
+    pub(crate) exchange: Exchange,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) draining: CancellationToken,
+    pub(crate) under_way: SubmitCounter,
+}
+
+impl Submitter {
+    /// Plans and stores a job, and coordinates it on this node. `key` is the client's idempotency key.
+    ///
+    /// Cancelling `abandoned` stops the planning. Unlike dropping the future, it never leaves a job half stored.
+    pub(crate) async fn submit(
+        &self,
+        user: &str,
+        key: Option<&[u8]>,
+        submission: Submission,
+        abandoned: &CancellationToken,
+    ) -> Result<Accepted, SubmitError> {
+        if self.draining.is_cancelled() {
+            let name = self.membership.name();
+            return Err(Failure::Transient(format!("node {name} is draining; submit to another")).into());
+        }
+        let _counted = self.under_way.enter();
+        let id = key.map_or_else(|| JobId(rand::random()), |key| job_id_for(user, key));
+        let request = request_digest(user, &submission);
+        let planning = async {
+            let planned = abandoned.run_until_cancelled(self.planner.plan(id, user, submission)).await;
+            let plan = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
+            self.outputs.prepare(id, &plan).await.map(|()| plan)
+        };
+        let mut plan = match planning.await {
+            Ok(plan) => plan,
+            // A repeat may be refused only because the first attempt succeeded: that job has since made the output,
+            // or was planned before a file was lost. The client is owed that job, not the refusal.
+            Err(refusal) if key.is_some() => {
+                let stored = self.records.plan_and_request(id).await?.ok_or(refusal)?;
+                let accepted = self.accept_repeat(id, request, stored)?;
+                // The first attempt may have died before it wrote the hint by which other nodes find the job.
+                self.records.hint(id, None, self.membership.id()).await?;
+                return Ok(accepted);
+            }
+            Err(refusal) => return Err(refusal.into()),
+        };
+        // The same continuous query may already run under the name that this one asks for.
+        if let Some((id, plan)) = self.continuous.claim_name(id, &mut plan).await? {
+            return Ok(Accepted { job: self.jobs.share(id, Arc::new(plan)), news: None });
+        }
+
+        let plan = Arc::new(plan);
+        // The claim comes before the hint is stored, so that this node does not take its own new job for an orphan.
+        let claim = Claim::new(&self.coordinators, id);
+        if !self.store(id, &plan, request).await? {
+            let vanished = || Failure::Transient(format!("job {id} was collected just now; submit it again"));
+            let stored = self.records.plan_and_request(id).await?.ok_or_else(vanished)?;
+            // If the stored plan is this very one, then its output's hidden folder belongs to the job.
+            if stored.0 != *plan {
+                output::discard(&plan).await;
+            }
+            return self.accept_repeat(id, request, stored);
+        }
+        self.metrics.jobs_submitted.inc();
+        let job = self.jobs.share(id, plan);
+        let news = claim.and_then(|claim| {
+            // Subscribing before the coordinator starts means that the client misses no event.
+            let news = self.coordinators.subscribe(id);
+            self.runner.start(claim, job.clone(), None);
+            news
+        });
+        Ok(Accepted { job, news })
+    }
+
+    /// Stores a request to cancel the job, and returns once the job's end is stored too. The job must exist.
+    pub(crate) async fn cancel(&self, job: JobId) -> Result<(), Failure> {
+        let deadline = Instant::now() + CANCEL_TIMEOUT;
+        let mut pause = CANCEL_POLL_MIN;
+        retry_briefly(|| self.records.store_halt(Halt::Cancelled(job), "a client cancelled it")).await?;
+        while Instant::now() < deadline {
+            match self.records.job_state(job).await?.map(|stored| stored.value) {
+                Some(job_state) if job_state.ending.is_some() => return Ok(()),
+                // The coordinator watches for the stored request, but a message is quicker.
+                Some(job_state) => self.exchange.send(job_state.coordinator, encode(&Message::Cancel(job))),
+                None => {}
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min(CANCEL_POLL_MAX);
+        }
+        let message = format!("job {job} is cancelled, and will stop once it has recovered its last estimate");
+        Err(Failure::Transient(message))
+    }
+
+    /// Stores the plan and its hint, and says whether this call created the job. An attempt that seemed to fail may
+    /// have created it, and the submit is then handled like any repeat.
+    async fn store(&self, id: JobId, plan: &Plan, request: RequestDigest) -> Result<bool, Failure> {
+        let me = self.membership.id();
+        let store = || try_join(self.records.create_plan(id, plan, request), self.records.hint(id, None, me));
+        retry_briefly(store).await.map(|(created, ())| created)
+    }
+
+    /// The job that an earlier submit with the same key started, provided that it was the same request.
+    fn accept_repeat(
+        &self,
+        id: JobId,
+        request: RequestDigest,
+        (plan, earlier_request): (Plan, RequestDigest),
+    ) -> Result<Accepted, SubmitError> {
+        if earlier_request != request {
+            return Err(SubmitError::KeyReused);
+        }
+        Ok(Accepted { job: self.jobs.share(id, Arc::new(plan)), news: None })
+    }
+}
+
+/// The id of the job that an idempotency key names. The user is hashed in, so no one else can find or take that job.
+fn job_id_for(user: &str, key: &[u8]) -> JobId {
+    let mut id = [0; size_of::<JobId>()];
+    blake3::Hasher::new().update(user.as_bytes()).update(b"\0").update(key).finalize_xof().fill(&mut id);
+    JobId(u64::from_le_bytes(id))
+}
+
+/// A digest of the parsed request, so that the spacing and the order of its JSON do not matter.
+fn request_digest(user: &str, submission: &Submission) -> RequestDigest {
+    let mut hasher = blake3::Hasher::new();
+    serde_json::to_writer(&mut hasher, &(user, submission)).expect("plain data always serialises");
+    hasher.finalize().into()
+}
