@@ -23,7 +23,7 @@ use tokio::runtime::{Builder, Runtime};
 pub use self::cache::DiskCache;
 use self::clients::Client;
 pub use self::upload::Upload;
-pub(crate) use self::version::{Version, stamp_of};
+pub(crate) use self::version::{Version, fingerprint_of};
 
 /// Its threads sign, decrypt and copy, which is far less work than decoding what they bring.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {

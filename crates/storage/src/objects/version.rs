@@ -30,21 +30,21 @@ const LEAST_REQUEST_KIB: u64 = 128;
 pub(crate) struct Version {
     address: Address,
     size_bytes: u64,
-    stamp: i128,
+    fingerprint: i128,
     key: Key,
     cache: Option<Arc<DiskCache>>,
 }
 
 /// Differs between any two contents that an object has had. Listings and headers quote tags differently.
-pub(crate) fn stamp_of(object: &ObjectMeta) -> i128 {
+pub(crate) fn fingerprint_of(object: &ObjectMeta) -> i128 {
     let by_tag = object.e_tag.as_ref().map(|tag| xxh3_64(tag.trim_matches('"').as_bytes()).into());
     by_tag.unwrap_or(object.last_modified.timestamp().into())
 }
 
 impl Version {
-    pub fn new(address: Address, size_bytes: u64, stamp: i128, cache: Option<Arc<DiskCache>>) -> Version {
-        let key = xxh3_128(format!("{size_bytes} {stamp} {address}").as_bytes());
-        Version { address, size_bytes, stamp, key, cache }
+    pub fn new(address: Address, size_bytes: u64, fingerprint: i128, cache: Option<Arc<DiskCache>>) -> Version {
+        let key = xxh3_128(format!("{size_bytes} {fingerprint} {address}").as_bytes());
+        Version { address, size_bytes, fingerprint, key, cache }
     }
 
     /// The bytes of these ranges, which must be in order. It blocks if some are not in the cache.
@@ -146,7 +146,7 @@ impl Version {
     pub fn compare(&self, now: Option<&ObjectMeta>) -> Result<(), Failure> {
         let (address, again) = (&self.address, "run `firstlight table add` again");
         Err(Failure::Permanent(match now {
-            Some(now) if (now.size, stamp_of(now)) == (self.size_bytes, self.stamp) => return Ok(()),
+            Some(now) if (now.size, fingerprint_of(now)) == (self.size_bytes, self.fingerprint) => return Ok(()),
             Some(_) => format!("{address} has changed since its table was added: {again}"),
             None => format!("cannot read {address}, which is gone: restore it, or {again}"),
         }))

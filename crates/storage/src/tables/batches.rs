@@ -1,5 +1,5 @@
-//! Turns what a file holds into the columns that were asked for: in their order, in the table's types, and with the
-//! columns that the file lacks filled in.
+//! Reads one block as Arrow batches of the requested columns: in the requested order, cast to the table's types, and
+//! with the columns that the file lacks filled in from its partition folders or with nulls.
 
 use std::sync::Arc;
 
@@ -16,57 +16,64 @@ use super::{Format, Table, fetching, parquet, partitions, text};
 /// The rows in every batch of a block but its last. A batch of text also ends early once it is 64 MiB long.
 pub const BATCH_ROWS: usize = 8192;
 
-/// The same for [`Form::Coded`], if no column has values of unknown size. Most blocks are then one batch.
-const CODED_BATCH_ROWS: usize = 1 << 17;
+/// The batch size for [`Form::Dictionary`], if every column has a small fixed width. Most blocks are then one batch.
+const DICTIONARY_BATCH_ROWS: usize = 1 << 17;
 
-/// How the columns that a file keeps in dictionaries are to be given.
+/// How to return the columns that a file stores dictionary-encoded.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Form {
-    /// As [`Table::batches`] says.
+    /// Only strings stay dictionary-encoded. See [`Table::batches`].
     Plain,
-    /// As [`Table::dictionary_batches`] says.
-    Coded,
+    /// Any flat column may stay dictionary-encoded. See [`Table::dictionary_batches`].
+    Dictionary,
 }
 
 /// Decodes some of the columns that a file holds, from one of its blocks.
 pub trait Decoder: Send {
-    /// Where this column is among those that are decoded, unless the file lacks it.
+    /// The position of this column among the decoded ones, or `None` if the file lacks it.
     fn position(&self, name: &str) -> Option<usize>;
 
-    /// The next rows: how many, and their columns.
+    /// Decodes the next batch, and returns its row count and columns. The count is separate because there may be no
+    /// columns.
     fn next_rows(&mut self) -> Result<Option<(usize, Vec<ArrayRef>)>, Failure>;
 
+    /// How many bad records have been skipped so far.
     fn skipped_records(&self) -> u64 {
         0
     }
 }
 
-/// The batches of one block. They count only if the iterator ends without a failure, since the last thing that it does
-/// is to check that the file did not change meanwhile. It keeps that one file open.
+/// An iterator over the batches of one block. It keeps the block's file open.
+///
+/// The batches are valid only if the iterator ends without a failure, because its last step is to check that the file
+/// did not change during the read.
 pub struct Batches {
     file: OpenFile,
     decoder: Box<dyn Decoder>,
-    columns: Vec<(FieldRef, Source)>,
-    /// The cache, and the columns that it is to be given.
-    to_keep: Option<(Arc<DecodedColumns>, Vec<Keeping>)>,
+    columns: Vec<(FieldRef, ColumnSource)>,
+    /// The cache of decoded columns, and the columns to insert into it once the read has succeeded.
+    cache_fills: Option<(Arc<DecodedColumns>, Vec<CacheFill>)>,
     form: Form,
     rows_read: usize,
     has_ended: bool,
 }
 
-struct Keeping {
+/// A column that is being collected for the cache of decoded columns.
+struct CacheFill {
     key: Key,
+    /// The column's position among the requested ones.
     place: usize,
-    /// So far, unless the column is whole already.
+    /// The batches decoded so far. Empty if the column was read in one piece.
     batches: Vec<ArrayRef>,
 }
 
-enum Source {
-    /// All of the block's rows.
+/// Where a requested column's values come from.
+enum ColumnSource {
+    /// All of the block's rows in one array, from the cache or from the dictionary reader.
     Whole(ArrayRef),
-    /// At this position.
+    /// The decoder's column at this position.
     Decoded(usize),
-    /// A whole batch of one value.
+    /// A full batch of one repeated value, for a column that the file lacks.
     Constant(ArrayRef),
 }
 
@@ -77,26 +84,30 @@ impl Batches {
         let entry = &layout.files[block.file as usize];
         let file = layout.folder.open_cached(entry, table.cache.as_ref())?;
 
-        let (mut wanted, mut keeping) = (Vec::new(), Vec::new());
+        // Take what the cache already has, and note which other columns it would now admit.
+        let (mut wanted, mut fills) = (Vec::new(), Vec::new());
         for (place, &column) in columns.iter().enumerate() {
-            let (key, mut whole) = ((table.version, id, column), None);
+            let key = (table.version, id, column);
+            let mut whole = None;
             match table.decoded.as_ref().map(|decoded| decoded.look_up(key)) {
-                Some(Lookup::Held(held)) => whole = Some(held),
-                Some(Lookup::Wanted) => keeping.push(Keeping { key, place, batches: Vec::new() }),
-                Some(Lookup::New) | None => {}
+                Some(Lookup::Hit(held)) => whole = Some(held),
+                Some(Lookup::RepeatedMiss) => fills.push(CacheFill { key, place, batches: Vec::new() }),
+                Some(Lookup::FirstMiss) | None => {}
             }
             wanted.push((index.schema.fields()[column].clone(), whole));
         }
-        fetching::hold(&file, layout.format, block, &lacking(&wanted))?;
+        // In an object store, fetch all the remaining columns together, not one request at a time.
+        fetching::buffer(&file, layout.format, block, &lacking(&wanted))?;
 
         let mut batch_rows = BATCH_ROWS;
         let decoder = match layout.format {
             Format::Parquet => {
+                // The dictionary reader is the fast path. The library decodes whatever that declines.
                 for (field, whole) in wanted.iter_mut().filter(|(_, whole)| whole.is_none()) {
-                    *whole = parquet::read_coded(&file, block, field)?;
+                    *whole = parquet::read_dictionary(&file, block, field)?;
                 }
-                if form == Form::Coded && wanted.iter().all(|(field, whole)| is_narrow(field, whole.as_ref())) {
-                    batch_rows = CODED_BATCH_ROWS.min(block.weight as usize);
+                if form == Form::Dictionary && wanted.iter().all(|(field, whole)| is_narrow(field, whole.as_ref())) {
+                    batch_rows = DICTIONARY_BATCH_ROWS.min(block.weight as usize);
                 }
                 parquet::open(&file, block, &lacking(&wanted), batch_rows)?
             }
@@ -105,18 +116,18 @@ impl Batches {
         };
         let with_source = |(field, whole): (FieldRef, Option<ArrayRef>)| {
             let source = match (whole, decoder.position(field.name())) {
-                (Some(whole), _) => Source::Whole(whole),
-                (None, Some(position)) => Source::Decoded(position),
+                (Some(whole), _) => ColumnSource::Whole(whole),
+                (None, Some(position)) => ColumnSource::Decoded(position),
                 (None, None) => {
                     let value = partitions::constant(&entry.path, &field)?;
-                    Source::Constant(repeat(value, batch_rows).map_err(|error| file.failure(error))?)
+                    ColumnSource::Constant(repeat(value, batch_rows).map_err(|error| file.failure(error))?)
                 }
             };
             Ok((field, source))
         };
         let columns = wanted.into_iter().map(with_source).collect::<Result<_, Failure>>()?;
-        let to_keep = table.decoded.clone().map(|decoded| (decoded, keeping));
-        Ok(Batches { file, decoder, columns, to_keep, form, rows_read: 0, has_ended: false })
+        let cache_fills = table.decoded.clone().map(|decoded| (decoded, fills));
+        Ok(Batches { file, decoder, columns, cache_fills, form, rows_read: 0, has_ended: false })
     }
 
     /// How many bad records have been left out so far.
@@ -126,20 +137,22 @@ impl Batches {
 
     fn next_batch(&mut self) -> Result<Option<RecordBatch>, Failure> {
         let Some((rows, decoded)) = self.decoder.next_rows()? else {
+            // Only a read of an unchanged file may fill the cache.
             self.file.check_unchanged()?;
-            self.keep();
+            self.fill_cache();
             return Ok(None);
         };
         let (mut fields, mut arrays) = (Vec::new(), Vec::new());
         for (field, source) in &self.columns {
             let array = match source {
-                Source::Whole(column) if self.form == Form::Coded => column.slice(self.rows_read, rows),
-                Source::Whole(column) => {
+                ColumnSource::Whole(column) if self.form == Form::Dictionary => column.slice(self.rows_read, rows),
+                ColumnSource::Whole(column) => {
                     plain(column.slice(self.rows_read, rows)).map_err(|error| self.file.failure(error))?
                 }
-                Source::Decoded(position) => self.conform(&decoded[*position], field)?,
-                Source::Constant(values) => values.slice(0, rows),
+                ColumnSource::Decoded(position) => self.conform(&decoded[*position], field)?,
+                ColumnSource::Constant(values) => values.slice(0, rows),
             };
+            // A dictionary-encoded array has a different Arrow type from the table's column.
             fields.push(if array.data_type() == field.data_type() {
                 field.clone()
             } else {
@@ -148,8 +161,8 @@ impl Batches {
             arrays.push(array);
         }
         self.rows_read += rows;
-        for column in self.to_keep.iter_mut().flat_map(|(_, keeping)| keeping) {
-            if let (_, Source::Decoded(_)) = self.columns[column.place] {
+        for column in self.cache_fills.iter_mut().flat_map(|(_, fills)| fills) {
+            if let (_, ColumnSource::Decoded(_)) = self.columns[column.place] {
                 column.batches.push(arrays[column.place].clone());
             }
         }
@@ -158,19 +171,21 @@ impl Batches {
         batch.map(Some).map_err(|error| self.file.failure(error))
     }
 
-    fn keep(&mut self) {
-        let Some((cache, keeping)) = self.to_keep.take() else { return };
-        for Keeping { key, place, batches } in keeping {
+    /// Inserts the collected columns into the cache of decoded columns.
+    fn fill_cache(&mut self) {
+        let Some((cache, fills)) = self.cache_fills.take() else { return };
+        for CacheFill { key, place, batches } in fills {
             let whole = match &self.columns[place].1 {
-                Source::Whole(whole) => Some(whole.clone()),
-                // One that is too large for an array is not kept.
-                Source::Decoded(_) => concat(&Vec::from_iter(batches.iter().map(AsRef::as_ref))).ok(),
-                Source::Constant(_) => None,
+                ColumnSource::Whole(whole) => Some(whole.clone()),
+                // A column that is too large for one array is not cached.
+                ColumnSource::Decoded(_) => concat(&Vec::from_iter(batches.iter().map(AsRef::as_ref))).ok(),
+                ColumnSource::Constant(_) => None,
             };
-            whole.into_iter().for_each(|whole| cache.keep(key, whole));
+            whole.into_iter().for_each(|whole| cache.insert(key, whole));
         }
     }
 
+    /// Casts a decoded array to the table's type. A value that does not fit is an error, never a silent null.
     fn conform(&self, array: &ArrayRef, field: &Field) -> Result<ArrayRef, Failure> {
         let wanted = field.data_type();
         if array.data_type() == wanted
@@ -202,26 +217,31 @@ impl Iterator for Batches {
     }
 }
 
+/// The requested columns that still have to be decoded.
 fn lacking(wanted: &[(FieldRef, Option<ArrayRef>)]) -> Vec<FieldRef> {
     wanted.iter().filter(|(_, whole)| whole.is_none()).map(|(field, _)| field.clone()).collect()
 }
 
-/// Whether a row takes only a few bytes. That does not depend on whether the column was found in the cache.
+/// Whether a row of this column takes only a few bytes. The result is the same whether or not the column came from the
+/// cache, so batch boundaries are the same on every node.
 fn is_narrow(field: &Field, whole: Option<&ArrayRef>) -> bool {
-    let is_coded = whole.is_some_and(|whole| whole.as_any_dictionary_opt().is_some());
-    is_coded || field.data_type().is_primitive() || field.data_type() == &DataType::Boolean
+    let is_dictionary = whole.is_some_and(|whole| whole.as_any_dictionary_opt().is_some());
+    is_dictionary || field.data_type().is_primitive() || field.data_type() == &DataType::Boolean
 }
 
+/// Converts a `UInt16` dictionary to the form that [`Table::batches`] promises.
 fn plain(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
-    let Some(coded) = array.as_dictionary_opt::<UInt16Type>() else { return Ok(array) };
-    match coded.values().data_type() {
-        DataType::Utf8 => {
-            Ok(Arc::new(DictionaryArray::<Int32Type>::try_new(coded.keys().unary(i32::from), coded.values().clone())?))
-        }
-        _ => take(coded.values(), coded.keys(), None),
+    let Some(dictionary) = array.as_dictionary_opt::<UInt16Type>() else { return Ok(array) };
+    match dictionary.values().data_type() {
+        DataType::Utf8 => Ok(Arc::new(DictionaryArray::<Int32Type>::try_new(
+            dictionary.keys().unary(i32::from),
+            dictionary.values().clone(),
+        )?)),
+        _ => take(dictionary.values(), dictionary.keys(), None),
     }
 }
 
+/// An array of `rows` copies of `value`. A string is dictionary-encoded, so that it is stored once.
 fn repeat(value: ArrayRef, rows: usize) -> Result<ArrayRef, ArrowError> {
     let zeros = Int32Array::from_value(0, rows);
     match value.data_type() {

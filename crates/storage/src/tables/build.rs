@@ -1,6 +1,6 @@
-//! Builds an index: choose the files, survey each, settle the columns, and gather the statistics.
+//! Builds a table's index: chooses the files, inspects each, decides the schema, and gathers the block statistics.
 //!
-//! The work is spread over threads but gathered in the files' order, so the result, or the failure, is always the same.
+//! The work is spread over threads but collected in file order, so the result, or the failure, is deterministic.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -15,10 +15,10 @@ use rayon::prelude::*;
 use super::files::{FileEntry, Folder};
 use super::index::{Block, Index, Layout};
 use super::names::{Compression, Suffix, is_known_not_to_be_data};
-use super::refresh::{Former, Heritage, Unchanged};
+use super::refresh::{PreviousIndex, RefreshInfo, UnchangedFile};
 use super::{ColumnStatistics, Format, parquet, parse_schema, partitions, text};
 
-/// How large a block is made, where there is a choice.
+/// The target size of a block, where the format leaves a choice.
 #[derive(Clone, Copy)]
 pub struct BlockSizes {
     pub parquet_rows: u64,
@@ -26,91 +26,97 @@ pub struct BlockSizes {
 }
 
 impl BlockSizes {
-    /// See `journal/03-reading-blocks.md`.
+    /// The sizes used outside tests. `journal/03-reading-blocks.md` has the measurements behind them.
     pub const USUAL: BlockSizes = BlockSizes { parquet_rows: 128 << 10, text_bytes: 4 << 20 };
 }
 
-/// What a format is asked to survey.
-pub struct Listing<'a> {
+/// The files that a format is asked to inspected, and what is already known about them.
+pub struct TableFiles<'a> {
     pub folder: &'a Folder,
     pub files: &'a [FileEntry],
     /// The columns that the user gave, if any.
     pub declared: Option<&'a Schema>,
-    /// The columns that folders name.
+    /// The columns that Hive-style partition folders define.
     pub partitions: &'a [Field],
     pub sizes: BlockSizes,
-    pub former: Option<&'a Former<'a>>,
+    /// The table's previous index, if this is a refresh.
+    pub previous: Option<&'a PreviousIndex<'a>>,
 }
 
-impl Listing<'_> {
-    pub fn unchanged(&self, entry: &FileEntry) -> Option<Unchanged<'_>> {
-        self.former?.find(entry)
+impl TableFiles<'_> {
+    /// The file's blocks in the previous index, if the file has not changed since.
+    pub fn unchanged(&self, entry: &FileEntry) -> Option<UnchangedFile<'_>> {
+        self.previous?.find(entry)
     }
 }
 
-/// What a format finds.
-pub struct Survey {
+/// What a format finds in all of a table's files.
+pub struct InspectedTable {
     /// The declared columns, or else those that the files hold.
     pub fields: Vec<Field>,
-    pub files: Vec<FileSurvey>,
+    pub files: Vec<InspectedFile>,
     /// Empty unless the files are text.
     pub dialects: text::Dialects,
-    /// See [`Heritage::shapes`].
-    pub shapes: Vec<u32>,
+    /// See [`RefreshInfo::schema_ids`].
+    pub schema_ids: Vec<u32>,
 }
 
 /// What a format finds in one file.
 #[derive(Default)]
-pub struct FileSurvey {
-    /// Rows or bytes.
+pub struct InspectedFile {
+    /// Each block's range: rows for Parquet, bytes for text.
     pub blocks: Vec<Range<u64>>,
-    /// By name, the columns that the file holds itself, in the types that it holds them in.
-    /// Files may share these, since a few arrays for each would take gigabytes in a large table.
+    /// Statistics of the columns that the file itself stores, by name and in their stored types. Files may share one
+    /// map, because separate arrays for every file would take gigabytes in a large table.
     pub columns: Arc<HashMap<String, ColumnStatistics>>,
-    /// Where this file's blocks start in them.
+    /// The position of this file's first block in the arrays of `columns`.
     pub first_block: usize,
 }
 
-impl FileSurvey {
-    pub fn new(blocks: Vec<Range<u64>>, columns: HashMap<String, ColumnStatistics>) -> FileSurvey {
-        FileSurvey { blocks, columns: Arc::new(columns), first_block: 0 }
+impl InspectedFile {
+    pub fn new(blocks: Vec<Range<u64>>, columns: HashMap<String, ColumnStatistics>) -> InspectedFile {
+        InspectedFile { blocks, columns: Arc::new(columns), first_block: 0 }
     }
 
-    fn is_followed_by(&self, next: &FileSurvey) -> bool {
+    /// Whether the statistics of `next` directly follow this file's in the same shared arrays.
+    fn is_followed_by(&self, next: &InspectedFile) -> bool {
         Arc::ptr_eq(&self.columns, &next.columns) && self.first_block + self.blocks.len() == next.first_block
     }
 }
 
-/// Without a `format`, the files' names tell it. A `former` index must be of the same definition.
+/// Indexes the listed files. Without a `format`, it is inferred from their names. A `previous` index must have been
+/// built from the same definition.
 pub fn index(
-    former: Option<&Index>,
+    previous: Option<&Index>,
     definition: &TableDefinition,
     (folder, listed): (Folder, Vec<FileEntry>),
     format: Option<Format>,
     sizes: BlockSizes,
 ) -> Result<Index, Failure> {
-    let (path, former) = (&definition.path, former.map(Former::new));
+    let path = &definition.path;
+    let previous = previous.map(PreviousIndex::new);
     let declared = definition.schema.as_deref().map(parse_schema).transpose()?;
     let (format, files) = match format {
         Some(format) => (format, listed),
-        None => choose_files(path, &folder, listed, former.as_ref())?,
+        None => choose_files(path, &folder, listed, previous.as_ref())?,
     };
-    let former = former.filter(|former| former.index.layout.format == format);
+    let previous = previous.filter(|previous| previous.index.layout.format == format);
     let partitions = if format == Format::Lines { Vec::new() } else { partitions::columns(&files) };
 
-    let listing = Listing {
+    let listing = TableFiles {
         folder: &folder,
         files: &files,
         declared: declared.as_ref(),
         partitions: &partitions,
         sizes,
-        former: former.as_ref(),
+        previous: previous.as_ref(),
     };
-    let Survey { mut fields, files: surveys, dialects, shapes } = match format {
-        Format::Parquet => parquet::survey(&listing)?,
-        Format::Csv | Format::JsonLines => text::survey(&listing, format)?,
-        Format::Lines => text::lines::survey(&listing)?,
+    let InspectedTable { mut fields, files: inspected_files, dialects, schema_ids } = match format {
+        Format::Parquet => parquet::inspect(&listing)?,
+        Format::Csv | Format::JsonLines => text::inspect(&listing, format)?,
+        Format::Lines => text::lines::inspect(&listing)?,
     };
+    // Partition columns come last, unless a file or the declared schema has already placed them.
     for partition in partitions {
         if !fields.iter().any(|field| field.name() == partition.name()) {
             fields.push(partition);
@@ -123,26 +129,35 @@ pub fn index(
     }
 
     let mut blocks = Vec::new();
-    for (survey, file) in surveys.iter().zip(0..) {
-        blocks.extend(survey.blocks.iter().map(|at| Block { file, start: at.start, weight: at.end - at.start }));
+    for (inspected, file) in inspected_files.iter().zip(0..) {
+        blocks.extend(inspected.blocks.iter().map(|at| Block { file, start: at.start, weight: at.end - at.start }));
     }
     if BlockId::try_from(blocks.len()).is_err() {
         return Err(Failure::Permanent(format!("{path} has too many blocks: add its folders as separate tables")));
     }
-    let statistics = in_parallel(&fields, |field| gather_statistics(field, format, &files, &surveys))?;
-    let heritage = Heritage { shapes, first_number: former.map_or(0, |former| former.first_number(&files, &blocks)) };
-    let layout = Layout { definition: definition.clone(), format, folder, files, dialects, blocks, heritage };
+    let statistics = in_parallel(&fields, |field| gather_statistics(field, format, &files, &inspected_files))?;
+    let refresh_info =
+        RefreshInfo { schema_ids, first_number: previous.map_or(0, |previous| previous.first_number(&files, &blocks)) };
+    let layout = Layout { definition: definition.clone(), format, folder, files, dialects, blocks, refresh_info };
     Ok(Index { layout, schema: Arc::new(Schema::new(fields)), statistics })
 }
 
+/// The index of a table that has this schema and no files.
 pub fn without_rows(schema: Schema) -> Index {
     let statistics = schema.fields().iter().map(|field| ColumnStatistics::unknown(field.data_type(), 0)).collect();
-    let (definition, folder, files, dialects, blocks, heritage) = Default::default();
-    let layout = Layout { definition, format: Format::Parquet, folder, files, dialects, blocks, heritage };
+    let layout = Layout {
+        definition: TableDefinition::default(),
+        format: Format::Parquet,
+        folder: Folder::default(),
+        files: Vec::new(),
+        dialects: Default::default(),
+        blocks: Vec::new(),
+        refresh_info: RefreshInfo::default(),
+    };
     Index { layout, schema: Arc::new(schema), statistics }
 }
 
-/// Maps the items on many threads. If several fail, the failure is that of the first.
+/// Maps `items` in parallel. If several fail, the first in order is reported, whichever failed soonest.
 pub fn in_parallel<Item: Sync, Output: Send>(
     items: &[Item],
     work: impl Fn(&Item) -> Result<Output, Failure> + Send + Sync,
@@ -150,15 +165,16 @@ pub fn in_parallel<Item: Sync, Output: Send>(
     items.par_iter().map(work).collect::<Vec<_>>().into_iter().collect()
 }
 
-/// Keeps the files that hold data. Any other file might be data too, so it is refused unless it is known not to be.
+/// Selects the data files and their common format. A file of unknown format is an error unless it is known not to be
+/// data, because skipping it could silently lose records.
 fn choose_files(
     path: &str,
     folder: &Folder,
     listed: Vec<FileEntry>,
-    former: Option<&Former>,
+    previous: Option<&PreviousIndex>,
 ) -> Result<(Format, Vec<FileEntry>), Failure> {
-    let formats = in_parallel(&listed, |file| match former.filter(|former| former.find(file).is_some()) {
-        Some(former) => Ok(Some(former.index.layout.format)),
+    let formats = in_parallel(&listed, |file| match previous.filter(|previous| previous.find(file).is_some()) {
+        Some(previous) => Ok(Some(previous.index.layout.format)),
         None => format_of(folder, file),
     })?;
     let is_doubtful = |file: &FileEntry| file.size_bytes > 0 && !is_known_not_to_be_data(&file.path);
@@ -189,6 +205,7 @@ fn choose_files(
     Ok((format, files))
 }
 
+/// Infers a file's format from its name or, if it has no extension, from its magic number.
 fn format_of(folder: &Folder, file: &FileEntry) -> Result<Option<Format>, Failure> {
     let suffix = Suffix::of(&file.path);
     match (suffix.format(), suffix.compression) {
@@ -205,22 +222,26 @@ fn format_of(folder: &Folder, file: &FileEntry) -> Result<Option<Format>, Failur
     }
 }
 
+/// Concatenates one column's statistics over all blocks, cast to the table's type.
 fn gather_statistics(
     field: &Field,
     format: Format,
     files: &[FileEntry],
-    surveys: &[FileSurvey],
+    inspected_files: &[InspectedFile],
 ) -> Result<ColumnStatistics, Failure> {
     let failure = |error: ArrowError| Failure::Permanent(format!("cannot index the column {}: {error}", field.name()));
     let (mut parts, mut files) = (Vec::new(), files.iter());
-    for run in surveys.chunk_by(FileSurvey::is_followed_by) {
+    // Files that share their arrays are sliced and cast together.
+    for run in inspected_files.chunk_by(InspectedFile::is_followed_by) {
         let held = run[0].columns.get(field.name());
         if let Some(statistics) = held {
-            let blocks = run.iter().map(|survey| survey.blocks.len()).sum();
+            let blocks = run.iter().map(|inspected| inspected.blocks.len()).sum();
             parts.push(statistics.slice(run[0].first_block, blocks).cast(field.data_type()).map_err(failure)?);
         }
-        for (survey, file) in run.iter().zip(&mut files).filter(|_| held.is_none()) {
-            let rows = survey.blocks.iter().map(|block| (format == Format::Parquet).then_some(block.end - block.start));
+        // In a file that lacks the column, it is constant: a partition value, or null.
+        for (inspected, file) in run.iter().zip(&mut files).filter(|_| held.is_none()) {
+            let rows =
+                inspected.blocks.iter().map(|block| (format == Format::Parquet).then_some(block.end - block.start));
             parts.push(ColumnStatistics::constant(&partitions::constant(&file.path, field)?, rows).map_err(failure)?);
         }
     }

@@ -1,10 +1,10 @@
-//! Decoded columns that a node's jobs share, so that a block which many of them need is decoded once.
+//! A cache of decoded columns that a node's jobs share, so that a block which many of them need is decoded once.
 //!
-//! Invariant: an entry holds just what [`Batches`](super::Batches) would decode. It is made only by a read that ended
-//! well, and is named by the table's version. A read still checks that its file is unchanged, whatever it finds here.
+//! Invariant: an entry holds exactly what [`Batches`](super::Batches) would decode. Only a successful read inserts one,
+//! and its key includes the table's version. A read still checks that its file is unchanged, even on a hit.
 //!
-//! A column is kept the *second* time that it is decoded. Keeping costs fresh memory, which a lone scan would never
-//! earn back. `journal/41-fresh-memory.md` has the later times that were tried.
+//! The admission policy is to cache a column on its *second* miss. Caching costs page faults for fresh memory, which a
+//! single scan would never earn back. `journal/41-fresh-memory.md` has the other thresholds that were tried.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,11 +13,11 @@ use firstlight_model::{BlockId, TableVersion};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-/// About what an entry costs before its arrays.
+/// The approximate overhead of an entry, without its arrays.
 const ENTRY_BYTES: u64 = 256;
 const USUAL_COLUMN_BYTES: u64 = 1 << 18;
 
-/// The cache is resized in this many steps, so that most calls to do so cost nothing.
+/// The capacity changes in this many steps, so that most calls to resize the cache do nothing.
 const STEPS: u64 = 16;
 
 /// One column of one block of one table.
@@ -25,53 +25,57 @@ pub(super) type Key = (TableVersion, BlockId, usize);
 
 /// A bounded cache of decoded Parquet columns. It holds tables' data, and never anything computed from them.
 pub struct DecodedColumns {
+    /// A `None` is a ghost entry: it records a first miss.
     columns: Cache<Key, Option<ArrayRef>, Size>,
-    most_bytes: u64,
-    given_up_bytes: AtomicU64,
+    capacity_bytes: u64,
+    /// How far below `capacity_bytes` the cache is currently limited.
+    released_bytes: AtomicU64,
 }
 
-/// What the cache knows of a column.
+/// The outcome of a lookup.
 pub(super) enum Lookup {
-    Held(ArrayRef),
-    /// It was asked for before, so it is worth keeping.
-    Wanted,
-    New,
+    Hit(ArrayRef),
+    /// The column has been requested before, so the caller should insert it once it is decoded.
+    RepeatedMiss,
+    FirstMiss,
 }
 
 impl DecodedColumns {
     /// An empty cache of this size.
-    pub fn new(most_bytes: u64) -> DecodedColumns {
-        let columns = Cache::with_weighter((most_bytes / USUAL_COLUMN_BYTES) as usize + 1, most_bytes, Size);
-        DecodedColumns { columns, most_bytes, given_up_bytes: AtomicU64::new(0) }
+    pub fn new(capacity_bytes: u64) -> DecodedColumns {
+        let columns = Cache::with_weighter((capacity_bytes / USUAL_COLUMN_BYTES) as usize + 1, capacity_bytes, Size);
+        DecodedColumns { columns, capacity_bytes, released_bytes: AtomicU64::new(0) }
     }
 
-    /// Shrinks, or grows again, for jobs' state of this size. State would have to be spilled, where these are only
-    /// decoded again, so a little of it is let be and then the cache gives way, twice as fast as the state grows.
+    /// Shrinks the cache, or lets it grow back, to make room for `state_bytes` of jobs' state.
+    ///
+    /// State that does not fit must be spilled, while an evicted column is only decoded again. So once state exceeds a
+    /// quarter of the cache's capacity, the cache gives up two bytes for each further byte of state.
     pub fn resize_for_job_state(&self, state_bytes: u64) {
-        let wanted_bytes = (2 * state_bytes).saturating_sub(self.most_bytes / 2);
-        let bytes = wanted_bytes.next_multiple_of(self.most_bytes / STEPS + 1).min(self.most_bytes);
-        if self.given_up_bytes.swap(bytes, Relaxed) != bytes {
-            self.columns.set_capacity(self.most_bytes - bytes);
+        let wanted_bytes = (2 * state_bytes).saturating_sub(self.capacity_bytes / 2);
+        let bytes = wanted_bytes.next_multiple_of(self.capacity_bytes / STEPS + 1).min(self.capacity_bytes);
+        if self.released_bytes.swap(bytes, Relaxed) != bytes {
+            self.columns.set_capacity(self.capacity_bytes - bytes);
         }
     }
 
-    /// How much it holds.
+    /// The memory that the cache now uses.
     pub fn bytes(&self) -> u64 {
         self.columns.weight()
     }
 
     pub(super) fn look_up(&self, key: Key) -> Lookup {
         match self.columns.get(&key) {
-            Some(Some(column)) => Lookup::Held(column),
-            Some(None) => Lookup::Wanted,
+            Some(Some(column)) => Lookup::Hit(column),
+            Some(None) => Lookup::RepeatedMiss,
             None => {
                 self.columns.insert(key, None);
-                Lookup::New
+                Lookup::FirstMiss
             }
         }
     }
 
-    pub(super) fn keep(&self, key: Key, column: ArrayRef) {
+    pub(super) fn insert(&self, key: Key, column: ArrayRef) {
         self.columns.insert(key, Some(column));
     }
 }
@@ -94,15 +98,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_column_is_wanted_the_second_time_and_gives_way_to_state() {
+    fn a_column_is_admitted_on_its_second_miss_and_evicted_for_job_state() {
         let (cache, key) = (DecodedColumns::new(1 << 30), (TableVersion(1), 7, 0));
-        assert!(matches!(cache.look_up(key), Lookup::New));
-        assert!(matches!(cache.look_up(key), Lookup::Wanted));
-        cache.keep(key, Arc::new(Int64Array::from_value(1, 8192)));
-        assert!(matches!(cache.look_up((TableVersion(2), 7, 0)), Lookup::New));
+        assert!(matches!(cache.look_up(key), Lookup::FirstMiss));
+        assert!(matches!(cache.look_up(key), Lookup::RepeatedMiss));
+        cache.insert(key, Arc::new(Int64Array::from_value(1, 8192)));
+        assert!(matches!(cache.look_up((TableVersion(2), 7, 0)), Lookup::FirstMiss));
 
         cache.resize_for_job_state(1 << 28);
-        assert!(matches!(cache.look_up(key), Lookup::Held(_)));
+        assert!(matches!(cache.look_up(key), Lookup::Hit(_)));
         cache.resize_for_job_state(1 << 30);
         assert_eq!(cache.bytes(), 0);
     }

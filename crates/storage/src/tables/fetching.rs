@@ -1,6 +1,6 @@
-//! Brings the bytes of a block from an object store before they are wanted, so that no compute thread waits for them.
+//! Prefetches a block's bytes from an object store, so that no compute thread waits for the network.
 //!
-//! Invariant: this decides only how soon a block can be read. Its reader fetches whatever is missing.
+//! Invariant: prefetching affects only how soon a block can be read. The reader fetches whatever is still missing.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,27 +14,27 @@ use super::index::Block;
 use super::{Format, Table, parquet};
 use crate::objects::{self, DiskCache};
 
-/// A block of text that is longer than this is a whole compressed file, and is streamed from there on.
+/// The most that is prefetched of a text block. A longer block is a whole compressed file, and the rest is streamed.
 const TEXT_EXTENT_BYTES: u64 = 16 << 20;
 
-/// How many blocks one reader has on their way.
+/// How many blocks one reader prefetches at a time.
 const READ_AHEAD_BLOCKS: usize = 16;
 
-/// The fetching of one block, which starts when it is first polled.
+/// The prefetch of one block. It starts when it is first polled.
 pub type Fetch = BoxFuture<'static, Result<(), Failure>>;
 
 impl Table {
-    /// The same table, keeping what it reads from an object store in `cache`.
+    /// Makes the table cache in `cache` what it reads from an object store.
     pub fn cached_in(self, cache: Arc<DiskCache>) -> Table {
         Table { cache: self.is_remote().then_some(cache), ..self }
     }
 
-    /// Whether its files are in an object store.
+    /// Whether the table's files are in an object store.
     pub fn is_remote(&self) -> bool {
         self.index.layout.folder.is_remote()
     }
 
-    /// What would put these columns of a block in the cache. `None` if the table needs or has none.
+    /// A future that brings these columns of a block into the disk cache. `None` if the table is local or has no cache.
     pub fn fetch(&self, block: BlockId, columns: &[usize]) -> Option<Fetch> {
         let (layout, cache) = (&self.index.layout, self.cache.as_ref()?);
         let (format, block) = (layout.format, layout.blocks[block as usize]);
@@ -43,6 +43,8 @@ impl Table {
         let work = async move {
             let file = file?;
             let Some(remote) = file.remote() else { return Ok(()) };
+            // The footer says where the columns are. Fetch it first, so that the blocking thread below need not wait
+            // for it.
             if format == Format::Parquet && !fields.is_empty() {
                 remote.version.fetch(&[remote.tail()]).await?;
             }
@@ -53,13 +55,16 @@ impl Table {
         Some(Box::pin(async { objects::start(work).await }))
     }
 
-    /// Gives `blocks` as they are, and starts to fetch each some time before it is given.
+    /// Iterates over `blocks` in order, and prefetches those that are coming next.
     pub fn reading_ahead(
         self: &Arc<Self>,
         blocks: Vec<BlockId>,
         columns: &[usize],
     ) -> impl Iterator<Item = BlockId> + use<> {
-        let (table, columns, mut started) = (self.clone(), columns.to_vec(), 1);
+        let table = self.clone();
+        let columns = columns.to_vec();
+        // The first block is read at once, so there is nothing to gain by prefetching it.
+        let mut started = 1;
         (0..blocks.len()).map(move |place| {
             while started < blocks.len().min(place + READ_AHEAD_BLOCKS) {
                 drop(table.fetch(blocks[started], &columns).map(objects::start));
@@ -70,9 +75,9 @@ impl Table {
     }
 }
 
-/// Reads at once all that decoding these fields of a block will ask of a file in a store.
-pub(super) fn hold(file: &OpenFile, format: Format, block: Block, fields: &[FieldRef]) -> Result<(), Failure> {
-    file.remote().map_or(Ok(()), |remote| remote.hold(ranges_of(file, format, block, fields)?))
+/// Loads into memory, in one round of requests, all that decoding these fields of a remote block will read.
+pub(super) fn buffer(file: &OpenFile, format: Format, block: Block, fields: &[FieldRef]) -> Result<(), Failure> {
+    file.remote().map_or(Ok(()), |remote| remote.buffer(ranges_of(file, format, block, fields)?))
 }
 
 fn ranges_of(file: &OpenFile, format: Format, block: Block, fields: &[FieldRef]) -> Result<Vec<Range<u64>>, Failure> {

@@ -1,6 +1,7 @@
-//! The only way to a table's files, on disk or in an object store: open one, and read a range of it.
+//! Opens a table's files, on disk or in an object store, and reads ranges of them. All reads go through here.
 //!
-//! A file opens only if it is as it was listed. Failures are sorted here too, so nothing else looks at an I/O error.
+//! Invariant: a file opens only if it is unchanged since it was listed. I/O errors are also classified here, as
+//! transient or permanent, so that no decoder has to interpret one.
 
 use std::fmt::Display;
 use std::fs::{File, Metadata};
@@ -21,14 +22,14 @@ use crate::objects::{Address, DiskCache, Version};
 /// A file as it was listed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FileEntry {
-    /// Below the table's folder.
+    /// The path relative to the table's folder.
     pub path: String,
     pub size_bytes: u64,
-    /// Differs between any two contents that the file has had: see [`Folder::stamp_of`], or in a store, its ETag.
-    pub(super) stamp: i128,
+    /// Changes whenever the file's contents do: see [`Folder::fingerprint_of`]. In an object store, it is a hash of the ETag.
+    pub(super) fingerprint: i128,
 }
 
-/// The folder that a table's files are below.
+/// The root folder of a table's files.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Folder {
     /// A full path, or a URL.
@@ -37,16 +38,20 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Whether its files are Firstlight's own, such as a stream's. Those are written once, under names never used again.
+    /// Whether Firstlight wrote the files itself, as it does a stream's. Such files are immutable, and their names are
+    /// never reused.
     pub fn is_managed(&self) -> bool {
         self.is_managed
     }
 
-    /// A program can set a file's modification time back, as `cp -p` and `rsync -t` do, but not its ctime. The inode
-    /// tells apart two files that were made in one tick of the clock and then swapped by renaming their folders.
+    /// Hashes the metadata that reveals a change to a file.
     ///
-    /// A managed file is never overwritten, and cannot be added again, so a mere `chown` must not invalidate it.
-    pub(super) fn stamp_of(&self, file: &Metadata) -> i128 {
+    /// A program can set the modification time back, as `cp -p` and `rsync -t` do, but not the ctime. The inode tells
+    /// apart two files that were created in one clock tick and then swapped by renaming their folders.
+    ///
+    /// A managed file is never overwritten and cannot be added again, so a mere `chown` must not invalidate it. Only
+    /// its modification time is used.
+    pub(super) fn fingerprint_of(&self, file: &Metadata) -> i128 {
         let parts = [file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec(), file.ino() as i64];
         let parts = parts.map(i64::to_le_bytes);
         xxh3_64(parts[..if self.is_managed { 2 } else { parts.len() }].as_flattened()).into()
@@ -60,46 +65,52 @@ impl Folder {
         self.path.is_relative() && self.path.to_string_lossy().contains("://")
     }
 
-    /// Opens a file, unless it has changed since it was listed. A store is not asked until the file is read.
+    /// Opens a file, or fails if it has changed since it was listed. An object store is not contacted until the first
+    /// read.
     pub fn open(&self, entry: &FileEntry) -> Result<OpenFile, Failure> {
         self.open_cached(entry, None)
     }
 
     pub fn open_cached(&self, entry: &FileEntry, cache: Option<&Arc<DiskCache>>) -> Result<OpenFile, Failure> {
-        let (path, &FileEntry { size_bytes, stamp, .. }) = (self.path_of(entry), entry);
+        let path = self.path_of(entry);
+        let FileEntry { size_bytes, fingerprint, .. } = *entry;
         let source = match Address::parse(&path.to_string_lossy())? {
-            Some(address) => {
-                Source::Store(RemoteFile::new(Version::new(address, size_bytes, stamp, cache.cloned()), size_bytes))
+            Some(address) => FileSource::Store(RemoteFile::new(
+                Version::new(address, size_bytes, fingerprint, cache.cloned()),
+                size_bytes,
+            )),
+            None => {
+                FileSource::Disk(crate::secrets::open(&path).map_err(|error| unreadable(&path, &error))?, self.clone())
             }
-            None => Source::Disk(crate::secrets::open(&path).map_err(|error| unreadable(&path, &error))?, self.clone()),
         };
-        let identity = FileIdentity { path, size_bytes, stamp };
+        let identity = FileIdentity { path, size_bytes, fingerprint };
         let file = OpenFile(Arc::new(Opened { source, identity, read_failure: OnceLock::new() }));
         file.check_unchanged()?;
         Ok(file)
     }
 }
 
-/// Names a file's contents, whichever table it is in.
+/// Identifies one version of a file's contents, whichever table the file is in.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct FileIdentity {
     path: PathBuf,
     size_bytes: u64,
-    stamp: i128,
+    fingerprint: i128,
 }
 
-/// One descriptor, shared by its clones and closed with the last.
+/// An open file. Clones share one descriptor, which is closed when the last is dropped.
 #[derive(Clone)]
 pub struct OpenFile(Arc<Opened>);
 
 struct Opened {
-    source: Source,
+    source: FileSource,
     identity: FileIdentity,
-    /// Decoders turn I/O errors into text of their own, so the cause is kept here for [`OpenFile::failure`].
+    /// The first read error. Decoders flatten I/O errors into their own messages, so [`OpenFile::failure`] finds the
+    /// cause here.
     read_failure: OnceLock<Failure>,
 }
 
-enum Source {
+enum FileSource {
     Disk(File, Folder),
     Store(RemoteFile),
 }
@@ -107,8 +118,8 @@ enum Source {
 impl OpenFile {
     pub fn remote(&self) -> Option<&RemoteFile> {
         match &self.0.source {
-            Source::Disk(..) => None,
-            Source::Store(remote) => Some(remote),
+            FileSource::Disk(..) => None,
+            FileSource::Store(remote) => Some(remote),
         }
     }
 
@@ -124,15 +135,16 @@ impl OpenFile {
         self.identity().size_bytes
     }
 
-    /// A file in a store needs no such check: each reply's ETag is compared as it comes.
+    /// Fails if a local file has changed since it was listed. A remote file needs no check here, because the ETag of
+    /// every response is compared as it arrives.
     pub fn check_unchanged(&self) -> Result<(), Failure> {
-        let (Source::Disk(file, folder), listed) = (&self.0.source, self.identity()) else { return Ok(()) };
+        let (FileSource::Disk(file, folder), listed) = (&self.0.source, self.identity()) else { return Ok(()) };
         let now = file.metadata().map_err(|error| unreadable(&listed.path, &error))?;
-        let is_unchanged = (now.len(), folder.stamp_of(&now)) == (listed.size_bytes, listed.stamp);
+        let is_unchanged = (now.len(), folder.fingerprint_of(&now)) == (listed.size_bytes, listed.fingerprint);
         if is_unchanged { Ok(()) } else { Err(changed(&listed.path)) }
     }
 
-    /// Exactly these bytes. A corrupt file may ask for any range, so it is checked before memory is taken.
+    /// Reads exactly `length` bytes. A corrupt file may name any range, so the range is checked before allocating.
     pub fn read(&self, start: u64, length: usize) -> io::Result<Bytes> {
         if start.saturating_add(length as u64) > self.size_bytes() {
             return Err(io::Error::other("it points past its own end"));
@@ -145,12 +157,13 @@ impl OpenFile {
         Ok(bytes.into())
     }
 
-    /// These bytes, unbuffered.
+    /// An unbuffered reader of `range`.
     pub fn stream(&self, range: Range<u64>) -> FileStream {
         FileStream { file: self.clone(), range }
     }
 
-    /// Why the file could not be decoded. It is called corrupt only if it was read without fault, and has not changed.
+    /// Explains why the file could not be decoded. It is reported as corrupt only if it has not changed and every read
+    /// of it succeeded.
     pub fn failure(&self, symptom: impl Display) -> Failure {
         let cause = self.check_unchanged().err().or_else(|| self.0.read_failure.get().cloned());
         cause.unwrap_or_else(|| {
@@ -166,7 +179,7 @@ impl Opened {
     }
 }
 
-/// A range of an open file.
+/// A reader of one range of an open file.
 pub struct FileStream {
     file: OpenFile,
     range: Range<u64>,
@@ -177,9 +190,10 @@ impl Read for FileStream {
         let opened = &self.file.0;
         let length = self.range.end.saturating_sub(self.range.start).min(buffer.len() as u64) as usize;
         let file = match &opened.source {
-            Source::Disk(file, _) => file,
-            Source::Store(_) if length == 0 || self.range.start >= opened.identity.size_bytes => return Ok(0),
-            Source::Store(remote) => {
+            FileSource::Disk(file, _) => file,
+            FileSource::Store(_) if length == 0 || self.range.start >= opened.identity.size_bytes => return Ok(0),
+            FileSource::Store(remote) => {
+                // Asking for one byte returns all that is buffered from there on.
                 let bytes = remote.read(self.range.start..self.range.start + 1).map_err(|it| opened.remember(it))?;
                 let read = (&bytes[..]).read(&mut buffer[..length])?;
                 self.range.start += read as u64;
@@ -208,7 +222,8 @@ pub(super) fn changed(path: &Path) -> Failure {
     Failure::Permanent(format!("{} has changed since its table was added: run {ADD_AGAIN}", path.display()))
 }
 
-/// Whether the fault is the file's. Any other, such as a lack of descriptors or a bad disk, is this node's.
+/// Whether the error is about the file itself, and so would recur on any node. Others, such as a lack of descriptors or
+/// a bad disk, are local to this node.
 fn would_recur(error: &io::Error) -> bool {
     use ErrorKind::*;
     error.raw_os_error().is_none()

@@ -1,7 +1,8 @@
-//! Checks that all of a table's files are still as its index has them.
+//! Checks that none of a table's files has changed since it was indexed.
 //!
-//! A read checks only its own file, and a query reads no file that the index's statistics rule out, or asks no store for
-//! what is cached. So each job also has this done once, by its coordinator, beside its scan.
+//! A read checks only its own file. But a query skips files on the strength of their statistics, and does not contact
+//! the store for cached blocks, so it could miss a change. Each job's coordinator therefore runs this check once,
+//! concurrently with the scan.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -12,9 +13,10 @@ use super::Table;
 use crate::objects;
 
 impl Table {
-    /// Fails, naming the file, if one had changed or gone before this call. Files that have been added do not matter.
+    /// Fails, naming the file, if one was changed or deleted before this call. Added files are ignored.
     ///
-    /// One check runs at a time, and serves all who asked before it began, so a rush of jobs costs two checks.
+    /// Concurrent calls are coalesced: one check runs at a time, and it satisfies every call made before it began. A
+    /// burst of jobs therefore costs two checks.
     pub async fn check_files(self: Arc<Self>) -> Result<(), Failure> {
         if self.index.layout.folder.is_managed() || self.index.layout.files.is_empty() {
             return Ok(());
@@ -24,7 +26,7 @@ impl Table {
         if last_check_began.is_some_and(|began| began > asked) {
             return Ok(());
         }
-        // The lock goes with the work, which carries on even if this job is cancelled.
+        // The closure owns the lock, because it runs to its end even if this job is cancelled.
         objects::blocking(move || {
             let (began, layout) = (Instant::now(), &self.index.layout);
             layout.folder.check(&layout.files)?;

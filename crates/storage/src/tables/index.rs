@@ -1,8 +1,9 @@
-//! What an index holds, and its bytes.
+//! A table's index, and its serialised form.
 //!
-//! The bytes are a header and one checksummed zstd frame. In the frame is the [`Layout`], as postcard, then an Arrow
-//! stream of one batch, with a row for each block and four columns for each of the table's: rough min and max, null
-//! count, and whether those bounds may hide a value. The table's schema is that of the min columns.
+//! The bytes are a header and one checksummed zstd frame. The frame holds the [`Layout`], in postcard, and then an
+//! Arrow stream of one batch of statistics. That batch has a row for each block, and four columns for each of the
+//! table's: the loose min and max, the null count, and whether those bounds may miss a value. The table's schema is
+//! that of the min columns.
 
 use std::error::Error;
 use std::io::Write;
@@ -17,21 +18,22 @@ use firstlight_model::api::TableDefinition;
 use serde::{Deserialize, Serialize};
 
 use super::files::{FileEntry, Folder};
-use super::refresh::Heritage;
+use super::refresh::RefreshInfo;
 use super::text::Dialects;
 use super::{ColumnStatistics, Format};
 
 const MAGIC: &[u8] = b"FLTABLE";
 const ENCODING_VERSION: u8 = 4;
 
+/// Everything that is known about a table without reading its files.
 pub struct Index {
     pub layout: Layout,
     pub schema: SchemaRef,
-    /// By column.
+    /// The block statistics of each column of `schema`.
     pub statistics: Vec<ColumnStatistics>,
 }
 
-/// Where the records are.
+/// Where a table's records are, and how they are written.
 #[derive(Serialize, Deserialize)]
 pub struct Layout {
     pub definition: TableDefinition,
@@ -41,14 +43,16 @@ pub struct Layout {
     /// Empty unless the files are text.
     pub dialects: Dialects,
     pub blocks: Vec<Block>,
-    pub heritage: Heritage,
+    pub refresh_info: RefreshInfo,
 }
 
-/// Rows of a Parquet file, all in one row group; or bytes of a text file, all of whole records.
+/// A range of one file: rows within one Parquet row group, or bytes of text that hold whole records.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Block {
+    /// The file's position in [`Layout::files`].
     pub file: u32,
     pub start: u64,
+    /// The length of the range, in rows or bytes.
     pub weight: u64,
 }
 

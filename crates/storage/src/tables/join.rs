@@ -1,4 +1,4 @@
-//! Tables that are made of others, so that one which grows need not be indexed anew.
+//! Concatenates indexes, so that a table which grows file by file, as a stream's does, is never indexed again.
 
 use std::sync::Arc;
 
@@ -25,13 +25,15 @@ impl Table {
         Table::from_bytes(&thread.install(index)?.encode()?)
     }
 
-    /// One table with the blocks of all the `parts`, in order. They are Parquet, in one folder, and have one schema.
+    /// Builds one table from the blocks of all `parts`, in order. They must be Parquet, in one folder, with one schema.
     ///
-    /// If there are bytes from which the parts can be found again, those stand for the index, which is not encoded.
-    pub fn join(parts: &[Arc<Table>], recipe: Option<Bytes>) -> Result<Table, Failure> {
+    /// `snapshot` is an encoded description from which the parts can be loaded again. If it is given, it serves as the
+    /// table's serialised form, which saves encoding the whole index.
+    pub fn join(parts: &[Arc<Table>], snapshot: Option<Bytes>) -> Result<Table, Failure> {
         let first = &parts[0].index;
         let (mut files, mut blocks) = (Vec::new(), Vec::new());
         for Layout { files: its_files, blocks: its_blocks, .. } in parts.iter().map(|part| &part.index.layout) {
+            // Renumber each part's files to follow those of the parts before it.
             blocks.extend(its_blocks.iter().map(|block| Block { file: files.len() as u32 + block.file, ..*block }));
             files.extend_from_slice(its_files);
         }
@@ -50,10 +52,10 @@ impl Table {
             files,
             dialects: Default::default(),
             blocks,
-            heritage: Default::default(),
+            refresh_info: Default::default(),
         };
         let index = Index { layout, schema: first.schema.clone(), statistics };
-        let encoded = recipe.map_or_else(|| index.encode().map(Bytes::from), Ok)?;
+        let encoded = snapshot.map_or_else(|| index.encode().map(Bytes::from), Ok)?;
         let row_counts = index.layout.blocks.iter().map(|block| block.weight).collect();
         Ok(Table {
             index,

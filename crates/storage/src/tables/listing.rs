@@ -1,4 +1,4 @@
-//! Finds a table's files, on disk or in an object store, and later checks that they are still as they were found.
+//! Lists a table's files, on disk or in an object store, and later checks that they have not changed.
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
@@ -14,10 +14,10 @@ use walkdir::WalkDir;
 use super::files::{FileEntry, Folder, changed, unlistable, unreadable};
 use super::names::{is_hidden, natural_order};
 use super::transactional;
-use crate::objects::{self, Address, Version, stamp_of};
+use crate::objects::{self, Address, Version, fingerprint_of};
 use crate::output::{CLAIM, SUCCESS};
 
-/// Linux stamps files by a clock that ticks at least this often.
+/// The coarsest resolution of file timestamps on Linux.
 const FILE_CLOCK_TICK: Duration = Duration::from_millis(10);
 
 type Listed = (Folder, Vec<FileEntry>);
@@ -33,7 +33,7 @@ impl Folder {
         Ok((folder, files))
     }
 
-    /// The one file at `path`, which Firstlight wrote itself.
+    /// Lists the single file at `path`, which Firstlight wrote itself.
     pub fn list_managed(path: &str) -> Result<Listed, Failure> {
         match Address::parse(path)? {
             Some(address) => objects::wait(one_object(address, true)),
@@ -41,18 +41,20 @@ impl Folder {
         }
     }
 
-    /// Fails if any of `files` has changed or gone since it was listed. It blocks.
+    /// Fails if any of `files` has been changed or deleted since it was listed. Blocks the calling thread.
     pub fn check(&self, files: &[FileEntry]) -> Result<(), Failure> {
         let Some(root) = Address::parse(&self.path.to_string_lossy())? else {
             return files.iter().try_for_each(|file| {
                 let path = self.path_of(file);
                 let now = fs::metadata(&path).map_err(|error| unreadable(&path, &error))?;
-                let is_unchanged = (now.len(), self.stamp_of(&now)) == (file.size_bytes, file.stamp);
+                let is_unchanged = (now.len(), self.fingerprint_of(&now)) == (file.size_bytes, file.fingerprint);
                 if is_unchanged { Ok(()) } else { Err(changed(&path)) }
             });
         };
-        // A listing gives a thousand ETags for one request. But a table of one file may lie among any number of others.
-        let (folder, lone) = (root.clone(), if let [file] = files { Some(root.join(&file.path)?) } else { None });
+        // One listing request returns a thousand ETags. But a single-file table may share its folder with any number of
+        // other objects, so it gets a HEAD request.
+        let lone = if let [file] = files { Some(root.join(&file.path)?) } else { None };
+        let folder = root.clone();
         let objects = objects::wait(async move {
             match lone {
                 Some(object) => object.head().await.map(Vec::from_iter),
@@ -61,7 +63,7 @@ impl Folder {
         })?;
         let by_path: HashMap<_, _> = objects.iter().map(|object| (root.path_to(object), object)).collect();
         files.iter().try_for_each(|file| {
-            let version = Version::new(root.join(&file.path)?, file.size_bytes, file.stamp, None);
+            let version = Version::new(root.join(&file.path)?, file.size_bytes, file.fingerprint, None);
             version.compare(by_path.get(file.path.as_str()).copied())
         })
     }
@@ -71,17 +73,24 @@ impl Folder {
         let Some(below) = path.strip_prefix(&self.path).ok().and_then(Path::to_str) else {
             return Err(Failure::Permanent(format!("the name of {} is not UTF-8: rename it", path.display())));
         };
-        Ok(FileEntry { path: below.to_owned(), size_bytes: metadata.len(), stamp: self.stamp_of(&metadata) })
+        Ok(FileEntry {
+            path: below.to_owned(),
+            size_bytes: metadata.len(),
+            fingerprint: self.fingerprint_of(&metadata),
+        })
     }
 }
 
 async fn list_in_store(root: Address) -> Result<Listed, Failure> {
-    let (url, objects) = (root.to_string(), root.list().await?);
+    let url = root.to_string();
+    let objects = root.list().await?;
+    // Nothing below the prefix means that the address names one object, or nothing.
     if objects.is_empty() {
         return one_object(root, false).await;
     }
     let paths = || objects.iter().map(|object| root.path_to(object));
     let folders_with = |name| paths().filter_map(move |path| path.strip_suffix(name)).collect::<BTreeSet<_>>();
+    // An object store has no atomic rename, so a job's output is visible before it is complete.
     if let Some(unfinished) = folders_with(CLAIM).difference(&folders_with(SUCCESS)).next() {
         return Err(Failure::Permanent(format!("a job is still writing {url}/{unfinished}: wait for it to finish")));
     }
@@ -92,7 +101,7 @@ async fn list_in_store(root: Address) -> Result<Listed, Failure> {
     Ok((Folder { path: url.into(), is_managed: false }, files))
 }
 
-/// What lies inside a hidden folder is no part of the table, whatever it is.
+/// Truncates `path` after its first hidden component. Nothing inside a hidden folder is part of the table.
 fn up_to_first_hidden_name(path: &str) -> &str {
     let mut length = 0;
     for name in path.split_inclusive('/') {
@@ -113,7 +122,7 @@ async fn one_object(address: Address, is_managed: bool) -> Result<Listed, Failur
 }
 
 fn entry_of_object(path: &str, object: &ObjectMeta) -> FileEntry {
-    FileEntry { path: path.to_owned(), size_bytes: object.size, stamp: stamp_of(object) }
+    FileEntry { path: path.to_owned(), size_bytes: object.size, fingerprint: fingerprint_of(object) }
 }
 
 fn list_on_disk(root: &Path) -> Result<Listed, Failure> {
@@ -127,7 +136,8 @@ fn list_on_disk(root: &Path) -> Result<Listed, Failure> {
     } else {
         one_file(root, false)?
     };
-    // A second write within the tick of the first leaves the stamp as it was. Nothing is read until that tick is over.
+    // A second write in the same clock tick as the first would leave the fingerprint unchanged. Wait out the tick, so
+    // that any write after the first read is detected.
     std::thread::sleep(FILE_CLOCK_TICK);
     Ok(listed)
 }
@@ -138,9 +148,11 @@ fn one_file(path: &Path, is_managed: bool) -> Result<Listed, Failure> {
     Ok((folder, vec![file]))
 }
 
+/// The paths of the visible files below `root`. Fails on any sign of a transactional table format.
 fn walk(root: &Path) -> Result<Vec<PathBuf>, Failure> {
     transactional::check_above(root)?;
-    let (mut walk, mut paths) = (WalkDir::new(root).min_depth(1).follow_links(true).into_iter(), Vec::new());
+    let mut walk = WalkDir::new(root).min_depth(1).follow_links(true).into_iter();
+    let mut paths = Vec::new();
     while let Some(found) = walk.next() {
         let found = found.map_err(|error| {
             let path = error.path().unwrap_or(root).to_owned();

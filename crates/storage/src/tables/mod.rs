@@ -1,11 +1,14 @@
 //! Tables: files on disk or in an object store, indexed once and then read a block at a time.
 //!
 //! **A block of a [`Table`] yields the same batches on every node, every time, or it fails.** The index fixes each
-//! file's size and stamp, each block's place, and each column's type. A read checks its file against the index
-//! before it starts and after it ends, and decides nothing from anything else.
+//! file's size and fingerprint, each block's range, and each column's type. A read checks its file against the index
+//! before it starts and after it ends, and depends on nothing else.
 //!
-//! Blocks are numbered in the order in which they are stored: by path, with numbers compared as numbers, and then by
-//! place in the file. Together they hold every record once, and none has a weight of zero.
+//! Blocks are numbered in storage order: by path, with numbers compared numerically, and then by position in the file.
+//! Together they hold every record once, and none has a weight of zero.
+//!
+//! To follow indexing, start at `build.rs`. To follow a read, start at `batches.rs`. Both call into `parquet/` or
+//! `text/`, which do all their I/O through `files.rs`.
 
 mod batches;
 mod build;
@@ -53,11 +56,12 @@ pub(crate) use self::text::JsonColumns;
 pub use self::types::{TIMESTAMP, parse_schema, sql_type_name};
 use crate::objects::DiskCache;
 
+/// Threads that index a table in an object store mostly wait for the network, so there are many.
 const STORE_THREADS: usize = 128;
 
-/// The index of a table at one moment. It never changes, and holds no file open.
+/// An immutable snapshot of a table's index. It holds no file open.
 ///
-/// Methods that take a block or a column panic if the table has no such one.
+/// Methods that take a block or a column panic if it is out of range.
 pub struct Table {
     index: Index,
     encoded: Bytes,
@@ -66,29 +70,29 @@ pub struct Table {
     total_weight: OnceLock<u64>,
     decoded: Option<Arc<DecodedColumns>>,
     cache: Option<Arc<DiskCache>>,
-    /// Of the checks of its files that passed.
+    /// When the latest successful [`Table::check_files`] began.
     last_check_began: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
 
-/// All that a block holds.
+/// The decoded contents of one block.
 #[derive(Debug)]
 pub struct BlockRows {
-    /// Its rows, as [`Table::batches`] yields them.
+    /// The block's rows, as [`Table::batches`] yields them.
     pub batches: Vec<RecordBatch>,
     /// How many bad records were left out. It does not depend on which columns were read.
     pub skipped_records: u64,
 }
 
 impl Table {
-    /// Lists and surveys the table's files, on many threads.
+    /// Lists and inspects the table's files, in parallel.
     pub fn index(definition: &TableDefinition) -> Result<Table, Failure> {
         Table::index_with(definition, None, BlockSizes::USUAL)
     }
 
-    /// Like [`Table::index`], but surveys only the files that are new or changed, if the definition is the same.
+    /// Like [`Table::index`], but inspects only new and changed files if the definition is the same as before.
     pub fn refresh(&self, definition: &TableDefinition) -> Result<Table, Failure> {
-        let former = (self.definition() == definition).then_some(&self.index);
-        Table::index_after(former, definition, None, BlockSizes::USUAL)
+        let previous = (self.definition() == definition).then_some(&self.index);
+        Table::index_after(previous, definition, None, BlockSizes::USUAL)
     }
 
     /// Indexes the files at or below `path` as plain text. The table has one `Binary` column, `line`.
@@ -107,18 +111,18 @@ impl Table {
     }
 
     fn index_after(
-        former: Option<&Index>,
+        previous: Option<&Index>,
         definition: &TableDefinition,
         format: Option<Format>,
         sizes: BlockSizes,
     ) -> Result<Table, Failure> {
-        // Even the node that builds an index uses the decoded copy, so that all nodes hold just the same.
-        // Threads of its own, which end with it: idle ones would keep the memory that they had used.
-        // In a store they mostly wait, so there are many. Zero means one for each core.
+        // Indexing gets a pool of its own, which ends with it, because idle threads would hold on to the memory that
+        // they had used. A count of zero means one thread for each core.
         let count = if definition.path.contains("://") { STORE_THREADS } else { 0 };
         let threads = rayon::ThreadPoolBuilder::new().num_threads(count).build();
         let threads = threads.map_err(|error| Failure::Transient(format!("cannot start threads to index: {error}")))?;
-        let index = || build::index(former, definition, Folder::list(&definition.path)?, format, sizes);
+        let index = || build::index(previous, definition, Folder::list(&definition.path)?, format, sizes);
+        // Even the node that builds an index uses a decoded copy, so that all nodes hold exactly the same one.
         Table::from_bytes(&threads.install(index)?.encode()?)
     }
 
@@ -146,9 +150,9 @@ impl Table {
         })
     }
 
-    /// The same table, sharing what it decodes through `decoded`.
+    /// Makes the table share its decoded columns through the cache `decoded`.
     pub fn sharing(self, decoded: Arc<DecodedColumns>) -> Table {
-        // Text has to be parsed whole to find its bad records, whichever columns are wanted.
+        // Text is not cached: every column must be parsed to find the bad records, whichever ones are requested.
         Table { decoded: (self.format() == Format::Parquet).then_some(decoded), ..self }
     }
 
@@ -167,7 +171,7 @@ impl Table {
         &self.index.schema
     }
 
-    /// How the files are written.
+    /// The format of the table's files.
     pub fn format(&self) -> Format {
         self.index.layout.format
     }
@@ -190,18 +194,18 @@ impl Table {
         }
     }
 
-    /// Blocks are numbered from zero up to this.
+    /// The number of blocks. Their ids count up from zero.
     pub fn block_count(&self) -> u32 {
         self.index.layout.blocks.len() as u32
     }
 
-    /// Blocks are dealt to maps as if they were numbered from this. A refresh chooses it so that most keep their numbers,
-    /// and so stay on the nodes that have them cached, when files before them come or go.
+    /// The offset that is added to block ids when blocks are assigned to maps. When files are added or removed, a
+    /// refresh chooses it so that most blocks keep their numbers, and so stay on the nodes that have cached them.
     pub fn first_number(&self) -> i64 {
-        self.index.layout.heritage.first_number
+        self.index.layout.refresh_info.first_number
     }
 
-    /// The block's rows, for Parquet; its bytes as stored, for text.
+    /// The block's size: its rows for Parquet, and its stored bytes for text.
     #[inline]
     pub fn weight(&self, block: BlockId) -> u64 {
         self.index.layout.blocks[block as usize].weight
@@ -220,7 +224,8 @@ impl Table {
         (self.encoded.len() + size_of_val(&layout.blocks[..]) + files.chain(columns).sum::<usize>()) as u64
     }
 
-    /// Where the block is. If the table is one file, `file` is that file's name.
+    /// The block's file and range. The path is relative to the table's folder; for a single-file table it is the file's
+    /// name.
     pub fn receipt(&self, block: BlockId) -> BlockReceipt {
         let block = &self.index.layout.blocks[block as usize];
         let file = self.index.layout.files[block.file as usize].path.clone();
@@ -238,7 +243,7 @@ impl Table {
         layout.folder.path_of(&layout.files[layout.blocks[block as usize].file as usize])
     }
 
-    /// What is known of a column in each block, without reading it.
+    /// A column's block statistics.
     pub fn statistics(&self, column: usize) -> &ColumnStatistics {
         &self.index.statistics[column]
     }
@@ -257,10 +262,11 @@ impl Table {
         Batches::open(self, block, columns, Form::Plain)
     }
 
-    /// The same in larger batches, in which **any flat column may also come as `Dictionary(UInt16, _)`**. Whether it
-    /// does depends only on the file. Such a dictionary has no NULL entry, and every key in it is a valid code.
+    /// Like [`Table::batches`], but the batches are larger, and **any flat column may come as `Dictionary(UInt16,
+    /// _)`**. Whether it does depends only on the file. Such a dictionary has no NULL entry, and every key is valid,
+    /// even under a null.
     pub fn dictionary_batches(&self, block: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
-        Batches::open(self, block, columns, Form::Coded)
+        Batches::open(self, block, columns, Form::Dictionary)
     }
 
     /// Collects [`Table::batches`]. Prefer that where a block may be large: a compressed text file is one block.

@@ -1,11 +1,11 @@
-//! What a file's name says: whether it is data, how it is written, and where it comes in the table.
+//! Interprets file names: whether a file is data, its format and compression, and its order in the table.
 
 use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// How a table's files are written. They are all of one format, but may be compressed differently.
+/// The format of a table's files. All files have the same format, but may be compressed differently.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Format {
     /// `.parquet`, `.parq` or `.pq`; or any file that starts as Parquet does and has no extension.
@@ -34,13 +34,13 @@ impl fmt::Display for Format {
 pub enum Compression {
     Gzip,
     Zstd,
-    /// One that cannot be read. It is told apart so that its file is refused, and not passed over.
+    /// An unsupported compression. It is recognised so that the file is refused, not silently skipped.
     Other,
 }
 
-/// The end of a file's name.
+/// A file name's extensions, such as `.csv.gz`.
 pub struct Suffix {
-    /// In lower case, without the compression's.
+    /// The format's extension, in lower case.
     pub extension: Option<String>,
     pub compression: Option<Compression>,
 }
@@ -71,22 +71,25 @@ impl Suffix {
     }
 }
 
-/// Writers mark their markers and unfinished work with a dot or an underscore. A partition's name may start so too.
+/// Whether a file or folder is hidden. Writers prefix marker files and unfinished work with a dot or an underscore. A
+/// partition folder such as `_kind=x` is not hidden.
 pub fn is_hidden(name: &str) -> bool {
     name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
 }
 
-/// Notes, checksums and unfinished copies, which may lie among a table's files without being hidden.
+/// Whether this is a readme, a checksum or an unfinished copy, which may lie among a table's files without being
+/// hidden.
 pub fn is_known_not_to_be_data(path: &str) -> bool {
     let name = path.rsplit('/').next().unwrap_or(path).to_ascii_lowercase();
     let endings = [".md", ".crc", ".md5", ".sha1", ".sha256", ".tmp", "._copying_"];
     matches!(name.trim_end_matches(".txt"), "readme" | "license") || endings.iter().any(|ending| name.ends_with(ending))
 }
 
-/// Compares runs of digits as numbers, so that `part-2` comes before `part-10`, as it was written before it.
+/// Natural sort order: digits are compared as numbers, so that `part-2` comes before `part-10`.
 pub fn natural_order(a: &str, b: &str) -> Ordering {
     fn pieces(path: &str) -> impl Iterator<Item = (u8, usize, &[u8])> {
         path.as_bytes().chunk_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit()).map(|piece| {
+            // Without leading zeros, numbers compare by length and then by their digits.
             let significant = &piece[piece.iter().take_while(|&&byte| byte == b'0').count()..];
             (if piece[0].is_ascii_digit() { b'0' } else { piece[0] }, significant.len(), significant)
         })

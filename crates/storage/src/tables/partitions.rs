@@ -1,6 +1,6 @@
 //! Hive-style partitions: a folder called `day=2026-12-01` gives the files below it a column `day`.
 //!
-//! If a Parquet or CSV file has such a column of its own, that one is read. A file with neither has nulls there.
+//! If a Parquet or CSV file stores a column of the same name, the stored one wins. A file with neither has nulls there.
 
 use std::borrow::Cow;
 
@@ -11,24 +11,24 @@ use firstlight_model::Failure;
 use percent_encoding::percent_decode_str;
 
 use super::files::FileEntry;
-use super::text::Guesses;
+use super::text::InferredColumns;
 use super::types::sql_type_name;
 
-/// The columns that folders name, with the types that their values suggest.
+/// The columns that partition folders define, with types inferred from their values.
 pub fn columns(files: &[FileEntry]) -> Vec<Field> {
-    let mut guesses = Guesses::default();
+    let mut guesses = InferredColumns::default();
     for (name, value) in files.iter().flat_map(|file| assignments(&file.path)) {
-        guesses.column(&name).see(value.as_deref());
+        guesses.column(&name).observe(value.as_deref());
     }
     let mut fields = guesses.into_fields();
-    // Such a value names something, as `version=1.10` does, more often than it measures.
+    // A value like `version=1.10` is more often an identifier than a measurement, and as a float it would become 1.1.
     for field in fields.iter_mut().filter(|field| field.data_type().is_floating()) {
         field.set_data_type(DataType::Utf8);
     }
     fields
 }
 
-/// The one value, perhaps null, of a column that the file at `path` does not hold itself.
+/// The constant value, possibly null, of a column that the file at `path` does not store. The innermost folder wins.
 pub fn constant(path: &str, field: &Field) -> Result<ArrayRef, Failure> {
     let Some((_, Some(text))) = assignments(path).filter(|(name, _)| name == field.name()).last() else {
         return Ok(new_null_array(field.data_type(), 1));
@@ -48,6 +48,7 @@ pub fn sets(path: &str, column: &str) -> bool {
     assignments(path).any(|(name, _)| name == column)
 }
 
+/// The `name=value` pairs in the folders of `path`, percent-decoded. `None` is a null value.
 fn assignments(path: &str) -> impl Iterator<Item = (Cow<'_, str>, Option<Cow<'_, str>>)> {
     let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
     folders.filter_map(|folder| folder.split_once('=')).filter(|(name, _)| !name.is_empty()).map(|(name, value)| {

@@ -1,7 +1,8 @@
-//! A table's file in an object store, read as if it were on disk.
+//! Random access to a table's file in an object store.
 //!
-//! A request costs as much as a megabyte does, so decoders' small reads are served from *extents* that are held in
-//! memory. A block's reader names its extents beforehand. Any other read takes the file's tail or a fixed window.
+//! A request costs as much time as a megabyte of transfer, so decoders' small reads are served from extents buffered in
+//! memory. A block's reader declares its extents in advance. Any other read fetches the file's tail or a read-ahead
+//! window.
 
 use std::ops::Range;
 
@@ -11,25 +12,28 @@ use parking_lot::Mutex;
 
 use crate::objects::Version;
 
-/// Holds most Parquet footers, and all of a very small file.
+/// A tail of this size holds most Parquet footers, and all of a very small file.
 const TAIL_BYTES: u64 = 64 << 10;
-/// Windows grow from the first size to the second as a file is read on, since many readers want only a header.
+/// The read-ahead window grows over this range during a sequential read. It starts small because many readers want only
+/// a header.
 const WINDOW_BYTES: Range<u64> = 64 << 10..8 << 20;
 
 pub struct RemoteFile {
     pub version: Version,
     size_bytes: u64,
-    held: Mutex<Held>,
+    held: Mutex<Buffers>,
 }
 
 #[derive(Default)]
-struct Held {
-    extents: Vec<Extent>,
-    window: Extent,
+struct Buffers {
+    /// The extents that the reader declared in advance.
+    extents: Vec<BufferedRange>,
+    /// The result of the latest read that those did not cover.
+    window: BufferedRange,
 }
 
 #[derive(Default)]
-struct Extent {
+struct BufferedRange {
     start: u64,
     bytes: Bytes,
 }
@@ -43,25 +47,27 @@ impl RemoteFile {
         self.size_bytes.saturating_sub(TAIL_BYTES)..self.size_bytes
     }
 
-    /// The extents that hold these ranges, in order. A corrupt file may name any range, and its decoder will say so.
+    /// The extents to fetch for `ranges`, in order. Ranges beyond the end of a corrupt file are dropped: its decoder
+    /// reports them.
     pub fn extents(&self, mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
         let tail = self.tail();
         ranges.retain(|range| !range.is_empty() && range.end <= self.size_bytes);
+        // The tail has already been fetched for the footer, so asking for the same range hits the cache.
         ranges.iter_mut().filter(|range| range.start >= tail.start).for_each(|range| *range = tail.clone());
         ranges.sort_unstable_by_key(|range| (range.start, range.end));
         ranges.dedup();
         ranges
     }
 
-    /// Reads these ranges now, all at once, for the reads that will follow.
-    pub fn hold(&self, ranges: Vec<Range<u64>>) -> Result<(), Failure> {
+    /// Fetches these ranges concurrently, and buffers them for the reads that follow.
+    pub fn buffer(&self, ranges: Vec<Range<u64>>) -> Result<(), Failure> {
         let extents = self.extents(ranges);
         let read = extents.iter().zip(self.version.read(&extents)?);
-        self.held.lock().extents = read.map(|(range, bytes)| Extent { start: range.start, bytes }).collect();
+        self.held.lock().extents = read.map(|(range, bytes)| BufferedRange { start: range.start, bytes }).collect();
         Ok(())
     }
 
-    /// The bytes from `wanted.start` on: at least those wanted, which must lie in the file, and perhaps more.
+    /// Returns the bytes from `wanted.start` on: all of `wanted`, which must lie in the file, and possibly more.
     pub fn read(&self, wanted: Range<u64>) -> Result<Bytes, Failure> {
         let mut held = self.held.lock();
         if let Some(bytes) = held.extents.iter().chain([&held.window]).find_map(|extent| extent.from(&wanted)) {
@@ -75,12 +81,12 @@ impl RemoteFile {
             _ => wanted.start..wanted.end.max(wanted.start + length).min(self.size_bytes),
         };
         let bytes = self.version.read(std::slice::from_ref(&window))?.remove(0);
-        held.window = Extent { start: window.start, bytes };
+        held.window = BufferedRange { start: window.start, bytes };
         Ok(held.window.from(&wanted).unwrap_or_default())
     }
 }
 
-impl Extent {
+impl BufferedRange {
     fn from(&self, wanted: &Range<u64>) -> Option<Bytes> {
         let holds = self.start <= wanted.start && wanted.end <= self.start + self.bytes.len() as u64;
         holds.then(|| self.bytes.slice((wanted.start - self.start) as usize..))

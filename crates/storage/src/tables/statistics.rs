@@ -1,4 +1,6 @@
-//! What is known of each block without reading it. A block is skipped on the strength of this, so it is true or null.
+//! Block statistics (zone maps): each column's bounds and null count in each block.
+//!
+//! Invariant: queries skip blocks on the strength of these, so every bound and count is either true or null.
 
 use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array, UInt64Array, new_null_array};
 use arrow::compute::{and, cast, concat, is_not_null, is_null, nullif, take};
@@ -10,13 +12,14 @@ use super::types::widen;
 /// One column's statistics, with an entry for each block. A null entry means that nothing is known.
 #[derive(Clone, Debug)]
 pub struct ColumnStatistics {
-    /// No value in the block is less. It has the column's type, and need not be a value that occurs.
+    /// A lower bound on the block's values. It has the column's type, and need not be a value that occurs.
     pub min: ArrayRef,
-    /// No value in the block is greater. Floats have bounds only where the file says that it has no NaN.
+    /// An upper bound on the block's values. Floats have bounds only where the file says that it has no NaN.
     pub max: ArrayRef,
     /// Exactly how many values are null.
     pub null_counts: UInt64Array,
-    /// `min` and `max`, and also the bounds of floats that may leave out a NaN. Good for estimating, not for skipping.
+    /// Like `min` and `max`, but including the bounds of floats that may miss a NaN. Use them to estimate, never to
+    /// skip.
     pub loose_bounds: [ArrayRef; 2],
 }
 
@@ -25,7 +28,8 @@ impl ColumnStatistics {
         ColumnStatistics::alike(new_null_array(data_type, blocks), UInt64Array::new_null(blocks))
     }
 
-    /// From rough bounds, which are true ones too except in the blocks that `may_hide_values`.
+    /// Builds statistics from loose bounds, which are also true bounds except in the blocks that `may_hide_values`
+    /// marks.
     pub(super) fn new(
         loose_bounds: [ArrayRef; 2],
         may_hide_values: &BooleanArray,
@@ -38,7 +42,7 @@ impl ColumnStatistics {
         Ok(ColumnStatistics { min: sure(&loose_bounds[0])?, max: sure(&loose_bounds[1])?, null_counts, loose_bounds })
     }
 
-    /// The blocks that have rough bounds but no true ones.
+    /// Marks the blocks that have loose bounds but no true ones.
     pub(super) fn may_hide_values(&self) -> Result<BooleanArray, ArrowError> {
         and(&is_null(&self.min)?, &is_not_null(&self.loose_bounds[0])?)
     }
@@ -52,7 +56,7 @@ impl ColumnStatistics {
         }
     }
 
-    /// For a column that has one `value` all through blocks of so many rows.
+    /// The statistics of a column that holds only `value`, in blocks with these row counts.
     pub(super) fn constant(value: &ArrayRef, rows: impl Iterator<Item = Option<u64>>) -> Result<Self, ArrowError> {
         let is_null = value.logical_null_count() > 0;
         let null_counts: UInt64Array = rows.map(|rows| if is_null { rows } else { Some(0) }).collect();
@@ -60,7 +64,7 @@ impl ColumnStatistics {
         Ok(ColumnStatistics::alike(values, null_counts))
     }
 
-    /// For the same column after a cast. Only a widening is sure to keep the order of values.
+    /// The statistics after a cast. Only a widening cast is sure to preserve order, so any other loses the bounds.
     pub(super) fn cast(&self, to: &DataType) -> Result<Self, ArrowError> {
         let null_counts = self.null_counts.clone();
         if widen(self.min.data_type(), to).as_ref() != Some(to) {

@@ -1,7 +1,7 @@
-//! Recognises the tables of formats that keep a transaction log, such as Delta Lake and Iceberg, in order to refuse them.
+//! Detects table formats that keep a transaction log, such as Delta Lake and Iceberg, in order to refuse them.
 //!
-//! Such a table's folder also holds files that were replaced or never committed, and rows that were deleted. Only its log
-//! says which count, so reading the folder, a folder inside it, or one around it, would give a wrong answer.
+//! Such a table's folder also holds files that were replaced or never committed, and rows that were deleted. Only the
+//! log says which are live, so reading the folder, or one inside or around it, would give a wrong answer.
 
 use std::fmt::Display;
 use std::fs;
@@ -14,19 +14,19 @@ use futures::{StreamExt, TryStreamExt};
 use crate::objects::Address;
 
 /// The folder, directly below a table's root, in which a format keeps its log.
-struct Log {
+struct LogFolder {
     format: &'static str,
     folder: &'static str,
     /// Recognises a file of the log, where the folder's name is too common to prove anything.
     entry: Option<fn(&str) -> bool>,
 }
 
-static LOGS: [Log; 5] = [
-    Log { format: "Delta Lake", folder: "_delta_log", entry: None },
-    Log { format: "Hudi", folder: ".hoodie", entry: None },
-    Log { format: "Spark Structured Streaming", folder: "_spark_metadata", entry: None },
-    Log { format: "Iceberg", folder: "metadata", entry: Some(is_iceberg_metadata) },
-    Log { format: "Paimon", folder: "snapshot", entry: Some(is_paimon_snapshot) },
+static LOGS: [LogFolder; 5] = [
+    LogFolder { format: "Delta Lake", folder: "_delta_log", entry: None },
+    LogFolder { format: "Hudi", folder: ".hoodie", entry: None },
+    LogFolder { format: "Spark Structured Streaming", folder: "_spark_metadata", entry: None },
+    LogFolder { format: "Iceberg", folder: "metadata", entry: Some(is_iceberg_metadata) },
+    LogFolder { format: "Paimon", folder: "snapshot", entry: Some(is_paimon_snapshot) },
 ];
 
 /// `v3.metadata.json` or `00003-UUID.metadata.json`, with `.gz` before or after if it is compressed.
@@ -43,7 +43,7 @@ fn is_number(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// Some formats keep their log in a database, and can be told only by how they name their files and folders.
+/// Detects the formats that keep their log in a database, and can be recognised only by their file and folder names.
 fn format_naming(name: &str) -> Option<&'static str> {
     let is_write_id = |text: &str| text.len() >= 7 && is_number(text);
     match name.split('_').collect::<Vec<_>>()[..] {
@@ -57,7 +57,7 @@ fn format_naming(name: &str) -> Option<&'static str> {
 pub fn check_path(folder: &str, path: &str) -> Result<(), Failure> {
     let (mut names, mut root_length) = (path.split('/').peekable(), 0);
     while let Some(name) = names.next() {
-        let is_its = |log: &&Log| {
+        let is_its = |log: &&LogFolder| {
             log.folder == name && log.entry.is_none_or(|is_entry| names.peek().is_some_and(|next| is_entry(next)))
         };
         if let Some(format) = LOGS.iter().find(is_its).map(|log| log.format).or_else(|| format_naming(name)) {
@@ -68,7 +68,7 @@ pub fn check_path(folder: &str, path: &str) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Fails if `folder` is inside a transactional table, by the way that it is named or by where its links lead.
+/// Fails if `folder` is inside a transactional table, either as its path is written or with symbolic links resolved.
 pub fn check_above(folder: &Path) -> Result<(), Failure> {
     let true_folder = folder.canonicalize().unwrap_or_else(|_| folder.to_owned());
     for root in folder.ancestors().skip(1).chain(true_folder.ancestors().skip(1)) {
@@ -82,9 +82,10 @@ pub fn check_above(folder: &Path) -> Result<(), Failure> {
     Ok(())
 }
 
-/// The same in an object store. Credentials may be limited to the table's own prefix, so a refusal to list is no error.
+/// Like [`check_above`], in an object store. Credentials may be limited to the table's own prefix, so a listing that is
+/// denied is not an error.
 pub async fn check_above_in_store(folder: &Address) -> Result<(), Failure> {
-    /// A log's first page has one of its entries, and an unrelated folder of the same name may be huge.
+    /// Only one page is listed: a log shows itself there, and an unrelated folder of the same name may be huge.
     const NAMES_READ: usize = 1000;
     let places = folder.folders_above().flat_map(|root| LOGS.iter().map(move |log| (root.clone(), log)));
     let checks = places.map(|(root, log)| async move {

@@ -1,4 +1,4 @@
-//! Columns' types: as SQL spells them, and the type that holds two others.
+//! Column types: their SQL names, the parsing of a declared schema, and the common supertype of two.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 /// What `TIMESTAMP` means in a schema.
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
-/// The SQL name of a type. How a column is laid out in memory, such as in a dictionary, does not show.
+/// The SQL name of a type. Physical encodings, such as dictionaries, do not affect it.
 pub fn sql_type_name(data_type: &DataType) -> String {
     use DataType::*;
     let name = match data_type {
@@ -85,7 +85,7 @@ fn parse_columns(text: &str) -> Result<Vec<(String, ast::DataType)>, ParserError
     }
 }
 
-/// No column can be of a nested type, and a deep one would overflow the stack before it could be refused by name.
+/// Rejects nested types before parsing. They are unsupported anyway, and a deep one would overflow the parser's stack.
 fn refuse_nesting(tokens: &[TokenWithSpan]) -> Result<(), ParserError> {
     let mut is_in_brackets = false;
     for TokenWithSpan { token, span } in tokens {
@@ -136,7 +136,7 @@ fn decimal(digits: u8, scale: u8) -> Option<DataType> {
         .then_some(DataType::Decimal128(digits, scale as i8))
 }
 
-/// The narrowest type that holds the values of both, if there is one. A cast to it keeps values in order.
+/// The narrowest common supertype of `a` and `b`, if there is one. A cast to it preserves order.
 pub fn widen(a: &DataType, b: &DataType) -> Option<DataType> {
     use DataType::*;
     match (a, b) {
@@ -150,6 +150,7 @@ pub fn widen(a: &DataType, b: &DataType) -> Option<DataType> {
                         && (wide.is_signed_integer() || narrow.is_unsigned_integer()))
             };
             let integers = [UInt16, Int16, UInt32, Int32, UInt64, Int64];
+            // Only a decimal holds both `UInt64` and a signed type.
             integers.into_iter().find(|wide| holds(wide, a) && holds(wide, b)).or(Some(Decimal128(20, 0)))
         }
         _ if a.is_numeric() && b.is_numeric() && (a.is_floating() || b.is_floating()) => Some(Float64),
@@ -175,6 +176,7 @@ fn widen_field(a: &Field, b: &Field) -> Option<FieldRef> {
     Some(Arc::new(Field::new(a.name(), widen(a.data_type(), b.data_type())?, true)))
 }
 
+/// How many decimal digits an exact numeric type needs before and after the point.
 fn digits_around_point(data_type: &DataType) -> Option<(u8, u8)> {
     use DataType::*;
     match *data_type {

@@ -1,4 +1,4 @@
-//! Takes from a footer only those statistics that hold under the comparisons that queries make.
+//! Extracts block statistics from a footer, keeping only those that are true under SQL's comparisons.
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::compute::nullif;
@@ -14,7 +14,7 @@ use crate::tables::ColumnStatistics;
 /// Longer strings would swell the index, and are seldom what a query filters on.
 const LONGEST_BOUND_BYTES: usize = 128;
 
-/// The statistics of a flat column, for blocks that are each so many rows of a row group.
+/// The statistics of a flat column. Each of `blocks` is a row group and the number of its rows that are in the block.
 pub fn statistics(
     metadata: &ParquetMetaData,
     field: &Field,
@@ -37,7 +37,7 @@ pub fn statistics(
     Ok(ColumnStatistics::new(loose_bounds, &may_hide_values, null_counts)?)
 }
 
-/// Of a part of a row group, it is known only if the group has no nulls, or nothing else.
+/// A block's null count. For part of a row group, it is known only if the group has no nulls or only nulls.
 fn null_count(group: &RowGroupMetaData, leaf: usize, rows: u64) -> Option<u64> {
     let column = group.column(leaf);
     if column.column_descr().max_def_level() == 0 {
@@ -49,7 +49,8 @@ fn null_count(group: &RowGroupMetaData, leaf: usize, rows: u64) -> Option<u64> {
     }
 }
 
-/// A string that its writer cut short is still a bound: the format has the writer round a maximum up.
+/// Whether the column chunk's min and max can be trusted. A truncated string is still a bound, because the format
+/// requires the writer to round a maximum up.
 fn has_bounds(column: &ColumnChunkMetaData, field: &Field, order: ColumnOrder) -> bool {
     let Some(statistics) = column.statistics() else { return false };
     let (Some(min), Some(max)) = (statistics.min_bytes_opt(), statistics.max_bytes_opt()) else { return false };
@@ -71,7 +72,8 @@ fn has_bounds(column: &ColumnChunkMetaData, field: &Field, order: ColumnOrder) -
     }
 }
 
-/// Writers leave NaN out of the bounds, but to a query it lies beyond them. And a zero may hide one of the other sign.
+/// Whether float bounds may miss a value. Writers leave NaN out, though SQL orders it beyond every number, and a bound
+/// of zero may hide a zero of the other sign.
 fn may_hide_floats(statistics: &Statistics) -> bool {
     let Some([min, max]) = float_bounds(statistics) else { return false };
     let may_hide_a_zero = (min == 0.0 && min.is_sign_positive()) || (max == 0.0 && max.is_sign_negative());

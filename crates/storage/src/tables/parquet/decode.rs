@@ -1,4 +1,4 @@
-//! Decodes one block. It yields exactly the rows that the index counted, or fails.
+//! Decodes one Parquet block. It yields exactly the number of rows that the index counted, or fails.
 
 use arrow::array::{ArrayRef, RecordBatchReader};
 use arrow::datatypes::{DataType, Field, FieldRef};
@@ -10,13 +10,13 @@ use parquet::arrow::arrow_reader::{
 use parquet::errors::ParquetError;
 use parquet::schema::types::TypePtr;
 
-use super::{coded, footer, guarded, uuids};
+use super::{dictionary, footer, guarded, uuids};
 use crate::tables::batches::Decoder;
 use crate::tables::files::OpenFile;
 use crate::tables::index::Block;
 
-/// A whole column of the block as a dictionary and codes, if the file has it so, and in the table's own type.
-pub fn read_coded(file: &OpenFile, block: Block, field: &Field) -> Result<Option<ArrayRef>, Failure> {
+/// Reads one column of a block as a dictionary array. `None` unless the file stores it that way, in the table's type.
+pub fn read_dictionary(file: &OpenFile, block: Block, field: &Field) -> Result<Option<ArrayRef>, Failure> {
     guarded(file, || {
         let footer = footer::for_decoding(file, false)?;
         let root = footer.schema().fields().find(field.name());
@@ -26,7 +26,7 @@ pub fn read_coded(file: &OpenFile, block: Block, field: &Field) -> Result<Option
         };
         let (group, first_row) = footer::group_of(footer.metadata(), block)?;
         let chunk = footer.metadata().row_group(group).column(leaf);
-        coded::read(file, chunk, field.data_type(), first_row..first_row + block.weight as usize)
+        dictionary::read(file, chunk, field.data_type(), first_row..first_row + block.weight as usize)
     })
 }
 
@@ -38,7 +38,7 @@ pub fn open(
     batch_rows: usize,
 ) -> Result<Box<dyn Decoder>, Failure> {
     if let Some(field) = fields.iter().find(|field| matches!(field.data_type(), DataType::Interval(_))) {
-        // The library would drop the months, and say nothing.
+        // The `parquet` crate would silently drop the months.
         return Err(Failure::Permanent(format!(
             "cannot read {} in {}: Parquet's INTERVAL is not supported. Store it as a number of seconds",
             field.name(),
@@ -74,6 +74,7 @@ fn reader(
 ) -> Result<ParquetRecordBatchReader, ParquetError> {
     let (group, rows_before) = footer::group_of(footer.metadata(), block)?;
     let is_whole_group = footer.metadata().row_group_num_rows(group)? == block.weight as usize;
+    // The page index lets the reader seek to part of a row group.
     let footer = if is_whole_group { footer } else { footer::for_decoding(file, true)? };
 
     let projection = ProjectionMask::roots(footer.parquet_schema(), roots);
@@ -90,7 +91,7 @@ fn reader(
 
 struct ParquetDecoder {
     file: OpenFile,
-    /// None if only the count of rows is wanted from the file.
+    /// `None` if no stored column is requested, so that only the row count is needed.
     reader: Option<ParquetRecordBatchReader>,
     /// Which of the reader's columns are UUIDs.
     uuids: Vec<usize>,

@@ -1,5 +1,5 @@
-//! Parsed footers, and the process's cache of them. A footer is cached under its file's size and time of change, so a
-//! stale one is never found.
+//! Parses Parquet footers, and caches them for the whole process. The key includes the file's size and fingerprint, so
+//! a stale footer is never found.
 
 use std::sync::{Arc, LazyLock};
 
@@ -18,26 +18,27 @@ use crate::tables::types::TIMESTAMP;
 
 const CACHE_BYTES: u64 = 64 << 20;
 
-/// The cache takes one shard of its bytes for each 32 of these, and holds nothing that outweighs a shard.
+/// This is kept low because the cache makes a shard for each 32 expected entries, and rejects an entry larger than a
+/// shard.
 const EXPECTED_FOOTERS: usize = 64;
 
-/// A file, and whether its page index is wanted too.
-type Key = (FileIdentity, bool);
+/// A file, and whether the footer includes its page index.
+type FooterKey = (FileIdentity, bool);
 
-static CACHE: LazyLock<Cache<Key, ArrowReaderMetadata, ByMemory>> =
+static CACHE: LazyLock<Cache<FooterKey, ArrowReaderMetadata, ByMemory>> =
     LazyLock::new(|| Cache::with_weighter(EXPECTED_FOOTERS, CACHE_BYTES, ByMemory));
 
 #[derive(Clone)]
 struct ByMemory;
 
-impl Weighter<Key, ArrowReaderMetadata> for ByMemory {
-    fn weight(&self, _: &Key, footer: &ArrowReaderMetadata) -> u64 {
+impl Weighter<FooterKey, ArrowReaderMetadata> for ByMemory {
+    fn weight(&self, _: &FooterKey, footer: &ArrowReaderMetadata) -> u64 {
         footer.metadata().memory_size() as u64
     }
 }
 
-/// The footer with its statistics and counts of pages.
-pub fn for_survey(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, ParquetError> {
+/// Reads the footer with its statistics and page counts. Indexing needs these once, so they are not cached.
+pub fn for_indexing(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, ParquetError> {
     let footer = ArrowReaderMetadata::load(
         file,
         options().with_encoding_stats_as_mask(false).with_offset_index_policy(page_index(with_page_index)),
@@ -45,7 +46,7 @@ pub fn for_survey(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderM
     retype(&footer)
 }
 
-/// The footer without them.
+/// Returns the footer without statistics, from the cache if possible.
 pub fn for_decoding(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, ParquetError> {
     CACHE.get_or_insert_with(&(file.identity().clone(), with_page_index), || {
         let options = options().with_column_stats_policy(SkipAll).with_size_stats_policy(SkipAll);
@@ -64,18 +65,18 @@ pub fn group_of(metadata: &ParquetMetaData, block: Block) -> Result<(usize, usiz
     Ok((group, first_row))
 }
 
-/// Types come from Parquet's own schema. A writer's Arrow schema would add layouts in memory, which we choose, and
-/// durations, which [`retype`] takes from it.
+/// Types come from the Parquet schema. The writer's embedded Arrow schema adds only in-memory layouts, which we choose
+/// ourselves, and durations, which [`retype`] restores.
 fn options() -> ArrowReaderOptions {
     ArrowReaderOptions::new().with_skip_arrow_metadata(true)
 }
 
-/// The index can be larger than the footer, and only helps to read a part of a row group.
+/// The page index can be larger than the footer, and helps only in reading part of a row group.
 fn page_index(is_wanted: bool) -> PageIndexPolicy {
     if is_wanted { PageIndexPolicy::Optional } else { PageIndexPolicy::Skip }
 }
 
-/// For each of the file's columns that is not nested, its place among the leaves.
+/// For each top-level column, its leaf index, or `None` if it is nested.
 pub fn flat_leaves(metadata: &ParquetMetaData) -> Vec<Option<usize>> {
     let schema = metadata.file_metadata().schema_descr();
     let mut leaves = vec![None; schema.root_schema().get_fields().len()];
@@ -87,10 +88,10 @@ pub fn flat_leaves(metadata: &ParquetMetaData) -> Vec<Option<usize>> {
     leaves
 }
 
-/// Has `INT96` read in microseconds. In nanoseconds, the default, the year 9999 would wrap around.
+/// Corrects two of the types that the `parquet` crate infers.
 ///
-/// Parquet has no type for a length of time either. It is stored as an integer, and only the writer's Arrow schema says
-/// that it is more, and in what unit.
+/// `INT96` is read in microseconds, because in nanoseconds, the default, the year 9999 would overflow. Durations are
+/// stored as plain integers, so their type and unit are taken from the writer's Arrow schema.
 fn retype(footer: &ArrowReaderMetadata) -> Result<ArrowReaderMetadata, ParquetError> {
     let written =
         parquet_to_arrow_schema(footer.parquet_schema(), footer.metadata().file_metadata().key_value_metadata());
@@ -105,7 +106,7 @@ fn retype(footer: &ArrowReaderMetadata) -> Result<ArrowReaderMetadata, ParquetEr
     ArrowReaderMetadata::try_new(footer.metadata().clone(), options().with_schema(schema))
 }
 
-/// `read`, with a duration wherever `written` has one.
+/// Copies `read`, with a duration type wherever `written` has one.
 fn with_durations(read: &FieldRef, written: &FieldRef) -> Field {
     use DataType::*;
     let data_type = match (read.data_type(), written.data_type()) {

@@ -1,14 +1,14 @@
-//! Parquet files. A block is a row group, or a part of a large one.
+//! Parquet files. A block is a row group, or part of a large one.
 //!
-//! Every call into the library goes through [`guarded`], so no file, however corrupt, does worse than fail its job.
+//! Every call into the `parquet` crate goes through [`guarded`], so a corrupt file can do no worse than fail its job.
 
 mod bounds;
-mod coded;
 mod decode;
+mod dictionary;
 mod footer;
+mod inspect;
 mod ranges;
-mod runs;
-mod survey;
+mod rle;
 mod uuids;
 
 use std::io::BufReader;
@@ -19,20 +19,21 @@ use firstlight_model::Failure;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 
-pub use self::decode::{open, read_coded};
+pub use self::decode::{open, read_dictionary};
+pub use self::inspect::inspect;
 pub use self::ranges::ranges;
-pub use self::survey::survey;
 use super::files::{FileStream, OpenFile};
 
-/// Enough for the header of a page, which is all that the library streams.
+/// Enough for a page header, which is all that the `parquet` crate reads as a stream.
 const PAGE_HEADER_BYTES: usize = 512;
 
-/// Whether the file starts as Parquet does.
+/// Whether the file starts with Parquet's magic number.
 pub fn has_magic(file: &OpenFile) -> Result<bool, Failure> {
     Ok(file.size_bytes() >= 4 && file.read(0, 4).map_err(|error| file.failure(error))? == b"PAR1"[..])
 }
 
-/// Runs the library on a file's bytes. It panics on some corrupt input, and that is a fault of the file like any other.
+/// Runs `work` on a file's bytes. The `parquet` crate panics on some corrupt input, which is reported like any other
+/// corruption.
 fn guarded<T>(file: &OpenFile, work: impl FnOnce() -> Result<T, ParquetError>) -> Result<T, Failure> {
     match catch_unwind(AssertUnwindSafe(work)) {
         Ok(result) => result.map_err(|error| file.failure(error)),

@@ -1,4 +1,4 @@
-//! Which bytes of a file a block's columns are in.
+//! Finds the byte ranges that hold a block's columns, so that they can be prefetched.
 
 use std::ops::Range;
 
@@ -11,7 +11,8 @@ use super::{footer, guarded};
 use crate::tables::files::OpenFile;
 use crate::tables::index::Block;
 
-/// Whole column chunks; or, for a part of a row group that has a page index, their dictionaries and that part's pages.
+/// The ranges of whole column chunks or, for part of a row group with a page index, of their dictionaries and the pages
+/// that overlap the block.
 pub fn ranges(file: &OpenFile, block: Block, fields: &[FieldRef]) -> Result<Vec<Range<u64>>, Failure> {
     guarded(file, || -> Result<_, ParquetError> {
         let mut footer = footer::for_decoding(file, false)?;
@@ -30,9 +31,10 @@ pub fn ranges(file: &OpenFile, block: Block, fields: &[FieldRef]) -> Result<Vec<
                 Some(pages) => {
                     let pages_from = |row: u64| pages.partition_point(|page| page.first_row_index as u64 <= row);
                     let start_of = |page: Option<&PageLocation>| page.map_or(start + length, |page| page.offset as u64);
+                    // The dictionary page precedes the first data page.
                     ranges.push(start..start_of(pages.first()));
-                    let (first, end) =
-                        (pages_from(first_row).saturating_sub(1), pages_from(first_row + block.weight - 1));
+                    let first = pages_from(first_row).saturating_sub(1);
+                    let end = pages_from(first_row + block.weight - 1);
                     ranges.push(start_of(pages.get(first))..start_of(pages.get(end)));
                 }
                 None => ranges.push(start..start + length),

@@ -1,4 +1,4 @@
-//! Parquet stores a UUID as 16 bytes, but people write and compare it as text. So a table has it as text.
+//! Parquet stores a UUID as 16 bytes, but people write and compare it as text, so tables expose it as text.
 
 use std::sync::Arc;
 

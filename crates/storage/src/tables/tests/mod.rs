@@ -1,4 +1,4 @@
-//! Tables as their users meet them: files are written, indexed and read back.
+//! End-to-end tests of tables: files are written, indexed and read back.
 
 mod folders;
 mod parquet;
@@ -22,23 +22,23 @@ use tempfile::TempDir;
 use super::{BlockSizes, Table};
 
 /// A folder to write a table in, and the table's definition.
-struct Site {
+struct Fixture {
     folder: TempDir,
     definition: TableDefinition,
     sizes: BlockSizes,
 }
 
-impl Site {
-    fn new() -> Site {
+impl Fixture {
+    fn new() -> Fixture {
         let folder = TempDir::new().unwrap();
         let definition = TableDefinition { path: folder.path().to_str().unwrap().to_owned(), ..Default::default() };
-        Site { folder, definition, sizes: BlockSizes::USUAL }
+        Fixture { folder, definition, sizes: BlockSizes::USUAL }
     }
 
-    fn with_schema(schema: &str) -> Site {
-        let mut site = Site::new();
-        site.definition.schema = Some(schema.to_owned());
-        site
+    fn with_schema(schema: &str) -> Fixture {
+        let mut fixture = Fixture::new();
+        fixture.definition.schema = Some(schema.to_owned());
+        fixture
     }
 
     /// Compresses the bytes if the name says so.

@@ -23,10 +23,14 @@ fn groups_of(rows: usize) -> WriterPropertiesBuilder {
 
 #[test]
 fn a_block_is_a_row_group_read_in_batches_of_the_columns_asked_for() {
-    let site = Site::new();
+    let fixture = Fixture::new();
     let names = strings((0..12_000).map(|n| format!("D{}", n % 3)));
-    site.write_parquet_with("a.parquet", vec![("n", integers(0..12_000)), ("depot", names)], groups_of(10_000).build());
-    let table = site.index();
+    fixture.write_parquet_with(
+        "a.parquet",
+        vec![("n", integers(0..12_000)), ("depot", names)],
+        groups_of(10_000).build(),
+    );
+    let table = fixture.index();
     assert_eq!(table.receipt(1), BlockReceipt::Rows { file: "a.parquet".into(), first_row: 10_000, rows: 2_000 });
     assert_eq!(table.row_counts().values(), &[10_000, 2_000]);
     assert_eq!(try_read(&table, &[1, 0, 1]).unwrap().0[10_001], "D2|10001|D2");
@@ -38,12 +42,12 @@ fn a_block_is_a_row_group_read_in_batches_of_the_columns_asked_for() {
 
 #[test]
 fn strings_stay_in_their_dictionary_unless_the_writer_gave_it_up() {
-    let site = Site::new();
+    let fixture = Fixture::new();
     let few = strings((0..10_000).map(|n| format!("D{}", n % 3)));
     let many = strings((0..10_000).map(|n| format!("S{n}")));
     let properties = WriterProperties::builder().set_dictionary_page_size_limit(1000).build();
-    site.write_parquet_with("a.parquet", vec![("few", few), ("many", many)], properties);
-    let table = site.index();
+    fixture.write_parquet_with("a.parquet", vec![("few", few), ("many", many)], properties);
+    let table = fixture.index();
     assert_eq!(table.schema().field(0).data_type(), &DataType::Utf8);
 
     let batches = table.read(0, &[0, 1]).unwrap().batches;
@@ -54,7 +58,7 @@ fn strings_stay_in_their_dictionary_unless_the_writer_gave_it_up() {
 }
 
 #[test]
-fn coded_columns_equal_what_was_written_however_their_pages_are_laid_out() {
+fn dictionary_columns_equal_what_was_written_however_their_pages_are_laid_out() {
     const ROWS: u64 = 9_000;
     // Runs of one value, scattered values, and NULLs both ways.
     let numbers = |distinct: u64, nulls: bool| {
@@ -65,16 +69,16 @@ fn coded_columns_equal_what_was_written_however_their_pages_are_laid_out() {
     let types = [DataType::Int32, DataType::Date32, DataType::Int64, DataType::Float32, DataType::Float64];
     let types = [&types[..], &[DataType::Decimal128(9, 2), DataType::Decimal128(18, 3), DataType::Utf8]].concat();
     for (case, distinct) in (0..14).map(|bits| 1u64 << bits).enumerate() {
-        let mut site = Site::new();
-        site.sizes.parquet_rows = if case % 3 == 0 { ROWS } else { 2_100 };
+        let mut fixture = Fixture::new();
+        fixture.sizes.parquet_rows = if case % 3 == 0 { ROWS } else { 2_100 };
         let written = types.iter().map(|it| arrow::compute::cast(&numbers(distinct, case % 4 != 1), it).unwrap());
         let written: Vec<ArrayRef> = written.collect();
         let version = [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0][case / 2 % 2];
         let pages = WriterProperties::builder().set_data_page_row_count_limit(500).set_write_batch_size(100);
         let columns = ["a", "b", "c", "d", "e", "f", "g", "h"].into_iter().zip(written.clone()).collect();
-        site.write_parquet_with("a.parquet", columns, pages.set_writer_version(version).build());
+        fixture.write_parquet_with("a.parquet", columns, pages.set_writer_version(version).build());
 
-        let table = site.index();
+        let table = fixture.index();
         assert!(table.block_count() > 1 || case % 3 == 0 || distinct > 1_000, "case {case} was not split");
         for (column, written) in written.iter().enumerate() {
             let batches =
@@ -88,35 +92,35 @@ fn coded_columns_equal_what_was_written_however_their_pages_are_laid_out() {
 
 #[test]
 fn files_whose_columns_differ_are_read_as_one_table() {
-    let site = Site::new();
+    let fixture = Fixture::new();
     let lists = ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1), None])]);
     let narrow = Arc::new(Int32Array::from(vec![-1]));
-    site.write_parquet("a.parquet", vec![("tags", Arc::new(lists)), ("n", narrow), ("s", strings(["x"]))]);
-    site.write_parquet("b.parquet", vec![("new", integers([5])), ("n", integers([1 << 40]))]);
-    let table = site.index();
+    fixture.write_parquet("a.parquet", vec![("tags", Arc::new(lists)), ("n", narrow), ("s", strings(["x"]))]);
+    fixture.write_parquet("b.parquet", vec![("new", integers([5])), ("n", integers([1 << 40]))]);
+    let table = fixture.index();
     assert_eq!(columns(&table), "tags INTEGER[], n BIGINT, s VARCHAR, new BIGINT");
     assert_eq!(rows(&table), ["[1, NULL]|-1|x|NULL", "NULL|1099511627776|NULL|5"]);
     assert_eq!(statistics(&table, 0), ["NULL..NULL/NULL", "NULL..NULL/1"]);
     assert_eq!(statistics(&table, 1), ["-1..-1/0", "1099511627776..1099511627776/0"]);
 
-    site.write_parquet("c.parquet", vec![("n", strings(["7"]))]);
-    assert_permanent(site.try_index(), &["column n is VARCHAR in c.parquet", "BIGINT"]);
+    fixture.write_parquet("c.parquet", vec![("n", strings(["7"]))]);
+    assert_permanent(fixture.try_index(), &["column n is VARCHAR in c.parquet", "BIGINT"]);
 }
 
 #[test]
 fn a_schema_picks_and_casts_columns_and_keeps_only_bounds_that_survive_the_cast() {
-    let mut site = Site::with_schema("n VARCHAR, big TINYINT");
-    site.write_parquet(
+    let mut fixture = Fixture::with_schema("n VARCHAR, big TINYINT");
+    fixture.write_parquet(
         "a.parquet",
         vec![("big", integers([1, 300])), ("x", integers([0, 0])), ("n", integers([9, 10]))],
     );
-    let table = site.index();
+    let table = fixture.index();
     assert_eq!(try_read(&table, &[0]).unwrap().0, ["9", "10"]);
     assert_eq!(statistics(&table, 0), ["NULL..NULL/0"]);
     assert_permanent(table.read(0, &[1]), &["a.parquet", "column big"]);
 
-    site.definition.schema = Some("typo INT".into());
-    assert_permanent(site.try_index(), &["typo"]);
+    fixture.definition.schema = Some("typo INT".into());
+    assert_permanent(fixture.try_index(), &["typo"]);
 }
 
 #[test]
@@ -137,10 +141,10 @@ fn types_that_the_library_would_garble_are_converted_or_refused() {
         column.close().unwrap();
     }
     group.close().unwrap();
-    let site = Site::new();
-    site.write("a.parquet", writer.into_inner().unwrap());
+    let fixture = Fixture::new();
+    fixture.write("a.parquet", writer.into_inner().unwrap());
 
-    let table = site.index();
+    let table = fixture.index();
     assert_eq!(columns(&table), "at TIMESTAMP, id VARCHAR, span INTERVAL");
     assert_eq!(try_read(&table, &[1, 0]).unwrap().0, ["00010203-0405-0607-0809-0a0b0c0d0e0f|9999-12-31T00:00:00"]);
     assert_permanent(table.read(0, &[2]), &["span", "not supported"]);
@@ -148,7 +152,7 @@ fn types_that_the_library_would_garble_are_converted_or_refused() {
 
 #[test]
 fn statistics_are_true_or_null() {
-    let site = Site::new();
+    let fixture = Fixture::new();
     let floats = Float64Array::from(vec![Some(1.0), Some(f64::NAN), Some(2.0), None]);
     let unsigned = UInt32Array::from(vec![1, u32::MAX, 2, 3]);
     let columns: Vec<(&str, ArrayRef)> = vec![
@@ -160,8 +164,8 @@ fn statistics_are_true_or_null() {
     let properties = groups_of(2)
         .set_statistics_truncate_length(Some(2))
         .set_column_statistics_enabled("without".into(), EnabledStatistics::None);
-    site.write_parquet_with("a.parquet", columns, properties.build());
-    let table = site.index();
+    fixture.write_parquet_with("a.parquet", columns, properties.build());
+    let table = fixture.index();
     assert_eq!(statistics(&table, 0), ["NULL..NULL/0", "2.0..2.0/1"]);
     assert_eq!(table.statistics(0).loose_bounds[1].as_ref(), &Float64Array::from(vec![1.0, 2.0]));
     assert_eq!(statistics(&table, 1), ["1..4294967295/0", "2..3/0"]);
@@ -172,8 +176,8 @@ fn statistics_are_true_or_null() {
 #[test]
 fn a_large_row_group_is_split_only_if_its_pages_and_dictionaries_are_small() {
     let write = |page_rows: usize, has_index: bool, has_large_dictionaries: bool| {
-        let mut site = Site::new();
-        site.sizes.parquet_rows = 1000;
+        let mut fixture = Fixture::new();
+        fixture.sizes.parquet_rows = 1000;
         let holes = Int32Array::from_iter((0..7000).map(|n| (n % 5 != 0).then_some(n)));
         let names = strings((0..7000).map(|n| format!("D{}", n % 7)));
         let properties = groups_of(4321)
@@ -184,8 +188,8 @@ fn a_large_row_group_is_split_only_if_its_pages_and_dictionaries_are_small() {
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_offset_index_disabled(!has_index);
         let columns = vec![("n", integers(0..7000)), ("holes", Arc::new(holes) as ArrayRef), ("depot", names)];
-        site.write_parquet_with("a.parquet", columns, properties.build());
-        let table = site.index();
+        fixture.write_parquet_with("a.parquet", columns, properties.build());
+        let table = fixture.index();
         (table.row_counts().values().to_vec(), rows(&table), statistics(&table, 1))
     };
     let (sizes, whole, statistics) = write(10_000, true, false);
@@ -200,19 +204,19 @@ fn a_large_row_group_is_split_only_if_its_pages_and_dictionaries_are_small() {
 
 #[test]
 fn no_corruption_does_worse_than_fail_with_the_name_of_the_file() {
-    let site = Site::new();
+    let fixture = Fixture::new();
     let columns = || vec![("n", integers(0..300)), ("depot", strings((0..300).map(|n| format!("D{}", n % 7))))];
     let mut failures = 0;
     for compression in [Compression::UNCOMPRESSED, Compression::ZSTD(Default::default())] {
         let properties = groups_of(200).set_compression(compression).build();
-        let sound = fs::read(site.write_parquet_with("a.parquet", columns(), properties)).unwrap();
+        let sound = fs::read(fixture.write_parquet_with("a.parquet", columns(), properties)).unwrap();
         for seed in 0..1000 {
             let mut bytes = sound.clone();
             bytes[mix(seed, 0) as usize % sound.len()] ^= 1 << (mix(seed, 1) % 8);
-            // Each has a name of its own, since two writes may get one time of change, and footers are cached.
+            // Each file gets its own name, since two writes may get the same timestamp, and footers are cached.
             let name = format!("{compression}-{seed}.parquet");
             let definition =
-                TableDefinition { path: site.write(&name, bytes).display().to_string(), ..Default::default() };
+                TableDefinition { path: fixture.write(&name, bytes).display().to_string(), ..Default::default() };
             let all_columns = |table: &Table| (0..table.schema().fields().len()).collect::<Vec<_>>();
             match Table::index(&definition).and_then(|table| try_read(&table, &all_columns(&table))) {
                 Ok((rows, _)) => assert_eq!(rows.len(), 300, "{name}"),

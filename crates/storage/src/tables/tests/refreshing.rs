@@ -1,4 +1,4 @@
-//! A refresh must find what indexing afresh would, without reading the files that it knows.
+//! A refresh must find what indexing from scratch would, without reading the unchanged files.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -14,92 +14,92 @@ fn described(table: &Table) -> Vec<String> {
 }
 
 #[track_caller]
-fn refreshed(site: &Site, former: &Table) -> Table {
-    let table = former.refresh(&site.definition).unwrap();
-    assert_eq!(described(&table), described(&site.index()));
+fn refreshed(fixture: &Fixture, previous: &Table) -> Table {
+    let table = previous.refresh(&fixture.definition).unwrap();
+    assert_eq!(described(&table), described(&fixture.index()));
     table
 }
 
-/// Spoils a file, and keeps its size and modification time.
-fn spoil(path: &Path) {
+/// Overwrites a file with garbage, keeping its size and modification time.
+fn corrupt(path: &Path) {
     let before = fs::metadata(path).unwrap();
     fs::write(path, vec![b'"'; before.len() as usize]).unwrap();
     File::options().write(true).open(path).unwrap().set_modified(before.modified().unwrap()).unwrap();
 }
 
-fn write_day(site: &Site, day: i64) -> PathBuf {
-    site.write_parquet(&format!("day={day}/a.parquet"), vec![("n", integers(day * 10..day * 10 + 3))])
+fn write_day(fixture: &Fixture, day: i64) -> PathBuf {
+    fixture.write_parquet(&format!("day={day}/a.parquet"), vec![("n", integers(day * 10..day * 10 + 3))])
 }
 
 #[test]
 fn files_and_columns_may_come_and_go_and_change_their_types() {
-    let site = Site::new();
-    let days = Vec::from_iter((1..300).map(|day| write_day(&site, day)));
-    let table = site.index();
-    assert_eq!(refreshed(&site, &table).version(), table.version());
+    let fixture = Fixture::new();
+    let days = Vec::from_iter((1..300).map(|day| write_day(&fixture, day)));
+    let table = fixture.index();
+    assert_eq!(refreshed(&fixture, &table).version(), table.version());
 
     fs::remove_file(&days[7]).unwrap();
-    site.write_parquet("day=3/a.parquet", vec![("n", integers([-5]))]);
-    let wider = site.write_parquet("day=4/b.parquet", vec![("extra", integers([1])), ("n", integers([2]))]);
-    let table = refreshed(&site, &table);
+    fixture.write_parquet("day=3/a.parquet", vec![("n", integers([-5]))]);
+    let wider = fixture.write_parquet("day=4/b.parquet", vec![("extra", integers([1])), ("n", integers([2]))]);
+    let table = refreshed(&fixture, &table);
 
-    site.write_parquet("day=late/a.parquet", vec![("n", integers([0]))]);
-    let table = refreshed(&site, &table);
-    let floats = site.write_parquet("day=5/b.parquet", vec![("n", Arc::new(Float64Array::from(vec![0.5])))]);
-    let table = refreshed(&site, &table);
+    fixture.write_parquet("day=late/a.parquet", vec![("n", integers([0]))]);
+    let table = refreshed(&fixture, &table);
+    let floats = fixture.write_parquet("day=5/b.parquet", vec![("n", Arc::new(Float64Array::from(vec![0.5])))]);
+    let table = refreshed(&fixture, &table);
 
     [wider, floats].into_iter().try_for_each(fs::remove_file).unwrap();
-    assert_eq!(columns(&refreshed(&site, &table)), "n BIGINT, day VARCHAR");
+    assert_eq!(columns(&refreshed(&fixture, &table)), "n BIGINT, day VARCHAR");
 }
 
 #[test]
-fn only_new_files_are_read_and_one_of_each_shape() {
-    let site = Site::new();
-    let days = Vec::from_iter((1..=9).map(|day| write_day(&site, day)));
-    let table = site.index();
+fn only_new_files_are_read_and_one_of_each_schema() {
+    let fixture = Fixture::new();
+    let days = Vec::from_iter((1..=9).map(|day| write_day(&fixture, day)));
+    let table = fixture.index();
     // A protected file is listed as before, but cannot be opened.
     days[..8].iter().try_for_each(|day| crate::secrets::protect(day)).unwrap();
-    write_day(&site, 10);
+    write_day(&fixture, 10);
 
-    assert!(site.try_index().is_err());
-    let table = table.refresh(&site.definition).unwrap();
+    assert!(fixture.try_index().is_err());
+    let table = table.refresh(&fixture.definition).unwrap();
     assert_eq!(statistics(&table, 0)[..], Vec::from_iter((1..=10).map(|day| format!("{day}0..{day}2/0"))));
 }
 
 #[test]
 fn a_file_is_read_again_if_it_was_overwritten_with_its_size_and_time_kept() {
-    let site = Site::new();
-    let days = Vec::from_iter((1..=3).map(|day| write_day(&site, day)));
-    let table = site.index();
-    spoil(&days[0]);
+    let fixture = Fixture::new();
+    let days = Vec::from_iter((1..=3).map(|day| write_day(&fixture, day)));
+    let table = fixture.index();
+    corrupt(&days[0]);
     assert_permanent(table.read(0, &[0]), &["day=1", "has changed"]);
-    assert_permanent(table.refresh(&site.definition), &["day=1", "corrupt"]);
+    assert_permanent(table.refresh(&fixture.definition), &["day=1", "corrupt"]);
 }
 
 #[test]
-fn text_is_refreshed_too_and_a_lent_header_is_taken_back() {
-    let site = Site::new();
-    let first = site.write("1.csv", "id,word\n1,a\n");
-    site.write("2.csv", "2,b\n3,c\n");
-    let table = site.index();
-    site.write("3.csv", "id,word\n4,d\n");
-    let table = refreshed(&site, &table);
+fn text_is_refreshed_too_and_a_copied_header_is_not_reused() {
+    let fixture = Fixture::new();
+    let first = fixture.write("1.csv", "id,word\n1,a\n");
+    fixture.write("2.csv", "2,b\n3,c\n");
+    let table = fixture.index();
+    fixture.write("3.csv", "id,word\n4,d\n");
+    let table = refreshed(&fixture, &table);
 
     fs::remove_file(first).unwrap();
-    site.write("3.csv", "key,text\n4,dd\n");
-    refreshed(&site, &table);
+    fixture.write("3.csv", "key,text\n4,dd\n");
+    refreshed(&fixture, &table);
 }
 
 #[test]
 fn blocks_keep_their_numbers_as_a_window_of_files_rolls_on() {
-    let site = Site::new();
-    let days = Vec::from_iter((10..20).map(|day| write_day(&site, day)));
-    let table = site.index();
+    let fixture = Fixture::new();
+    let days = Vec::from_iter((10..20).map(|day| write_day(&fixture, day)));
+    let table = fixture.index();
     days[..3].iter().try_for_each(fs::remove_file).unwrap();
-    write_day(&site, 20);
-    let table = refreshed(&site, &table);
+    write_day(&fixture, 20);
+    let table = refreshed(&fixture, &table);
     assert_eq!(table.first_number(), 3);
 
-    (1..6).for_each(|day| drop(write_day(&site, day)));
-    assert_eq!(refreshed(&site, &table).first_number(), -2);
+    (1..6).for_each(|day| drop(write_day(&fixture, day)));
+    assert_eq!(refreshed(&fixture, &table).first_number(), -2);
 }

@@ -5,15 +5,16 @@ use firstlight_model::mix;
 
 use super::*;
 
-struct Dice {
+/// A seeded generator of awkward text.
+struct Generator {
     seed: u64,
-    throws: u64,
+    draws: u64,
 }
 
-impl Dice {
+impl Generator {
     fn below(&mut self, limit: usize) -> usize {
-        self.throws += 1;
-        mix(self.seed, self.throws) as usize % limit
+        self.draws += 1;
+        mix(self.seed, self.draws) as usize % limit
     }
 
     fn awkward_text(&mut self) -> String {
@@ -31,35 +32,35 @@ impl Dice {
 #[test]
 fn tiny_blocks_of_awkward_text_hold_every_record_once() {
     for seed in 0..600 {
-        let mut dice = Dice { seed, throws: 0 };
-        let (name, delimiter) = [("a.csv", Some(',')), ("a.tsv", Some('\t')), ("a.jsonl", None)][dice.below(3)];
-        let newline = ["\n", "\r\n"][dice.below(2)];
+        let mut random = Generator { seed, draws: 0 };
+        let (name, delimiter) = [("a.csv", Some(',')), ("a.tsv", Some('\t')), ("a.jsonl", None)][random.below(3)];
+        let newline = ["\n", "\r\n"][random.below(2)];
         let mut lines = Vec::new();
-        if let Some(delimiter) = delimiter.filter(|_| dice.below(2) == 0) {
+        if let Some(delimiter) = delimiter.filter(|_| random.below(2) == 0) {
             lines.push(format!("\"a\"{delimiter}id{delimiter}b"));
         }
         let mut expected = Vec::new();
-        for id in 0..dice.below(30) {
+        for id in 0..random.below(30) {
             // The first character of a file cannot be told from a byte order mark, and a lone letter from a header.
-            let a = if id == 0 { format!("{}first", ["", "\n"][dice.below(2)]) } else { dice.awkward_text() };
-            let b = dice.awkward_text();
+            let a = if id == 0 { format!("{}first", ["", "\n"][random.below(2)]) } else { random.awkward_text() };
+            let b = random.awkward_text();
             lines.push(match delimiter {
-                Some(by) => format!("{}{by}{id}{by}{}", dice.csv_field(&a, by), dice.csv_field(&b, by)),
+                Some(by) => format!("{}{by}{id}{by}{}", random.csv_field(&a, by), random.csv_field(&b, by)),
                 None => serde_json::json!({"a": a, "id": id, "b": b}).to_string(),
             });
             let [a, b] = [a, b].map(|text| if text.is_empty() && delimiter.is_some() { "NULL".into() } else { text });
             expected.push(format!("{a}|{id}|{b}"));
-            if dice.below(10) == 0 {
+            if random.below(10) == 0 {
                 lines.push(String::new());
             }
         }
         let text =
-            format!("{}{}{}", ["", "\u{feff}"][dice.below(2)], lines.join(newline), ["", newline][dice.below(2)]);
+            format!("{}{}{}", ["", "\u{feff}"][random.below(2)], lines.join(newline), ["", newline][random.below(2)]);
 
-        let mut site = Site::with_schema("a TEXT, id INT, b TEXT");
-        site.sizes.text_bytes = 1 + dice.below(40) as u64;
-        site.write(name, &text);
-        let table = site.index();
+        let mut fixture = Fixture::with_schema("a TEXT, id INT, b TEXT");
+        fixture.sizes.text_bytes = 1 + random.below(40) as u64;
+        fixture.write(name, &text);
+        let table = fixture.index();
         assert_eq!(try_read(&table, &[0, 1, 2]), Ok((expected.clone(), 0)), "seed {seed}: {text:?}");
         assert!(table.block_count() as usize >= expected.len() / 10, "seed {seed} was hardly split");
 
@@ -76,24 +77,24 @@ fn tiny_blocks_of_awkward_text_hold_every_record_once() {
 #[test]
 fn even_in_noise_the_records_and_the_bad_ones_do_not_depend_on_the_split() {
     for seed in 0..300 {
-        let mut dice = Dice { seed, throws: 0 };
-        let noise: Vec<u8> = (0..200).map(|_| b"\"\",,\n\n\raab\xff"[dice.below(11)]).collect();
-        let mut site = Site::with_schema("x TEXT, y TEXT");
-        site.definition.skip_bad_records = true;
-        site.write("a.csv", noise);
-        let whole = site.try_index().and_then(|table| try_read(&table, &[0, 1]));
-        site.sizes.text_bytes = 1 + dice.below(20) as u64;
-        assert_eq!(site.try_index().and_then(|table| try_read(&table, &[0, 1])), whole, "seed {seed}");
+        let mut random = Generator { seed, draws: 0 };
+        let noise: Vec<u8> = (0..200).map(|_| b"\"\",,\n\n\raab\xff"[random.below(11)]).collect();
+        let mut fixture = Fixture::with_schema("x TEXT, y TEXT");
+        fixture.definition.skip_bad_records = true;
+        fixture.write("a.csv", noise);
+        let whole = fixture.try_index().and_then(|table| try_read(&table, &[0, 1]));
+        fixture.sizes.text_bytes = 1 + random.below(20) as u64;
+        assert_eq!(fixture.try_index().and_then(|table| try_read(&table, &[0, 1])), whole, "seed {seed}");
     }
 }
 
 #[test]
 fn a_quoted_field_may_be_longer_than_a_block_and_than_any_buffer() {
-    let mut site = Site::with_schema("id INT, note TEXT");
-    site.sizes.text_bytes = 1000;
+    let mut fixture = Fixture::with_schema("id INT, note TEXT");
+    fixture.sizes.text_bytes = 1000;
     let note = "7,\"\"\n".repeat(100_000);
-    site.write("a.csv", format!("1,\"{note}\"\n2,b\n"));
-    let table = site.index();
+    fixture.write("a.csv", format!("1,\"{note}\"\n2,b\n"));
+    let table = fixture.index();
     assert_eq!(table.block_count(), 2);
     assert_eq!(rows(&table), [format!("1|{}", note.replace("\"\"", "\"")), "2|b".to_owned()]);
 }

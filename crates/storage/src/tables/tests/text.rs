@@ -5,11 +5,11 @@ use crate::tables::BATCH_ROWS;
 
 #[test]
 fn csv_types_are_inferred_from_every_file_and_columns_are_matched_by_name() {
-    let site = Site::new();
-    site.write("a.csv", "n,kg,ok,day,at,zip,none\n1,2,true,2026-12-01,2026-12-01,00501,\n");
-    site.write("b.csv.gz", "kg;n;at\n2.5;-7;2026-12-01T10:00:00.25+01:00\n");
-    site.write("c.tsv.zst", "zip\textra\n10001\t\"a,\tb\"");
-    let table = site.index();
+    let fixture = Fixture::new();
+    fixture.write("a.csv", "n,kg,ok,day,at,zip,none\n1,2,true,2026-12-01,2026-12-01,00501,\n");
+    fixture.write("b.csv.gz", "kg;n;at\n2.5;-7;2026-12-01T10:00:00.25+01:00\n");
+    fixture.write("c.tsv.zst", "zip\textra\n10001\t\"a,\tb\"");
+    let table = fixture.index();
     let expected = "n BIGINT, kg DOUBLE, ok BOOLEAN, day DATE, at TIMESTAMP, zip VARCHAR, none VARCHAR, extra VARCHAR";
     assert_eq!(columns(&table), expected);
     let expected = [
@@ -22,31 +22,31 @@ fn csv_types_are_inferred_from_every_file_and_columns_are_matched_by_name() {
 
 #[test]
 fn types_are_inferred_from_the_start_of_each_of_a_few_large_compressed_files() {
-    let mut site = Site::new();
-    site.sizes.text_bytes = 10;
+    let mut fixture = Fixture::new();
+    fixture.sizes.text_bytes = 10;
     for (name, ending) in [("a.csv.gz", ""), ("b.csv.gz", ".5")] {
-        site.write(name, format!("n\n{}", (0..2000).map(|n| format!("{n}{ending}\n")).collect::<String>()));
+        fixture.write(name, format!("n\n{}", (0..2000).map(|n| format!("{n}{ending}\n")).collect::<String>()));
     }
-    assert_eq!(columns(&site.index()), "n DOUBLE");
+    assert_eq!(columns(&fixture.index()), "n DOUBLE");
 }
 
 #[test]
 fn json_types_are_inferred_and_keys_may_be_missing_or_in_any_order() {
-    let site = Site::new();
+    let fixture = Fixture::new();
     let lines = [
         r#"{"n": 1, "code": "12", "at": "2026-12-01 10:00:00", "tags": [1, {"a": 2}]}"#,
         r#"{"code": "\u00e9\n", "n": 7, "n": 2.5, "at": null, "ok": true}"#,
         "{}",
     ];
-    site.write("a.ndjson", lines.join("\n"));
-    let table = site.index();
+    fixture.write("a.ndjson", lines.join("\n"));
+    let table = fixture.index();
     assert_eq!(columns(&table), "n DOUBLE, code VARCHAR, at TIMESTAMP, tags VARCHAR, ok BOOLEAN");
     let expected =
         [r#"1.0|12|2026-12-01T10:00:00|[1, {"a": 2}]|NULL"#, "2.5|é\n|NULL|NULL|true", "NULL|NULL|NULL|NULL|NULL"];
     assert_eq!(rows(&table), expected);
 
-    site.write("a.ndjson", "[\n{\"n\": 1},\n]");
-    assert_permanent(site.try_index(), &["a.ndjson, line 1", "one JSON object on one line"]);
+    fixture.write("a.ndjson", "[\n{\"n\": 1},\n]");
+    assert_permanent(fixture.try_index(), &["a.ndjson, line 1", "one JSON object on one line"]);
 }
 
 #[test]
@@ -56,10 +56,10 @@ fn declared_types_are_parsed_exactly() {
     let json = r#"{"d": 123456789012345678.91, "u": 18446744073709551615, "r": 0.1, "b": false, "t": "10:30:00",
         "z": "2026-12-01T12:00:00Z", "DAY": "9999-12-31", "s": "-5", "other": 1}"#;
     for (name, text) in [("a.csv", csv.to_owned()), ("a.jsonl", json.replace('\n', ""))] {
-        let site = Site::with_schema(schema);
-        site.write(name, text);
+        let fixture = Fixture::with_schema(schema);
+        fixture.write(name, text);
         let row = "123456789012345678.91|18446744073709551615|0.1|false|10:30:00|2026-12-01T12:00:00Z|9999-12-31|-5";
-        assert_eq!(rows(&site.index()), [row]);
+        assert_eq!(rows(&fixture.index()), [row]);
     }
 }
 
@@ -81,16 +81,16 @@ fn a_header_is_told_from_a_record() {
         (None, "id,2026\n1,2", &["1|2"]),
         (None, "a,a,\nx,y,z", &["x|y|z"]),
     ] {
-        let mut site = Site::new();
-        site.definition.schema = schema.map(str::to_owned);
-        site.sizes.text_bytes = 1;
-        site.write("a.csv", text);
-        assert_eq!(rows(&site.index()), expected, "{text:?}");
+        let mut fixture = Fixture::new();
+        fixture.definition.schema = schema.map(str::to_owned);
+        fixture.sizes.text_bytes = 1;
+        fixture.write("a.csv", text);
+        assert_eq!(rows(&fixture.index()), expected, "{text:?}");
     }
-    let site = Site::new();
-    site.write("1.csv", "s,n\nx,1\n");
-    site.write("2.csv", "y,2\n");
-    assert_eq!(rows(&site.index()), ["x|1", "y|2"]);
+    let fixture = Fixture::new();
+    fixture.write("1.csv", "s,n\nx,1\n");
+    fixture.write("2.csv", "y,2\n");
+    assert_eq!(rows(&fixture.index()), ["x|1", "y|2"]);
 }
 
 #[test]
@@ -109,44 +109,44 @@ fn a_bad_record_fails_with_its_line_or_is_counted_whichever_columns_are_read() {
         ("a.jsonl", json(b"{\"s\": \"x\"} {}"), "JSON"),
         ("a.jsonl", json(b"7"), "JSON"),
     ] {
-        let mut site = Site::with_schema("s TEXT, n INT");
-        site.write(name, text);
+        let mut fixture = Fixture::with_schema("s TEXT, n INT");
+        fixture.write(name, text);
         for block_bytes in [1, 1000] {
-            site.sizes.text_bytes = block_bytes;
-            site.definition.skip_bad_records = false;
-            assert_permanent(try_read(&site.index(), &[]), &[&format!("{name}, line 5: "), why]);
-            site.definition.skip_bad_records = true;
-            assert_eq!(try_read(&site.index(), &[0]).unwrap(), (vec!["two\nlines".into(), "last".into()], 1));
-            assert_eq!(try_read(&site.index(), &[]).unwrap(), (vec![String::new(); 2], 1));
+            fixture.sizes.text_bytes = block_bytes;
+            fixture.definition.skip_bad_records = false;
+            assert_permanent(try_read(&fixture.index(), &[]), &[&format!("{name}, line 5: "), why]);
+            fixture.definition.skip_bad_records = true;
+            assert_eq!(try_read(&fixture.index(), &[0]).unwrap(), (vec!["two\nlines".into(), "last".into()], 1));
+            assert_eq!(try_read(&fixture.index(), &[]).unwrap(), (vec![String::new(); 2], 1));
         }
     }
 }
 
 #[test]
 fn an_unclosed_quote_is_skipped_only_if_it_hides_no_other_lines() {
-    let mut site = Site::with_schema("n INT, s TEXT");
-    site.definition.skip_bad_records = true;
-    site.write("a.csv", "1,a\n2,\"cut sh");
-    assert_eq!(try_read(&site.index(), &[0]).unwrap(), (vec!["1".into()], 1));
-    site.write("a.csv", "1,a\n2,\"b\n3,c\n");
-    assert_permanent(try_read(&site.index(), &[0]), &["a.csv, line 2", "never closed"]);
+    let mut fixture = Fixture::with_schema("n INT, s TEXT");
+    fixture.definition.skip_bad_records = true;
+    fixture.write("a.csv", "1,a\n2,\"cut sh");
+    assert_eq!(try_read(&fixture.index(), &[0]).unwrap(), (vec!["1".into()], 1));
+    fixture.write("a.csv", "1,a\n2,\"b\n3,c\n");
+    assert_permanent(try_read(&fixture.index(), &[0]), &["a.csv, line 2", "never closed"]);
 }
 
 #[test]
 fn a_compressed_file_is_one_block_of_all_its_members_and_fails_if_it_is_cut_short() {
     for name in ["a.jsonl.gz", "a.jsonl.zst"] {
-        let mut site = Site::with_schema("n INT");
-        site.sizes.text_bytes = 100;
-        site.definition.skip_bad_records = true;
-        let path = site.write(name, (0..5000).map(|n| format!("{{\"n\": {n}}}\n")).collect::<String>());
+        let mut fixture = Fixture::with_schema("n INT");
+        fixture.sizes.text_bytes = 100;
+        fixture.definition.skip_bad_records = true;
+        let path = fixture.write(name, (0..5000).map(|n| format!("{{\"n\": {n}}}\n")).collect::<String>());
         let twice = fs::read(&path).unwrap().repeat(2);
         fs::write(&path, &twice).unwrap();
-        let table = site.index();
+        let table = fixture.index();
         assert_eq!((table.block_count(), table.weight(0)), (1, twice.len() as u64));
         let sizes: Vec<usize> = table.read(0, &[0]).unwrap().batches.iter().map(RecordBatch::num_rows).collect();
         assert_eq!(sizes, [BATCH_ROWS, 10_000 - BATCH_ROWS]);
 
         fs::write(&path, &twice[..twice.len() - 20]).unwrap();
-        assert_permanent(site.index().read(0, &[0]), &[name, "corrupt"]);
+        assert_permanent(fixture.index().read(0, &[0]), &[name, "corrupt"]);
     }
 }

@@ -1,4 +1,4 @@
-//! Parses text into one column of a batch. Unlike Arrow's builders, it can take back the values of a bad record.
+//! Parses text into one column of a batch. Unlike Arrow's builders, this one can roll back the values of a bad record.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -11,13 +11,13 @@ use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Time64MicrosecondTy
 use arrow::error::ArrowError;
 use chrono::{NaiveDate, Utc};
 
-pub struct Column {
+pub struct ColumnBuilder {
     data_type: DataType,
     is_valid: Vec<bool>,
     values: Values,
 }
 
-/// Each type is held in the widest of its kind, and cast when the batch is full.
+/// Values are buffered in the widest type of their kind, and cast when the batch is finished.
 enum Values {
     Integers(Vec<i64>),
     Floats(Vec<f64>),
@@ -25,8 +25,8 @@ enum Values {
     Texts { bytes: Vec<u8>, offsets: Vec<i32> },
 }
 
-impl Column {
-    pub fn new(data_type: &DataType) -> Column {
+impl ColumnBuilder {
+    pub fn new(data_type: &DataType) -> ColumnBuilder {
         let values = match *data_type {
             DataType::Utf8 => Values::Texts { bytes: Vec::new(), offsets: vec![0] },
             DataType::Float32 | DataType::Float64 => Values::Floats(Vec::new()),
@@ -34,7 +34,7 @@ impl Column {
             DataType::UInt64 => Values::Decimals { values: Vec::new(), digits: 20, scale: 0 },
             _ => Values::Integers(Vec::new()),
         };
-        Column { data_type: data_type.clone(), is_valid: Vec::new(), values }
+        ColumnBuilder { data_type: data_type.clone(), is_valid: Vec::new(), values }
     }
 
     pub fn data_type(&self) -> &DataType {
@@ -88,7 +88,7 @@ impl Column {
         }
     }
 
-    /// Takes all the values out.
+    /// Returns the values as an array, and leaves the builder empty.
     pub fn finish(&mut self) -> Result<ArrayRef, ArrowError> {
         let nulls = Some(NullBuffer::from(take(&mut self.is_valid))).filter(|nulls| nulls.null_count() > 0);
         let widest: ArrayRef = match &mut self.values {
@@ -127,7 +127,7 @@ pub fn parse_integer(data_type: &DataType, text: &str) -> Option<i64> {
     }
 }
 
-/// `2027-01-04T10:00:00.123Z` and the like, which the library reads in three times as long.
+/// A fast path for timestamps like `2027-01-04T10:00:00.123Z`, which Arrow's parser takes three times as long to read.
 fn usual_timestamp(text: &[u8]) -> Option<i64> {
     let number = |digits: &[u8]| {
         digits.iter().try_fold(0, |sum, digit| digit.is_ascii_digit().then(|| sum * 10 + u32::from(digit - b'0')))

@@ -1,4 +1,4 @@
-//! Takes a CSV record apart into its fields.
+//! Splits a CSV record into its fields.
 
 use csv_core::{Reader, ReaderBuilder, Terminator};
 
@@ -13,7 +13,8 @@ pub struct CsvParser {
 impl CsvParser {
     pub fn new(delimiter: u8) -> CsvParser {
         let mut reader = ReaderBuilder::new().delimiter(delimiter).terminator(Terminator::Any(b'\n')).build();
-        // The library drops a byte order mark from its first input, but here that may be from the middle of a file.
+        // `csv_core` strips a byte order mark from its first input, which here may come from the middle of a file. Feed
+        // it an empty line first.
         reader.read_record(b"\n", &mut [0], &mut [0]);
         CsvParser { reader, unquoted: Vec::new(), ends: Vec::new() }
     }
@@ -23,6 +24,7 @@ impl CsvParser {
         if record.is_cut_short {
             return Err("a quote is opened and never closed".to_owned());
         }
+        // Size the buffers for the worst case, so that one call parses the whole record.
         let room = record.bytes.len() + 2;
         if self.unquoted.len() < room {
             self.unquoted.resize(room, 0);
@@ -33,6 +35,7 @@ impl CsvParser {
             (0, 1)
         } else {
             let (_, _, length, count) = self.reader.read_record(record.bytes, &mut self.unquoted, &mut self.ends);
+            // The record comes without its line ending, which the parser needs to finish the last field.
             self.reader.read_record(b"\n", &mut self.unquoted[length..], &mut self.ends[count..]);
             (length, count + 1)
         };

@@ -1,13 +1,13 @@
-//! Decodes one block of text. Between records, all its columns have the same length.
+//! Decodes one block of CSV or JSON lines. Invariant: between records, all column builders have the same length.
 
 use arrow::array::ArrayRef;
 use firstlight_model::Failure;
 
-use super::column::Column;
+use super::column::ColumnBuilder;
 use super::csv::CsvParser;
 use super::json::for_each_member;
 use super::records::{Record, Records};
-use super::{Dialect, plain};
+use super::{Dialect, flat_json};
 use crate::tables::batches::{BATCH_ROWS, Decoder};
 use crate::tables::files::OpenFile;
 use crate::tables::index::{Block, Index};
@@ -31,7 +31,7 @@ pub fn open(file: &OpenFile, index: &Index, block: Block, columns: &[usize]) -> 
         records: Records::open(file, block.start..block.end(), dialect.delimiter)?,
         csv: dialect.delimiter.map(CsvParser::new),
         wanted: wanted.map(|(position, _)| position).collect(),
-        columns: held.map(|found| found.map(|(_, field)| Column::new(field.data_type()))).collect(),
+        columns: held.map(|found| found.map(|(_, field)| ColumnBuilder::new(field.data_type()))).collect(),
         dialect,
         skips_bad_records: index.layout.definition.skip_bad_records,
         skipped_records: 0,
@@ -43,9 +43,9 @@ struct TextDecoder {
     records: Records,
     dialect: Dialect,
     csv: Option<CsvParser>,
-    /// One for each of the dialect's. None where the table leaves a field out.
-    columns: Vec<Option<Column>>,
-    /// Positions in `columns`.
+    /// A builder for each of the dialect's columns, or `None` for a field that the table leaves out.
+    columns: Vec<Option<ColumnBuilder>>,
+    /// The positions in `columns` of the requested columns.
     wanted: Vec<usize>,
     skips_bad_records: bool,
     skipped_records: u64,
@@ -68,18 +68,24 @@ impl Decoder for TextDecoder {
                 None => push_json(record.bytes, &self.dialect.columns, &mut self.columns, rows),
             };
             match pushed {
-                Ok(()) => (rows, bytes) = (rows + 1, bytes + record.bytes.len()),
+                Ok(()) => {
+                    rows += 1;
+                    bytes += record.bytes.len();
+                }
                 Err(_) if self.skips_bad_records => self.skipped_records += 1,
                 Err(why) => return Err(self.records.failure(&why, BAD_RECORD_ADVICE)),
             }
+            // Roll back a bad record's values, and fill a good one's missing keys with nulls.
             self.columns
                 .iter_mut()
                 .flatten()
                 .filter(|column| column.len() != rows)
                 .for_each(|column| column.resize(rows));
         }
-        let finished = self.wanted.iter().filter_map(|&position| self.columns[position].as_mut().map(Column::finish));
+        let finished =
+            self.wanted.iter().filter_map(|&position| self.columns[position].as_mut().map(ColumnBuilder::finish));
         let arrays = finished.collect::<Result<_, _>>().map_err(|error| self.file.failure(error))?;
+        // Columns that were not requested were parsed only to validate the records.
         self.columns.iter_mut().flatten().for_each(|column| column.resize(0));
         Ok((rows > 0).then_some((rows, arrays)))
     }
@@ -90,7 +96,7 @@ impl Decoder for TextDecoder {
 }
 
 impl Dialect {
-    /// Whether it is meant as a record: neither the header nor a blank line.
+    /// Whether a record is data, as opposed to the header or a blank line.
     pub(super) fn is_data(&self, record: &Record) -> bool {
         let is_blank = match self.delimiter {
             Some(_) => record.bytes.is_empty() && self.columns.len() != 1,
@@ -104,7 +110,7 @@ fn push_csv(
     csv: &mut CsvParser,
     record: &Record,
     names: &[String],
-    columns: &mut [Option<Column>],
+    columns: &mut [Option<ColumnBuilder>],
 ) -> Result<(), String> {
     let fields = csv.fields(record)?;
     if fields.len() != columns.len() {
@@ -112,12 +118,17 @@ fn push_csv(
     }
     fields.zip(names).zip(columns).try_for_each(|((text, name), column)| {
         let Some(column) = column else { return Ok(()) };
-        if column.push(text) { Ok(()) } else { Err(misfit(column, name, text)) }
+        if column.push(text) { Ok(()) } else { Err(type_mismatch(column, name, text)) }
     })
 }
 
-/// If a key is repeated, its last value counts.
-pub fn push_json(record: &[u8], names: &[String], columns: &mut [Option<Column>], row: usize) -> Result<(), String> {
+/// Parses a JSON object into row `row` of `columns`, or says why it is bad. If a key is repeated, its last value wins.
+pub fn push_json(
+    record: &[u8],
+    names: &[String],
+    columns: &mut [Option<ColumnBuilder>],
+    row: usize,
+) -> Result<(), String> {
     // Records mostly have their keys in the order of the columns.
     let mut likely = 0;
     let mut take = |pushed: &mut Result<(), String>, key: &str, text: Option<&str>| {
@@ -128,28 +139,29 @@ pub fn push_json(record: &[u8], names: &[String], columns: &mut [Option<Column>]
             if column.len() > row {
                 column.resize(row);
             }
-            // Copying a result that was only just written stalls the processor, so a success is not copied.
+            // Assign only on failure: copying a `Result` that was just written stalls store forwarding.
             if !column.push(text) {
-                *pushed = Err(misfit(column, key, text));
+                *pushed = Err(type_mismatch(column, key, text));
             }
         }
     };
     let mut pushed = Ok(());
-    let is_plain = |record| plain::for_each_member(record, |key, text| take(&mut pushed, key, text)).is_some();
+    let is_plain = |record| flat_json::for_each_member(record, |key, text| take(&mut pushed, key, text)).is_some();
+    // The fast path may give up midway. The full parser then overwrites its values, as if the keys were repeated.
     if !str::from_utf8(record).is_ok_and(is_plain) {
         for_each_member(record, |key, value| take(&mut pushed, key, value.as_ref().map(|value| value.text.as_ref())))?;
     }
     pushed
 }
 
-/// A name in a file matches a column in another case, unless one matches it exactly.
+/// Finds the column called `name`. An exact match is preferred to a case-insensitive one.
 pub fn position_of(columns: &[String], name: &str) -> Option<usize> {
     let exact = columns.iter().position(|column| column == name);
     exact.or_else(|| columns.iter().position(|column| column.eq_ignore_ascii_case(name)))
 }
 
 #[cold]
-fn misfit(column: &Column, name: &str, text: Option<&str>) -> String {
+fn type_mismatch(column: &ColumnBuilder, name: &str, text: Option<&str>) -> String {
     let shown: String = text.unwrap_or_default().chars().take(SHOWN_CHARACTERS).collect();
     format!("{name} is {shown:?}, which is not of type {}", sql_type_name(column.data_type()))
 }

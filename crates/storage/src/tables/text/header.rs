@@ -1,22 +1,22 @@
-//! Reads the start of a CSV file to settle its dialect: the delimiter, whether it has a header, and its columns.
+//! Detects a CSV file's dialect from its first records: the delimiter, whether it has a header, and its columns.
 
 use arrow::datatypes::{DataType, Field, Schema};
 use firstlight_model::Failure;
 
 use super::Dialect;
-use super::column::Column;
+use super::column::ColumnBuilder;
 use super::csv::CsvParser;
 use super::decode::position_of;
-use super::guess::Guess;
+use super::inference::InferredType;
 use super::records::Records;
 use crate::tables::files::OpenFile;
 use crate::tables::names::Suffix;
 use crate::tables::partitions;
 
-/// How many records the first is compared with, when there is no schema to compare it with.
+/// Without a declared schema, the first record is compared with this many others to decide whether it is a header.
 const COMPARED_RECORDS: usize = 100;
 
-/// Without a schema, a file that has no header gets the columns `column0`, `column1` and so on.
+/// Detects the dialect. Without a schema, a file that has no header gets the columns `column0`, `column1` and so on.
 pub fn csv_dialect(file: &OpenFile, path: &str, declared: Option<&Schema>) -> Result<Dialect, Failure> {
     let delimiter = choose_delimiter(file, path, declared)?;
     let mut records = Records::open(file, 0..file.size_bytes(), Some(delimiter))?;
@@ -52,14 +52,15 @@ fn choose_delimiter(file: &OpenFile, path: &str, declared: Option<&Schema>) -> R
     };
     let unquoted = || line.bytes.split(|&byte| byte == b'"').step_by(2).flatten();
     let count = |delimiter: &u8| unquoted().filter(|&byte| byte == delimiter).count();
-    // Where commas alone give a schema its columns, the others are just part of some text.
+    // If commas alone give the declared number of columns, the other candidates are just part of some text.
     if declared.is_some_and(|schema| schema.fields().len() == count(&b',') + 1) {
         return Ok(b',');
     }
     Ok([b'|', b';', b'\t', b','].into_iter().max_by_key(count).unwrap_or(b','))
 }
 
-/// Fields go to columns by name if the first record names them, and otherwise by position.
+/// Returns whether the `first` record is a header, and each field's column. Fields are matched to the declared columns
+/// by name if that record names them, and otherwise by position.
 fn match_declared(first: &[String], path: &str, declared: &Schema) -> (bool, Vec<String>) {
     let all: Vec<&Field> = declared.fields().iter().map(AsRef::as_ref).collect();
     let stored: Vec<&Field> = all.iter().copied().filter(|field| !partitions::sets(path, field.name())).collect();
@@ -72,33 +73,37 @@ fn match_declared(first: &[String], path: &str, declared: &Schema) -> (bool, Vec
     let by_position = if first.len() == all.len() { &all } else { &stored };
     let is_in_place = |(name, field): (&String, &&Field)| name == field.name() || !all_names.contains(name);
     let is_aligned = first.len() == by_position.len() && by_name.iter().zip(by_position).all(is_in_place);
+    // It is a header if all the fields or all the stored columns are named, or several are named out of position.
     if (named > 0 && named >= first.len().min(stored.len())) || (named > 1 && !is_aligned) {
         return (true, by_name);
     }
 
-    // A header that has other names is known by its words wherever the schema has numbers or times.
+    // A header with other names is recognised by having words wherever the schema has numbers or times.
     let mut typed = by_position.iter().zip(first).filter(|(field, _)| field.data_type() != &DataType::Utf8).peekable();
     let is_word = |(field, text): (&&Field, &String)| {
-        text.starts_with(char::is_alphabetic) && !Column::new(field.data_type()).push(Some(text))
+        text.starts_with(char::is_alphabetic) && !ColumnBuilder::new(field.data_type()).push(Some(text))
     };
     let has_evidence = typed.peek().is_some() || (named > 0 && is_aligned);
     (first.len() == by_position.len() && has_evidence && typed.all(is_word), names_of(by_position))
 }
 
-/// Whether the first record holds some number or time, and no word where the records after it have those.
+/// Whether the first record looks like data: it has some number or time, and no word where later records have those.
 fn is_like_the_rest(first: &[String], records: &mut Records, csv: &mut CsvParser) -> Result<bool, Failure> {
-    if !first.iter().any(|text| Guess::of(text).is_typed()) {
+    if !first.iter().any(|text| InferredType::of(text).is_typed()) {
         return Ok(false);
     }
-    let mut rest = vec![Guess::default(); first.len()];
+    let mut rest = vec![InferredType::default(); first.len()];
     for _ in 0..COMPARED_RECORDS {
         let Some(record) = records.next()? else { break };
-        rest.iter_mut().zip(csv.fields(&record).into_iter().flatten()).for_each(|(guess, text)| guess.see(text));
+        rest.iter_mut().zip(csv.fields(&record).into_iter().flatten()).for_each(|(guess, text)| guess.observe(text));
     }
-    Ok(first.iter().zip(rest).all(|(text, rest)| text.is_empty() || Guess::of(text).is_typed() || !rest.is_typed()))
+    Ok(first
+        .iter()
+        .zip(rest)
+        .all(|(text, rest)| text.is_empty() || InferredType::of(text).is_typed() || !rest.is_typed()))
 }
 
-/// Makes a header's names distinct, and fills in the missing.
+/// Makes a header's names distinct, and generates those that are empty.
 fn names(header: &[String]) -> Vec<String> {
     let mut names = Vec::new();
     for (position, name) in header.iter().enumerate() {

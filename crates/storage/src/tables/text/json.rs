@@ -1,4 +1,4 @@
-//! Takes a line of JSON apart into its keys and values. A number keeps its digits, so a decimal loses none.
+//! Splits a line of JSON into its keys and values. Numbers stay as text, so that a decimal loses no digits.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -14,7 +14,7 @@ pub struct JsonValue<'a> {
     pub is_string: bool,
 }
 
-/// Shows `visit` each member of the record's object, or says why the record is bad.
+/// Calls `visit` with each member of the record's object, or says why the record is bad.
 pub fn for_each_member(record: &[u8], visit: impl FnMut(&str, Option<JsonValue>)) -> Result<(), String> {
     let mut parser = serde_json::Deserializer::from_str(str::from_utf8(record).map_err(|_| "it is not UTF-8")?);
     parser.deserialize_map(Members(visit)).and_then(|()| parser.end()).map_err(|error| {
@@ -23,9 +23,9 @@ pub fn for_each_member(record: &[u8], visit: impl FnMut(&str, Option<JsonValue>)
     })
 }
 
-/// Borrows from the record unless it has escapes.
+/// A JSON string, borrowed from the record unless it has escapes.
 #[derive(Deserialize)]
-struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+struct JsonText<'a>(#[serde(borrow)] Cow<'a, str>);
 
 struct Members<Visit>(Visit);
 
@@ -37,11 +37,11 @@ impl<'a, Visit: FnMut(&str, Option<JsonValue>)> Visitor<'a> for Members<Visit> {
     }
 
     fn visit_map<Map: MapAccess<'a>>(mut self, mut map: Map) -> Result<(), Map::Error> {
-        while let Some((Text(key), raw)) = map.next_entry::<Text, &RawValue>()? {
+        while let Some((JsonText(key), raw)) = map.next_entry::<JsonText, &RawValue>()? {
             let raw = raw.get();
             let value = match raw.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
                 Some(escaped) if escaped.contains('\\') => {
-                    let Text(text) = serde_json::from_str(raw).map_err(serde::de::Error::custom)?;
+                    let JsonText(text) = serde_json::from_str(raw).map_err(serde::de::Error::custom)?;
                     Some(JsonValue { text, is_string: true })
                 }
                 Some(plain) => Some(JsonValue { text: plain.into(), is_string: true }),

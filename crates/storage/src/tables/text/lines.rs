@@ -1,4 +1,4 @@
-//! Any text, as a table with one column: each line's bytes, without its ending. A blank line is a record too.
+//! Reads any text as a table of one column: each line's bytes, without the line ending. A blank line is a record too.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use super::Dialects;
 use super::records::Records;
 use super::split::split;
 use crate::tables::batches::{BATCH_ROWS, Decoder};
-use crate::tables::build::{FileSurvey, Listing, Survey, in_parallel};
+use crate::tables::build::{InspectedFile, InspectedTable, TableFiles, in_parallel};
 use crate::tables::files::{FileEntry, OpenFile};
 use crate::tables::index::Block;
 use crate::tables::names::{Compression, Suffix};
@@ -19,36 +19,37 @@ use crate::tables::{ColumnStatistics, Format};
 const COLUMN: &str = "line";
 const BATCH_BYTES: usize = 1 << 20;
 
-/// A user's mapper may be far slower than SQL, so even a small input is cut into enough blocks to share and to sample.
+/// A user's mapper may be far slower than SQL, so even a small input is split into enough blocks to spread and sample.
 const BLOCKS_WANTED: u64 = 128;
 
-/// But starting a process should cost little beside the block that it maps.
+/// The smallest block, so that starting a process costs little compared with mapping the block.
 const BLOCK_BYTES_MIN: u64 = 256 << 10;
 
-pub fn survey(listing: &Listing) -> Result<Survey, Failure> {
+pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
     let total_bytes: u64 = listing.files.iter().map(|file| file.size_bytes).sum();
     let block_bytes = (total_bytes / BLOCKS_WANTED).max(BLOCK_BYTES_MIN).min(listing.sizes.text_bytes);
-    let files = in_parallel(listing.files, |entry| survey_file(listing, entry, block_bytes))?;
-    Ok(Survey {
+    let files = in_parallel(listing.files, |entry| inspect_file(listing, entry, block_bytes))?;
+    Ok(InspectedTable {
         fields: vec![Field::new(COLUMN, DataType::Binary, true)],
         files,
         dialects: Dialects::default(),
-        shapes: Vec::new(),
+        schema_ids: Vec::new(),
     })
 }
 
-fn survey_file(listing: &Listing, entry: &FileEntry, block_bytes: u64) -> Result<FileSurvey, Failure> {
+fn inspect_file(listing: &TableFiles, entry: &FileEntry, block_bytes: u64) -> Result<InspectedFile, Failure> {
     let (suffix, file) = (Suffix::of(&entry.path), listing.folder.open(entry)?);
     if suffix.format() == Some(Format::Parquet) || suffix.compression == Some(Compression::Other) {
         let path = file.path();
         return Err(Failure::Permanent(format!("cannot read {path} as lines: give text, plain or with gzip or zstd")));
     }
     let blocks = match suffix.compression {
+        // A compressed file can be read only from its start, so it is one block.
         Some(_) if entry.size_bytes > 0 => std::iter::once(0..entry.size_bytes).collect(),
         _ => split(&file, None, block_bytes).map_err(|error| file.failure(error))?,
     };
     let columns = [(COLUMN.to_owned(), ColumnStatistics::unknown(&DataType::Null, blocks.len()))].into();
-    Ok(FileSurvey::new(blocks, columns))
+    Ok(InspectedFile::new(blocks, columns))
 }
 
 pub fn open(file: &OpenFile, block: Block) -> Result<Box<dyn Decoder>, Failure> {

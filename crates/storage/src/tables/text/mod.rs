@@ -10,37 +10,37 @@
 mod column;
 mod csv;
 mod decode;
-mod guess;
+mod flat_json;
 mod header;
+mod inference;
+mod inspect;
 mod json;
+mod json_columns;
 pub mod lines;
-mod loose;
-mod plain;
 mod records;
 mod split;
-mod survey;
 
 use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::decode::open;
-pub use self::guess::Guesses;
-pub use self::loose::JsonColumns;
-pub use self::survey::survey;
+pub use self::inference::InferredColumns;
+pub use self::inspect::inspect;
+pub use self::json_columns::JsonColumns;
 
-/// How one file's records are taken apart.
+/// How one file's records are split into columns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Dialect {
-    /// None for JSON.
+    /// The CSV delimiter, or `None` for JSON.
     delimiter: Option<u8>,
-    /// What comes before the first record, once the file is decompressed.
+    /// The length of the header, in decompressed bytes. Zero if there is none.
     header_bytes: u64,
     /// For CSV, the column of each field. For JSON, the columns that keys may set.
     columns: Vec<String>,
 }
 
-/// The dialect of each of a table's files. Most share one.
+/// The dialect of each of a table's files, deduplicated because most files share one.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Dialects {
     distinct: Vec<Dialect>,

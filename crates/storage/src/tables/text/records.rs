@@ -1,4 +1,4 @@
-//! Streams the records of one block, and knows the line that each starts on.
+//! Splits one block of text into records, and tracks line numbers for error messages.
 
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
@@ -23,7 +23,7 @@ pub struct Records {
     input: BufReader<Box<dyn Read + Send>>,
     delimiter: Option<u8>,
     block_start: u64,
-    /// Of the next byte, in the file once it is decompressed.
+    /// The offset of the next byte in the decompressed file.
     position: u64,
     lines_read: u64,
     lines_before_record: u64,
@@ -33,14 +33,14 @@ pub struct Records {
 /// A record without its line ending.
 pub struct Record<'a> {
     pub bytes: &'a [u8],
-    /// Where it is in the file, once that is decompressed.
+    /// The record's range in the decompressed file.
     pub place: Range<u64>,
-    /// The file ended inside its quotes.
+    /// Whether the file ended inside a quoted field of this record.
     pub is_cut_short: bool,
 }
 
 impl Records {
-    /// JSON has no `delimiter`.
+    /// Opens a block's byte range, decompressing it if the file's name says so. `delimiter` is `None` for JSON.
     pub fn open(file: &OpenFile, block: Range<u64>, delimiter: Option<u8>) -> Result<Records, Failure> {
         let stored = file.stream(block.clone());
         let input: Box<dyn Read + Send> = match Suffix::of(&file.path().to_string()).compression {
@@ -67,6 +67,7 @@ impl Records {
         self.lines_before_record = self.lines_read;
         let mut quotes = self.delimiter.map(Quotes::new);
         let mut is_inside_quotes = false;
+        // A CSV record continues over line breaks for as long as a quote is open.
         while let Some(line) = self.append_line()? {
             let Some(quotes) = &mut quotes else { break };
             quotes.pass(line);
@@ -75,7 +76,7 @@ impl Records {
                 break;
             }
         }
-        // To skip this as one bad record would drop all the records after it, uncounted.
+        // Skipping this as one bad record would silently drop all the records that the open quote swallowed.
         if is_inside_quotes && self.lines_read > self.lines_before_record + 1 {
             return Err(self.failure("a quote is opened and never closed", "Fix it, and add the table again"));
         }
@@ -100,7 +101,8 @@ impl Records {
         Ok((read > 0).then(|| &self.record[held..]))
     }
 
-    /// Blames the latest record, unless the file has changed. Lines before the block are counted only now.
+    /// Reports the latest record as bad, unless the file has changed. The lines before the block are counted only here,
+    /// since that takes a scan.
     pub fn failure(&self, why: &str, advice: &str) -> Failure {
         if let Err(changed) = self.file.check_unchanged() {
             return changed;

@@ -1,7 +1,7 @@
-//! Splits a plain file into blocks of whole records.
+//! Splits an uncompressed text file into blocks of whole records.
 //!
 //! From the middle of a CSV file, a newline that ends a record cannot be told from one inside quotes. So nothing is
-//! guessed: the quotes are followed from the start of the file, by the same [`Quotes`] that later delimits the records.
+//! guessed: quotes are tracked from the start of the file, by the same [`Quotes`] that later delimits the records.
 
 use std::io::{self, BufRead, BufReader};
 use std::ops::Range;
@@ -14,7 +14,7 @@ use crate::tables::files::OpenFile;
 const CSV_BUFFER_BYTES: u64 = 128 << 10;
 const JSON_BUFFER_BYTES: u64 = 4 << 10;
 
-/// Follows whether CSV is inside a quoted field, from the start of a record. Only a field's first byte opens one.
+/// Tracks whether CSV input is inside a quoted field, from the start of a record. Only a field's first byte opens one.
 pub struct Quotes {
     delimiter: u8,
     last_byte: u8,
@@ -31,9 +31,11 @@ impl Quotes {
         self.is_inside
     }
 
+    /// Advances over `bytes`.
     pub fn pass(&mut self, bytes: &[u8]) {
         for at in memchr_iter(b'"', bytes) {
             let before = if at == 0 { self.last_byte } else { bytes[at - 1] };
+            // An escaped quote, `""`, closes the field and at once reopens it.
             let is_doubled = before == b'"' && self.last_quote_closed;
             self.last_quote_closed = self.is_inside;
             self.is_inside = !self.is_inside && (is_doubled || before == self.delimiter || before == b'\n');
@@ -54,14 +56,14 @@ pub fn split(file: &OpenFile, delimiter: Option<u8>, block_bytes: u64) -> io::Re
     Ok(blocks)
 }
 
-/// The end of the record that holds the last byte of `least`, which must start where a record does.
+/// The end of the record that holds the last byte of `least`, a range that must start at a record boundary.
 fn end_of_block(file: &OpenFile, delimiter: Option<u8>, least: Range<u64>) -> io::Result<u64> {
     if least.end >= file.size_bytes() {
         return Ok(file.size_bytes());
     }
     let last = least.end - 1;
     let mut quotes = delimiter.map(Quotes::new);
-    // JSON has no newline inside a record, so there is nothing to follow.
+    // A JSON record contains no newline, so the search can start at the end of the range.
     let (mut position, buffer_bytes) =
         if quotes.is_some() { (least.start, CSV_BUFFER_BYTES) } else { (last, JSON_BUFFER_BYTES) };
     let mut input = BufReader::with_capacity(buffer_bytes as usize, file.stream(position..file.size_bytes()));

@@ -1,8 +1,8 @@
-//! Reads a column as the file has it: a dictionary, and a code for each row. That is a quarter of the bytes of most
-//! columns, and whatever depends on the value alone can be worked out once for each entry.
+//! Reads a dictionary-encoded column without expanding it: a dictionary, and a 16-bit code for each row. For most
+//! columns that is a quarter of the bytes, and an expression over the column can be evaluated once for each entry.
 //!
-//! Invariant: a column that is read here has just the values that the library would give. The library still finds,
-//! checks and decompresses the pages, and reads every column that is not of this simple kind.
+//! Invariant: a column read here has exactly the values that the `parquet` crate would give. That crate still locates,
+//! checks and decompresses the pages, and reads every column that this module declines.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,10 +18,11 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 
-use super::runs::{self, corrupt};
+use super::rle::{self, corrupt};
 use crate::tables::files::OpenFile;
 
-/// Reads some `rows` of a flat column of a row group, if it is of this kind. `data_type` is what the library calls it.
+/// Reads `rows` of a flat column chunk, or returns `None` unless all of it is dictionary-encoded in a supported way.
+/// `data_type` is the Arrow type that the `parquet` crate gives the column.
 pub(super) fn read(
     file: &OpenFile,
     chunk: &ColumnChunkMetaData,
@@ -40,6 +41,7 @@ pub(super) fn read(
         _ => return Ok(None),
     };
 
+    // Skip the pages that end before the block starts, without decompressing them.
     let mut first_row = 0;
     while first_row < rows.start
         && let Some(page_rows) = pages.peek_next_page()?.and_then(|page| page.num_levels)
@@ -61,7 +63,8 @@ pub(super) fn read(
     Ok(Some(Arc::new(DictionaryArray::try_new(column.without_first(rows.start - first_row), entries)?)))
 }
 
-/// Writers give up on a dictionary that grows too large, and go on with plain pages.
+/// Whether every data page is dictionary-encoded. Writers fall back to plain pages when a dictionary grows too large.
+/// Without page statistics this is only a guess, which [`parts_of`] checks page by page.
 fn is_all_dictionary(chunk: &ColumnChunkMetaData) -> bool {
     match chunk.page_encoding_stats_mask() {
         Some(data_pages) => data_pages.encodings().all(is_dictionary),
@@ -73,6 +76,7 @@ fn is_dictionary(encoding: Encoding) -> bool {
     matches!(encoding, Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY)
 }
 
+/// Whether the stored values are the Arrow values as they stand, or need only widening to a decimal.
 fn is_stored_plainly(data_type: &DataType, stored: Type) -> bool {
     use DataType::*;
     matches!(
@@ -85,6 +89,7 @@ fn is_stored_plainly(data_type: &DataType, stored: Type) -> bool {
     )
 }
 
+/// Decodes the `count` entries of a dictionary page.
 fn entries(mut bytes: &[u8], count: usize, stored: Type, data_type: &DataType) -> Result<ArrayRef> {
     let as_stored = |data_type: &DataType| {
         let data = ArrayData::builder(data_type.clone()).len(count).add_buffer(Buffer::from_slice_ref(bytes));
@@ -107,15 +112,16 @@ fn entries(mut bytes: &[u8], count: usize, stored: Type, data_type: &DataType) -
     Ok(Arc::new(decimals.with_data_type(data_type.clone())))
 }
 
-/// Takes a length, and then that many bytes.
+/// Splits a length-prefixed byte string off the front of `bytes`.
 fn take_counted<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8]> {
     let length = bytes.split_off(..4).and_then(<[u8]>::first_chunk).map(|&length| u32::from_le_bytes(length));
     length.and_then(|length| bytes.split_off(..length as usize)).ok_or_else(|| corrupt("ends too soon"))
 }
 
-/// The runs that say which rows have a value, and those of the codes. `None` if the page is written another way.
+/// A data page's encoded definition levels, if the column is nullable, and its encoded dictionary codes.
 type Parts<'a> = (Option<&'a [u8]>, &'a [u8]);
 
+/// Splits a data page into its parts. `None` if it has another encoding, or codes of over 16 bits.
 fn parts_of(page: &Page, is_nullable: bool) -> Result<Option<Parts<'_>>> {
     let mut bytes = &page.buffer()[..];
     let levels = match *page {
@@ -130,23 +136,27 @@ fn parts_of(page: &Page, is_nullable: bool) -> Result<Option<Parts<'_>>> {
     Ok(bytes.first().is_none_or(|&width| width <= 16).then_some((levels.filter(|_| is_nullable), bytes)))
 }
 
+/// The dictionary codes decoded so far.
 struct Codes {
-    /// Zero for a NULL.
+    /// One code for each row. A NULL has zero.
     codes: Vec<u16>,
+    /// The rows that are NULL, in ascending order.
     nulls: Vec<u32>,
 }
 
 impl Codes {
+    /// Appends the first `rows` rows of a page.
     fn append(&mut self, levels: Option<&[u8]>, codes: &[u8], rows: usize) -> Result<()> {
         let (first_row, first_null) = (self.codes.len(), self.nulls.len());
         if let Some(levels) = levels {
-            runs::for_each_zero(levels, rows, |row| self.nulls.push((first_row + row) as u32))?;
+            rle::for_each_zero(levels, rows, |row| self.nulls.push((first_row + row) as u32))?;
         }
         let nulls = &self.nulls[first_null..];
         let (&width, codes) = codes.split_first().unwrap_or((&0, &[]));
-        runs::decode(codes, width, rows - nulls.len(), &mut self.codes)?;
+        rle::decode(codes, width, rows - nulls.len(), &mut self.codes)?;
 
-        // From the last, each stretch between two NULLs moves up by as many as come before it.
+        // Parquet stores no code for a NULL, so open a gap for each in place. Working backwards, each stretch between
+        // two NULLs moves up by the number of NULLs before it.
         let mut end = first_row + rows;
         self.codes.resize(end, 0);
         for (before, null) in nulls.iter().map(|&null| null as usize).enumerate().rev() {
@@ -157,6 +167,7 @@ impl Codes {
         Ok(())
     }
 
+    /// Builds the keys, dropping the first `rows`, which shared a page with the block but precede it.
     fn without_first(mut self, rows: usize) -> UInt16Array {
         self.codes.drain(..rows);
         let nulls = (!self.nulls.is_empty()).then(|| {

@@ -1,4 +1,4 @@
-//! Surveys Parquet files from their footers alone, and finds one schema that holds them all.
+//! Inspects Parquet files from their footers alone: splits them into blocks, and unifies their schemas.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -14,73 +14,82 @@ use parquet::file::metadata::ParquetMetaData;
 
 use super::{bounds, footer, guarded, uuids};
 use crate::tables::ColumnStatistics;
-use crate::tables::build::{FileSurvey, Listing, Survey, in_parallel};
+use crate::tables::build::{InspectedFile, InspectedTable, TableFiles, in_parallel};
 use crate::tables::files::{FileEntry, OpenFile};
 use crate::tables::text::Dialects;
 use crate::tables::types::{sql_type_name, widen};
 
-/// The most files whose statistics are held apart.
+/// The most files that one task inspects before it merges their statistics, which bounds the memory in small arrays.
 const BATCH_FILES_MAX: usize = 64;
 
-/// A file's columns, and the rest.
-type Surveyed = (Fields, FileSurvey);
+/// A file's schema, with its blocks and statistics.
+type FileWithSchema = (Fields, InspectedFile);
 
-pub fn survey(listing: &Listing) -> Result<Survey, Failure> {
-    let known = recall_shapes(listing)?;
-    let recall = |entry: &FileEntry| {
+pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
+    // On a refresh, unchanged files take their blocks and statistics from the previous index.
+    let known = previous_schemas(listing)?;
+    let reuse = |entry: &FileEntry| {
         let unchanged = listing.unchanged(entry)?;
-        let (schema, shared) = known.get(listing.former?.index.layout.heritage.shapes.get(unchanged.file as usize)?)?;
+        let (schema, shared) =
+            known.get(listing.previous?.index.layout.refresh_info.schema_ids.get(unchanged.file as usize)?)?;
         let (blocks, first_block) = (unchanged.blocks(), unchanged.first_block);
-        Some((schema.clone(), FileSurvey { blocks, columns: shared.columns.clone(), first_block }))
+        Some((schema.clone(), InspectedFile { blocks, columns: shared.columns.clone(), first_block }))
     };
-    let recalled = in_parallel(listing.files, |entry| Ok(recall(entry)))?;
-    let new =
-        Vec::from_iter(listing.files.iter().zip(&recalled).filter(|(_, it)| it.is_none()).map(|(entry, _)| entry));
+    let reused = in_parallel(listing.files, |entry| Ok(reuse(entry)))?;
+    let new = Vec::from_iter(listing.files.iter().zip(&reused).filter(|(_, it)| it.is_none()).map(|(entry, _)| entry));
     let batch_files = (new.len() / rayon::current_num_threads() / 4).clamp(1, BATCH_FILES_MAX);
-    let batches = in_parallel(&Vec::from_iter(new.chunks(batch_files)), |batch| survey_batch(listing, batch))?;
-    let mut surveyed = batches.into_iter().flatten();
-    let (schemas, files): (Vec<Fields>, Vec<FileSurvey>) =
-        recalled.into_iter().filter_map(|recalled| recalled.or_else(|| surveyed.next())).unzip();
+    let batches = in_parallel(&Vec::from_iter(new.chunks(batch_files)), |batch| inspect_batch(listing, batch))?;
+    let mut inspected = batches.into_iter().flatten();
+    // Merge the reused and the newly inspected files back into listing order.
+    let (schemas, files): (Vec<Fields>, Vec<InspectedFile>) =
+        reused.into_iter().filter_map(|reused| reused.or_else(|| inspected.next())).unzip();
 
     let fields = match listing.declared {
         Some(declared) => check_declared(declared, listing, &schemas)?,
         None => unify(listing, &schemas)?,
     };
-    // Former statistics are in the former types.
+    // The previous statistics are in the previous types, so a column that changes type forces a full inspection.
     let was_otherwise = |field: &Field| {
-        let former = listing.former.and_then(|former| former.index.schema.field_with_name(field.name()).ok());
-        former.is_some_and(|former| former.data_type() != field.data_type())
+        let previous = listing.previous.and_then(|previous| previous.index.schema.field_with_name(field.name()).ok());
+        previous.is_some_and(|previous| previous.data_type() != field.data_type())
     };
     if !known.is_empty() && fields.iter().any(was_otherwise) {
-        return survey(&Listing { former: None, ..*listing });
+        return inspect(&TableFiles { previous: None, ..*listing });
     }
     let mut numbers = HashMap::new();
-    let shapes = schemas.iter().map(|schema| {
+    let schema_ids = schemas.iter().map(|schema| {
         let next = numbers.len() as u32;
         *numbers.entry(schema).or_insert(next)
     });
-    Ok(Survey { fields, files, dialects: Dialects::default(), shapes: shapes.collect() })
+    Ok(InspectedTable { fields, files, dialects: Dialects::default(), schema_ids: schema_ids.collect() })
 }
 
-/// For each shape that an unchanged file has, its columns, and their statistics in all the former blocks.
-fn recall_shapes(listing: &Listing) -> Result<HashMap<u32, Surveyed>, Failure> {
-    let Some(former) = listing.former.map(|former| former.index) else { return Ok(HashMap::new()) };
-    let shape_of = |entry| former.layout.heritage.shapes.get(listing.unchanged(entry)?.file as usize).copied();
-    let examples: BTreeMap<u32, _> = listing.files.iter().filter_map(|entry| Some((shape_of(entry)?, entry))).collect();
-    let recalled = in_parallel(&Vec::from_iter(examples), |&(shape, entry)| {
-        let (schema, _) = survey_entry(listing, entry)?;
-        let held =
-            former.schema.fields().iter().zip(&former.statistics).filter(|(it, _)| schema.find(it.name()).is_some());
+/// For each schema that an unchanged file has, reads one such file's footer, and pairs the schema with its columns'
+/// statistics over all the previous blocks.
+fn previous_schemas(listing: &TableFiles) -> Result<HashMap<u32, FileWithSchema>, Failure> {
+    let Some(previous) = listing.previous.map(|previous| previous.index) else { return Ok(HashMap::new()) };
+    let schema_id_of =
+        |entry| previous.layout.refresh_info.schema_ids.get(listing.unchanged(entry)?.file as usize).copied();
+    let examples: BTreeMap<u32, _> =
+        listing.files.iter().filter_map(|entry| Some((schema_id_of(entry)?, entry))).collect();
+    let reused = in_parallel(&Vec::from_iter(examples), |&(schema_id, entry)| {
+        let (schema, _) = inspect_entry(listing, entry)?;
+        let held = previous
+            .schema
+            .fields()
+            .iter()
+            .zip(&previous.statistics)
+            .filter(|(it, _)| schema.find(it.name()).is_some());
         let columns = held.map(|(field, statistics)| (field.name().clone(), statistics.clone())).collect();
-        Ok((shape, (schema, FileSurvey::new(Vec::new(), columns))))
+        Ok((schema_id, (schema, InspectedFile::new(Vec::new(), columns))))
     })?;
-    Ok(recalled.into_iter().collect())
+    Ok(reused.into_iter().collect())
 }
 
-/// Neighbours that have the same columns come to share their schema and their statistics.
-fn survey_batch(listing: &Listing, entries: &[&FileEntry]) -> Result<Vec<Surveyed>, Failure> {
-    let mut surveyed = entries.iter().map(|entry| survey_entry(listing, entry)).collect::<Result<Vec<_>, _>>()?;
-    for alike in surveyed.chunk_by_mut(|a, b| a.0 == b.0) {
+/// Inspects several files. Adjacent files with the same schema share one copy of it, and one set of statistics arrays.
+fn inspect_batch(listing: &TableFiles, entries: &[&FileEntry]) -> Result<Vec<FileWithSchema>, Failure> {
+    let mut inspected = entries.iter().map(|entry| inspect_entry(listing, entry)).collect::<Result<Vec<_>, _>>()?;
+    for alike in inspected.chunk_by_mut(|a, b| a.0 == b.0) {
         let schema = alike[0].0.clone();
         let joined = schema.iter().map(|field| {
             let parts = alike.iter().map(|(_, file)| file.columns[field.name()].cast(field.data_type()));
@@ -91,25 +100,28 @@ fn survey_batch(listing: &Listing, entries: &[&FileEntry]) -> Result<Vec<Surveye
         let columns = Arc::new(joined.map_err(|error| Failure::Permanent(format!("cannot index a column: {error}")))?);
         let mut first_block = 0;
         for (its_schema, file) in alike {
-            (*its_schema, file.columns, file.first_block) = (schema.clone(), Arc::clone(&columns), first_block);
+            *its_schema = schema.clone();
+            file.columns = Arc::clone(&columns);
+            file.first_block = first_block;
             first_block += file.blocks.len();
         }
     }
-    Ok(surveyed)
+    Ok(inspected)
 }
 
-fn survey_entry(listing: &Listing, entry: &FileEntry) -> Result<Surveyed, Failure> {
+fn inspect_entry(listing: &TableFiles, entry: &FileEntry) -> Result<FileWithSchema, Failure> {
     let file = listing.folder.open(entry)?;
     if file.size_bytes() == 0 {
-        return Ok(Surveyed::default());
+        return Ok(FileWithSchema::default());
     }
-    guarded(&file, || survey_file(&file, listing.sizes.parquet_rows))
+    guarded(&file, || inspect_file(&file, listing.sizes.parquet_rows))
 }
 
-fn survey_file(file: &OpenFile, block_rows: u64) -> Result<Surveyed, ParquetError> {
-    let mut footer = footer::for_survey(file, false)?;
+fn inspect_file(file: &OpenFile, block_rows: u64) -> Result<FileWithSchema, ParquetError> {
+    let mut footer = footer::for_indexing(file, false)?;
+    // The page index is read only if some row group is large enough to split.
     if footer.metadata().row_groups().iter().any(|group| group.num_rows() as u64 >= 2 * block_rows) {
-        footer = footer::for_survey(file, true)?;
+        footer = footer::for_indexing(file, true)?;
     }
     let metadata = footer.metadata();
     let (mut blocks, mut columns) = (Vec::new(), HashMap::new());
@@ -139,21 +151,22 @@ fn survey_file(file: &OpenFile, block_rows: u64) -> Result<Surveyed, ParquetErro
             return Err(ParquetError::General(format!("it has two columns called {}", field.name())));
         }
     }
-    Ok((fields.into(), FileSurvey::new(blocks, columns)))
+    Ok((fields.into(), InspectedFile::new(blocks, columns)))
 }
 
+/// Divides `rows` into at most `parts` ranges of about equal length.
 fn split(rows: Range<u64>, parts: u64) -> impl Iterator<Item = Range<u64>> {
     let step = (rows.end - rows.start).div_ceil(parts.max(1)).max(1);
     rows.clone().step_by(step as usize).map(move |start| start..rows.end.min(start + step))
 }
 
-/// Each part of a row group decompresses every dictionary again, and about one page of each column that is not its own.
-/// This many parts keep that waste below the size of the group.
+/// The most parts that a row group is worth splitting into. Each part decompresses every dictionary again, and about
+/// one page of each column that it shares with a neighbour. This limit keeps that waste below the group's size.
 fn affordable_parts(metadata: &ParquetMetaData, group: usize) -> u64 {
     let page_index = metadata.page_index_for_row_group(group);
     let (mut total_bytes, mut waste_bytes) = (0, 1);
     for (leaf, column) in metadata.row_group(group).columns().iter().enumerate() {
-        // Without an index, pages are skipped by their headers, but those count rows only in a column of no lists.
+        // Without a page index, pages are skipped by their headers, which give row counts only for unrepeated columns.
         let counted = column.page_encoding_stats().filter(|_| column.column_descr().max_rep_level() == 0);
         let data_pages = counted.into_iter().flatten().filter(|pages| pages.page_type != PageType::DICTIONARY_PAGE);
         let pages =
@@ -167,8 +180,8 @@ fn affordable_parts(metadata: &ParquetMetaData, group: usize) -> u64 {
     total_bytes / waste_bytes
 }
 
-/// Every column of any file, in the order in which they are first met, each in a type that holds all its values.
-fn unify(listing: &Listing, schemas: &[Fields]) -> Result<Vec<Field>, Failure> {
+/// The union of the files' columns, in order of first appearance, each widened to a type that holds all its values.
+fn unify(listing: &TableFiles, schemas: &[Fields]) -> Result<Vec<Field>, Failure> {
     let mut fields: Vec<Field> = Vec::new();
     let mut positions = HashMap::new();
     for (file, schema) in listing.files.iter().zip(schemas) {
@@ -193,8 +206,8 @@ fn unify(listing: &Listing, schemas: &[Fields]) -> Result<Vec<Field>, Failure> {
     Ok(fields)
 }
 
-/// A declared schema picks columns by name, and casts them.
-fn check_declared(declared: &Schema, listing: &Listing, schemas: &[Fields]) -> Result<Vec<Field>, Failure> {
+/// Checks that each declared column exists in some file, and that every stored type can be cast to the declared one.
+fn check_declared(declared: &Schema, listing: &TableFiles, schemas: &[Fields]) -> Result<Vec<Field>, Failure> {
     let has_no_columns = schemas.iter().all(|schema| schema.is_empty());
     for field in declared.fields() {
         let name = field.name();

@@ -1,8 +1,9 @@
-//! The quick way through the JSON that machines write: one flat object, with no escapes.
+//! A fast path for the JSON that programs usually write: one flat object, with no escapes.
 //!
-//! It accepts nothing that the real parser would refuse or read otherwise, and leaves all else to that.
+//! Invariant: whatever this accepts, `serde_json` accepts and reads the same way. Everything else falls back to it.
 
-/// Shows `visit` each key and its value as text. Gives up, perhaps part of the way, unless the record is plain.
+/// Calls `visit` with each key and its value as text. Returns `None`, possibly after some calls, if the record needs
+/// the full parser.
 #[inline]
 pub fn for_each_member<'a>(record: &'a str, mut visit: impl FnMut(&'a str, Option<&'a str>)) -> Option<()> {
     let mut cursor = Cursor { record, at: 0 };
@@ -50,12 +51,15 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    /// Looks at eight bytes at a time. Strings are too short for wider instructions to pay.
+    /// Reads to the end of a string whose opening quote has been consumed. It scans eight bytes at a time (SWAR), since
+    /// strings are too short for SIMD to pay.
     #[inline]
     fn rest_of_string(&mut self) -> Option<&'a str> {
         const ONES: u64 = u64::MAX / 255;
         let start = self.at;
         while let Some(word) = self.record.as_bytes()[self.at..].first_chunk().map(|word| u64::from_le_bytes(*word)) {
+            // Sets the top bit of each byte that is below `limit`. Only the lowest such bit is exact, and only it is
+            // used.
             let below = |word: u64, limit: u8| word.wrapping_sub(ONES * u64::from(limit)) & !word & (ONES << 7);
             let equal = |byte: u8| below(word ^ (ONES * u64::from(byte)), 1);
             let stops = equal(b'"') | equal(b'\\') | below(word, b' ');
@@ -72,14 +76,14 @@ impl<'a> Cursor<'a> {
         self.record.get(start..self.at - 1)
     }
 
-    /// A word whose first letter has been taken.
+    /// Reads the literal `word`, whose first letter has been consumed.
     fn word(&mut self, word: &'static str) -> Option<&'a str> {
         let found = self.record.get(self.at - 1..)?.starts_with(word);
         self.at += word.len() - 1;
         found.then_some(word)
     }
 
-    /// A number with no exponent, whose first byte has been taken.
+    /// Reads a number with no exponent, whose first byte has been consumed.
     #[inline]
     fn number(&mut self) -> Option<&'a str> {
         let start = self.at - 1;
@@ -93,7 +97,7 @@ impl<'a> Cursor<'a> {
         self.record.get(start..self.at)
     }
 
-    /// Takes one or more, and counts them.
+    /// Consumes one or more digits, and returns how many.
     #[inline]
     fn digits(&mut self) -> Option<usize> {
         let count = self.record.as_bytes()[self.at..].iter().take_while(|byte| byte.is_ascii_digit()).count();

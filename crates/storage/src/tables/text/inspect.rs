@@ -1,4 +1,4 @@
-//! Surveys text files: settles each one's dialect, splits it, and infers the columns if none were declared.
+//! Inspects text files: detects each one's dialect, splits it into blocks, and infers the schema if none was declared.
 
 use std::ops::Range;
 
@@ -8,12 +8,12 @@ use firstlight_model::Failure;
 use super::Dialect;
 use super::csv::CsvParser;
 use super::decode::BAD_RECORD_ADVICE;
-use super::guess::{Guess, Guesses};
 use super::header::csv_dialect;
+use super::inference::{InferredColumns, InferredType};
 use super::json::for_each_member;
 use super::records::Records;
 use super::split::split;
-use crate::tables::build::{FileSurvey, Listing, Survey, in_parallel};
+use crate::tables::build::{InspectedFile, InspectedTable, TableFiles, in_parallel};
 use crate::tables::files::FileEntry;
 use crate::tables::names::Suffix;
 use crate::tables::{ColumnStatistics, Format, partitions};
@@ -27,19 +27,19 @@ struct TextFile<'a> {
     blocks: Vec<Range<u64>>,
 }
 
-pub fn survey(listing: &Listing, format: Format) -> Result<Survey, Failure> {
-    let found = in_parallel(listing.files, |entry| survey_file(listing, format, entry))?;
+pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, Failure> {
+    let found = in_parallel(listing.files, |entry| inspect_file(listing, format, entry))?;
     let with_entry = |(entry, (dialect, blocks))| TextFile { entry, dialect, blocks };
     let mut files: Vec<TextFile> = listing.files.iter().zip(found).map(with_entry).collect();
 
     let fields = match listing.declared {
         Some(declared) => declared.fields().iter().map(|field| field.as_ref().clone()).collect(),
         None => {
-            lend_header(&mut files);
+            copy_header(&mut files);
             infer(listing, &files)?
         }
     };
-    let (mut surveys, mut dialects) = (Vec::new(), Vec::new());
+    let (mut inspected_files, mut dialects) = (Vec::new(), Vec::new());
     for TextFile { entry, mut dialect, blocks } in files {
         if format == Format::JsonLines {
             let names = fields.iter().map(Field::name);
@@ -47,22 +47,31 @@ pub fn survey(listing: &Listing, format: Format) -> Result<Survey, Failure> {
         }
         let unknown = ColumnStatistics::unknown(&DataType::Null, blocks.len());
         let columns = dialect.columns.iter().map(|name| (name.clone(), unknown.clone())).collect();
-        surveys.push(FileSurvey::new(blocks, columns));
+        inspected_files.push(InspectedFile::new(blocks, columns));
         dialects.push(dialect);
     }
-    Ok(Survey { fields, files: surveys, dialects: dialects.into_iter().collect(), shapes: Vec::new() })
+    Ok(InspectedTable {
+        fields,
+        files: inspected_files,
+        dialects: dialects.into_iter().collect(),
+        schema_ids: Vec::new(),
+    })
 }
 
-fn survey_file(listing: &Listing, format: Format, entry: &FileEntry) -> Result<(Dialect, Vec<Range<u64>>), Failure> {
+fn inspect_file(
+    listing: &TableFiles,
+    format: Format,
+    entry: &FileEntry,
+) -> Result<(Dialect, Vec<Range<u64>>), Failure> {
     if entry.size_bytes == 0 {
         return Ok(Default::default());
     }
     let (file, unchanged) = (listing.folder.open(entry)?, listing.unchanged(entry));
-    let former_dialect =
-        listing.former.zip(unchanged.as_ref()).map(|(former, it)| former.index.layout.dialects.of(it.file));
+    let previous_dialect =
+        listing.previous.zip(unchanged.as_ref()).map(|(previous, it)| previous.index.layout.dialects.of(it.file));
     let dialect = match format {
-        // A file with no header of its own may have been lent one.
-        Format::Csv if let Some(dialect) = former_dialect.filter(|it| it.header_bytes > 0) => dialect.clone(),
+        // Only a file's own header is reused. Without one, its columns may have been copied from another file.
+        Format::Csv if let Some(dialect) = previous_dialect.filter(|it| it.header_bytes > 0) => dialect.clone(),
         Format::Csv => csv_dialect(&file, &entry.path, listing.declared)?,
         _ => Dialect::default(),
     };
@@ -74,8 +83,9 @@ fn survey_file(listing: &Listing, format: Format, entry: &FileEntry) -> Result<(
     Ok((dialect, blocks))
 }
 
-/// When one file was cut into many, only the first has the header.
-fn lend_header(files: &mut [TextFile]) {
+/// Copies the column names of the first file with a header to headerless files with as many fields. When one file has
+/// been split into many, only the first has the header.
+fn copy_header(files: &mut [TextFile]) {
     let Some(header) = files.iter().find(|file| file.dialect.header_bytes > 0) else { return };
     let columns = header.dialect.columns.clone();
     for TextFile { dialect, .. } in files {
@@ -85,18 +95,20 @@ fn lend_header(files: &mut [TextFile]) {
     }
 }
 
-fn infer(listing: &Listing, files: &[TextFile]) -> Result<Vec<Field>, Failure> {
+/// Infers the schema from a systematic sample of blocks.
+fn infer(listing: &TableFiles, files: &[TextFile]) -> Result<Vec<Field>, Failure> {
     let budget_bytes = SAMPLED_BLOCKS * listing.sizes.text_bytes;
     let blocks = files.iter().flat_map(|file| file.blocks.iter().map(move |block| (file, block)));
     // A large compressed file counts as one ordinary block, so that the sample takes in many such files.
     let bytes = blocks.clone().map(|(_, block)| (block.end - block.start).min(listing.sizes.text_bytes));
     let stride = bytes.sum::<u64>().div_ceil(budget_bytes).max(1);
     let sample: Vec<_> = blocks.step_by(stride as usize).collect();
-    // This cuts short only compressed files, whose blocks can be of any length.
+    // This limit affects only compressed files, whose blocks can be of any length.
     let limit_bytes = (budget_bytes / sample.len().max(1) as u64).max(2 * listing.sizes.text_bytes);
-    let sampled = in_parallel(&sample, |(file, block)| guess_block(listing, file, block, limit_bytes))?;
+    let sampled = in_parallel(&sample, |(file, block)| infer_block(listing, file, block, limit_bytes))?;
 
-    let mut guesses = Guesses::default();
+    let mut guesses = InferredColumns::default();
+    // Register the headers' columns first, so that they keep their order.
     for name in files.iter().flat_map(|file| &file.dialect.columns) {
         guesses.column(name);
     }
@@ -107,16 +119,17 @@ fn infer(listing: &Listing, files: &[TextFile]) -> Result<Vec<Field>, Failure> {
     }
 }
 
-/// Bad records are passed over: they are for a job to meet. But a file's first is kept, in case there are no others.
-fn guess_block(
-    listing: &Listing,
+/// Infers types from one block. Bad records are skipped, and left for a job to report. A file's first bad record is
+/// returned too, to explain the failure if the table turns out to have no good ones.
+fn infer_block(
+    listing: &TableFiles,
     TextFile { entry, dialect, .. }: &TextFile,
     block: &Range<u64>,
     limit_bytes: u64,
-) -> Result<(Guesses, Option<Failure>), Failure> {
+) -> Result<(InferredColumns, Option<Failure>), Failure> {
     let mut records = Records::open(&listing.folder.open(entry)?, block.clone(), dialect.delimiter)?;
     let mut csv = dialect.delimiter.map(CsvParser::new);
-    let (mut by_key, mut by_field) = (Guesses::default(), vec![Guess::default(); dialect.columns.len()]);
+    let (mut by_key, mut by_field) = (InferredColumns::default(), vec![InferredType::default(); dialect.columns.len()]);
     let mut first_bad_record = None;
     while let Some(record) = records.next()?.filter(|record| record.place.start - block.start < limit_bytes) {
         if !dialect.is_data(&record) {
@@ -124,12 +137,12 @@ fn guess_block(
         }
         if let Some(csv) = &mut csv {
             let fields = csv.fields(&record).ok().filter(|fields| fields.len() == by_field.len());
-            by_field.iter_mut().zip(fields.into_iter().flatten()).for_each(|(guess, text)| guess.see(text));
+            by_field.iter_mut().zip(fields.into_iter().flatten()).for_each(|(guess, text)| guess.observe(text));
             continue;
         }
-        // The keys of a broken record may be no columns at all, so it is checked to its end before any is taken.
+        // A broken record's keys may be garbage, so it is validated to its end before any key becomes a column.
         match for_each_member(record.bytes, |_, _| {}) {
-            Ok(()) => _ = for_each_member(record.bytes, |key, value| by_key.column(key).see_json(value)),
+            Ok(()) => _ = for_each_member(record.bytes, |key, value| by_key.column(key).observe_json(value)),
             Err(why) if block.start == 0 && first_bad_record.is_none() => {
                 first_bad_record = Some(records.failure(&why, BAD_RECORD_ADVICE));
             }

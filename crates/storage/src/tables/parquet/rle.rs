@@ -1,14 +1,14 @@
-//! Parquet's runs of small numbers, in which dictionary codes and the places of NULLs are written.
+//! Decodes Parquet's RLE/bit-packing hybrid encoding, which stores dictionary codes and definition levels.
 //!
-//! Each run is one number repeated, or groups of eight that are packed into `width` bits each. The library's decoder is
-//! private, and widens every code to the value that it stands for.
+//! Each run is either one repeated number, or groups of eight numbers packed into `width` bits each. The `parquet`
+//! crate's decoder is private, and expands every code to its value.
 
 use parquet::errors::ParquetError;
 
-/// A group is read through a window of this size, whatever its width.
+/// A packed group is loaded as one integer of this size, whatever its width.
 const WINDOW_BYTES: usize = 16;
 
-/// Appends the first `count` numbers in `bytes`.
+/// Decodes the first `count` numbers in `bytes`, and appends them to `numbers`.
 pub(super) fn decode(mut bytes: &[u8], width: u8, count: usize, numbers: &mut Vec<u16>) -> Result<(), ParquetError> {
     let unpack = UNPACKERS.get(usize::from(width)).ok_or_else(|| corrupt("has codes of over 16 bits"))?;
     let (width, end) = (usize::from(width), numbers.len() + count);
@@ -38,7 +38,7 @@ pub(super) fn decode(mut bytes: &[u8], width: u8, count: usize, numbers: &mut Ve
     Ok(())
 }
 
-/// Visits the places of the zeros among the first `count` numbers in `bytes`, which have one bit each.
+/// Calls `visit` with the position of each zero among the first `count` one-bit numbers in `bytes`.
 pub(super) fn for_each_zero(mut bytes: &[u8], count: usize, mut visit: impl FnMut(usize)) -> Result<(), ParquetError> {
     let mut start = 0;
     while start < count {
@@ -74,7 +74,7 @@ fn varint(bytes: &mut &[u8]) -> Option<usize> {
 
 type Unpacker = fn(&[u8], &mut [[u16; 8]]);
 
-/// With the width as a constant, a group is a few shifts and no branch.
+/// One function for each width. With the width a constant, unpacking a group is a few shifts and no branch.
 const UNPACKERS: [Unpacker; 17] = {
     macro_rules! of_widths {
         ($($width:literal)*) => { [$(unpack::<$width>),*] };
@@ -87,6 +87,7 @@ fn unpack<const WIDTH: usize>(bytes: &[u8], groups: &mut [[u16; 8]]) {
         let rest = bytes.get(place * WIDTH..).unwrap_or_default();
         let window = rest.first_chunk().copied().unwrap_or_else(|| padded(rest));
         let bits = u128::from_le_bytes(window);
+        // Spread each half's four numbers into the four 16-bit lanes of a word.
         let halves = [bits as u64, (bits >> (4 * WIDTH)) as u64];
         let spread =
             halves.map(|half| (0..4).fold(0, |four, n| four | (half >> (n * WIDTH) & mask(WIDTH)) << (16 * n)));

@@ -1,16 +1,16 @@
-//! JSON records that come one by one, and not from a file. They are read just as a table's are.
+//! Parses JSON records that arrive one at a time, as a stream's do, by the same rules as a table's files.
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
 
-use super::column::Column;
+use super::column::ColumnBuilder;
 use super::decode::push_json;
 
-/// Gathers records into columns.
+/// Accumulates JSON records into columns.
 pub struct JsonColumns {
     names: Vec<String>,
-    columns: Vec<Option<Column>>,
+    columns: Vec<Option<ColumnBuilder>>,
     /// The column that no record may leave null.
     required: usize,
     rows: usize,
@@ -19,7 +19,7 @@ pub struct JsonColumns {
 impl JsonColumns {
     pub fn new(schema: &Schema, required: usize) -> JsonColumns {
         let names = schema.fields().iter().map(|field| field.name().clone()).collect();
-        let columns = schema.fields().iter().map(|field| Some(Column::new(field.data_type()))).collect();
+        let columns = schema.fields().iter().map(|field| Some(ColumnBuilder::new(field.data_type()))).collect();
         JsonColumns { names, columns, required, rows: 0 }
     }
 
@@ -34,14 +34,15 @@ impl JsonColumns {
             if is_given { Ok(()) } else { Err(format!("it has no {}", self.names[self.required])) }
         });
         self.rows += usize::from(pushed.is_ok());
+        // Roll back a bad record's values, and fill a good one's missing keys with nulls.
         let rows = self.rows;
         self.columns.iter_mut().flatten().filter(|column| column.len() != rows).for_each(|column| column.resize(rows));
         pushed
     }
 
-    /// Takes all the rows out.
+    /// Returns the columns, and leaves the builder empty.
     pub fn finish(&mut self) -> Result<Vec<ArrayRef>, ArrowError> {
         self.rows = 0;
-        self.columns.iter_mut().flatten().map(Column::finish).collect()
+        self.columns.iter_mut().flatten().map(ColumnBuilder::finish).collect()
     }
 }
