@@ -1,4 +1,7 @@
-//! Drives one [`Coordinator`]: stores its job states, sends its orders, and makes and shows its answers.
+//! The event loop of one job's [`Coordinator`]: feeds it reports and membership changes, and performs its actions.
+//!
+//! Invariant: the loop never waits for a store or for computation. Slow actions run as futures beside it, and their
+//! outcomes come back as events, so reports are still handled while a job state is being written.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,55 +16,62 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
 
-use super::events::{self, Answer};
-use super::latency::Waits;
+use super::events::{self, ArrowAnswer};
+use super::latency::LatencyTimers;
 use super::registry::{Claim, CoordinatorInput};
-use super::runner::{CoordinatorRunner, Elsewhere, FileCheck, Made, StoredJobState};
-use super::window_driver::{Reaped, WindowDriver};
+use super::runner::{CoordinatorRunner, ExternalRows, FileCheck, FinishedCut, StoredJobState};
+use super::window_driver::{WindowCutOutcome, WindowDriver};
 use crate::cluster::records::{Halt, Stored};
 use crate::cluster::wire::{Message, encode};
 use crate::jobs::event::{EncodedEvent, News};
 use crate::jobs::job::Job;
 
-/// A poll takes time in proportion to the cluster, and so does the number of reports. So after one that came to nothing,
-/// they gather for this many times as long. A small cluster's polls are too quick for that to be worth a timer.
-const REST_PER_POLL: u32 = 20;
-const REST_MIN: Duration = Duration::from_millis(1);
-const REST_MAX: Duration = Duration::from_millis(15);
+/// Batches reports on large clusters, where both the cost of a poll and the rate of reports grow with the node count.
+/// After a poll that produced no action, the loop pauses for this many times the poll's duration.
+const PAUSE_PER_POLL: u32 = 20;
+/// A shorter pause, as on a small cluster, is not worth a timer.
+const PAUSE_MIN: Duration = Duration::from_millis(1);
+const PAUSE_MAX: Duration = Duration::from_millis(15);
 
-/// A successor has to compute the last estimate again before it can stop a cancelled job with it. The job may have been
-/// cancelled because that takes for ever, so after this long the job fails instead.
-const STOP_TIME_MAX: Duration = Duration::from_secs(30);
+/// How long a cancelled job may take to stop before it fails instead. A successor must recompute the last estimate to
+/// stop with it, and the job may have been cancelled precisely because that computation never ends.
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
-struct Driver {
+/// One coordinator, with the data that its state machine does not hold: answers, store versions and running actions.
+struct CoordinatorDriver {
     runner: Arc<CoordinatorRunner>,
     claim: Claim,
     job: Arc<Job>,
     coordinator: Coordinator,
-    /// The version of the last job state that this coordinator read or wrote.
+    /// The version of the last job state that this coordinator read or wrote. The next write is conditional on it.
     version: Option<Version>,
-    /// The answer that was made last. It is not yet shown, if the coordinator has not said to.
-    answer: Option<Answer>,
-    elsewhere: Elsewhere,
-    /// The job's last event, once the job state that ends it is stored.
+    /// The latest answer computed. Followers get it only on [`CoordinatorAction::Show`].
+    answer: Option<ArrowAnswer>,
+    external_rows: ExternalRows,
+    /// The event that ends the job, once the job state that commits it is stored.
     last_event: Option<EncodedEvent>,
-    waits: Waits,
+    latency: LatencyTimers,
     /// When the first job state was stored after the job was cancelled. Time without the store does not count against it.
     stopping_since: Option<Time>,
-    /// For a continuous job: who does its tasks, and its last early answer with the number of that cut.
+    /// Present only for a continuous job.
     window_driver: Option<Arc<WindowDriver>>,
+    /// The `seq` of the last cut whose windows were emitted, and the provisional event for its open windows.
     provisional: (u64, Option<EncodedEvent>),
     file_check: FileCheck,
-    replies: FuturesUnordered<BoxFuture<'static, Reply>>,
+    /// The slow actions in progress. Dropping the driver cancels them.
+    pending_actions: FuturesUnordered<BoxFuture<'static, ActionOutcome>>,
 }
 
-enum Reply {
+/// The outcome of a slow action.
+enum ActionOutcome {
     Stored(StoredJobState),
-    Deposed,
+    /// The conditional write of the job state failed, because another coordinator has taken the job over.
+    Fenced,
     FilesChecked(Result<(), Failure>),
-    Finished(Box<Result<Made, Failure>>),
-    Scouted(Result<TargetFrontier, Failure>),
-    Harvested(u64, Result<Reaped, Failure>),
+    Finished(Box<Result<FinishedCut, Failure>>),
+    FrontierFound(Result<TargetFrontier, Failure>),
+    /// The `seq` of a cut, and the outcome of emitting its windows.
+    WindowsEmitted(u64, Result<WindowCutOutcome, Failure>),
 }
 
 impl CoordinatorRunner {
@@ -72,10 +82,11 @@ impl CoordinatorRunner {
     }
 }
 
+/// Runs the event loop until the job ends or moves to another node.
 async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, stored: Option<Stored<JobState>>) {
     let mut members = runner.membership.changes();
     let (version, job_state) = stored.map(|stored| (stored.version, stored.value)).unzip();
-    let waits = Waits::of(&job.plan, job_state.as_ref());
+    let latency = LatencyTimers::of(&job.plan, job_state.as_ref());
     let has_published =
         job_state.as_ref().and_then(|it| it.window_progress.as_ref()).is_some_and(|it| it.published.count() > 0);
     let mut suspects = runner.suspicion.suspects();
@@ -87,11 +98,12 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, stor
         job_state,
         &members.borrow_and_update().ids(),
     );
-    // At the start a node is cheap to do without. Later, a silent one is given a little longer.
+    // Start without any suspected node: that costs nothing yet. Once a node has work, it gets longer to respond.
     suspects.borrow_and_update().keys().for_each(|&node| coordinator.on_absent(node));
+    // The check runs concurrently with the job, so that the first estimate does not wait for it.
     let file_check = runner.clone().check_files(job.clone(), has_published).boxed().shared();
-    let replies = FuturesUnordered::from_iter([file_check.clone().map(Reply::FilesChecked).boxed()]);
-    let mut driver = Driver {
+    let pending_actions = FuturesUnordered::from_iter([file_check.clone().map(ActionOutcome::FilesChecked).boxed()]);
+    let mut driver = CoordinatorDriver {
         runner: runner.clone(),
         claim,
         window_driver: WindowDriver::new(&runner.streams, &runner.records, &runner.loader, &job),
@@ -100,35 +112,36 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, stor
         coordinator,
         version,
         answer: None,
-        elsewhere: Elsewhere::NOWHERE,
+        external_rows: ExternalRows::NONE,
         last_event: None,
-        waits,
+        latency,
         file_check,
         stopping_since: None,
-        replies,
+        pending_actions,
     };
     driver.on_members();
     driver.on_halts();
     driver.expect_refresh();
 
     loop {
+        // Drain the queue first, so that one poll handles a whole batch of reports.
         while let Ok(input) = driver.claim.inputs.try_recv() {
             driver.on_input(input);
         }
         let began = runner.clock.now();
         let actions = driver.coordinator.poll(began);
-        let rest = if actions.is_empty() { (runner.clock.now() - began) * REST_PER_POLL } else { Duration::ZERO };
+        let pause = if actions.is_empty() { (runner.clock.now() - began) * PAUSE_PER_POLL } else { Duration::ZERO };
         for action in actions {
             if !driver.perform(action) {
                 return;
             }
         }
-        if rest >= REST_MIN {
-            sleep(rest.min(REST_MAX)).await;
+        if pause >= PAUSE_MIN {
+            sleep(pause.min(PAUSE_MAX)).await;
         }
         let now = runner.clock.now();
         tokio::select! {
-            Some(reply) = driver.replies.next() => if !driver.on_reply(reply) { return },
+            Some(outcome) = driver.pending_actions.next() => if !driver.on_outcome(outcome) { return },
             Some(input) = driver.claim.inputs.recv() => driver.on_input(input),
             Ok(()) = members.changed() => driver.on_members(),
             Ok(()) = suspects.changed() => driver.on_members(),
@@ -138,18 +151,20 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, stor
     }
 }
 
-impl Driver {
-    /// A node that is gone is a member only until its lease runs out, and that is not waited for.
+impl CoordinatorDriver {
+    /// Passes on the membership. A node whose process is known to be dead is left out, though its lease has not
+    /// expired.
     fn on_members(&mut self) {
         let suspects = self.runner.suspicion.suspects().borrow().clone();
         let members = self.runner.membership.members();
-        let (gone, living): (Vec<_>, Vec<_>) =
+        let (gone, alive): (Vec<_>, Vec<_>) =
             members.ids().into_iter().partition(|node| suspects.get(node) == Some(&PeerFailure::Gone));
-        self.coordinator.on_members(self.runner.clock.now(), &living);
+        self.coordinator.on_members(self.runner.clock.now(), &alive);
         gone.into_iter().for_each(|node| self.coordinator.on_absent(node));
         self.coordinator.on_leaving(&members.leaving());
     }
 
+    /// Applies a stored cancel or fatal error. They are stored so that they reach whichever node coordinates the job.
     fn on_halts(&mut self) {
         if let Some(reason) = self.runner.records.halt_reason(Halt::Fatal(self.job.id)) {
             self.coordinator.fail(reason);
@@ -162,14 +177,16 @@ impl Driver {
         self.runner.records.halt_reason(Halt::Cancelled(self.job.id)).is_some()
     }
 
-    /// Called at each write of the job state, of which there is one every few seconds at least.
-    fn limit_time_to_stop(&mut self) {
+    /// Fails a cancelled job that has not stopped in time. Called after each write of the job state, which happens at
+    /// least every few seconds.
+    fn enforce_stop_timeout(&mut self) {
         let now = self.runner.clock.now();
-        if self.is_cancelled() && now - *self.stopping_since.get_or_insert(now) > STOP_TIME_MAX {
+        if self.is_cancelled() && now - *self.stopping_since.get_or_insert(now) > STOP_TIMEOUT {
             self.coordinator.fail("the job was cancelled, and its last estimate was lost with its coordinator".into());
         }
     }
 
+    /// Records when the next answer is due, for the metric of overdue refreshes.
     fn expect_refresh(&self) {
         if !self.job.plan.options.blocking {
             self.claim.expect_refresh(self.job.plan.options.every);
@@ -189,36 +206,37 @@ impl Driver {
         }
     }
 
-    /// Says whether to go on.
-    fn on_reply(&mut self, reply: Reply) -> bool {
-        match reply {
-            Reply::Deposed => {
+    /// Feeds a slow action's outcome to the coordinator. Returns whether the loop should continue.
+    fn on_outcome(&mut self, outcome: ActionOutcome) -> bool {
+        match outcome {
+            ActionOutcome::Fenced => {
                 tracing::info!(job = %self.job.id, "another node has taken the job over");
                 return false;
             }
-            Reply::Stored(StoredJobState { version, last_event }) => {
+            ActionOutcome::Stored(StoredJobState { version, last_event }) => {
                 self.version = Some(version);
                 self.last_event = last_event;
                 self.coordinator.on_stored();
-                self.limit_time_to_stop();
+                self.enforce_stop_timeout();
             }
-            Reply::FilesChecked(Ok(())) => {}
-            Reply::FilesChecked(Err(failure)) => self.coordinator.fail(failure.to_string()),
-            Reply::Scouted(outcome) => self.coordinator.on_frontier_found(outcome),
-            Reply::Harvested(seq, outcome) => {
+            ActionOutcome::FilesChecked(Ok(())) => {}
+            ActionOutcome::FilesChecked(Err(failure)) => self.coordinator.fail(failure.to_string()),
+            ActionOutcome::FrontierFound(outcome) => self.coordinator.on_frontier_found(outcome),
+            ActionOutcome::WindowsEmitted(seq, outcome) => {
                 self.expect_refresh();
-                self.coordinator.on_windows_emitted(outcome.map(|Reaped { harvest, provisional }| {
-                    self.runner.metrics.windows_saved.inc_by(harvest.saved);
+                self.coordinator.on_windows_emitted(outcome.map(|WindowCutOutcome { emitted, provisional }| {
+                    self.runner.metrics.windows_saved.inc_by(emitted.saved);
                     self.provisional = (seq, provisional);
-                    harvest
+                    emitted
                 }));
             }
-            Reply::Finished(outcome) => {
-                let verdict = outcome.map(|Made { answer, elsewhere, verdict }| {
+            ActionOutcome::Finished(outcome) => {
+                let verdict = outcome.map(|FinishedCut { answer, external_rows, verdict }| {
+                    // A cut with no answer keeps the previous one, which is what a stopped job ends with.
                     self.answer = answer.or(self.answer.take());
-                    self.elsewhere = elsewhere;
+                    self.external_rows = external_rows;
                     let is_exact = self.coordinator.job_state().commit.complete;
-                    self.waits.on_answer(verdict, is_exact, &self.job.plan, &self.runner.metrics);
+                    self.latency.on_answer(verdict, is_exact, &self.job.plan, &self.runner.metrics);
                     self.expect_refresh();
                     verdict
                 });
@@ -228,7 +246,7 @@ impl Driver {
         true
     }
 
-    /// Says whether to go on.
+    /// Performs an action, or starts it if it is slow. Returns whether the loop should continue.
     fn perform(&mut self, action: CoordinatorAction) -> bool {
         let (runner, job) = (&self.runner, &self.job);
         match action {
@@ -240,29 +258,35 @@ impl Driver {
                 runner.exchange.send(to, encode(&Message::Collect(job.id, map_task)))
             }
             CoordinatorAction::Store(job_state) => {
+                // Only the write that ends the job saves an answer.
                 let answer = if job_state.ending.is_some() { self.answer.take() } else { None };
-                let rows = self.elsewhere.clone();
+                let rows = self.external_rows.clone();
                 let storing = runner.clone().store(job.clone(), self.version, *job_state, answer, rows);
-                self.replies.push(storing.map(|stored| stored.map_or(Reply::Deposed, Reply::Stored)).boxed());
+                self.pending_actions
+                    .push(storing.map(|stored| stored.map_or(ActionOutcome::Fenced, ActionOutcome::Stored)).boxed());
             }
             CoordinatorAction::Finish { commit, partial_results } => {
                 let finishing = runner.clone().finish(job.clone(), commit, partial_results, self.file_check.clone());
-                self.replies.push(finishing.map(|outcome| Reply::Finished(Box::new(outcome))).boxed());
+                self.pending_actions.push(finishing.map(|outcome| ActionOutcome::Finished(Box::new(outcome))).boxed());
             }
             CoordinatorAction::EmitWindows { commit, partial_results, first_seq } => {
                 let (seq, epoch) = (commit.seq, self.coordinator.job_state().epoch);
                 let file_check = self.file_check.clone();
-                let harvesting = self.window_driver.clone().map(|window_driver| async move {
+                let emitting = self.window_driver.clone().map(|window_driver| async move {
+                    // Published windows are final, so none may be computed from files that have changed.
                     file_check.await?;
-                    window_driver.harvest(commit, partial_results, (first_seq, epoch)).await
+                    window_driver.emit_windows(commit, partial_results, first_seq, epoch).await
                 });
-                self.replies.extend(harvesting.map(|it| it.map(move |outcome| Reply::Harvested(seq, outcome)).boxed()));
+                self.pending_actions.extend(
+                    emitting.map(|it| it.map(move |outcome| ActionOutcome::WindowsEmitted(seq, outcome)).boxed()),
+                );
             }
             CoordinatorAction::FindFrontier { from, rest } => {
-                let scouting = self.window_driver.clone().map(|window_driver| window_driver.scout(from, rest));
-                self.replies.extend(scouting.map(|it| it.map(Reply::Scouted).boxed()));
+                let searching = self.window_driver.clone().map(|window_driver| window_driver.find_frontier(from, rest));
+                self.pending_actions.extend(searching.map(|it| it.map(ActionOutcome::FrontierFound).boxed()));
             }
             CoordinatorAction::Show => {
+                // Followers are told only how many windows are published, and read them from the shared store.
                 if let Some(window_progress) = &self.coordinator.job_state().window_progress {
                     let (seq, provisional) = self.provisional.clone();
                     self.claim.publish(News::Windows {
@@ -286,6 +310,7 @@ impl Driver {
             }
             CoordinatorAction::Retire => {
                 let job_state = self.coordinator.job_state();
+                // The job was handed over. Notify the new coordinator now, rather than wait for it to notice.
                 if job_state.ending.is_none() {
                     runner.exchange.send(job_state.coordinator, encode(&Message::HandOver(job.id)));
                 }

@@ -1,4 +1,4 @@
-//! The events of a job's life, as its clients will get them.
+//! Builds the events that a job's clients receive: `started`, answers, status changes and errors.
 
 use std::fmt::Display;
 
@@ -14,8 +14,11 @@ use crate::jobs::job::{Job, coverage};
 use crate::jobs::loader::ProgramLoader;
 use crate::scheduler::Priority;
 
-pub(super) type Answer = api::Answer<ArrowRows>;
+/// An answer whose rows are still Arrow. They are converted only by the node that serves a client.
+pub(super) type ArrowAnswer = api::Answer<ArrowRows>;
 
+/// The first event of a job: its id, its coordinator's name and its columns, and the plan's receipt if one was asked
+/// for.
 pub(crate) async fn started_event(
     loader: &ProgramLoader,
     job: &Job,
@@ -31,6 +34,7 @@ pub(crate) async fn started_event(
         return Ok(EncodedEvent::new(Event::Started(started)));
     };
     let (plan, tables) = (job.plan.clone(), loader.catalog.pinned(vec![sampled.clone()]).await?);
+    // The receipt's size grows with the table, so it is built and encoded on the compute pool.
     let task = async move {
         started.plan = tables.values().next().map(|table| sql::plan_receipt(&plan, table));
         Ok(EncodedEvent::new(Event::Started(started)))
@@ -38,9 +42,10 @@ pub(crate) async fn started_event(
     loader.pool.run(Priority::Quick, task).await
 }
 
-pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> Answer {
+/// Adds the job's id, coverage and receipt to what its program computed at `commit`. The caller fills in the stats.
+pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> ArrowAnswer {
     let receipt = |rows| Receipt { cut: commit.cut.prefixes().to_vec(), rows };
-    Answer {
+    ArrowAnswer {
         job: job.id.to_string(),
         seq: commit.seq,
         coverage: coverage(&job.plan, commit),
@@ -56,9 +61,9 @@ pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> Ans
     }
 }
 
-/// The event that ends the job, if `job_state` does. `answer` is the last one made.
-pub(super) fn last_event(job: &Job, job_state: &JobState, answer: Option<Answer>) -> Option<EncodedEvent> {
-    let answer = || Answer { stats: job_state.stats(), ..answer.unwrap_or_else(|| no_answer(job, job_state)) };
+/// The event that ends the job, or `None` if `job_state` does not end it. `answer` is the latest one computed.
+pub(super) fn last_event(job: &Job, job_state: &JobState, answer: Option<ArrowAnswer>) -> Option<EncodedEvent> {
+    let answer = || ArrowAnswer { stats: job_state.stats(), ..answer.unwrap_or_else(|| no_answer(job, job_state)) };
     Some(match job_state.ending.as_ref()? {
         Ending::Finished => EncodedEvent::new(Event::Final(answer())),
         Ending::Stopped => EncodedEvent::new(Event::Stopped(answer())),
@@ -66,10 +71,12 @@ pub(super) fn last_event(job: &Job, job_state: &JobState, answer: Option<Answer>
     })
 }
 
+/// The event that reports a job's failure.
 pub(crate) fn error_event(message: &impl Display) -> EncodedEvent {
     EncodedEvent::new(Event::Error { message: message.to_string() })
 }
 
+/// The status event for the start or the end of a recovery.
 pub(crate) fn recovery_event(recovering: bool) -> EncodedEvent {
     let (state, message) = match recovering {
         true => ("recovering", "a node failed or fell behind; the last answer stands while its work is redone"),
@@ -78,10 +85,10 @@ pub(crate) fn recovery_event(recovering: bool) -> EncodedEvent {
     EncodedEvent::new(Event::Status { state: state.to_owned(), message: message.to_owned() })
 }
 
-/// What a job that is stopped before its first estimate has to show, and a continuous one after its last window.
-fn no_answer(job: &Job, job_state: &JobState) -> Answer {
+/// The empty answer that ends a job stopped before its first estimate, or a continuous job.
+fn no_answer(job: &Job, job_state: &JobState) -> ArrowAnswer {
     let windows_before = job.plan.continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
-    Answer {
+    ArrowAnswer {
         job: job.id.to_string(),
         seq: windows_before
             + job_state.window_progress.as_ref().map_or(0, |window_progress| window_progress.published.count()),

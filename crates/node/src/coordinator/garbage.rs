@@ -1,4 +1,6 @@
-//! X
+//! Garbage collection of what ended jobs and failed submits leave behind.
+//!
+//! Invariant: every step is safe to repeat, so it does no harm if two nodes briefly both act as the first member.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +14,7 @@ use crate::jobs::output;
 
 const PERIOD: Duration = Duration::from_secs(5);
 
-/// The first member sweeps for all. It does no harm if, for a while, two believe that they are first.
+/// Collects garbage periodically, whenever this node is the cluster's first member.
 pub(crate) async fn collect_job_garbage(membership: Membership, records: Arc<Records>) {
     loop {
         sleep(PERIOD).await;
@@ -27,7 +29,8 @@ pub(crate) async fn collect_job_garbage(membership: Membership, records: Arc<Rec
 async fn collect_once(records: &Records) -> Result<(), Failure> {
     records.sweep_halts().await?;
     records.sweep().await?;
-    // A node that died in a submit left a hidden folder. Once a retry has stored another plan, that needs no grace.
+    // A node that died during a submit left a hidden draft of the output folder. Once a retry has stored a different
+    // plan, the draft can never be used, so it needs no grace period.
     for (_, Stored { value: (job, plan), .. }) in records.output_intents().await? {
         if records.plan(job).await?.is_some_and(|stored| stored.submitted != plan.submitted) {
             output::remove_drafts(&plan).await?;

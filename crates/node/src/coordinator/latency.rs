@@ -1,4 +1,4 @@
-//! How long a job's clients waited for its first answers, for the metrics.
+//! Measures the time from a job's submit to its first estimate, and to its first usable estimate.
 
 use chrono::Utc;
 use firstlight_model::Plan;
@@ -6,28 +6,32 @@ use firstlight_protocol::{JobState, Verdict};
 
 use crate::metrics::Metrics;
 
-/// Which waits are still to be counted. Each is counted by whichever coordinator ends it, from the job's submit.
-pub(super) struct Waits {
-    for_first: bool,
-    for_settled: bool,
+/// The latencies that have yet to be recorded. They are measured from the submit time in the plan, so a successor can
+/// record those that its predecessor did not.
+pub(super) struct LatencyTimers {
+    first_pending: bool,
+    usable_pending: bool,
 }
 
-impl Waits {
-    pub(super) fn of(plan: &Plan, stored: Option<&JobState>) -> Waits {
-        let is_early = !plan.options.blocking;
-        Waits {
-            for_first: is_early && stored.is_none_or(|job_state| job_state.commit.seq == 0),
-            for_settled: is_early && stored.is_none_or(|job_state| !job_state.usable),
+impl LatencyTimers {
+    /// The timers for a coordinator that starts from the job state `stored`.
+    pub(super) fn of(plan: &Plan, stored: Option<&JobState>) -> LatencyTimers {
+        let gives_estimates = !plan.options.blocking;
+        LatencyTimers {
+            first_pending: gives_estimates && stored.is_none_or(|job_state| job_state.commit.seq == 0),
+            usable_pending: gives_estimates && stored.is_none_or(|job_state| !job_state.usable),
         }
     }
 
+    /// Records the latencies that this answer ends.
     pub(super) fn on_answer(&mut self, verdict: Verdict, is_exact: bool, plan: &Plan, metrics: &Metrics) {
+        // The submit time may come from another node's clock, so the difference can be negative.
         let waited_seconds = (Utc::now() - plan.submitted).as_seconds_f64().max(0.0);
-        if verdict != Verdict::NoAnswer && std::mem::take(&mut self.for_first) {
+        if verdict != Verdict::NoAnswer && std::mem::take(&mut self.first_pending) {
             metrics.first_estimate_seconds.observe(waited_seconds);
         }
-        let is_good = is_exact || matches!(verdict, Verdict::Usable | Verdict::Sufficient);
-        if is_good && std::mem::take(&mut self.for_settled) {
+        let is_usable = is_exact || matches!(verdict, Verdict::Usable | Verdict::Sufficient);
+        if is_usable && std::mem::take(&mut self.usable_pending) {
             metrics.usable_estimate_seconds.observe(waited_seconds);
         }
     }

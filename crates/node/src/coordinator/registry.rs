@@ -1,4 +1,7 @@
-//! The jobs that this node coordinates: how to reach one, and how it reaches its followers.
+//! The registry of jobs that this node coordinates. It routes inputs to each coordinator, and answers to its followers.
+//!
+//! Invariant: a job has at most one [`Claim`] on a node, and only the claim's holder may start a coordinator for it. So
+//! a submit, a takeover and a clean-up of the same job never run here at the same time.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -15,83 +18,87 @@ use tokio::sync::{broadcast, mpsc};
 use crate::cluster::wire::{ACKNOWLEDGEMENT, encode};
 use crate::jobs::event::News;
 
-/// Room for a few reports from each of a thousand nodes. What does not fit is lost, and is said again.
+/// Room for a few reports from each of a thousand nodes. An input that does not fit is dropped, and its sender repeats
+/// it.
 const INPUTS_MAX: usize = 8192;
 
-/// A follower that falls further behind than this misses estimates.
+/// How far a follower may lag before it misses updates. That is harmless, since each supersedes the ones before it.
 const NEWS_MAX: usize = 32;
 
-/// Something for a coordinator.
+/// A message for a job's coordinator.
 pub(crate) enum CoordinatorInput {
     Report(NodeId, Box<Report>),
+    /// A reduce task's partial result, with the `seq` of its cut.
     PartialResult(ReduceTask, u64, Bytes),
     Cancel,
     Fail(String),
 }
 
+/// The jobs that are claimed on this node.
 #[derive(Default)]
-pub(crate) struct CoordinatorRegistry(Mutex<HashMap<JobId, Handle>>);
+pub(crate) struct CoordinatorRegistry(Mutex<HashMap<JobId, RegistryEntry>>);
 
-struct Handle {
-    /// False while the job is only being submitted, looked at or cleared up after.
+/// The channels to and from one job's coordinator.
+struct RegistryEntry {
+    /// False while the job is claimed only for a submit, a takeover check or a clean-up.
     is_coordinating: bool,
     inputs: mpsc::Sender<CoordinatorInput>,
     news: broadcast::Sender<News>,
+    /// Replayed to each new subscriber, so that it need not wait for the next refresh.
     latest_estimate: Option<News>,
+    /// The latest status, until an answer supersedes it. Also replayed.
     latest_status: Option<News>,
-    /// When its next estimate is due, if it gives any.
+    /// When the next estimate is due. `None` for a job that gives no estimates.
     refresh_due: Option<Instant>,
 }
 
-/// The sole right, on this node, to coordinate one job. Dropping it gives that up.
+/// The exclusive right to coordinate one job on this node. Dropping it unregisters the job.
 pub(crate) struct Claim {
     registry: Arc<CoordinatorRegistry>,
     job: JobId,
     pub(super) inputs: mpsc::Receiver<CoordinatorInput>,
 }
 
-/// A job's news from some moment on. It ends when its coordinator does.
+/// A job's updates, starting with its latest ones. The subscription ends when the job's [`Claim`] is dropped.
 pub(crate) struct Subscription {
     backlog: Vec<News>,
     news: broadcast::Receiver<News>,
 }
 
 impl CoordinatorRegistry {
-    /// Says whether the input was taken.
+    /// Queues an input for the job's coordinator. Returns false if the job is not claimed here, or its queue is full.
     pub(crate) fn tell(&self, job: JobId, input: CoordinatorInput) -> bool {
-        self.0.lock().get(&job).is_some_and(|handle| handle.inputs.try_send(input).is_ok())
+        self.0.lock().get(&job).is_some_and(|entry| entry.inputs.try_send(input).is_ok())
     }
 
+    /// Subscribes to a job's updates, if the job is claimed here.
     pub(crate) fn subscribe(&self, job: JobId) -> Option<Subscription> {
-        let handles = self.0.lock();
-        let handle = handles.get(&job)?;
-        let backlog = handle.latest_status.iter().chain(&handle.latest_estimate).cloned().collect();
-        Some(Subscription { backlog, news: handle.news.subscribe() })
+        let entries = self.0.lock();
+        let entry = entries.get(&job)?;
+        // Taken under the lock that `publish` holds, so no update falls between the backlog and the channel.
+        let backlog = entry.latest_status.iter().chain(&entry.latest_estimate).cloned().collect();
+        Some(Subscription { backlog, news: entry.news.subscribe() })
     }
 
     /// How late the most overdue refresh is.
     pub(crate) fn worst_delay(&self) -> Duration {
-        self.0
-            .lock()
-            .values()
-            .filter_map(|handle| handle.refresh_due)
-            .map(|due| due.elapsed())
-            .max()
-            .unwrap_or_default()
+        self.0.lock().values().filter_map(|entry| entry.refresh_due).map(|due| due.elapsed()).max().unwrap_or_default()
     }
 
+    /// How many jobs this node coordinates.
     pub(crate) fn count(&self) -> usize {
-        self.0.lock().values().filter(|handle| handle.is_coordinating).count()
+        self.0.lock().values().filter(|entry| entry.is_coordinating).count()
     }
 }
 
 impl Claim {
+    /// Claims `job`, unless it is already claimed. From now on its inputs are queued, even before a coordinator starts.
     pub(crate) fn new(registry: &Arc<CoordinatorRegistry>, job: JobId) -> Option<Claim> {
-        let mut handles = registry.0.lock();
-        let Entry::Vacant(vacancy) = handles.entry(job) else { return None };
+        let mut entries = registry.0.lock();
+        let Entry::Vacant(vacancy) = entries.entry(job) else { return None };
         let (sender, inputs) = mpsc::channel(INPUTS_MAX);
         let news = broadcast::Sender::new(NEWS_MAX);
-        vacancy.insert(Handle {
+        vacancy.insert(RegistryEntry {
             is_coordinating: false,
             inputs: sender,
             news,
@@ -104,27 +111,29 @@ impl Claim {
 
     /// Counts the job among those that this node coordinates.
     pub(super) fn mark_coordinating(&self) {
-        self.registry.0.lock().entry(self.job).and_modify(|handle| handle.is_coordinating = true);
+        self.registry.0.lock().entry(self.job).and_modify(|entry| entry.is_coordinating = true);
     }
 
+    /// Records that the job's next answer is due `within` this time.
     pub(super) fn expect_refresh(&self, within: Duration) {
-        let mut handles = self.registry.0.lock();
-        handles.entry(self.job).and_modify(|handle| handle.refresh_due = Some(Instant::now() + within));
+        let mut entries = self.registry.0.lock();
+        entries.entry(self.job).and_modify(|entry| entry.refresh_due = Some(Instant::now() + within));
     }
 
+    /// Broadcasts an update to the job's followers, and remembers it for later subscribers.
     pub(super) fn publish(&self, news: News) {
-        let mut handles = self.registry.0.lock();
-        let Some(handle) = handles.get_mut(&self.job) else { return };
+        let mut entries = self.registry.0.lock();
+        let Some(entry) = entries.get_mut(&self.job) else { return };
         match news {
             News::Estimate { .. } | News::Windows { .. } => {
-                handle.latest_estimate = Some(news.clone());
-                handle.latest_status = None;
+                entry.latest_estimate = Some(news.clone());
+                entry.latest_status = None;
             }
-            News::Status(_) => handle.latest_status = Some(news.clone()),
+            News::Status(_) => entry.latest_status = Some(news.clone()),
             News::Ending(_) => {}
         }
-        // A job needs no audience.
-        let _ = handle.news.send(news);
+        // Sending fails only if there are no followers, and a job runs without any.
+        let _ = entry.news.send(news);
     }
 }
 
@@ -135,6 +144,7 @@ impl Drop for Claim {
 }
 
 impl Subscription {
+    /// The next update, or `None` once the coordinator has stopped.
     pub(crate) async fn next(&mut self) -> Option<News> {
         if let Some(news) = self.backlog.pop() {
             return Some(news);
@@ -149,6 +159,7 @@ impl Subscription {
     }
 }
 
+/// Receives a reducer's partial result. It is acknowledged only once queued, so that the reducer otherwise resends it.
 pub(crate) async fn receive_partial_result(
     registry: Arc<CoordinatorRegistry>,
     job: JobId,
@@ -164,7 +175,7 @@ pub(crate) async fn receive_partial_result(
     }
 }
 
-/// Passes a job's news to another node, for a client there.
+/// Streams a job's updates to another node, which has a client following the job.
 pub(crate) async fn serve_follower(registry: Arc<CoordinatorRegistry>, job: JobId, mut call: Call) {
     let Some(mut subscription) = registry.subscribe(job) else { return };
     loop {

@@ -1,4 +1,7 @@
-//! X
+//! The slow work of a coordinator: storing job states, checking input files, and computing answers.
+//!
+//! Invariant: a job's result and output files are saved before the job state that ends it. That one conditional write
+//! commits them, so a crash before it leaves only garbage, and a crash after it loses nothing.
 
 use std::sync::Arc;
 
@@ -13,7 +16,7 @@ use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
 use futures::future::{BoxFuture, Shared};
 
-use super::events::{self, Answer};
+use super::events::{self, ArrowAnswer};
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::MonotonicClock;
 use crate::cluster::lifecycle::Lifecycle;
@@ -41,8 +44,8 @@ pub(crate) struct CoordinatorRunner {
     pub(crate) lifecycle: Lifecycle,
 }
 
-/// Whether the tables' files are as they were indexed. Estimates do not wait for this. Whatever is final does: the
-/// exact answer, an estimate that ends the job, and windows.
+/// The check that the tables' files have not changed since they were indexed. Estimates do not wait for it, but
+/// everything final does: the exact answer, an estimate that ends the job, and windows.
 pub(super) type FileCheck = Shared<BoxFuture<'static, Result<(), Failure>>>;
 
 /// A successful write of a job state.
@@ -52,39 +55,45 @@ pub(super) struct StoredJobState {
     pub(super) last_event: Option<EncodedEvent>,
 }
 
-/// What came of finishing a cut.
-pub(super) struct Made {
-    pub(super) answer: Option<Answer>,
-    pub(super) elsewhere: Elsewhere,
+/// The answer computed at a cut, if it has one, and how precise that answer is.
+pub(super) struct FinishedCut {
+    pub(super) answer: Option<ArrowAnswer>,
+    pub(super) external_rows: ExternalRows,
     pub(super) verdict: Verdict,
 }
 
-/// The rows of an exact answer that does not hold them.
+/// Where an exact answer's rows are, if the answer does not carry them itself.
 #[derive(Clone)]
-pub(super) struct Elsewhere {
+pub(super) struct ExternalRows {
+    /// The output files that the reducers wrote.
     parts: Vec<Part>,
+    /// The location in the shared store of a result that was too large for memory.
     spilled: Option<String>,
 }
 
-impl Elsewhere {
-    pub(super) const NOWHERE: Elsewhere = Elsewhere { parts: Vec::new(), spilled: None };
+impl ExternalRows {
+    pub(super) const NONE: ExternalRows = ExternalRows { parts: Vec::new(), spilled: None };
 }
 
-impl Made {
-    const NOTHING: Made = Made { answer: None, elsewhere: Elsewhere::NOWHERE, verdict: Verdict::NoAnswer };
+impl FinishedCut {
+    const NO_ANSWER: FinishedCut =
+        FinishedCut { answer: None, external_rows: ExternalRows::NONE, verdict: Verdict::NoAnswer };
 }
 
 impl CoordinatorRunner {
-    /// Stores a job state. If it ends the job, the result is saved first, and this write is what commits it.
+    /// Stores a job state, on condition that the stored one is still at version `previous`. Returns `None` if it is
+    /// not, which means that this coordinator has been fenced. If the job state ends the job, the result is saved
+    /// first.
     pub(super) async fn store(
         self: Arc<Self>,
         job: Arc<Job>,
         previous: Option<Version>,
         mut job_state: JobState,
-        answer: Option<Answer>,
-        Elsewhere { parts, spilled }: Elsewhere,
+        answer: Option<ArrowAnswer>,
+        ExternalRows { parts, spilled }: ExternalRows,
     ) -> Option<StoredJobState> {
         tracing::debug!(job = %job.id, job_state.revision, job_state.commit.seq, map_tasks = job_state.map_tasks.len(), "storing a job state");
+        // If the output or the result cannot be saved, the job state that is stored says that the job failed instead.
         if job_state.ending == Some(Ending::Finished)
             && let Err(failure) = output::assemble(&job.plan, job_state.epoch, parts).await
         {
@@ -108,21 +117,24 @@ impl CoordinatorRunner {
             tracing::info!(job = %job.id, user = job.plan.user, state = state_of(&job_state), why, "a job has ended");
             self.metrics.jobs_ended.get_or_create(&[("state", state_of(&job_state))]).inc();
         }
+        // A spilled result does not fit in an event, and `final` must not be sent before the output is in place.
         if spilled.is_some() || job_state.ending.is_some() && output::settle(&job.plan, &job_state).await.is_err() {
-            // Each follower then reads the job state, and the result, for itself.
+            // With no last event, each follower falls back to reading the job state and the result itself.
             last_event = None;
         }
         Some(StoredJobState { version, last_event })
     }
 
+    /// Verifies that the job's tables still have the files that were indexed.
     pub(super) async fn check_files(self: Arc<Self>, job: Arc<Job>, has_published: bool) -> Result<(), Failure> {
-        // A published window shows that an earlier coordinator's check passed. A continuous query keeps the tables that it
-        // began with, and the loss of a node is no reason to end it.
+        // A published window proves that an earlier coordinator's check passed. A continuous query keeps the tables
+        // that it began with, so a takeover must not fail it over files that changed later.
         if has_published {
             return Ok(());
         }
         let pins = || job.plan.sampled.iter().chain(&job.plan.whole).cloned().collect();
-        // An outage of any length says nothing about the files. The driver drops this future when the job ends.
+        // An outage says nothing about the files, so retry without limit. The driver drops this future when the job
+        // ends.
         loop {
             match retry_transient(|| self.catalog.check_files(pins())).await {
                 Err(Failure::Transient(why)) => {
@@ -133,30 +145,34 @@ impl CoordinatorRunner {
         }
     }
 
+    /// Combines the reducers' partial results at `commit` into one answer, on the compute pool.
     pub(super) async fn finish(
         self: Arc<Self>,
         job: Arc<Job>,
         commit: Commit,
         partial_results: Vec<Bytes>,
         file_check: FileCheck,
-    ) -> Result<Made, Failure> {
+    ) -> Result<FinishedCut, Failure> {
         if !job.answers_at(&commit) {
-            return Ok(Made::NOTHING);
+            return Ok(FinishedCut::NO_ANSWER);
         }
         let program = retry_transient(|| job.program(&self.loader)).await?;
-        // It may write the job's output, and a disk's hiccup must not cost the whole job.
+        // Finishing may write the job's output, so retry it: a transient disk error must not fail the whole job.
         let attempt = || {
-            let (program, partial_results, reach) = (program.clone(), partial_results.clone(), coverage_of(&commit));
-            job.pool(&self.loader)
-                .run_task(Priority::Quick, job.account(&self.loader), move || program.finish(&partial_results, &reach))
+            let (program, partial_results, coverage) = (program.clone(), partial_results.clone(), coverage_of(&commit));
+            job.pool(&self.loader).run_task(Priority::Quick, job.account(&self.loader), move || {
+                program.finish(&partial_results, &coverage)
+            })
         };
         let mut finished = match retry_transient(attempt).await {
+            // An error on part of the data, such as a division by zero, may not occur on all of it. Skip this estimate.
             Err(Failure::Permanent(why)) if !commit.complete => {
                 tracing::info!(job = %job.id, why, "this cut has no answer");
-                return Ok(Made::NOTHING);
+                return Ok(FinishedCut::NO_ANSWER);
             }
             outcome => outcome?,
         };
+        // Either kind of answer ends the job, so the input must be verified first.
         if commit.complete || finished.precision == Precision::Sufficient {
             file_check.await?;
         }
@@ -168,8 +184,8 @@ impl CoordinatorRunner {
         if commit.complete && job.plan.options.output.is_some() && finished.written.is_none() {
             return Err(Failure::Permanent("this program writes no files; run it without an output".to_owned()));
         }
-        let elsewhere =
-            Elsewhere { parts: finished.written.take().unwrap_or_default(), spilled: finished.spilled.take() };
-        Ok(Made { answer: Some(events::answer(&job, &commit, finished)), elsewhere, verdict })
+        let external_rows =
+            ExternalRows { parts: finished.written.take().unwrap_or_default(), spilled: finished.spilled.take() };
+        Ok(FinishedCut { answer: Some(events::answer(&job, &commit, finished)), external_rows, verdict })
     }
 }

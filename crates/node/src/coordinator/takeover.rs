@@ -1,8 +1,12 @@
-//! Finding jobs that have no coordinator, and giving them one; and clearing up after those that have ended.
+//! Takes over jobs that have lost their coordinator, and cleans up after jobs that have ended.
 //!
-//! Each hint is one node's to look after: the node that it names, or that node's successor once it has lost its lease.
-//! A lease takes seconds to run out, so the successor steps in sooner if the node is gone, or if two nodes find it silent.
-//! Two nodes may for a moment both believe that it is theirs. The fence on the job state lets only one of them act.
+//! Each running job has a hint in the metadata store, which names its coordinator. One node is responsible for the job:
+//! the node that the hint names, or its successor if that node is suspected or has lost its lease. A lease takes
+//! seconds to expire, so the successor acts sooner if the coordinator's process is dead, or if two nodes find it
+//! silent.
+//!
+//! Invariant: hints affect only speed. Two nodes may briefly both take a job over, and the conditional write of the job
+//! state then fences one of them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,8 +35,9 @@ use crate::streams::continuous;
 const PERIOD: Duration = Duration::from_millis(500);
 const JOBS_AT_ONCE: usize = 16;
 
-/// A hint is written beside its plan, not after it. One that has had no plan for this long will never get one.
-const PLAN_WAIT: TimeDelta = TimeDelta::hours(1);
+/// A submit writes the hint and the plan concurrently. A hint that has had no plan for this long is from a failed
+/// submit.
+const PLAN_TIMEOUT: TimeDelta = TimeDelta::hours(1);
 
 /// Finds jobs that have lost their coordinator, and starts one here if this node is the successor.
 pub(crate) struct Takeover {
@@ -49,6 +54,8 @@ pub(crate) struct Takeover {
 }
 
 impl Takeover {
+    /// Checks each job that this node is responsible for, periodically and whenever the members, hints or suspects
+    /// change.
     pub(crate) async fn take_over_orphans(self: Arc<Self>) {
         let (mut member_changes, mut hint_changes) = (self.membership.changes(), self.records.hint_changes());
         let mut suspect_changes = self.suspicion.suspects();
@@ -56,25 +63,26 @@ impl Takeover {
             let suspects = suspect_changes.borrow_and_update().clone();
             let members = self.membership.members().ids();
             let responsive: Vec<NodeId> = members.iter().copied().filter(|node| !suspects.contains_key(node)).collect();
-            let guardian = |job, named| match responsive.contains(&named) {
+            let responsible_node = |job, named| match responsive.contains(&named) {
                 true => Some(named),
                 false => successor(job, &responsive),
             };
             let mut mine = Vec::new();
             for (job, hint) in self.records.hints() {
-                match guardian(job, hint.value.coordinator) {
+                match responsible_node(job, hint.value.coordinator) {
                     Some(node) if node == self.membership.id() => mine.push((job, hint)),
-                    // Nodes often fail together, and then the job is the next successor's.
+                    // Failures are often correlated. Probe the successor: if it is dead too, the job may fall to this
+                    // node.
                     Some(node) if node != hint.value.coordinator => self.exchange.probe(node),
                     _ => {}
                 }
             }
-            let look_after = async |(job, hint)| {
-                if let Err(failure) = self.look_after(job, hint).await {
-                    tracing::warn!(%job, %failure, "cannot look after a job; will try again");
+            let check_job = async |(job, hint)| {
+                if let Err(failure) = self.check_job(job, hint).await {
+                    tracing::warn!(%job, %failure, "cannot check whether a job needs a coordinator; will try again");
                 }
             };
-            futures::stream::iter(mine).for_each_concurrent(JOBS_AT_ONCE, look_after).await;
+            futures::stream::iter(mine).for_each_concurrent(JOBS_AT_ONCE, check_job).await;
 
             tokio::select! {
                 Ok(()) = member_changes.changed() => {}
@@ -85,43 +93,47 @@ impl Takeover {
         }
     }
 
-    /// Takes a job that was handed to this node, without waiting for its hint to say so. If this fails, the hint will.
+    /// Takes over a job that its coordinator handed to this node. If this fails, the periodic check tries again.
     pub(crate) async fn take_over(self: Arc<Self>, job: JobId) {
         if let Some(hint) = self.records.hints().remove(&job)
-            && let Err(failure) = self.look_after(job, hint).await
+            && let Err(failure) = self.check_job(job, hint).await
         {
             tracing::warn!(%job, %failure, "cannot take a job over; will try again");
         }
     }
 
-    async fn look_after(self: &Arc<Self>, job: JobId, hint: Stored<Hint>) -> Result<(), Failure> {
+    /// Does whatever a job needs: nothing, a corrected hint, a new coordinator here, or a clean-up.
+    async fn check_job(self: &Arc<Self>, job: JobId, hint: Stored<Hint>) -> Result<(), Failure> {
         let Takeover { records, membership, .. } = &**self;
         let id = membership.id();
         let Some(claim) = Claim::new(&self.registry, job) else {
-            // This node coordinates it already, or is clearing up after it.
+            // The job is already claimed here, so at most its hint needs correcting.
             return if hint.value.coordinator == id { Ok(()) } else { records.hint(job, Some(hint.version), id).await };
         };
         let mut job_state = records.job_state(job).await?;
         if let Some(ended) = job_state.take_if(|job_state| job_state.value.ending.is_some()) {
-            // A bad disk can hold this up for long, and orphans must not wait for it. The claim keeps it to one try at a time.
+            // A bad disk can stall a clean-up, so it runs in the background, where it delays no takeover. It holds the
+            // claim, so only one runs at a time.
             let takeover = self.clone();
             self.lifecycle.spawn(async move {
-                if let Err(failure) = takeover.clear_up(job, &ended.value, hint.version).await {
-                    tracing::warn!(%job, %failure, "cannot clear up after a job; will try again");
+                if let Err(failure) = takeover.clean_up(job, &ended.value, hint.version).await {
+                    tracing::warn!(%job, %failure, "cannot clean up after a job; will try again");
                 }
                 drop(claim);
             });
             return Ok(());
         }
+        // The job state is authoritative. The hint counts only until a first job state is stored.
         let coordinator = job_state.as_ref().map_or(hint.value.coordinator, |job_state| job_state.value.coordinator);
         let is_early = job_state.as_ref().is_some_and(|job_state| job_state.value.may_be_taken_early())
             && self.is_absent(job, coordinator).await;
+        // The cached membership may be stale, so read the coordinator's lease from the store before replacing it.
         if coordinator != id && !is_early && membership.is_alive(coordinator).await? {
-            let is_right = coordinator == hint.value.coordinator;
-            return if is_right { Ok(()) } else { records.hint(job, Some(hint.version), coordinator).await };
+            let hint_is_current = coordinator == hint.value.coordinator;
+            return if hint_is_current { Ok(()) } else { records.hint(job, Some(hint.version), coordinator).await };
         }
         let Some((build, plan)) = records.plan_and_build(job).await? else {
-            return if Utc::now() - hint.value.written > PLAN_WAIT {
+            return if Utc::now() - hint.value.written > PLAN_TIMEOUT {
                 records.tidy(job, hint.version).await
             } else {
                 Ok(())
@@ -129,6 +141,7 @@ impl Takeover {
         };
         tracing::info!(%job, from = %coordinator, "taking a job over");
         self.metrics.jobs_taken_over.inc();
+        // This build cannot run the job. The coordinator still starts, in order to store the failure.
         if let Some(why) = versions::objection(&build) {
             self.registry.tell(job, CoordinatorInput::Fail(why));
         }
@@ -136,16 +149,19 @@ impl Takeover {
         records.hint(job, Some(hint.version), id).await
     }
 
+    /// Whether the coordinator can be presumed lost before its lease expires. Silence needs another node's
+    /// confirmation, since this node may be the one that is cut off.
     async fn is_absent(&self, job: JobId, coordinator: NodeId) -> bool {
-        let trouble = self.suspicion.suspects().borrow().get(&coordinator).copied();
-        match trouble {
+        let peer_failure = self.suspicion.suspects().borrow().get(&coordinator).copied();
+        match peer_failure {
             Some(PeerFailure::Gone) => true,
             Some(PeerFailure::Silent) => self.suspicion.is_confirmed_by_peers(job, coordinator).await,
             None => false,
         }
     }
 
-    async fn clear_up(&self, job: JobId, ended: &JobState, hint: Version) -> Result<(), Failure> {
+    /// Completes an ended job: puts its output in place, unpins its stream, records its end and removes its hint.
+    async fn clean_up(&self, job: JobId, ended: &JobState, hint: Version) -> Result<(), Failure> {
         let Takeover { records, membership, .. } = self;
         if let Some(plan) = records.plan(job).await? {
             // The coordinator may have died between its commit and its rename, with no client there to finish that.
@@ -155,6 +171,7 @@ impl Takeover {
             continuous::release(&self.streams, job, &plan).await?;
             records.note_end(job, summary(job, &plan, ended, &membership.members())).await?;
         }
+        // The hint goes last, so that a clean-up that is interrupted is tried again.
         records.tidy(job, hint).await
     }
 }

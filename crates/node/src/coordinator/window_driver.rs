@@ -1,4 +1,10 @@
-//! What the coordinator of a continuous job has its node do. Each task outlasts any outage: the job has no other way on.
+//! The slow work of a continuous job's coordinator: finding the next target frontier, and emitting the windows of a
+//! cut.
+//!
+//! Invariant: windows are saved under the coordinator's epoch before the job state that publishes them is stored.
+//! Readers follow the job state, so whatever a fenced coordinator saves is never read.
+//!
+//! Transient failures are retried without limit, because a continuous job must outlast any outage.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,10 +17,11 @@ use firstlight_model::api::{Counters, Event, OpenWindow, Provisional, Window};
 use firstlight_model::stream::{Decision, MIN_TIME, Position};
 use firstlight_model::{Continuous, Cut, Failure, TargetFrontier, WindowId};
 use firstlight_protocol::{Commit, EmittedWindows, EpochStart};
+use firstlight_storage::retry::retry_transient_with;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::{Progress, Stream, Streams};
 use futures::future::{select_all, try_join_all};
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -26,52 +33,58 @@ use crate::jobs::loader::ProgramLoader;
 use crate::scheduler::Priority;
 use crate::streams::continuous::{chunk_count, window_store};
 
-/// The most that one target frontier adds. It bounds the windows that one cut closes, and so what a backlog holds at once.
+/// The most that one target frontier adds. This bounds how many windows one cut closes, and so the memory that catching
+/// up on a backlog takes.
 const RECORDS_MAX: u64 = 4 << 20;
 const CHUNKS_MAX: u64 = 2048;
 
-/// So many are mapped at once, while their sequencers still hold them decoded.
-const RECORDS_PLENTY: u64 = 1 << 20;
+/// This many new records are mapped without waiting for the refresh period, while their sequencers still cache them.
+const RECORDS_EAGER: u64 = 1 << 20;
 
-/// A stream of many partitions has news all the time.
-const LOOK_PAUSE: Duration = Duration::from_millis(20);
+/// The least time between searches, since on a stream of many partitions some partition is always advancing.
+const POLL_PAUSE: Duration = Duration::from_millis(20);
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const SAVES_AT_ONCE: usize = 16;
 
-/// A pin that trails the base only keeps a little more history.
+/// How often the job's pin on the stream's history advances. A pin that lags only retains a little more history.
 const PIN_PERIOD: Duration = Duration::from_secs(60);
 
-/// Serves one coordinator.
+/// Performs the window actions of one coordinator, in one epoch.
 pub(super) struct WindowDriver {
     streams: Arc<Streams>,
     store: SharedStore,
     loader: ProgramLoader,
     job: Arc<Job>,
     continuous: Continuous,
-    /// The stream, and how far each partition has got. Holding these keeps the node following it.
+    /// The stream, and a watch on each partition's progress. The node tracks a partition only while a watch is held.
     followed: OnceCell<(Arc<Stream>, Vec<watch::Receiver<Progress>>)>,
     pinned_at: Mutex<Instant>,
     /// Set once this coordinator's epoch start is stored.
-    debuted: OnceCell<()>,
+    epoch_start_saved: OnceCell<()>,
 }
 
-/// What came of one cut.
-pub(super) struct Reaped {
-    pub(super) harvest: EmittedWindows,
-    /// The early answer.
+/// The outcome of emitting one cut's windows.
+pub(super) struct WindowCutOutcome {
+    pub(super) emitted: EmittedWindows,
+    /// The results so far of the open windows, if that event could be built.
     pub(super) provisional: Option<EncodedEvent>,
 }
 
-/// One partition's place in the search for a target frontier.
-struct Trail {
+/// One partition's position in the search for a target frontier.
+struct PartitionCursor {
+    /// How many of the partition's chunks the frontier includes so far.
     seq: u64,
+    /// The watermark after those chunks, or the least time if that is not known yet.
     watermark: i64,
+    /// How many chunks the sequencer has decided.
     decided: u64,
+    /// Decisions past `seq` that have been fetched already.
     ahead: VecDeque<Decision>,
 }
 
 impl WindowDriver {
+    /// A driver for `job`, or `None` if the job is not continuous.
     pub(super) fn new(
         streams: &Arc<Streams>,
         records: &Records,
@@ -86,59 +99,64 @@ impl WindowDriver {
             job: job.clone(),
             followed: OnceCell::new(),
             pinned_at: Instant::now().into(),
-            debuted: OnceCell::new(),
+            epoch_start_saved: OnceCell::new(),
         }))
     }
 
-    /// Waits for chunks past `from` that close a window, or are many, or have gathered for `rest`.
-    pub(super) async fn scout(
+    /// Waits for the next target frontier past `from`. New chunks are taken at once if they close a window, are part of
+    /// a backlog or hold many records. Otherwise they accumulate until `rest` has passed.
+    pub(super) async fn find_frontier(
         self: Arc<Self>,
         from: TargetFrontier,
         rest: Duration,
     ) -> Result<TargetFrontier, Failure> {
-        let rested = Instant::now() + rest;
-        let mut watches = self.until_done(|| self.followed()).await?.1.clone();
+        let due_at = Instant::now() + rest;
+        let mut watches = self.retry_for_ever(|| self.followed()).await?.1.clone();
         loop {
             let progress: Vec<Progress> = watches.iter_mut().map(|watch| watch.borrow_and_update().clone()).collect();
-            let (next, records) = self.until_done(|| self.look_past(&from, &progress)).await?;
-            let (is_rested, closes) = (Instant::now() >= rested, next.first_open > from.first_open);
-            if is_rested && !closes && !next.is_behind {
+            let (next, records) = self.retry_for_ever(|| self.next_frontier(&from, &progress)).await?;
+            let (is_due, closes_window) = (Instant::now() >= due_at, next.first_open > from.first_open);
+            // Report a halted partition only after every window that can still close has been emitted.
+            if is_due && !closes_window && !next.is_behind {
                 fail_if_halted(&from, &progress)?;
             }
-            if next.end != from.end && (is_rested || closes || from.is_behind || records >= RECORDS_PLENTY) {
+            if next.end != from.end && (is_due || closes_window || from.is_behind || records >= RECORDS_EAGER) {
                 return Ok(next);
             }
-            let news = select_all(watches.iter_mut().map(|watch| watch.changed().boxed()));
-            let _ = timeout_at(if is_rested { Instant::now() + rest } else { rested }, news).await;
-            sleep(LOOK_PAUSE).await;
+            let changed = select_all(watches.iter_mut().map(|watch| watch.changed().boxed()));
+            let _ = timeout_at(if is_due { Instant::now() + rest } else { due_at }, changed).await;
+            sleep(POLL_PAUSE).await;
         }
     }
 
-    /// Makes the windows that `commit` closes, and saves them for `epoch` to publish.
-    pub(super) async fn harvest(
+    /// Computes the windows that `commit` closes, and saves them under `epoch`, numbered from `first_seq`.
+    pub(super) async fn emit_windows(
         self: Arc<Self>,
         commit: Commit,
         partial_results: Vec<Bytes>,
-        (first_seq, epoch): (u64, u32),
-    ) -> Result<Reaped, Failure> {
+        first_seq: u64,
+        epoch: u32,
+    ) -> Result<WindowCutOutcome, Failure> {
         let WindowDriver { store, loader, job, .. } = &*self;
         let finish = async || {
-            let (program, partial_results, reach) =
+            let (program, partial_results, coverage) =
                 (job.program(loader).await?, partial_results.clone(), coverage_of(&commit));
             job.pool(loader)
-                .run_task(Priority::Quick, job.account(loader), move || program.finish(&partial_results, &reach))
+                .run_task(Priority::Quick, job.account(loader), move || program.finish(&partial_results, &coverage))
                 .await
         };
-        let answers = self.until_done(finish).await?.windows;
-        let harvest = EmittedWindows { saved: answers.closed.len() as u64, last_held: answers.last_held };
+        let answers = self.retry_for_ever(finish).await?.windows;
+        let emitted = EmittedWindows { saved: answers.closed.len() as u64, last_held: answers.last_held };
 
-        if harvest.saved > 0 {
+        // Record where this epoch's windows begin, once, so that readers can tell which epoch published each window.
+        if emitted.saved > 0 {
             let save = || window_store::save_epoch_start(store, job, EpochStart { seq: first_seq, epoch });
-            self.debuted.get_or_try_init(|| self.until_done(save)).await?;
+            self.epoch_start_saved.get_or_try_init(|| self.retry_for_ever(save)).await?;
         }
-        // Each is made once, so a save that seemed to fail and lands late has the same bytes as the one that counted.
+        // Each event is encoded once, outside the retry loop. A write that seemed to fail but lands late therefore has
+        // the same bytes as the one that succeeded.
         let save = async |((window, finished), seq): ((WindowId, ProgramAnswer), u64)| {
-            let (OpenWindow { start, end, row_count, rows }, counters) = self.framed(window, finished);
+            let (OpenWindow { start, end, row_count, rows }, counters) = self.with_bounds(window, finished);
             let window = Window {
                 job: job.id.to_string(),
                 seq: self.continuous.windows_before + seq,
@@ -149,17 +167,19 @@ impl WindowDriver {
                 counters,
             };
             let event = EncodedEvent::new(Event::Window(window));
-            self.until_done(|| window_store::save(store, job, (seq, epoch), &event)).await
+            self.retry_for_ever(|| window_store::save(store, job, (seq, epoch), &event)).await
         };
         let closed = futures::stream::iter(answers.closed.into_iter().zip(first_seq..).map(Ok));
         closed.try_for_each_concurrent(SAVES_AT_ONCE, save).await?;
 
         self.move_pin(&commit).await;
-        let windows = answers.open.into_iter().map(|(window, finished)| self.framed(window, finished).0).collect();
-        let provisional = self.provisional(&commit.cut, first_seq - 1 + harvest.saved, windows).await;
-        Ok(Reaped { harvest, provisional: provisional.ok() })
+        let windows = answers.open.into_iter().map(|(window, finished)| self.with_bounds(window, finished).0).collect();
+        let provisional = self.provisional(&commit.cut, first_seq - 1 + emitted.saved, windows).await;
+        // A provisional event is best effort: failing to build one must not hold back the closed windows.
+        Ok(WindowCutOutcome { emitted, provisional: provisional.ok() })
     }
 
+    /// Opens the stream and watches its partitions, on first use.
     async fn followed(&self) -> Result<&(Arc<Stream>, Vec<watch::Receiver<Progress>>), Failure> {
         let follow = async || {
             let stream = self.streams.get(self.continuous.stream).await?;
@@ -169,39 +189,48 @@ impl WindowDriver {
         self.followed.get_or_try_init(follow).await
     }
 
-    /// As far as there is room to go, and how many records that adds. The partition whose watermark is least always
-    /// goes next, so that a backlog is read in the order of time, and few windows are open at once.
-    async fn look_past(&self, from: &TargetFrontier, progress: &[Progress]) -> Result<(TargetFrontier, u64), Failure> {
+    /// The furthest frontier past `from` within the size limits, and how many records it adds. This is a k-way merge by
+    /// watermark, so a backlog is read in event-time order and few windows are open at once.
+    async fn next_frontier(
+        &self,
+        from: &TargetFrontier,
+        progress: &[Progress],
+    ) -> Result<(TargetFrontier, u64), Failure> {
         let stream = &self.followed().await?.0;
-        let trail = |(&seq, Progress { position, .. }): (&u32, &Progress)| {
+        let cursor = |(&seq, Progress { position, .. }): (&u32, &Progress)| {
             let seq = u64::from(seq);
             let watermark = if position.seq == seq { position.watermark } else { MIN_TIME };
-            Trail { seq, watermark, decided: position.seq, ahead: VecDeque::new() }
+            PartitionCursor { seq, watermark, decided: position.seq, ahead: VecDeque::new() }
         };
-        let mut trails: Vec<Trail> = from.end.prefixes().iter().zip(progress).map(trail).collect();
+        let mut cursors: Vec<PartitionCursor> = from.end.prefixes().iter().zip(progress).map(cursor).collect();
         let (mut chunks, mut records) = (0, 0);
         while chunks < CHUNKS_MAX && records < RECORDS_MAX {
-            let unfinished = trails.iter_mut().zip(0..).filter(|(trail, _)| trail.seq < trail.decided);
-            let Some((trail, partition)) = unfinished.min_by_key(|(trail, _)| (trail.watermark, trail.seq)) else {
+            let unfinished = cursors.iter_mut().zip(0..).filter(|(cursor, _)| cursor.seq < cursor.decided);
+            let Some((cursor, partition)) = unfinished.min_by_key(|(cursor, _)| (cursor.watermark, cursor.seq)) else {
                 break;
             };
-            if trail.ahead.is_empty() {
-                trail.ahead = stream.decisions(partition, trail.seq..trail.decided).await?.into();
+            if cursor.ahead.is_empty() {
+                cursor.ahead = stream.decisions(partition, cursor.seq..cursor.decided).await?.into();
             }
-            let unseen = || Failure::Transient(format!("partition {partition} has lost sight of its decisions"));
-            let Decision { from, to, .. } = trail.ahead.pop_front().ok_or_else(unseen)?;
-            (trail.seq, trail.watermark) = (to.seq, to.watermark);
-            (chunks, records) = (chunks + 1, records + to.counts.rows() - from.counts.rows());
+            let missing =
+                || Failure::Transient(format!("the stored decisions of partition {partition} could not be read"));
+            let Decision { from, to, .. } = cursor.ahead.pop_front().ok_or_else(missing)?;
+            cursor.seq = to.seq;
+            cursor.watermark = to.watermark;
+            chunks += 1;
+            records += to.counts.rows() - from.counts.rows();
         }
-        let watermark = trails.iter().map(|trail| trail.watermark).min().unwrap_or(MIN_TIME);
+        // A window closes only when every partition's watermark has passed it.
+        let watermark = cursors.iter().map(|cursor| cursor.watermark).min().unwrap_or(MIN_TIME);
         let target_frontier = TargetFrontier {
-            end: trails.iter().map(|trail| chunk_count(trail.seq)).collect::<Result<Vec<_>, _>>()?.into(),
+            end: cursors.iter().map(|cursor| chunk_count(cursor.seq)).collect::<Result<Vec<_>, _>>()?.into(),
             first_open: self.continuous.windowing.first_open_at(watermark).max(from.first_open),
-            is_behind: trails.iter().any(|trail| trail.seq < trail.decided),
+            is_behind: cursors.iter().any(|cursor| cursor.seq < cursor.decided),
         };
         Ok((target_frontier, records))
     }
 
+    /// The event for the windows that are still open at `cut`, with the stream position that they reflect.
     async fn provisional(
         &self,
         cut: &Cut,
@@ -226,14 +255,16 @@ impl WindowDriver {
         })))
     }
 
-    fn framed(&self, window: WindowId, finished: ProgramAnswer) -> (OpenWindow<ArrowRows>, Counters) {
+    /// Attaches a window's start and end times to its rows.
+    fn with_bounds(&self, window: WindowId, finished: ProgramAnswer) -> (OpenWindow<ArrowRows>, Counters) {
         let bounds = self.continuous.windowing.bounds(window);
         let time = |micros| DateTime::from_timestamp_micros(micros).unwrap_or(DateTime::<Utc>::MIN_UTC);
         let ProgramAnswer { row_count, rows, counters, .. } = finished;
         (OpenWindow { start: time(bounds.start), end: time(bounds.end), row_count, rows }, counters)
     }
 
-    /// The cut that is harvested has been stored, so no coordinator will want what is behind its base.
+    /// Advances the job's pin to the base of `commit`. That commit is already stored, so no coordinator will ever need
+    /// the chunks behind its base.
     async fn move_pin(&self, commit: &Commit) {
         let (Some(closing), Some((stream, _))) = (&commit.window_close, self.followed.get()) else { return };
         if self.pinned_at.lock().elapsed() < PIN_PERIOD {
@@ -246,22 +277,24 @@ impl WindowDriver {
         }
     }
 
-    async fn until_done<T, F>(&self, mut attempt: impl FnMut() -> F) -> Result<T, Failure>
+    /// Repeats `attempt` until it succeeds or fails permanently.
+    async fn retry_for_ever<T, F>(&self, mut attempt: impl FnMut() -> F) -> Result<T, Failure>
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        loop {
-            match attempt().await {
-                Err(Failure::Transient(why)) => tracing::warn!(job = %self.job.id, why, "windows wait"),
-                outcome => return outcome,
+        let log = |failure: &Failure| {
+            if let Failure::Transient(why) = failure {
+                tracing::warn!(job = %self.job.id, why, "a continuous job is stalled; will try again");
             }
-            sleep(RETRY_PAUSE).await;
-        }
+        };
+        retry_transient_with(std::iter::repeat(RETRY_PAUSE), || attempt().inspect_err(log)).await
     }
 }
 
-/// A partition that will never go further holds every later window open, so the job says why, and stops.
+/// Fails if the job has read a halted partition to its end. That partition's watermark will never advance, so no later
+/// window could close.
 fn fail_if_halted(from: &TargetFrontier, progress: &[Progress]) -> Result<(), Failure> {
-    let mut read_out = progress.iter().zip(from.end.prefixes()).filter(|(it, seq)| it.position.seq <= u64::from(**seq));
-    read_out.find_map(|(progress, _)| progress.halted.clone()).map_or(Ok(()), |why| Err(Failure::Permanent(why)))
+    let mut exhausted =
+        progress.iter().zip(from.end.prefixes()).filter(|(it, seq)| it.position.seq <= u64::from(**seq));
+    exhausted.find_map(|(progress, _)| progress.halted.clone()).map_or(Ok(()), |why| Err(Failure::Permanent(why)))
 }

@@ -1,4 +1,7 @@
-//! Takes in batches of records, within a fixed amount of memory. A batch is acknowledged only once it is in the log.
+//! Ingests batches of records: parses each one and appends it to a partition of its stream's log.
+//!
+//! Invariant: a batch is acknowledged only once it is durable in the log. Resends are appended too, and the sequencer
+//! drops them by their idempotency key.
 
 use std::sync::Arc;
 
@@ -20,52 +23,57 @@ pub(crate) struct Ingest {
     pub(crate) exchange: Exchange,
     pub(crate) cluster_clock: ClusterClock,
     pub(crate) metrics: Arc<Metrics>,
+    /// Limits how many batches are parsed at once, since parsing runs outside the compute pool.
     pub(crate) parsers: Semaphore,
 }
 
-/// What became of a batch.
+/// The outcome of appending a batch.
 pub enum Appended {
-    /// It counts, or the same batch already did.
+    /// The batch counts, or an identical earlier one does.
     Accepted(Ingested),
     /// No stream has that name.
     NoSuchStream,
-    /// Its idempotency key was first used with another body, so it is left out.
+    /// The idempotency key was first used with a different body, so this batch does not count.
     KeyReused,
 }
 
 impl Ingest {
-    /// Parses the lines, and appends them to the partition that their key picks.
+    /// Parses `lines`, and appends them to the partition that `key` selects. `reservation` accounts for the batch's
+    /// memory, and is dropped once the batch is in the log.
     pub(crate) async fn append(
         self: Arc<Self>,
         name: String,
         key: Option<Vec<u8>>,
         lines: Vec<u8>,
-        room: impl Send + 'static,
+        reservation: impl Send + 'static,
     ) -> Result<Appended, Failure> {
-        // With no key a resend counts again, but the log's own repeats must still be told.
-        let (has_key, key) = (key.is_some(), key.unwrap_or_else(|| rand::random::<[u8; 16]>().to_vec()));
-        let stopped = |error| Failure::Transient(format!("the batch was not logged: {error}"));
-        // A task of its own keeps the room for as long as the memory is in use, even if the sender hangs up. It also
-        // finishes any read of the metadata store that it begins, for which other batches may be waiting.
+        // A batch without a key gets a random one. A client's resend then counts again, but a duplicate made by the
+        // log's own retries is still dropped.
+        let has_key = key.is_some();
+        let key = key.unwrap_or_else(|| rand::random::<[u8; 16]>().to_vec());
+        let task_failed = |error| Failure::Transient(format!("the batch was not logged: {error}"));
+        // A separate task is not cancelled if the sender disconnects. So the reservation lasts as long as the memory is
+        // in use, and a read of the metadata store that other batches are waiting for is completed.
         let appending = tokio::spawn(async move {
             let Some(stream) = self.streams.for_ingest(&name).await? else { return Ok(Appended::NoSuchStream) };
             let parser = self.parsers.acquire().await;
             let (arrival, parsed) = (self.cluster_clock.now().await?, stream.clone());
-            let batch =
-                tokio::task::spawn_blocking(move || parsed.parse(&key, arrival, &lines)).await.map_err(stopped)??;
+            let batch = tokio::task::spawn_blocking(move || parsed.parse(&key, arrival, &lines))
+                .await
+                .map_err(task_failed)??;
             drop(parser);
-            // Nothing would ever read it.
+            // Refuse a batch for a halted partition, since no sequencer would ever read it.
             if let Some(why) = stream.halted(batch.partition).await? {
                 return Err(Failure::Permanent(why));
             }
             let offset = stream.log(batch.partition).append(batch.message).await?;
-            drop(room);
+            drop(reservation);
             if has_key && is_conflict(&self.membership, &self.exchange, &stream, batch.partition, offset).await? {
                 return Ok(Appended::KeyReused);
             }
             self.metrics.streams.count_ingested(stream.name(), &batch.reply);
             Ok(Appended::Accepted(batch.reply))
         });
-        appending.await.map_err(stopped)?
+        appending.await.map_err(task_failed)?
     }
 }

@@ -1,8 +1,8 @@
-//! Lets the node that appended a batch learn whether its idempotency key was first used with another body.
+//! Detects a batch whose idempotency key was first used with a different body.
 //!
-//! Only the order of the log can settle a race between two bodies, so the sender waits until a sequencer has read its
-//! batch. Asking the sequencer's node takes a round trip, and no read of the metadata store. The stored decisions give
-//! the same answer more slowly, when that node is unreachable or another has taken its place.
+//! Only the log's order can decide between two bodies that race, so the ingesting node waits until a sequencer has read
+//! its batch. It asks the sequencer's node, which costs one round trip and no read of the metadata store. If that node
+//! is slow or has been replaced, the stored decisions give the same answer later.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,13 +16,13 @@ use tokio::time::sleep;
 use crate::cluster::membership::Membership;
 use crate::cluster::wire::{Request, decode, encode};
 
-/// How long the sequencer's node has to answer, before the decisions are followed as well.
-const HEAD_START: Duration = Duration::from_millis(250);
+/// How long to wait for the sequencer's node before also watching the stored decisions.
+const HEDGE_DELAY: Duration = Duration::from_millis(250);
 
-/// It outlasts a dead sequencer's lease.
+/// Longer than a lease, so that the check survives the replacement of a dead sequencer.
 const DEADLINE: Duration = Duration::from_secs(5);
 
-/// Whether the batch at `offset` is left out, because another body came first with its key.
+/// Whether the batch at `offset` is dropped because its key was first used with a different body.
 pub(crate) async fn is_conflict(
     membership: &Membership,
     exchange: &Exchange,
@@ -30,19 +30,20 @@ pub(crate) async fn is_conflict(
     partition: u32,
     offset: u64,
 ) -> Result<bool, Failure> {
-    let asked = async {
-        let places = stream.id().place(stream.partitions(), &membership.members().ids());
+    let from_sequencer = async {
+        let sequencers = stream.id().place(stream.partitions(), &membership.members().ids());
         let request = encode(&Request::IsConflict { stream: stream.id(), partition, offset });
-        let reply = exchange.call(*places.get(partition as usize)?, JobId(0), request).recv().await.ok()??;
+        let reply = exchange.call(*sequencers.get(partition as usize)?, JobId(0), request).recv().await.ok()??;
         decode::<bool>(&reply).ok()
     };
-    let decided = async {
-        sleep(HEAD_START).await;
+    let from_decisions = async {
+        sleep(HEDGE_DELAY).await;
         stream.is_conflict_as_decided(partition, offset).await
     };
     tokio::select! {
-        Some(is_conflict) = asked => Ok(is_conflict),
-        is_conflict = decided => is_conflict,
+        // A failed call disables only this branch, which leaves the answer to the stored decisions.
+        Some(is_conflict) = from_sequencer => Ok(is_conflict),
+        is_conflict = from_decisions => is_conflict,
         () = sleep(DEADLINE) => Err(Failure::Transient(format!(
             "partition {partition} of the stream {} has not yet checked the batch's key; send it again, with the same key",
             stream.name()
@@ -50,7 +51,7 @@ pub(crate) async fn is_conflict(
     }
 }
 
-/// Answers [`is_conflict`], if this node reads the batch while the caller still listens.
+/// Serves another node's [`is_conflict`], replying once this node's sequencer has read the batch.
 pub(crate) async fn tell_conflict(
     streams: Arc<Streams>,
     stream: StreamId,

@@ -1,4 +1,4 @@
-//! How far a stream has got, from what is stored. Any node can say.
+//! Reports a stream's progress. The status comes from the stores alone, so any node can serve it.
 
 use std::time::Duration;
 
@@ -12,25 +12,26 @@ use futures::future::join_all;
 
 use crate::cluster::membership::Membership;
 
-/// A log that takes longer to say where it ends is shown with no lag.
-const LOG_PATIENCE: Duration = Duration::from_millis(700);
+/// How long to wait for a log partition's end offset. After that, its lag is reported as unknown.
+const LOG_TIMEOUT: Duration = Duration::from_millis(700);
 
+/// A stream's definition and warnings, with the counts, lag and watermark of each partition.
 pub(crate) async fn status_of(membership: &Membership, stream: &Stream) -> Result<StreamStatus, Failure> {
-    // Each is read before what runs ahead of it.
-    let (tabled, heads) = (stream.table_positions().await?, stream.heads().await?);
+    // Read the table, then the heads, then the log. Each trails the next, so in this order no lag comes out negative.
+    let (in_table, heads) = (stream.table_positions().await?, stream.heads().await?);
     let ends =
-        (0..stream.partitions()).map(|partition| tokio::time::timeout(LOG_PATIENCE, stream.log(partition).bounds()));
+        (0..stream.partitions()).map(|partition| tokio::time::timeout(LOG_TIMEOUT, stream.log(partition).bounds()));
     let (ends, mut warnings) = tokio::join!(join_all(ends), stream.warnings());
     let members = membership.members();
-    let all = |tally: RecordCounts| tally.rows() + tally.rejected;
+    let total = |tally: RecordCounts| tally.rows() + tally.rejected;
 
     let mut partitions = Vec::new();
-    for ((head, tabled), end) in heads.into_iter().zip(tabled).zip(ends) {
+    for ((head, in_table), end) in heads.into_iter().zip(in_table).zip(ends) {
         let position = head.as_ref().map_or(Position::start(0), |head| head.position);
         partitions.push(PartitionStatus {
             sequencer: head.as_ref().map(|head| members.name_of(head.sequencer)),
             records: position.counts,
-            untabled_records: all(position.counts).saturating_sub(all(tabled.counts)),
+            untabled_records: total(position.counts).saturating_sub(total(in_table.counts)),
             lag_messages: end
                 .ok()
                 .and_then(Result::ok)

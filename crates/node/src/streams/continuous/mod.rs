@@ -37,7 +37,7 @@ pub(crate) struct ContinuousPlanner {
     pub(crate) loader: ProgramLoader,
 }
 
-/// Lets the stream forget what only this job needed. It has ended.
+/// Removes an ended job's pin on its stream, so that the history which only this job needed can be deleted.
 pub(crate) async fn release(streams: &Streams, job: JobId, plan: &Plan) -> Result<(), Failure> {
     let Some(continuous) = &plan.continuous else { return Ok(()) };
     match streams.get(continuous.stream).await {

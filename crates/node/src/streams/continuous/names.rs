@@ -1,4 +1,7 @@
-//! X
+//! The names of continuous jobs. A name belongs to at most one running job, and is claimed by a conditional write.
+//!
+//! Invariant: window numbers under one name continue from one job to the next. Otherwise a reader that resumes by name
+//! and `seq` would skip the first windows of a query that was submitted again.
 
 use chrono::{TimeDelta, Utc};
 use firstlight_model::{Failure, JobId, Plan};
@@ -7,18 +10,18 @@ use super::ContinuousPlanner;
 use crate::cluster::catalog::is_plain;
 use crate::cluster::records::{Holder, Records};
 
-/// A name is claimed just before its job is stored. A claim that has had no job for this long will never get one.
-const CLAIM_LIFE: TimeDelta = TimeDelta::minutes(1);
+/// A name is claimed just before its job's plan is stored. A claim that has had no plan for this long is abandoned.
+const CLAIM_TIMEOUT: TimeDelta = TimeDelta::minutes(1);
 
-/// The job that last had this name.
+/// The job that holds this name, or held it last.
 pub(crate) async fn job_named(records: &Records, name: &str) -> Result<Option<JobId>, Failure> {
     let holder = if is_plain(name) { records.name(&name.to_lowercase()).await? } else { None };
     Ok(holder.and_then(|holder| holder.value.job))
 }
 
 impl ContinuousPlanner {
-    /// Gives `job` the name that its plan asks for, if any, and notes in the plan how many windows that name has had. If the
-    /// same work already runs under it, says which job that is.
+    /// Claims the name that `plan` asks for, if any, and records in the plan how many windows were published under it
+    /// before. If the same user already runs the same work under that name, returns that job instead.
     pub(crate) async fn claim_name(&self, job: JobId, plan: &mut Plan) -> Result<Option<(JobId, Plan)>, Failure> {
         let Some(name) = plan.options.name.as_deref().map(str::to_lowercase) else { return Ok(None) };
         if !is_plain(&name) || !self.catalog.latest(vec![name.clone()]).await?.is_empty() {
@@ -26,7 +29,7 @@ impl ContinuousPlanner {
             return Err(Failure::Permanent(format!("{name:?} cannot name a query: {rule}")));
         }
         let records = &self.records;
-        // The submit repeats an idempotency key, perhaps with another name. That name must not lead to this job.
+        // This submit repeats an idempotency key, perhaps with a different name, which must not be bound to the job.
         if records.plan(job).await?.is_some() {
             return Ok(None);
         }
@@ -39,14 +42,17 @@ impl ContinuousPlanner {
             let job_state = records.job_state(*holder).await?.map(|job_state| job_state.value);
             let has_ended = job_state.as_ref().is_some_and(|job_state| job_state.ending.is_some());
             match records.plan(*holder).await? {
-                None if Utc::now() - since < CLAIM_LIFE => return Err(busy()),
-                Some(theirs) if !has_ended && (&theirs.work, &theirs.user) == (&plan.work, &plan.user) => {
-                    return Ok(Some((*holder, theirs)));
+                None if Utc::now() - since < CLAIM_TIMEOUT => return Err(busy()),
+                Some(holder_plan)
+                    if !has_ended && (&holder_plan.work, &holder_plan.user) == (&plan.work, &plan.user) =>
+                {
+                    return Ok(Some((*holder, holder_plan)));
                 }
                 Some(_) if !has_ended => {
                     let advice = format!("choose another name, or run `firstlight cancel {name}` first");
                     return Err(Failure::Permanent(format!("another query called {name} is running: {advice}")));
                 }
+                // { => The holder has ended or was abandoned. Continue the numbering after its windows.
                 _ => {
                     windows_before +=
                         job_state.and_then(|job_state| job_state.window_progress).map_or(0, |it| it.published.count())

@@ -1,9 +1,6 @@
-//! Where a continuous job starts, and what it is called.
+//! Plans a continuous job: finds its stream, and chooses its first window and its starting position.
 //!
-//! Invariant: a job's first window is whole. It reads back as far as any record of that window may be.
-//!
-//! Invariant: the windows published under one name are numbered once, from one job to the next. A reader that resumes
-//! by name and `seq` would otherwise skip the first windows of a query that was submitted again.
+//! Invariant: a job's first window is complete. The job starts reading early enough to see every record of that window.
 
 use std::sync::Arc;
 
@@ -17,16 +14,18 @@ use super::ContinuousPlanner;
 use super::window_tables::job_behind;
 use crate::cluster::catalog::is_plain;
 
-/// Each cut costs a slice from every mapping node to every reducer, so more are had only by asking.
+/// The most reducers that a job gets by default. Every cut sends a slice from each mapping node to each reducer, so
+/// more reducers make every refresh dearer.
 const REDUCERS_MAX: u32 = 8;
 
-/// The windows that a submit asks for.
+/// The stream and the windows that a submit asks for.
 pub(crate) struct WindowRequest {
     pub(crate) stream: Arc<Stream>,
     windowing: Windowing,
 }
 
 impl ContinuousPlanner {
+    /// Resolves a query's TUMBLE or HOP call, which must be on the stream's event-time column.
     pub(crate) async fn windows_of_query(&self, call: WindowCall) -> Result<WindowRequest, Failure> {
         let stream = self.find_stream(&call.stream).await?;
         let time = &stream.definition().time;
@@ -37,15 +36,17 @@ impl ContinuousPlanner {
         Ok(WindowRequest { stream, windowing: call.windowing })
     }
 
+    /// Resolves a program's input, or returns `None` if that is not a stream's windows.
     pub(crate) async fn windows_of_program(&self, input: &Source) -> Result<Option<WindowRequest>, Failure> {
         let Source::Windows { stream, size, slide, .. } = input else { return Ok(None) };
         let windowing = Windowing::new(micros(slide.unwrap_or(*size)), micros(*size)).map_err(Failure::Permanent)?;
         Ok(Some(WindowRequest { stream: self.find_stream(&stream.to_lowercase()).await?, windowing }))
     }
 
-    /// Makes `plan` continuous, and pins the stream where the job will start.
+    /// Makes `plan` continuous, and pins the stream's history from where the job will start.
     ///
-    /// A submit that comes to nothing must leave the pin to the sweeper: another with its key may have started the job.
+    /// If the submit fails later, it must leave the pin to garbage collection: another submit with the same idempotency
+    /// key may have started the job.
     pub(crate) async fn make_continuous(
         &self,
         wanted: WindowRequest,
@@ -59,21 +60,24 @@ impl ContinuousPlanner {
                 "a continuous job has no end and no estimates; leave out blocking, receipt, until_error and output";
             return Err(Failure::Permanent(why.to_owned()));
         }
-        let asked = match options.since {
+        let requested_start = match options.since {
             Some(Since::Time(time)) => Some(time.timestamp_micros()),
             Some(Since::Ago(span)) => Some(plan.submitted.timestamp_micros().saturating_sub(micros(span))),
             Some(Since::Start) | None => None,
         };
+        // With no `since`, start at the stream's watermark: that is, with the windows that are still open.
         let time = match options.since {
             None => stream.positions().await?.iter().map(|position| position.watermark).min(),
-            Some(_) => asked,
+            Some(_) => requested_start,
         };
         let mut first_open = windowing.first_open_at(time.unwrap_or(MIN_TIME));
         let first_start = windowing.bounds(first_open).start;
         let start = stream.pin_from(job, first_start).await?;
+        // The history does not reach back that far. Skip to the first complete window, or refuse if the user asked for
+        // a specific time.
         if start.complete_from > first_start {
             first_open = windowing.first_after(start.complete_from - 1);
-            if asked.is_some() {
+            if requested_start.is_some() {
                 let oldest = DateTime::from_timestamp_micros(windowing.bounds(first_open).start).unwrap_or_default();
                 return Err(Failure::Permanent(format!(
                     "the history of the stream {} has whole windows only since {}; query its table for earlier ones",
@@ -86,6 +90,7 @@ impl ContinuousPlanner {
         let start = TargetFrontier { end: end.into(), first_open, is_behind: true };
         let nodes = self.membership.members().iter().count() as u32;
         plan.reducers = options.reducers.unwrap_or(nodes.clamp(1, REDUCERS_MAX));
+        // No table is sampled. The job has one map for each partition of the stream.
         plan.sampled = None;
         plan.scan = Scan::new(plan.scan.seed(), stream.partitions(), []);
         plan.continuous = Some(Continuous {
@@ -98,8 +103,8 @@ impl ContinuousPlanner {
         Ok(plan)
     }
 
-    /// A continuous job joins to its `tables` as they were at the submit. For one that is still growing, that is a wrong
-    /// answer to the question that the query seems to ask.
+    /// Refuses a join to a table that is still growing. A continuous job sees its `tables` as they were at the submit,
+    /// so such a join would silently miss the rows that arrive later.
     pub(crate) async fn refuse_live_tables(&self, tables: &Tables) -> Result<(), Failure> {
         for name in tables.keys() {
             let what = if self.catalog.of_stream(&name.to_lowercase()).await?.is_some() {
@@ -129,7 +134,7 @@ impl ContinuousPlanner {
     }
 }
 
-/// At ten chunks a second, this lasts thirteen years.
+/// Converts a partition's chunk count to the 32 bits of a cut. At ten chunks a second, those last thirteen years.
 pub(crate) fn chunk_count(seq: u64) -> Result<u32, Failure> {
     let advice = "a partition of the stream has had more chunks than a job can count; create a new stream";
     u32::try_from(seq).map_err(|_| Failure::Permanent(advice.to_owned()))

@@ -1,13 +1,12 @@
-//! Windows in the shared store.
+//! Saves and reads a continuous job's windows in the shared store, under `windows/JOB/`.
 //!
 //! | Key | Holds | Written |
 //! | --- | --- | --- |
-//! | `windows/JOB/events/SEQ-EPOCH-NONCE` | a window's event, with its rows as Arrow | by that epoch's coordinator, before the job state that publishes it |
-//! | `windows/JOB/epoch_starts/SEQ-EPOCH-NONCE` | nothing: the key says where that epoch's windows begin | likewise, once |
-//! | `windows/JOB/table/NONCE/FIRST-LAST-RANDOM.parquet` | published windows' rows | by the first query that needs them |
+//! | `events/SEQ-EPOCH-NONCE` | a window's event, with Arrow rows | before the job state that publishes it |
+//! | `epoch_starts/SEQ-EPOCH-NONCE` | nothing; the key gives the epoch's first window | before that window |
 //!
-//! Invariant: an event is read only under the epoch that published it. Every reader, live or late, is
-//! served from here, so all get the same bytes. The table's files are derived from those, and need no fence.
+//! Invariant: a window is read only under the epoch that published it, so a fenced coordinator's copy is never seen.
+//! Live and late readers are both served from here, so all get the same bytes.
 
 use bytes::Bytes;
 use firstlight_model::Failure;
@@ -20,6 +19,7 @@ use crate::jobs::job::Job;
 
 const READS_AT_ONCE: usize = 8;
 
+/// Saves window number `seq` under `epoch`. Readers ignore it until a job state of that epoch publishes it.
 pub(crate) async fn save(
     store: &SharedStore,
     job: &Job,
@@ -29,6 +29,7 @@ pub(crate) async fn save(
     store.put(&event_key(job, seq, epoch), event.to_bytes()).await
 }
 
+/// Records the first window that an epoch saves, from which readers work out which epoch published an old window.
 pub(crate) async fn save_epoch_start(
     store: &SharedStore,
     job: &Job,
@@ -38,7 +39,9 @@ pub(crate) async fn save_epoch_start(
     store.put(&key, Bytes::new()).await
 }
 
+/// The job's epoch starts, in order.
 async fn epoch_starts(store: &SharedStore, job: &Job) -> Result<Vec<EpochStart>, Failure> {
+    // A job's id can be reused after garbage collection. The plan's nonce tells this job's keys from an earlier one's.
     let own_suffix = format!("-{:016x}", job.plan.nonce);
     let parse = |key: &String| {
         let (seq, epoch) = key.strip_suffix(&own_suffix)?.rsplit('/').next()?.split_once('-')?;
@@ -64,6 +67,7 @@ pub(crate) fn windows_after<'a>(
     };
     let events = async move {
         let first = seen.saturating_add(1);
+        // The job state itself says who published the recent windows. Only older ones need a listing of the store.
         let epoch_starts =
             if published.needs_epoch_starts(first) { epoch_starts(store, job).await? } else { Vec::new() };
         let authors = (first..=published.count()).map(move |seq| (seq, published.author(seq, &epoch_starts)));

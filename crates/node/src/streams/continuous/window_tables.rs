@@ -1,4 +1,9 @@
-//! X
+//! Exposes a continuous job's published windows as a table, called by the job's name or `windows_JOB`.
+//!
+//! The table's files, `windows/JOB/table/NONCE/FIRST-LAST-RANDOM.parquet` in the shared store, are written by the first
+//! query that needs them.
+//!
+//! Invariant: a file is derived only from published windows, which never change. Any node may write one, with no fence.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -21,11 +26,13 @@ use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::Job;
 use crate::scheduler::Priority;
 
-/// How many windows a file of the table holds. A table is as many of each size as fit, so few files are ever new.
+/// The sizes of the table's files, in windows. A table uses as many of each size as fit, largest first, as in tiered
+/// compaction. So a query reuses most of the files that earlier queries wrote.
 const WINDOWS_IN_A_FILE: [u64; 3] = [256, 16, 1];
 
 impl ContinuousPlanner {
-    /// Adds a table of the windows published so far for each of `names` that is a continuous job's, and no other table's.
+    /// Adds to `tables` the windows published so far by each continuous job in `names`. An ordinary table of the same
+    /// name takes precedence.
     pub(crate) async fn add_tables(&self, names: &[String], tables: &mut Tables) -> Result<(), Failure> {
         for name in names.iter().filter(|name| !tables.contains_key(*name)).cloned().collect::<Vec<_>>() {
             if let Some(job) = job_behind(&self.records, &name).await?
@@ -37,13 +44,14 @@ impl ContinuousPlanner {
         Ok(())
     }
 
+    /// The table of job `id`'s published windows, whose missing files are written now.
     async fn table_of(&self, id: JobId, name: &str) -> Result<Option<Arc<Table>>, Failure> {
         let (plan, job_state) = tokio::try_join!(self.records.plan(id), self.records.job_state(id))?;
-        // A program may have read what analysts cannot, so its windows are theirs only if its author named it.
-        let is_open = |plan: &Plan| {
+        // A program may read data that analysts cannot, so its windows are visible only under a name its author gave.
+        let is_visible = |plan: &Plan| {
             !plan.work.is_user_code() || plan.options.name.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(name))
         };
-        let Some(plan) = plan.filter(|plan| plan.continuous.is_some() && is_open(plan)) else { return Ok(None) };
+        let Some(plan) = plan.filter(|plan| plan.continuous.is_some() && is_visible(plan)) else { return Ok(None) };
         let published = job_state
             .and_then(|job_state| job_state.value.window_progress)
             .map(|window_progress| window_progress.published)
@@ -55,9 +63,10 @@ impl ContinuousPlanner {
         let (stored, mut paths) = (store.list(&folder).await?, Vec::new());
         for seqs in files_for(published.count()) {
             let prefix = format!("{folder}/{}-{}-", seqs.start(), seqs.end());
+            // The listing is sorted, so a binary search finds an existing file for this range of windows.
             let mut key = stored.get(stored.partition_point(|key| *key < prefix)).cloned().unwrap_or_default();
             if !key.starts_with(&prefix) {
-                // A job pins its files by their times of change, so two writers must not make the same one.
+                // Jobs pin files by modification time, so concurrent writers must not overwrite each other's file.
                 key = format!("{prefix}{:08x}.parquet", rand::random::<u32>());
                 store.put_file(&key, self.file_of(&job, &published, seqs, &schema).await?).await?;
             }
@@ -66,6 +75,7 @@ impl ContinuousPlanner {
         self.catalog.files(paths).await.map(Some)
     }
 
+    /// Encodes the windows numbered `seqs` as one Parquet file.
     async fn file_of(
         &self,
         job: &Job,
@@ -94,7 +104,7 @@ pub(super) async fn job_behind(records: &Records, table: &str) -> Result<Option<
     }
 }
 
-/// Whether `plan` may have pinned the table of that job's windows. A name that two jobs have had stands for both.
+/// Whether `plan` may read the windows of the job in `summary`. A name that two jobs have held matches both.
 pub(crate) fn reads_windows_of(plan: &Plan, summary: &JobSummary) -> bool {
     plan.sampled.iter().chain(&plan.whole).any(|table| {
         job_in(&table.name).is_some_and(|job| job.to_string() == summary.job)
@@ -102,12 +112,12 @@ pub(crate) fn reads_windows_of(plan: &Plan, summary: &JobSummary) -> bool {
     })
 }
 
-/// The job in the name `windows_JOB`.
+/// Parses the job's id out of a table name of the form `windows_JOB`.
 fn job_in(table: &str) -> Option<JobId> {
     table.strip_prefix("windows_")?.parse().ok()
 }
 
-/// The windows in each file of a table of `count`. With none, one empty file gives the columns.
+/// Splits `count` windows into files. With no windows there is one empty file, which carries the schema.
 fn files_for(count: u64) -> Vec<RangeInclusive<u64>> {
     let (mut files, mut done) = (Vec::new(), 0);
     for size in WINDOWS_IN_A_FILE {

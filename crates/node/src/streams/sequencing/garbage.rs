@@ -1,6 +1,7 @@
-//! Deletes what is left of dropped streams, and the pins of jobs that never began. The first member does it for all.
+//! Garbage collection for streams: deletes the data of dropped streams, and the pins of jobs that never started.
 //!
-//! A creation or a submit that is under way leaves the same traces, so nothing goes until it has been watched a while.
+//! Invariant: nothing is deleted until it has looked like garbage throughout a grace period. A stream that is being
+//! created, or a job that is being submitted, looks the same for a moment.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
@@ -14,27 +15,30 @@ use firstlight_storage::streams::TableSnapshot;
 use super::Sequencing;
 
 const PERIOD: Duration = Duration::from_secs(10);
-const DROPPED_FOR: Duration = Duration::from_secs(45);
-const ABANDONED_FOR: Duration = Duration::from_secs(60 * 60);
+const DROPPED_GRACE: Duration = Duration::from_secs(45);
+const ABANDONED_GRACE: Duration = Duration::from_secs(60 * 60);
 
 impl Sequencing {
+    /// Collects garbage periodically, whenever this node is the cluster's first member.
     pub(crate) async fn collect_garbage(self: Arc<Self>) {
         let (mut dropped, mut abandoned) = (HashMap::new(), HashMap::new());
         loop {
             tokio::time::sleep(PERIOD).await;
             if !self.membership.is_first_member() {
+                // A grace period counts only while this node observes it without a gap.
                 dropped.clear();
                 abandoned.clear();
             } else if let Err(failure) =
                 self.delete_dropped(&mut dropped).await.and(self.unpin_abandoned(&mut abandoned).await)
             {
-                tracing::warn!(%failure, "cannot clear up after streams; will try again");
+                tracing::warn!(%failure, "cannot collect the streams' garbage; will try again");
             }
         }
     }
 
-    async fn delete_dropped(&self, watched: &mut HashMap<StreamId, Instant>) -> Result<(), Failure> {
-        for stream in ripe(watched, self.streams.unnamed().await?, DROPPED_FOR) {
+    /// Deletes the data of dropped streams whose tables no running job reads.
+    async fn delete_dropped(&self, first_seen: &mut HashMap<StreamId, Instant>) -> Result<(), Failure> {
+        for stream in past_grace_period(first_seen, self.streams.unnamed().await?, DROPPED_GRACE) {
             if self.pinned_parts(stream).await?.is_empty() {
                 self.streams.purge(stream).await?;
             }
@@ -42,19 +46,20 @@ impl Sequencing {
         Ok(())
     }
 
-    async fn unpin_abandoned(&self, watched: &mut HashMap<(StreamId, JobId), Instant>) -> Result<(), Failure> {
-        let mut idle = Vec::new();
+    /// Removes the pins on streams' history that belong to no running job.
+    async fn unpin_abandoned(&self, first_seen: &mut HashMap<(StreamId, JobId), Instant>) -> Result<(), Failure> {
+        let mut unused = Vec::new();
         for stream in self.streams.list().await? {
             let holders = stream.holders().await?.into_iter();
-            idle.extend(holders.filter(|&job| !self.records.seems_running(job)).map(|job| (stream.id(), job)));
+            unused.extend(holders.filter(|&job| !self.records.seems_running(job)).map(|job| (stream.id(), job)));
         }
-        for (stream, job) in ripe(watched, idle, ABANDONED_FOR) {
+        for (stream, job) in past_grace_period(first_seen, unused, ABANDONED_GRACE) {
             self.streams.get(stream).await?.unpin(job).await?;
         }
         Ok(())
     }
 
-    /// The keys of the files of a stream's tables that running jobs read.
+    /// The keys of the files in a stream's tables that running jobs read.
     pub(super) async fn pinned_parts(&self, stream: StreamId) -> Result<HashSet<String>, Failure> {
         let plans = self.records.running_plans().await?;
         let pins = plans.iter().flat_map(|plan| plan.sampled.iter().chain(&plan.whole));
@@ -67,8 +72,12 @@ impl Sequencing {
     }
 }
 
-/// Those of `found` that have been found at every look for so long.
-fn ripe<T: Copy + Eq + Hash>(watched: &mut HashMap<T, Instant>, found: Vec<T>, age: Duration) -> Vec<T> {
-    *watched = found.into_iter().map(|it| (it, watched.get(&it).copied().unwrap_or_else(Instant::now))).collect();
-    watched.iter().filter(|(_, since)| since.elapsed() > age).map(|(&it, _)| it).collect()
+/// The items that every scan has found for longer than `age`. Updates `first_seen`, forgetting items not in `found`.
+fn past_grace_period<T: Copy + Eq + Hash>(
+    first_seen: &mut HashMap<T, Instant>,
+    found: Vec<T>,
+    age: Duration,
+) -> Vec<T> {
+    *first_seen = found.into_iter().map(|it| (it, first_seen.get(&it).copied().unwrap_or_else(Instant::now))).collect();
+    first_seen.iter().filter(|(_, since)| since.elapsed() > age).map(|(&it, _)| it).collect()
 }

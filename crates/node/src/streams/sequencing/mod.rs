@@ -1,7 +1,10 @@
-//! Runs the sequencer and the table writer of each partition that falls to this node.
+//! Runs the sequencer and the table writer of each stream partition that is placed on this node.
 //!
-//! Every node works out the same places from the members. While two disagree, both may try: the conditional writes of
-//! the head and the manifest let only one get on at a time, so the places decide only speed.
+//! Every node computes the same placement from the membership. While their views differ, two nodes may run the same
+//! partition.
+//!
+//! Invariant: placement affects only speed. The partition's head and its table's manifest are written conditionally, so
+//! only one sequencer and one table writer can make progress at a time.
 
 mod garbage;
 mod metrics;
@@ -21,7 +24,7 @@ use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub(crate) use self::metrics::StreamMetrics;
-use self::partition::Post;
+use self::partition::OwnedPartition;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::lifecycle::Lifecycle;
@@ -41,31 +44,35 @@ pub(crate) struct Sequencing {
 }
 
 impl Sequencing {
-    /// Takes up and lays down partitions, as streams and members come and go.
+    /// Starts and stops partitions as the streams and the members change.
     pub(crate) async fn run(self: Arc<Self>, mut listings: watch::Receiver<Snapshot>) {
-        let (mut members, mut posts) = (self.membership.changes(), HashMap::<(StreamId, u32, bool), DropGuard>::new());
+        let mut members = self.membership.changes();
+        // Keyed by stream, partition and whether this node is its standby. Dropping a guard stops that work.
+        let mut running = HashMap::<(StreamId, u32, bool), DropGuard>::new();
         loop {
             let (nodes, listing) = (members.borrow_and_update().ids(), listings.borrow_and_update().clone());
             let streams = self.streams.in_listing(&listing).unwrap_or_else(|failure| {
                 tracing::error!(%failure, "this node cannot sequence the cluster's streams");
                 Vec::new()
             });
-            let mut held = std::mem::take(&mut posts);
+            let mut previous = std::mem::take(&mut running);
             for stream in streams {
                 for (partition, node) in (0..).zip(stream.id().place(stream.partitions(), &nodes)) {
+                    // The next node in the ring is the partition's standby.
                     let next = nodes.iter().cycle().skip_while(|&&other| other != node).nth(1);
                     if node == self.membership.id() || next == Some(&self.membership.id()) {
                         let is_standby = node != self.membership.id();
                         let start = || match is_standby {
                             true => self.stand_by(&stream, partition),
-                            false => self.hold(&stream, partition),
+                            false => self.own(&stream, partition),
                         };
                         let key = (stream.id(), partition, is_standby);
-                        posts.insert(key, held.remove(&key).unwrap_or_else(start));
+                        running.insert(key, previous.remove(&key).unwrap_or_else(start));
                     }
                 }
             }
-            drop(held);
+            // Stops whatever is no longer placed here.
+            drop(previous);
             tokio::select! {
                 Ok(()) = members.changed() => {}
                 Ok(()) = listings.changed() => {
@@ -78,15 +85,23 @@ impl Sequencing {
         }
     }
 
-    fn hold(self: &Arc<Self>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
-        let over = self.lifecycle.stopping.child_token();
-        self.take_up(stream, partition, over.clone(), false);
-        over.drop_guard()
+    /// Runs a partition as its owner, until the guard is dropped.
+    fn own(self: &Arc<Self>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
+        let released = self.lifecycle.stopping.child_token();
+        self.start_threads(stream, partition, released.clone(), false);
+        released.drop_guard()
     }
 
-    fn take_up(self: &Arc<Self>, stream: &Arc<Stream>, partition: u32, over: CancellationToken, is_standby: bool) {
-        let post = Post::new(self, stream, partition, over, is_standby);
-        post.run("sequencer", sequencer::run);
-        post.run("table writer", table_writer::run);
+    /// Starts a partition's sequencer and table writer, which run until `released` is cancelled.
+    fn start_threads(
+        self: &Arc<Self>,
+        stream: &Arc<Stream>,
+        partition: u32,
+        released: CancellationToken,
+        is_standby: bool,
+    ) {
+        let owned = OwnedPartition::new(self, stream, partition, released, is_standby);
+        owned.run("sequencer", sequencer::run);
+        owned.run("table writer", table_writer::run);
     }
 }

@@ -1,4 +1,6 @@
-//! One partition on this node.
+//! The state that a partition's sequencer and table writer share, and the supervision of their threads.
+//!
+//! Invariant: neither thread keeps state that matters across a failure. Each restarts from the stored head or manifest.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,58 +15,61 @@ use tokio_util::sync::CancellationToken;
 use super::Sequencing;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const COMPLAINT_PERIOD: Duration = Duration::from_secs(10);
+/// Limits how often a thread that keeps failing is logged.
+const WARNING_PERIOD: Duration = Duration::from_secs(10);
 
-/// This node's turn at one partition: what its two threads share.
-pub(super) struct Post {
+/// A stream partition, for as long as this node runs it.
+pub(super) struct OwnedPartition {
     pub(super) node: Arc<Sequencing>,
     pub(super) stream: Arc<Stream>,
     pub(super) partition: u32,
     runtime: Handle,
-    over: CancellationToken,
-    /// Whether it only stands in for the node that the partition falls to. It then gives way at the first failure.
+    /// Cancelled when this node must stop running the partition.
+    released: CancellationToken,
+    /// Whether this node only stands in for the partition's owner. If so, it stops at the first failure.
     is_standby: bool,
-    /// How many chunks the table writer has taken.
-    pub(super) taken: watch::Sender<u64>,
-    /// Set by the table writer, if the log has lost what was decided.
-    pub(super) loss: Mutex<Option<String>>,
+    /// How many chunks the table writer has consumed. The sequencer waits on this for backpressure.
+    pub(super) chunks_written: watch::Sender<u64>,
+    /// Set by the table writer if the log has lost a decided chunk. The sequencer then halts the partition.
+    pub(super) data_loss: Mutex<Option<String>>,
 }
 
-impl Post {
+impl OwnedPartition {
     pub(super) fn new(
         node: &Arc<Sequencing>,
         stream: &Arc<Stream>,
         partition: u32,
-        over: CancellationToken,
+        released: CancellationToken,
         is_standby: bool,
-    ) -> Arc<Post> {
-        Arc::new(Post {
+    ) -> Arc<OwnedPartition> {
+        Arc::new(OwnedPartition {
             node: node.clone(),
             stream: stream.clone(),
             partition,
             runtime: Handle::current(),
-            over,
+            released,
             is_standby,
-            taken: watch::Sender::new(0),
-            loss: Mutex::default(),
+            chunks_written: watch::Sender::new(0),
+            data_loss: Mutex::default(),
         })
     }
 
-    /// Runs `work` on a thread of its own, and starts it again from what is stored whenever it fails.
-    pub(super) fn run(self: &Arc<Self>, role: &'static str, work: fn(&Post) -> Result<(), Failure>) {
-        let post = self.clone();
+    /// Runs `work` on a dedicated thread, restarting it whenever it fails.
+    pub(super) fn run(self: &Arc<Self>, role: &'static str, work: fn(&OwnedPartition) -> Result<(), Failure>) {
+        let owned = self.clone();
         let started = std::thread::Builder::new().name(role.to_owned()).spawn(move || {
-            let _runtime = post.runtime.enter();
-            let mut complained: Option<Instant> = None;
-            while let Err(failure) = work(&post)
-                && !post.over.is_cancelled()
+            let _runtime = owned.runtime.enter();
+            let mut warned_at: Option<Instant> = None;
+            while let Err(failure) = work(&owned)
+                && !owned.released.is_cancelled()
             {
-                if post.is_standby {
-                    return post.over.cancel();
+                // The failure is probably a fenced write, because the owner is back. Retrying would contend with it.
+                if owned.is_standby {
+                    return owned.released.cancel();
                 }
-                if complained.is_none_or(|complained| complained.elapsed() > COMPLAINT_PERIOD) {
-                    complained = Some(Instant::now());
-                    tracing::warn!(stream = post.stream.name(), post.partition, %failure, "the {role} starts again");
+                if warned_at.is_none_or(|warned_at| warned_at.elapsed() > WARNING_PERIOD) {
+                    warned_at = Some(Instant::now());
+                    tracing::warn!(stream = owned.stream.name(), owned.partition, %failure, "restarting the {role}");
                 }
                 std::thread::sleep(RETRY_PAUSE);
             }
@@ -74,14 +79,14 @@ impl Post {
         }
     }
 
-    /// Waits for something on the runtime, unless the turn ends first.
+    /// Blocks on `work`, or fails as soon as the partition is released.
     pub(super) fn wait<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
-        let outcome = self.runtime.block_on(self.over.run_until_cancelled(work));
+        let outcome = self.runtime.block_on(self.released.run_until_cancelled(work));
         outcome.unwrap_or_else(|| Err(Failure::Transient("the partition has moved".to_owned())))
     }
 }
 
-impl Drop for Post {
+impl Drop for OwnedPartition {
     fn drop(&mut self) {
         self.node.metrics.streams.lay_down(self.stream.name(), self.partition);
     }

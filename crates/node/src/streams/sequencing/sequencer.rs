@@ -1,7 +1,10 @@
-//! Drives one partition's [`Sequencer`]: reads the log, builds each chunk, and stores the decision.
+//! Drives one partition's [`Sequencer`]: reads the log, builds each chunk, and stores the decision that defines it.
 //!
-//! Building a chunk is how its event times are learnt, so its rows are kept for the table writer and for the queries
-//! on this node. While they keep up, a record is fetched and parsed once.
+//! Invariant: a chunk exists only once its decision is stored, by a write that is conditional on the previous head. A
+//! sequencer that has been replaced is therefore fenced.
+//!
+//! A chunk must be parsed to learn its event times, so its rows are cached for the table writer and for this node's
+//! queries. As long as those keep up, each record is fetched and parsed only once.
 
 use std::time::{Duration, Instant};
 
@@ -13,31 +16,39 @@ use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Reader};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
-use super::partition::Post;
+use super::partition::OwnedPartition;
 
 /// How long a chunk gathers records, unless it is full first.
 const CHUNK_PERIOD: Duration = Duration::from_millis(200);
 
-/// How many full chunks may wait for the table writer. More would push those that it needs out of memory.
+/// How many full chunks the sequencer may run ahead of the table writer. More would evict those that it still needs.
 const LEAD_CHUNKS: u64 = 2;
 
-/// A table writer that is stuck slows the sequencer, but does not stop it.
-const LEAD_PATIENCE: Duration = Duration::from_secs(2);
+/// The longest wait for the table writer, so that one that is stuck slows the sequencer but does not stop it.
+const LEAD_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A reader that gets nothing for this long, though the log has more, may be asking a leader that has been replaced.
-const READER_PATIENCE: Duration = Duration::from_secs(2);
+/// A reader that gets nothing for this long, though the log has more, is reopened: it may be asking a former leader.
+const READER_TIMEOUT: Duration = Duration::from_secs(2);
 
 const PAGES_AT_ONCE: usize = 32;
 
-/// Takes the partition over, and decides its chunks until this node's turn is over.
-pub(super) fn run(post: &Post) -> Result<(), Failure> {
-    let (sequencer, version) = post.wait(take_over(post))?;
+/// Takes the partition over, and decides its chunks until the partition is released or a step fails.
+pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
+    let (sequencer, version) = owned.wait(take_over(owned))?;
     if sequencer.head().halted.is_some() {
         return Ok(());
     }
-    let reader = post.stream.log(post.partition).reader(sequencer.head().position.offset)?;
-    let (confirmed_end, last_fed) = (0, Instant::now());
-    let mut driver = Driver { post, sequencer, version, reader, probing: None, confirmed_end, last_fed };
+    let reader = owned.stream.log(owned.partition).reader(sequencer.head().position.offset)?;
+
+    let mut driver = SequencerDriver {
+        owned,
+        sequencer,
+        version,
+        reader,
+        probing: None,
+        confirmed_end: 0,
+        last_progress: Instant::now(),
+    };
     driver.check_topic()?;
     loop {
         driver.decide_one()?;
@@ -45,57 +56,66 @@ pub(super) fn run(post: &Post) -> Result<(), Failure> {
     }
 }
 
-async fn take_over(post: &Post) -> Result<(Sequencer, Version), Failure> {
-    let Post { node, stream, partition, .. } = post;
+/// Fences the previous sequencer by rewriting the head, and restores the sequencer's state from the stored decisions.
+async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failure> {
+    let OwnedPartition { node, stream, partition, .. } = owned;
     let (head, version) = match stream.head(*partition).await? {
         Some((head, version)) => (head, Some(version)),
+        // An existing topic may have been trimmed, so start at its first retained offset.
         None if stream.definition().topic.is_some() => {
             (Head::start(node.membership.id(), stream.log(*partition).bounds().await?.0), None)
         }
         None => (Head::start(node.membership.id(), 0), None),
     };
     if head.sequencer != node.membership.id() && node.membership.members().ids().contains(&head.sequencer) {
-        // The other may be standing in because this node cannot reach the log.
+        // The other node may be a standby that took over because this one cannot reach the log. Do not fence it unless
+        // the log answers.
         stream.log(*partition).bounds().await?;
     }
     let head = Head { sequencer: node.membership.id(), ..head };
     let version = stream.store_head(*partition, version, &head, None).await?;
+    // Reload the decisions whose idempotency keys are still remembered, so that resends are still recognised.
     let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
     let pages = futures::stream::iter(head.keys_from / PAGE_DECISIONS..last_page);
     let pages: Vec<_> = pages.map(|page| stream.page(*partition, page)).buffered(PAGES_AT_ONCE).try_collect().await?;
     Ok((Sequencer::resume(stream.rules(), head, pages.iter().flat_map(|page| page.iter())), version))
 }
 
-struct Driver<'a> {
-    post: &'a Post,
+/// A sequencer, with its reader of the log and the version of the head that it last stored.
+struct SequencerDriver<'a> {
+    owned: &'a OwnedPartition,
     sequencer: Sequencer,
     version: Version,
     reader: Box<dyn Reader>,
-    /// A probe that the log has not yet answered.
+    /// A request for the log's end offset that has not been answered yet.
     probing: Option<(Probe, oneshot::Receiver<Result<u64, Failure>>)>,
-    /// Where the log last said that it ends.
+    /// The end offset that the log last confirmed.
     confirmed_end: u64,
-    /// When the reader last moved, or had no reason to.
-    last_fed: Instant,
+    /// When the reader last advanced, or had nothing to read.
+    last_progress: Instant,
 }
 
-impl Driver<'_> {
+impl SequencerDriver<'_> {
+    /// Reads the log for one chunk period, and stores the resulting decision or heartbeat, if there is one.
     fn decide_one(&mut self) -> Result<(), Failure> {
-        let (post @ Post { node, stream, partition, .. }, sequencer) = (self.post, &mut self.sequencer);
+        let (owned @ OwnedPartition { node, stream, partition, .. }, sequencer) = (self.owned, &mut self.sequencer);
         let mut builder = ChunkBuilder::new(stream);
         let read = self.reader.read(Instant::now() + CHUNK_PERIOD, u64::MAX, &mut |message| {
             let admit = |(batch, arrival)| sequencer.admit(message.offset, batch, arrival);
             let admission = stream.key_of(&message).map(admit);
             admission.inspect(|&admission| stream.note_admission(*partition, message.offset, admission));
+            // Duplicates and key conflicts are left out. A message without a key cannot be deduplicated, so it always
+            // counts.
             if admission.is_none_or(|admission| admission == Admission::First) {
                 builder.push(&message)?;
             }
             Ok(!builder.is_full() && !sequencer.is_full())
         });
-        let offset = match (read, post.loss.lock().take()) {
+        let offset = match (read, owned.data_loss.lock().take()) {
             (Err(Failure::Permanent(why)), _) | (_, Some(why)) => {
-                // A topic that was replaced also looks as if it had lost offsets, and is the better explanation.
-                return Err(self.halt(post.wait(stream.check_topic()).ok().flatten().unwrap_or(why)));
+                // A topic that was recreated also appears to have lost offsets, so prefer that explanation if it
+                // applies.
+                return Err(self.halt(owned.wait(stream.check_topic()).ok().flatten().unwrap_or(why)));
             }
             (read, None) => read?,
         };
@@ -105,7 +125,8 @@ impl Driver<'_> {
                 answered => {
                     if let Ok(Ok(end)) = answered {
                         sequencer.on_confirmed(*probe, end);
-                        (self.confirmed_end, self.last_fed) = (end, Instant::now());
+                        self.confirmed_end = end;
+                        self.last_progress = Instant::now();
                     }
                     self.probing = None;
                 }
@@ -113,54 +134,62 @@ impl Driver<'_> {
         }
         let Head { position, caught_up, .. } = *sequencer.head();
         if offset > position.offset || offset >= self.confirmed_end {
-            self.last_fed = Instant::now();
-        } else if self.last_fed.elapsed() > READER_PATIENCE {
-            (self.reader, self.last_fed) = (stream.log(*partition).reader(offset)?, Instant::now());
+            self.last_progress = Instant::now();
+        } else if self.last_progress.elapsed() > READER_TIMEOUT {
+            self.reader = stream.log(*partition).reader(offset)?;
+            self.last_progress = Instant::now();
         }
 
-        let clock = post.wait(node.cluster_clock.now())?;
+        let clock = owned.wait(node.cluster_clock.now())?;
         let (rows, judged) = builder.finish(position, clock)?;
         let Some(decision) = sequencer.decide(offset, judged, rows.times, clock) else {
+            // There is no new chunk, but a heartbeat may be due, which shows the standby that this node is working.
             return if sequencer.head().caught_up == caught_up { Ok(()) } else { self.store(None) };
         };
-        // Asked last, so that no decision holds records of a topic that took the name, and no watermark passes a record
-        // that went to a new partition before these were read.
+        // Check the topic after reading, not before. Then no decision includes records from a recreated topic, and no
+        // watermark passes a record that went to a newly added partition before this read.
         if stream.definition().topic.is_some() {
             self.check_topic()?;
         }
         let is_backlogged = rows.is_full;
         self.store(Some(rows))?;
         node.metrics.streams.count(stream.name(), *partition, &decision);
+        // Backpressure: in a backlog, let the table writer catch up before the cache evicts its chunks.
         if is_backlogged {
-            let mut taken = post.taken.subscribe();
-            let caught_up = taken.wait_for(|&taken| taken + LEAD_CHUNKS >= decision.to.seq);
-            post.wait(async { Ok(tokio::time::timeout(LEAD_PATIENCE, caught_up).await.is_ok()) })?;
+            let mut chunks_written = owned.chunks_written.subscribe();
+            let caught_up = chunks_written.wait_for(|&chunks_written| chunks_written + LEAD_CHUNKS >= decision.to.seq);
+            owned.wait(async { Ok(tokio::time::timeout(LEAD_TIMEOUT, caught_up).await.is_ok()) })?;
         }
         Ok(())
     }
 
+    /// Stores the head conditionally, and caches `rows` as the newest chunk's.
     fn store(&mut self, rows: Option<ChunkRows>) -> Result<(), Failure> {
-        let post @ Post { stream, partition, .. } = self.post;
-        self.version = post.wait(stream.store_head(*partition, Some(self.version), self.sequencer.head(), rows))?;
+        let owned @ OwnedPartition { stream, partition, .. } = self.owned;
+        self.version = owned.wait(stream.store_head(*partition, Some(self.version), self.sequencer.head(), rows))?;
         Ok(())
     }
 
+    /// Halts the partition if its Kafka topic has been recreated or repartitioned.
     fn check_topic(&self) -> Result<(), Failure> {
-        self.post.wait(self.post.stream.check_topic())?.map_or(Ok(()), |why| Err(self.halt(why)))
+        self.owned.wait(self.owned.stream.check_topic())?.map_or(Ok(()), |why| Err(self.halt(why)))
     }
 
+    /// Asks the log for its end offset, if the sequencer needs that. A watermark may advance during silence only once
+    /// the log has confirmed that there is nothing left to read.
     fn probe_if_due(&mut self) -> Result<(), Failure> {
-        let post @ Post { node, stream, partition, .. } = self.post;
-        let clock = post.wait(node.cluster_clock.now())?;
+        let owned @ OwnedPartition { node, stream, partition, .. } = self.owned;
+        let clock = owned.wait(node.cluster_clock.now())?;
         if self.probing.is_some() {
             return Ok(());
         }
         let mut probe = None;
         if self.sequencer.is_silent(clock) {
-            let others = if self.sequencer.needs_others() { post.wait(stream.heads())? } else { Vec::new() };
+            let others = if self.sequencer.needs_others() { owned.wait(stream.heads())? } else { Vec::new() };
             probe = self.sequencer.probe(clock, &Vec::from_iter(others.into_iter().flatten()));
         }
         if let Some(probe) = probe.or_else(|| self.sequencer.probe_end(clock, stream.definition().topic.is_some())) {
+            // The request runs in the background, so that a slow broker does not delay decisions.
             let (log, (answer, answered)) = (stream.log(*partition).clone(), oneshot::channel());
             node.lifecycle.spawn(async move { drop(answer.send(log.confirm_end().await)) });
             self.probing = Some((probe, answered));
@@ -168,16 +197,17 @@ impl Driver<'_> {
         Ok(())
     }
 
-    /// Stops the partition for good. A deposed sequencer, to which a trimmed log looks the same, is fenced here too.
+    /// Halts the partition permanently, and returns the failure to report. The write is conditional, because a replaced
+    /// sequencer also sees lost offsets, once its successor trims the log, and must not halt a healthy partition.
     fn halt(&self, why: String) -> Failure {
-        let post @ Post { stream, partition, .. } = self.post;
-        // The sequencer's own head may hold a decision that is not to be stored.
+        let owned @ OwnedPartition { stream, partition, .. } = self.owned;
+        // Start from the stored head: the one in memory may hold a decision that must not be stored.
         let storing = async {
             let Some((stored, _)) = stream.head(*partition).await? else { return Ok(()) };
             let head = Head { halted: Some(why.clone()), ..stored };
             stream.store_head(*partition, Some(self.version), &head, None).await.map(drop)
         };
-        post.wait(storing).err().unwrap_or_else(|| {
+        owned.wait(storing).err().unwrap_or_else(|| {
             tracing::error!(stream = stream.name(), partition, why, "the partition has stopped");
             Failure::Permanent(why)
         })

@@ -1,5 +1,7 @@
-//! A node can keep its lease and still be unable to sequence: it may be cut off from the brokers, or its disk may hang.
-//! So the next node watches each partition, and stands in once its head stops moving. It gives way as soon as it is fenced.
+//! Stands in for a partition's sequencer when it stalls.
+//!
+//! A node can keep its lease and yet be unable to sequence, if it is cut off from the brokers or its disk hangs. So the
+//! next node watches each partition, and takes over if the head stops advancing. It steps back as soon as it is fenced.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,20 +13,21 @@ use tokio_util::sync::DropGuard;
 
 use super::Sequencing;
 
-/// A sequencer that can read its log stores a decision or a heartbeat at least every second and a half.
-const STALL: Duration = Duration::from_secs(4);
+/// A healthy sequencer stores a decision or a heartbeat at least every second and a half.
+const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Sequencing {
+    /// Watches a partition, and runs it whenever its sequencer stalls, until the guard is dropped.
     pub(super) fn stand_by(self: &Arc<Self>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
-        let (node, stream, over) = (self.clone(), stream.clone(), self.lifecycle.stopping.child_token());
-        let guard = over.clone().drop_guard();
+        let (node, stream, released) = (self.clone(), stream.clone(), self.lifecycle.stopping.child_token());
+        let guard = released.clone().drop_guard();
         self.lifecycle.spawn(async move {
-            while let Some(is_stalled) = over.run_until_cancelled(is_stalled(&stream, partition)).await {
+            while let Some(is_stalled) = released.run_until_cancelled(is_stalled(&stream, partition)).await {
                 if is_stalled == Ok(true) {
                     tracing::info!(stream = stream.name(), partition, "standing in for a sequencer that has stalled");
-                    let turn = over.child_token();
-                    node.take_up(&stream, partition, turn.clone(), true);
-                    turn.cancelled().await;
+                    let stand_in = released.child_token();
+                    node.start_threads(&stream, partition, stand_in.clone(), true);
+                    stand_in.cancelled().await;
                 }
             }
         });
@@ -32,16 +35,17 @@ impl Sequencing {
     }
 }
 
-/// Whether the head stands still for a while, though the log can be reached from here.
+/// Whether the head has not advanced for [`STALL_TIMEOUT`], although this node can reach the log.
 async fn is_stalled(stream: &Stream, partition: u32) -> Result<bool, Failure> {
-    // Not its version: a sequencer that keeps failing rewrites the head each time that it starts again.
+    // Compare positions rather than versions: a sequencer in a crash loop rewrites the head at every restart.
     let progress = |head: &Head| (head.position, head.caught_up);
     let before = stream.head(partition).await;
-    tokio::time::sleep(STALL).await;
+    tokio::time::sleep(STALL_TIMEOUT).await;
     let before = before?.map(|(head, _)| progress(&head));
     let head = stream.head(partition).await?.map(|(head, _)| head);
     if head.as_ref().map(progress) != before || head.is_some_and(|head| head.halted.is_some()) {
         return Ok(false);
     }
+    // If the log is unreachable from here too, standing in would not help.
     stream.log(partition).bounds().await.map(|_| true)
 }

@@ -1,5 +1,8 @@
-//! Drives one partition's [`TableWriter`], and lets go of what the table makes needless: the log behind it, files that
-//! were merged, and old decisions.
+//! Drives one partition's [`TableWriter`], and deletes what the table makes redundant: the log behind it, files that
+//! were compacted, and old decisions.
+//!
+//! Invariant: the log is trimmed only up to the table's committed position, so every decided chunk is always in the log
+//! or in the table.
 
 use std::time::{Duration, Instant};
 
@@ -7,68 +10,74 @@ use firstlight_model::Failure;
 use firstlight_model::stream::Decision;
 use firstlight_storage::streams::{Replay, TableWriter};
 
-use super::partition::Post;
+use super::partition::OwnedPartition;
 
-/// How soon fresh records can be queried.
+/// How often new rows are committed, and so how soon they can be queried in the table.
 const COMMIT_PERIOD: Duration = Duration::from_secs(2);
 
-/// In a backlog nothing is fresh, so a file may take this long to fill, and is then never written again.
+/// In a backlog, freshness matters less than file size. A file gets this long to fill, so that it needs no compaction.
 const BACKLOG_COMMIT_PERIOD: Duration = Duration::from_secs(10);
 
-const TIDY_PERIOD: Duration = Duration::from_secs(10);
-const LOOK_PERIOD: Duration = Duration::from_millis(250);
+const GC_PERIOD: Duration = Duration::from_secs(10);
+const POLL_PERIOD: Duration = Duration::from_millis(250);
 
-/// Takes the manifest over, and writes the partition's chunks until this node's turn is over.
-pub(super) fn run(post: &Post) -> Result<(), Failure> {
-    let Post { node, stream, partition, .. } = post;
-    let now = || post.wait(node.cluster_clock.now());
-    // The manifest follows the head, or a sequencer that stands in could not keep it.
-    while post.wait(stream.head(*partition))?.is_none_or(|(head, _)| head.sequencer != node.membership.id()) {
-        std::thread::sleep(LOOK_PERIOD);
+/// Takes over the table's manifest, and writes the partition's chunks until the partition is released or a step fails.
+pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
+    let OwnedPartition { node, stream, partition, .. } = owned;
+    let now = || owned.wait(node.cluster_clock.now());
+    // Claim the manifest only once this node holds the head. Otherwise a stalled owner would keep fencing the table
+    // writer of its standby.
+    while owned.wait(stream.head(*partition))?.is_none_or(|(head, _)| head.sequencer != node.membership.id()) {
+        std::thread::sleep(POLL_PERIOD);
     }
     let mut writer = TableWriter::claim(stream.clone(), *partition, now()?)?;
     let (mut progress, mut replay) = (stream.watch(*partition), Replay::default());
-    let (mut committed, mut tidied, mut period) = (Instant::now(), Instant::now(), COMMIT_PERIOD);
+    let mut committed = Instant::now();
+    let mut collected_at = Instant::now();
+    let mut period = COMMIT_PERIOD;
     let mut trimmed = 0;
     loop {
         let next = writer.position().seq;
-        let news = tokio::time::timeout(LOOK_PERIOD, progress.wait_for(|progress| progress.position.seq > next));
-        let decisions = post.wait(async {
-            if news.await.is_ok() { stream.decisions(*partition, next..u64::MAX).await } else { Ok(Vec::new()) }
+        let advanced = tokio::time::timeout(POLL_PERIOD, progress.wait_for(|progress| progress.position.seq > next));
+        let decisions = owned.wait(async {
+            if advanced.await.is_ok() { stream.decisions(*partition, next..u64::MAX).await } else { Ok(Vec::new()) }
         })?;
         if decisions.is_empty() {
             period = COMMIT_PERIOD;
         }
         for decision in decisions {
-            let rows = stream.rows(*partition, &decision, &mut replay).inspect_err(|why| note(post, &decision, why))?;
+            let rows = stream
+                .rows(*partition, &decision, &mut replay)
+                .inspect_err(|why| report_data_loss(owned, &decision, why))?;
             writer.add(&decision, &rows)?;
-            post.taken.send_replace(decision.to.seq);
+            owned.chunks_written.send_replace(decision.to.seq);
             period = if rows.is_full { BACKLOG_COMMIT_PERIOD } else { COMMIT_PERIOD };
             if writer.is_full() {
                 break;
             }
         }
 
-        let is_tidy_due = tidied.elapsed() > TIDY_PERIOD;
-        let is_due = if writer.has_rows() { committed.elapsed() > period } else { is_tidy_due };
+        let is_gc_due = collected_at.elapsed() > GC_PERIOD;
+        // Chunks without rows still advance the position, but committing only that is not urgent.
+        let is_due = if writer.has_rows() { committed.elapsed() > period } else { is_gc_due };
         if writer.is_full() || (is_due && writer.position() != writer.committed()) {
             writer.commit(now()?)?;
             committed = Instant::now();
         }
-        if is_tidy_due {
-            tidied = Instant::now();
+        if is_gc_due {
+            collected_at = Instant::now();
             let now = now()?;
             if writer.has_garbage(now) {
-                writer.collect_garbage(now, &post.wait(node.pinned_parts(stream.id()))?)?;
+                writer.collect_garbage(now, &owned.wait(node.pinned_parts(stream.id()))?)?;
             }
-            let tabled = writer.committed();
+            let in_table = writer.committed();
             let (node, stream, partition) = (node.clone(), stream.clone(), *partition);
-            let is_longer = std::mem::replace(&mut trimmed, tabled.offset) < tabled.offset;
-            // This can wait on a broker that is away, and the table should not.
+            let has_advanced = std::mem::replace(&mut trimmed, in_table.offset) < in_table.offset;
+            // Trim in the background, so that an unreachable broker does not hold up the table.
             node.lifecycle.spawn(async move {
                 let trimming =
-                    async { if is_longer { stream.log(partition).trim(tabled.offset).await } else { Ok(()) } };
-                if let Err(failure) = trimming.await.and(stream.forget(partition, tabled.seq, now).await) {
+                    async { if has_advanced { stream.log(partition).trim(in_table.offset).await } else { Ok(()) } };
+                if let Err(failure) = trimming.await.and(stream.forget(partition, in_table.seq, now).await) {
                     tracing::warn!(stream = stream.name(), partition, %failure, "cannot trim; will try again");
                 }
             });
@@ -76,13 +85,14 @@ pub(super) fn run(post: &Post) -> Result<(), Failure> {
     }
 }
 
-/// Has the sequencer stop the partition if a chunk is neither in the log nor, by another's hand, in the table.
-fn note(post: &Post, decision: &Decision, failure: &Failure) {
+/// Asks the sequencer to halt the partition if a chunk is gone from the log, unless another writer has already put it
+/// in the table.
+fn report_data_loss(owned: &OwnedPartition, decision: &Decision, failure: &Failure) {
     if let Failure::Permanent(why) = failure
-        && post
-            .wait(post.stream.table_positions())
-            .is_ok_and(|tabled| tabled[post.partition as usize].seq <= decision.from.seq)
+        && owned
+            .wait(owned.stream.table_positions())
+            .is_ok_and(|in_table| in_table[owned.partition as usize].seq <= decision.from.seq)
     {
-        *post.loss.lock() = Some(why.clone());
+        *owned.data_loss.lock() = Some(why.clone());
     }
 }
