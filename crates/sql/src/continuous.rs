@@ -12,21 +12,21 @@ use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimeUnit};
 use bytes::Bytes;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use firstlight_compute::Request;
+use firstlight_compute::windows::PaneProgram;
+use firstlight_compute::{Coverage, MapOutput, Page, Pages, Program, ProgramAnswer};
 use firstlight_model::{Chunk, Failure, Pane, Plan, Windowing};
 use firstlight_storage::tables::Table;
 
-use super::error::{Error, Result};
-use super::language::{Query, WINDOWED};
-use super::lineage::{Lineage, Origin};
-use super::mapper::Mapper;
-use super::operators::whole::{self, MOST_ROWS};
-use super::planning_sample;
-use super::program::Answers;
-use super::route::Route;
-use super::shape::{Shape, can_be_sampled, whole_routes};
-use super::{Request, Tables, sizing};
-use firstlight_compute::windows::PaneProgram;
-use firstlight_compute::{Coverage, MapOutput, Page, Pages, Program, ProgramAnswer};
+use crate::analysis::split::{PlanSplit, broadcast_paths, can_be_sampled};
+use crate::error::{Error, Result};
+use crate::execution::mapper::Mapper;
+use crate::execution::program::AnswerBuilder;
+use crate::language::{Query, Tables, WINDOWED};
+use crate::operators::limits::MAX_ROWS;
+use crate::operators::lineage::{Lineage, Origin};
+use crate::operators::{ScanPath, local};
+use crate::planning::{sample, sizing};
 
 const BOUNDS: [&str; 2] = ["window_start", "window_end"];
 
@@ -41,36 +41,36 @@ pub fn table_of_a_window(stream: &Schema) -> firstlight_compute::Result<Arc<Tabl
 
 /// A plan that lacks only its stream. Whatever the query joins to is pinned, so that a replay agrees.
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing: Windowing) -> Result<Plan> {
-    let shape = shape_of(&query.plan)?;
-    let whole = whole_routes(&query.plan, Some(&shape.route))?;
-    if let Some(large) = whole.iter().find(|route| route.rows_in(route.needed_blocks()) > MOST_ROWS) {
+    let split = split_of(&query.plan)?;
+    let whole = broadcast_paths(&query.plan, Some(&split.path))?;
+    if let Some(large) = whole.iter().find(|path| path.rows_in(path.needed_blocks()) > MAX_ROWS) {
         return Err(Error::refusal(format!("Windows can be joined only to small tables, and {} is not", large.name)));
     }
-    let mut plan = sizing::outline(request, query, tables, None, &whole);
+    let mut plan = sizing::base_plan(request, query, tables, None, &whole);
     plan.whole.retain(|table| table.name != WINDOWED);
     // What cannot be prepared is refused now, rather than at the first record.
-    planning_sample::briefly(|| PerWindow::new(query, &plan, windowing))?;
+    sample::within_time_limit(|| WindowProgram::new(query, &plan, windowing))?;
     Ok(plan)
 }
 
-pub(super) fn shape_of(plan: &LogicalPlan) -> Result<Shape> {
-    let is_windowed = |route: &Route| route.name == WINDOWED;
-    let route = Route::all_in(plan).into_iter().find(is_windowed).filter(can_be_sampled).ok_or_else(|| {
+pub(super) fn split_of(plan: &LogicalPlan) -> Result<PlanSplit> {
+    let is_windowed = |path: &ScanPath| path.name == WINDOWED;
+    let path = ScanPath::all_in(plan).into_iter().find(is_windowed).filter(can_be_sampled).ok_or_else(|| {
         Error::refusal(
             "Windows must be read in FROM, and aggregated before any UNION or join that keeps unmatched rows",
         )
     })?;
-    if whole_routes(plan, Some(&route))?.iter().any(is_windowed) {
+    if broadcast_paths(plan, Some(&path))?.iter().any(is_windowed) {
         return Err(Error::refusal(
             "A query can read its windows only once; compare a group to the others with OVER ()",
         ));
     }
-    Ok(Shape::along(route))
+    Ok(PlanSplit::along(path))
 }
 
-pub(super) struct PerWindow {
+pub(super) struct WindowProgram {
     mapper: Mapper,
-    answers: Answers,
+    answers: AnswerBuilder,
     schema: SchemaRef,
     windowing: Windowing,
     /// The first of the table's two last columns, which are the bounds.
@@ -79,14 +79,14 @@ pub(super) struct PerWindow {
     moving_keys: Vec<usize>,
 }
 
-impl PerWindow {
-    pub(super) fn new(query: &Query, plan: &Plan, windowing: Windowing) -> Result<PerWindow> {
-        let shape = shape_of(&whole::settle_subqueries(query.plan.clone())?)?;
-        let first_bound = shape.route.table.schema().fields().len() - BOUNDS.len();
-        Ok(PerWindow {
-            moving_keys: if windowing.hops() { keys_that_are_bounds(&shape, first_bound)? } else { Vec::new() },
-            mapper: Mapper::new(&shape, plan)?,
-            answers: Answers::unscaled(&shape, plan, query.columns.clone())?,
+impl WindowProgram {
+    pub(super) fn new(query: &Query, plan: &Plan, windowing: Windowing) -> Result<WindowProgram> {
+        let split = split_of(&local::evaluate_subqueries(query.plan.clone())?)?;
+        let first_bound = split.path.table.schema().fields().len() - BOUNDS.len();
+        Ok(WindowProgram {
+            moving_keys: if windowing.hops() { keys_that_are_bounds(&split, first_bound)? } else { Vec::new() },
+            mapper: Mapper::new(&split, plan)?,
+            answers: AnswerBuilder::unscaled(&split, plan, query.columns.clone())?,
             schema: query.answer_schema(),
             windowing,
             first_bound,
@@ -120,7 +120,7 @@ impl PerWindow {
     }
 }
 
-impl PaneProgram for PerWindow {
+impl PaneProgram for WindowProgram {
     fn input_columns(&self) -> Vec<usize> {
         self.mapper.columns().iter().copied().filter(|&place| place < self.first_bound).collect()
     }
@@ -130,7 +130,7 @@ impl PaneProgram for PerWindow {
     }
 }
 
-impl Program for PerWindow {
+impl Program for WindowProgram {
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
     }
@@ -155,8 +155,8 @@ impl Program for PerWindow {
 }
 
 /// Where in a page the bounds are. Mappers may copy them into keys, and do nothing else with them.
-fn keys_that_are_bounds(shape: &Shape, first_bound: usize) -> Result<Vec<usize>> {
-    let Route { columns, schema, .. } = &shape.route;
+fn keys_that_are_bounds(split: &PlanSplit, first_bound: usize) -> Result<Vec<usize>> {
+    let ScanPath { columns, schema, .. } = &split.path;
     let mut lineage = Lineage::new(schema);
     // Whether `expr` is a bound as it stands. It fails if it is worked out from one.
     let is_bound = |lineage: &Lineage, expr: &Expr, may_be: bool| {
@@ -170,14 +170,14 @@ fn keys_that_are_bounds(shape: &Shape, first_bound: usize) -> Result<Vec<usize>>
         }
         Ok(reads_bound)
     };
-    for operator in shape.route.row_wise() {
+    for operator in split.path.row_wise() {
         let is_projection = matches!(operator.plan, LogicalPlan::Projection(_));
         for expr in operator.plan.expressions() {
             is_bound(&lineage, &expr, is_projection)?;
         }
         lineage.pass(operator);
     }
-    let keys: Vec<Expr> = match &shape.grouping {
+    let keys: Vec<Expr> = match &split.grouping {
         Some(node) => {
             node.aggr_expr.iter().try_for_each(|call| is_bound(&lineage, call, false).map(drop))?;
             match &node.group_expr[..] {
@@ -185,7 +185,7 @@ fn keys_that_are_bounds(shape: &Shape, first_bound: usize) -> Result<Vec<usize>>
                 keys => keys.to_vec(),
             }
         }
-        None => shape.mapped_schema().columns().into_iter().map(Expr::Column).collect(),
+        None => split.mapped_schema().columns().into_iter().map(Expr::Column).collect(),
     };
     let mut places = Vec::new();
     for (key, place) in keys.iter().zip(1..) {

@@ -13,50 +13,37 @@
 //!
 //! A query that would then leave something large to one node runs in [stages](staged) instead.
 
-mod clues;
+mod analysis;
 mod continuous;
-mod distinct;
 mod error;
+mod execution;
 mod explain;
-mod finisher;
 mod language;
-mod lineage;
-mod mapper;
 mod operators;
-mod outlook;
-mod overflow;
-mod planning_sample;
-mod program;
-mod reducer;
-mod route;
-mod scan_filter;
-mod shape;
-mod sizing;
+mod planning;
+mod semantics;
 mod staged;
 #[cfg(test)]
 mod tests;
-mod top_k;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::Dialect;
+pub use firstlight_compute::Request;
+use firstlight_compute::windows::PaneProgram;
+use firstlight_compute::{Program, Result, ResultSpill};
 use firstlight_model::api::{Column, PlanReceipt};
 use firstlight_model::{BlockId, Failure, Plan, Windowing, Work};
 use firstlight_storage::tables::Table;
 
-pub use firstlight_compute::Request;
-
 pub use self::continuous::table_of_a_window;
+use self::execution::program;
 use self::language::{Query, Syntax};
-pub use self::language::{WINDOWED, WindowCall, check_inlining, type_limiter};
-use firstlight_compute::windows::PaneProgram;
-use firstlight_compute::{Program, Result, ResultSpill};
-
-/// Tables by their names in the catalog.
-pub type Tables = BTreeMap<String, Arc<Table>>;
+pub use self::language::{Tables, WINDOWED, WindowCall, check_inlining, type_limiter};
+use self::planning::sizing;
 
 /// The tables that a query mentions, each once and in lower case, so that the caller can fetch them; and its windows, if
 /// it is continuous. The caller then adds [`table_of_a_window`] as [`WINDOWED`], and puts the stream in the plan.
@@ -114,7 +101,7 @@ pub fn load(plan: &Plan, tables: &Tables, result_spill: &ResultSpill) -> Result<
 /// The same for a continuous query, whose windows `tables` also holds.
 pub fn load_per_window(sql: &str, plan: &Plan, tables: &Tables, windowing: Windowing) -> Result<Arc<dyn PaneProgram>> {
     let program =
-        Query::new(sql, tables, plan.submitted).and_then(|it| continuous::PerWindow::new(&it, plan, windowing));
+        Query::new(sql, tables, plan.submitted).and_then(|it| continuous::WindowProgram::new(&it, plan, windowing));
     Ok(Arc::new(program.map_err(|error| error.pointing_into(sql))?))
 }
 
@@ -123,7 +110,11 @@ pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
     Query::new(&request.sql, tables, request.submitted)
         .and_then(|query| {
             let plan = plan_of(request, &query, tables)?;
-            if plan.stage_graph.is_empty() { explain::describe(&query, &plan) } else { staged::describe(&query, &plan) }
+            if plan.stage_graph.is_empty() {
+                explain::describe(&query, &plan)
+            } else {
+                explain::staged::describe(&query, &plan)
+            }
         })
         .map_err(|error| error.pointing_into(&request.sql))
 }

@@ -16,20 +16,20 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer;
 
 use super::catalog::Catalog;
-use super::{aggregates, ambiguity, bounds, macros, replace, using};
+use super::{aggregates, ambiguity, macros, replace, text_limits, using};
 use crate::error::Error;
 
 /// Each use costs one more attempt at planning.
-const MOST_USES: usize = 200;
+const MAX_USES: usize = 200;
 
 /// Each use is written out, so aliases that are made of aliases can double at every step.
-const MOST_ADDED_TERMS: usize = 5_000;
+const MAX_ADDED_TERMS: usize = 5_000;
 
 pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<LogicalPlan> {
     let (mut uses, mut first_terms) = (0, None);
     loop {
         let outcome = SqlToRel::new(catalog).sql_statement_to_plan(statement.clone());
-        let unknown = outcome.as_ref().err().and_then(unknown_name).filter(|_| uses < MOST_USES);
+        let unknown = outcome.as_ref().err().and_then(unknown_name).filter(|_| uses < MAX_USES);
         let found = unknown.and_then(|(place, _)| Visit::visit(&statement, &mut FindAlias(place)).break_value());
         let Some(alias_use) = found else {
             let plan = outcome?;
@@ -38,8 +38,8 @@ pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<Logica
         };
         alias_use.substitute(&mut statement, catalog)?;
 
-        let terms = bounds::terms(&statement)?;
-        if terms > *first_terms.get_or_insert(terms) + MOST_ADDED_TERMS {
+        let terms = text_limits::terms(&statement)?;
+        if terms > *first_terms.get_or_insert(terms) + MAX_ADDED_TERMS {
             let why = "The aliases here build on one another too much; define some of them in a subquery";
             return Err(Error::refusal_at(statement.span(), why).into());
         }

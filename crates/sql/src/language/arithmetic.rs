@@ -25,8 +25,9 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::functions::conform;
-use super::{casts, intervals, rewrite_expressions};
-use crate::operators::{Expression, Rows};
+use super::{casts, intervals};
+use crate::operators::{Expression, RowBatch};
+use crate::semantics::rewrite::rewrite_expressions;
 
 pub(super) const HUGEINT: DataType = DataType::Decimal128(38, 0);
 
@@ -60,15 +61,15 @@ impl ExprPlanner for Division {
 }
 
 /// Adds the casts that DuckDB would, before DataFusion adds its own.
-pub(super) fn mix_as_duckdb_does(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let mixed = plan.transform_up_with_subqueries(|node| {
-        let node = rewrite_expressions(node, |expr, schema| conform(mix(expr, schema)?, schema))?;
+pub(super) fn coerce_like_duckdb(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let coerced = plan.transform_up_with_subqueries(|node| {
+        let node = rewrite_expressions(node, |expr, schema| conform(coerce(expr, schema)?, schema))?;
         let node = match node {
-            LogicalPlan::Union(union) => mix_union(union)?,
+            LogicalPlan::Union(union) => coerce_union(union)?,
             LogicalPlan::Join(mut join) => {
                 for (left, right) in &mut join.on {
                     let types = [left.get_type(join.left.schema())?, right.get_type(join.right.schema())?];
-                    [left, right].into_iter().zip(&types).for_each(|(key, own)| meet_floats(key, own, &types));
+                    [left, right].into_iter().zip(&types).for_each(|(key, own)| promote_to_float(key, own, &types));
                 }
                 LogicalPlan::Join(join).recompute_schema()?
             }
@@ -80,11 +81,11 @@ pub(super) fn mix_as_duckdb_does(plan: LogicalPlan) -> Result<LogicalPlan> {
         };
         Ok(Transformed::yes(node))
     });
-    Ok(mixed?.data)
+    Ok(coerced?.data)
 }
 
 /// Makes a decimal the widest kind of float among its peers, if there is one.
-fn meet_floats(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
+fn promote_to_float(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
     let float = [DataType::Float64, DataType::Float32].into_iter().find(|float| peers.contains(float));
     if let Some(float) = float.filter(|_| own.is_decimal()) {
         *expr = cast(std::mem::take(expr), float);
@@ -92,13 +93,13 @@ fn meet_floats(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
 }
 
 /// Settles a union's types now, because until then it claims to have those of its first branch.
-fn mix_union(mut union: Union) -> Result<LogicalPlan> {
+fn coerce_union(mut union: Union) -> Result<LogicalPlan> {
     let schemas: Vec<_> = union.inputs.iter().map(|input| input.schema().clone()).collect();
     for input in &mut union.inputs {
         let columns = input.schema().iter().enumerate().map(|(place, (table, field))| {
             let mut column = Expr::Column((table, field).into());
             let peers = Vec::from_iter(schemas.iter().map(|schema| schema.field(place).data_type().clone()));
-            meet_floats(&mut column, field.data_type(), &peers);
+            promote_to_float(&mut column, field.data_type(), &peers);
             if matches!(column, Expr::Cast(_)) { column.alias_qualified(table.cloned(), field.name()) } else { column }
         });
         *input = Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), input.clone())?));
@@ -112,7 +113,7 @@ fn mix_union(mut union: Union) -> Result<LogicalPlan> {
     TypeCoercionRewriter::coerce_union(union)
 }
 
-fn mix(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let is = |expr: &Expr, test: fn(&DataType) -> bool| expr.get_type(schema).is_ok_and(|found| test(&found));
     let to_float = |expr: &mut Expr| *expr = cast(std::mem::take(expr), DataType::Float64);
     let to_duration = |expr: &mut Expr| match is(expr, is_interval) {
@@ -122,7 +123,7 @@ fn mix(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let unify = |peers: Vec<&mut Expr>| {
         if peers.iter().any(|peer| is(peer, DataType::is_floating)) {
             let types = Vec::from_iter(peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)));
-            peers.into_iter().zip(&types).for_each(|(peer, own)| meet_floats(peer, own, &types));
+            peers.into_iter().zip(&types).for_each(|(peer, own)| promote_to_float(peer, own, &types));
         } else if peers.iter().any(|peer| is(peer, is_duration)) && peers.iter().any(|peer| is(peer, is_interval)) {
             peers.into_iter().for_each(to_duration);
         } else if let Some(time) = peers.iter().filter_map(|peer| peer.get_type(schema).ok()).find(is_timestamp) {
@@ -240,7 +241,7 @@ pub(super) fn check_constant_arithmetic(plan: &LogicalPlan) -> Result<()> {
         if matches!(expr, Expr::BinaryExpr(BinaryExpr { op, .. }) if op.is_numerical_operators())
             && !expr.any_column_refs()
             && let Ok(constant) = Expression::compile(expr, &nothing)
-            && let Err(error) = constant.evaluate(&Rows::new(Vec::new(), 1))
+            && let Err(error) = constant.evaluate(&RowBatch::new(Vec::new(), 1))
             && error.to_string().contains("overflow")
         {
             return Err(error);

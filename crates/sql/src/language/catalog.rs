@@ -1,35 +1,24 @@
 //! What names mean: one query's tables, and the functions and settings that all queries share.
 
-use std::any::Any;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, LazyLock};
 
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::{Result, TableReference, plan_datafusion_err, plan_err};
 use datafusion::execution::SessionStateDefaults;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
-use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF};
+use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
-use super::{aggregates, arithmetic, distinct_names, formats, growth, swelling};
-use crate::Tables;
+use super::{aggregates, arithmetic, formats, generators, plan_limits};
 use crate::error::Error;
+use crate::semantics::{CONFIG, CatalogTable};
 
-/// DataFusion's settings. None may depend on the machine.
-pub(crate) static CONFIG: LazyLock<Arc<ConfigOptions>> = LazyLock::new(|| {
-    let mut config = ConfigOptions::new();
-    config.sql_parser.collect_spans = true;
-    config.sql_parser.default_null_ordering = "nulls_last".to_owned();
-    config.sql_parser.map_string_types_to_utf8view = false;
-    config.sql_parser.parse_float_as_decimal = true;
-    config.execution.enable_recursive_ctes = false;
-    config.execution.planning_concurrency = 1;
-    config.execution.target_partitions = 1;
-    Arc::new(config)
-});
+/// Tables by their names in the catalog.
+pub type Tables = BTreeMap<String, Arc<Table>>;
 
 /// Built once for the process, since that takes longer than planning a query does.
 pub(super) static FUNCTIONS: LazyLock<Functions> = LazyLock::new(Functions::new);
@@ -56,7 +45,7 @@ impl Functions {
         let mut scalar = SessionStateDefaults::default_scalar_functions();
         // These parse a type out of a string, by unbounded recursion and out of sight of every limit on types.
         scalar.retain(|function| !["arrow_cast", "arrow_try_cast"].contains(&function.name()));
-        let scalar = scalar.into_iter().map(swelling::restrain).chain(formats::functions()).collect();
+        let scalar = scalar.into_iter().map(generators::with_size_check).chain(formats::functions()).collect();
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
         let ours: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(arithmetic::Division), Arc::new(aggregates::NameCasts)];
         let planners = [ours, SessionStateDefaults::default_expr_planners()].concat();
@@ -69,50 +58,16 @@ impl Functions {
     }
 }
 
-/// A table, as a leaf of a logical plan.
-pub(crate) struct Source {
-    pub name: String,
-    pub table: Arc<Table>,
-    /// The table's schema, with its names in lower case.
-    schema: SchemaRef,
-}
-
-impl Source {
-    fn new(name: &str, table: &Arc<Table>) -> Source {
-        let fields = table.schema().fields();
-        let names = distinct_names(fields.iter().map(|field| field.name().to_lowercase()));
-        let fields =
-            names.into_iter().zip(fields).map(|(name, field)| Field::new(name, field.data_type().clone(), true));
-        Source {
-            name: name.to_owned(),
-            table: table.clone(),
-            schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())),
-        }
-    }
-
-    /// The table that `plan` reads, if it is a scan.
-    pub(crate) fn of(plan: &LogicalPlan) -> Option<&Source> {
-        let LogicalPlan::TableScan(scan) = plan else { return None };
-        (&*scan.source as &dyn Any).downcast_ref()
-    }
-}
-
-impl TableSource for Source {
-    fn schema(&self) -> SchemaRef {
-        self.schema.clone()
-    }
-}
-
 /// The tables that one query mentions.
 pub(super) struct Catalog {
-    sources: BTreeMap<String, Arc<Source>>,
+    sources: BTreeMap<String, Arc<CatalogTable>>,
     relation_planners: [Arc<dyn RelationPlanner>; 1],
 }
 
 impl Catalog {
     pub(super) fn new(mentioned: &BTreeMap<String, Span>, tables: &Tables) -> Result<Catalog, Error> {
         let sources = mentioned.iter().map(|(name, &place)| match tables.get(name) {
-            Some(table) => Ok((name.clone(), Arc::new(Source::new(name, table)))),
+            Some(table) => Ok((name.clone(), Arc::new(CatalogTable::new(name, table)))),
             None => Err(Error::refusal_at(
                 place,
                 format!(
@@ -120,7 +75,7 @@ impl Catalog {
                 ),
             )),
         });
-        Ok(Catalog { sources: sources.collect::<Result<_, _>>()?, relation_planners: [growth::type_limiter()] })
+        Ok(Catalog { sources: sources.collect::<Result<_, _>>()?, relation_planners: [plan_limits::type_limiter()] })
     }
 
     /// Each column's name in plans, and in its table.
@@ -197,7 +152,7 @@ struct DuckDbTypes;
 
 impl TypePlanner for DuckDbTypes {
     fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
-        growth::check_fixed_size(sql_type)?;
+        plan_limits::check_fixed_size(sql_type)?;
         let data_type = match sql_type {
             ast::DataType::Timestamp(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone)
             | ast::DataType::Datetime(None) => DataType::Timestamp(TimeUnit::Microsecond, None),

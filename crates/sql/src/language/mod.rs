@@ -8,30 +8,29 @@ mod aliases;
 mod allowed;
 mod ambiguity;
 mod arithmetic;
-mod blame;
-mod bounds;
 mod casts;
 mod catalog;
 mod checks;
-mod copies;
 mod correlation;
-mod floats;
+pub(crate) mod count_distinct;
+mod error_location;
 mod formats;
 mod functions;
+mod generators;
 mod group_by;
-mod growth;
 mod intervals;
 mod macros;
 mod nested;
+mod plan_limits;
 mod replace;
-mod rewrite;
 mod rows;
-mod swelling;
+mod set_operations;
 mod syntax;
+mod text_limits;
 mod using;
 mod windows;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -40,21 +39,17 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::context::SQLOptions;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Analyzer, Optimizer, OptimizerContext};
-
+use firstlight_compute::budget::check_or_unwind;
 use firstlight_model::api::Column;
 use firstlight_storage::tables::sql_type_name;
 
-pub(super) use self::aggregates::{function_of, window_counterpart};
 use self::catalog::Catalog;
-pub(super) use self::catalog::{CONFIG, Source};
-pub(super) use self::floats::{comparable, unguarded};
-pub use self::growth::{check_inlining, type_limiter};
-pub(super) use self::rewrite::rewrite_expressions;
+pub use self::catalog::Tables;
+pub use self::plan_limits::{check_inlining, type_limiter};
 pub(super) use self::syntax::{Syntax, parse_query};
 pub use self::windows::{WINDOWED, WindowCall};
-use super::error::Result;
-use super::{Tables, distinct};
-use firstlight_compute::budget::check_or_unwind;
+use crate::error::Result;
+use crate::semantics::{CONFIG, distinct_names, floats};
 
 /// DataFusion's rules, but for those that only suit its own executor.
 static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
@@ -80,8 +75,8 @@ impl Query {
     pub(super) fn new(sql: &str, tables: &Tables, now: DateTime<Utc>) -> Result<Query> {
         let syntax = Syntax::parse(sql)?;
         Query::of(syntax.clone(), tables, now).map_err(|error| {
-            let is_sound = |statement| Query::of(Syntax { statement, ..syntax.clone() }, tables, now).is_ok();
-            error.or_at(|| blame::culprit(&syntax.statement, is_sound))
+            let is_valid = |statement| Query::of(Syntax { statement, ..syntax.clone() }, tables, now).is_ok();
+            error.or_at(|| error_location::locate(&syntax.statement, is_valid))
         })
     }
 
@@ -95,15 +90,15 @@ impl Query {
             spellings.entry(name).or_insert(spelled);
         }
 
-        let plan = correlation::into_joins(copies::number(aliases::plan(statement, &catalog)?)?)?;
+        let plan = correlation::into_joins(set_operations::number(aliases::plan(statement, &catalog)?)?)?;
         SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
         let plan = Analyzer::new()
-            .execute_and_check(arithmetic::mix_as_duckdb_does(plan)?, &CONFIG, |_, _| check_or_unwind())?;
-        growth::check_inlining(&plan)?;
+            .execute_and_check(arithmetic::coerce_like_duckdb(plan)?, &CONFIG, |_, _| check_or_unwind())?;
+        plan_limits::check_inlining(&plan)?;
         checks::check_types(&plan)?;
         arithmetic::check_constant_arithmetic(&plan)?;
         // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
@@ -111,7 +106,7 @@ impl Query {
             .with_query_execution_start_time(now.trunc_subsecs(6));
         let plan =
             floats::guard_all(OPTIMIZER.optimize(floats::guard_constants(plan)?, &context, |_, _| check_or_unwind())?)?;
-        let plan = plan.transform_up(distinct::spread)?.data;
+        let plan = plan.transform_up(count_distinct::split_in_two)?.data;
 
         let fields = plan.schema().fields();
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());
@@ -133,19 +128,4 @@ pub(super) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
     let Syntax { statement, mentioned, .. } = Syntax::parse(sql)?;
     let types = aliases::plan(statement, &Catalog::new(&mentioned, tables)?)?.get_parameter_types()?;
     Ok(types.into_iter().filter_map(|(name, data_type)| Some((name, sql_type_name(&data_type?)))).collect())
-}
-
-/// Renames repeats as DuckDB does in JSON: `a`, `a:1`, `a:2`.
-fn distinct_names(names: impl IntoIterator<Item = String>) -> Vec<String> {
-    let mut taken = HashSet::new();
-    let distinct = |name: String| {
-        let mut candidate = name.clone();
-        let mut repeats = 0;
-        while !taken.insert(candidate.clone()) {
-            repeats += 1;
-            candidate = format!("{name}:{repeats}");
-        }
-        candidate
-    };
-    names.into_iter().map(distinct).collect()
 }

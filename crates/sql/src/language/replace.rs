@@ -7,10 +7,10 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::{Ident, Select, SelectItem, Statement, VisitMut, VisitorMut};
 use datafusion::sql::sqlparser::tokenizer::Span;
+use firstlight_compute::budget::check_or_unwind;
 
 use super::catalog::Catalog;
 use crate::error::Error;
-use firstlight_compute::budget::check_or_unwind;
 
 /// A replacement has no effect if the plan is the same when it names no column. Asking the planner saves us from
 /// working out what each `*` stands for.

@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{
     TableAlias, TableFactor, TableWithJoins, UnaryOperator, Value, VisitMut, visit_expressions_mut,
 };
 
-use super::{bounds, macros, using};
+use super::{macros, text_limits, using};
 use crate::error::{Error, Result};
 
 /// Each field nests a comparison more deeply.
@@ -36,7 +36,7 @@ pub(super) fn expand_comparison(expr: &Expr) -> Result<Option<Expr>> {
             negate_if(*negated, binary(compare(row, &GtEq, low)?, And, compare(row, &LtEq, high)?))
         }
         Expr::InList { expr: row, list, negated } if is_row(row) && list.iter().all(is_row) => {
-            if bounds::terms(row)? * list.len() > REPEATED_TERMS_MAX {
+            if text_limits::terms(row)? * list.len() > REPEATED_TERMS_MAX {
                 return Err(Error::refusal_at(row.span(), "This list of rows is too long; join to a table of them"));
             }
             let matches = list.iter().map(|item| compare(row, &Eq, item)).collect::<Result<_>>()?;

@@ -15,9 +15,10 @@ use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
 
-use super::allowed::{self, ONLY_QUERIES};
-use super::{WindowCall, bounds, distinct_names, group_by, macros, rows, using, windows};
+use super::allowed::ONLY_QUERIES;
+use super::{WindowCall, allowed, group_by, macros, rows, text_limits, using, windows};
 use crate::error::{Error, Result};
+use crate::semantics::distinct_names;
 
 /// One query, parsed.
 #[derive(Clone)]
@@ -33,13 +34,13 @@ pub(crate) struct Syntax {
 
 /// The one query in `sql`, unless it is too large to be planned safely.
 pub(crate) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
-    bounds::check_text(sql)?;
+    text_limits::check_text(sql)?;
     let mut tokens = Tokenizer::new(dialect, sql).tokenize_with_location().map_err(ParserError::from)?;
-    bounds::check_tokens(&tokens)?;
+    text_limits::check_tokens(&tokens)?;
     refuse_hexadecimal_numbers(&tokens)?;
     double_equals_in_brackets(&mut tokens);
     let statements = Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()?;
-    bounds::check_tree(&statements)?;
+    text_limits::check_tree(&statements)?;
     let mut statements = statements.into_iter();
     match (statements.next(), statements.next()) {
         (Some(ast::Statement::Query(query)), None) => Ok(query),
@@ -79,34 +80,34 @@ impl Syntax {
     pub(crate) fn parse(sql: &str) -> Result<Syntax> {
         let mut query = parse_query(&DuckDbDialect, sql)?;
         allowed::check(&query)?;
-        let mut review = Review::default();
-        if let ControlFlow::Break(error) = query.visit(&mut review) {
+        let mut normalizer = Normalizer::default();
+        if let ControlFlow::Break(error) = query.visit(&mut normalizer) {
             return Err(error);
         }
-        bounds::check_tree(&query)?;
+        text_limits::check_tree(&query)?;
         let statement = ast::Statement::Query(query);
         let wrapped = parser::Statement::Statement(Box::new(statement.clone()));
         let mentioned = resolve_table_references(&wrapped, true)?.0.into_iter().map(|table| {
-            let place = review.places.get(table.table()).copied().unwrap_or(Span::empty());
+            let place = normalizer.places.get(table.table()).copied().unwrap_or(Span::empty());
             (table.table().to_owned(), place)
         });
         Ok(Syntax {
             mentioned: mentioned.collect(),
             statement,
-            spellings: review.spellings,
-            window_call: review.window_call,
+            spellings: normalizer.spellings,
+            window_call: normalizer.window_call,
         })
     }
 }
 
 #[derive(Default)]
-struct Review {
+struct Normalizer {
     places: HashMap<String, Span>,
     spellings: HashMap<String, String>,
     window_call: Option<WindowCall>,
 }
 
-impl VisitorMut for Review {
+impl VisitorMut for Normalizer {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
@@ -181,7 +182,7 @@ impl VisitorMut for Review {
             _ => rows::expand_comparison(expr),
         };
         // A macro may repeat its argument, which may be a macro.
-        match rewritten.and_then(|it| bounds::check_tree(&it).map(|()| it)) {
+        match rewritten.and_then(|it| text_limits::check_tree(&it).map(|()| it)) {
             Ok(Some(rewritten)) => *expr = rewritten,
             Ok(None) => {}
             Err(error) => return ControlFlow::Break(error),

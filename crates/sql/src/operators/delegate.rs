@@ -22,18 +22,18 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
+use firstlight_compute::budget;
 use futures::StreamExt;
 use tokio::runtime::Runtime;
 
+use super::batch::decode;
 use super::embedded::embed_expressions;
 use super::join_index::JoinIndex;
-use super::rows::decode;
 use super::sizes::widest;
 use super::sliding::without_subtraction;
-use super::{Expression, Rows, Sink, metered_window};
+use super::{Expression, RowBatch, Sink, metered_window};
 use crate::error::Result;
-use crate::language::{CONFIG, window_counterpart};
-use firstlight_compute::budget;
+use crate::semantics::{CONFIG, window_counterpart};
 
 /// Starts the names of carried columns. A query's own names are in lower case, so they cannot clash.
 const CARRIED: &str = "CARRIED";
@@ -45,17 +45,17 @@ pub(super) static SESSION: LazyLock<SessionState> =
 const BATCH_BYTES: usize = 16 << 20;
 
 /// The node's whole output.
-pub(super) fn run(plan: &LogicalPlan, inputs: Vec<Rows>) -> Result<Rows> {
+pub(super) fn run(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<RowBatch> {
     let mut batches = Vec::new();
     stream(plan, inputs, &mut |rows| {
         batches.push(rows);
         Ok(())
     })?;
-    Ok(Rows::concat(&batches)?.expect("there is always a batch"))
+    Ok(RowBatch::concat(&batches)?.expect("there is always a batch"))
 }
 
 /// Gives `sink` the node's output as it is made, in at least one batch.
-pub(super) fn stream(plan: &LogicalPlan, mut inputs: Vec<Rows>, sink: Sink<'_>) -> Result<()> {
+pub(super) fn stream(plan: &LogicalPlan, mut inputs: Vec<RowBatch>, sink: Sink<'_>) -> Result<()> {
     let is_window = matches!(plan, LogicalPlan::Window(_));
     for rows in inputs.iter_mut().filter(|_| is_window) {
         rows.carried.push(Arc::new(UInt64Array::from_iter_values(0..rows.count as u64)));
@@ -89,7 +89,7 @@ pub(super) fn stream(plan: &LogicalPlan, mut inputs: Vec<Rows>, sink: Sink<'_>) 
 
 /// A join that asks only whether a key exists needs each key once. DataFusion would go through every pair of rows with
 /// equal keys, and with no filter among them nothing could interrupt it.
-fn drop_repeated_keys(join: &Join, inputs: &mut [Rows]) -> Result<()> {
+fn drop_repeated_keys(join: &Join, inputs: &mut [RowBatch]) -> Result<()> {
     let (side, schema) = match join.join_type {
         _ if join.filter.is_some() || join.on.is_empty() => return Ok(()),
         JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => (1, join.right.schema()),
@@ -128,7 +128,7 @@ pub(super) struct Delegated {
 }
 
 impl Delegated {
-    pub(super) fn new(plan: &LogicalPlan, inputs: Vec<Rows>) -> Result<Delegated> {
+    pub(super) fn new(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<Delegated> {
         let leaves = plan.inputs().into_iter().zip(inputs).map(|(input, rows)| leaf(input.schema(), rows));
         let leaves = leaves.collect::<Result<Vec<_>>>()?;
         let node = match (plan, &leaves[..]) {
@@ -146,8 +146,9 @@ impl Delegated {
     }
 
     /// What it gave, with the types that were planned.
-    pub(super) fn rows_of(&self, columns: &[ArrayRef], count: usize) -> Result<Rows> {
-        let (mut rows, strictly) = (Rows::new(Vec::new(), count), CastOptions { safe: false, ..Default::default() });
+    pub(super) fn rows_of(&self, columns: &[ArrayRef], count: usize) -> Result<RowBatch> {
+        let (mut rows, strictly) =
+            (RowBatch::new(Vec::new(), count), CastOptions { safe: false, ..Default::default() });
         for (field, column) in self.given.fields().iter().zip(columns) {
             if field.name().starts_with(CARRIED) {
                 rows.carried.push(column.clone());
@@ -174,7 +175,7 @@ fn with_stable_sort(plan: Arc<dyn ExecutionPlan>) -> FusionResult<Arc<dyn Execut
 }
 
 /// A plan that yields `rows` under the names of `schema`, with the carried columns last.
-fn leaf(schema: &DFSchema, rows: Rows) -> Result<LogicalPlan> {
+fn leaf(schema: &DFSchema, rows: RowBatch) -> Result<LogicalPlan> {
     let visible =
         schema.iter().map(|(table, field)| (table.cloned(), Arc::new(Field::clone(field).with_nullable(true))));
     let carried = rows.carried.iter().enumerate();

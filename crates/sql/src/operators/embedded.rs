@@ -16,8 +16,8 @@ use datafusion::logical_expr::{
     Signature, Volatility, lit,
 };
 
-use super::rows::decode;
-use super::{Expression, Rows};
+use super::batch::decode;
+use super::{Expression, RowBatch};
 
 /// `node`, with each of its scalar expressions replaced by a call.
 pub(super) fn embed_expressions(mut node: LogicalPlan) -> Result<LogicalPlan> {
@@ -83,7 +83,7 @@ impl ScalarUDFImpl for Embedded {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let columns = call.args.into_iter().map(|column| column.into_array(call.number_rows));
-        let rows = Rows::new(columns.collect::<Result<_>>()?, call.number_rows);
+        let rows = RowBatch::new(columns.collect::<Result<_>>()?, call.number_rows);
         Ok(ColumnarValue::Array(decode(&self.compiled.evaluate(&rows)?)?))
     }
 }

@@ -23,10 +23,10 @@ use datafusion::physical_expr::expressions::{BinaryExpr, Column};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 
+use super::batch::{RowBatch, decode, may_be_dictionary};
 use super::metered::meter;
-use super::rows::{Rows, decode, may_be_coded};
 use super::sizes::{reserve, scalar_bytes, take};
-use crate::language::CONFIG;
+use crate::semantics::CONFIG;
 
 type Physical = Arc<dyn PhysicalExpr>;
 
@@ -56,7 +56,7 @@ impl Expression {
     }
 
     /// Its value for each row. It may come as a dictionary, as [`Rows`] says, whose values need not be distinct.
-    pub(crate) fn evaluate(&self, rows: &Rows) -> Result<ArrayRef> {
+    pub(crate) fn evaluate(&self, rows: &RowBatch) -> Result<ArrayRef> {
         reserve(0)?;
         match self.0.downcast_ref::<OfOneColumn>() {
             Some(root) => root.encoded(&rows.batch()?),
@@ -65,9 +65,9 @@ impl Expression {
     }
 
     /// The value of a condition for each row.
-    pub(crate) fn test(&self, rows: &Rows) -> Result<BooleanArray> {
+    pub(crate) fn test(&self, rows: &RowBatch) -> Result<BooleanArray> {
         let value = self.evaluate(rows)?;
-        let value = value.as_dictionary_opt::<UInt16Type>().map_or(Ok(value.clone()), spread)?;
+        let value = value.as_dictionary_opt::<UInt16Type>().map_or(Ok(value.clone()), expand_dictionary)?;
         match value.data_type() {
             DataType::Null => Ok(BooleanArray::new_null(rows.count)),
             _ => as_boolean_array(&value).cloned(),
@@ -95,7 +95,7 @@ impl OfOneColumn {
     fn wrap(node: Physical, schema: &Schema) -> Result<Transformed<Physical>> {
         let columns = Vec::from_iter(collect_columns(&node));
         let [column] = &columns[..] else { return Ok(Transformed::no(node)) };
-        if !may_be_coded(schema.field(column.index()).data_type()) {
+        if !may_be_dictionary(schema.field(column.index()).data_type()) {
             return Ok(Transformed::no(node));
         }
         let field = node.return_field(schema)?;
@@ -111,24 +111,24 @@ impl OfOneColumn {
         if self.function.is::<Column>() {
             return Ok(values);
         }
-        let results = values.as_dictionary_opt::<UInt16Type>().and_then(|coded| self.through_codes(coded));
-        let results = results.or_else(|| self.through_codes(values.as_dictionary_opt::<Int32Type>()?));
+        let results = values.as_dictionary_opt::<UInt16Type>().and_then(|dictionary| self.via_dictionary(dictionary));
+        let results = results.or_else(|| self.via_dictionary(values.as_dictionary_opt::<Int32Type>()?));
         results.map_or_else(|| self.apply(decode(&values)?), Ok)
     }
 
     /// A dictionary may hold entries that no row uses. If one of those fails, say in a cast, the rows decide.
-    fn through_codes<K: ArrowDictionaryKeyType>(&self, coded: &DictionaryArray<K>) -> Option<ArrayRef> {
-        let (codes, entries) = (coded.keys(), coded.values());
-        if entries.len() >= coded.len() {
+    fn via_dictionary<K: ArrowDictionaryKeyType>(&self, dictionary: &DictionaryArray<K>) -> Option<ArrayRef> {
+        let (codes, entries) = (dictionary.keys(), dictionary.values());
+        if entries.len() >= dictionary.len() {
             return None;
         }
         let results = match codes.nulls().filter(|nulls| nulls.null_count() > 0) {
-            None => coded.with_values(self.apply(entries.clone()).ok()?),
+            None => dictionary.with_values(self.apply(entries.clone()).ok()?),
             // A function of NULL need not be NULL, so NULL gets an entry of its own.
             Some(nulls) => {
                 let results = self.apply(concat(&[entries, &new_null_array(entries.data_type(), 1)]).ok()?).ok()?;
                 if results.is_null(entries.len()) {
-                    coded.with_values(results.slice(0, entries.len()))
+                    dictionary.with_values(results.slice(0, entries.len()))
                 } else {
                     let (mut codes, null) = (codes.values().to_vec(), K::Native::from_usize(entries.len())?);
                     (!nulls.inner()).set_indices().for_each(|row| codes[row] = null);
@@ -139,24 +139,26 @@ impl OfOneColumn {
         match results.values().data_type() {
             DataType::Utf8 => Some(Arc::new(results)),
             other if other.is_primitive() && K::DATA_TYPE == DataType::UInt16 => Some(Arc::new(results)),
-            _ => spread(&results).ok(),
+            _ => expand_dictionary(&results).ok(),
         }
     }
 
     fn apply(&self, values: ArrayRef) -> Result<ArrayRef> {
         let count = values.len();
-        column_of(self.function.evaluate(&Rows::new(vec![values], count).batch()?)?, count)
+        column_of(self.function.evaluate(&RowBatch::new(vec![values], count).batch()?)?, count)
     }
 }
 
 /// Each row's value. For conditions, this is the inner loop of most filters.
-pub(super) fn spread<K: ArrowDictionaryKeyType>(coded: &DictionaryArray<K>) -> Result<ArrayRef> {
-    let Some(verdicts) = coded.values().as_boolean_opt() else { return Ok(take(coded.values(), coded.keys())?) };
-    let codes = coded.keys().values();
-    let nulls = verdicts.nulls().filter(|nulls| nulls.null_count() > 0);
+pub(super) fn expand_dictionary<K: ArrowDictionaryKeyType>(dictionary: &DictionaryArray<K>) -> Result<ArrayRef> {
+    let Some(outcomes) = dictionary.values().as_boolean_opt() else {
+        return Ok(take(dictionary.values(), dictionary.keys())?);
+    };
+    let codes = dictionary.keys().values();
+    let nulls = outcomes.nulls().filter(|nulls| nulls.null_count() > 0);
     let nulls = nulls.map(|nulls| NullBuffer::new(gather_bits(nulls.inner(), codes)));
-    let nulls = NullBuffer::union(nulls.as_ref(), coded.keys().nulls());
-    Ok(Arc::new(BooleanArray::new(gather_bits(verdicts.values(), codes), nulls)))
+    let nulls = NullBuffer::union(nulls.as_ref(), dictionary.keys().nulls());
+    Ok(Arc::new(BooleanArray::new(gather_bits(outcomes.values(), codes), nulls)))
 }
 
 /// For each code, its bit.

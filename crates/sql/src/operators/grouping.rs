@@ -7,14 +7,14 @@ use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet};
-
-use super::sizes::{decoded_bytes, reserve};
-use super::whole::MOST_ROWS;
-use super::{Expression, Rows};
-use crate::error::{Error, Result};
-use crate::language::function_of;
 use firstlight_compute::Page;
 use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function, Grouper};
+
+use super::limits::{MAX_ROWS, too_many_rows};
+use super::sizes::{decoded_bytes, reserve};
+use super::{Expression, RowBatch};
+use crate::error::{Error, Result};
+use crate::semantics::function_of;
 
 pub(crate) struct Grouping {
     pub aggregation: Aggregation,
@@ -103,33 +103,33 @@ impl Grouping {
         live
     }
 
-    pub(crate) fn update(&self, grouper: &mut Grouper<'_>, rows: &Rows) -> Result<()> {
+    pub(crate) fn update(&self, grouper: &mut Grouper<'_>, rows: &RowBatch) -> Result<()> {
         let evaluate =
             |inputs: &[Expression]| inputs.iter().map(|input| input.evaluate(rows)).collect::<Result<Vec<_>, _>>();
         let (keys, arguments) = (evaluate(&self.keys)?, evaluate(&self.arguments)?);
         let filters = self.filters.iter().map(|filter| filter.test(rows)).collect::<Result<Vec<_>, _>>()?;
         // At worst each row is a new group, and every value is kept.
-        let most_bytes = keys.iter().chain(&arguments).map(|column| decoded_bytes(column)).sum();
+        let max_bytes = keys.iter().chain(&arguments).map(|column| decoded_bytes(column)).sum();
         let Mode::Sets { key_types, sets, .. } = &self.mode else {
-            reserve(most_bytes)?;
+            reserve(max_bytes)?;
             return Ok(grouper.update(rows.count, &keys, &arguments, &filters)?);
         };
         for set in sets {
-            reserve(most_bytes)?;
+            reserve(max_bytes)?;
             grouper.update(rows.count, &set.keys(&keys, key_types, rows.count)?, &arguments, &filters)?;
         }
         Ok(())
     }
 
     /// The state of one batch.
-    pub(crate) fn page_of(&self, rows: &Rows) -> Result<Page> {
+    pub(crate) fn page_of(&self, rows: &RowBatch) -> Result<Page> {
         let mut grouper = self.aggregation.grouper();
         self.update(&mut grouper, rows)?;
         Ok(grouper.finish(None)?)
     }
 
     /// Adds `rows` to `pages`, and merges those whenever that would about halve them.
-    pub(crate) fn fold(&self, pages: &mut Vec<Page>, rows: &Rows) -> Result<()> {
+    pub(crate) fn fold(&self, pages: &mut Vec<Page>, rows: &RowBatch) -> Result<()> {
         pages.push(self.page_of(rows)?);
         if pages[1..].iter().map(Page::rows).sum::<usize>() >= pages[0].rows() && pages.len() >= 8 {
             *pages = vec![self.aggregation.combine(pages)?];
@@ -138,38 +138,34 @@ impl Grouping {
     }
 
     /// The node's output for the groups of one page.
-    pub(crate) fn evaluate(&self, page: &Page) -> Result<Rows> {
+    pub(crate) fn evaluate(&self, page: &Page) -> Result<RowBatch> {
         let (keys, values) = self.aggregation.evaluate(page)?;
-        let Mode::RowsAsKeys = self.mode else { return Ok(Rows::new([keys, values].concat(), page.rows())) };
+        let Mode::RowsAsKeys = self.mode else { return Ok(RowBatch::new([keys, values].concat(), page.rows())) };
         let counts = values[0].as_primitive::<Int64Type>().values();
-        if counts.iter().sum::<i64>() as u64 > MOST_ROWS {
+        if counts.iter().sum::<i64>() as u64 > MAX_ROWS {
             return Err(too_many_rows());
         }
         let copies = counts.iter().zip(0..).flat_map(|(&count, row)| std::iter::repeat_n(row, count as usize));
-        Ok(Rows::new(keys, page.rows()).take(&UInt32Array::from_iter_values(copies))?)
+        Ok(RowBatch::new(keys, page.rows()).take(&UInt32Array::from_iter_values(copies))?)
     }
 
     /// The node's whole output, given all of its state.
-    pub(crate) fn conclude(&self, pages: &[Page]) -> Result<Rows> {
+    pub(crate) fn finalize(&self, pages: &[Page]) -> Result<RowBatch> {
         let page = self.aggregation.combine(pages)?;
         match &self.mode {
             Mode::Plain if page.rows() == 0 && self.keys.is_empty() => {
-                Ok(Rows::new(self.aggregation.empty_result()?.1, 1))
+                Ok(RowBatch::new(self.aggregation.empty_result()?.1, 1))
             }
             Mode::Sets { key_types, sets, values_of_no_rows } if page.rows() == 0 => {
                 let grand_totals = sets.iter().filter(|set| !set.included.contains(&true)).map(|set| {
                     let keys: Vec<ArrayRef> = key_types.iter().map(|key| new_null_array(key, 1)).collect();
-                    Ok(Rows::new([set.keys(&keys, key_types, 1)?, values_of_no_rows.clone()].concat(), 1))
+                    Ok(RowBatch::new([set.keys(&keys, key_types, 1)?, values_of_no_rows.clone()].concat(), 1))
                 });
-                Rows::concat(&grand_totals.collect::<Result<Vec<_>>>()?)?.map_or_else(|| self.evaluate(&page), Ok)
+                RowBatch::concat(&grand_totals.collect::<Result<Vec<_>>>()?)?.map_or_else(|| self.evaluate(&page), Ok)
             }
             _ => self.evaluate(&page),
         }
     }
-}
-
-pub(crate) fn too_many_rows() -> Error {
-    Error::refusal("The result is too large to return; aggregate it further, or add a LIMIT")
 }
 
 impl KeySet {

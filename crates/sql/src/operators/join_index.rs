@@ -11,10 +11,10 @@ use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Int64Type, UInt32Type};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::HashMap;
-
-use super::rows::decode;
-use crate::error::Result;
 use firstlight_compute::budget;
+
+use super::batch::decode;
+use crate::error::Result;
 
 const NO_MATCH: u32 = 0;
 

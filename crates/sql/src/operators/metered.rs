@@ -20,8 +20,8 @@ use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, Column, LikeExpr, Literal, TryCastExpr};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
-use super::Rows;
-use super::sizes::{self, bytes_in, fixed_width, reserve, scalar_bytes, widest};
+use super::sizes::{bytes_in, fixed_width, reserve, scalar_bytes, widest};
+use super::{RowBatch, sizes};
 
 type Physical = Arc<dyn PhysicalExpr>;
 
@@ -160,7 +160,7 @@ impl Arguments {
     }
 
     /// At most how many bytes a step allocates, and how many comparisons it makes.
-    fn weigh(&self, rows: Range<usize>) -> (usize, usize) {
+    fn cost_of(&self, rows: Range<usize>) -> (usize, usize) {
         let bytes = |value: &ColumnarValue| match value {
             ColumnarValue::Array(array) => bytes_in(array, rows.clone()),
             ColumnarValue::Scalar(scalar) => scalar_bytes(scalar) * rows.len(),
@@ -173,7 +173,7 @@ impl Arguments {
     /// Reserves for as many of `rows` as make one step, and says which those are.
     fn admit(&self, mut rows: Range<usize>) -> Result<Range<usize>> {
         loop {
-            let (bytes, comparisons) = self.weigh(rows.clone());
+            let (bytes, comparisons) = self.cost_of(rows.clone());
             if rows.len() > 1 && bytes.max(comparisons) > STEP_MAX {
                 rows.end = rows.start + rows.len() / 2;
             } else if comparisons > ROW_COMPARISONS_MAX {
@@ -219,7 +219,7 @@ impl Metered {
             }
         };
         let kernel = self.node.clone().with_new_children(arguments.values.iter().map(leaf).collect())?;
-        let input = Rows::new(columns, count).batch()?;
+        let input = RowBatch::new(columns, count).batch()?;
         if input.num_columns() == 0 {
             arguments.admit(0..1)?;
             return kernel.evaluate(&input);
@@ -228,12 +228,12 @@ impl Metered {
         let same_pattern =
             arguments.patterns().map(|patterns| partition(std::slice::from_ref(patterns))).transpose()?;
         let same_pattern = same_pattern.map(|partitions| partitions.ranges()).unwrap_or_default();
-        let mut most_rows = if matches!(self.cost, Cost::Matches { .. } | Cost::Like) { 1 } else { count };
+        let mut max_rows = if matches!(self.cost, Cost::Matches { .. } | Cost::Like) { 1 } else { count };
         let (mut parts, mut start, mut step_time) = (Vec::new(), 0, STEP_TIME);
         while start < count || parts.is_empty() {
             let last_pattern = same_pattern.partition_point(|rows| rows.end <= start) + PATTERNS_IN_A_STEP - 1;
             let end = same_pattern.get(last_pattern).map_or(count, |rows| rows.end);
-            let rows = arguments.admit(start..end.min(start + most_rows))?;
+            let rows = arguments.admit(start..end.min(start + max_rows))?;
             if rows.len() == count {
                 return kernel.evaluate(&input);
             }
@@ -244,7 +244,7 @@ impl Metered {
                 // Each step compiles its pattern again. If that is slow, steps must be longer or it is all they do.
                 step_time = step_time.max(2 * took);
             }
-            most_rows = ((rows.len() as f64 * step_time.div_duration_f64(took)).ceil() as usize).clamp(1, count);
+            max_rows = ((rows.len() as f64 * step_time.div_duration_f64(took)).ceil() as usize).clamp(1, count);
             start = rows.end;
         }
         Ok(ColumnarValue::Array(sizes::concat(&parts.iter().map(Arc::as_ref).collect::<Vec<&dyn Array>>())?))

@@ -21,7 +21,8 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Literal;
 
-use super::sizes::{self, bytes_in, fixed_width, reserve, scalar_bytes, widest};
+use super::sizes;
+use super::sizes::{bytes_in, fixed_width, reserve, scalar_bytes, widest};
 
 /// A check costs about as much as adding a row to a sum, so values of a fixed width share one.
 const SMALL_VALUES_FOR_A_CHECK: usize = 32;

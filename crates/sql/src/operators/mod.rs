@@ -3,39 +3,43 @@
 //! Invariant: an operator's output, order included, is a function of its input. Nothing here depends on memory, on
 //! threads or on a random seed, which is why the engine does not hand whole plans to DataFusion's executor.
 
+mod batch;
+mod broadcast_join;
 mod delegate;
 mod embedded;
 mod expression;
 mod grouping;
-mod held_join;
-mod join;
 mod join_index;
+pub(crate) mod limits;
+pub(crate) mod lineage;
+pub(crate) mod local;
 mod metered;
 mod metered_window;
 mod order;
+mod partitioned_join;
 mod pipeline;
-mod rows;
+mod scan_path;
 mod sizes;
 mod sliding;
-pub(super) mod sorter;
+pub(crate) mod sorter;
 mod streamed_window;
-pub(super) mod whole;
 
 use datafusion::logical_expr::LogicalPlan;
 
+pub(super) use self::batch::{RowBatch, page_of, rows_of};
 pub(super) use self::expression::Expression;
-pub(super) use self::grouping::{Grouping, too_many_rows};
-pub(super) use self::held_join::HeldJoin;
+pub(super) use self::grouping::Grouping;
 pub(super) use self::join_index::any_null;
-pub(super) use self::order::{Order, Slice};
+pub(super) use self::order::{Order, RowLimit};
+pub(super) use self::partitioned_join::PartitionedJoin;
 pub(super) use self::pipeline::Pipeline;
-pub(super) use self::rows::{Rows, page_of, rows_of};
+pub(super) use self::scan_path::ScanPath;
 pub(super) use self::sizes::reserve;
 pub(super) use self::streamed_window::StreamedWindow;
-use super::error::Result;
+use crate::error::Result;
 
 /// Takes rows, a batch at a time.
-pub(super) type Sink<'a> = &'a mut dyn FnMut(Rows) -> Result<()>;
+pub(super) type Sink<'a> = &'a mut dyn FnMut(RowBatch) -> Result<()>;
 
 /// A node of a plan, as seen from one of its inputs.
 #[derive(Clone, Debug)]
@@ -64,7 +68,7 @@ impl Operator {
     pub(super) fn is_row_wise(&self) -> bool {
         match &self.plan {
             LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => true,
-            LogicalPlan::Join(node) => join::Kind::of(node, self.side).is_some(),
+            LogicalPlan::Join(node) => broadcast_join::JoinKind::of(node, self.side).is_some(),
             _ => false,
         }
     }

@@ -8,11 +8,11 @@ use arrow::array::UInt32Array;
 use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions};
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType, SortExpr};
-
-use super::{Expression, Rows};
-use crate::error::{Error, Result};
-use crate::language::comparable;
 use firstlight_compute::budget;
+
+use super::{Expression, RowBatch};
+use crate::error::{Error, Result};
+use crate::semantics::comparable;
 
 pub(crate) struct Order(Vec<(Expression, SortOptions)>);
 
@@ -30,7 +30,7 @@ impl Order {
         Order::new(&keys.iter().cloned().chain(columns).collect::<Vec<_>>(), schema)
     }
 
-    pub(crate) fn keys(&self, rows: &Rows) -> Result<Vec<SortColumn>> {
+    pub(crate) fn keys(&self, rows: &RowBatch) -> Result<Vec<SortColumn>> {
         let (mut keys, mut bits) = (Vec::new(), Vec::new());
         for (key, options) in &self.0 {
             let values = key.evaluate(rows)?;
@@ -42,7 +42,7 @@ impl Order {
     }
 
     /// The first `most` of `rows`, in order.
-    pub(crate) fn first(&self, rows: &Rows, most: usize) -> Result<Rows> {
+    pub(crate) fn first(&self, rows: &RowBatch, most: usize) -> Result<RowBatch> {
         let comparator = LexicographicalComparator::try_new(&self.keys(rows)?)?;
         let comparisons = Cell::new(0_u16);
         let compare = |a: &u32, b: &u32| {
@@ -64,14 +64,14 @@ impl Order {
 
 /// The rows that a `LIMIT`, or a sort that was given one, lets through.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Slice {
+pub(crate) struct RowLimit {
     pub skip: usize,
     pub fetch: usize,
 }
 
-impl Slice {
+impl RowLimit {
     /// Any other node lets everything through.
-    pub(crate) fn of(plan: &LogicalPlan) -> Result<Slice> {
+    pub(crate) fn of(plan: &LogicalPlan) -> Result<RowLimit> {
         let (skip, fetch) = match plan {
             LogicalPlan::Sort(sort) => (0, sort.fetch),
             LogicalPlan::Limit(limit) => match (limit.get_skip_type()?, limit.get_fetch_type()?) {
@@ -80,7 +80,7 @@ impl Slice {
             },
             _ => (0, None),
         };
-        Ok(Slice { skip, fetch: fetch.unwrap_or(usize::MAX) })
+        Ok(RowLimit { skip, fetch: fetch.unwrap_or(usize::MAX) })
     }
 
     /// How many rows from the start it looks at.

@@ -6,22 +6,22 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, NullArray};
 use datafusion::logical_expr::LogicalPlan;
-
-use super::join::Probe;
-use super::{Expression, Operator, Rows, Sink};
-use crate::error::Result;
 use firstlight_compute::budget;
 
+use super::broadcast_join::BroadcastJoin;
+use super::{Expression, Operator, RowBatch, Sink};
+use crate::error::Result;
+
 pub(crate) struct Pipeline {
-    steps: Vec<Step>,
+    steps: Vec<PipelineStep>,
     /// The columns of its input that it, or whatever it feeds, reads.
     pub inputs: Vec<bool>,
 }
 
-enum Step {
+enum PipelineStep {
     Filter { condition: Expression, live: Vec<bool> },
     Project(Vec<Option<Expression>>),
-    Join(Box<Probe>),
+    Join(Box<BroadcastJoin>),
 }
 
 impl Pipeline {
@@ -39,7 +39,7 @@ impl Pipeline {
             match &operator.plan {
                 LogicalPlan::Filter(filter) => {
                     let condition = Expression::compile(&filter.predicate, input)?;
-                    steps.push(Step::Filter { condition: condition.clone(), live: live.clone() });
+                    steps.push(PipelineStep::Filter { condition: condition.clone(), live: live.clone() });
                     condition.mark_inputs(&mut live);
                 }
                 LogicalPlan::Projection(projection) => {
@@ -49,12 +49,12 @@ impl Pipeline {
                     let columns = columns.collect::<Result<Vec<_>, _>>()?;
                     live = vec![false; input.fields().len()];
                     columns.iter().flatten().for_each(|column| column.mark_inputs(&mut live));
-                    steps.push(Step::Project(columns));
+                    steps.push(PipelineStep::Project(columns));
                 }
                 LogicalPlan::Join(join) => {
-                    let probe = Probe::new(join, operator.side, &live)?;
+                    let probe = BroadcastJoin::new(join, operator.side, &live)?;
                     live = probe.inputs();
-                    steps.push(Step::Join(Box::new(probe)));
+                    steps.push(PipelineStep::Join(Box::new(probe)));
                 }
                 // An alias only renames.
                 _ => {}
@@ -65,30 +65,30 @@ impl Pipeline {
     }
 
     /// Gives `sink` what becomes of `rows`, in any number of batches, none of them empty.
-    pub(crate) fn run(&self, rows: Rows, sink: Sink<'_>) -> Result<()> {
+    pub(crate) fn run(&self, rows: RowBatch, sink: Sink<'_>) -> Result<()> {
         run_steps(&self.steps, rows, sink)
     }
 }
 
-fn run_steps(steps: &[Step], rows: Rows, sink: Sink<'_>) -> Result<()> {
+fn run_steps(steps: &[PipelineStep], rows: RowBatch, sink: Sink<'_>) -> Result<()> {
     budget::check()?;
     if rows.count == 0 {
         return Ok(());
     }
     let Some((step, later)) = steps.split_first() else { return sink(rows) };
     match step {
-        Step::Filter { condition, live } => {
+        PipelineStep::Filter { condition, live } => {
             let passed = condition.test(&rows)?;
             run_steps(later, rows.keep(live).filter(&passed)?, sink)
         }
-        Step::Project(columns) => {
+        PipelineStep::Project(columns) => {
             let columns = columns.iter().map(|column| match column {
                 Some(expression) => expression.evaluate(&rows),
                 None => Ok(Arc::new(NullArray::new(rows.count)) as ArrayRef),
             });
             let columns = columns.collect::<Result<_, _>>()?;
-            run_steps(later, Rows { columns, ..rows }, sink)
+            run_steps(later, RowBatch { columns, ..rows }, sink)
         }
-        Step::Join(probe) => probe.run(rows, &mut |joined| run_steps(later, joined, sink)),
+        PipelineStep::Join(probe) => probe.run(rows, &mut |joined| run_steps(later, joined, sink)),
     }
 }

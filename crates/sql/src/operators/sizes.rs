@@ -7,11 +7,10 @@ use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, DataType};
 use arrow::downcast_dictionary_array;
 use arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, ScalarValue};
-
 use firstlight_compute::budget;
 
 /// An upper bound below this is good enough, and spares a pass over the rows.
-const TRIFLE_BYTES: usize = 8 << 20;
+const NEGLIGIBLE_BYTES: usize = 8 << 20;
 
 /// [`budget::reserve`], for code that returns Arrow's or DataFusion's errors.
 pub(crate) fn reserve(bytes: usize) -> Result<(), ArrowError> {
@@ -84,7 +83,7 @@ pub(super) fn taken_bytes<I: ArrowPrimitiveType>(array: &dyn Array, indices: &Pr
         return width * indices.len();
     }
     if array.len() <= indices.len()
-        && let bound @ ..TRIFLE_BYTES = widest(array) * indices.len()
+        && let bound @ ..NEGLIGIBLE_BYTES = widest(array) * indices.len()
     {
         return bound;
     }

@@ -7,44 +7,44 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::compute::{SortColumn, interleave};
 use arrow::row::{self, RowConverter, SortField};
-
-use super::Rows;
-use super::rows::{page_of, rows_of};
-use crate::error::Result;
 use firstlight_compute::HashRange;
 use firstlight_compute::runs::{Purpose, Run, RunStore, RunWriter};
 
-const LOAD_BYTES: usize = 4 << 20;
+use super::RowBatch;
+use super::batch::{page_of, rows_of};
+use crate::error::Result;
+
+const BUFFER_BYTES: usize = 4 << 20;
 const FAN_IN: usize = 64;
 
 /// A run's "hashes" count its rows, so many at a time, and it can be cut into pages between any two.
 const ROWS_WITH_ONE_HASH: u64 = 16;
 
 /// What a batch is sorted by. Rows that tie come in any order, so it should be every column in the end.
-pub(crate) type Keys = Arc<dyn Fn(&Rows) -> Result<Vec<SortColumn>> + Send + Sync>;
+pub(crate) type Keys = Arc<dyn Fn(&RowBatch) -> Result<Vec<SortColumn>> + Send + Sync>;
 
-pub(crate) type Batches = Box<dyn Iterator<Item = Result<Rows>> + Send>;
+pub(crate) type Batches = Box<dyn Iterator<Item = Result<RowBatch>> + Send>;
 
 pub(crate) struct Sorter {
     keys: Keys,
     space: RunStore,
-    load: Vec<Rows>,
-    load_bytes: usize,
+    buffer: Vec<RowBatch>,
+    buffer_bytes: usize,
     runs: Vec<Run>,
 }
 
 impl Sorter {
     pub(crate) fn new(keys: Keys, space: &RunStore) -> Sorter {
-        Sorter { keys, space: space.clone(), load: Vec::new(), load_bytes: 0, runs: Vec::new() }
+        Sorter { keys, space: space.clone(), buffer: Vec::new(), buffer_bytes: 0, runs: Vec::new() }
     }
 
     /// Adds decoded rows.
-    pub(crate) fn push(&mut self, rows: Rows) -> Result<()> {
-        for piece in rows.pieces(LOAD_BYTES / 4) {
-            self.load_bytes += piece.bytes() + piece.count * size_of::<usize>();
-            self.load.push(piece);
-            if self.load_bytes >= LOAD_BYTES {
-                self.unload()?;
+    pub(crate) fn push(&mut self, rows: RowBatch) -> Result<()> {
+        for piece in rows.pieces(BUFFER_BYTES / 4) {
+            self.buffer_bytes += piece.bytes() + piece.count * size_of::<usize>();
+            self.buffer.push(piece);
+            if self.buffer_bytes >= BUFFER_BYTES {
+                self.spill_buffer()?;
             }
         }
         Ok(())
@@ -52,7 +52,7 @@ impl Sorter {
 
     /// Ends the input. `pause` is called during any merging that must be done beforehand.
     pub(crate) fn finish(&mut self, pause: &dyn Fn() -> firstlight_compute::Result<()>) -> Result<()> {
-        self.unload()?;
+        self.spill_buffer()?;
         while self.runs.len() > FAN_IN {
             let oldest: Vec<Run> = self.runs.drain(..FAN_IN.min(self.runs.len() - FAN_IN + 1)).collect();
             let merged = merge(self.keys.clone(), oldest.iter().map(batches_of));
@@ -66,16 +66,16 @@ impl Sorter {
         merge(self.keys.clone(), self.runs.iter().map(batches_of))
     }
 
-    fn unload(&mut self) -> Result<()> {
-        self.load_bytes = 0;
-        let Some(rows) = Rows::concat(&std::mem::take(&mut self.load))? else { return Ok(()) };
+    fn spill_buffer(&mut self) -> Result<()> {
+        self.buffer_bytes = 0;
+        let Some(rows) = RowBatch::concat(&std::mem::take(&mut self.buffer))? else { return Ok(()) };
         let keys = encode(&self.keys, &mut None, &rows)?;
         let mut order: Vec<u32> = (0..rows.count as u32).collect();
         order.sort_unstable_by_key(|&row| keys.row(row as usize));
         self.add_run([Ok(rows.take(&UInt32Array::from(order))?)].into_iter())
     }
 
-    fn add_run(&mut self, sorted: impl Iterator<Item = Result<Rows>>) -> Result<()> {
+    fn add_run(&mut self, sorted: impl Iterator<Item = Result<RowBatch>>) -> Result<()> {
         let (mut writer, mut start) = (RunWriter::new(&self.space, Purpose::Reducing), 0);
         for rows in sorted {
             let rows = rows?;
@@ -93,7 +93,7 @@ fn batches_of(run: &Run) -> Batches {
 }
 
 /// Each row's keys, as bytes that compare as they do. Only bytes from one `converter` can be compared.
-pub(crate) fn encode(keys: &Keys, converter: &mut Option<RowConverter>, rows: &Rows) -> Result<row::Rows> {
+pub(crate) fn encode(keys: &Keys, converter: &mut Option<RowConverter>, rows: &RowBatch) -> Result<row::Rows> {
     let field =
         |key: &SortColumn| SortField::new_with_options(key.values.data_type().clone(), key.options.unwrap_or_default());
     let keys = keys(rows)?;
@@ -106,7 +106,7 @@ pub(crate) fn encode(keys: &Keys, converter: &mut Option<RowConverter>, rows: &R
 
 /// The rows of `sources`, each of which is in order and has no empty batch.
 pub(crate) fn merge(keys: Keys, sources: impl Iterator<Item = Batches>) -> Batches {
-    let mut merge = Merge { keys, converter: None, heads: Vec::new(), spent: sources.collect() };
+    let mut merge = Merge { keys, converter: None, heads: Vec::new(), exhausted: sources.collect() };
     Box::new(std::iter::from_fn(move || merge.next_batch().transpose()))
 }
 
@@ -115,20 +115,20 @@ struct Merge {
     converter: Option<RowConverter>,
     heads: Vec<Head>,
     /// The sources that have no batch in hand.
-    spent: Vec<Batches>,
+    exhausted: Vec<Batches>,
 }
 
 struct Head {
     source: Batches,
-    rows: Rows,
+    rows: RowBatch,
     keys: row::Rows,
     taken: usize,
 }
 
 impl Merge {
     /// All the rows in hand up to the end of the batch that ends first. None that is unread can come before those.
-    fn next_batch(&mut self) -> Result<Option<Rows>> {
-        while let Some(mut source) = self.spent.pop() {
+    fn next_batch(&mut self) -> Result<Option<RowBatch>> {
+        while let Some(mut source) = self.exhausted.pop() {
             if let Some(rows) = source.next().transpose()? {
                 let keys = encode(&self.keys, &mut self.converter, &rows)?;
                 self.heads.push(Head { source, rows, keys, taken: 0 });
@@ -143,17 +143,17 @@ impl Merge {
         }
         // The stable sort finds the stretches that are already in order, and only merges them.
         places.sort_by_key(|&(at, row)| heads[at].keys.row(row));
-        let pick = |part: fn(&Rows) -> &[ArrayRef]| {
+        let pick = |part: fn(&RowBatch) -> &[ArrayRef]| {
             let of_each =
                 |column: usize| heads.iter().map(|head| &*part(&head.rows)[column]).collect::<Vec<&dyn Array>>();
             (0..part(&heads[0].rows).len())
                 .map(|column| interleave(&of_each(column), &places))
                 .collect::<Result<_, _>>()
         };
-        let rows = Rows { columns: pick(|it| &it.columns)?, carried: pick(|it| &it.carried)?, count: places.len() };
+        let rows = RowBatch { columns: pick(|it| &it.columns)?, carried: pick(|it| &it.carried)?, count: places.len() };
 
         places.iter().for_each(|&(at, _)| self.heads[at].taken += 1);
-        self.spent.extend(self.heads.extract_if(.., |head| head.taken == head.rows.count).map(|head| head.source));
+        self.exhausted.extend(self.heads.extract_if(.., |head| head.taken == head.rows.count).map(|head| head.source));
         Ok(Some(rows))
     }
 }

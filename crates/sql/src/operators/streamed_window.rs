@@ -20,15 +20,15 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary};
-use futures::StreamExt;
-
-use super::delegate::{self, Delegated, SESSION};
-use super::sizes::take;
-use super::sorter::{Keys, Sorter, encode};
-use super::{Order, Rows, Sink};
-use crate::error::Result;
 use firstlight_compute::budget;
 use firstlight_compute::runs::RunStore;
+use futures::StreamExt;
+
+use super::delegate::{Delegated, SESSION};
+use super::sizes::take;
+use super::sorter::{Keys, Sorter, encode};
+use super::{Order, RowBatch, Sink, delegate};
+use crate::error::Result;
 
 /// An aggregate is given a partition so many rows at a time, counted from its start, since floats round with each.
 const ROWS_IN_AN_UPDATE: usize = 1 << 16;
@@ -42,7 +42,7 @@ pub(crate) struct StreamedWindow {
 
 impl StreamedWindow {
     /// For rows like `sample`. There is none if a function must see its whole partition, and is not just its total.
-    pub(crate) fn new(plan: &LogicalPlan, sample: &Rows) -> Result<Option<StreamedWindow>> {
+    pub(crate) fn new(plan: &LogicalPlan, sample: &RowBatch) -> Result<Option<StreamedWindow>> {
         let (delegated, mut found) = (Delegated::new(plan, vec![sample.slice(0, 0)])?, None);
         let is_filtered = |expr: &Expr| Ok(matches!(expr, Expr::WindowFunction(call) if call.params.filter.is_some()));
         let has_filter = plan.expressions().iter().any(|expr| expr.exists(is_filtered).unwrap_or(true));
@@ -60,7 +60,7 @@ impl StreamedWindow {
     /// What its rows must be given to. Ties go by `canonical`.
     pub(crate) fn sorter(&self, canonical: Order, space: &RunStore) -> Sorter {
         let (sort, schema) = (self.sort.expr().clone(), self.sort.schema());
-        let keys = move |rows: &Rows| {
+        let keys = move |rows: &RowBatch| {
             let batch = batch_of(&schema, rows)?;
             let keys = sort.iter().map(|key| key.evaluate_to_sort_column(&batch)).collect::<Result<_, _>>()?;
             Ok([keys, canonical.keys(rows)?].concat())
@@ -129,7 +129,7 @@ fn are_totals(functions: &[Arc<dyn WindowExpr>]) -> bool {
     })
 }
 
-fn batch_of(schema: &SchemaRef, rows: &Rows) -> Result<RecordBatch> {
+fn batch_of(schema: &SchemaRef, rows: &RowBatch) -> Result<RecordBatch> {
     Ok(RecordBatch::try_new(schema.clone(), [&rows.columns[..], &rows.carried].concat())?)
 }
 
@@ -145,12 +145,12 @@ struct Totals<'a> {
 
 struct OpenPartition {
     accumulators: Vec<Box<dyn Accumulator>>,
-    unadded: Vec<Rows>,
+    unadded: Vec<RowBatch>,
     rows: usize,
 }
 
 impl Totals<'_> {
-    fn add(&mut self, mut rows: Rows) -> Result<()> {
+    fn add(&mut self, mut rows: RowBatch) -> Result<()> {
         while rows.count > 0 {
             let open = match &mut self.open {
                 Some(open) => open,
@@ -203,7 +203,7 @@ impl OpenPartition {
     }
 
     fn update(&mut self, functions: &[Arc<dyn WindowExpr>], schema: &SchemaRef) -> Result<()> {
-        let Some(rows) = Rows::concat(&std::mem::take(&mut self.unadded))? else { return Ok(()) };
+        let Some(rows) = RowBatch::concat(&std::mem::take(&mut self.unadded))? else { return Ok(()) };
         let batch = batch_of(schema, &rows)?;
         let mut each = functions.iter().zip(&mut self.accumulators);
         Ok(each.try_for_each(|(function, accumulator)| accumulator.update_batch(&function.evaluate_args(&batch)?))?)

@@ -12,55 +12,43 @@
 //!
 //! See `journal/19-sql-stages.md`.
 
-mod aggregates;
-mod answer;
-mod chain;
-mod choice;
-mod estimated;
-mod explain;
-mod inlet;
-mod joins;
-mod layout;
-mod lists;
-mod outlet;
-mod placement;
-mod planner;
-mod program;
-mod pushdown;
-mod ranks;
-mod sources;
-mod stage;
-mod top;
+mod broadcast;
+mod execution;
+pub(crate) mod physical_plan;
+mod planning;
+mod size_limits;
 
+use firstlight_compute::Request;
 use firstlight_model::Plan;
 
-pub(super) use self::choice::is_needed;
-pub(super) use self::explain::describe;
-use self::layout::Conclusion;
-pub(super) use self::program::load;
-use super::error::Result;
-use super::language::Query;
-use super::operators::Grouping;
-use super::shape::{Shape, whole_routes};
-use super::{Request, Tables, sizing};
+pub(super) use self::execution::program::load;
+use self::physical_plan::FinalStep;
+use self::planning::choice;
+pub(super) use self::planning::choice::is_needed;
+pub(super) use self::planning::query::plan_stages;
+use crate::analysis::split::{PlanSplit, broadcast_paths};
+use crate::error::Result;
+use crate::language::{Query, Tables};
+use crate::operators::Grouping;
+use crate::planning::sizing;
 
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
     let has_long_lists = choice::has_long_lists(&query.plan, &request.options)?;
-    let (layout, sampled) = top::lay_out(&query.plan, &request.options, has_long_lists)?;
-    let whole = whole_routes(&query.plan, sampled.as_ref())?;
-    let mut plan = sizing::outline(request, query, tables, sampled.as_ref(), &whole);
-    if let Some(route) = &sampled {
-        sizing::set_scan(&mut plan, request, route, route.needed_blocks());
+    let (physical, sampled) = plan_stages(&query.plan, &request.options, has_long_lists)?;
+    let whole = broadcast_paths(&query.plan, sampled.as_ref())?;
+    let mut plan = sizing::base_plan(request, query, tables, sampled.as_ref(), &whole);
+    if let Some(path) = &sampled {
+        sizing::set_scan(&mut plan, request, path, path.needed_blocks());
     }
     // A stage has one thread for each partition.
-    plan.reducers = request.options.reducers.unwrap_or(request.threads.min(sizing::MOST_REDUCERS)).max(1);
-    plan.stage_graph = layout.stage_graph()?;
+    plan.reducers = request.options.reducers.unwrap_or(request.threads.min(sizing::MAX_REDUCERS)).max(1);
+    plan.stage_graph = physical.stage_graph()?;
     plan.has_long_lists = has_long_lists;
-    if let Conclusion::Groups(summit) = &layout.conclusion
+    if let FinalStep::Groups(aggregate) = &physical.final_step
         && !request.options.blocking
-        && !Grouping::new(&summit.node, true)?.aggregation.measures().is_empty()
+        && !Grouping::new(&aggregate.node, true)?.aggregation.measures().is_empty()
     {
-        plan = sizing::for_estimates_without_a_pilot(plan, &Shape::along(summit.route.clone()));
+        plan = sizing::for_estimates_without_sample(plan, &PlanSplit::along(aggregate.path.clone()));
     }
     Ok(plan)
 }

@@ -2,11 +2,11 @@
 
 use std::ops::RangeInclusive;
 
+use firstlight_compute::{Coverage, Precision, ProgramAnswer};
 use firstlight_model::{Options, Plan};
 use serde_json::{Value, json};
 
 use super::{BLOCKS, ROWS, Warehouse, at, parse, parse_intervals};
-use firstlight_compute::{Coverage, Precision, ProgramAnswer};
 
 fn halfway(sql: &str, reducers: u32) -> ProgramAnswer {
     let warehouse = Warehouse::new();
@@ -96,8 +96,8 @@ fn a_cut_with_no_answer_does_not_stop_the_reducers() {
     let cut = (0..plan.scan.maps()).map(|map| u32::from(map == chunk.id.map)).collect::<Vec<_>>().into();
     let coverage = Coverage { cut, weight: mapped.weight, complete: false, windows: 0..0 };
 
-    let share = program.reduce(Box::new([Ok(mapped.page)].into_iter()), &coverage).unwrap();
-    assert!(program.finish(&[share], &coverage).unwrap_err().to_string().contains("Divide by zero"));
+    let partial = program.reduce(Box::new([Ok(mapped.page)].into_iter()), &coverage).unwrap();
+    assert!(program.finish(&[partial], &coverage).unwrap_err().to_string().contains("Divide by zero"));
     assert_eq!(warehouse.rows(&sql), json!([{"x": ROWS - 1}]));
 }
 

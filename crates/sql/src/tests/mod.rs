@@ -14,6 +14,9 @@ use arrow::array::{
     TimestampMicrosecondArray,
 };
 use chrono::DateTime;
+use firstlight_compute::answer::json;
+use firstlight_compute::runs::{Limits, RunStore};
+use firstlight_compute::{ArrowRows, Coverage, HashRange, Page, Program, ProgramAnswer, Result, ResultSpill};
 use firstlight_model::api::TableDefinition;
 use firstlight_model::{Cut, Options, Plan, mix};
 use firstlight_storage::shared::SharedStore;
@@ -25,9 +28,6 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use super::{Request, Tables};
-use firstlight_compute::answer::json;
-use firstlight_compute::runs::{Limits, RunStore};
-use firstlight_compute::{ArrowRows, Coverage, HashRange, Page, Program, ProgramAnswer, Result, ResultSpill};
 
 const BLOCKS: u32 = 240;
 const ROWS_IN_A_BLOCK: u64 = 100;
@@ -138,13 +138,13 @@ impl Warehouse {
             return program.finish(&stages::run(&*program, plan, state, &coverage)?, &coverage);
         }
         let state = program.combine(&pages)?;
-        let shares = (0..plan.reducers).map(|partition| {
+        let partials = (0..plan.reducers).map(|partition| {
             let state = state.within(HashRange::of(partition, plan.reducers));
             let run =
                 (0..16).map(move |page| state.within(HashRange::of(page, 16))).filter(|page: &Page| page.rows() > 0);
             program.reduce(Box::new(run.map(Ok)), &coverage)
         });
-        program.finish(&shares.collect::<Result<Vec<_>>>()?, &coverage)
+        program.finish(&partials.collect::<Result<Vec<_>>>()?, &coverage)
     }
 
     fn try_rows(&self, sql: &str) -> Result<Value> {

@@ -1,10 +1,10 @@
 //! The same bytes, however the work is divided.
 
 use arrow::ipc::writer::StreamWriter;
+use firstlight_compute::Page;
 use firstlight_model::Options;
 
 use super::Warehouse;
-use firstlight_compute::Page;
 
 const QUERIES: [&str; 7] = [
     "SELECT depot, sum(kg), stddev_samp(kg), avg(charge), median(kg), count(DISTINCT charge) FROM scans GROUP BY 1",

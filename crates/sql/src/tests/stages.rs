@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use firstlight_compute::runs::{Limits, RunStore};
+use firstlight_compute::{Coverage, HashRange, Page, Pages, Program, Result, StageInput, Task};
 use firstlight_model::{Input, Options, Plan};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use super::{BLOCKS, ROWS, Warehouse, count, parse};
-use firstlight_compute::runs::{Limits, RunStore};
-use firstlight_compute::{Coverage, HashRange, Page, Pages, Program, Result, StageInput, Task};
 
 /// `depot` is a hot key with a flood of NULLs; `kg` has NULLs; `id` is unique.
 const QUERIES: &[&str] = &[
@@ -90,16 +90,16 @@ pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, cover
     let folder = TempDir::new().unwrap();
     let space = RunStore::new(folder.path(), Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 })?;
     let mut outputs: Vec<Option<Page>> = Vec::new();
-    let mut yields = Vec::new();
+    let mut partials = Vec::new();
     for (code, stage) in program.stages().iter().zip(0..) {
         let mut pages = Vec::new();
         for partition in 0..plan.reducers {
-            let share =
+            let own_part =
                 |page: &Option<Page>| page.as_ref().map(|page| page.within(HashRange::of(partition, plan.reducers)));
             let feed = |input: &Input| -> Arc<dyn StageInput> {
                 let page = match *input {
-                    Input::State => share(&state),
-                    Input::Partitioned(stage) => share(&outputs[stage as usize]),
+                    Input::State => own_part(&state),
+                    Input::Partitioned(stage) => own_part(&outputs[stage as usize]),
                     Input::Broadcast(stage) => outputs[stage as usize].clone(),
                 };
                 // With few pages some are larger than a window, and with many they divide a bucket.
@@ -114,13 +114,13 @@ pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, cover
                 pause: Arc::new(|| Ok(())),
             })?;
             match plan.stage_graph.is_last(stage) {
-                true => yields.push(program.reduce(made, coverage)?),
+                true => partials.push(program.reduce(made, coverage)?),
                 false => pages.extend(made.collect::<Result<Vec<_>>>()?),
             }
         }
         outputs.push((!pages.is_empty()).then(|| code.combine(&pages)).transpose()?);
     }
-    Ok(yields)
+    Ok(partials)
 }
 
 fn in_stages(reducers: u32) -> Options {
@@ -187,7 +187,7 @@ fn an_aggregate_of_a_shuffled_join_has_the_estimates_and_intervals_of_one_stage(
 }
 
 #[test]
-fn neither_a_hot_key_nor_null_keys_run_set_up_under_one_hash() {
+fn neither_a_hot_key_nor_null_keys_collect_under_one_hash() {
     let warehouse = Warehouse::new();
     let sql = "SELECT count(*) FROM scans a LEFT JOIN (SELECT DISTINCT depot, id % 2 FROM scans) b USING (depot)";
     let plan = warehouse.plan(sql, in_stages(4)).unwrap();

@@ -12,6 +12,7 @@ use super::{refuse_any, unsupported};
 use crate::error::{Error, Result};
 use crate::language::catalog::FUNCTIONS;
 use crate::language::{aggregates, macros};
+use crate::semantics;
 
 /// The window functions that can pass over NULLs.
 const SKIP_NULLS: [&str; 5] = ["first_value", "last_value", "nth_value", "lag", "lead"];
@@ -172,6 +173,6 @@ fn why_refused(function: &str, call: &Function) -> Option<String> {
         Some("IGNORE NULLS goes just before OVER, as in last_value(x) IGNORE NULLS OVER (...)".to_owned())
     } else {
         let aggregate = FUNCTIONS.aggregate.get(function).filter(|_| call.over.is_none());
-        aggregate.and_then(|known| aggregates::why_refused(known.name()))
+        aggregate.and_then(|known| semantics::why_refused(known.name()))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! PostgreSQL copies letters that are no pattern. Here they must be quoted, so that a mistake is an error.
 
-use super::items::{self, Case, Field, Item, Length, Name};
+use super::items;
+use super::items::{Case, Field, Item, Length, Name};
 
 pub(super) const ADVICE: &str = "It takes PostgreSQL's templates, such as 'YYYY-MM-DD HH24:MI:SS', with other letters \
     in double quotes. For '%Y-%m-%d', use strftime()";

@@ -1,7 +1,8 @@
 //! The patterns of Spark's `date_format`, such as `yyyy-MM-dd HH:mm`. How often a letter is repeated says how its field
 //! is written.
 
-use super::items::{self, Case, Field, Item, Length, Name};
+use super::items;
+use super::items::{Case, Field, Item, Length, Name};
 
 pub(super) const ADVICE: &str = "It takes Spark's patterns, such as 'yyyy-MM-dd HH:mm:ss', with other letters in \
     single quotes. For '%Y-%m-%d', use strftime()";

@@ -1,6 +1,7 @@
 //! The specifiers of DuckDB's `strftime`, such as `%Y-%m-%d %H:%M`.
 
-use super::items::{self, Case, Field, Item, Length, Name};
+use super::items;
+use super::items::{Case, Field, Item, Length, Name};
 
 pub(super) const ADVICE: &str = "It takes DuckDB's specifiers, such as '%Y-%m-%d %H:%M:%S', and %% for a percent sign";
 

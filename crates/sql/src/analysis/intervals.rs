@@ -1,0 +1,170 @@
+//! What can honestly be said of each column of an early answer.
+//!
+//! Invariant: a column gets an interval only if it is a function of one group's keys and aggregates, and then the
+//! interval is computed for that function. One that also draws on other rows or tables gets a reason instead.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Float64Array, UInt64Array};
+use arrow::datatypes::{Float64Type, UInt64Type};
+use datafusion::common::DFSchemaRef;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use firstlight_compute::aggregate::Aggregation;
+use firstlight_compute::{Page, Precision};
+use firstlight_estimator::{BlockSample, OutputColumn, Reason, Selection};
+use firstlight_model::api::Column;
+
+use super::split::PlanSplit;
+use crate::error::{Error, Result};
+use crate::operators::lineage::{Lineage, Origin, columns_of};
+use crate::operators::{Expression, Operator, RowBatch, RowLimit};
+
+const SPANS_GROUPS: &str = "it is computed from several groups, or with another table's values, after aggregating";
+
+#[derive(Default)]
+pub(crate) struct IntervalAnalysis {
+    estimated: Vec<EstimatedColumn>,
+    /// By name, the columns that can never have intervals, and why.
+    pub no_interval: BTreeMap<String, String>,
+    /// The calls whose values decide which rows pass.
+    filtered_by: Vec<usize>,
+    /// Those that decide which come first.
+    ranked_by: Vec<usize>,
+    limited: bool,
+    /// For each sort, whether it is by one call as it is, greatest first.
+    sorts_descend: Vec<bool>,
+}
+
+/// A column that is a function of one group.
+struct EstimatedColumn {
+    name: String,
+    calls: Vec<usize>,
+    formula: Expr,
+    base: DFSchemaRef,
+}
+
+impl IntervalAnalysis {
+    pub(crate) fn new(split: &PlanSplit, columns: &[Column]) -> Result<IntervalAnalysis> {
+        let mut analysis = IntervalAnalysis::default();
+        let operators = &split.path.operators;
+        let last = operators.iter().rposition(Operator::is_aggregate);
+        let Some([Operator { plan: LogicalPlan::Aggregate(node), .. }, above @ ..]) =
+            last.map(|last| &operators[last..])
+        else {
+            return Ok(analysis);
+        };
+        let keys = node.schema.fields().len() - node.aggr_expr.len();
+        let calls = |sources: Vec<usize>| -> Vec<usize> {
+            sources.into_iter().filter_map(|source| source.checked_sub(keys)).collect()
+        };
+
+        let mut lineage = Lineage::new(&node.schema);
+        for operator in above {
+            let calls_behind = |expr: &Expr| {
+                let inputs = columns_of(expr, operator.input().schema()).into_iter();
+                calls(inputs.flat_map(|input| lineage.sources(&lineage.columns[input])).collect())
+            };
+            match &operator.plan {
+                LogicalPlan::Filter(_) | LogicalPlan::Join(_) => {
+                    analysis.filtered_by.extend(operator.plan.expressions().iter().flat_map(calls_behind));
+                }
+                LogicalPlan::Sort(sort) => {
+                    analysis.ranked_by.extend(sort.expr.iter().take(1).flat_map(|key| calls_behind(&key.expr)));
+                    let is_plain = |key: &Expr| matches!(lineage.origin(key), Origin::Formula(Expr::Column(_)));
+                    analysis.sorts_descend.push(sort.expr.first().is_some_and(|key| !key.asc && is_plain(&key.expr)));
+                }
+                _ => {}
+            }
+            analysis.limited |= RowLimit::of(&operator.plan)?.fetch < usize::MAX;
+            lineage.pass(operator);
+        }
+
+        let counts_keys = split.grouping.as_ref().is_some_and(|first| first.aggr_expr.is_empty());
+        for (column, origin) in columns.iter().zip(&lineage.columns) {
+            let (name, calls) = (column.name.clone(), calls(lineage.sources(origin)));
+            let why = match origin {
+                _ if calls.is_empty() => continue,
+                _ if !split.is_estimated() => if counts_keys { Reason::Distinct } else { Reason::Nested }.to_string(),
+                Origin::Opaque(_) => SPANS_GROUPS.to_owned(),
+                Origin::Formula(formula) => {
+                    analysis.estimated.push(EstimatedColumn {
+                        name,
+                        calls,
+                        formula: formula.clone(),
+                        base: node.schema.clone(),
+                    });
+                    continue;
+                }
+            };
+            analysis.no_interval.insert(name, why);
+        }
+        Ok(analysis)
+    }
+
+    /// The columns that may get intervals.
+    pub(crate) fn estimated(&self) -> impl Iterator<Item = &str> {
+        self.estimated.iter().map(|column| column.name.as_str())
+    }
+
+    /// How a partition's rows were picked from its `groups`.
+    pub(crate) fn selection(&self, groups: usize, some_were_cut_off: bool) -> Selection {
+        let ranked_by = self.ranked_by.iter().filter(|_| self.limited || some_were_cut_off);
+        let mut calls: Vec<usize> = self.filtered_by.iter().chain(ranked_by).copied().collect();
+        calls.sort_unstable();
+        calls.dedup();
+        let keeps_greatest = self.filtered_by.is_empty() && self.sorts_descend == [true];
+        Selection { candidates: groups, calls, keeps_greatest }
+    }
+
+    /// What the rows of `page` are to carry: each estimated column's low and high bounds, and then their grades.
+    pub(crate) fn intervals(
+        &self,
+        sample: &BlockSample<'_>,
+        aggregation: &Aggregation,
+        page: &Page,
+        selection: &Selection,
+    ) -> Result<(Vec<ArrayRef>, Vec<Option<Reason>>)> {
+        if self.estimated.is_empty() {
+            return Ok(Default::default());
+        }
+        let ranks = |column: &EstimatedColumn| column.calls.iter().any(|call| self.ranked_by.contains(call));
+        let shows_rank = self.limited && self.estimated.iter().any(ranks);
+        let outputs = self.estimated.iter().map(|column| {
+            let formula = Expression::compile(&column.formula, &column.base)?;
+            let evaluate = move |group: &[ArrayRef]| {
+                Ok(formula.evaluate(&RowBatch::new(group.to_vec(), group[0].len())).map_err(Error::from)?)
+            };
+            let is_decisive = !shows_rank || ranks(column);
+            Ok(OutputColumn {
+                name: &column.name,
+                calls: column.calls.clone(),
+                is_decisive,
+                evaluate: Box::new(evaluate),
+            })
+        });
+        let intervals = sample.intervals(aggregation, page, &outputs.collect::<Result<Vec<_>>>()?, selection)?;
+        let reasons = intervals.columns.iter().map(|column| column.reason).collect();
+        let bounds = intervals.columns.into_iter().flat_map(|column| [column.low, column.high]);
+        let bounds = bounds.map(|bound| Arc::new(bound) as ArrayRef);
+        Ok((bounds.chain([Arc::new(intervals.grades) as ArrayRef]).collect(), reasons))
+    }
+
+    /// The bounds that `rows` carry, by column.
+    pub(crate) fn bounds<'a>(&'a self, rows: &'a RowBatch) -> Vec<(&'a str, [&'a Float64Array; 2])> {
+        let pairs = rows.carried.as_chunks::<2>().0.iter();
+        self.estimated().zip(pairs.map(|pair| pair.each_ref().map(AsArray::as_primitive::<Float64Type>))).collect()
+    }
+
+    pub(crate) fn precision(&self, rows: &RowBatch) -> Precision {
+        if self.estimated.is_empty() {
+            return Precision::Usable;
+        }
+        // A row that an outer join made up has no grade.
+        let grades = rows.carried.last().into_iter().flat_map(|grades| grades.as_primitive::<UInt64Type>()).flatten();
+        firstlight_estimator::precision(
+            &UInt64Array::from_iter_values(grades),
+            self.limited && !self.ranked_by.is_empty(),
+        )
+    }
+}

@@ -1,0 +1,9 @@
+//! Facts derived from a logical plan without reading a block, which the planners and the executors both use.
+//!
+//! - [`split`]: which table is sampled, and which operators run in map tasks, on reducers and on the coordinator.
+//! - [`intervals`]: which columns of an estimate can have confidence intervals.
+//! - [`block_statistics`]: what the table's index tells the estimator about the blocks that are still unread.
+
+pub(crate) mod block_statistics;
+pub(crate) mod intervals;
+pub(crate) mod split;

@@ -1,0 +1,113 @@
+//! Chooses the table to sample, and cuts its route into what mappers, reducers and the coordinator each run.
+//!
+//! Invariant: between the sampled scan and the first aggregate there are only row-wise operators. So the state of a set
+//! of blocks is the merge of each block's state, and an early answer is the query's own result over the blocks read.
+
+use std::cmp::Reverse;
+
+use datafusion::common::DFSchemaRef;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::{Aggregate, LogicalPlan};
+use firstlight_model::BlockId;
+
+use crate::error::Result;
+use crate::operators::{Operator, RowLimit, ScanPath};
+
+pub(crate) struct PlanSplit {
+    /// Mappers run its row-wise start.
+    pub path: ScanPath,
+    /// What they then group by. Without it, the rows themselves go to the reducers.
+    pub grouping: Option<Aggregate>,
+    /// Row-wise operators on its groups.
+    pub on_reducers: Vec<Operator>,
+    /// An aggregate of those, which each reducer starts and the coordinator completes.
+    pub regrouping: Option<Aggregate>,
+    /// All the rest.
+    pub on_coordinator: Vec<Operator>,
+}
+
+impl PlanSplit {
+    /// Samples the largest table that can be, if any can.
+    pub(crate) fn of(plan: &LogicalPlan) -> Option<PlanSplit> {
+        let paths = ScanPath::all_in(plan).into_iter().filter(can_be_sampled);
+        paths.min_by_key(|path| Reverse(path.table_rows())).map(PlanSplit::along)
+    }
+
+    pub(crate) fn along(path: ScanPath) -> PlanSplit {
+        let mut above = path.operators[path.row_wise().len()..].iter().cloned().peekable();
+        let aggregate = |next: Option<Operator>| match next?.plan {
+            LogicalPlan::Aggregate(node) => Some(node),
+            _ => None,
+        };
+        let grouping = aggregate(above.next_if(Operator::is_aggregate));
+        let on_reducers = std::iter::from_fn(|| above.next_if(Operator::is_row_wise)).collect();
+        let regrouping = aggregate(above.next_if(Operator::is_aggregate));
+        let on_coordinator = above.collect();
+        PlanSplit { path, grouping, on_reducers, regrouping, on_coordinator }
+    }
+
+    /// The columns that reach the first aggregate.
+    pub(crate) fn mapped_schema(&self) -> &DFSchemaRef {
+        self.path.row_wise().last().map_or(&self.path.schema, |last| last.plan.schema())
+    }
+
+    /// The columns that reach the coordinator's operators.
+    pub(crate) fn reduced_schema(&self) -> &DFSchemaRef {
+        let below = &self.path.operators[..self.path.operators.len() - self.on_coordinator.len()];
+        below.last().map_or(&self.path.schema, |last| last.plan.schema())
+    }
+
+    /// Whether sums and counts are scaled up in early answers. Those that feed another aggregate cannot be.
+    pub(crate) fn is_estimated(&self) -> bool {
+        self.grouping.is_some() && self.path.operators.iter().filter(|operator| operator.is_aggregate()).count() == 1
+    }
+
+    /// Whether each row of the table becomes exactly one row on the reducers.
+    pub(crate) fn passes_every_row(&self) -> bool {
+        let drops_rows = |operator: &Operator| matches!(operator.plan, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
+        self.grouping.is_none() && !self.path.row_wise().iter().any(drops_rows)
+    }
+
+    /// Whether only the first so many rows matter to the coordinator.
+    pub(crate) fn is_limited(&self) -> Result<bool> {
+        self.on_coordinator.first().map_or(Ok(false), |first| Ok(RowLimit::of(&first.plan)?.end() < usize::MAX))
+    }
+
+    /// The blocks that the job must read.
+    pub(crate) fn needed_blocks(&self) -> Result<Vec<BlockId>> {
+        let mut needed = self.path.needed_blocks();
+        // Any rows will do for `SELECT * FROM t LIMIT 10`, so a look at a huge table reads only its start.
+        if let Some(Operator { plan: limit @ LogicalPlan::Limit(_), .. }) = self.on_coordinator.first()
+            && self.passes_every_row()
+            && self.path.is_weighed_in_rows()
+        {
+            let mut missing = RowLimit::of(limit)?.end() as u64;
+            needed.retain(|&block| {
+                let wanted = missing > 0;
+                missing = missing.saturating_sub(self.path.table.weight(block));
+                wanted
+            });
+        }
+        Ok(needed)
+    }
+}
+
+/// A table cannot be sampled if its rows must meet each other in a join, as on the NULL side of an outer one. Nor if
+/// they are pooled with other rows before they are aggregated.
+pub(crate) fn can_be_sampled(path: &ScanPath) -> bool {
+    path.operators.get(path.row_wise().len()).is_none_or(|barrier| barrier.plan.inputs().len() == 1)
+}
+
+/// Every scan of `plan` but the sampled one, including those in subqueries.
+pub(crate) fn broadcast_paths(plan: &LogicalPlan, sampled: Option<&ScanPath>) -> Result<Vec<ScanPath>> {
+    let sides = |path: &ScanPath| path.operators.iter().map(|operator| operator.side).collect::<Vec<_>>();
+    let mut paths = ScanPath::all_in(plan);
+    paths.retain(|path| sampled.is_none_or(|sampled| sides(path) != sides(sampled)));
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::Subquery(inner) = node {
+            paths.extend(ScanPath::all_in(&inner.subquery));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(paths)
+}

@@ -1,0 +1,90 @@
+//! From the reducers' shares to the rows of an answer.
+//!
+//! Invariant: the coordinator's operators get their rows in the top-k's order, which depends only on the rows'
+//! values. So even a window function, or a `LIMIT` among ties, gives the same result under any partitioning.
+
+use arrow::array::RecordBatch;
+use datafusion::common::DFSchemaRef;
+use datafusion::logical_expr::LogicalPlan;
+use firstlight_compute::Page;
+
+use super::partial_result::CandidateRows;
+use super::reducer::Reducer;
+use super::top_k::ROWS_IN_AN_ESTIMATE;
+use crate::analysis::split::PlanSplit;
+use crate::error::Result;
+use crate::operators::{Grouping, Operator, RowBatch, Sink, local};
+
+pub(crate) struct Finisher {
+    reduced: DFSchemaRef,
+    /// Each operator, with all its inputs but the one that comes from the reducers.
+    operators: Vec<(Operator, Vec<RowBatch>)>,
+}
+
+/// The rows that an answer shows, and how many it has in all.
+pub(crate) struct AnswerRows {
+    pub rows: RowBatch,
+    pub row_count: usize,
+}
+
+impl Finisher {
+    pub(crate) fn new(split: &PlanSplit) -> Result<Finisher> {
+        let operators = match &split.on_coordinator[..] {
+            // The top-k sorts as this would.
+            [Operator { plan: LogicalPlan::Sort(_), .. }, rest @ ..] => rest,
+            all => all,
+        };
+        let operators = operators.iter().map(|operator| {
+            Ok((operator.clone(), operator.other_inputs().into_iter().map(local::evaluate).collect::<Result<_>>()?))
+        });
+        Ok(Finisher { reduced: split.reduced_schema().clone(), operators: operators.collect::<Result<_>>()? })
+    }
+
+    /// Merges what each partition listed.
+    pub(crate) fn merge<'a>(
+        &self,
+        reducer: &Reducer,
+        candidate_sets: impl Iterator<Item = &'a CandidateRows>,
+        exact: bool,
+    ) -> Result<AnswerRows> {
+        let (mut offered, mut batches) = (0, Vec::new());
+        for candidates in candidate_sets {
+            offered += candidates.offered;
+            batches.extend(candidates.rows()?);
+        }
+        let Some(regrouping) = &reducer.regrouping else {
+            let rows = RowBatch::concat(&batches)?.unwrap_or_else(|| RowBatch::empty(&self.reduced));
+            return self.finalize(reducer, &rows, offered, exact);
+        };
+        let as_page = |rows: RowBatch| {
+            Ok(Page::new(RecordBatch::try_new(regrouping.aggregation.schema().clone(), rows.columns)?))
+        };
+        let rows = regrouping.finalize(&batches.into_iter().map(as_page).collect::<Result<Vec<_>>>()?)?;
+        self.finalize(reducer, &rows, rows.count, exact)
+    }
+
+    /// The answer when no partition has a group. An aggregate without keys has a row even then.
+    pub(crate) fn of_no_groups(&self, grouping: &Grouping, reducer: &Reducer, exact: bool) -> Result<AnswerRows> {
+        let feed = |sink: Sink<'_>| reducer.pipeline.run(grouping.finalize(&[])?, sink);
+        let rows = match &reducer.regrouping {
+            Some(regrouping) => {
+                let mut pages = Vec::new();
+                feed(&mut |rows| regrouping.fold(&mut pages, &rows))?;
+                regrouping.finalize(&pages)?
+            }
+            None => local::collect(&self.reduced, feed)?,
+        };
+        self.finalize(reducer, &rows, rows.count, exact)
+    }
+
+    fn finalize(&self, reducer: &Reducer, rows: &RowBatch, offered: usize, exact: bool) -> Result<AnswerRows> {
+        let mut rows = reducer.top_k.rank(rows, exact)?;
+        for (operator, others) in &self.operators {
+            let mut inputs = others.clone();
+            inputs.insert(operator.side, rows);
+            rows = local::apply(&operator.plan, inputs)?;
+        }
+        let row_count = reducer.top_k.rows_in_answer(offered).unwrap_or(rows.count);
+        Ok(AnswerRows { rows: if exact { rows } else { rows.slice(0, ROWS_IN_AN_ESTIMATE) }, row_count })
+    }
+}

@@ -1,0 +1,19 @@
+//! Runs a single-stage query. [`program`] ties the three phases together, and is the place to start reading.
+//!
+//! ```text
+//! map      block -> scan_filter -> mapper -> page
+//! reduce   partition state -> reducer, top_k -> partial_result
+//! finish   partial results -> finisher (large_result, if they were spilled) -> output
+//! ```
+//!
+//! Invariant: the exact answer, including the order of its rows, does not depend on the number of maps or reducers.
+
+pub(crate) mod finisher;
+pub(crate) mod large_result;
+pub(crate) mod mapper;
+pub(crate) mod output;
+pub(crate) mod partial_result;
+pub(crate) mod program;
+mod reducer;
+mod scan_filter;
+pub(crate) mod top_k;

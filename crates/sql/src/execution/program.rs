@@ -1,0 +1,266 @@
+//! A query's [`Program`].
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use datafusion::logical_expr::LogicalPlan;
+use firstlight_compute::{ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill};
+use firstlight_estimator::Estimator;
+use firstlight_model::api::Column;
+use firstlight_model::{Chunk, Failure, Plan};
+
+use super::finisher::{AnswerRows, Finisher};
+use super::large_result::LargeResult;
+use super::mapper::Mapper;
+use super::output::{Destination, destination, encoded, exact};
+use super::partial_result::{CandidateRows, PartialResult};
+use super::reducer::Reducer;
+use crate::analysis::block_statistics::block_statistics;
+use crate::analysis::intervals::IntervalAnalysis;
+use crate::analysis::split::PlanSplit;
+use crate::error::Result;
+use crate::language::Query;
+use crate::operators::{Grouping, local};
+
+const NOTHING_YET: &str = "no row has qualified yet";
+
+pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
+    let schema = query.answer_schema();
+    let columns = query.columns;
+    if plan.sampled.is_none() {
+        return Ok(Arc::new(LocalProgram { schema, columns, destination: destination(plan), plan: query.plan }));
+    }
+    let split = PlanSplit::of(&local::evaluate_subqueries(query.plan)?).ok_or_else(|| {
+        Failure::Permanent(
+            "This node plans the query differently from the one that took it; run one version everywhere".into(),
+        )
+    })?;
+    Ok(Arc::new(SampledProgram {
+        schema,
+        mapper: Mapper::new(&split, plan)?,
+        answers: AnswerBuilder::new(&split, plan, columns, result_spill)?,
+    }))
+}
+
+/// A query that scans one table in chunks.
+struct SampledProgram {
+    schema: SchemaRef,
+    mapper: Mapper,
+    answers: AnswerBuilder,
+}
+
+impl Program for SampledProgram {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
+        self.mapper.fetch(chunk.block)
+    }
+
+    fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {
+        Ok(self.mapper.map(chunk)?)
+    }
+
+    fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
+        self.mapper.grouping.aggregation.combine(pages)
+    }
+
+    fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
+        self.answers.reduce(&self.mapper.grouping, state, coverage)
+    }
+
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
+        self.answers.finish(&self.mapper.grouping, partitions, coverage)
+    }
+}
+
+/// Makes answers from the state of a shape's first aggregate.
+pub(crate) struct AnswerBuilder {
+    columns: Vec<Column>,
+    destination: Destination,
+    reducer: Reducer,
+    finisher: Finisher,
+    large_result: Option<LargeResult>,
+    analysis: IntervalAnalysis,
+    /// Without one, early answers are the result so far.
+    estimator: Option<Estimator>,
+    receipt: bool,
+}
+
+impl AnswerBuilder {
+    pub(crate) fn new(
+        split: &PlanSplit,
+        plan: &Plan,
+        columns: Vec<Column>,
+        result_spill: &ResultSpill,
+    ) -> Result<AnswerBuilder> {
+        let estimator = match split.is_estimated() && !plan.options.blocking {
+            true => {
+                let table = split.path.table.clone();
+                Some(Estimator::new(plan, move |block| table.weight(block), block_statistics(split)))
+            }
+            false => None,
+        };
+        let large_result =
+            LargeResult::before(&split.on_coordinator, split.reduced_schema(), plan.reducers, result_spill)?;
+        let large_result = large_result.filter(|_| split.regrouping.is_none());
+        Ok(AnswerBuilder { estimator, large_result, ..AnswerBuilder::unscaled(split, plan, columns)? })
+    }
+
+    /// Answers that are the result so far, whatever the shape.
+    pub(crate) fn unscaled(split: &PlanSplit, plan: &Plan, columns: Vec<Column>) -> Result<AnswerBuilder> {
+        Ok(AnswerBuilder {
+            reducer: Reducer::new(split, plan.reducers)?,
+            finisher: Finisher::new(split)?,
+            large_result: None,
+            analysis: IntervalAnalysis::new(split, &columns)?,
+            estimator: None,
+            receipt: plan.options.receipt,
+            columns,
+            destination: destination(plan),
+        })
+    }
+
+    pub(crate) fn reduce(
+        &self,
+        grouping: &Grouping,
+        state: Pages<'_>,
+        coverage: &Coverage,
+    ) -> firstlight_compute::Result<Bytes> {
+        match self.partial(grouping, state, coverage).map_err(Failure::from) {
+            // The partition is sound, so its reducer carries on. It is `finish` that declines to answer.
+            Err(Failure::Permanent(why)) if !coverage.complete => {
+                PartialResult { failure: Some(why), ..PartialResult::default() }.to_bytes()
+            }
+            outcome => outcome?.to_bytes(),
+        }
+    }
+
+    pub(crate) fn finish(
+        &self,
+        grouping: &Grouping,
+        partitions: &[Bytes],
+        coverage: &Coverage,
+    ) -> firstlight_compute::Result<ProgramAnswer> {
+        let partials = partitions
+            .iter()
+            .map(|bytes| PartialResult::from_bytes(bytes))
+            .collect::<firstlight_compute::Result<Vec<_>>>()?;
+        if let Some(large_result) = &self.large_result
+            && let candidate_sets = partials.iter().map(|partial| &partial.plain).collect()
+            && let Some(finished) = large_result.finish(candidate_sets, &self.columns, &self.destination)?
+        {
+            return Ok(finished);
+        }
+        if coverage.complete {
+            return Ok(exact(
+                &self.columns,
+                &self.merge(grouping, &partials, |partial| &partial.plain, true)?,
+                &self.destination,
+            )?);
+        }
+        if let Some(why) = partials.iter().find_map(|partial| partial.failure.as_ref()) {
+            return Err(Failure::Permanent(why.clone()));
+        }
+        if !coverage.windows.is_empty() {
+            // The records so far are no sample of a window, so nothing is said of the rest.
+            return Ok(exact(
+                &self.columns,
+                &self.merge(grouping, &partials, |partial| &partial.plain, false)?,
+                &None,
+            )?);
+        }
+        Ok(self.early_answer(grouping, &partials)?)
+    }
+
+    fn partial(&self, grouping: &Grouping, mut state: Pages<'_>, coverage: &Coverage) -> Result<PartialResult> {
+        if let Some(large_result) = self.large_result.as_ref().filter(|_| coverage.complete) {
+            let mut groups = 0;
+            let plain = large_result.list(|sink| {
+                state.try_for_each(|page| {
+                    let page = page?;
+                    groups += page.rows();
+                    self.reducer.pipeline.run(grouping.evaluate(&page)?, sink)
+                })
+            })?;
+            return Ok(PartialResult { groups, plain, ..PartialResult::default() });
+        }
+        match self.estimator.as_ref().filter(|_| !coverage.complete) {
+            Some(estimator) => {
+                self.reducer.scaled(grouping, state, (&self.analysis, &estimator.at(coverage)?), self.receipt)
+            }
+            None => self.reducer.plain(grouping, state, coverage.complete),
+        }
+    }
+
+    fn merge(
+        &self,
+        grouping: &Grouping,
+        partials: &[PartialResult],
+        candidates: fn(&PartialResult) -> &CandidateRows,
+        exact: bool,
+    ) -> Result<AnswerRows> {
+        if partials.iter().all(|partial| partial.groups == 0) {
+            return self.finisher.of_no_groups(grouping, &self.reducer, exact);
+        }
+        self.finisher.merge(&self.reducer, partials.iter().map(candidates), exact)
+    }
+
+    fn early_answer(&self, grouping: &Grouping, partials: &[PartialResult]) -> Result<ProgramAnswer> {
+        let plain = || self.merge(grouping, partials, |partial| &partial.plain, false);
+        let shown = if self.estimator.is_some() {
+            self.merge(grouping, partials, |partial| &partial.scaled, false)?
+        } else {
+            plain()?
+        };
+
+        let mut no_interval = self.analysis.no_interval.clone();
+        for (place, name) in self.analysis.estimated().enumerate() {
+            if let Some(reason) = partials.iter().filter_map(|partial| *partial.reasons.get(place)?).min() {
+                no_interval.insert(name.to_owned(), reason.to_string());
+            } else if partials.iter().all(|partial| partial.groups == 0) {
+                no_interval.insert(name.to_owned(), NOTHING_YET.to_owned());
+            }
+        }
+        Ok(ProgramAnswer {
+            intervals: Some(ArrowRows::intervals(&self.analysis.bounds(&shown.rows), shown.rows.count)?),
+            no_interval,
+            unscaled_rows: self.receipt.then(|| encoded(&self.columns, &plain()?.rows)).transpose()?,
+            precision: self.analysis.precision(&shown.rows),
+            ..ProgramAnswer::plain(shown.row_count as u64, encoded(&self.columns, &shown.rows)?)
+        })
+    }
+}
+
+/// A query with no table to sample. Its scan has no chunks, and the coordinator works out the whole answer.
+struct LocalProgram {
+    schema: SchemaRef,
+    columns: Vec<Column>,
+    destination: Destination,
+    plan: LogicalPlan,
+}
+
+impl Program for LocalProgram {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {
+        Err(Failure::Permanent(format!("{:?} is not a chunk of this job, which has none", chunk.id)))
+    }
+
+    fn combine(&self, _pages: &[Page]) -> firstlight_compute::Result<Page> {
+        firstlight_compute::aggregate::Aggregation::new(&[], &[])?.combine(&[])
+    }
+
+    fn reduce(&self, _state: Pages<'_>, _coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
+        Ok(Bytes::new())
+    }
+
+    fn finish(&self, _partitions: &[Bytes], _coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
+        let rows = local::evaluate(&local::evaluate_subqueries(self.plan.clone())?)?;
+        Ok(exact(&self.columns, &AnswerRows { row_count: rows.count, rows }, &self.destination)?)
+    }
+}

@@ -1,0 +1,85 @@
+//! A plan, put into words.
+
+pub(crate) mod staged;
+
+use datafusion::logical_expr::LogicalPlan;
+use firstlight_model::Plan;
+
+use crate::analysis::intervals::IntervalAnalysis;
+use crate::analysis::split::PlanSplit;
+use crate::continuous;
+use crate::error::Result;
+use crate::language::Query;
+use crate::operators::Operator;
+
+pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
+    let whole: Vec<&str> = plan.whole.iter().map(|table| table.name.as_str()).collect();
+    let mut lines = Vec::new();
+    if let Some(call) = &query.window_call {
+        let split = continuous::split_of(&query.plan)?;
+        lines.push(format!("Continuous: this runs over each window of {}, with a map for each partition", call.stream));
+        lines.extend(whole.iter().map(|table| format!("Read whole by every node, as it is now: {table}")));
+        lines.extend(split.path.operators.iter().flat_map(describe_operator));
+        return Ok(lines.join("\n"));
+    }
+    let Some(split) = PlanSplit::of(&query.plan) else {
+        lines.push("No table is sampled, so there are no early answers. The coordinator runs all of this:".to_owned());
+        lines.extend(indented(&query.plan, 2));
+        return Ok(lines.join("\n"));
+    };
+
+    let (path, scan) = (&split.path, &plan.scan);
+    let unit = if path.is_weighed_in_rows() { "rows" } else { "bytes" };
+    let blocks = path.table.block_count();
+    lines.push(format!("Sampled: {}, {} of its {blocks} blocks ({} {unit})", path.name, scan.len(), plan.weight));
+    if !whole.is_empty() {
+        lines.push(format!("Read whole by every node: {}", whole.join(", ")));
+    }
+
+    let read: Vec<&str> = path.schema.fields().iter().map(|field| field.name().as_str()).collect();
+    lines.push(format!("\nMaps ({})", scan.maps()));
+    lines.push(format!("  Read: {}", if read.is_empty() { "no columns".to_owned() } else { read.join(", ") }));
+    let mapped = path.row_wise().len() + usize::from(split.grouping.is_some());
+    let reduced = path.operators.len() - split.on_coordinator.len();
+    lines.extend(path.operators[..mapped].iter().flat_map(describe_operator));
+    lines.push(format!("\nReducers ({})\n  Merge the maps' output", plan.reducers));
+    lines.extend(path.operators[mapped..reduced].iter().flat_map(describe_operator));
+    lines.push("\nCoordinator\n  Merge the reducers' output".to_owned());
+    lines.extend(split.on_coordinator.iter().flat_map(describe_operator));
+
+    lines.push("\nEarly answers".to_owned());
+    lines.extend(early_answers(&split, &IntervalAnalysis::new(&split, &query.columns)?, plan));
+    Ok(lines.join("\n"))
+}
+
+fn early_answers(split: &PlanSplit, analysis: &IntervalAnalysis, plan: &Plan) -> Vec<String> {
+    if plan.options.blocking {
+        return vec!["  None: this is a blocking run".to_owned()];
+    }
+    let mut lines = Vec::new();
+    let estimated: Vec<&str> = analysis.estimated().collect();
+    if split.is_estimated() && plan.observed_ranks > 0 && !estimated.is_empty() {
+        lines.push(format!("  Estimated, with intervals wherever honest ones exist: {}", estimated.join(", ")));
+    } else if split.is_estimated() && plan.observed_ranks > 0 {
+        lines.push("  Sums and counts are scaled up".to_owned());
+    } else {
+        lines.push("  The result so far, not scaled up".to_owned());
+    }
+    lines.extend(analysis.no_interval.iter().map(|(name, why)| format!("  No interval for {name}: {why}")));
+    lines
+}
+
+/// An operator, and under it whatever it reads whole.
+fn describe_operator(operator: &Operator) -> Vec<String> {
+    if matches!(operator.plan, LogicalPlan::SubqueryAlias(_)) {
+        return Vec::new();
+    }
+    [format!("  {}", operator.plan.display())]
+        .into_iter()
+        .chain(operator.other_inputs().into_iter().flat_map(|input| indented(input, 6)))
+        .collect()
+}
+
+fn indented(plan: &LogicalPlan, spaces: usize) -> Vec<String> {
+    plan.display_indent().to_string().lines().map(|line| format!("{:spaces$}{line}", "")).collect()
+}

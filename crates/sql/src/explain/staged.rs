@@ -1,0 +1,95 @@
+//! A layout, put into words.
+
+use datafusion::logical_expr::LogicalPlan;
+use firstlight_model::{Input, Plan};
+
+use super::{describe_operator, early_answers, indented};
+use crate::analysis::intervals::IntervalAnalysis;
+use crate::analysis::split::PlanSplit;
+use crate::error::Result;
+use crate::language::Query;
+use crate::staged::physical_plan::{Branch, BranchSource, FinalStep, OutputMode, RowOrder};
+use crate::staged::plan_stages;
+
+pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
+    let (physical, sampled) = plan_stages(&query.plan, &plan.options, plan.has_long_lists)?;
+    let mut lines = vec![match &sampled {
+        Some(path) => {
+            format!("Sampled: {}, {} of its {} blocks", path.name, plan.scan.len(), path.table.block_count())
+        }
+        None => "No table is sampled".to_owned(),
+    }];
+    if let Some((branch, output_mode)) = &physical.map {
+        lines.push(format!("\nMaps ({})", plan.scan.maps()));
+        lines.extend(of_branch(branch).into_iter().chain([of_output_mode(output_mode)]));
+    }
+    for (stage_plan, stage) in physical.stages.iter().zip(0..) {
+        let when = if plan.stage_graph.is_constant(stage) { "once" } else { "at each cut" };
+        lines.push(format!("\nStage {stage} ({} partitions, {when})", plan.reducers));
+        lines.extend(stage_plan.relays_state.then(|| "  Pass on the maps' output".to_owned()));
+        lines.extend(stage_plan.branches.iter().flat_map(of_branch).chain([of_output_mode(&stage_plan.output_mode)]));
+    }
+    match physical.final_step {
+        FinalStep::Rows(row_output) => {
+            lines.push(match row_output.row_order {
+                RowOrder::Ranged => "\nEach partition writes its rows".to_owned(),
+                RowOrder::Unordered | RowOrder::SinglePartition => {
+                    "\nCoordinator\n  Merge the last stage's output".to_owned()
+                }
+            });
+            lines.extend(row_output.operators.iter().flat_map(describe_operator));
+            let has_early_answers = sampled.is_some() && !plan.options.blocking;
+            let early = if has_early_answers { "The result so far, not scaled up" } else { "None" };
+            lines.push(format!("\nEarly answers\n  {early}"));
+        }
+        FinalStep::Groups(aggregate) => {
+            let stage = physical.stages.len();
+            lines
+                .push(format!("\nStage {stage} and the coordinator\n  Merge the groups of {}", name(&aggregate.state)));
+            lines.extend(aggregate.above.iter().flat_map(describe_operator));
+            lines.push("\nEarly answers".to_owned());
+            let split = PlanSplit::along(aggregate.path);
+            lines.extend(early_answers(&split, &IntervalAnalysis::new(&split, &query.columns)?, plan));
+        }
+    }
+    Ok(lines.join("\n"))
+}
+
+fn of_branch(branch: &Branch) -> Vec<String> {
+    let mut lines = match &branch.source {
+        BranchSource::Scan { scan, .. } => indented(scan, 2),
+        BranchSource::Once(plan) => [vec!["  On one partition:".to_owned()], indented(plan, 6)].concat(),
+        BranchSource::Rows(input) => vec![format!("  Read {}", name(input))],
+        BranchSource::Groups(input, _) => vec![format!("  Merge the groups of {}", name(input))],
+        BranchSource::SomeGroups(input, _) => vec![format!("  Sample the groups of {}", name(input))],
+        BranchSource::Join([left, right], join) => {
+            vec![format!("  {} and {}: {}", name(left), name(right), join.display())]
+        }
+        BranchSource::Window(input, window) => vec![format!("  {}: {}", name(input), window.display())],
+        BranchSource::Ranks(ranks) => vec![format!("  Sort {}, and pick its percentiles", name(&ranks.input))],
+        BranchSource::Sorted { ranged, .. } => vec![format!("  Sort {}", name(ranged))],
+    };
+    lines.extend(branch.operators.iter().flat_map(describe_operator));
+    lines
+}
+
+fn of_output_mode(output_mode: &OutputMode) -> String {
+    match output_mode {
+        OutputMode::Group(node) | OutputMode::Observe(node) => {
+            format!("  {}", LogicalPlan::Aggregate(node.clone()).display())
+        }
+        OutputMode::Shuffle(keys, _) => {
+            let keys: Vec<String> = keys.expressions().into_iter().map(|key| key.unalias().to_string()).collect();
+            format!("  Shuffle by [{}]", keys.join(", "))
+        }
+        OutputMode::Keep => "  Store the rows".to_owned(),
+        OutputMode::Gather(_, usize::MAX) => "  Copy the rows to every node".to_owned(),
+        OutputMode::Gather(_, most) => format!("  Copy the first {most} rows to every node"),
+        OutputMode::Range(..) => "  Shuffle by range, for the exact answer only".to_owned(),
+        OutputMode::Answer => "  Answer".to_owned(),
+    }
+}
+
+fn name(input: &Input) -> String {
+    input.stage().map_or("the maps' output".to_owned(), |stage| format!("stage {stage}"))
+}

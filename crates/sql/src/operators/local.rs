@@ -1,0 +1,136 @@
+//! Runs the parts of a plan that are not sampled: small tables, subqueries, and what is left once the reducers are done.
+//!
+//! Invariant: all of it happens in the memory of one node, so there are limits on what it reads and holds.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, DataFusionError, ScalarValue};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableSource};
+
+use super::limits::MAX_BYTES;
+use super::{Grouping, Operator, Order, Pipeline, RowBatch, RowLimit, ScanPath, Sink, delegate};
+use crate::error::{Error, Result};
+
+/// Decoded rows, as the source of a scan.
+pub(crate) struct InMemoryRows(pub RowBatch);
+
+impl TableSource for InMemoryRows {
+    fn schema(&self) -> SchemaRef {
+        Arc::new(Schema::empty())
+    }
+}
+
+/// All the rows of `plan`, decoded.
+pub(crate) fn evaluate(plan: &LogicalPlan) -> Result<RowBatch> {
+    collect(plan.schema(), |sink| stream(plan, sink))
+}
+
+/// Gathers the batches that `produce` yields.
+pub(crate) fn collect(schema: &DFSchema, produce: impl FnOnce(Sink<'_>) -> Result<()>) -> Result<RowBatch> {
+    let (mut batches, mut bytes) = (Vec::new(), 0);
+    produce(&mut |rows| {
+        let rows = rows.decoded()?;
+        bytes += rows.bytes();
+        batches.push(rows);
+        if bytes > MAX_BYTES {
+            return Err(Error::refusal(format!(
+                "A table or subquery that must be held whole takes over {} GiB; filter or aggregate it first",
+                MAX_BYTES >> 30
+            )));
+        }
+        Ok(())
+    })?;
+    Ok(RowBatch::concat(&batches)?.unwrap_or_else(|| RowBatch::empty(schema)))
+}
+
+fn stream(plan: &LogicalPlan, sink: Sink<'_>) -> Result<()> {
+    let mut operators = Vec::new();
+    let mut source = plan;
+    while let operator = (Operator { plan: source.clone(), side: 0 })
+        && operator.is_row_wise()
+        // Which side of a join is the smaller is not known here, and DataFusion finds out.
+        && !matches!(source, LogicalPlan::Join(_))
+    {
+        operators.insert(0, operator);
+        source = source.inputs()[0];
+    }
+    let pipeline = Pipeline::new(&operators)?;
+    let sink: Sink<'_> = &mut |rows| pipeline.run(rows, sink);
+
+    if let Some(path) = ScanPath::from_scan(source, operators) {
+        let read =
+            |block| path.table.read(block, &path.columns)?.batches.into_iter().try_for_each(|batch| sink(batch.into()));
+        return path.table.reading_ahead(path.needed_blocks(), &path.columns).try_for_each(read);
+    }
+    match source {
+        LogicalPlan::TableScan(scan) if let Some(InMemoryRows(rows)) = (&*scan.source as &dyn Any).downcast_ref() => {
+            sink(rows.clone())
+        }
+        LogicalPlan::Union(union) => union.inputs.iter().try_for_each(|input| stream(input, sink)),
+        LogicalPlan::Aggregate(node) => {
+            let (grouping, mut pages) = (Grouping::new(node, false)?, Vec::new());
+            stream(&node.input, &mut |rows| grouping.fold(&mut pages, &rows))?;
+            sink(grouping.finalize(&pages)?)
+        }
+        LogicalPlan::Join(_) => {
+            delegate::stream(source, source.inputs().into_iter().map(evaluate).collect::<Result<_>>()?, sink)
+        }
+        _ => sink(apply(source, source.inputs().into_iter().map(evaluate).collect::<Result<_>>()?)?),
+    }
+}
+
+/// Runs one node on inputs that are already in memory.
+pub(crate) fn apply(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<RowBatch> {
+    match (plan, &inputs[..]) {
+        (LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_), [input]) => {
+            let pipeline = Pipeline::new(&[Operator { plan: plan.clone(), side: 0 }])?;
+            collect(plan.schema(), |sink| pipeline.run(input.clone(), sink))
+        }
+        (LogicalPlan::Aggregate(node), [input]) => {
+            let grouping = Grouping::new(node, false)?;
+            grouping.finalize(&[grouping.page_of(input)?])
+        }
+        (LogicalPlan::Sort(sort), [input]) => {
+            Order::new(&sort.expr, plan.schema())?.first(input, RowLimit::of(plan)?.fetch)
+        }
+        (LogicalPlan::Limit(_), [input]) => RowLimit::of(plan).map(|slice| input.slice(slice.skip, slice.fetch)),
+        (LogicalPlan::Union(_), _) => collect(plan.schema(), |sink| {
+            inputs.into_iter().try_for_each(|input| sink(RowBatch::new(input.columns, input.count)))
+        }),
+        _ => delegate::run(plan, inputs),
+    }
+}
+
+/// Replaces each scalar subquery by its value. DataFusion has already turned the correlated ones into joins.
+pub(crate) fn evaluate_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let value_of = |subquery: &LogicalPlan| {
+        let rows = evaluate(subquery)?;
+        match rows.count {
+            0 => Ok(ScalarValue::try_from(rows.columns[0].data_type())?),
+            1 => Ok(ScalarValue::try_from_array(&rows.columns[0], 0)?),
+            _ => Err(Error::refusal("A subquery that is used as a value gave more than one row")),
+        }
+    };
+    let substitute = |expr| match expr {
+        Expr::ScalarSubquery(inner) if inner.outer_ref_columns.is_empty() => value_of(&inner.subquery)
+            .map(|value| Transformed::yes(Expr::Literal(value, None)))
+            .map_err(DataFusionError::from),
+        Expr::ScalarSubquery(_) => {
+            let why = "This subquery cannot be correlated: make it one aggregate, with the correlation in its WHERE, or use a join";
+            Err(Error::refusal(why).into())
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    let evaluated = plan.transform_up_with_subqueries(|node| {
+        let names = NamePreserver::new(&node);
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(expr.transform_up(substitute)?.update_data(|expr| name.restore(expr)))
+        })
+    });
+    Ok(evaluated?.data)
+}

@@ -1,0 +1,160 @@
+//! The way from one scan of a table up to the top of a plan, and the blocks that it needs.
+//!
+//! Invariant: a block is left out only if its statistics prove that none of its rows could reach the answer.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray};
+use datafusion::common::pruning::PruningStatistics;
+use datafusion::common::{Column, DFSchemaRef, ScalarValue};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator as Op, binary_expr};
+use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
+use firstlight_model::BlockId;
+use firstlight_storage::tables::{ColumnStatistics, Table};
+
+use super::lineage::{Lineage, Origin};
+use super::{Expression, Operator};
+use crate::semantics::{CatalogTable, unguarded};
+
+/// A guess, for comparing text files with tables that know their rows.
+const BYTES_IN_A_TEXT_ROW: u64 = 100;
+
+#[derive(Clone)]
+pub(crate) struct ScanPath {
+    pub name: String,
+    pub table: Arc<Table>,
+    /// The table's columns that are read, and what the plan calls them.
+    pub columns: Vec<usize>,
+    pub schema: DFSchemaRef,
+    /// From the scan upward.
+    pub operators: Vec<Operator>,
+}
+
+impl ScanPath {
+    /// The route through `operators`, if `plan` is a scan.
+    pub(crate) fn from_scan(plan: &LogicalPlan, operators: Vec<Operator>) -> Option<ScanPath> {
+        let (LogicalPlan::TableScan(scan), Some(source)) = (plan, CatalogTable::of(plan)) else { return None };
+        let columns = scan.projection.clone().unwrap_or_else(|| (0..source.table.schema().fields().len()).collect());
+        let schema = scan.projected_schema.clone();
+        Some(ScanPath { name: source.name.clone(), table: source.table.clone(), columns, schema, operators })
+    }
+
+    /// One for each scan in `plan`, from left to right, leaving out those in subqueries that are used as values.
+    pub(crate) fn all_in(plan: &LogicalPlan) -> Vec<ScanPath> {
+        let mut paths = Vec::from_iter(ScanPath::from_scan(plan, Vec::new()));
+        for (side, input) in plan.inputs().into_iter().enumerate() {
+            for mut path in ScanPath::all_in(input) {
+                path.operators.push(Operator { plan: plan.clone(), side });
+                paths.push(path);
+            }
+        }
+        paths
+    }
+
+    /// The operators that see the table's rows one by one.
+    pub(crate) fn row_wise(&self) -> &[Operator] {
+        &self.operators[..self.operators.iter().take_while(|operator| operator.is_row_wise()).count()]
+    }
+
+    /// What a row must meet to get past those, as far as that can be said of the table's own columns.
+    pub(crate) fn conditions(&self) -> Vec<Expr> {
+        let (mut lineage, mut conditions) = (Lineage::new(&self.schema), Vec::new());
+        for operator in self.row_wise() {
+            if let LogicalPlan::Filter(filter) = &operator.plan {
+                for conjunct in split_conjunction(&filter.predicate) {
+                    if let Origin::Formula(condition) = lineage.origin(conjunct) {
+                        conditions.push(condition);
+                    }
+                }
+            }
+            lineage.pass(operator);
+        }
+        conditions
+    }
+
+    /// The blocks that may hold a row that meets those conditions, in order.
+    pub(crate) fn needed_blocks(&self) -> Vec<BlockId> {
+        let mut needed: Vec<BlockId> = (0..self.table.block_count()).collect();
+        // A condition that cannot be judged from statistics rules nothing out.
+        for possible in self.conditions().iter().filter_map(|condition| self.may_match(condition).ok()) {
+            needed.retain(|&block| possible[block as usize]);
+        }
+        needed
+    }
+
+    /// By block, whether statistics prove that every row meets `condition`, if that compares a column with a constant.
+    ///
+    /// No row can fail it then, and none is NULL. Floats are left out, because NaN is beyond their bounds.
+    pub(crate) fn always_matches(&self, condition: &Expr) -> Option<Vec<bool>> {
+        let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
+        let (Expr::Column(column), Expr::Literal(value, _)) = (&**left, &**right) else { return None };
+        if !matches!(op, Op::Lt | Op::LtEq | Op::Gt | Op::GtEq | Op::Eq)
+            || value.is_null()
+            || value.data_type().is_floating()
+        {
+            return None;
+        }
+        let may_fail = self.may_match(&binary_expr((**left).clone(), op.negate()?, (**right).clone())).ok()?;
+        let null_counts = &self.statistics(column)?.null_counts;
+        Some(may_fail.into_iter().zip(null_counts).map(|(may_fail, nulls)| !may_fail && nulls == Some(0)).collect())
+    }
+
+    fn may_match(&self, condition: &Expr) -> datafusion::common::Result<Vec<bool>> {
+        let builder = PruningPredicateBuilder::new().with_file_schema(self.schema.inner().clone());
+        builder.try_build(Expression::physical(&unguarded(condition.clone())?, &self.schema)?)?.prune(self)
+    }
+
+    pub(crate) fn weight_of(&self, blocks: impl IntoIterator<Item = BlockId>) -> u64 {
+        blocks.into_iter().map(|block| self.table.weight(block)).sum()
+    }
+
+    /// About how many rows `blocks` hold.
+    pub(crate) fn rows_in(&self, blocks: impl IntoIterator<Item = BlockId>) -> u64 {
+        self.rows_weighing(self.weight_of(blocks))
+    }
+
+    pub(crate) fn table_rows(&self) -> u64 {
+        self.rows_weighing(self.table.total_weight())
+    }
+
+    fn rows_weighing(&self, weight: u64) -> u64 {
+        weight / if self.is_weighed_in_rows() { 1 } else { BYTES_IN_A_TEXT_ROW }
+    }
+
+    pub(crate) fn is_weighed_in_rows(&self) -> bool {
+        self.table.format() == firstlight_storage::tables::Format::Parquet
+    }
+
+    fn statistics(&self, column: &Column) -> Option<&ColumnStatistics> {
+        let place = self.schema.index_of_column_by_name(None, &column.name)?;
+        Some(self.table.statistics(self.columns[place]))
+    }
+}
+
+impl PruningStatistics for ScanPath {
+    fn min_values(&self, column: &Column) -> Option<ArrayRef> {
+        Some(self.statistics(column)?.min.clone())
+    }
+
+    fn max_values(&self, column: &Column) -> Option<ArrayRef> {
+        Some(self.statistics(column)?.max.clone())
+    }
+
+    fn num_containers(&self) -> usize {
+        self.table.block_count() as usize
+    }
+
+    fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
+        Some(Arc::new(self.statistics(column)?.null_counts.clone()))
+    }
+
+    fn row_counts(&self) -> Option<ArrayRef> {
+        Some(Arc::new(self.table.row_counts().clone()))
+    }
+
+    fn contained(&self, _column: &Column, _values: &HashSet<ScalarValue>) -> Option<BooleanArray> {
+        None
+    }
+}

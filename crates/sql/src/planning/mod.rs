@@ -1,0 +1,7 @@
+//! The single-stage planner: turns a query into the stored [`Plan`](firstlight_model::Plan), once, at submission.
+//!
+//! [`sizing`] chooses the blocks and the numbers of maps and reducers. It measures a [`sample`] of the data by running
+//! the query's own mapper, which is why this module builds on [`execution`](crate::execution).
+
+pub(crate) mod sample;
+pub(crate) mod sizing;

@@ -1,0 +1,198 @@
+//! Makes the stored plan: which blocks, how many maps and reducers, and how many blocks to observe.
+//!
+//! The last two depend on how large the state will grow, which is judged from a *pilot*: a few thousand rows of the
+//! first block. A wrong judgement costs time or intervals, and never a right answer.
+
+use arrow::array::AsArray;
+use arrow::compute::{cast, max, min};
+use arrow::datatypes::{DataType, Float64Type};
+use firstlight_compute::Page;
+use firstlight_compute::Request;
+use firstlight_estimator::Role;
+use firstlight_model::{BlockId, PinnedTable, Plan, Scan, StageGraph, Work};
+
+use super::sample;
+use crate::analysis::block_statistics::block_statistics;
+use crate::analysis::split::{PlanSplit, broadcast_paths};
+use crate::error::Result;
+use crate::execution::mapper::Mapper;
+use crate::language::{Query, Tables};
+use crate::operators::limits::{MAX_ROWS, too_many_rows};
+use crate::operators::{RowBatch, ScanPath, local};
+
+pub(crate) const MAX_REDUCERS: u32 = 200;
+const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
+/// State that stays small only because its keys recur still comes from every node, and takes some reducers to merge.
+const REDUCERS_FOR_RECURRING_KEYS: u32 = 32;
+
+const SAMPLE_ROWS: usize = 1 << 14;
+/// With fewer rows than this, a pilot cannot tell how fast the state grows.
+const MIN_SAMPLE_ROWS: usize = 16;
+/// A pilot must read whatever is read whole, so it is left out when that would hold up the job.
+const MAX_BROADCAST_ROWS: u64 = 1 << 20;
+
+/// How large a job's state is expected to be.
+struct StateForecast {
+    groups_in_a_block: u64,
+    state_bytes: f64,
+    group_bytes: f64,
+}
+
+impl StateForecast {
+    /// For when nothing is known: a guess that is not far wrong for either small or large state.
+    const DEFAULT: StateForecast =
+        StateForecast { groups_in_a_block: 1_000, state_bytes: 8.0 * STATE_BYTES_FOR_A_REDUCER, group_bytes: 0.0 };
+    const TINY: StateForecast = StateForecast { groups_in_a_block: 1, state_bytes: 0.0, group_bytes: 0.0 };
+}
+
+pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
+    let split = PlanSplit::of(&query.plan);
+    let sampled = split.as_ref().map(|split| &split.path);
+    let whole = broadcast_paths(&query.plan, sampled)?;
+    let broadcast_rows = whole.iter().map(|path| path.rows_in(path.needed_blocks())).sum::<u64>();
+
+    let (options, mut plan) = (&request.options, base_plan(request, query, tables, sampled, &whole));
+    let Some(split) = split else { return Ok(plan) };
+
+    let needed = sample::needed_blocks(&query.plan, &split)?;
+    if split.passes_every_row() && !split.is_limited()? && split.path.rows_in(needed.clone()) > MAX_ROWS {
+        return Err(too_many_rows());
+    }
+    set_scan(&mut plan, request, &split.path, needed);
+
+    let run_sample = || {
+        let evaluated = PlanSplit::of(&local::evaluate_subqueries(query.plan.clone())?);
+        let mapper = Mapper::new(evaluated.as_ref().unwrap_or(&split), &plan)?;
+        // A bad block is the job's to report. Were it the planner's, a submit would be refused or not by its seed.
+        let forecast = forecast_state(&mapper, &split, &plan).unwrap_or(StateForecast::DEFAULT);
+        Ok((forecast, !mapper.grouping.aggregation.measures().is_empty()))
+    };
+    let may_sample = broadcast_rows <= MAX_BROADCAST_ROWS && !request.skip_planning_sample;
+    let measured = if may_sample { sample::within_time_limit(run_sample)? } else { None };
+    let (forecast, estimable) = measured.unwrap_or((StateForecast::DEFAULT, true));
+    let reducers_for = |bytes: f64| (bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
+    let mut wanted = reducers_for(forecast.state_bytes);
+    if wanted.min(request.threads) > REDUCERS_FOR_RECURRING_KEYS
+        && let Some(most) = max_groups(&split)
+    {
+        wanted = wanted.min(reducers_for(forecast.group_bytes * most).max(REDUCERS_FOR_RECURRING_KEYS));
+    }
+    plan.reducers = options.reducers.unwrap_or(wanted.min(request.threads).min(MAX_REDUCERS)).max(1);
+    if estimable && split.is_estimated() && !options.blocking {
+        return Ok(for_estimates(plan, &split, forecast.groups_in_a_block));
+    }
+    Ok(plan)
+}
+
+/// The plan with its scan in the order that suits the estimator, and its first chunks observed.
+fn for_estimates(mut plan: Plan, split: &PlanSplit, groups_in_a_block: u64) -> Plan {
+    plan.scan = firstlight_estimator::prioritize_scan(
+        plan.scan,
+        |block| split.path.table.weight(block),
+        &block_statistics(split),
+    );
+    // The estimator tells the take-all blocks' rows from the rest by their observations.
+    plan.observed_ranks = firstlight_estimator::observed_ranks(groups_in_a_block) + plan.scan.take_all().len() as u32;
+    plan
+}
+
+/// The same when there can be no pilot.
+pub(crate) fn for_estimates_without_sample(plan: Plan, split: &PlanSplit) -> Plan {
+    for_estimates(plan, split, StateForecast::DEFAULT.groups_in_a_block)
+}
+
+/// A plan with its tables pinned, and as yet no chunks.
+pub(crate) fn base_plan(
+    request: &Request,
+    query: &Query,
+    tables: &Tables,
+    sampled: Option<&ScanPath>,
+    whole: &[ScanPath],
+) -> Plan {
+    let sampled = sampled.map(|path| &path.name);
+    let pin = |name: &String| PinnedTable { name: name.clone(), version: tables[name].version() };
+    // A table that the optimiser dropped is pinned too, since every node plans the text again.
+    let is_broadcast = |name: &&String| Some(*name) != sampled || whole.iter().any(|path| &path.name == *name);
+    let options = &request.options;
+    let seed = options.seed.unwrap_or_default();
+    Plan {
+        nonce: rand::random(),
+        user: request.user.clone(),
+        submitted: request.submitted,
+        work: Work::Sql(request.sql.clone()),
+        options: options.clone(),
+        sampled: sampled.map(pin),
+        whole: query.mentioned.iter().filter(is_broadcast).map(pin).collect(),
+        scan: Scan::new(seed, 1, []),
+        weight: 0,
+        reducers: 1,
+        stage_graph: StageGraph::default(),
+        has_long_lists: false,
+        observed_ranks: 0,
+        continuous: None,
+    }
+}
+
+pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, needed: Vec<BlockId>) {
+    let maps = request.options.maps.unwrap_or(Scan::maps_for(request.nodes, path.table.block_count()));
+    plan.weight = path.weight_of(needed.iter().copied());
+    plan.scan = Scan::new(plan.scan.seed(), maps, needed)
+        .numbered_from(path.table.first_number())
+        .in_order_of_table(path.table.block_count());
+}
+
+/// Sees how much the state grows from a quarter of the pilot's rows to all of them, and supposes that it goes on so.
+fn forecast_state(mapper: &Mapper, split: &PlanSplit, plan: &Plan) -> Result<StateForecast> {
+    let Some(first) = plan.scan.in_order().next() else { return Ok(StateForecast::TINY) };
+    if split.grouping.as_ref().is_some_and(|node| node.group_expr.is_empty()) {
+        return Ok(StateForecast::TINY);
+    }
+    let (mut passed, mut kept) = (0, Vec::<RowBatch>::new());
+    mapper.read(first.block, &mut |rows| {
+        kept.push(rows.slice(0, SAMPLE_ROWS.saturating_sub(passed)));
+        passed += rows.count;
+        Ok(())
+    })?;
+    if passed < MIN_SAMPLE_ROWS {
+        // The filter may be rare, or may only match in other blocks.
+        return Ok(StateForecast::DEFAULT);
+    }
+    let state_of = |mut wanted: usize| -> Result<Page> {
+        let mut grouper = mapper.grouping.aggregation.grouper();
+        for rows in &kept {
+            mapper.grouping.update(&mut grouper, &rows.slice(0, wanted))?;
+            wanted = wanted.saturating_sub(rows.count);
+        }
+        Ok(grouper.finish(None)?)
+    };
+    let rows = passed.min(SAMPLE_ROWS);
+    let (quarter, all) = (state_of(rows / 4)?, state_of(rows)?);
+    let extrapolate = |size: fn(&Page) -> usize, to_rows: f64| {
+        let exponent = (size(&all) as f64 / size(&quarter) as f64).log(4.0).clamp(0.0, 1.0);
+        size(&all) as f64 * (to_rows / rows as f64).powf(exponent)
+    };
+    let rows_in_job = passed as f64 * plan.weight as f64 / split.path.table.weight(first.block) as f64;
+    let state_bytes = extrapolate(|page| RowBatch::from(page.batch().clone()).bytes(), rows_in_job);
+    Ok(StateForecast {
+        groups_in_a_block: extrapolate(Page::rows, passed as f64) as u64,
+        state_bytes,
+        group_bytes: state_bytes / extrapolate(Page::rows, rows_in_job),
+    })
+}
+
+/// How many groups there can be, if each key is made from one column of integers whose bounds the index knows.
+///
+/// A pilot sees every customer as new, and would give 40 billion rows 200 reducers for two million keys.
+fn max_groups(split: &PlanSplit) -> Option<f64> {
+    let expressions = block_statistics(split).expressions;
+    let values = |key| {
+        let known = expressions.iter().find(|it| it.role == Role::Key(key) && it.min.data_type().is_integer())?;
+        let floats = |bounds| cast(bounds, &DataType::Float64).ok();
+        Some(
+            max(floats(&known.max)?.as_primitive::<Float64Type>())?
+                - min(floats(&known.min)?.as_primitive::<Float64Type>())?
+                + 1.0,
+        )
+    };
+    (0..split.grouping.as_ref()?.group_expr.len()).map(values).product()
+}

@@ -1,0 +1,83 @@
+//! Maps SQL's aggregate functions to their implementations: the engine's for `GROUP BY`, and DataFusion's for `OVER`.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::functions_aggregate::{approx_distinct, average, median, percentile_cont, sum};
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{AggregateUDF, Expr};
+use firstlight_compute::aggregate::Function;
+
+/// Why an aggregate cannot be used outside a window, if it cannot.
+pub(crate) fn why_refused(name: &str) -> Option<String> {
+    match name {
+        "first_value" | "last_value" | "nth_value" | "any_value" => Some(format!(
+            "{name}() depends on the order in which rows arrive, which differs from run to run; use min() or max()"
+        )),
+        "array_agg" | "string_agg" => {
+            Some(format!("{name}() depends on the order in which rows arrive, which differs from run to run"))
+        }
+        _ => None,
+    }
+}
+
+/// The engine's function for a call, and the arguments that it takes from each row.
+pub(crate) fn function_of(call: &AggregateFunction) -> Result<(Function, &[Expr])> {
+    let (name, arguments) = (call.func.name(), &call.params.args[..]);
+    let percentile = |fraction, interpolate| {
+        let descending = call.params.order_by.first().is_some_and(|order| !order.asc);
+        (Function::Percentile { fraction, interpolate, descending }, &arguments[..1])
+    };
+    let function = match (name, call.params.distinct, arguments) {
+        ("count", false, [Expr::Literal(value, _)]) if !value.is_null() => return Ok((Function::Count, &[])),
+        ("count", false, [_]) => Function::Count,
+        ("count", true, [_]) => Function::CountDistinct,
+        ("sum", false, _) => Function::Sum,
+        ("sum", true, _) => Function::SumDistinct,
+        ("avg", false, _) => Function::Mean,
+        ("avg", true, _) => Function::MeanDistinct,
+        ("min" | "bool_and", ..) => Function::Min,
+        ("max" | "bool_or", ..) => Function::Max,
+        ("approx_distinct", ..) => Function::ApproxDistinct,
+        ("var", false, _) => Function::Variance { sample: true, sqrt: false },
+        ("var_pop", false, _) => Function::Variance { sample: false, sqrt: false },
+        ("stddev", false, _) => Function::Variance { sample: true, sqrt: true },
+        ("stddev_pop", false, _) => Function::Variance { sample: false, sqrt: true },
+        ("covar_samp", false, _) => Function::Covariance { sample: true },
+        ("covar_pop", false, _) => Function::Covariance { sample: false },
+        ("corr", false, _) => Function::Correlation,
+        ("median", false, _) => return Ok(percentile(0.5, true)),
+        ("percentile_cont", false, [_, at]) => return Ok(percentile(fraction(at)?, true)),
+        ("percentile_disc", false, [_, at]) => return Ok(percentile(fraction(at)?, false)),
+        (_, distinct, _) => {
+            let call = format!("{name}({})", if distinct { "DISTINCT ..." } else { "" });
+            let why =
+                why_refused(name).unwrap_or_else(|| format!("This use of {call} is not supported; see docs/sql.md"));
+            return plan_err!("{why}");
+        }
+    };
+    Ok((function, arguments))
+}
+
+fn fraction(expr: &Expr) -> Result<f64> {
+    match expr.clone().unalias() {
+        Expr::Literal(ScalarValue::Float64(Some(fraction)), _) if (0.0..=1.0).contains(&fraction) => Ok(fraction),
+        _ => plan_err!("A percentile's fraction must be a constant from 0 to 1, and not {expr}"),
+    }
+}
+
+/// DataFusion's own form of a function declared here, for use over a window, and the type that it must be given.
+pub(crate) fn window_counterpart(name: &str, argument: DataType) -> Option<(Arc<AggregateUDF>, DataType)> {
+    let as_float = if argument.is_numeric() { DataType::Float64 } else { argument.clone() };
+    Some(match name {
+        // Its sum of integers would wrap.
+        "sum" if argument.is_integer() => (sum::sum_udaf(), DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0)),
+        "sum" => (sum::sum_udaf(), argument),
+        "avg" => (average::avg_udaf(), as_float),
+        "median" => (median::median_udaf(), as_float),
+        "percentile_cont" => (percentile_cont::percentile_cont_udaf(), as_float),
+        "approx_distinct" => (approx_distinct::approx_distinct_udaf(), argument),
+        _ => return None,
+    })
+}

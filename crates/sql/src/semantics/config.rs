@@ -1,0 +1,18 @@
+//! The DataFusion settings that planning and execution share.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::common::config::ConfigOptions;
+
+/// DataFusion's settings. None may depend on the machine.
+pub(crate) static CONFIG: LazyLock<Arc<ConfigOptions>> = LazyLock::new(|| {
+    let mut config = ConfigOptions::new();
+    config.sql_parser.collect_spans = true;
+    config.sql_parser.default_null_ordering = "nulls_last".to_owned();
+    config.sql_parser.map_string_types_to_utf8view = false;
+    config.sql_parser.parse_float_as_decimal = true;
+    config.execution.enable_recursive_ctes = false;
+    config.execution.planning_concurrency = 1;
+    config.execution.target_partitions = 1;
+    Arc::new(config)
+});

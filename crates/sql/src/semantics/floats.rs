@@ -1,0 +1,138 @@
+//! Floats compare as in SQL: every NaN is equal and above every number, and the two zeros are equal.
+//!
+//! Arrow compares floats by their bits, and the NaN that a processor makes of `0 / 0` may have its sign bit set.
+//! Invariant: in a finished plan, every float that is compared, matched or ranked goes through `comparable` first.
+//! The engine's own aggregates and sorts see to that themselves.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{
+    Between, BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, Volatility,
+};
+
+use super::rewrite::rewrite_expressions;
+
+/// The same values, with one NaN and one zero. Other types than floats are left as they are.
+pub(crate) fn comparable(values: ArrayRef) -> ArrayRef {
+    macro_rules! of {
+        ($arrow:ty, $float:ty) => {{
+            let plain = |value: $float| if value.is_nan() { <$float>::NAN } else { value + 0.0 };
+            let floats = values.as_primitive::<$arrow>();
+            let differences =
+                floats.values().iter().fold(0, |bits, &value| bits | plain(value).to_bits() ^ value.to_bits());
+            if differences == 0 { values } else { Arc::new(floats.unary::<_, $arrow>(plain)) }
+        }};
+    }
+    match values.data_type() {
+        DataType::Float64 => of!(Float64Type, f64),
+        DataType::Float32 => of!(Float32Type, f32),
+        _ => values,
+    }
+}
+
+/// For before the optimiser, which folds comparisons of constants.
+pub(crate) fn guard_constants(plan: LogicalPlan) -> Result<LogicalPlan> {
+    guard(plan, |operand| !operand.any_column_refs() && !operand.contains_outer())
+}
+
+/// For after it, since it would not see through the guards to the columns that it joins on and pushes filters to.
+pub(crate) fn guard_all(plan: LogicalPlan) -> Result<LogicalPlan> {
+    guard(plan, |_| true)
+}
+
+/// `condition` without its guards, for judging a block by its bounds. Floats have those only where there is no NaN.
+pub(crate) fn unguarded(condition: Expr) -> Result<Expr> {
+    let bare = condition.transform_up(|expr| match expr {
+        Expr::ScalarFunction(mut call) if call.func == *COMPARABLE => Ok(Transformed::yes(call.args.remove(0))),
+        other => Ok(Transformed::no(other)),
+    });
+    Ok(bare?.data)
+}
+
+fn guard(plan: LogicalPlan, is_wanted: fn(&Expr) -> bool) -> Result<LogicalPlan> {
+    let protect = |operand: &mut Expr, schema: &DFSchema| {
+        if operand.get_type(schema).is_ok_and(|found| found.is_floating()) && is_wanted(operand) {
+            *operand = guarded(std::mem::take(operand))?;
+        }
+        Ok(())
+    };
+    let guarded = plan.transform_up_with_subqueries(|node| {
+        let mut node = rewrite_expressions(node, |mut expr, schema| {
+            compared_by(&mut expr).into_iter().try_for_each(|operand| protect(operand, schema)).map(|()| expr)
+        })?;
+        if let LogicalPlan::Join(join) = &mut node {
+            for (left, right) in &mut join.on {
+                protect(left, join.left.schema())?;
+                protect(right, join.right.schema())?;
+            }
+        }
+        Ok(Transformed::yes(node))
+    });
+    Ok(guarded?.data)
+}
+
+/// The operands that an expression compares with each other, or with those of other rows.
+fn compared_by(expr: &mut Expr) -> Vec<&mut Expr> {
+    match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if !op.is_numerical_operators() => vec![left, right],
+        Expr::Between(Between { expr, low, high, .. }) => vec![expr, low, high],
+        Expr::InList(list) => list.list.iter_mut().chain([&mut *list.expr]).collect(),
+        Expr::Case(case) if case.expr.is_some() => {
+            case.when_then_expr.iter_mut().map(|(when, _)| &mut **when).chain(case.expr.as_deref_mut()).collect()
+        }
+        Expr::ScalarFunction(call) if matches!(call.name(), "greatest" | "least" | "nullif") => {
+            call.args.iter_mut().collect()
+        }
+        Expr::WindowFunction(call) => {
+            let ranks = call.params.distinct || matches!(call.fun.name(), "min" | "max" | "median" | "percentile_cont");
+            let arguments = call.params.args.iter_mut().take(usize::from(ranks));
+            let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+            arguments.chain(order).chain(&mut call.params.partition_by).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn guarded(float: Expr) -> Result<Expr> {
+    Ok(match float {
+        Expr::Literal(value, metadata) => Expr::Literal(comparable_scalar(&value)?, metadata),
+        Expr::ScalarFunction(call) if call.func == *COMPARABLE => Expr::ScalarFunction(call),
+        other => COMPARABLE.call(vec![other]),
+    })
+}
+
+fn comparable_scalar(value: &ScalarValue) -> Result<ScalarValue> {
+    ScalarValue::try_from_array(&comparable(value.to_array()?), 0)
+}
+
+static COMPARABLE: LazyLock<Arc<ScalarUDF>> =
+    LazyLock::new(|| Arc::new(Comparable(Signature::any(1, Volatility::Immutable)).into()));
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Comparable(Signature);
+
+impl ScalarUDFImpl for Comparable {
+    fn name(&self) -> &str {
+        "comparable"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(arguments[0].clone())
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        Ok(match &call.args[0] {
+            ColumnarValue::Array(values) => ColumnarValue::Array(comparable(values.clone())),
+            ColumnarValue::Scalar(value) => ColumnarValue::Scalar(comparable_scalar(value)?),
+        })
+    }
+}

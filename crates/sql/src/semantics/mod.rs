@@ -1,0 +1,14 @@
+//! The meaning of SQL's tables, aggregates and floats, on which the front end and the operators must agree.
+//!
+//! Both [`language`](crate::language) and [`operators`](crate::operators) build on this, and it imports neither.
+
+mod aggregates;
+mod config;
+pub(crate) mod floats;
+pub(crate) mod rewrite;
+mod table;
+
+pub(crate) use self::aggregates::{function_of, why_refused, window_counterpart};
+pub(crate) use self::config::CONFIG;
+pub(crate) use self::floats::{comparable, unguarded};
+pub(crate) use self::table::{CatalogTable, distinct_names};

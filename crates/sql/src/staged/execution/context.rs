@@ -1,0 +1,37 @@
+//! What the parts of a running stage know about their task: its partition, its inputs and its limits.
+
+use std::sync::Arc;
+
+use firstlight_compute::{HashRange, Pages, StageInput, Task};
+use firstlight_model::Input;
+
+use crate::error::{Error, Result};
+use crate::staged::size_limits::SizeLimits;
+
+/// A task, and what its inputs are.
+pub(super) struct StageContext {
+    pub task: Task,
+    pub size_limits: SizeLimits,
+    pub inputs: Vec<Input>,
+}
+
+impl StageContext {
+    pub(super) fn feed(&self, input: Input) -> Result<Arc<dyn StageInput>> {
+        let feed = self.inputs.iter().position(|wired| *wired == input).and_then(|place| self.task.inputs.get(place));
+        feed.cloned()
+            .ok_or_else(|| Error::refusal(format!("a stage lacks its input {input:?}; please report this bug")))
+    }
+
+    /// This partition's hashes.
+    pub(super) fn hash_range(&self) -> HashRange {
+        HashRange::of(self.task.partition, self.task.partitions)
+    }
+
+    pub(super) fn read(&self, input: Input) -> Result<Pages<'static>> {
+        Ok(self.feed(input)?.read(self.hash_range()))
+    }
+
+    pub(super) fn is_early(&self) -> bool {
+        self.task.coverage.as_ref().is_some_and(|coverage| !coverage.complete)
+    }
+}

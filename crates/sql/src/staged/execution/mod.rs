@@ -1,0 +1,16 @@
+//! Runs a [`PhysicalPlan`](super::physical_plan::PhysicalPlan). [`program`] is the place to start reading.
+//!
+//! Each [`stage`] pulls rows from its [`sources`], passes them through a [`chain`] of row-wise operators, and gives
+//! them to a [`page_builder`]. The last stage's output becomes the answer in [`row_finalizer`] or [`estimating`].
+
+mod broadcast;
+mod chain;
+mod context;
+mod estimating;
+mod page_builder;
+mod percentiles;
+mod placement;
+pub(crate) mod program;
+mod row_finalizer;
+mod sources;
+mod stage;

@@ -1,0 +1,206 @@
+//! The [`Program`] of a query that has stages.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, UInt32Array};
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use datafusion::logical_expr::LogicalPlan;
+use firstlight_compute::{
+    Coverage, Fetch, HashRange, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill, Stage,
+};
+use firstlight_model::api::Column;
+use firstlight_model::{BlockId, Chunk, Failure, Plan, mix};
+
+use super::chain;
+use super::chain::{OperatorChain, PreparedSegment};
+use super::estimating::EstimatingStage;
+use super::page_builder::{PageBuilder, group};
+use super::placement::Placement;
+use super::row_finalizer::RowFinalizer;
+use super::stage::SqlStage;
+use crate::error::{Error, Result};
+use crate::language::Query;
+use crate::operators::lineage::Lineage;
+use crate::operators::{Operator, RowBatch, ScanPath, page_of};
+use crate::staged::physical_plan::{Branch, FinalStep, OutputMode};
+use crate::staged::planning::query::plan_stages;
+
+const SO_FAR: &str = "Nothing is scaled up through the stages that lead to this, so it is the value so far.";
+
+pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
+    let (physical, sampled) = plan_stages(&query.plan, &plan.options, plan.has_long_lists)?;
+    if physical.stage_graph()? != plan.stage_graph {
+        return Err(Error::refusal(
+            "This node plans the query differently from the one that took it; run one version everywhere",
+        ));
+    }
+    let stages = physical
+        .stages
+        .into_iter()
+        .zip(0..)
+        .map(|(stage_plan, stage)| Ok(Arc::new(SqlStage::new(stage_plan, stage, plan)?) as _));
+    let mut stages: Vec<Arc<dyn Stage>> = stages.collect::<Result<_>>()?;
+    let finalizer = match physical.final_step {
+        FinalStep::Rows(row_output) => {
+            let no_interval = sampled.map(|path| unscaled(&path, &query.columns)).unwrap_or_default();
+            Finalizer::Rows(Box::new(RowFinalizer::new(
+                row_output,
+                plan,
+                query.columns.clone(),
+                no_interval,
+                result_spill,
+            )?))
+        }
+        FinalStep::Groups(aggregate) => {
+            let estimated = EstimatingStage::new(aggregate, plan, query.columns.clone(), result_spill)?;
+            stages.push(estimated.clone());
+            Finalizer::Groups(estimated)
+        }
+    };
+    let mapper =
+        physical.map.map(|(branch, output_mode)| StagedMapper::new(&branch, &output_mode, plan)).transpose()?;
+    Ok(Arc::new(StagedProgram { schema: query.answer_schema(), mapper, stages, finalizer }))
+}
+
+/// The columns that an analyst might expect to be estimates: those that follow from an aggregate of the sampled table.
+fn unscaled(path: &ScanPath, columns: &[Column]) -> BTreeMap<String, String> {
+    let mut reasons = BTreeMap::new();
+    for (place, Operator { plan, .. }) in path.operators.iter().enumerate() {
+        let LogicalPlan::Aggregate(node) = plan else { continue };
+        let (mut lineage, keys) = (Lineage::new(&node.schema), node.schema.fields().len() - node.aggr_expr.len());
+        let above = &path.operators[place + 1..];
+        if above.iter().any(Operator::is_aggregate) {
+            continue;
+        }
+        above.iter().for_each(|operator| lineage.pass(operator));
+        for (column, origin) in columns.iter().zip(&lineage.columns) {
+            if lineage.sources(origin).iter().any(|&source| source >= keys) {
+                reasons.insert(column.name.clone(), SO_FAR.to_owned());
+            }
+        }
+    }
+    reasons
+}
+
+struct StagedMapper {
+    path: ScanPath,
+    segments: Vec<Arc<PreparedSegment>>,
+    page_builder: PageBuilder,
+    /// What stands for a block of which no row is left.
+    no_rows: Page,
+    partitions: u32,
+    observed_ranks: u32,
+}
+
+impl StagedMapper {
+    fn new(branch: &Branch, output_mode: &OutputMode, plan: &Plan) -> Result<StagedMapper> {
+        let path = branch.path().ok_or_else(|| Error::refusal("a map has no table; please report this bug"))?;
+        let (partitions, observed_ranks) = (plan.reducers, plan.observed_ranks);
+        let mut no_rows = RowBatch::empty(branch.operators.last().map_or(&path.schema, |last| last.plan.schema()));
+        no_rows.carried.extend((observed_ranks > 0).then(|| blocks(None, 0)));
+        let (segments, page_builder) = (
+            OperatorChain::new(&branch.operators)?.prepare(None)?,
+            PageBuilder::new(output_mode, observed_ranks > 0, None)?,
+        );
+        Ok(StagedMapper {
+            no_rows: page_of(Vec::new(), no_rows)?,
+            path,
+            segments,
+            page_builder,
+            partitions,
+            observed_ranks,
+        })
+    }
+
+    fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
+        let (block, mut batches) = (self.path.table.read(chunk.block, &self.path.columns)?, Vec::new());
+        for batch in block.batches {
+            chain::pass(&self.segments, batch.into(), &mut |rows| {
+                batches.push(rows);
+                Ok(())
+            })?;
+        }
+        let observed = (chunk.rank < self.observed_ranks).then_some(chunk.block);
+        let page = match &self.page_builder {
+            PageBuilder::Group(grouping) => group(grouping, &batches, observed)?,
+            page_builder => {
+                for rows in batches.iter_mut().filter(|_| self.observed_ranks > 0) {
+                    rows.carried.push(blocks(observed, rows.count));
+                }
+                let placement = Placement {
+                    partitions: self.partitions,
+                    own_range: HashRange::ALL,
+                    seed: mix(0, chunk.block.into()),
+                };
+                page_builder.page(&batches, &placement)?.unwrap_or_else(|| self.no_rows.clone())
+            }
+        };
+        Ok(MapOutput { page, weight: self.path.table.weight(chunk.block), skipped_records: block.skipped_records })
+    }
+}
+
+/// What `count` rows carry to say which block they are from, if it is observed.
+fn blocks(observed: Option<BlockId>, count: usize) -> ArrayRef {
+    Arc::new(observed.map_or_else(|| UInt32Array::new_null(count), |block| UInt32Array::from_value(block, count)))
+}
+
+struct StagedProgram {
+    schema: SchemaRef,
+    mapper: Option<StagedMapper>,
+    stages: Vec<Arc<dyn Stage>>,
+    finalizer: Finalizer,
+}
+
+enum Finalizer {
+    Rows(Box<RowFinalizer>),
+    Groups(Arc<EstimatingStage>),
+}
+
+impl StagedProgram {
+    fn mapper(&self) -> Result<&StagedMapper, Failure> {
+        self.mapper.as_ref().ok_or_else(|| Failure::Permanent("this job samples no table, so it has no chunks".into()))
+    }
+}
+
+impl Program for StagedProgram {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
+        let ScanPath { table, columns, .. } = &self.mapper.as_ref()?.path;
+        table.fetch(chunk.block, columns)
+    }
+
+    fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {
+        Ok(self.mapper()?.map(chunk)?)
+    }
+
+    fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
+        match self.mapper()? {
+            StagedMapper { page_builder: PageBuilder::Group(grouping), .. } => grouping.aggregation.combine(pages),
+            StagedMapper { no_rows, .. } if pages.is_empty() => Ok(no_rows.clone()),
+            _ => Page::interleave(pages),
+        }
+    }
+
+    fn stages(&self) -> &[Arc<dyn Stage>] {
+        &self.stages
+    }
+
+    fn reduce(&self, pages: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
+        Ok(match &self.finalizer {
+            Finalizer::Rows(finalizer) => finalizer.reduce(pages, coverage),
+            Finalizer::Groups(estimated) => estimated.reduce(pages, coverage),
+        }?)
+    }
+
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
+        Ok(match &self.finalizer {
+            Finalizer::Rows(finalizer) => finalizer.finish(partitions, coverage),
+            Finalizer::Groups(estimated) => estimated.finish(partitions, coverage),
+        }?)
+    }
+}

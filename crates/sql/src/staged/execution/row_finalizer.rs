@@ -1,0 +1,159 @@
+//! From the last stage's rows to the answer.
+//!
+//! Invariant: the rows are in the order of the query's `ORDER BY` and then of their columns, whether the coordinator
+//! merges them or the partitions write them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema};
+use bytes::Bytes;
+use datafusion::logical_expr::LogicalPlan;
+use firstlight_compute::output::{Output, Part, PartWriter};
+use firstlight_compute::{ArrowRows, Coverage, Pages, ProgramAnswer, ResultSpill};
+use firstlight_model::api::Column;
+use firstlight_model::{OutputFormat, Plan};
+use serde::{Deserialize, Serialize};
+
+use super::estimating::{decode, encode};
+use super::stage::max_bytes_per_partition;
+use crate::error::Result;
+use crate::execution::finisher::AnswerRows;
+use crate::execution::large_result::LargeResult;
+use crate::execution::output::{Destination, destination, encoded, exact};
+use crate::execution::partial_result::CandidateRows;
+use crate::execution::top_k::{ROWS_IN_AN_ESTIMATE, TopK};
+use crate::operators::limits::too_many_rows;
+use crate::operators::{RowBatch, local, rows_of};
+use crate::staged::physical_plan::{RowOrder, RowOutput};
+
+/// What one partition adds to an answer.
+#[derive(Serialize, Deserialize)]
+struct StagedPartialResult {
+    candidates: CandidateRows,
+    /// Where its rows are, if they are not listed.
+    part: Option<Part>,
+}
+
+pub(super) struct RowFinalizer {
+    row_output: RowOutput,
+    top_k: TopK,
+    large_result: Option<LargeResult>,
+    max_bytes: usize,
+    columns: Vec<Column>,
+    destination: Destination,
+    no_interval: BTreeMap<String, String>,
+    receipt: bool,
+}
+
+impl RowFinalizer {
+    pub(super) fn new(
+        row_output: RowOutput,
+        plan: &Plan,
+        columns: Vec<Column>,
+        no_interval: BTreeMap<String, String>,
+        result_spill: &ResultSpill,
+    ) -> Result<RowFinalizer> {
+        Ok(RowFinalizer {
+            top_k: TopK::before(&row_output.operators, &row_output.schema)?,
+            large_result: LargeResult::before(&row_output.operators, &row_output.schema, plan.reducers, result_spill)?,
+            row_output,
+            max_bytes: max_bytes_per_partition(plan.reducers),
+            columns,
+            destination: destination(plan),
+            no_interval,
+            receipt: plan.options.receipt,
+        })
+    }
+
+    pub(super) fn reduce(&self, pages: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
+        encode(&match &self.destination {
+            Some(to) if coverage.complete && self.row_output.row_order == RowOrder::Ranged => self.write(pages, to)?,
+            _ => self.list(pages, coverage.complete)?,
+        })
+    }
+
+    pub(super) fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
+        let partials = partitions.iter().map(|bytes| decode(bytes)).collect::<Result<Vec<StagedPartialResult>>>()?;
+        if partials.iter().any(|it| it.part.is_some()) {
+            let row_count = partials.iter().map(|it| it.candidates.offered as u64).sum();
+            return Ok(ProgramAnswer::written(row_count, partials.into_iter().filter_map(|it| it.part).collect()));
+        }
+        if let Some(large_result) = &self.large_result
+            && let candidate_sets = partials.iter().map(|it| &it.candidates).collect()
+            && let Some(finished) = large_result.finish(candidate_sets, &self.columns, &self.destination)?
+        {
+            return Ok(finished);
+        }
+        let shown = self.merge(&partials, coverage.complete)?;
+        if coverage.complete {
+            return exact(&self.columns, &shown, &self.destination);
+        }
+        let rows = encoded(&self.columns, &shown.rows)?;
+        Ok(ProgramAnswer {
+            intervals: Some(ArrowRows::intervals(&[], shown.rows.count)?),
+            no_interval: self.no_interval.clone(),
+            unscaled_rows: self.receipt.then(|| rows.clone()),
+            ..ProgramAnswer::plain(shown.row_count as u64, rows)
+        })
+    }
+
+    /// Those of a partition's rows that the answer may show.
+    fn list(&self, mut pages: Pages<'_>, exact: bool) -> Result<StagedPartialResult> {
+        if self.row_output.row_order == RowOrder::SinglePartition {
+            let rows =
+                local::collect(&self.row_output.schema, |sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
+            let shown = rows.slice(0, if exact { usize::MAX } else { ROWS_IN_AN_ESTIMATE });
+            return Ok(StagedPartialResult {
+                candidates: CandidateRows::new(rows.count, Some(shown).filter(|it| it.count > 0))?,
+                part: None,
+            });
+        }
+        if let Some(large_result) = self.large_result.as_ref().filter(|_| exact) {
+            let candidates = large_result.list(|sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
+            return Ok(StagedPartialResult { candidates, part: None });
+        }
+        let mut best = self.top_k.start(exact);
+        for page in pages {
+            best.offer(rows_of(&page?), Ok)?;
+            if best.held_bytes > self.max_bytes {
+                return Err(too_many_rows());
+            }
+        }
+        Ok(StagedPartialResult { candidates: CandidateRows::new(best.offered, best.into_rows()?)?, part: None })
+    }
+
+    /// Writes a partition's rows, which are in order.
+    fn write(&self, pages: Pages<'_>, to: &(Output, OutputFormat)) -> Result<StagedPartialResult> {
+        let types =
+            self.row_output.operators.last().map_or(&self.row_output.schema, |last| last.plan.schema()).fields();
+        let fields =
+            self.columns.iter().zip(types).map(|(column, it)| Field::new(&column.name, it.data_type().clone(), true));
+        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let (mut writer, mut count) = (PartWriter::new(&to.0, to.1, schema.clone())?, 0);
+        for page in pages {
+            let rows = self.after_sorting(rows_of(&page?))?;
+            count += rows.count;
+            writer.write(&RecordBatch::try_new(schema.clone(), rows.columns)?)?;
+        }
+        Ok(StagedPartialResult { candidates: CandidateRows::new(count, None)?, part: Some(writer.finish()?) })
+    }
+
+    fn merge(&self, partials: &[StagedPartialResult], exact: bool) -> Result<AnswerRows> {
+        let batches = partials.iter().filter_map(|it| it.candidates.rows().transpose()).collect::<Result<Vec<_>>>()?;
+        let mut rows = RowBatch::concat(&batches)?.unwrap_or_else(|| RowBatch::empty(&self.row_output.schema));
+        if self.row_output.row_order != RowOrder::SinglePartition {
+            rows = self.after_sorting(self.top_k.rank(&rows, exact)?)?;
+        }
+        let offered = partials.iter().map(|it| it.candidates.offered).sum();
+        let row_count = self.top_k.rows_in_answer(offered).unwrap_or(rows.count);
+        Ok(AnswerRows { rows: if exact { rows } else { rows.slice(0, ROWS_IN_AN_ESTIMATE) }, row_count })
+    }
+
+    fn after_sorting(&self, rows: RowBatch) -> Result<RowBatch> {
+        let mut rest =
+            self.row_output.operators.iter().filter(|operator| !matches!(operator.plan, LogicalPlan::Sort(_)));
+        rest.try_fold(rows, |rows, operator| local::apply(&operator.plan, vec![rows]))
+    }
+}

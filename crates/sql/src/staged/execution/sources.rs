@@ -1,0 +1,219 @@
+//! Reads a stage's inputs as rows, a little at a time.
+//!
+//! Invariant: a source holds one block, one page or one *window* of hashes at a time. Only a partition of a window function
+//! that cannot be [streamed](StreamedWindow) can make that larger.
+
+use arrow::array::{AsArray, UInt32Array};
+use arrow::datatypes::Int64Type;
+use datafusion::logical_expr::{Aggregate, LogicalPlan};
+use firstlight_compute::aggregate::hash_keys;
+use firstlight_compute::{HashRange, Page, Pages};
+use firstlight_model::Input;
+
+use super::broadcast::fill_broadcasts;
+use super::context::StageContext;
+use super::placement::bucket_of;
+use crate::error::{Error, Result};
+use crate::operators::limits::MAX_BYTES;
+use crate::operators::{Grouping, Order, PartitionedJoin, RowBatch, Sink, StreamedWindow, local, rows_of};
+use crate::staged::physical_plan::{Branch, BranchSource, SortSpec};
+
+/// Each window reopens a join's other side, which favours large ones. Every thread holds one, outside the node's budget.
+const WINDOW_BYTES: usize = 8 << 20;
+
+/// How many rows divide a sort's input, over all the partitions.
+const SAMPLED_ROWS: usize = 1 << 14;
+
+const COPIES_IN_A_BATCH: usize = 1 << 16;
+
+/// A part of a source's work, which gives its rows to a sink.
+pub(super) type Morsel<'a> = Box<dyn FnOnce(Sink<'_>) -> Result<()> + Send + 'a>;
+pub(super) type Morsels<'a> = Box<dyn Iterator<Item = Result<Morsel<'a>>> + Send + 'a>;
+
+/// All of one partition's rows from the source of `branch`.
+pub(super) fn open<'a>(branch: &Branch, context: &StageContext) -> Result<Morsels<'a>> {
+    Ok(match &branch.source {
+        BranchSource::Scan { .. } => Box::new(branch.path().into_iter().flat_map({
+            let (first, step) = (context.task.partition as usize, context.task.partitions as usize);
+            move |path| {
+                let blocks = path.needed_blocks().into_iter().skip(first).step_by(step).collect();
+                path.table.reading_ahead(blocks, &path.columns).map(move |block| {
+                    let batches = path.table.read(block, &path.columns)?.batches;
+                    morsel(|sink| batches.into_iter().try_for_each(|batch| sink(batch.into())))
+                })
+            }
+        })),
+        BranchSource::Once(_) if context.task.partition > 0 => Box::new(std::iter::empty()),
+        BranchSource::Once(plan) => {
+            one_morsel_per_batch([local::evaluate(&fill_broadcasts(plan, Some(context))?)].into_iter())
+        }
+        BranchSource::Rows(input) => one_morsel_per_batch(context.read(*input)?.map(|page| Ok(rows_of(&page?)))),
+        BranchSource::Groups(input, node) => one_morsel_per_batch(groups(*input, node, context)?),
+        BranchSource::SomeGroups(input, node) => {
+            let mut wanted = SAMPLED_ROWS.div_ceil(context.task.partitions as usize);
+            one_morsel_per_batch(groups(*input, node, context)?.map_while(move |rows| {
+                let first = (wanted > 0).then(|| rows.map(|rows| rows.slice(0, wanted)))?;
+                wanted -= first.as_ref().map_or(0, |rows| rows.count);
+                Some(first)
+            }))
+        }
+        BranchSource::Join(sides, node) => join(*sides, &fill_broadcasts(node, Some(context))?, context)?,
+        BranchSource::Window(input, node) => window_functions(*input, fill_broadcasts(node, Some(context))?, context)?,
+        BranchSource::Ranks(ranks) => {
+            let (sorted, ranks) = (ranks.sort(context)?, ranks.clone());
+            Box::new(std::iter::once(morsel(move |sink| ranks.pick(&sorted, sink))))
+        }
+        BranchSource::Sorted { counted: (input, node), .. } if context.is_early() => {
+            copies(groups(*input, node, context)?)
+        }
+        BranchSource::Sorted { ranged, sort_spec, .. } => copies(sorted(*ranged, sort_spec, context)?),
+    })
+}
+
+fn morsel<'a>(work: impl FnOnce(Sink<'_>) -> Result<()> + Send + 'a) -> Result<Morsel<'a>> {
+    Ok(Box::new(work))
+}
+
+fn one_morsel_per_batch<'a>(batches: impl Iterator<Item = Result<RowBatch>> + Send + 'a) -> Morsels<'a> {
+    Box::new(batches.map(|rows| rows.and_then(|rows| morsel(|sink| sink(rows)))))
+}
+
+fn groups(
+    input: Input,
+    node: &Aggregate,
+    context: &StageContext,
+) -> Result<impl Iterator<Item = Result<RowBatch>> + Send + use<>> {
+    let (grouping, mut pages) = (Grouping::new(node, false)?, context.read(input)?.peekable());
+    // A grand total has a row even with no input. If there is any, the partition that owns that row has some state.
+    let mut totals = None;
+    if pages.peek().is_none() {
+        let rows = grouping.finalize(&[])?;
+        let hashes = hash_keys(&rows.columns[..rows.columns.len() - node.aggr_expr.len()], rows.count)?;
+        let own = (0..)
+            .zip(hashes)
+            .filter(|(_, hash)| (context.hash_range().start..context.hash_range().end).contains(&u64::from(*hash)));
+        totals = Some(Ok(rows.take(&UInt32Array::from_iter_values(own.map(|(row, _)| row)))?));
+    }
+    Ok(pages.map(move |page| grouping.evaluate(&page?)).chain(totals))
+}
+
+/// Holds a window of one side, and streams the same buckets of the other past it. A hot key on the held side fills
+/// several windows, and one on the other side is never held, so neither takes more memory than any other key.
+fn join<'a>(sides: [Input; 2], node: &LogicalPlan, context: &StageContext) -> Result<Morsels<'a>> {
+    let (feeds, hash_range) = ([context.feed(sides[0])?, context.feed(sides[1])?], context.hash_range());
+    let mut passes = Vec::new();
+    for pass in PartitionedJoin::passes(node, usize::from(feeds[1].bytes() < feeds[0].bytes()))? {
+        let windows = HashWindows::new(sides[pass.side], context, |hash| u64::from(hash) + 1)?;
+        let (other, pass) = (feeds[1 - pass.side].clone(), std::sync::Arc::new(pass));
+        passes.push(windows.map(move |window| {
+            let (HashWindow { rows, first, last }, other, pass) = (window?, other.clone(), pass.clone());
+            let buckets = HashRange { start: bucket_of(first, hash_range).start, end: bucket_of(last, hash_range).end };
+            morsel(move |sink| pass.run(&rows, other.read(buckets).map(|page| Ok(rows_of(&page?))), sink))
+        }));
+    }
+    Ok(Box::new(passes.into_iter().flatten()))
+}
+
+fn window_functions<'a>(input: Input, node: LogicalPlan, context: &StageContext) -> Result<Morsels<'a>> {
+    let (order, hash_range) = (Order::canonical(&[], node.inputs()[0].schema())?, context.hash_range());
+    let Some(first) = context.read(input)?.next().transpose()? else { return Ok(Box::new(std::iter::empty())) };
+    let Some(streamed) = StreamedWindow::new(&node, &rows_of(&first))? else {
+        let windows = HashWindows::new(input, context, move |hash| bucket_of(hash, hash_range).end)?;
+        let apply =
+            move |window: Result<HashWindow>| local::apply(&node, vec![order.first(&window?.rows, usize::MAX)?]);
+        return Ok(one_morsel_per_batch(windows.map(apply)));
+    };
+    let mut sorter = streamed.sorter(order, &context.task.space);
+    context.read(input)?.try_for_each(|page| sorter.push(rows_of(&page?)))?;
+    sorter.finish(&*context.task.pause)?;
+    Ok(Box::new(std::iter::once(morsel(move |sink| streamed.run(sorter, sink)))))
+}
+
+fn sorted(
+    input: Input,
+    sort_spec: &SortSpec,
+    context: &StageContext,
+) -> Result<impl Iterator<Item = Result<RowBatch>> + Send + use<>> {
+    let order = sort_spec.order()?;
+    let windows = HashWindows::new(input, context, |hash| u64::from(hash) + 1)?;
+    Ok(windows.map(move |window| order.first(&window?.rows, usize::MAX)))
+}
+
+/// Repeats each row as many times as its last column says.
+fn copies<'a>(counted: impl Iterator<Item = Result<RowBatch>> + Send + 'a) -> Morsels<'a> {
+    Box::new(counted.map(|rows| {
+        let mut rows = rows?;
+        morsel(move |sink| {
+            let counts = rows.columns.remove(rows.columns.len() - 1);
+            let counts = counts.as_primitive::<Int64Type>().values().iter().zip(0..);
+            let mut copies = counts.flat_map(|(&count, row)| std::iter::repeat_n(row, count as usize)).peekable();
+            while copies.peek().is_some() {
+                let batch: Vec<u32> = copies.by_ref().take(COPIES_IN_A_BATCH).collect();
+                sink(rows.take(&batch.into())?)?;
+            }
+            Ok(())
+        })
+    }))
+}
+
+/// Rows whose hashes are from `first` to `last`.
+struct HashWindow {
+    rows: RowBatch,
+    first: u32,
+    last: u32,
+}
+
+/// An input, in windows that each go on to the `end` of whatever hash fills them.
+struct HashWindows<End> {
+    pages: Pages<'static>,
+    left_over: Option<Page>,
+    max_rows: usize,
+    end: End,
+}
+
+impl<End: Fn(u32) -> u64> HashWindows<End> {
+    fn new(input: Input, context: &StageContext, end: End) -> Result<HashWindows<End>> {
+        Ok(HashWindows {
+            pages: context.read(input)?,
+            left_over: None,
+            max_rows: context.size_limits.rows_in_stages() as usize,
+            end,
+        })
+    }
+
+    fn fill(&mut self) -> Result<Option<HashWindow>> {
+        let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
+        let (mut reached, mut end) = (None, HashRange::ALL.end);
+        while let Some(page) = self.left_over.take().map(Ok).or_else(|| self.pages.next()).transpose()? {
+            let inside = page.within(HashRange { start: 0, end });
+            if let (Some(&first), Some(&last)) = (inside.hashes().first(), inside.hashes().last()) {
+                let batch = rows_of(&inside);
+                (rows, bytes) = (rows + batch.count, bytes + batch.bytes() + size_of_val(inside.hashes()));
+                batches.push(batch);
+                reached = Some((reached.map_or(first, |(first, _)| first), last));
+                if bytes >= WINDOW_BYTES || rows >= self.max_rows {
+                    end = end.min((self.end)(last));
+                }
+            }
+            if bytes > MAX_BYTES {
+                return Err(Error::refusal(format!(
+                    "One partition of a window function takes over {} GiB; PARTITION BY more columns, or filter first",
+                    MAX_BYTES >> 30
+                )));
+            }
+            if inside.rows() < page.rows() {
+                self.left_over = Some(Page::new(page.batch().slice(inside.rows(), page.rows() - inside.rows())));
+                break;
+            }
+        }
+        Ok(RowBatch::concat(&batches)?.zip(reached).map(|(rows, (first, last))| HashWindow { rows, first, last }))
+    }
+}
+
+impl<End: Fn(u32) -> u64> Iterator for HashWindows<End> {
+    type Item = Result<HashWindow>;
+
+    fn next(&mut self) -> Option<Result<HashWindow>> {
+        self.fill().transpose()
+    }
+}

@@ -1,0 +1,182 @@
+//! Runs one step of a layout on one partition.
+//!
+//! Invariant: a portion of the input is read only when the pages of the one before have been taken. If one portion makes
+//! many, as a join that multiplies rows does, they wait in the node's space, where they can spill.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use firstlight_compute::runs::{self, Purpose};
+use firstlight_compute::{HashRange, Page, Pages, Stage, Task};
+use firstlight_model::{Failure, Input, Plan, StageId, mix};
+
+use super::chain::{OperatorChain, PreparedSegment};
+use super::context::StageContext;
+use super::page_builder::PageBuilder;
+use super::placement::Placement;
+use super::sources::Morsels;
+use super::{chain, sources};
+use crate::error::{Error, Result};
+use crate::operators::limits::MAX_BYTES;
+use crate::operators::{Grouping, Order, RowBatch};
+use crate::staged::physical_plan::{OutputMode, StagePlan};
+use crate::staged::size_limits::SizeLimits;
+
+const ROWS_IN_A_PAGE: usize = 1 << 17;
+const BYTES_IN_A_PAGE: usize = 4 << 20;
+const MAX_PAGES_IN_MEMORY: usize = 2;
+
+pub(super) struct SqlStage {
+    stage_plan: StagePlan,
+    inputs: Vec<Input>,
+    size_limits: SizeLimits,
+    observes: bool,
+    /// One for each branch.
+    chains: Vec<OperatorChain>,
+    grouping: Option<Grouping>,
+}
+
+impl SqlStage {
+    pub(super) fn new(stage_plan: StagePlan, stage: StageId, plan: &Plan) -> Result<SqlStage> {
+        let observes = plan.observed_ranks > 0;
+        let chains =
+            stage_plan.branches.iter().map(|branch| OperatorChain::new(&branch.operators)).collect::<Result<_>>()?;
+        let grouping = match &stage_plan.output_mode {
+            OutputMode::Group(node) => Some(Grouping::new(node, false)?),
+            OutputMode::Observe(node) => Some(Grouping::new(node, observes)?),
+            _ => None,
+        };
+        let (inputs, size_limits) = (plan.stage_graph.inputs(stage).to_vec(), SizeLimits::of(&plan.options));
+        Ok(SqlStage { stage_plan, inputs, size_limits, observes, chains, grouping })
+    }
+
+    fn pages(&self, context: StageContext) -> Result<Pages<'_>> {
+        if matches!(self.stage_plan.output_mode, OutputMode::Range(..)) && context.is_early() {
+            return Ok(Box::new(std::iter::empty()));
+        }
+        let relayed = self.stage_plan.relays_state.then(|| context.read(Input::State)).transpose()?;
+        let best = match &self.stage_plan.output_mode {
+            OutputMode::Gather(sort_spec, most) => Some((sort_spec.order()?, *most)),
+            _ => None,
+        };
+        let page_builder = PageBuilder::new(&self.stage_plan.output_mode, self.observes, Some(&context))?;
+        let buffer =
+            PageBuffer { page_builder, best, batches: Vec::new(), rows: 0, bytes: 0, made: 0, ready: VecDeque::new() };
+        let mut cursor = StageCursor { stage: self, context, opened: 0, current: None, buffer, is_over: false };
+        let made = std::iter::from_fn(move || cursor.next_page().map_err(Failure::from).transpose());
+        Ok(Box::new(relayed.into_iter().flatten().chain(made)))
+    }
+}
+
+impl Stage for SqlStage {
+    fn run(&self, task: Task) -> firstlight_compute::Result<Pages<'_>> {
+        Ok(self.pages(StageContext { task, size_limits: self.size_limits, inputs: self.inputs.clone() })?)
+    }
+
+    fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
+        self.grouping.as_ref().map_or_else(|| Page::interleave(pages), |grouping| grouping.aggregation.combine(pages))
+    }
+}
+
+/// How far one run has got.
+struct StageCursor<'a> {
+    stage: &'a SqlStage,
+    context: StageContext,
+    /// How many branches have been started.
+    opened: usize,
+    current: Option<(Morsels<'a>, Vec<Arc<PreparedSegment>>)>,
+    buffer: PageBuffer,
+    is_over: bool,
+}
+
+impl StageCursor<'_> {
+    fn next_page(&mut self) -> Result<Option<Page>> {
+        loop {
+            match self.buffer.ready.front_mut().map(Iterator::next) {
+                Some(Some(page)) => return Ok(Some(page?)),
+                Some(None) => drop(self.buffer.ready.pop_front()),
+                None if self.is_over => return Ok(None),
+                None => self.advance()?,
+            }
+        }
+    }
+
+    fn advance(&mut self) -> Result<()> {
+        let StageCursor { stage, context, buffer, .. } = self;
+        (context.task.pause)()?;
+        if let Some((morsels, segments)) = &mut self.current
+            && let Some(morsel) = morsels.next()
+        {
+            return morsel?(&mut |rows| {
+                (context.task.pause)()?;
+                chain::pass(segments, rows, &mut |rows| buffer.push(rows, context))
+            });
+        }
+        let Some(branch) = stage.stage_plan.branches.get(self.opened) else {
+            self.is_over = true;
+            buffer.keep_best()?;
+            return buffer.flush(context);
+        };
+        self.current = Some((sources::open(branch, context)?, stage.chains[self.opened].prepare(Some(context))?));
+        self.opened += 1;
+        Ok(())
+    }
+}
+
+/// Collects rows until there are enough for a page.
+struct PageBuffer {
+    page_builder: PageBuilder,
+    /// When rows are gathered, only the first so many in this order are given, and only at the end.
+    best: Option<(Order, usize)>,
+    batches: Vec<RowBatch>,
+    rows: usize,
+    bytes: usize,
+    made: u64,
+    ready: VecDeque<Pages<'static>>,
+}
+
+impl PageBuffer {
+    fn push(&mut self, rows: RowBatch, context: &StageContext) -> Result<()> {
+        let rows = if matches!(self.page_builder, PageBuilder::Group(_)) { rows } else { rows.decoded()? };
+        (self.rows, self.bytes) = (self.rows + rows.count, self.bytes + rows.bytes());
+        self.batches.push(rows);
+        match self.best {
+            Some((_, most)) if self.rows / 2 > most => self.keep_best(),
+            Some(_) if self.bytes > max_bytes_per_partition(context.task.partitions) => Err(Error::refusal(format!(
+                "A part of this query must be held whole, and takes over {} GiB. Give its window a PARTITION BY, its \
+                 join an equality, or its subquery's ORDER BY a LIMIT; write a correlated IN as EXISTS; or filter first",
+                MAX_BYTES >> 30
+            ))),
+            None if self.rows >= ROWS_IN_A_PAGE || self.bytes >= BYTES_IN_A_PAGE => self.flush(context),
+            _ => Ok(()),
+        }
+    }
+
+    fn keep_best(&mut self) -> Result<()> {
+        if let Some((order, most)) = self.best.as_ref().filter(|(_, most)| self.rows > *most)
+            && let Some(all) = RowBatch::concat(&self.batches)?
+        {
+            let best = order.first(&all, *most)?;
+            (self.rows, self.bytes, self.batches) = (best.count, best.bytes(), vec![best]);
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self, context: &StageContext) -> Result<()> {
+        let seed = mix(context.task.partition.into(), self.made);
+        let placement = Placement { partitions: context.task.partitions, own_range: context.hash_range(), seed };
+        let page = self.page_builder.page(&std::mem::take(&mut self.batches), &placement)?;
+        (self.rows, self.bytes, self.made) = (0, 0, self.made + 1);
+        let Some(page) = page.filter(|page| page.rows() > 0) else { return Ok(()) };
+        self.ready.push_back(match self.ready.len() < MAX_PAGES_IN_MEMORY {
+            true => Box::new(std::iter::once(Ok(page))),
+            false => runs::Run::write(&context.task.space, Purpose::Reducing, [Ok(page)])?.read(HashRange::ALL),
+        });
+        Ok(())
+    }
+}
+
+/// One partition's part of what may be held whole, with room for some skew.
+pub(super) fn max_bytes_per_partition(partitions: u32) -> usize {
+    (MAX_BYTES / partitions as usize * 2).clamp(MAX_BYTES / 32, MAX_BYTES)
+}

@@ -1,0 +1,130 @@
+//! Decides what is small, and whether a query needs stages at all.
+//!
+//! Invariant: the choice follows from the query, its tables and `small_rows`. It owes nothing to the seed or the cluster,
+//! so neither can change the order of an answer's rows. A query too costly to [look at](briefly) is taken to be large.
+
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
+use firstlight_compute::Page;
+use firstlight_model::Options;
+
+use super::planner::shared_partition_keys;
+use super::value_lists::{VALUE, counted_values, ranked_values};
+use crate::analysis::split::{PlanSplit, broadcast_paths};
+use crate::error::Result;
+use crate::language::count_distinct::may_have_long_lists;
+use crate::operators::{Grouping, Operator, Pipeline, ScanPath, Sink};
+use crate::planning::sample::{PlanningSample, within_time_limit};
+use crate::staged::size_limits::SizeLimits;
+
+/// Values that recur only in nearby blocks are overcounted several times, so this is generous.
+const LONGEST_LIST: u64 = 50_000_000;
+
+/// A percentile's list also has counts, and grows for longer, since its values are seldom ids.
+const LONGEST_RANKED_LIST: u64 = 8_000_000;
+
+/// Whether one stage would leave something large to a single node.
+pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
+    let (size_limits, split) = (SizeLimits::of(options), PlanSplit::of(plan));
+    let whole = broadcast_paths(plan, split.as_ref().map(|split| &split.path))?;
+    if !whole.iter().all(|path| size_limits.holds_in_one_stage(path)) || has_long_lists(plan, options)? {
+        return Ok(true);
+    }
+    let Some(split) = split else { return Ok(false) };
+    let overloads_coordinator = may_overload_coordinator(&split, options)?;
+    let regroups = split.regrouping.as_ref().is_some_and(|node| !node.group_expr.is_empty());
+    let small = size_limits.rows_in_stages();
+    if !(overloads_coordinator || regroups) || split.path.rows_in(split.needed_blocks()?) <= small {
+        return Ok(false);
+    }
+    if split.grouping.is_none() {
+        return Ok(true);
+    }
+    let look = || {
+        let Some(planning_sample) = PlanningSample::of(plan)? else { return Ok(false) };
+        Ok(groups_reaching_coordinator(&planning_sample)? > small)
+    };
+    Ok(within_time_limit(look)?.unwrap_or(true))
+}
+
+/// Whether the coordinator would do, with any number of rows, something that stages could spread.
+pub(super) fn may_overload_coordinator(split: &PlanSplit, options: &Options) -> Result<bool> {
+    let can_be_spread = |operator: &Operator| match &operator.plan {
+        LogicalPlan::Window(window) => !shared_partition_keys(window).is_empty(),
+        LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::Union(_) | LogicalPlan::Unnest(_) => true,
+        _ => false,
+    };
+    let does_more_than_merge = options.output.is_some() || split.on_coordinator.iter().any(can_be_spread);
+    Ok(does_more_than_merge && !split.is_limited()?)
+}
+
+/// Whether a typical group of the first aggregate would have more distinct values to count or rank than one node should hold.
+pub(crate) fn has_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
+    let Some(node) = PlanSplit::of(plan).and_then(|split| split.grouping) else { return Ok(false) };
+    let is_suspect = |value: &Expr| {
+        let by_index = |path: &ScanPath| may_have_long_lists(path, &node.group_expr, value);
+        options.small_rows.is_some() || ScanPath::all_in(&node.input).iter().any(by_index)
+    };
+    if !lists(&node).any(|(value, _)| is_suspect(&value)) {
+        return Ok(false);
+    }
+    Ok(within_time_limit(|| sees_long_lists(plan, options))?.unwrap_or(true))
+}
+
+/// The values of which an aggregate keeps lists, and how long each list may be.
+fn lists(node: &Aggregate) -> impl Iterator<Item = (Expr, u64)> {
+    let counted = counted_values(node).into_iter().flatten().map(|value| (value, LONGEST_LIST));
+    counted.chain(ranked_values(node).into_iter().flatten().map(|(value, _)| (value, LONGEST_RANKED_LIST)))
+}
+
+fn sees_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
+    let Some(planning_sample) = PlanningSample::of(plan)? else { return Ok(false) };
+    let Some(node) = &planning_sample.split.grouping else { return Ok(false) };
+    let groups_by = |extra: Expr| {
+        let keys = node.group_expr.iter().cloned().chain([extra.alias(VALUE)]).collect();
+        count_groups(&planning_sample, &Aggregate::try_new(node.input.clone(), keys, Vec::new())?, |page| {
+            Ok(page.clone())
+        })
+    };
+    let groups = groups_by(lit(0))?;
+    for (value, longest) in lists(node) {
+        if groups_by(value)? > options.small_rows.unwrap_or(longest).saturating_mul(groups) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn groups_reaching_coordinator(planning_sample: &PlanningSample) -> Result<u64> {
+    let Some(first) = &planning_sample.split.grouping else { return Ok(0) };
+    let Some(second) = &planning_sample.split.regrouping else {
+        return count_groups(planning_sample, first, |page| Ok(page.clone()));
+    };
+    let (first_grouping, second) = (Grouping::new(first, false)?, Grouping::new(second, false)?);
+    let pipeline = Pipeline::new(&planning_sample.split.on_reducers)?;
+    count_groups(planning_sample, first, |page| {
+        // A query may fail on part of its input, as at an early cut. That says nothing of its size.
+        page_of(&second, |sink| pipeline.run(first_grouping.evaluate(page)?, sink))
+            .or_else(|_| page_of(&second, |_| Ok(())))
+    })
+}
+
+/// Estimates how many keys the whole table would give, as one counts fish: from how many of those in one block are
+/// seen again in another. `then` makes the page whose keys are counted out of `node`'s.
+fn count_groups(
+    planning_sample: &PlanningSample,
+    node: &Aggregate,
+    then: impl Fn(&Page) -> Result<Page>,
+) -> Result<u64> {
+    let (grouping, blocks) = (Grouping::new(node, false)?, planning_sample.split.needed_blocks()?);
+    let seen_in = |place: usize| then(&page_of(&grouping, |sink| planning_sample.read(blocks[place], sink))?);
+    let (here, there) = (seen_in(blocks.len() / 4)?, seen_in(blocks.len() * 3 / 4)?);
+    let again = here.hashes().iter().filter(|hash| there.hashes().binary_search(hash).is_ok()).count();
+    let if_none_recur = here.rows().max(there.rows()) * blocks.len();
+    Ok((here.rows() * there.rows()).checked_div(again).map_or(if_none_recur, |it| it.min(if_none_recur)) as u64)
+}
+
+fn page_of(grouping: &Grouping, produce: impl FnOnce(Sink<'_>) -> Result<()>) -> Result<Page> {
+    let mut grouper = grouping.aggregation.grouper();
+    produce(&mut |rows| grouping.update(&mut grouper, &rows))?;
+    Ok(grouper.finish(None)?)
+}

@@ -1,0 +1,97 @@
+//! Plans a join that has a large side.
+//!
+//! Invariant: a side is copied to every partition only if the join treats the other side's rows one by one. Otherwise
+//! both are shuffled, so that rows that could match meet in one partition.
+
+use std::sync::Arc;
+
+use datafusion::common::{JoinType, NullEquality};
+use datafusion::functions_aggregate::expr_fn::bool_or;
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{
+    Aggregate, Expr, Filter, Join, LogicalPlan, Projection, lit, not, scalar_subquery, when,
+};
+
+use super::planner::{Fragment, Planner, Relation, with_inputs};
+use crate::error::Result;
+use crate::operators::Operator;
+use crate::staged::physical_plan::{BranchSource, NullKeys};
+
+impl Planner {
+    pub(super) fn join(&mut self, join: Join, sides: [Relation; 2]) -> Result<Relation> {
+        let node = LogicalPlan::Join(join.clone());
+        let rows = sides.each_ref().map(|side| if let Relation::Large(fragment) = side { fragment.rows } else { 0 });
+        for side in if rows[0] >= rows[1] { [0, 1] } else { [1, 0] } {
+            let other = &sides[1 - side];
+            // With no keys there is nothing to shuffle by, so a side is copied in the hope that it turns out small.
+            if let Relation::Large(fragment) = &sides[side]
+                && (matches!(other, Relation::Small(_)) || rows[1 - side] <= 1 || join.on.is_empty())
+                && (Operator { plan: node.clone(), side }).is_row_wise()
+            {
+                let other = self.gather(other.clone())?;
+                return Ok(Relation::Large(fragment.clone().through(node, side, Some(other))?));
+            }
+        }
+        if join.null_aware {
+            return self.null_aware_join(join, sides);
+        }
+
+        let [left, right] = sides.map(Relation::into_fragment);
+        let node = with_inputs(node, vec![left.placeholder(), right.placeholder()])?;
+        let nulls = |side| match (join.join_type, side) {
+            _ if join.null_equality == NullEquality::NullEqualsNull => NullKeys::Match,
+            (JoinType::Full, _)
+            | (JoinType::Left | JoinType::LeftAnti | JoinType::LeftMark, 0)
+            | (JoinType::Right | JoinType::RightAnti | JoinType::RightMark, 1) => NullKeys::Keep,
+            _ => NullKeys::Drop,
+        };
+        let (left_keys, right_keys) = join.on.iter().cloned().unzip();
+        let inputs = [self.shuffle(left, left_keys, nulls(0))?, self.shuffle(right, right_keys, nulls(1))?];
+        Ok(Relation::Large(Fragment::new(BranchSource::Join(inputs, node), &join.schema, rows[0].max(rows[1]))))
+    }
+
+    /// `x NOT IN (SELECT y ...)`, where a comparison with NULL leaves the outcome unknown.
+    fn null_aware_join(&mut self, mut join: Join, [left, right]: [Relation; 2]) -> Result<Relation> {
+        join.null_aware = false;
+        let values = join.null_aware_value_keys.max(1);
+        match (join.join_type, &join.on[..], &join.filter) {
+            (JoinType::LeftAnti | JoinType::LeftMark, [(x, y)], None) if values == 1 => {
+                let right = self.store(right.into_fragment())?;
+                let is_known = self.absence_is_known(x, y, &right)?;
+                let (kind, schema) = (join.join_type, join.schema.clone());
+                let joined = self.join(join, [left, Relation::Large(right)])?.into_fragment();
+                let (input, mut columns) = (Arc::new(joined.placeholder()), schema.columns());
+                let node = match columns.pop().filter(|_| kind == JoinType::LeftMark) {
+                    Some(mark) => {
+                        let mark = when(Expr::Column(mark), lit(true)).when(is_known, lit(false)).end()?;
+                        let columns = columns.into_iter().map(Expr::Column).chain([mark]).collect();
+                        LogicalPlan::Projection(Projection::try_new_with_schema(columns, input, schema)?)
+                    }
+                    None => LogicalPlan::Filter(Filter::try_new(is_known, input)?),
+                };
+                Ok(Relation::Large(joined.through(node, 0, None)?))
+            }
+            // Among the rows that a correlation selects, one that might be equal rules a row out.
+            (JoinType::LeftAnti, on, _)
+                if on.len() > values || on.len() == values && matches!(right, Relation::Small(_)) =>
+            {
+                let maybe_equal = join.on.drain(..values).map(|(x, y)| x.eq(y).is_not_false());
+                join.filter = conjunction(maybe_equal.chain(join.filter.take()));
+                self.join(join, [left, right])
+            }
+            _ => {
+                let sides = vec![self.gather(left)?, self.gather(right)?];
+                Ok(Relation::Small(with_inputs(LogicalPlan::Join(Join { null_aware: true, ..join }), sides)?))
+            }
+        }
+    }
+
+    /// Whether an `x` that equals no `y` is certainly not among them.
+    fn absence_is_known(&mut self, x: &Expr, y: &Expr, right: &Fragment) -> Result<Expr> {
+        let census = Aggregate::try_new(Arc::new(right.placeholder()), Vec::new(), vec![bool_or(y.clone().is_null())])?;
+        let census = self.aggregate(&census, right.clone())?;
+        // It is NULL if there are no rows at all.
+        let some_y_is_null = scalar_subquery(Arc::new(self.gather(Relation::Large(census))?));
+        Ok(some_y_is_null.clone().is_null().or(not(some_y_is_null).and(x.clone().is_not_null())))
+    }
+}

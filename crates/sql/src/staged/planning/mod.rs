@@ -1,0 +1,14 @@
+//! The multi-stage planner: cuts a logical plan into a [`PhysicalPlan`](super::physical_plan::PhysicalPlan).
+//!
+//! [`choice`] decides whether a query needs stages. [`query`] picks the sampled table and the final step, and
+//! [`planner`] walks the plan bottom-up, with [`joins`], [`aggregates`] and [`value_lists`] for the harder nodes.
+//!
+//! Invariant: given the stored plan, planning is deterministic, so every node derives the same stages.
+
+mod aggregates;
+pub(crate) mod choice;
+mod joins;
+mod planner;
+mod pushdown;
+pub(crate) mod query;
+mod value_lists;

@@ -1,0 +1,151 @@
+//! Plans a whole query: which table is sampled, and how its last rows become the answer.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use datafusion::functions_aggregate::expr_fn::count;
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
+use firstlight_model::Options;
+
+use super::choice::may_overload_coordinator;
+use super::planner::{Fragment, Planner, Relation, has_subquery, placeholder, with_inputs};
+use crate::analysis::split::{PlanSplit, broadcast_paths};
+use crate::error::{Error, Result};
+use crate::operators::limits::MAX_ROWS;
+use crate::operators::{Operator, RowLimit, ScanPath};
+use crate::staged::physical_plan::{
+    BranchSource, FinalAggregate, FinalStep, OutputMode, PhysicalPlan, RowOrder, RowOutput, SortSpec,
+};
+use crate::staged::size_limits::SizeLimits;
+
+/// The layout of `plan`, and the route of the table that it samples.
+pub(crate) fn plan_stages(
+    plan: &LogicalPlan,
+    options: &Options,
+    has_long_lists: bool,
+) -> Result<(PhysicalPlan, Option<ScanPath>)> {
+    let size_limits = SizeLimits::of(options);
+    let rows = |path: &ScanPath| path.table_rows();
+    // Of two scans of one table, the one whose rows add to the answer is better than one whose rows are looked for.
+    let is_looked_in = |path: &ScanPath| {
+        path.operators.iter().any(|operator| matches!(operator.plan, LogicalPlan::Join(_)) && !operator.is_row_wise())
+    };
+    let large = ScanPath::all_in(plan).into_iter().filter(|path| !size_limits.holds_in_stages(path));
+    if let Some(path) = large.min_by_key(|path| (Reverse(rows(path)), is_looked_in(path))) {
+        let way: Vec<usize> = path.operators.iter().rev().map(|operator| operator.side).collect();
+        let (split, planner) = (PlanSplit::along(path.clone()), Planner::new(size_limits, has_long_lists));
+        let (physical, defers_mapping) = match !has_long_lists && can_be_estimated(&split, options)? {
+            true => planner.estimated_query(split.path, &way)?,
+            false => planner.query(plan, Some(&way), options)?,
+        };
+        // Early answers are not worth holding a huge table's rows that a stage could stream through.
+        if !defers_mapping || path.rows_in(path.needed_blocks()) <= MAX_ROWS {
+            return Ok((physical, Some(path)));
+        }
+    }
+    Ok((Planner::new(size_limits, has_long_lists).query(plan, None, options)?.0, None))
+}
+
+/// Whether the stages can end with the route's aggregate, and leave the rest to the code that one stage uses.
+fn can_be_estimated(split: &PlanSplit, options: &Options) -> Result<bool> {
+    if !split.is_estimated() || may_overload_coordinator(split, options)? {
+        return Ok(false);
+    }
+    for other in split.on_reducers.iter().chain(&split.on_coordinator).flat_map(Operator::other_inputs) {
+        if !broadcast_paths(other, None)?.iter().all(|path| SizeLimits::of(options).holds_in_stages(path)) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+impl Planner {
+    fn estimated_query(mut self, path: ScanPath, sampled: &[usize]) -> Result<(PhysicalPlan, bool)> {
+        let (aggregate, above) = (&path.operators[path.row_wise().len()], &path.operators[path.row_wise().len() + 1..]);
+        let groups = self.relation(&aggregate.plan, Some(&sampled[above.len()..]))?.into_fragment();
+        let (Some(BranchSource::Groups(state, node)), Some((_, mapped))) =
+            (groups.branches.into_iter().next().map(|it| it.source), &mut self.map)
+        else {
+            return Err(Error::refusal("the sampled table does not reach its aggregate; please report this bug"));
+        };
+        *state.stage().map_or(mapped, |stage| &mut self.stages[stage as usize].output_mode) =
+            OutputMode::Observe(node.clone());
+
+        let above = above.iter().map(|operator| {
+            let mut inputs: Vec<LogicalPlan> = operator.plan.inputs().into_iter().cloned().collect();
+            inputs[operator.side] = placeholder(operator.input().schema());
+            Ok(Operator { plan: with_inputs(self.with_small_subqueries(operator.plan.clone())?, inputs)?, ..*operator })
+        });
+        let final_step = FinalStep::Groups(FinalAggregate { above: above.collect::<Result<_>>()?, path, node, state });
+        Ok((PhysicalPlan { map: self.map, stages: self.stages, final_step }, self.defers_mapping))
+    }
+
+    fn query(
+        mut self,
+        plan: &LogicalPlan,
+        sampled: Option<&[usize]>,
+        options: &Options,
+    ) -> Result<(PhysicalPlan, bool)> {
+        let mut operators = last_operators(plan);
+        let body = operators.first().map_or(plan, Operator::input);
+        let mut relation = self.relation(body, sampled.map(|way| &way[operators.len()..]))?;
+        let limits = operators.iter().map(|operator| RowLimit::of(&operator.plan)).collect::<Result<Vec<_>>>()?;
+        let takes_all = limits.iter().all(|limit| limit.skip == 0 && limit.fetch == usize::MAX);
+
+        let (fragment, row_order) = match relation {
+            Relation::Small(_) => {
+                for operator in operators.drain(..) {
+                    relation = self.apply(operator.plan, vec![relation])?;
+                }
+                (relation.into_fragment(), RowOrder::SinglePartition)
+            }
+            Relation::Large(fragment) if options.output.is_some() && takes_all && fragment.rows > 1 => {
+                (self.sort(fragment, operators.first())?, RowOrder::Ranged)
+            }
+            Relation::Large(fragment) => (fragment, RowOrder::Unordered),
+        };
+        let final_step = FinalStep::Rows(RowOutput { schema: fragment.schema.clone(), operators, row_order });
+        self.stage(fragment, OutputMode::Answer)?;
+        Ok((PhysicalPlan { map: self.map, stages: self.stages, final_step }, self.defers_mapping))
+    }
+
+    /// Divides the rows among the partitions at some of their own values. Equal rows are counted first, so there is no
+    /// flood of them that could not be divided.
+    fn sort(&mut self, fragment: Fragment, first: Option<&Operator>) -> Result<Fragment> {
+        let (schema, rows) = (fragment.schema.clone(), fragment.rows);
+        let columns = schema.columns().into_iter().map(Expr::Column).collect();
+        let node = Aggregate::try_new(Arc::new(fragment.placeholder()), columns, vec![count(lit(1)).alias("COPIES")])?;
+        let counted = self.exchange(fragment, OutputMode::Group(node.clone()))?;
+
+        let keys = match first.map(|first| &first.plan) {
+            Some(LogicalPlan::Sort(sort)) => sort.expr.clone(),
+            _ => Vec::new(),
+        };
+        let sort_spec = SortSpec { keys, schema: node.schema.clone() };
+        let sample = Fragment::new(BranchSource::SomeGroups(counted, node.clone()), &node.schema, rows);
+        let output_mode = OutputMode::Range(sort_spec.clone(), self.gather(Relation::Large(sample))?);
+        let ranged =
+            self.exchange(Fragment::new(BranchSource::Groups(counted, node.clone()), &node.schema, rows), output_mode)?;
+        Ok(Fragment::new(BranchSource::Sorted { counted: (counted, node), ranged, sort_spec }, &schema, rows))
+    }
+}
+
+/// The query's last sort or limit, and what follows it, from the bottom.
+fn last_operators(mut plan: &LogicalPlan) -> Vec<Operator> {
+    let (mut operators, mut wanted) = (Vec::new(), 0);
+    while !has_subquery(plan) {
+        match plan {
+            LogicalPlan::Sort(_) | LogicalPlan::Limit(_) => wanted = operators.len() + 1,
+            LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => {}
+            _ => break,
+        }
+        operators.push(Operator { plan: plan.clone(), side: 0 });
+        if matches!(plan, LogicalPlan::Sort(_)) {
+            break;
+        }
+        plan = plan.inputs()[0];
+    }
+    operators.truncate(wanted);
+    operators.reverse();
+    operators
+}
