@@ -1,21 +1,31 @@
 //! What every kind of job computes with: aggregates, sorted runs, windows, and the [`Program`] that the engine calls.
+//!
+//! Each module imports only those above it:
+//!
+//! | Module | Role |
+//! | --- | --- |
+//! | `error`, `page` | [`Page`]: state in memory, sorted by the hash of its keys |
+//! | [`budget`] | Accounts for each query's working memory, and the points at which its tasks yield or stop |
+//! | [`aggregate`] | `GROUP BY` state as pages, with exact and order-independent merging |
+//! | [`runs`] | Sorted sequences of pages: labelling, merging, spilling and encoding them |
+//! | [`answer`] | An answer's rows, as Arrow and as JSON |
+//! | `program` | The [`Program`] and [`Stage`] traits, and what their methods take and return |
+//! | [`windows`] | Runs a program once for each window of a stream |
 
 pub mod aggregate;
 pub mod answer;
 pub mod budget;
-pub mod output;
+mod error;
 mod page;
 mod program;
-mod request;
-mod result_spill;
 pub mod runs;
-mod stage;
 pub mod windows;
 
 pub use answer::ArrowRows;
+pub use error::Result;
 pub use firstlight_storage::tables::Fetch;
-pub use page::{HashRange, Page};
-pub use program::{Coverage, MapOutput, Pages, Precision, Program, ProgramAnswer, Result};
-pub use request::Request;
-pub use result_spill::ResultSpill;
-pub use stage::{Stage, StageInput, Task};
+pub use page::{HashRange, Page, Pages};
+pub use program::{
+    Coverage, MapOutput, Precision, Program, ProgramAnswer, Request, ResultSpill, Stage, StageInput, Task,
+    WindowAnswers, output,
+};

@@ -1,15 +1,18 @@
-//! Pages: the one shape in which state is merged, spilled and sent.
+//! Pages: the form in which state is merged, spilled and sent.
 //!
-//! Invariant: a page's first column is the key's hash, and rises. A *run* is a sequence of pages whose hashes keep
-//! rising, with no hash in two pages. So a reducer's share of any run is one contiguous slice, and runs of any size
-//! can be merged a window of hashes at a time, by code that knows nothing of what the other columns mean.
+//! Invariant: a page's first column is the key's hash, in ascending order. A *run* is a sequence of pages whose hashes
+//! keep rising, with no hash in two pages. So a reducer's part of any run is contiguous, and runs of any size can be
+//! merged a range of hashes at a time, by code that knows nothing of what the other columns mean.
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::interleave_record_batch;
 use arrow::datatypes::UInt32Type;
 use firstlight_model::{Failure, Partition};
 
-use crate::Result;
+use crate::error::Result;
+
+/// A run, read a page at a time, so that it need not fit in memory.
+pub type Pages<'a> = Box<dyn Iterator<Item = Result<Page>> + Send + 'a>;
 
 /// Rows of state, one for each key, sorted by the key's hash.
 #[derive(Clone, Debug, PartialEq)]
@@ -47,7 +50,7 @@ impl Page {
         self.0.column(0).as_primitive::<UInt32Type>().values()
     }
 
-    /// How many keys it holds.
+    /// How many rows the page has.
     pub fn rows(&self) -> usize {
         self.0.num_rows()
     }
@@ -73,7 +76,7 @@ impl HashRange {
     /// Every hash.
     pub const ALL: HashRange = HashRange { start: 0, end: 1 << 32 };
 
-    /// The share of one partition out of `reducers`.
+    /// The hashes that belong to one partition out of `reducers`.
     pub fn of(partition: Partition, reducers: u32) -> HashRange {
         let boundary = |partition: Partition| (u64::from(partition) << 32) / u64::from(reducers);
         HashRange { start: boundary(partition), end: boundary(partition + 1) }

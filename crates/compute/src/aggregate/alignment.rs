@@ -1,4 +1,4 @@
-//! Works out which rows have the same key, and where each key goes in a page.
+//! Sort-based grouping: finds which rows have the same key, and which row of the output page each key gets.
 //!
 //! Invariant: groups are in order of hash, and those that share a hash are in order of their stored keys, NULLs first.
 //! Every column is then merged by following this one plan, without looking at a key again.
@@ -10,17 +10,18 @@ use arrow::compute::SortOptions;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use firstlight_model::Failure;
 
-use super::failure;
-use crate::Result;
+use super::error::failure;
+use crate::error::Result;
 
 /// Below this many rows, clearing the radix sort's counters costs more than comparing.
 const MIN_RADIX_ROWS: usize = 1024;
 const RADIX_BITS: u32 = 11;
 
-/// Merging costs more with each page, and the radix sort does not.
+/// With more pages than this, a radix sort is faster than merging them, since its cost does not grow with their number.
 const MOST_PAGES_TO_MERGE: usize = 3;
 
-/// How *sources*, the input rows numbered end to end, make up the groups of one page.
+/// The mapping between input rows and the groups of one output page. A *source* is an input row, numbered across all
+/// the inputs, and its *target* is its group.
 pub(super) struct Alignment {
     hashes: UInt32Array,
     /// The sources, group by group.
@@ -34,7 +35,7 @@ impl Alignment {
     /// Aligns rows that are in no order.
     pub fn of_rows(hashes: &[u32], keys: &[ArrayRef]) -> Result<Alignment> {
         let mut entries = entries([hashes].into_iter())?;
-        sort(&mut entries, 0, u32::MAX);
+        radix_sort(&mut entries, 0, u32::MAX);
         Alignment::of_sorted(&entries, keys)
     }
 
@@ -46,25 +47,25 @@ impl Alignment {
             entries.sort();
         } else {
             let least = hashes.clone().filter_map(<[u32]>::first).min().map_or(0, |&hash| hash);
-            sort(&mut entries, least, hashes.filter_map(<[u32]>::last).max().map_or(0, |&hash| hash));
+            radix_sort(&mut entries, least, hashes.filter_map(<[u32]>::last).max().map_or(0, |&hash| hash));
         }
         Alignment::of_sorted(&entries, keys)
     }
 
     fn of_sorted(entries: &[u64], keys: &[ArrayRef]) -> Result<Alignment> {
         let mut order: Vec<u32> = entries.iter().map(|&entry| entry as u32).collect();
-        let mut opens = Vec::with_capacity(entries.len());
-        opens.push(true);
-        opens.extend(entries.windows(2).map(|pair| hash_of(pair[0]) != hash_of(pair[1])));
-        separate_collisions(&mut order, &mut opens, keys)?;
+        let mut starts_group = Vec::with_capacity(entries.len());
+        starts_group.push(true);
+        starts_group.extend(entries.windows(2).map(|pair| hash_of(pair[0]) != hash_of(pair[1])));
+        separate_collisions(&mut order, &mut starts_group, keys)?;
 
-        // Whether a row opens a group is as good as random, so this loop writes always and branches never.
+        // Whether a row starts a group is unpredictable, so this loop always writes and never branches.
         let mut starts = vec![0; order.len() + 1];
         let mut targets = vec![0; order.len()];
         let mut groups = 0;
-        for (place, (&source, &opens)) in order.iter().zip(&opens).enumerate() {
+        for (place, (&source, &starts_group)) in order.iter().zip(&starts_group).enumerate() {
             starts[groups] = place as u32;
-            groups += usize::from(opens);
+            groups += usize::from(starts_group);
             targets[source as usize] = groups as u32 - 1;
         }
         starts[groups] = order.len() as u32;
@@ -108,7 +109,8 @@ impl Alignment {
     }
 }
 
-/// Each row's hash above its number, so that sorting integers sorts rows.
+/// Packs each row's hash into the high half of a `u64` and its number into the low half, so that sorting these sorts
+/// rows.
 fn entries<'a>(hashes: impl Iterator<Item = &'a [u32]> + Clone) -> Result<Vec<u64>> {
     let rows: usize = hashes.clone().map(<[u32]>::len).sum();
     if u32::try_from(rows).is_err() {
@@ -126,8 +128,9 @@ fn hash_of(entry: u64) -> u32 {
     (entry >> 32) as u32
 }
 
-/// Hashes are spread evenly from `least` to `greatest`, so two digits of their top bits put all but a few in order.
-fn sort(entries: &mut [u64], least: u32, greatest: u32) {
+/// Sorts entries whose hashes lie from `least` to `greatest`. Hashes are uniform, so two passes of a radix sort on
+/// their top bits put all but a few in order.
+fn radix_sort(entries: &mut [u64], least: u32, greatest: u32) {
     if entries.len() < MIN_RADIX_ROWS {
         return entries.sort_unstable();
     }
@@ -140,6 +143,7 @@ fn sort(entries: &mut [u64], least: u32, greatest: u32) {
     }
     let mut scatter = |pass: u32, from: &[u64], to: &mut [u64]| {
         let places = &mut places[pass as usize];
+        // An exclusive prefix sum turns the counts into starting positions.
         places.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
         for &entry in from {
             let place = &mut places[digit(entry, pass)];
@@ -151,18 +155,21 @@ fn sort(entries: &mut [u64], least: u32, greatest: u32) {
     scatter(0, entries, &mut halfway);
     scatter(1, &halfway, entries);
 
+    // Entries that share their top bits may still be out of order. Sort each such stretch where there is an inversion.
     let mut start = 0;
     while let Some(found) = entries[start..].windows(2).position(|pair| pair[0] > pair[1]) {
-        let (place, alike) = (start + found, top(entries[start + found]));
-        let first = (0..place).rfind(|&it| top(entries[it]) != alike).map_or(0, |before| before + 1);
-        start = (place..entries.len()).find(|&it| top(entries[it]) != alike).unwrap_or(entries.len());
+        let place = start + found;
+        let prefix = top(entries[place]);
+        let first = (0..place).rfind(|&it| top(entries[it]) != prefix).map_or(0, |before| before + 1);
+        start = (place..entries.len()).find(|&it| top(entries[it]) != prefix).unwrap_or(entries.len());
         entries[first..start].sort_unstable();
     }
 }
 
-/// Given groups that were opened by hash alone, sorts and splits those that hold more than one key.
-fn separate_collisions(order: &mut [u32], opens: &mut [bool], keys: &[ArrayRef]) -> Result<()> {
-    let mut collisions: Vec<usize> = keys.iter().flat_map(|key| collisions(order, opens, key)).collect();
+/// Resolves hash collisions: given groups that were formed by hash alone, sorts and splits those with more than one
+/// key.
+fn separate_collisions(order: &mut [u32], starts_group: &mut [bool], keys: &[ArrayRef]) -> Result<()> {
+    let mut collisions: Vec<usize> = keys.iter().flat_map(|key| collisions(order, starts_group, key)).collect();
     if collisions.is_empty() {
         return Ok(());
     }
@@ -178,34 +185,35 @@ fn separate_collisions(order: &mut [u32], opens: &mut [bool], keys: &[ArrayRef])
         if collision < end {
             continue;
         }
-        let start = (0..collision).rfind(|&place| opens[place]).unwrap_or(0);
-        end = (collision..opens.len()).find(|&place| opens[place]).unwrap_or(opens.len());
+        let start = (0..collision).rfind(|&place| starts_group[place]).unwrap_or(0);
+        end = (collision..starts_group.len()).find(|&place| starts_group[place]).unwrap_or(starts_group.len());
         order[start..end].sort_by(compare);
-        (start + 1..end).for_each(|place| opens[place] = compare(&order[place - 1], &order[place]).is_ne());
+        (start + 1..end).for_each(|place| starts_group[place] = compare(&order[place - 1], &order[place]).is_ne());
     }
     Ok(())
 }
 
 /// The places in `order` where this key changes although the hash does not.
-fn collisions(order: &[u32], opens: &[bool], key: &ArrayRef) -> Vec<usize> {
-    fn find(order: &[u32], opens: &[bool], collide: impl Fn(bool, usize, usize) -> bool) -> Vec<usize> {
-        let pairs = order.windows(2).zip(&opens[1..]).zip(1..);
-        let found = pairs.filter(|((pair, opens), _)| collide(!**opens, pair[0] as usize, pair[1] as usize));
+fn collisions(order: &[u32], starts_group: &[bool], key: &ArrayRef) -> Vec<usize> {
+    fn find(order: &[u32], starts_group: &[bool], collide: impl Fn(bool, usize, usize) -> bool) -> Vec<usize> {
+        let pairs = order.windows(2).zip(&starts_group[1..]).zip(1..);
+        let found =
+            pairs.filter(|((pair, starts_group), _)| collide(!**starts_group, pair[0] as usize, pair[1] as usize));
         found.map(|(_, place)| place).collect()
     }
-    fn among_words<T: Eq>(order: &[u32], opens: &[bool], words: &[T]) -> Vec<usize> {
-        find(order, opens, |same_hash, a, b| same_hash & (words[a] != words[b]))
+    fn among_words<T: Eq>(order: &[u32], starts_group: &[bool], words: &[T]) -> Vec<usize> {
+        find(order, starts_group, |same_hash, a, b| same_hash & (words[a] != words[b]))
     }
     let mut found = match key.data_type() {
-        DataType::Int32 => among_words(order, opens, key.as_primitive::<Int32Type>().values()),
-        DataType::Int64 => among_words(order, opens, key.as_primitive::<Int64Type>().values()),
+        DataType::Int32 => among_words(order, starts_group, key.as_primitive::<Int32Type>().values()),
+        DataType::Int64 => among_words(order, starts_group, key.as_primitive::<Int64Type>().values()),
         _ => {
             let strings = key.as_binary::<i32>();
-            find(order, opens, |same_hash, a, b| same_hash && strings.value(a) != strings.value(b))
+            find(order, starts_group, |same_hash, a, b| same_hash && strings.value(a) != strings.value(b))
         }
     };
     if let Some(nulls) = key.nulls() {
-        found.extend(find(order, opens, |same_hash, a, b| same_hash & (nulls.is_valid(a) != nulls.is_valid(b))));
+        found.extend(find(order, starts_group, |same_hash, a, b| same_hash & (nulls.is_valid(a) != nulls.is_valid(b))));
     }
     found
 }

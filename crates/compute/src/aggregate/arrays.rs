@@ -7,7 +7,7 @@ use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use firstlight_model::Failure;
 
-use crate::Result;
+use crate::error::Result;
 
 pub(super) fn list_field(item: DataType) -> FieldRef {
     Arc::new(Field::new_list_field(item, false))

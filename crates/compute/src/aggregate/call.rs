@@ -1,15 +1,15 @@
-//! What a query asks of an aggregation.
+//! Aggregate calls: the functions and arguments that a query asks an aggregation for.
 
 use arrow::datatypes::DataType;
 
 /// One aggregate function applied to its arguments, such as `sum(x) FILTER (WHERE y)`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Call {
-    /// What to compute.
+    /// The aggregate function.
     pub function: Function,
-    /// None for `count(*)`, two for covariance and correlation, and otherwise one.
+    /// The arguments: none for `count(*)`, two for covariance and correlation, and otherwise one.
     pub arguments: Vec<Argument>,
-    /// Its place among the filters given to [`Grouper::update`](super::Grouper::update).
+    /// The position of the call's `FILTER` among the filters given to [`Grouper::update`](super::Grouper::update).
     pub filter: Option<usize>,
     /// The type of the result.
     pub output: DataType,
@@ -18,9 +18,9 @@ pub struct Call {
 /// An expression that calls take their values from. Calls that name the same one share state.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Argument {
-    /// Its place among the arguments given to [`Grouper::update`](super::Grouper::update).
+    /// The expression's position among the arguments given to [`Grouper::update`](super::Grouper::update).
     pub index: usize,
-    /// Its type. Strings and binaries may arrive in any encoding, and anything may arrive as a dictionary.
+    /// The expression's type. Strings and binaries may arrive in any encoding, and anything may arrive as a dictionary.
     pub data_type: DataType,
 }
 

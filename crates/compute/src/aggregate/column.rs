@@ -1,4 +1,4 @@
-//! One column of a whole chunk, as a word for each row.
+//! One column of a whole chunk, normalised to a *word*, a 64-bit integer, for each row.
 //!
 //! Invariant: two rows that are not NULL have the same word exactly when they have the same value. A byte string's word
 //! is its place in a dictionary of the chunk's own, so no loop over the rows ever touches a string.
@@ -12,36 +12,38 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::arrays::binary_of_values;
-use super::coded::{Coded, look_up};
+use super::dictionary::{DictionaryEncoded, look_up};
 use super::encoding::{Encoding, cast};
-use crate::Result;
+use crate::error::Result;
 
 pub(super) struct Column {
-    /// One for each row; or if there are `codes`, for each entry. What lies under a NULL is arbitrary.
+    /// A word for each row or, if there are `codes`, for each dictionary entry. The word under a NULL is arbitrary.
     pub words: Vec<i64>,
     codes: Option<ScalarBuffer<u16>>,
     pub nulls: Option<NullBuffer>,
     stored_type: DataType,
-    strings: Strings,
+    strings: StringInterner,
 }
 
 impl Column {
-    /// A word for each row.
+    /// Makes a column with a word for each row.
     pub fn new(encoding: &Encoding, batches: &[ArrayRef]) -> Result<Column> {
         let mut column = Column::of_entries(encoding, batches)?;
         let entries = std::mem::take(&mut column.words);
         Ok(Column { words: column.for_rows(entries), codes: None, ..column })
     }
 
-    /// The same, but if the batches are [`Coded`] there is only a word for each of their entries.
+    /// Like [`new`](Self::new), but if the batches are [`DictionaryEncoded`] there is only a word for each dictionary entry.
     pub fn of_entries(encoding: &Encoding, batches: &[ArrayRef]) -> Result<Column> {
-        let Some(Coded { entries, codes }) = Coded::of(batches) else { return Column::of_rows(encoding, batches) };
+        let Some(DictionaryEncoded { entries, codes }) = DictionaryEncoded::of(batches) else {
+            return Column::of_rows(encoding, batches);
+        };
         Ok(Column { codes: Some(codes), nulls: nulls_of(batches), ..Column::of_rows(encoding, &[entries])? })
     }
 
     fn of_rows(encoding: &Encoding, batches: &[ArrayRef]) -> Result<Column> {
         let mut words = Vec::with_capacity(batches.iter().map(|batch| batch.len()).sum());
-        let mut strings = Strings::default();
+        let mut strings = StringInterner::default();
         // The batches of a block usually share one dictionary, which is then translated once.
         let mut translated: Option<&ArrayRef> = None;
         let mut translation = Vec::new();
@@ -62,11 +64,11 @@ impl Column {
         Ok(Column { words, codes: None, nulls: nulls_of(batches), stored_type: encoding.stored_type(), strings })
     }
 
-    pub fn is_coded(&self) -> bool {
+    pub fn is_dictionary_encoded(&self) -> bool {
         self.codes.is_some()
     }
 
-    /// Given something for each of the words, the same for each row.
+    /// Expands a value for each of `words` into a value for each row.
     pub fn for_rows<T: Copy>(&self, for_words: Vec<T>) -> Vec<T> {
         match &self.codes {
             Some(codes) => look_up(&for_words, codes).collect(),
@@ -74,8 +76,8 @@ impl Column {
         }
     }
 
-    /// The same column, with words that sort as its values do.
-    pub fn ordered(mut self) -> Column {
+    /// Renumbers the strings by rank, so that words sort as their values do. Words of other types already do.
+    pub fn into_ordered(mut self) -> Column {
         if self.stored_type != DataType::Binary {
             return self;
         }
@@ -154,7 +156,7 @@ pub(super) fn for_each_null(nulls: Option<&NullBuffer>, visit: impl FnMut(usize)
     }
 }
 
-fn append(stored: &ArrayRef, strings: &mut Strings, words: &mut Vec<i64>) {
+fn append(stored: &ArrayRef, strings: &mut StringInterner, words: &mut Vec<i64>) {
     match stored.data_type() {
         DataType::Int32 => words.extend(stored.as_primitive::<Int32Type>().values().iter().map(|&word| word as i64)),
         DataType::Int64 => words.extend_from_slice(stored.as_primitive::<Int64Type>().values()),
@@ -167,14 +169,14 @@ fn append(stored: &ArrayRef, strings: &mut Strings, words: &mut Vec<i64>) {
 
 /// The distinct byte strings of a column.
 #[derive(Default)]
-struct Strings {
+struct StringInterner {
     bytes: Vec<u8>,
     spans: Vec<(usize, usize)>,
     /// Each string's hash and code, while strings are being added.
     codes: HashTable<(u64, u32)>,
 }
 
-impl Strings {
+impl StringInterner {
     fn get(&self, code: usize) -> &[u8] {
         let (start, end) = self.spans[code];
         &self.bytes[start..end]

@@ -14,8 +14,8 @@ use arrow::row::{RowConverter, SortField};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use firstlight_model::Failure;
 
-use super::failure;
-use crate::Result;
+use super::error::failure;
+use crate::error::Result;
 
 /// The most digits that always fit in 64 bits.
 const WORD_DIGITS: u8 = 18;
@@ -29,19 +29,20 @@ pub(super) struct Encoding {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Scheme {
-    /// The same bits, seen as this integer type.
+    /// The same bits, reinterpreted as this integer type.
     Retype(DataType),
     /// Cast to this type, which loses nothing.
     Cast(DataType),
-    /// With the top bit flipped.
+    /// A `u64` with its top bit flipped, so that it sorts as a signed word.
     Unsigned,
-    /// The bits of a double, with one zero and one NaN, and the negative ones reversed.
+    /// A double's bits, with zeros and NaNs made canonical and the order of negatives reversed, so that words sort as
+    /// floats.
     Float,
     /// The unscaled integer of a 128-bit decimal with few digits.
     ShortDecimal,
     /// Arrow's row format, for wide decimals, intervals and nested types. Floats inside these are compared by bits.
     Row,
-    /// The same format with Arrow's own order, which is not SQL's.
+    /// The row format in Arrow's own order, which is not SQL's. It is only for keys.
     KeyRow,
 }
 
@@ -69,8 +70,8 @@ impl Encoding {
         Ok(Encoding { data_type: data_type.clone(), scheme })
     }
 
-    /// For a key, which is matched and hashed but never ranked. Its bytes choose its reducer, so they must be the same
-    /// in every version.
+    /// The encoding of a key, which is matched and hashed but never ranked. A key's bytes choose its reducer, so they
+    /// must be the same in every version.
     pub fn of_key(data_type: &DataType) -> Result<Encoding> {
         let mut encoding = Encoding::of(data_type)?;
         if encoding.scheme == Scheme::Row {
@@ -88,7 +89,7 @@ impl Encoding {
         }
     }
 
-    /// What lies under the NULLs of the result is arbitrary.
+    /// Converts values to their stored form. What lies under the NULLs of the result is arbitrary.
     pub fn encode(&self, array: &ArrayRef) -> Result<ArrayRef> {
         let typed = || cast(array, plain(&self.data_type));
         Ok(match &self.scheme {
@@ -161,8 +162,8 @@ impl Encoding {
     }
 }
 
-/// What the row format is given: the values, after their lengths if they are intervals, so that `25 hours` is above
-/// `1 day`. A month counts as 30 days.
+/// The columns to convert to the row format: the values, preceded by their total lengths if they are intervals, so that
+/// `25 hours` sorts above `1 day`. A month counts as 30 days.
 fn sort_columns(values: ArrayRef) -> Vec<ArrayRef> {
     let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() else { return vec![values] };
     let lengths = intervals.unary::<_, Decimal128Type>(|interval| {
@@ -210,6 +211,7 @@ fn word_to_float(word: i64) -> f64 {
     f64::from_bits(reverse_negatives(word) as u64)
 }
 
+/// Flips all but the sign bit of a negative number, which maps IEEE 754 order to two's complement order and back.
 fn reverse_negatives(bits: i64) -> i64 {
     bits ^ ((bits >> 63) & i64::MAX)
 }

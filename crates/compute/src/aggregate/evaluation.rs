@@ -8,22 +8,23 @@ use arrow::datatypes::{DataType, Int64Type, i256};
 
 use super::arrays::binary_rows;
 use super::encoding::{Encoding, cast};
-use super::exact::{Adder, Exact, Scaled};
+use super::exact::{Adder, ExactNumber, Scaled};
 use super::numbers;
 use super::percentile::Percentile;
 use super::state::values::Lists;
-use super::state::{Addend, Rows, Selection, Sum, sketch};
-use crate::Result;
+use super::state::{Addend, GroupedRows, Selection, Sum, sketch};
+use crate::error::Result;
 
+/// How to compute one call's value, and its result type.
 #[derive(Debug)]
 pub(super) struct Evaluation {
-    pub reading: Reading,
+    pub finalizer: Finalizer,
     pub output: DataType,
 }
 
 /// How a value follows from states. Each `usize` is a state's place in the layout.
 #[derive(Debug)]
-pub(super) enum Reading {
+pub(super) enum Finalizer {
     Count(usize),
     Sum {
         count: usize,
@@ -69,22 +70,22 @@ pub(super) struct Moment {
 
 impl Evaluation {
     pub fn evaluate(&self, states: &[ArrayRef]) -> Result<ArrayRef> {
-        let values: ArrayRef = match &self.reading {
-            Reading::Count(count) => states[*count].clone(),
-            Reading::Sum { count, sum, addend, mean } => {
+        let values: ArrayRef = match &self.finalizer {
+            Finalizer::Count(count) => states[*count].clone(),
+            Finalizer::Sum { count, sum, addend, mean } => {
                 self.sum(counts(&states[*count]), &states[*sum], addend, *mean)?
             }
-            Reading::Extreme { state, encoding } => encoding.decode(&states[*state])?,
-            Reading::Covariance { moment, sample, sqrt } => {
+            Finalizer::Extreme { state, encoding } => encoding.decode(&states[*state])?,
+            Finalizer::Covariance { moment, sample, sqrt } => {
                 let covariance = |(&count, co_moment): (&i64, Scaled)| {
-                    let freedom = count - i64::from(*sample);
-                    let covariance = co_moment.divide(count as f64 * freedom as f64);
-                    (freedom > 0).then(|| if *sqrt { covariance.sqrt() } else { covariance.to_f64() })
+                    let degrees_of_freedom = count - i64::from(*sample);
+                    let covariance = co_moment.divide(count as f64 * degrees_of_freedom as f64);
+                    (degrees_of_freedom > 0).then(|| if *sqrt { covariance.sqrt() } else { covariance.to_f64() })
                 };
                 let groups = counts(&states[moment.count]).iter().zip(moment.evaluate(states));
                 Arc::new(groups.map(covariance).collect::<Float64Array>())
             }
-            Reading::Correlation(moments) => {
+            Finalizer::Correlation(moments) => {
                 let [xy, xx, yy] = moments.map(|moment| moment.evaluate(states));
                 let correlation = |(group, &count): (usize, &i64)| {
                     (count > 0).then(|| xy[group].divide_by_geometric_mean(xx[group], yy[group]).clamp(-1.0, 1.0))
@@ -93,15 +94,15 @@ impl Evaluation {
                     counts(&states[moments[0].count]).iter().enumerate().map(correlation).collect::<Float64Array>(),
                 )
             }
-            Reading::CountDistinct(state) => Arc::new(Int64Array::from(Lists::new(&states[*state]).lengths())),
-            Reading::SumDistinct { state, encoding, addend, mean } => {
+            Finalizer::CountDistinct(state) => Arc::new(Int64Array::from(Lists::new(&states[*state]).lengths())),
+            Finalizer::SumDistinct { state, encoding, addend, mean } => {
                 let lists = Lists::new(&states[*state]);
                 self.sum(&lists.lengths(), &sum_of_lists(&lists, encoding, addend)?, addend, *mean)?
             }
-            Reading::ApproxDistinct(state) => Arc::new(Int64Array::from_iter_values(
+            Finalizer::ApproxDistinct(state) => Arc::new(Int64Array::from_iter_values(
                 binary_rows(&[&states[*state]]).into_iter().map(sketch::estimate),
             )),
-            Reading::Percentile { state, encoding, percentile } => {
+            Finalizer::Percentile { state, encoding, percentile } => {
                 percentile.evaluate(&Lists::new(&states[*state]), encoding, &self.output)?
             }
         };
@@ -110,8 +111,8 @@ impl Evaluation {
 
     /// The call's value over no rows.
     pub fn of_no_rows(&self) -> Result<ArrayRef> {
-        match self.reading {
-            Reading::Count(_) | Reading::CountDistinct(_) | Reading::ApproxDistinct(_) => {
+        match self.finalizer {
+            Finalizer::Count(_) | Finalizer::CountDistinct(_) | Finalizer::ApproxDistinct(_) => {
                 cast(&(Arc::new(Int64Array::from(vec![0])) as ArrayRef), &self.output)
             }
             _ => Ok(new_null_array(&self.output, 1)),
@@ -130,6 +131,7 @@ impl Evaluation {
         if !mean && extra_digits == 0 {
             return numbers::from_integers(&nulls, sum, &self.output);
         }
+        // Rescale to the output's decimal places and divide by the count in one step, so that there is one rounding.
         let power_of_ten = |digits: i32| i256::from_i128(10).checked_pow(digits.max(0) as u32);
         let (up, down) = (power_of_ten(extra_digits), power_of_ten(-extra_digits));
         let quotient =
@@ -144,7 +146,7 @@ impl Moment {
         let [x, y, xy] = [self.x, self.y, self.xy].map(|state| states[state].as_binary::<i32>());
         let (mut adder, mut scratch) = (Adder::new(), Vec::new());
         let co_moment = |(group, &count): (usize, &i64)| {
-            let [x, y, xy] = [x, y, xy].map(|sums| Exact(sums.value(group)));
+            let [x, y, xy] = [x, y, xy].map(|sums| ExactNumber(sums.value(group)));
             adder.co_moment(count, x, y, xy, &mut scratch)
         };
         counts(&states[self.count]).iter().enumerate().map(co_moment).collect()
@@ -161,5 +163,5 @@ fn sum_of_lists(lists: &Lists, encoding: &Encoding, addend: &Addend) -> Result<A
     let groups = lengths.iter().zip(0..).flat_map(|(&length, group)| std::iter::repeat_n(group, length as usize));
     let arguments = [vec![encoding.decode(&lists.values)?]];
     let sum = Sum { argument: 0, addend: addend.clone(), selection: Selection::default() };
-    sum.accumulate(&Rows::new(groups.collect(), lengths.clone(), &arguments, &[]))
+    sum.accumulate(&GroupedRows::new(groups.collect(), lengths.clone(), &arguments, &[]))
 }

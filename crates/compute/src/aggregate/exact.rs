@@ -1,6 +1,6 @@
-//! Exact arithmetic, wide enough for any sum of doubles or of their products.
+//! Exact arithmetic with a Kulisch-style long accumulator, wide enough for any sum of doubles or of their products.
 //!
-//! Invariant: nothing here rounds, except [`Exact::round`], and each number has one encoding. So a sum's bytes depend
+//! Invariant: nothing here rounds, except [`ExactNumber::round`], and each number has one encoding. So a sum's bytes depend
 //! only on what was added.
 //!
 //! A number is a sum of digits times powers of 2³². The digits are *balanced*: each is an `i32`, so that negative
@@ -37,9 +37,9 @@ pub(super) mod special {
 
 /// An encoded number.
 #[derive(Clone, Copy)]
-pub(super) struct Exact<'a>(pub &'a [u8]);
+pub(super) struct ExactNumber<'a>(pub &'a [u8]);
 
-impl<'a> Exact<'a> {
+impl<'a> ExactNumber<'a> {
     fn special(self) -> u8 {
         if let [flags] = self.0 { *flags } else { special::NONE }
     }
@@ -95,22 +95,22 @@ impl Scaled {
     }
 
     pub fn to_f64(self) -> f64 {
-        one_nan(libm::scalbn(self.significand, self.exponent))
+        canonical_nan(libm::scalbn(self.significand, self.exponent))
     }
 
     pub fn sqrt(self) -> f64 {
-        one_nan(libm::scalbn(self.significand.sqrt(), self.exponent / 2))
+        canonical_nan(libm::scalbn(self.significand.sqrt(), self.exponent / 2))
     }
 
     /// `self / √(a × b)`.
     pub fn divide_by_geometric_mean(self, a: Scaled, b: Scaled) -> f64 {
         let significand = self.significand / (a.significand * b.significand).sqrt();
-        one_nan(libm::scalbn(significand, self.exponent - (a.exponent + b.exponent) / 2))
+        canonical_nan(libm::scalbn(significand, self.exponent - (a.exponent + b.exponent) / 2))
     }
 }
 
-/// Processors differ in the sign that they give a NaN.
-pub(super) fn one_nan(value: f64) -> f64 {
+/// Replaces any NaN by the standard one, since processors differ in the sign that they give a NaN.
+pub(super) fn canonical_nan(value: f64) -> f64 {
     if value.is_nan() { f64::NAN } else { value }
 }
 
@@ -120,7 +120,10 @@ pub(super) fn encode(lowest: usize, cells: &[i128], special: u8, out: &mut Vec<u
         return out.push(special);
     }
     let start = out.len();
-    let (mut end, mut carry, mut place) = (start, 0, 0);
+    // The end of the last digit that is not zero. Zeros before the first are skipped, and those after it cut off.
+    let mut end = start;
+    let mut carry = 0;
+    let mut place = 0;
     while place < cells.len() || carry != 0 {
         carry += cells.get(place).unwrap_or(&0);
         let digit = carry as i32;
@@ -139,7 +142,7 @@ pub(super) fn encode(lowest: usize, cells: &[i128], special: u8, out: &mut Vec<u
     out.truncate(end);
 }
 
-/// Room to add up encoded numbers. It is reused, since only the places that were touched need clearing.
+/// An accumulator for encoded numbers. It is reused, since only the places that were touched need clearing.
 pub(super) struct Adder {
     cells: [i128; PLACES],
     lowest: usize,
@@ -152,7 +155,7 @@ impl Adder {
         Adder { cells: [0; PLACES], lowest: PLACES, end: 0, special: special::NONE }
     }
 
-    pub fn add(&mut self, number: Exact) {
+    pub fn add(&mut self, number: ExactNumber) {
         self.special |= number.special();
         number.digits().for_each(|(place, digit)| self.add_at(place, digit));
     }
@@ -162,13 +165,23 @@ impl Adder {
         let cells = &mut self.cells[self.lowest.min(self.end)..self.end];
         encode(self.lowest, cells, self.special, out);
         cells.fill(0);
-        (self.lowest, self.end, self.special) = (PLACES, 0, special::NONE);
+        self.lowest = PLACES;
+        self.end = 0;
+        self.special = special::NONE;
     }
 
-    /// `count × Σxy − Σx × Σy`. The subtraction that ruins this formula in floats is exact here.
-    pub fn co_moment(&mut self, count: i64, x: Exact, y: Exact, xy: Exact, scratch: &mut Vec<u8>) -> Scaled {
+    /// `count × Σxy − Σx × Σy`. In floats this formula suffers catastrophic cancellation, but here the subtraction is
+    /// exact.
+    pub fn co_moment(
+        &mut self,
+        count: i64,
+        x: ExactNumber,
+        y: ExactNumber,
+        xy: ExactNumber,
+        scratch: &mut Vec<u8>,
+    ) -> Scaled {
         if x.special() | y.special() | xy.special() != special::NONE {
-            return Exact(&[special::NAN]).round();
+            return ExactNumber(&[special::NAN]).round();
         }
         xy.digits().for_each(|(place, digit)| self.add_at(place, digit * i128::from(count)));
         for (x_place, x_digit) in x.digits() {
@@ -176,7 +189,7 @@ impl Adder {
         }
         scratch.clear();
         self.drain_into(scratch);
-        Exact(scratch).round()
+        ExactNumber(scratch).round()
     }
 
     fn add_at(&mut self, place: usize, amount: i128) {

@@ -9,9 +9,10 @@ use firstlight_model::{BlockId, Failure};
 use super::alignment::Alignment;
 use super::column::Column;
 use super::grouping::Groups;
-use super::state::Rows;
+use super::state::GroupedRows;
 use super::{Aggregation, arrange_keys, hash};
-use crate::{Page, Result};
+use crate::error::Result;
+use crate::page::Page;
 
 /// Rows are numbered in 32 bits, and the exact sums leave room for this many carries.
 const MAX_CHUNK_ROWS: usize = 1 << 30;
@@ -77,16 +78,19 @@ impl<'a> Grouper<'a> {
         let keys = keys.map(|(encoding, batches)| Column::of_entries(encoding, batches)).collect::<Result<Vec<_>>>()?;
         let groups = Groups::among(&keys, self.rows);
 
-        let stored = |key: &Column| groups.as_ref().map_or_else(|| key.all(), |groups| key.take(&groups.members));
+        // If hashing found the groups, only one row of each is sorted. Otherwise all the rows are, and the sort groups
+        // them.
+        let stored =
+            |key: &Column| groups.as_ref().map_or_else(|| key.all(), |groups| key.take(&groups.representatives));
         let keys = keys.iter().map(stored).collect::<Result<Vec<_>>>()?;
-        let count = groups.as_ref().map_or(self.rows, |groups| groups.members.len());
+        let count = groups.as_ref().map_or(self.rows, |groups| groups.representatives.len());
         let alignment = Alignment::of_rows(&hash::of_keys(&keys, count), &keys)?;
         let (group_of_row, sizes) = match groups {
-            Some(groups) => groups.placed(alignment.targets()),
+            Some(groups) => groups.into_page_order(alignment.targets()),
             None => (alignment.targets().to_vec(), alignment.sizes()),
         };
 
-        let rows = Rows::new(group_of_row, sizes, &self.arguments, &self.filters);
+        let rows = GroupedRows::new(group_of_row, sizes, &self.arguments, &self.filters);
         let mut columns = arrange_keys(&alignment, &keys)?;
         for state in &aggregation.layout.states {
             columns.push(state.accumulate(&rows)?);

@@ -1,8 +1,8 @@
-//! Finds the groups among a chunk's rows.
+//! Hash-based grouping of a chunk's rows, for when the groups are few.
 //!
 //! Invariant: after each key, two rows have the same code exactly when they agree on the keys so far. Keys are packed
-//! into one code like the digits of a number, so however many there are, a row usually costs one look-up: in a plain
-//! array when there are few possible codes, and otherwise in a hash table of integers.
+//! into one mixed-radix code, so however many there are, a row usually costs one look-up: in a directly indexed array
+//! when there are few possible codes, and otherwise in a hash table of integers.
 //!
 //! That is worth doing only while the groups are few. A page has to be sorted anyway, and when most rows are groups of
 //! their own, it is quicker to let that sort find them.
@@ -13,46 +13,49 @@ use super::column::{Column, for_each_null};
 const DIRECT_SLOTS_PER_ROW: u64 = 2;
 
 /// Hashing is given up at this many groups. Up to there its table stays in the processor's nearer caches.
-const MOST_HASHED: usize = 1 << 12;
+const MAX_HASHED_GROUPS: usize = 1 << 12;
 
 /// Codes stay below this, which leaves room for NULL's.
-const MOST_CODES: u64 = u32::MAX as u64;
+const MAX_CODES: u64 = u32::MAX as u64;
 
 /// The groups, in no particular order.
 pub(super) struct Groups {
     codes: Codes,
-    /// One row of each.
-    pub members: Vec<u32>,
-    /// How many rows each has.
+    /// One row of each group.
+    pub representatives: Vec<u32>,
+    /// How many rows each group has.
     sizes: Vec<u32>,
 }
 
 impl Groups {
-    /// `None` if there turn out to be too many.
+    /// Groups `rows` rows by `keys`, or returns `None` if there turn out to be too many groups.
     pub fn among(keys: &[Column], rows: usize) -> Option<Groups> {
         let Some((first, others)) = keys.split_first() else {
             let codes = Codes { codes: vec![0; rows], span: 1 };
-            return Some(Groups { codes, members: vec![0], sizes: vec![rows as u32] });
+            return Some(Groups { codes, representatives: vec![0], sizes: vec![rows as u32] });
         };
         let mut codes = others.iter().try_fold(Codes::of(first)?, |codes, key| codes.pack(Codes::of(key)?))?;
         if codes.span > DIRECT_SLOTS_PER_ROW * rows as u64 {
-            codes = Codes::by_hashing(codes.codes.iter().map(|&code| code.into()), MOST_HASHED)?;
+            codes = Codes::by_hashing(codes.codes.iter().map(|&code| code.into()), MAX_HASHED_GROUPS)?;
         }
         let mut slots = vec![(0, 0); codes.span as usize];
         for (&code, row) in codes.codes.iter().zip(0..) {
-            let (member, size) = &mut slots[code as usize];
-            (*member, *size) = (row, *size + 1);
+            let (representative, size) = &mut slots[code as usize];
+            *representative = row;
+            *size += 1;
         }
-        let (members, sizes) = slots.into_iter().filter(|&(_, size)| size > 0).unzip();
-        Some(Groups { codes, members, sizes })
+        let (representatives, sizes) = slots.into_iter().filter(|&(_, size)| size > 0).unzip();
+        Some(Groups { codes, representatives, sizes })
     }
 
-    /// Given each group's place, each row's group's place, and how many rows each place has.
-    pub fn placed(self, places: &[u32]) -> (Vec<u32>, Vec<i64>) {
+    /// Given each group's position in the page, returns the position for each input row, and how many rows each
+    /// position has.
+    pub fn into_page_order(self, places: &[u32]) -> (Vec<u32>, Vec<i64>) {
         let Codes { mut codes, span } = self.codes;
-        let (mut place_of_code, mut sizes) = (vec![0; span as usize], vec![0; places.len()]);
-        for ((&member, &size), &place) in self.members.iter().zip(&self.sizes).zip(places) {
-            place_of_code[codes[member as usize] as usize] = place;
+        let mut place_of_code = vec![0; span as usize];
+        let mut sizes = vec![0; places.len()];
+        for ((&representative, &size), &place) in self.representatives.iter().zip(&self.sizes).zip(places) {
+            place_of_code[codes[representative as usize] as usize] = place;
             sizes[place as usize] = size.into();
         }
         codes.iter_mut().for_each(|code| *code = place_of_code[*code as usize]);
@@ -70,47 +73,53 @@ impl Codes {
     fn of(key: &Column) -> Option<Codes> {
         let (least, greatest) = key.bounds();
         let (entries, range) = (&key.words, greatest.abs_diff(least));
-        // A dictionary's entries are far fewer than the rows, so it is they that are hashed.
-        let (widest, most) =
-            if key.is_coded() { (entries.len() as u64, entries.len()) } else { (MOST_CODES - 1, MOST_HASHED) };
+        // A dictionary has far fewer entries than there are rows, so hash the entries, however many are distinct.
+        let (widest, max_distinct) = if key.is_dictionary_encoded() {
+            (entries.len() as u64, entries.len())
+        } else {
+            (MAX_CODES - 1, MAX_HASHED_GROUPS)
+        };
+        // Words in a narrow range become codes by subtracting the least (frame of reference). Others are hashed.
         let Codes { codes, mut span } = match range < widest {
             true => {
                 Codes { codes: entries.iter().map(|word| word.wrapping_sub(least) as u32).collect(), span: range + 1 }
             }
-            false => Codes::by_hashing(entries.iter().map(|&word| word as u64), most)?,
+            false => Codes::by_hashing(entries.iter().map(|&word| word as u64), max_distinct)?,
         };
         let mut codes = key.for_rows(codes);
+        // NULL gets the code after all the others.
         for_each_null(key.nulls.as_ref(), |row| codes[row] = span as u32);
         span += u64::from(key.nulls.is_some());
         Some(Codes { codes, span })
     }
 
+    /// Appends the next key's codes as a further digit. If the result would not fit in 32 bits, the pairs are hashed.
     fn pack(mut self, next: Codes) -> Option<Codes> {
         let span = self.span * next.span;
-        if span > MOST_CODES {
+        if span > MAX_CODES {
             let pairs = self.codes.iter().zip(&next.codes);
             return Codes::by_hashing(
                 pairs.map(|(&code, &digit)| u64::from(code) << 32 | u64::from(digit)),
-                MOST_HASHED,
+                MAX_HASHED_GROUPS,
             );
         }
         self.codes.iter_mut().zip(&next.codes).for_each(|(code, digit)| *code = *code * next.span as u32 + digit);
         Some(Codes { span, ..self })
     }
 
-    /// Numbers the distinct words in order of appearance, unless there are more than `most`.
-    fn by_hashing(words: impl ExactSizeIterator<Item = u64>, most: usize) -> Option<Codes> {
+    /// Numbers the distinct words in order of appearance, unless there are more than `max_distinct`.
+    fn by_hashing(words: impl ExactSizeIterator<Item = u64>, max_distinct: usize) -> Option<Codes> {
         // A slot holds one more than its word's number, so that a fresh table is all zeros.
-        let mut slots = vec![0u32; (4 * most.min(words.len())).next_power_of_two()];
+        let mut slots = vec![0u32; (4 * max_distinct.min(words.len())).next_power_of_two()];
         let mask = slots.len() - 1;
         let (mut codes, mut distinct) = (vec![0; words.len()], Vec::new());
         for (code, word) in codes.iter_mut().zip(words) {
-            let mut place = scatter(word) & mask;
+            let mut place = table_hash(word) & mask;
             while slots[place] != 0 && distinct[slots[place] as usize - 1] != word {
                 place = (place + 1) & mask;
             }
             if slots[place] == 0 {
-                if distinct.len() == most {
+                if distinct.len() == max_distinct {
                     return None;
                 }
                 distinct.push(word);
@@ -122,8 +131,8 @@ impl Codes {
     }
 }
 
-/// A quick hash that decides only where a code sits in the table, and so leaves no trace in the page.
-fn scatter(code: u64) -> usize {
+/// A fast hash for the open-addressing table. It decides only a slot, so it does not affect the page.
+fn table_hash(code: u64) -> usize {
     let product = u128::from(code) * 0x9e37_79b9_7f4a_7c15;
     ((((product >> 64) as u64) ^ product as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 32) as usize
 }

@@ -7,20 +7,20 @@ use arrow::datatypes::Int64Type;
 use firstlight_model::Failure;
 
 use super::encoding::Encoding;
-use super::evaluation::{Evaluation, Moment, Reading};
+use super::evaluation::{Evaluation, Finalizer, Moment};
 use super::percentile::Percentile;
-use super::state::{Addend, Input, Selection, State, Sum};
+use super::state::{Addend, ComparedArgument, Selection, State, Sum};
 use super::{Argument, Call, Formula, Function, Measure};
-use crate::Result;
+use crate::error::Result;
 
 #[derive(Debug, Default)]
 pub(super) struct Layout {
     pub states: Vec<State>,
-    /// One for each call.
+    /// How each call's value is computed.
     pub evaluations: Vec<Evaluation>,
-    /// One for each call.
+    /// Each call's formula in terms of measures, if it can be estimated.
     pub formulas: Vec<Option<Formula>>,
-    /// One for each call.
+    /// Each call's function.
     pub functions: Vec<Function>,
     pub measures: Vec<Measure>,
     /// The state behind each measure.
@@ -35,11 +35,11 @@ impl Layout {
     pub fn new(calls: &[Call]) -> Result<Layout> {
         let mut layout = Layout::default();
         for call in calls {
-            let reading = layout.reading(call)?;
-            let formula = layout.formula(&reading);
+            let finalizer = layout.finalizer(call)?;
+            let formula = layout.formula(&finalizer);
             layout.formulas.push(formula);
             layout.functions.push(call.function);
-            layout.evaluations.push(Evaluation { reading, output: call.output.clone() });
+            layout.evaluations.push(Evaluation { finalizer, output: call.output.clone() });
             layout.arguments =
                 call.arguments.iter().map(|argument| argument.index + 1).fold(layout.arguments, Ord::max);
             layout.filters = layout.filters.max(call.filter.map_or(0, |filter| filter + 1));
@@ -56,12 +56,13 @@ impl Layout {
         self.measured.iter().map(totals).collect()
     }
 
-    fn reading(&mut self, call: &Call) -> Result<Reading> {
+    /// Adds the states that a call needs, and returns how its value follows from them.
+    fn finalizer(&mut self, call: &Call) -> Result<Finalizer> {
         let arguments = call.arguments.iter().map(|argument| argument.index).collect();
         let selection = &Selection { filter: call.filter, arguments };
-        let input = |argument: &Argument| -> Result<Input> {
+        let input = |argument: &Argument| -> Result<ComparedArgument> {
             let encoding = Encoding::of(&argument.data_type)?;
-            Ok(Input { argument: argument.index, encoding, selection: selection.clone() })
+            Ok(ComparedArgument { argument: argument.index, encoding, selection: selection.clone() })
         };
         let addend = |argument: &Argument| {
             let is_exact = |addend: &Addend| *addend != Addend::Float;
@@ -69,37 +70,37 @@ impl Layout {
             addend.filter(|addend| is_exact(addend) || call.output.is_floating()).ok_or_else(|| unsupported(call))
         };
         Ok(match (call.function, &call.arguments[..]) {
-            (Function::Count, _) => Reading::Count(self.state(State::Count(selection.clone()))),
-            (Function::Sum | Function::Mean, [x]) => Reading::Sum {
+            (Function::Count, _) => Finalizer::Count(self.state(State::Count(selection.clone()))),
+            (Function::Sum | Function::Mean, [x]) => Finalizer::Sum {
                 count: self.state(State::Count(selection.clone())),
                 sum: self.sum(x, addend(x)?, selection),
                 addend: addend(x)?,
                 mean: call.function == Function::Mean,
             },
-            (Function::Min | Function::Max, [x]) => Reading::Extreme {
+            (Function::Min | Function::Max, [x]) => Finalizer::Extreme {
                 state: self.state(State::Extreme { input: input(x)?, greatest: call.function == Function::Max }),
                 encoding: input(x)?.encoding,
             },
             (Function::Variance { sample, sqrt }, [x]) => {
-                Reading::Covariance { moment: self.moment(x, x, selection), sample, sqrt }
+                Finalizer::Covariance { moment: self.moment(x, x, selection), sample, sqrt }
             }
             (Function::Covariance { sample }, [x, y]) => {
-                Reading::Covariance { moment: self.moment(x, y, selection), sample, sqrt: false }
+                Finalizer::Covariance { moment: self.moment(x, y, selection), sample, sqrt: false }
             }
             (Function::Correlation, [x, y]) => {
-                Reading::Correlation([(x, y), (x, x), (y, y)].map(|(a, b)| self.moment(a, b, selection)))
+                Finalizer::Correlation([(x, y), (x, x), (y, y)].map(|(a, b)| self.moment(a, b, selection)))
             }
             (Function::CountDistinct, [x]) => {
-                Reading::CountDistinct(self.state(State::Values { input: input(x)?, counted: false }))
+                Finalizer::CountDistinct(self.state(State::Values { input: input(x)?, counted: false }))
             }
-            (Function::SumDistinct | Function::MeanDistinct, [x]) => Reading::SumDistinct {
+            (Function::SumDistinct | Function::MeanDistinct, [x]) => Finalizer::SumDistinct {
                 state: self.state(State::Values { input: input(x)?, counted: false }),
                 encoding: input(x)?.encoding,
                 addend: addend(x)?,
                 mean: call.function == Function::MeanDistinct,
             },
-            (Function::ApproxDistinct, [x]) => Reading::ApproxDistinct(self.state(State::Sketch(input(x)?))),
-            (Function::Percentile { fraction, interpolate, descending }, [x]) => Reading::Percentile {
+            (Function::ApproxDistinct, [x]) => Finalizer::ApproxDistinct(self.state(State::Sketch(input(x)?))),
+            (Function::Percentile { fraction, interpolate, descending }, [x]) => Finalizer::Percentile {
                 state: self.state(State::Values { input: input(x)?, counted: true }),
                 encoding: input(x)?.encoding,
                 percentile: Percentile::new(fraction, interpolate, descending)?,
@@ -108,14 +109,14 @@ impl Layout {
         })
     }
 
-    fn formula(&mut self, reading: &Reading) -> Option<Formula> {
-        Some(match *reading {
-            Reading::Count(count) => Formula::Count { count: self.measure(count, Measure::Count) },
-            Reading::Sum { count, sum, mean, .. } => {
+    fn formula(&mut self, finalizer: &Finalizer) -> Option<Formula> {
+        Some(match *finalizer {
+            Finalizer::Count(count) => Formula::Count { count: self.measure(count, Measure::Count) },
+            Finalizer::Sum { count, sum, mean, .. } => {
                 let (count, sum) = (self.measure(count, Measure::Count), self.measure(sum, Measure::Sum));
                 if mean { Formula::Mean { count, sum } } else { Formula::Sum { count, sum } }
             }
-            Reading::Covariance { moment, sample, sqrt } if moment.x == moment.y => Formula::Variance {
+            Finalizer::Covariance { moment, sample, sqrt } if moment.x == moment.y => Formula::Variance {
                 count: self.measure(moment.count, Measure::Count),
                 sum: self.measure(moment.x, Measure::Sum),
                 squares: self.measure(moment.xy, Measure::SumOfSquares),
@@ -139,6 +140,7 @@ impl Layout {
         self.state(State::Sum(Sum { argument: argument.index, addend, selection: selection.clone() }))
     }
 
+    /// The position of a state, which is added unless an equal one exists.
     fn state(&mut self, state: State) -> usize {
         self.states.iter().position(|known| *known == state).unwrap_or_else(|| {
             self.states.push(state);
@@ -147,6 +149,7 @@ impl Layout {
     }
 
     fn measure(&mut self, state: usize, measure: Measure) -> usize {
+        // The estimator relies on measure 0 being the group's row count.
         if self.measures.is_empty() {
             let rows = self.state(State::Count(Selection::default()));
             self.measured.push(rows);

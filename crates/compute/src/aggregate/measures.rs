@@ -1,4 +1,4 @@
-//! What the estimator sees of an aggregation: additive measures, in total and block by block.
+//! The estimator's view of an aggregation: additive measures, in total and for each observed block.
 //!
 //! Invariant: a row's observations are in order of block, and there is one for each observed block that held the group.
 
@@ -11,7 +11,7 @@ use firstlight_model::BlockId;
 
 use super::alignment::Alignment;
 use super::arrays::{list_field, list_of, list_rows};
-use crate::Result;
+use crate::error::Result;
 
 /// A quantity that adds up over rows. Decimals are in their natural units, not scaled to integers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +65,7 @@ impl Formula {
 /// What one block added to one group.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Observation<'a> {
-    /// The block.
+    /// The block that was observed.
     pub block: BlockId,
     /// Every measure of the group's rows in that block.
     pub measures: &'a [f64],
@@ -86,7 +86,7 @@ impl<'a> Observations<'a> {
         Observations { offsets: list.value_offsets(), numbers, width: 1 + measures }
     }
 
-    /// The same column with only the observations of the blocks that are `wanted`.
+    /// A copy of the column with only the observations of the blocks that are `wanted`.
     pub(super) fn only(&self, wanted: impl Fn(BlockId) -> bool) -> Result<ArrayRef> {
         let (mut numbers, mut ends) = (Vec::new(), Vec::new());
         for row in 0..self.offsets.len() - 1 {
@@ -128,6 +128,7 @@ pub(super) fn observe(block: BlockId, totals: &[Vec<f64>]) -> Result<ArrayRef> {
     list_of(&(1..=groups).map(|group| group * width).collect::<Vec<_>>(), Arc::new(Float64Array::from(numbers)))
 }
 
+/// Merges the observations columns of several pages, each of which has this many `measures`.
 pub(super) fn merge_observations(columns: &[&ArrayRef], alignment: &Alignment, measures: usize) -> Result<ArrayRef> {
     let span = |column: &&ArrayRef| {
         let offsets = column.as_list::<i32>().value_offsets();

@@ -1,11 +1,13 @@
 //! Grouped aggregate state, as pages.
 //!
-//! Invariant: a page is a function of the *multiset* of rows that it stands for (and of which blocks were observed).
-//! How the rows were split into batches and chunks, how their strings were encoded, and the order of the merges leave
-//! no trace in it. That holds because nothing is rounded until it is evaluated, and every state has one canonical form.
+//! Invariant: a page is a function of the *multiset* of rows that it stands for (and of which blocks were observed). It
+//! does not depend on how the rows were split into batches and chunks, on how their strings were encoded, or on the
+//! order of the merges. That holds because nothing is rounded until it is evaluated, and every state has one canonical
+//! form.
 //!
-//! A page's columns are the key's hash, the keys, the states that the calls share, and the observations. They are in
-//! this module's own encodings: read them with [`Aggregation::evaluate`] and its neighbours.
+//! A page's columns are the key's hash, the keys, the states that the calls share, and the *observations*: each
+//! observed block's own totals, which the estimator needs. They are in this module's own encodings, so read them with
+//! [`Aggregation::evaluate`], [`Aggregation::totals`] and [`Aggregation::observations`].
 //!
 //! ```text
 //! batches -> Grouper -> Page -> combine -> Page -> evaluate -> keys and values
@@ -14,9 +16,10 @@
 mod alignment;
 mod arrays;
 mod call;
-mod coded;
 mod column;
+mod dictionary;
 mod encoding;
+mod error;
 mod evaluation;
 mod exact;
 mod grouper;
@@ -35,18 +38,19 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use arrow::error::ArrowError;
-use firstlight_model::{BlockId, Failure};
+use firstlight_model::BlockId;
 
 use self::alignment::Alignment;
 pub use self::call::{Argument, Call, Function};
 use self::encoding::Encoding;
+use self::error::failure;
 pub use self::grouper::Grouper;
 use self::layout::Layout;
 pub use self::measures::{Formula, Measure, Observation, Observations};
 pub use self::percentile::Percentile;
 use self::state::State;
-use crate::{Page, Result};
+use crate::error::Result;
+use crate::page::Page;
 
 /// A `GROUP BY` and its aggregate calls: how to make, merge and read their state.
 #[derive(Debug)]
@@ -66,7 +70,7 @@ impl Aggregation {
         Ok(Aggregation::assemble(keys, layout, observable))
     }
 
-    /// The same with no observations column, for a stage that will never be estimated.
+    /// Drops the observations column, for an aggregation that will never be estimated.
     pub fn without_observations(self) -> Aggregation {
         Aggregation::assemble(self.keys, self.layout, false)
     }
@@ -85,7 +89,7 @@ impl Aggregation {
         &self.schema
     }
 
-    /// Starts on one chunk.
+    /// Starts aggregating one chunk.
     pub fn grouper(&self) -> Grouper<'_> {
         Grouper::new(self)
     }
@@ -107,15 +111,16 @@ impl Aggregation {
         let mut columns = arrange_keys(&alignment, &keys)?;
         let first_state = columns.len();
         for (place, state) in (first_state..).zip(&self.layout.states) {
-            // A count of values that are never NULL is the count of rows: one buffer, which need not become two.
-            let is_twin = |&other: &usize| {
+            // A count of values that are never NULL shares its buffer with the count of rows. Merge that buffer only
+            // once.
+            let is_same_buffer = |&other: &usize| {
                 let shares =
                     |page: &&Page| page.batch().column(other).to_data().ptr_eq(&page.batch().column(place).to_data());
                 matches!((state, &self.layout.states[other - first_state]), (State::Count(_), State::Count(_)))
                     && pages.iter().all(shares)
             };
-            columns.push(match (first_state..place).find(is_twin) {
-                Some(twin) => columns[twin].clone(),
+            columns.push(match (first_state..place).find(is_same_buffer) {
+                Some(earlier) => columns[earlier].clone(),
                 None => state.merge(&column(place), &alignment)?,
             });
         }
@@ -212,9 +217,4 @@ fn arrange_keys(alignment: &Alignment, keys: &[ArrayRef]) -> Result<Vec<ArrayRef
     let firsts = UInt32Array::from_iter_values(alignment.sources().map(|sources| sources[0]));
     let keys = keys.iter().map(|key| take(key, &firsts, None).map_err(failure));
     [Ok(Arc::new(alignment.hashes()) as ArrayRef)].into_iter().chain(keys).collect()
-}
-
-/// Arrow's kernels do no I/O, so whatever stops one would stop it anywhere.
-fn failure(error: ArrowError) -> Failure {
-    Failure::Permanent(format!("could not aggregate: {error}"))
 }

@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, DecimalType, In
 use firstlight_model::Failure;
 
 use super::encoding::cast;
-use crate::Result;
+use crate::error::Result;
 
 /// How many of a type's decimal digits lie after the point.
 pub(super) fn scale(data_type: &DataType) -> i8 {

@@ -15,7 +15,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::ArrowRows;
-use crate::Result;
+use crate::error::Result;
 
 /// Values are many times larger than their text, so only this many rows of them exist at a time.
 pub const ROWS_AT_A_TIME: usize = 1024;

@@ -20,7 +20,8 @@ use firstlight_model::Failure;
 use firstlight_storage::ipc::lengths_are_possible;
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, runs};
+use crate::error::Result;
+use crate::runs;
 
 /// The least that Arrow allows. Most answers are small, and the default of 64 would make them mostly padding.
 const ALIGNMENT_BYTES: usize = 8;

@@ -1,7 +1,7 @@
-//! Catches a query in the act of bringing its node down.
+//! Crash attribution: identifies the query that is about to bring its node down.
 //!
-//! A thread that has faulted, or is allocating far past the budget between two checks, cannot be unwound. But it can be
-//! held still while the rest of the node, which is sound, records whose fault this is.
+//! A thread that has faulted, or is allocating far past the budget between two checks, cannot be unwound. But it can
+//! raise an *alarm* and block, while the node's other threads record which query is at fault.
 //!
 //! Invariant: an alarm names only the query whose own task was running on that thread. Being on a node when it dies is
 //! no evidence. Raising an alarm neither allocates nor locks, because it happens in a signal handler or the allocator.
@@ -20,16 +20,16 @@ pub const HOLD_MAX: Duration = Duration::from_secs(5);
 
 const POLL_PERIOD: Duration = Duration::from_millis(10);
 
-/// Whose an account is.
+/// The query that an account belongs to.
 #[derive(Clone, Copy)]
 pub struct Owner {
-    /// A statement that is only being planned has no job.
+    /// The query's job. A statement that is only being planned has none.
     pub job: Option<JobId>,
     /// A digest of the statement and its user.
     pub statement: u128,
 }
 
-/// Why an alarm was raised. The later is the graver.
+/// Why an alarm was raised, in rising order of severity.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Cause {
     /// The node is a quarter over its budget, and the query has more than half of that budget. The node may survive.
@@ -40,14 +40,14 @@ pub enum Cause {
 
 /// An alarm that has yet to be recorded. Dropping it releases the threads that raised it.
 pub struct Alarm {
-    /// Who is to blame.
+    /// The query that raised the alarm.
     pub owner: Owner,
-    /// For what.
+    /// Why it was raised.
     pub cause: Cause,
     charges: Arc<Charges>,
 }
 
-/// An account's alarms. Each number is the gravest [`Cause`] to have come that far, or zero.
+/// An account's alarms. Each number is the most severe [`Cause`] to have reached that step, or zero.
 #[derive(Default)]
 pub(super) struct Alarms {
     owner: OnceLock<Owner>,
@@ -91,6 +91,7 @@ impl Drop for Alarm {
 }
 
 impl Alarms {
+    /// Raises an alarm, and blocks until it is recorded. This polls, since a signal handler cannot wait on a lock.
     fn raise_and_hold(&self, cause: Cause) {
         if self.owner.get().is_none() {
             return;
@@ -100,16 +101,18 @@ impl Alarms {
         while self.released.load(Relaxed) < cause as u8 && began.elapsed() < HOLD_MAX {
             sleep(POLL_PERIOD);
         }
+        // After a timeout, do not block again for the same cause.
         self.released.fetch_max(cause as u8, Relaxed);
     }
 }
 
-/// For a signal handler, on the thread that faulted. It returns once the fault is recorded, or at once outside a task.
+/// Raises an alarm from a signal handler, on the thread that faulted. It returns once the fault is recorded, or at once
+/// outside a task.
 pub fn on_fault() {
     task::with_account(|account| account.charges.alarms.raise_and_hold(Cause::Fault));
 }
 
-/// For the allocator, each time that this thread's share of the heap has grown.
+/// Raises an alarm if memory is far over budget. The allocator calls it each time that this thread's count has grown.
 pub(super) fn on_growth() {
     task::with_account(|Account { budget, charges }| {
         let limit_bytes = budget.0.limit_bytes;

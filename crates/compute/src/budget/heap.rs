@@ -11,11 +11,11 @@ const BATCH_BYTES: usize = 256 << 10;
 
 static PROCESS_BYTES: AtomicIsize = AtomicIsize::new(0);
 
-/// How much of that has been [disowned](disown).
+/// How much of [`PROCESS_BYTES`] has been [disowned](disown).
 static DISOWNED_BYTES: AtomicIsize = AtomicIsize::new(0);
 
 struct ThreadCount {
-    /// What this thread has added to [`PROCESS_BYTES`].
+    /// The bytes that this thread has added to [`PROCESS_BYTES`].
     flushed: Cell<isize>,
     unflushed: Cell<isize>,
     /// Zero until [`FLUSH_AT_EXIT`] is registered, and again once it has run.
@@ -43,6 +43,7 @@ impl ThreadCount {
         let bytes = self.unflushed.take();
         self.flushed.set(self.flushed.get().wrapping_add(bytes));
         PROCESS_BYTES.fetch_add(bytes, Relaxed);
+        // Touching the thread-local registers its destructor. Once that has run, every allocation is flushed at once.
         self.batch_bytes.set(FLUSH_AT_EXIT.try_with(|_| BATCH_BYTES).unwrap_or(0));
         if bytes > 0 {
             super::alarm::on_growth();

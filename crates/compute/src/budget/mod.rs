@@ -1,4 +1,5 @@
-//! Keeps one query from taking a node's memory or its threads.
+//! Per-query memory accounting and cooperative preemption, so that one query cannot take a node's memory or its
+//! threads.
 //!
 //! Runs are budgeted by the [`RunStore`](crate::runs::RunStore), which spills them. This module covers all the rest: the
 //! *working memory* that operators allocate while they run, most of it inside DataFusion and Arrow.
@@ -14,7 +15,7 @@
 //! So a query may use whatever the node has free, and none is blamed for a heap that something else has filled.
 
 mod alarm;
-mod allowance;
+mod cpu_limit;
 mod heap;
 mod task;
 #[cfg(test)]
@@ -29,12 +30,12 @@ use parking_lot::Mutex;
 
 use self::alarm::Alarms;
 pub use self::alarm::{Alarm, Cause, HOLD_MAX, Owner, on_fault};
-pub use self::allowance::within;
+pub use self::cpu_limit::within;
 pub use self::heap::Counting;
 pub(crate) use self::heap::disown;
 pub use self::task::{Pause, check, check_or_unwind, handed_over, reserve, suspended};
 
-/// A node with less than this cannot keep to its budget anyway, and should still run ordinary queries.
+/// The smallest budget. A node with less could not keep to it anyway, and should still run ordinary queries.
 const LEAST_LIMIT: ByteSize = ByteSize::mib(128);
 
 /// A node's memory, as all its queries share it. Clones are the same budget.
@@ -43,7 +44,7 @@ pub struct Budget(Arc<Shared>);
 
 struct Shared {
     limit_bytes: u64,
-    /// The sum of the accounts' reservations. It only spares most checks the lock, and decides nothing.
+    /// The sum of the accounts' reservations. It only lets most checks skip the lock; no query is failed on its value.
     reserved_bytes: AtomicU64,
     accounts: Mutex<Vec<Weak<Charges>>>,
 }
@@ -57,9 +58,9 @@ pub struct Account {
 
 #[derive(Default)]
 struct Charges {
-    /// What its tasks and its loaded program hold.
+    /// The bytes that the query's tasks and its loaded program hold.
     held_bytes: AtomicU64,
-    /// What its tasks are about to allocate.
+    /// The bytes that its tasks are about to allocate.
     reserved_bytes: AtomicU64,
     /// Once this is set, every task of the account fails with it.
     failure: OnceLock<Failure>,
@@ -81,7 +82,8 @@ impl Budget {
 
     /// Opens an account, which lasts as long as any clone of it.
     pub fn account(&self) -> Account {
-        let (charges, mut accounts) = (Arc::default(), self.0.accounts.lock());
+        let charges = Arc::default();
+        let mut accounts = self.0.accounts.lock();
         accounts.retain(|account| account.strong_count() > 0);
         accounts.push(Arc::downgrade(&charges));
         Account { budget: self.clone(), charges }
@@ -92,7 +94,7 @@ impl Budget {
         heap::process_bytes() < self.0.limit_bytes / 8 * 7
     }
 
-    /// Applies the module's rule.
+    /// Fails the query with the most working memory, if the rule in the module's documentation calls for that.
     fn enforce(&self) {
         let Shared { limit_bytes, reserved_bytes, accounts } = &*self.0;
         if heap::process_bytes() + reserved_bytes.load(Relaxed) <= *limit_bytes {
@@ -100,16 +102,16 @@ impl Budget {
         }
         // The lock is held throughout, so that two threads do not each fail a query for the same excess.
         let accounts = accounts.lock();
-        let (failed, sound): (Vec<_>, Vec<_>) =
+        let (failed, live): (Vec<_>, Vec<_>) =
             accounts.iter().filter_map(Weak::upgrade).partition(|account| account.failure.get().is_some());
         // What failed queries hold is about to be freed, and what they reserved will never be allocated. The heap is
         // read after their accounts, so that memory which they free meanwhile is not taken for someone else's.
-        let doomed_bytes: u64 = failed.iter().map(|account| account.held_bytes.load(Relaxed)).sum();
-        let lasting_bytes = heap::process_bytes().saturating_sub(doomed_bytes);
-        let coming_bytes: u64 = sound.iter().map(|account| account.reserved_bytes.load(Relaxed)).sum();
+        let failed_bytes: u64 = failed.iter().map(|account| account.held_bytes.load(Relaxed)).sum();
+        let lasting_bytes = heap::process_bytes().saturating_sub(failed_bytes);
+        let coming_bytes: u64 = live.iter().map(|account| account.reserved_bytes.load(Relaxed)).sum();
         if lasting_bytes + coming_bytes > *limit_bytes
-            && sound.iter().map(|account| account.bytes()).sum::<u64>() > limit_bytes / 4
-            && let Some(largest) = sound.iter().max_by_key(|account| account.bytes())
+            && live.iter().map(|account| account.bytes()).sum::<u64>() > limit_bytes / 4
+            && let Some(largest) = live.iter().max_by_key(|account| account.bytes())
         {
             let (needed, limit) = (ByteSize(largest.bytes()), ByteSize(*limit_bytes));
             _ = largest.failure.set(Failure::Permanent(format!(

@@ -11,32 +11,34 @@ use std::sync::atomic::Ordering::Relaxed;
 use firstlight_model::Failure;
 
 use super::{Account, heap};
-use crate::Result;
+use crate::error::Result;
 
 /// Charges are rounded down to this, so that most checks write nothing that other threads read.
 const GRAIN_BYTES: u64 = 1 << 20;
 
-/// What the node sets aside for each thread. Any step may copy all that a task holds, so the rest is reserved again.
+/// The working memory that the node sets aside for each thread. Any step may copy all that a task holds, so what it
+/// holds beyond this is reserved a second time.
 const ORDINARY_BYTES: u64 = 32 << 20;
 
 /// More than any machine has, and little enough that sums of it do not overflow.
 const RESERVATION_MAX_BYTES: u64 = 1 << 50;
 
-/// Lets other work go first, and fails if this work is no longer wanted.
+/// A yield point: it lets more urgent work run, and fails if this work has been cancelled.
 pub type Pause = Arc<dyn Fn() -> Result<()> + Send + Sync>;
 
 thread_local! {
-    static CURRENT: RefCell<Option<Task>> = const { RefCell::new(None) };
+    static CURRENT: RefCell<Option<RunningTask>> = const { RefCell::new(None) };
 }
 
-struct Task {
+struct RunningTask {
     account: Account,
     pause: Pause,
-    /// The thread's count of bytes when the task began, moved on by whatever other work has used the thread since.
+    /// The thread's allocation count when the task began, adjusted for any other work that has used the thread since.
     baseline: isize,
-    /// What is on the account for it.
+    /// What the account is now charged for this task.
     held_bytes: u64,
     reserved_bytes: u64,
+    /// The failure of the first check that failed.
     stopped: Option<Failure>,
 }
 
@@ -49,7 +51,8 @@ impl Account {
         self.run_task(pause, work).map(|(value, _)| value)
     }
 
-    /// The same for a result that will live as long as the account, such as a program with its joins' hash tables.
+    /// Like [`run`](Self::run), but the account stays charged for what `work` leaves allocated. This is for a result
+    /// that lives as long as the account, such as a program with its joins' hash tables.
     pub fn run_and_keep<T>(&self, pause: Pause, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let (value, kept_bytes) = self.run_task(pause, work)?;
         self.charges.held_bytes.fetch_add(kept_bytes, Relaxed);
@@ -61,8 +64,16 @@ impl Account {
             return Err(failure.clone());
         }
         suspended(|| {
-            let (account, baseline) = (self.clone(), heap::thread_bytes());
-            CURRENT.set(Some(Task { account, pause, baseline, held_bytes: 0, reserved_bytes: 0, stopped: None }));
+            let account = self.clone();
+            let baseline = heap::thread_bytes();
+            CURRENT.set(Some(RunningTask {
+                account,
+                pause,
+                baseline,
+                held_bytes: 0,
+                reserved_bytes: 0,
+                stopped: None,
+            }));
             let outcome = catch_unwind(AssertUnwindSafe(work));
             let mut task = CURRENT.take().expect("nested tasks put the outer one back");
             match (task.stopped.take(), outcome) {
@@ -74,18 +85,20 @@ impl Account {
     }
 }
 
-impl Task {
+impl RunningTask {
     fn allocated_bytes(&self) -> u64 {
         // What a task hands to another thread to free stays on its count, which could then grow without limit.
         let counted_bytes = heap::thread_bytes().wrapping_sub(self.baseline).max(0) as u64;
         counted_bytes.min(heap::owned_bytes()) / GRAIN_BYTES * GRAIN_BYTES
     }
 
-    fn book(&mut self, held_bytes: u64, reserved_bytes: u64) {
-        let (held, reserved) =
-            (held_bytes.wrapping_sub(self.held_bytes), reserved_bytes.wrapping_sub(self.reserved_bytes));
+    fn set_charges(&mut self, held_bytes: u64, reserved_bytes: u64) {
+        // The differences wrap, so that adding them to the shared counters also serves for a decrease.
+        let held = held_bytes.wrapping_sub(self.held_bytes);
+        let reserved = reserved_bytes.wrapping_sub(self.reserved_bytes);
         if (held, reserved) != (0, 0) {
-            (self.held_bytes, self.reserved_bytes) = (held_bytes, reserved_bytes);
+            self.held_bytes = held_bytes;
+            self.reserved_bytes = reserved_bytes;
             self.account.charges.reserved_bytes.fetch_add(reserved, Relaxed);
             self.account.charges.held_bytes.fetch_add(held, Relaxed);
             self.account.budget.0.reserved_bytes.fetch_add(reserved, Relaxed);
@@ -95,20 +108,20 @@ impl Task {
     fn reserve(&mut self, bytes: u64) -> Result<()> {
         let held_bytes = self.allocated_bytes();
         let asked_bytes = bytes.min(RESERVATION_MAX_BYTES) / GRAIN_BYTES * GRAIN_BYTES;
-        self.book(held_bytes, asked_bytes.max(held_bytes.saturating_sub(ORDINARY_BYTES)));
+        self.set_charges(held_bytes, asked_bytes.max(held_bytes.saturating_sub(ORDINARY_BYTES)));
         self.account.budget.enforce();
         self.account.charges.failure.get().cloned().map_or(Ok(()), Err)
     }
 }
 
-impl Drop for Task {
+impl Drop for RunningTask {
     fn drop(&mut self) {
-        self.book(0, 0);
+        self.set_charges(0, 0);
     }
 }
 
-/// Yields this thread if its turn is over, and fails if its query is cancelled or out of memory. Call it every few
-/// milliseconds, holding no lock that another task could block on. Outside a task it does nothing.
+/// Yields this thread if its time slice is over, and fails if its query is cancelled or out of memory. Call it every
+/// few milliseconds, holding no lock that another task could block on. Outside a task it does nothing.
 pub fn check() -> Result<()> {
     reserve(0)
 }
@@ -117,6 +130,7 @@ pub fn check() -> Result<()> {
 pub fn reserve(bytes: usize) -> Result<()> {
     let Some(mut task) = CURRENT.take() else { return Ok(()) };
     if task.stopped.is_none() {
+        // The pause may run other tasks on this thread, and their allocations must not be charged to this one.
         let before = heap::thread_bytes();
         let paused = (task.pause)();
         task.baseline = task.baseline.wrapping_add(heap::thread_bytes().wrapping_sub(before));
@@ -134,9 +148,9 @@ pub fn check_or_unwind() {
     }
 }
 
-/// Runs `other`, which is no part of this thread's task, if it has one.
+/// Runs `other` outside this thread's task, if there is one, so that its allocations are not charged to the task.
 pub fn suspended<T>(other: impl FnOnce() -> T) -> T {
-    struct Resume(Option<Task>, isize);
+    struct Resume(Option<RunningTask>, isize);
     impl Drop for Resume {
         fn drop(&mut self) {
             if let Some(task) = &mut self.0 {
@@ -154,22 +168,22 @@ pub(super) fn current() -> Option<(Account, Pause)> {
     CURRENT.with_borrow(|task| task.as_ref().map(|task| (task.account.clone(), task.pause.clone())))
 }
 
-/// Shows `look` the account of this thread's task, charged up to this moment. It may interrupt any code, so it does
-/// nothing if the task is in use.
+/// Calls `look` with the account of this thread's task, charged up to this moment. The allocator and signal handlers
+/// call this in the middle of any code, so it does nothing if the task is already borrowed.
 pub(super) fn with_account(look: impl FnOnce(&Account)) {
     _ = CURRENT.try_with(|current| {
         if let Ok(mut current) = current.try_borrow_mut()
             && let Some(task) = &mut *current
         {
-            // What it has allocated since its last check is what it reserved then.
+            // What the task has allocated since its last check comes out of what it reserved then.
             let held_bytes = task.allocated_bytes().max(task.held_bytes);
-            task.book(held_bytes, task.reserved_bytes.saturating_sub(held_bytes - task.held_bytes));
+            task.set_charges(held_bytes, task.reserved_bytes.saturating_sub(held_bytes - task.held_bytes));
             look(&task.account);
         }
     });
 }
 
-/// Makes `work`, which is for another thread, part of this thread's query, so that its faults are blamed on that query.
+/// Wraps `work` for another thread, so that its memory and its faults are charged to this thread's query.
 pub fn handed_over<T>(work: impl FnOnce() -> Result<T>) -> impl FnOnce() -> Result<T> {
     let account = current().map(|(account, _)| account);
     move || match account {

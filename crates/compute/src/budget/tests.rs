@@ -1,4 +1,5 @@
-//! The rule, on reservations alone: these tests run without the counting allocator. `tests/faults/test_hogs.py` has the rest.
+//! Tests of which query fails, by reservations alone, since they run without the counting allocator.
+//! `tests/faults/test_hogs.py` covers real allocations.
 
 use super::*;
 

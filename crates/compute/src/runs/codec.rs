@@ -1,7 +1,7 @@
 //! Pages as bytes: for the wire, for spills and for checkpoints.
 //!
 //! Invariant: `decode` gives back the page that was encoded, or a transient failure. It trusts no byte, not even a
-//! length, before the checksum has matched; and even then, no length that so few bytes could not stand for.
+//! length, before the checksum has matched. Even then it refuses a length that the input is too short to expand to.
 //!
 //! A page is written as an Arrow IPC stream, whose buffers are packed into [`planes`] and then compressed with LZ4.
 //!
@@ -26,15 +26,16 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::planes;
 use super::sizing::copy;
-use crate::{Page, Result};
+use crate::error::Result;
+use crate::page::Page;
 
 const CHECKSUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = CHECKSUM_BYTES + 2 * size_of::<u32>();
 
-/// What the widest of Arrow's values need, so that none is copied when it is decoded.
+/// The alignment that the widest of Arrow's values need, so that no buffer is copied when it is decoded.
 const ALIGNMENT_BYTES: usize = 16;
 
-/// A page's bytes. They depend only on its own rows, not on a page that it was sliced from.
+/// Encodes a page. The bytes depend only on its own rows, not on a page that it was sliced from.
 ///
 /// It fails only for a column that Arrow cannot write, or a page of over 4 GiB.
 pub fn encode(page: &Page) -> Result<Bytes> {
@@ -56,7 +57,7 @@ pub fn encode(page: &Page) -> Result<Bytes> {
     Ok(bytes.into())
 }
 
-/// The page that `bytes` were made from. It shares no memory with them.
+/// Decodes a page. The result shares no memory with `bytes`.
 pub fn decode(mut bytes: Bytes) -> Result<Page> {
     if bytes.len() < HEADER_BYTES || bytes.get_u64_le() != xxh3_64(&bytes) {
         return Err(damaged("it does not match its checksum"));
@@ -76,7 +77,7 @@ pub fn decode(mut bytes: Bytes) -> Result<Page> {
     batch.filter(has_rising_hashes).map(Page::new).ok_or_else(|| damaged("it holds no batch with rising hashes"))
 }
 
-/// The stream, as its successive buffers, each with the width of its values.
+/// The page's IPC stream as its successive buffers, each with the byte width of its values.
 fn to_stream(page: &Page) -> Result<Vec<(Buffer, usize)>, ArrowError> {
     // A slice of anything but plain numbers would carry bits, views or dictionary values that are not its own.
     let is_plain = |column: &ArrayRef| column.data_type().is_primitive() && column.nulls().is_none();

@@ -1,4 +1,4 @@
-//! Which of a run set's runs are worth merging now. The choice affects only cost, never the result.
+//! The compaction policy: which of a run set's runs to merge now. The choice affects only cost, never the result.
 //!
 //! There are two reasons to merge. One is that the runs would shrink to half: such a merge removes one of every
 //! two rows that it reads, so all of them together read each added row twice at most. The other is that there
@@ -6,48 +6,52 @@
 
 use std::ops::Range;
 
-use super::ledger::Budget;
+use super::accounting::DerivedLimits;
 use super::merge::mergeable_at_once;
 use super::run::{Run, SAMPLED_HASHES};
-use crate::HashRange;
+use crate::page::HashRange;
 
 /// By how much a merge must shrink its runs, and so the most that a run set holds in relation to its combined state.
-const WORTHWHILE_SHRINKAGE: u64 = 2;
+const MIN_REDUCTION_RATIO: u64 = 2;
 
 /// Runs that together fill less than a page wait until they are this many, to share a merge's fixed costs.
 const SMALL_RUNS_PER_MERGE: usize = 8;
 
-/// Chooses among `runs`, which are sorted from the smallest.
-pub(super) fn choose(runs: &[Run], budget: Budget) -> Option<Range<usize>> {
+/// The runs to merge next, if any. `runs` must be sorted from the smallest.
+pub(super) fn choose(runs: &[Run], budget: DerivedLimits) -> Option<Range<usize>> {
     let at_once = mergeable_at_once(runs, budget);
     let smallest = &runs[..at_once];
     let is_enough = at_once >= SMALL_RUNS_PER_MERGE.min(budget.fan_in) || total_bytes(smallest) >= budget.page_bytes;
-    // Rows that vanish need not take their bytes along (lists are joined), so the sizes must make sense as well.
-    if is_enough && is_balanced(smallest, WORTHWHILE_SHRINKAGE) && shrinkage(smallest) >= WORTHWHILE_SHRINKAGE as f64 {
+    // Combining may remove rows but not their bytes, as when lists are joined, so the sizes must be balanced as well.
+    if is_enough
+        && is_balanced(smallest, MIN_REDUCTION_RATIO)
+        && reduction_ratio(smallest) >= MIN_REDUCTION_RATIO as f64
+    {
         return Some(0..at_once);
     }
+    // Otherwise compact by size tiers: find a full fan-in of runs of about one size, with more runs after it.
     (0..runs.len())
         .map(|start| start..start + mergeable_at_once(&runs[start..], budget))
         .take_while(|tier| tier.end < runs.len())
         .find(|tier| is_balanced(&runs[tier.clone()], tier.len() as u64 / 2))
 }
 
-/// When runs are merged for a read anyway, keeping the result is nearly free in memory. On disk it has to shrink them,
-/// or spare the next read a pass.
-pub(super) fn is_worth_keeping_a_read(runs: &[Run], budget: Budget) -> bool {
+/// Whether to store the result of a merge that a read needs anyway. In memory that is nearly free. On disk it must
+/// shrink the runs, or spare the next read a pass.
+pub(super) fn is_worth_storing_a_read(runs: &[Run], budget: DerivedLimits) -> bool {
     let fits_in_memory = total_bytes(runs) <= budget.held_bytes / 4;
-    runs.len() > 1 && (fits_in_memory || runs.len() > budget.fan_in || shrinkage(runs) >= 1.5)
+    runs.len() > 1 && (fits_in_memory || runs.len() > budget.fan_in || reduction_ratio(runs) >= 1.5)
 }
 
 /// The hashes that a compaction should merge in one go, once it has `reached` some hash.
-pub(super) fn next_step(inputs: &[Run], reached: u64, added_bytes: u64, budget: Budget) -> HashRange {
+pub(super) fn next_step(inputs: &[Run], reached: u64, added_bytes: u64, budget: DerivedLimits) -> HashRange {
     // A step must outpace the additions, and dwarf the spilled pages on its edges, which are read twice.
     let spilled = inputs.iter().filter(|run| run.is_spilled());
-    let edge_bytes: u64 = spilled.map(|run| run.summary().largest_page_bytes).sum();
+    let edge_bytes: u64 = spilled.map(|run| run.statistics().largest_page_bytes).sum();
     let step_bytes = budget.step_bytes.max(4 * added_bytes).max(4 * edge_bytes);
 
-    let first = inputs.iter().filter_map(|run| run.summary().first_hashes.first()).min().map_or(0, |&it| it.into());
-    let past_last = inputs.iter().map(|run| run.summary().past_last_hash).max().unwrap_or(first);
+    let first = inputs.iter().filter_map(|run| run.statistics().first_hashes.first()).min().map_or(0, |&it| it.into());
+    let past_last = inputs.iter().map(|run| run.statistics().past_last_hash).max().unwrap_or(first);
     let width = (past_last - first).div_ceil((total_bytes(inputs) / step_bytes).max(1));
     let end = reached.max(first) + width;
     HashRange { start: reached, end: if end < past_last { end } else { HashRange::ALL.end } }
@@ -64,9 +68,10 @@ fn is_balanced(runs: &[Run], times: u64) -> bool {
 
 /// About how many rows would go into a merge for each that came out.
 ///
-/// Below some hash, every run's sample is complete. The keys down there are a fair sample of all, and can be counted.
-pub(super) fn shrinkage(runs: &[Run]) -> f64 {
-    let samples = || runs.iter().map(|run| &run.summary().first_hashes);
+/// Each run's least hashes are a bottom-k sketch. Below the smallest k-th hash all the sketches are complete, so the
+/// keys there are a uniform sample of all keys, and their duplicates can be counted.
+pub(super) fn reduction_ratio(runs: &[Run]) -> f64 {
+    let samples = || runs.iter().map(|run| &run.statistics().first_hashes);
     let complete_to = samples().filter_map(|sample| sample.get(SAMPLED_HASHES - 1)).min().unwrap_or(&u32::MAX);
     let mut hashes: Vec<u32> = samples().flatten().filter(|&hash| hash <= complete_to).copied().collect();
     let rows_in = hashes.len();

@@ -1,4 +1,4 @@
-//! Merging runs, a window of hashes at a time.
+//! The k-way merge of runs. It works on one *hash window* at a time: a range of hashes whose rows fit in memory.
 //!
 //! Invariant: every row of every input is in exactly one window, together with all the rows that share its hash. So
 //! combining each window by itself combines the whole. A merge holds at most two pages of each input, and if even that
@@ -9,27 +9,22 @@ use std::vec;
 
 use firstlight_model::Failure;
 
-use super::ledger::{Budget, Purpose};
-use super::run::{Reader, Run};
+use super::accounting::{DerivedLimits, Purpose};
+use super::run::{Run, RunReader};
 use super::sizing::{hashes_of, split, used_bytes};
-use crate::{HashRange, Page, Pages, Program, Result};
+use crate::error::Result;
+use crate::page::{HashRange, Page, Pages};
 
 /// A cheap handle on the code that merges one kind of page: a program's state, or a stage's output.
 pub trait Combine: Clone + Send {
-    /// Merges pages into one. See [`Program::combine`].
+    /// Merges pages into one that has a single row for each key. It must be associative and commutative.
     fn merge(&self, pages: &[Page]) -> Result<Page>;
-}
-
-impl<P: Program + ?Sized> Combine for &P {
-    fn merge(&self, pages: &[Page]) -> Result<Page> {
-        self.combine(pages)
-    }
 }
 
 /// The combined rows of `runs` in `range`. No work is done until the first page is asked for.
 pub(super) fn merge<'a>(runs: Vec<Run>, range: HashRange, combiner: impl Combine + 'a) -> Pages<'a> {
     let opened = iter::once_with(move || -> Pages<'a> {
-        match narrow(runs, range, &combiner).as_deref() {
+        match merge_down_to_fan_in(runs, range, &combiner).as_deref() {
             Ok([]) => Box::new(iter::empty()),
             Ok([only]) => only.read(range),
             Ok(runs) => Box::new(Merge::new(runs, range, combiner)),
@@ -40,20 +35,20 @@ pub(super) fn merge<'a>(runs: Vec<Run>, range: HashRange, combiner: impl Combine
 }
 
 /// How many of `runs`, from the first, one merge can take. A run whose pages are oversized counts as several.
-pub(super) fn mergeable_at_once(runs: &[Run], budget: Budget) -> usize {
+pub(super) fn mergeable_at_once(runs: &[Run], budget: DerivedLimits) -> usize {
     let mut pages = 0;
     let fitting = runs.iter().take_while(|run| {
-        pages += (run.summary().largest_page_bytes / budget.page_bytes).max(1);
+        pages += (run.statistics().largest_page_bytes / budget.page_bytes).max(1);
         pages <= budget.fan_in as u64
     });
     fitting.count().max(2).min(runs.len())
 }
 
 /// Merges the smallest runs, and as few as will do, until one pass can take all that are left.
-fn narrow(mut runs: Vec<Run>, range: HashRange, combiner: &impl Combine) -> Result<Vec<Run>> {
-    runs.retain(|run| run.reader(range).upcoming().is_some());
+fn merge_down_to_fan_in(mut runs: Vec<Run>, range: HashRange, combiner: &impl Combine) -> Result<Vec<Run>> {
+    runs.retain(|run| run.reader(range).peek().is_some());
     let Some(space) = runs.first().map(|run| run.space().clone()) else { return Ok(runs) };
-    // Kept runs are read only for a recovery, whose work in progress must not be evicted.
+    // Retained runs are read only for a recovery, whose intermediate runs must not be evicted.
     let is_parcel = runs.iter().all(|run| run.purpose() == Purpose::Mapping);
     let purpose = if is_parcel { Purpose::Mapping } else { Purpose::Reducing };
 
@@ -65,28 +60,29 @@ fn narrow(mut runs: Vec<Run>, range: HashRange, combiner: &impl Combine) -> Resu
         }
         let smallest: Vec<Run> = runs.drain(..at_once.min(runs.len() - at_once + 1)).collect();
         let merged = Run::write(&space, purpose, Merge::new(&smallest, range, combiner.clone()))?;
-        // The others' sizes include rows outside the range, so this one's must not be compared with them.
+        // Put it last rather than in order: the other runs' sizes include rows outside the range, and its size does
+        // not.
         runs.push(merged);
     }
 }
 
 /// One pass over some runs. It ends at the first error.
 struct Merge<C> {
-    inputs: Vec<Input>,
+    inputs: Vec<MergeInput>,
     combiner: C,
-    budget: Budget,
-    /// What is left of the last window.
+    budget: DerivedLimits,
+    /// The pages of the last hash window that have not been returned yet.
     ready: vec::IntoIter<Page>,
 }
 
 impl<C: Combine> Merge<C> {
     fn new(runs: &[Run], range: HashRange, combiner: C) -> Merge<C> {
-        let inputs = runs.iter().map(|run| Input { reader: run.reader(range), head: None, bytes_per_row: 0.0 });
+        let inputs = runs.iter().map(|run| MergeInput { reader: run.reader(range), head: None, bytes_per_row: 0.0 });
         Merge { inputs: inputs.collect(), combiner, budget: runs[0].space().budget(), ready: Vec::new().into_iter() }
     }
 
     fn next_window(&mut self) -> Result<Vec<Page>> {
-        self.inputs.iter_mut().try_for_each(Input::fill)?;
+        self.inputs.iter_mut().try_for_each(MergeInput::fill)?;
         self.inputs.retain(|input| input.head.is_some());
 
         let end = self.window_end();
@@ -97,6 +93,7 @@ impl<C: Combine> Merge<C> {
             input.take_below(end, &mut pieces)?;
             contributors += usize::from(pieces.len() > before);
         }
+        // Rows from a single run are already combined.
         if contributors <= 1 {
             return Ok(pieces);
         }
@@ -114,8 +111,8 @@ impl<C: Combine> Merge<C> {
         Ok(pages)
     }
 
-    /// Hashes are spread evenly, so the pages at hand tell how far a window of the right size reaches. Should they
-    /// mislead, no input is followed past its next page.
+    /// Where the next hash window ends. Hashes are uniform, so the density of the current pages says how wide a window
+    /// of the right size is. In case they mislead, the window never goes past the end of any input's next page.
     fn window_end(&self) -> u64 {
         let heads = || self.inputs.iter().filter_map(|input| Some((input.head.as_ref()?, input.bytes_per_row)));
         let start = heads().map(|(head, _)| hashes_of(head).start).min().unwrap_or(0);
@@ -123,7 +120,7 @@ impl<C: Combine> Merge<C> {
             .map(|(head, bytes_per_row)| head.rows() as f64 * bytes_per_row / (hashes_of(head).end - start) as f64)
             .sum();
         let width = ((self.budget.window_bytes as f64 / bytes_per_hash) as u64).max(1);
-        let next_page_ends = self.inputs.iter().filter_map(|input| Some(input.reader.upcoming()?.hashes.end));
+        let next_page_ends = self.inputs.iter().filter_map(|input| Some(input.reader.peek()?.hashes.end));
         next_page_ends.fold(start.saturating_add(width), u64::min)
     }
 }
@@ -145,15 +142,15 @@ impl<C: Combine> Iterator for Merge<C> {
     }
 }
 
-/// A merge's place in one run.
-struct Input {
-    reader: Reader,
+/// A merge's cursor in one run.
+struct MergeInput {
+    reader: RunReader,
     /// The rows of the current page that no window has taken. Never an empty page.
     head: Option<Page>,
     bytes_per_row: f64,
 }
 
-impl Input {
+impl MergeInput {
     fn fill(&mut self) -> Result<()> {
         if self.head.is_none()
             && let Some(page) = self.reader.next().transpose()?
@@ -174,7 +171,7 @@ impl Input {
                 self.head = Some(Page::new(head.batch().slice(below, head.rows() - below)));
             } else {
                 pieces.push(head);
-                if self.reader.upcoming().is_some_and(|page| page.hashes.start < end) {
+                if self.reader.peek().is_some_and(|page| page.hashes.start < end) {
                     self.fill()?;
                 }
             }

@@ -3,44 +3,44 @@
 //! Invariant: reading a [`Snapshot`] gives the combined state of exactly the chunks in its label, or an error. Merging,
 //! spilling, eviction and damage change what a read costs and whether it succeeds, but never what it gives.
 //!
-//! - A [`RunStore`] is a node's memory and disk. Whoever needs room makes it, by spilling any job's runs.
+//! - A [`RunStore`] is a node's memory and disk for runs. A writer that needs room makes it, by spilling any job's
+//!   runs.
 //! - A [`Run`] is immutable pages in hash order. A [`RunWriter`] makes one, a page at a time.
-//! - A [`RunSet`] is a label and the runs that stand for it. It grows, under rule 1, and is compacted when that pays.
+//! - A [`RunSet`] is a label and the runs that stand for it. It grows only by disjoint labels, and is compacted when
+//!   that pays.
 //! - A [`Snapshot`] is a run set at one moment, and is what gets read.
 //! - [`encode`] and [`decode`] turn a page into checksummed bytes and back, for the wire, spills and checkpoints.
 //!
-//! | Who | Does |
+//! | Caller | Calls |
 //! | --- | --- |
 //! | A map, for each chunk | [`RunSet::add_page`], then [`RunSet::compact`] |
 //! | A sender | [`RunSet::take`], [`Snapshot::read`] and [`RunSet::note_slice`] for each reducer's range, and at last [`Snapshot::retained`] |
 //! | A reducer, for each slice | [`RunWriter::push_encoded`] for each page, then [`RunWriter::finish`] |
 //! | A reducer, at a cut | [`RunSet::add`] for each slice, then [`RunSet::read_and_compact`] |
-//! | A node that serves a recovery | [`Snapshot::join`] over what it kept, then [`Snapshot::read`] |
+//! | A node that serves a recovery | [`Snapshot::join`] over its retained runs, then [`Snapshot::read`] |
 //!
-//! Every call is synchronous, and knows nothing of a page beyond its hashes and [`Program::combine`]. A read never
+//! Every call is synchronous, and knows nothing of a page beyond its hashes and a [`Combine`]. A read never
 //! yields an empty page, so state without rows is read as no pages at all.
-//!
-//! [`Program::combine`]: crate::Program::combine
 
+mod accounting;
 mod codec;
 mod compaction;
-mod ledger;
 mod merge;
+mod page_table;
 mod planes;
-mod residence;
 mod run;
 mod run_set;
 mod sizing;
 mod snapshot;
-mod space;
+mod store;
 #[cfg(test)]
 mod tests;
 
+pub use accounting::{Limits, Purpose, Usage};
 pub use codec::{decode, encode};
-pub use ledger::{Limits, Purpose, Usage};
 pub use merge::Combine;
 pub use run::{Run, RunWriter};
 pub use run_set::RunSet;
 pub(crate) use sizing::copy;
 pub use snapshot::Snapshot;
-pub use space::RunStore;
+pub use store::RunStore;

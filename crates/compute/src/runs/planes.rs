@@ -1,4 +1,4 @@
-//! Rearranges a buffer of fixed-width values so that little of it is left to compress.
+//! Byte-stream splitting with delta encoding: rearranges a buffer of fixed-width values so that it compresses well.
 //!
 //! Invariant: [`unpack`] undoes [`pack`] for any bytes and any width. A wrong width costs only size.
 //!
@@ -56,6 +56,7 @@ pub(super) fn unpack(mut packed: &[u8], mut output: &mut [u8]) -> Option<()> {
 fn pack_values<const WIDTH: usize>(values: &[[u8; WIDTH]], packed: &mut Vec<u8>) {
     let sample = &values[..values.len().min(SAMPLED_VALUES)];
     let rises = sample.windows(2).filter(|pair| word(pair[0]) < word(pair[1])).count();
+    // Delta-encode if at least three quarters of the sampled values rise.
     let differenced = WIDTH <= 8 && rises >= sample.len() * 3 / 4;
     packed.push(u8::from(differenced));
     packed.extend(values[0]);
@@ -83,14 +84,14 @@ fn unpack_values<const WIDTH: usize>(packed: &mut &[u8], values: &mut [[u8; WIDT
 }
 
 fn pack_planes<const WIDTH: usize>(values: &[[u8; WIDTH]], packed: &mut Vec<u8>) {
-    let model = values[0];
+    let reference = values[0];
     let mut varying = [0; WIDTH];
     for value in values {
-        varying = array::from_fn(|plane| varying[plane] | (value[plane] ^ model[plane]));
+        varying = array::from_fn(|plane| varying[plane] | (value[plane] ^ reference[plane]));
     }
     // One plane is always written, for LZ4 to remove, so that a few bytes cannot stand for gigabytes.
     varying[0] |= u8::from(varying == [0; WIDTH]);
-    packed.extend(model);
+    packed.extend(reference);
     packed.extend(varying);
     for plane in (0..WIDTH).filter(|&plane| varying[plane] != 0) {
         packed.extend(values.iter().map(|value| value[plane]));

@@ -1,4 +1,4 @@
-//! Run sets: state that grows, shared among threads.
+//! Run sets: labelled state that many threads add to, compacted as in a log-structured merge tree.
 //!
 //! Invariant: whenever the lock is free, the run set's runs stand for exactly its label. A label and its runs enter
 //! together, once they are stored. A compaction leaves its inputs in place until its output is whole, and then swaps
@@ -11,38 +11,39 @@ use std::{iter, mem};
 use firstlight_model::Label;
 use parking_lot::Mutex;
 
-use super::compaction::{choose, is_worth_keeping_a_read, next_step, shrinkage, total_bytes};
-use super::ledger::Purpose;
+use super::accounting::Purpose;
+use super::compaction::{choose, is_worth_storing_a_read, next_step, reduction_ratio, total_bytes};
 use super::merge::{Combine, merge};
 use super::run::{Run, RunWriter};
 use super::snapshot::{Snapshot, disjoint_union};
-use super::space::RunStore;
-use crate::{HashRange, Page, Pages, Program, Result};
+use super::store::RunStore;
+use crate::error::Result;
+use crate::page::{HashRange, Page, Pages};
 
 /// A label, and the runs that stand for it.
 pub struct RunSet {
     space: RunStore,
-    state: Mutex<State>,
+    state: Mutex<RunSetState>,
 }
 
-struct State {
+struct RunSetState {
     purpose: Purpose,
     label: Label,
-    /// The runs that are in no compaction, from the smallest.
+    /// The runs that are in no compaction, sorted from the smallest.
     idle: Vec<Run>,
     compactions: Vec<Compaction>,
-    /// What has been added since the last call of [`RunSet::compact`].
+    /// The bytes added since the last call of [`RunSet::compact`].
     added_bytes: u64,
-    /// All that have ever been added.
+    /// The rows ever added, before any combining.
     added_rows: u64,
-    /// What was read for some ranges of hashes, by where they start, with where they end.
+    /// The slices given to [`RunSet::note_slice`], by the start of their hash range, each with its end.
     slices: BTreeMap<u64, (u64, Run)>,
 }
 
 /// A merge of some of a run set's runs, made in steps.
 struct Compaction {
     inputs: Vec<Run>,
-    /// Absent while a thread has its turn.
+    /// `None` while a thread is running a step of the compaction.
     progress: Option<Progress>,
 }
 
@@ -52,10 +53,17 @@ struct Progress {
     reached: u64,
 }
 
-impl State {
-    fn empty(purpose: Purpose) -> State {
-        let (label, idle, compactions, slices) = Default::default();
-        State { purpose, label, idle, compactions, added_bytes: 0, added_rows: 0, slices }
+impl RunSetState {
+    fn empty(purpose: Purpose) -> RunSetState {
+        RunSetState {
+            purpose,
+            label: Label::default(),
+            idle: Vec::new(),
+            compactions: Vec::new(),
+            added_bytes: 0,
+            added_rows: 0,
+            slices: BTreeMap::new(),
+        }
     }
 
     fn hold(&mut self, runs: &[Run]) {
@@ -73,6 +81,7 @@ impl State {
         Snapshot { label: self.label.clone(), runs: runs.cloned().collect() }
     }
 
+    /// Discards a compaction's output, and returns its inputs to the idle runs.
     fn abandon(&mut self, compaction: usize) {
         self.compactions.swap_remove(compaction).inputs.into_iter().for_each(|run| self.insert(run));
     }
@@ -85,10 +94,10 @@ impl State {
 impl RunSet {
     /// An empty run set, whose runs will be held for `purpose`.
     pub fn new(space: &RunStore, purpose: Purpose) -> RunSet {
-        RunSet { space: space.clone(), state: Mutex::new(State::empty(purpose)) }
+        RunSet { space: space.clone(), state: Mutex::new(RunSetState::empty(purpose)) }
     }
 
-    /// The chunks that it now stands for.
+    /// The chunks that the run set now stands for.
     pub fn label(&self) -> Label {
         self.state.lock().label.clone()
     }
@@ -111,6 +120,7 @@ impl RunSet {
         state.hold(&other.runs);
         state.added_bytes += other.bytes();
         state.added_rows += other.rows();
+        // Slices of the old label lack the new rows.
         state.slices.clear();
         Ok(())
     }
@@ -120,10 +130,10 @@ impl RunSet {
         self.state.lock().snapshot()
     }
 
-    /// The run set as it is now, leaving it empty: whatever is being added is in one or the other.
+    /// Takes the run set's contents, and leaves it empty. A concurrent addition ends up wholly in one or the other.
     pub fn take(&self) -> Snapshot {
         let mut state = self.state.lock();
-        let empty = State::empty(state.purpose);
+        let empty = RunSetState::empty(state.purpose);
         mem::replace(&mut *state, empty).snapshot()
     }
 
@@ -131,12 +141,12 @@ impl RunSet {
     pub fn keep(&self) {
         let mut state = self.state.lock();
         let Snapshot { label, runs } = state.snapshot();
-        *state = State { label, ..State::empty(Purpose::Retained) };
+        *state = RunSetState { label, ..RunSetState::empty(Purpose::Retained) };
         state.hold(&runs);
     }
 
-    /// Takes `run` as what reading `range` gave, when the run set stood for `label`. Once it has such a slice for every
-    /// hash, they replace its runs. So a parcel that has been sent is held as it was sent: merged, and encoded.
+    /// Records `run` as the result of reading `range` when the run set stood for `label`. Once such slices cover every
+    /// hash, they replace the runs. So a parcel that has been sent is held as it was sent: merged and encoded.
     pub fn note_slice(&self, label: &Label, range: HashRange, run: Run) {
         let mut state = self.state.lock();
         if state.label != *label {
@@ -147,61 +157,63 @@ impl RunSet {
         if reached != Some(HashRange::ALL.end) {
             return;
         }
-        let mut sliced = State { label: label.clone(), ..State::empty(state.purpose) };
+        let mut sliced = RunSetState { label: label.clone(), ..RunSetState::empty(state.purpose) };
         sliced.hold(&mem::take(&mut state.slices).into_values().map(|(_, run)| run).collect::<Vec<_>>());
-        // They may have been only kept until now.
+        // The slices were only retained until now, so one may have been evicted.
         if !sliced.idle.iter().any(Run::is_gone) {
             mem::swap(&mut *state, &mut sliced);
         }
-        // Freeing the old runs takes a while.
+        // Release the lock before `sliced` is dropped, since freeing the old runs takes a while.
         drop(state);
     }
 
-    /// About how many of the rows that were added repeat a key, for each key. A small run set is not looked at.
+    /// Estimates how many added rows repeated a key, for each distinct key. `None` for a run set too small to judge.
     pub fn repeats(&self) -> Option<f32> {
         let state = self.state.lock();
-        let (snapshot, added_rows) = (state.snapshot(), state.added_rows);
+        let snapshot = state.snapshot();
+        let added_rows = state.added_rows;
         drop(state);
-        let repeats = || added_rows as f64 * shrinkage(&snapshot.runs) / snapshot.rows() as f64 - 1.0;
+        let repeats = || added_rows as f64 * reduction_ratio(&snapshot.runs) / snapshot.rows() as f64 - 1.0;
         (snapshot.bytes() > self.space.budget().step_bytes).then(|| repeats() as f32)
     }
 
     /// Merges whichever runs are worth it, which is usually none. Call it after adding, on any number of threads.
     /// A call works in proportion to what was added since the last, so a long merge may be spread over many.
     ///
-    /// An error means that the state itself cannot be read or combined. Lack of room is none: the runs stay unmerged.
+    /// An error means that the state cannot be read or combined. Lack of room is not an error: the runs stay unmerged.
     pub fn compact(&self, combiner: impl Combine) -> Result<()> {
-        let Some((mut turn, step)) = self.next_turn() else { return Ok(()) };
-        for page in merge(turn.inputs.clone(), step, combiner) {
-            if !turn.write(page?) {
+        let Some((mut step, range)) = self.next_step_to_run() else { return Ok(()) };
+        for page in merge(step.inputs.clone(), range, combiner) {
+            if !step.write(page?) {
                 return Ok(());
             }
         }
-        turn.end_at(step.end);
+        step.end_at(range.end);
         Ok(())
     }
 
-    /// Reads the whole run set as it is now, and says what that stands for. If it pays, and the pages are read to their
-    /// end, they replace the runs that they came from, so that the next read has less to merge.
+    /// Reads the whole run set as it is now, and returns its label with the pages. If it pays, and the pages are read
+    /// to their end, they replace the runs that they came from, so that the next read has less to merge.
     ///
     /// The last read of a run set has nothing to gain from this: read its [`RunSet::snapshot`] instead.
-    pub fn read_and_compact<'a>(&'a self, program: &'a dyn Program) -> (Label, Pages<'a>) {
-        let (snapshot, mut turn) = self.snapshot_with_turn();
-        let mut merged = snapshot.read(HashRange::ALL, program);
+    pub fn read_and_compact<'a>(&'a self, combiner: impl Combine + 'a) -> (Label, Pages<'a>) {
+        let (snapshot, mut step) = self.snapshot_with_compaction();
+        let mut merged = snapshot.read(HashRange::ALL, combiner);
         let pages = iter::from_fn(move || {
             let next = merged.next();
+            // Copy each page into the compaction. Dropping the step abandons it, and the read goes on regardless.
             match &next {
-                Some(Ok(page)) => drop(turn.take_if(|turn| !turn.write(page.clone()))),
-                Some(Err(_)) => turn = None,
-                None => turn.take().into_iter().for_each(|turn| turn.end_at(HashRange::ALL.end)),
+                Some(Ok(page)) => drop(step.take_if(|step| !step.write(page.clone()))),
+                Some(Err(_)) => step = None,
+                None => step.take().into_iter().for_each(|step| step.end_at(HashRange::ALL.end)),
             }
             next
         });
         (snapshot.label, Box::new(pages))
     }
 
-    /// A paused compaction, or else a new one if any is worthwhile, and the hashes to merge next.
-    fn next_turn(&self) -> Option<(Turn<'_>, HashRange)> {
+    /// The next step of a paused compaction, or else of a new one if any is worthwhile, and the hashes that it covers.
+    fn next_step_to_run(&self) -> Option<(CompactionStep<'_>, HashRange)> {
         let mut state = self.state.lock();
         let added_bytes = mem::take(&mut state.added_bytes);
         let compaction = match state.paused_compaction() {
@@ -209,27 +221,27 @@ impl RunSet {
             None => choose(&state.idle, self.space.budget()).and_then(|chosen| self.begin(&mut state, chosen))?,
         };
         let Compaction { inputs, progress: Some(progress) } = &state.compactions[compaction] else { return None };
-        let step = next_step(inputs, progress.reached, added_bytes, self.space.budget());
-        Some((Turn::at(self, &mut state.compactions[compaction]), step))
+        let range = next_step(inputs, progress.reached, added_bytes, self.space.budget());
+        Some((CompactionStep::at(self, &mut state.compactions[compaction]), range))
     }
 
     /// A snapshot and, if it pays, a compaction of exactly its runs.
-    fn snapshot_with_turn(&self) -> (Snapshot, Option<Turn<'_>>) {
+    fn snapshot_with_compaction(&self) -> (Snapshot, Option<CompactionStep<'_>>) {
         let mut state = self.state.lock();
         let snapshot = state.snapshot();
         let is_busy = state.compactions.iter().any(|compaction| compaction.progress.is_none());
-        if is_busy || !is_worth_keeping_a_read(&snapshot.runs, self.space.budget()) {
+        if is_busy || !is_worth_storing_a_read(&snapshot.runs, self.space.budget()) {
             return (snapshot, None);
         }
         while let Some(superseded) = state.paused_compaction() {
             state.abandon(superseded);
         }
         let begun = self.begin(&mut state, 0..snapshot.runs.len());
-        (snapshot, begun.map(|compaction| Turn::at(self, &mut state.compactions[compaction])))
+        (snapshot, begun.map(|compaction| CompactionStep::at(self, &mut state.compactions[compaction])))
     }
 
     /// Begins a compaction, unless it might take the last of the room from a write that cannot be put off.
-    fn begin(&self, state: &mut State, chosen: Range<usize>) -> Option<usize> {
+    fn begin(&self, state: &mut RunSetState, chosen: Range<usize>) -> Option<usize> {
         if total_bytes(&state.idle[chosen.clone()]) > self.space.spare_bytes() / 2 {
             return None;
         }
@@ -239,26 +251,26 @@ impl RunSet {
     }
 }
 
-/// One thread's turn at a compaction. Dropping it before its end abandons the compaction.
-struct Turn<'a> {
+/// One thread's exclusive step of a compaction. Dropping it before [`end_at`](Self::end_at) abandons the compaction.
+struct CompactionStep<'a> {
     run_set: &'a RunSet,
     inputs: Vec<Run>,
-    /// Absent once the turn has ended.
+    /// `None` once the step has ended.
     output: Option<RunWriter>,
 }
 
-impl<'a> Turn<'a> {
-    fn at(run_set: &'a RunSet, compaction: &mut Compaction) -> Turn<'a> {
+impl<'a> CompactionStep<'a> {
+    fn at(run_set: &'a RunSet, compaction: &mut Compaction) -> CompactionStep<'a> {
         let output = compaction.progress.take().map(|progress| progress.output);
-        Turn { run_set, inputs: compaction.inputs.clone(), output }
+        CompactionStep { run_set, inputs: compaction.inputs.clone(), output }
     }
 
-    /// Where its compaction is, unless the run set has been taken or kept meanwhile.
-    fn position(&self, state: &State) -> Option<usize> {
+    /// The compaction's position in the state, or `None` if the run set's runs have been replaced meanwhile.
+    fn position(&self, state: &RunSetState) -> Option<usize> {
         state.compactions.iter().position(|compaction| compaction.inputs[0].is(&self.inputs[0]))
     }
 
-    /// Adds to the output, and says whether there is any point in going on.
+    /// Adds a page to the output, and returns whether the compaction should go on.
     fn write(&mut self, page: Page) -> bool {
         if let Some(Err(failure)) = self.output.as_mut().map(|output| output.push(page)) {
             tracing::debug!(%failure, "gave up a compaction");
@@ -282,7 +294,7 @@ impl<'a> Turn<'a> {
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for CompactionStep<'_> {
     fn drop(&mut self) {
         if self.output.is_some() {
             let mut state = self.run_set.state.lock();

@@ -1,4 +1,4 @@
-//! How big a page is, and how to make it smaller.
+//! Measuring pages, splitting them, and copying them out of larger buffers.
 //!
 //! An Arrow slice has two sizes: what its rows *use*, and what it *pins*, which is every buffer of its parent. Pages
 //! are split by the first and charged by the second. Invariant: an [`owned`] page pins little more than it uses.
@@ -10,12 +10,13 @@ use arrow::error::ArrowError;
 use arrow_select::dictionary::garbage_collect_any_dictionary;
 use firstlight_model::Failure;
 
-use crate::{HashRange, Page, Result};
+use crate::error::Result;
+use crate::page::{HashRange, Page};
 
 /// About what an array costs beside its buffers. It matters for pages of a few rows.
 const ARRAY_OVERHEAD_BYTES: u64 = 160;
 
-/// From a page's first hash to just past its last.
+/// The range from a page's first hash to just past its last.
 pub(super) fn hashes_of(page: &Page) -> HashRange {
     match (page.hashes().first(), page.hashes().last()) {
         (Some(&first), Some(&last)) => HashRange { start: u64::from(first), end: u64::from(last) + 1 },
@@ -39,6 +40,7 @@ pub(super) fn split(page: Page, limit_bytes: u64) -> Vec<Page> {
     let mut start = 0;
     while start < rows {
         let mut end = hashes.partition_point(|&hash| hash <= hashes[(start + piece_rows).min(rows) - 1]);
+        // The last hash pulled in the whole page. Split it off, or the recursion would not end.
         if end - start == rows {
             end = hashes.partition_point(|&hash| hash < hashes[rows - 1]);
         }

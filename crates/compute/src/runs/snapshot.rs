@@ -1,12 +1,13 @@
-//! Snapshots: a label, and runs that stand for exactly that label, neither of which can change.
+//! Snapshots: an immutable view of a run set. Invariant: the runs stand for exactly the label.
 
 use firstlight_model::{Failure, Label};
 
+use super::accounting::{Purpose, Usage};
 use super::compaction::total_bytes;
-use super::ledger::{Purpose, Usage};
 use super::merge::{Combine, merge};
 use super::run::Run;
-use crate::{HashRange, Pages, Result};
+use crate::error::Result;
+use crate::page::{HashRange, Pages};
 
 /// Some state at one moment. It holds its runs, so they stay charged until it is dropped. A clone shares them.
 #[derive(Clone, Default)]
@@ -21,12 +22,12 @@ impl Snapshot {
         Snapshot { label, runs: vec![run] }
     }
 
-    /// The chunks that it stands for.
+    /// The chunks that the snapshot stands for.
     pub fn label(&self) -> &Label {
         &self.label
     }
 
-    /// How many rows it holds. Reading combines them, so it may give fewer.
+    /// How many rows the runs hold. Reading combines them, so it may give fewer.
     pub fn rows(&self) -> u64 {
         self.runs.iter().map(Run::rows).sum()
     }
@@ -36,27 +37,27 @@ impl Snapshot {
         total_bytes(&self.runs)
     }
 
-    /// The room that each of its runs now takes.
+    /// The memory and disk that each run now takes.
     pub fn usage(&self) -> Vec<Usage> {
         self.runs.iter().map(Run::usage).collect()
     }
 
-    /// Whether all of it is held as an open or in-flight parcel.
+    /// Whether every run is held as an open or in-flight parcel.
     pub fn is_parcel(&self) -> bool {
         self.runs.iter().all(|run| run.purpose() == Purpose::Mapping)
     }
 
-    /// Whether part of it is on disk.
+    /// Whether any run has pages on disk.
     pub fn is_spilled(&self) -> bool {
         self.runs.iter().any(Run::is_spilled)
     }
 
-    /// Whether part of it has been evicted, so that it is of no more use.
+    /// Whether any run has been evicted, so that the snapshot can no longer be read.
     pub fn is_gone(&self) -> bool {
         self.runs.iter().any(Run::is_gone)
     }
 
-    /// Both snapshots as one, unless rule 1 forbids it. Nothing is read or copied.
+    /// Joins two snapshots, or fails if their labels overlap. Nothing is read or copied.
     pub fn join(mut self, other: &Snapshot) -> Result<Snapshot> {
         self.label = disjoint_union(&self.label, &other.label)?;
         self.runs.extend_from_slice(&other.runs);
@@ -74,7 +75,8 @@ impl Snapshot {
     }
 }
 
-/// Rule 1. The protocol should never ask for an overlap, so trying again would not help.
+/// The union of two labels, which must be disjoint or a chunk would count twice. The protocol should never ask for an
+/// overlap, so the failure is permanent.
 pub(super) fn disjoint_union(left: &Label, right: &Label) -> Result<Label> {
     left.join(right).map_err(|overlap| Failure::Permanent(format!("{overlap}; this is a bug, please report it")))
 }

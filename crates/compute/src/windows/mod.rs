@@ -1,11 +1,12 @@
-//! Running any program once for each window of a stream.
+//! Runs any program once for each window of a stream. State is held by *pane*, the stretch of time between two window
+//! boundaries, so that overlapping windows share it.
 //!
 //! Invariant: a window's rows are what the program gives over just that window's records, as if they were a table. The
 //! program never sees two windows at once, so a top-k, a rank or a user's reducer needs to know nothing of them.
 //!
 //! ```text
 //! map      chunk -> its records, by pane -> the program's page for each -> one page, with a last column of panes
-//! reduce   state -> a run for each pane -> for each window, its panes merged -> the program's yield
+//! reduce   state -> a run for each pane -> for each window, its panes merged -> the program's partial result
 //! finish   for each window, the program's answer
 //! ```
 
@@ -26,46 +27,37 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
 pub use self::panes::forget_before;
-use self::records::Records;
+use self::records::OnTimeRecords;
 pub use self::table::TableFile;
+use crate::error::Result;
+use crate::page::{HashRange, Page, Pages};
+use crate::program::{Coverage, MapOutput, Program, ProgramAnswer, WindowAnswers};
 use crate::runs::{Purpose, Run, RunStore, RunWriter, Snapshot};
-use crate::{Coverage, HashRange, MapOutput, Page, Pages, Program, ProgramAnswer, Result};
 
-/// An early answer shows this many of the open windows, from the oldest.
+/// An estimate shows this many of the open windows, from the oldest.
 const OPEN_WINDOWS_SHOWN: usize = 4;
 
 /// A program that can be given its input, rather than read a table's blocks.
 pub trait PaneProgram: Program {
-    /// The stream's columns that it reads.
+    /// The stream's columns that the program reads.
     fn input_columns(&self) -> Vec<usize>;
 
-    /// Maps those columns of one chunk's records in one pane. It keeps the first law of [`Program`].
+    /// Maps those columns of one chunk's records in one pane. Like [`Program::map`], it must be deterministic.
     fn map_pane(&self, pane: Pane, batches: &[RecordBatch]) -> Result<Page>;
 }
 
-/// The answers of a continuous job at one cut.
-#[derive(Debug, Default)]
-pub struct Answers {
-    /// The exact ones, in order. A window that holds nothing has none.
-    pub closed: Vec<(WindowId, ProgramAnswer)>,
-    /// The result so far of the first few that are open.
-    pub open: Vec<(WindowId, ProgramAnswer)>,
-    /// The last window that has any state.
-    pub last_held: Option<WindowId>,
-}
-
-/// A continuous job's code.
+/// A continuous job's code: a [`Program`] that runs a [`PaneProgram`] for each window.
 pub struct Windowed {
     inner: Arc<dyn PaneProgram>,
-    records: Records,
+    records: OnTimeRecords,
     windowing: Windowing,
     space: RunStore,
 }
 
-/// What one partition adds at a cut.
+/// One partition's partial results at a cut, for each window that is shown.
 #[derive(Default, Serialize, Deserialize)]
-struct Share {
-    yields: BTreeMap<WindowId, Bytes>,
+struct WindowPartials {
+    by_window: BTreeMap<WindowId, Bytes>,
     last_held: Option<WindowId>,
 }
 
@@ -78,10 +70,10 @@ impl Windowed {
         windowing: Windowing,
         space: RunStore,
     ) -> Windowed {
-        Windowed { inner, records: Records { stream, runtime }, windowing, space }
+        Windowed { inner, records: OnTimeRecords { stream, runtime }, windowing, space }
     }
 
-    /// Splits the state in one pass, into runs that can spill.
+    /// Splits the state by pane in one pass, into runs that can spill.
     fn runs_by_pane(&self, state: Pages<'_>) -> Result<BTreeMap<Pane, Run>> {
         let mut writers = BTreeMap::new();
         for page in state {
@@ -94,9 +86,10 @@ impl Windowed {
 
     fn reduce_window(&self, window: WindowId, runs: &BTreeMap<Pane, Run>, coverage: &Coverage) -> Result<Bytes> {
         let mut panes = runs.range(self.windowing.panes_of(window));
+        // Panes hold different records of the same chunks, so they are joined under empty labels, which cannot overlap.
         let join = |all: Snapshot, (_, run): (_, &Run)| all.join(&Snapshot::new(Label::default(), run.clone()));
         let state = panes.try_fold(Snapshot::default(), join)?;
-        self.inner.reduce(state.read(HashRange::ALL, &*self.inner), &reach_within(coverage, window))
+        self.inner.reduce(state.read(HashRange::ALL, &*self.inner), &coverage_of_window(coverage, window))
     }
 }
 
@@ -107,7 +100,8 @@ impl Program for Windowed {
 
     fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let columns = self.inner.input_columns();
-        let (mut weight, mut by_pane) = (0, BTreeMap::<Pane, Vec<RecordBatch>>::new());
+        let mut weight = 0;
+        let mut by_pane = BTreeMap::<Pane, Vec<RecordBatch>>::new();
         for mut batch in self.records.read(chunk.id, &columns)? {
             weight += batch.num_rows() as u64;
             let times = batch.remove_column(columns.len());
@@ -135,8 +129,9 @@ impl Program for Windowed {
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
         let runs = self.runs_by_pane(state)?;
         let last_held = runs.last_key_value().map(|(&pane, _)| self.windowing.windows_of(pane).end - 1);
-        let mut share = Share { last_held, ..Share::default() };
+        let mut partials = WindowPartials { last_held, ..WindowPartials::default() };
         let mut next = coverage.windows.start;
+        // Each window that has any state, once and in order, although several panes may belong to it.
         let held = runs.keys().flat_map(|&pane| {
             let windows = self.windowing.windows_of(pane);
             let unseen = next.max(windows.start)..windows.end;
@@ -144,24 +139,33 @@ impl Program for Windowed {
             unseen
         });
         for window in shown(held, &coverage.windows) {
-            share.yields.insert(window, self.reduce_window(window, &runs, coverage)?);
+            partials.by_window.insert(window, self.reduce_window(window, &runs, coverage)?);
         }
-        postcard::to_stdvec(&share).map(Bytes::from).map_err(garbled)
+        postcard::to_stdvec(&partials).map(Bytes::from).map_err(serialization_failure)
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
-        let shares = partitions.iter().map(|bytes| postcard::from_bytes(bytes).map_err(garbled));
-        let shares: Vec<Share> = shares.collect::<Result<_>>()?;
-        let held: BTreeSet<WindowId> = shares.iter().flat_map(|share| share.yields.keys()).copied().collect();
-        let mut answers =
-            Answers { last_held: shares.iter().filter_map(|it| it.last_held).max(), ..Answers::default() };
-        // One of the first few open windows of all is among the first few of each partition that holds any of it.
+        let partitions_partials =
+            partitions.iter().map(|bytes| postcard::from_bytes(bytes).map_err(serialization_failure));
+        let partitions_partials: Vec<WindowPartials> = partitions_partials.collect::<Result<_>>()?;
+        let held: BTreeSet<WindowId> =
+            partitions_partials.iter().flat_map(|partials| partials.by_window.keys()).copied().collect();
+        let mut answers = WindowAnswers {
+            last_held: partitions_partials.iter().filter_map(|it| it.last_held).max(),
+            ..WindowAnswers::default()
+        };
+        // A window among the first few open ones overall is also among the first few on each partition that holds any
+        // of it, so none of its partial results is missing.
         for window in shown(held.range(coverage.windows.start..).copied(), &coverage.windows) {
-            let yields: Vec<Bytes> = shares.iter().filter_map(|share| share.yields.get(&window).cloned()).collect();
-            match (self.inner.finish(&yields, &reach_within(coverage, window)), coverage.windows.contains(&window)) {
-                (finished, true) => answers.closed.push((window, finished?)),
-                (Ok(finished), false) => answers.open.push((window, finished)),
-                // A divisor may be zero so far.
+            let by_window: Vec<Bytes> =
+                partitions_partials.iter().filter_map(|partials| partials.by_window.get(&window).cloned()).collect();
+            match (
+                self.inner.finish(&by_window, &coverage_of_window(coverage, window)),
+                coverage.windows.contains(&window),
+            ) {
+                (answer, true) => answers.closed.push((window, answer?)),
+                (Ok(answer), false) => answers.open.push((window, answer)),
+                // An open window may fail where the closed one will not, as when a divisor is zero so far.
                 (Err(_), false) => {}
             }
         }
@@ -178,12 +182,12 @@ fn shown(held: impl Iterator<Item = WindowId>, closed: &Range<WindowId>) -> impl
     })
 }
 
-/// What the inner program is told: that a closed window is all there is.
-fn reach_within(coverage: &Coverage, window: WindowId) -> Coverage {
+/// The coverage that the inner program sees: a closed window is a complete input.
+fn coverage_of_window(coverage: &Coverage, window: WindowId) -> Coverage {
     Coverage { complete: coverage.windows.contains(&window), windows: window..window + 1, ..coverage.clone() }
 }
 
-fn garbled(error: postcard::Error) -> Failure {
+fn serialization_failure(error: postcard::Error) -> Failure {
     Failure::Permanent(format!(
         "cannot pass on a partition's windows: {error}; check that all nodes run the same build"
     ))

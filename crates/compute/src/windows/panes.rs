@@ -1,4 +1,4 @@
-//! Pages whose last column says which pane each row is of.
+//! A continuous job's pages: the inner program's pages, with a last column that holds each row's pane.
 //!
 //! Invariant: rows that share a hash are in the order of their panes, and otherwise as the program left them. So a
 //! pane's rows, taken out again, are the very page that the program made.
@@ -11,19 +11,21 @@ use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use arrow::error::ArrowError;
 use firstlight_model::{Failure, Pane};
 
-use crate::{Page, Program, Result};
+use crate::error::Result;
+use crate::page::Page;
+use crate::program::Program;
 
-/// What is left of a continuous job's state without the panes before `first`.
+/// Removes the panes before `first` from a page of a continuous job's state.
 pub fn forget_before(first: Pane, page: Page) -> Result<Page> {
     let panes = panes_of(&page);
     if panes.iter().all(|&pane| pane >= first) {
         return Ok(page);
     }
-    let kept = BooleanArray::from_iter(panes.iter().map(|&pane| pane >= first));
-    filter_record_batch(page.batch(), &kept).map(Page::new).map_err(failure)
+    let remaining = BooleanArray::from_iter(panes.iter().map(|&pane| pane >= first));
+    filter_record_batch(page.batch(), &remaining).map(Page::new).map_err(failure)
 }
 
-/// The program's own page for each pane.
+/// Splits a page into the inner program's page for each pane.
 pub(super) fn split(page: &Page) -> Result<Vec<(Pane, Page)>> {
     let mut batch = page.batch().clone();
     batch.remove_column(batch.num_columns() - 1);
@@ -35,13 +37,14 @@ pub(super) fn join(pages: impl Iterator<Item = Result<(Pane, Page)>>, program: &
     let mut pages: Vec<Page> =
         pages.map(|page| page.and_then(|(pane, page)| tag(pane, &page))).collect::<Result<_>>()?;
     match pages.len() {
+        // An empty page still needs the right schema.
         0 => tag(0, &program.combine(&[])?),
         1 => Ok(pages.remove(0)),
         _ => Page::interleave(&pages),
     }
 }
 
-/// Sorts rows by the pane of each one's key, keeping their order otherwise. `pane_of` must never fall.
+/// Splits rows by the pane of each one's key, keeping their order otherwise. `pane_of` must be non-decreasing.
 pub(super) fn group(
     batch: &RecordBatch,
     keys: &[i64],

@@ -1,4 +1,4 @@
-//! A chunk of a stream, as windows see it: only its records that are on time.
+//! Reads the records of a stream's chunk that were on time. Windows never see the others.
 
 use std::sync::Arc;
 
@@ -11,17 +11,17 @@ use firstlight_storage::streams::Stream;
 use tokio::runtime::Handle;
 
 use super::panes::failure;
-use crate::Result;
+use crate::error::Result;
 
-pub(super) struct Records {
+pub(super) struct OnTimeRecords {
     pub(super) stream: Arc<Stream>,
     pub(super) runtime: Handle,
 }
 
-impl Records {
-    /// These columns, and last the event time: the same rows on every node, every time, or a failure.
+impl OnTimeRecords {
+    /// Reads `columns`, followed by the event time. It gives the same rows on every node, every time, or fails.
     pub(super) fn read(&self, ChunkId { map, seq }: ChunkId, columns: &[usize]) -> Result<Vec<RecordBatch>> {
-        let Records { stream, runtime } = self;
+        let OnTimeRecords { stream, runtime } = self;
         let decision = runtime.block_on(stream.decisions(map, seq.into()..u64::from(seq) + 1))?.pop();
         let unseen = || Failure::Transient(format!("chunk {seq} of partition {map} cannot be seen from this node yet"));
         let decision = decision.ok_or_else(unseen)?;
@@ -29,6 +29,7 @@ impl Records {
         if from.on_time == to.on_time {
             return Ok(Vec::new());
         }
+        // The stream's last column says whether a record was on time. It is read only if some of this chunk's were not.
         let timing = (to.on_time - from.on_time < to.rows() - from.rows()).then(|| stream.schema().fields().len() - 1);
         let wanted = [columns, &[stream.time_column()]].concat();
         let mut read: Vec<usize> = wanted.iter().copied().chain(timing).collect();
@@ -36,10 +37,10 @@ impl Records {
         read.dedup();
         let places: Vec<usize> = wanted.iter().map(|column| read.partition_point(|other| other < column)).collect();
         let on_time = StringArray::new_scalar(Timing::NAMES[Timing::OnTime as usize]);
-        let sift = |batch: RecordBatch| match timing {
+        let select = |batch: RecordBatch| match timing {
             Some(_) => filter_record_batch(&batch.project(&places)?, &eq(batch.column(read.len() - 1), &on_time)?),
             None => batch.project(&places),
         };
-        stream.read(map, &decision, &read)?.into_iter().map(sift).collect::<Result<_, _>>().map_err(failure)
+        stream.read(map, &decision, &read)?.into_iter().map(select).collect::<Result<_, _>>().map_err(failure)
     }
 }

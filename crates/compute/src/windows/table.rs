@@ -20,10 +20,11 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 
+use crate::answer::ArrowRows;
 use crate::answer::conform;
-use crate::{ArrowRows, Result};
+use crate::error::Result;
 
-/// What every row gets from its window, unless the job has a column of that name.
+/// The columns that every row gets from its window, unless the job has a column of the same name.
 const ADDED: [(&str, DataType); 3] =
     [("window_seq", DataType::Int64), ("window_start", TIMESTAMP), ("window_end", TIMESTAMP)];
 
@@ -36,7 +37,7 @@ pub struct TableFile {
 }
 
 impl TableFile {
-    /// For a job with these columns.
+    /// Starts a file for a job whose answer has the columns of `own`.
     pub fn new(own: &Schema) -> Result<TableFile> {
         let is_taken = |name| own.fields().iter().any(|field| field.name().eq_ignore_ascii_case(name));
         let added: Vec<usize> = (0..ADDED.len()).filter(|&place| !is_taken(ADDED[place].0)).collect();
@@ -68,14 +69,14 @@ impl TableFile {
         self.writer.write(&conform(&columns, &self.schema).map_err(failure)?).map_err(failure)
     }
 
-    /// The file.
+    /// Ends the file, and returns its bytes.
     pub fn finish(self) -> Result<Bytes> {
         self.writer.into_inner().map(Bytes::from).map_err(failure)
     }
 }
 
-/// The field with a type that Parquet gives back under the same SQL name. It has no unit of a second, for instance, and
-/// such a time would come back as an integer.
+/// Changes a field's type to one that is read back from Parquet as the same SQL type. Parquet has no timestamps in
+/// seconds, for instance, and would return one as an integer.
 fn storable(field: &FieldRef) -> Result<FieldRef> {
     use DataType::*;
     let data_type = match field.data_type() {
@@ -92,7 +93,7 @@ fn storable(field: &FieldRef) -> Result<FieldRef> {
     Ok(Field::new(field.name(), data_type, true).into())
 }
 
-/// Parquet's own INTERVAL cannot be read back, so one is kept as a length of time. That leaves no room for months.
+/// Parquet's own INTERVAL cannot be read back, so an interval is stored as a duration, which cannot hold months.
 fn interval_as_duration(column: &ArrayRef) -> Result<ArrayRef> {
     let DataType::Interval(_) = column.data_type() else { return Ok(column.clone()) };
     let intervals = cast(column, &DataType::Interval(IntervalUnit::MonthDayNano)).map_err(failure)?;

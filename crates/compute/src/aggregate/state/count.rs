@@ -5,12 +5,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 
-use super::{Rows, Selection};
+use super::{GroupedRows, Selection};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::column::for_each_null;
 
-/// Visits only the rows that are selected or only those that are not, whichever are fewer.
-pub(super) fn accumulate(selection: &Selection, rows: &Rows) -> ArrayRef {
+/// Counts each group's selected rows. It visits only the selected rows or only the others, whichever are fewer.
+pub(super) fn accumulate(selection: &Selection, rows: &GroupedRows) -> ArrayRef {
     let group = |row: usize| rows.group_of_row[row] as usize;
     let counts = match rows.mask(selection) {
         None => rows.sizes.clone(),

@@ -6,16 +6,16 @@ use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, Pr
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{ArrowNativeTypeOp, DataType, Int32Type, Int64Type};
 
-use super::{Input, Rows};
-use crate::Result;
+use super::{ComparedArgument, GroupedRows};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::binary_of_values;
 use crate::aggregate::column::for_each_null;
+use crate::error::Result;
 
 const PACKED_BYTES: usize = size_of::<i128>();
 
-pub(super) fn accumulate(input: &Input, greatest: bool, rows: &Rows) -> Result<ArrayRef> {
-    let column = input.column(rows)?.ordered();
+pub(super) fn accumulate(input: &ComparedArgument, greatest: bool, rows: &GroupedRows) -> Result<ArrayRef> {
+    let column = input.column(rows)?.into_ordered();
     let mut extremes = Extremes::new(rows.groups, greatest);
     extremes.offer(&rows.route(&input.selection), &column.words);
     let (words, nulls) = extremes.finish();
@@ -50,7 +50,8 @@ fn is_short(strings: &BinaryArray) -> bool {
     strings.value_offsets().windows(2).fold(0, |longest, span| longest.max(span[1] - span[0])) < PACKED_BYTES as i32
 }
 
-/// Most strings that are compared are codes and names. As numbers, they take no call and no branch to compare or copy.
+/// Merges strings of under 16 bytes, as most codes and names are. Packed into integers, they are compared and copied
+/// without a call or a branch.
 fn merge_short_strings(columns: &[&ArrayRef], greatest: bool, alignment: &Alignment) -> Result<ArrayRef> {
     let (mut extremes, mut words) = (Extremes::new(alignment.groups(), greatest), Vec::new());
     for (column, targets) in alignment.targets_of(columns) {
@@ -92,7 +93,7 @@ fn merge_strings(columns: &[&ArrayRef], greatest: bool, alignment: &Alignment) -
     binary_of_values(extremes.into_iter())
 }
 
-/// The best word so far for each group, and for the bin.
+/// The least or greatest word so far for each group, and for the discard group.
 struct Extremes<T> {
     words: Vec<T>,
     seen: Vec<bool>,
@@ -118,8 +119,8 @@ impl<T: ArrowNativeTypeOp + Ord> Extremes<T> {
         if nulls.is_none_or(|nulls| nulls.null_count() == 0) {
             return self.offer(targets, words);
         }
-        let (mut routes, bin) = (targets.to_vec(), self.words.len() as u32 - 1);
-        for_each_null(nulls, |row| routes[row] = bin);
+        let (mut routes, discard_group) = (targets.to_vec(), self.words.len() as u32 - 1);
+        for_each_null(nulls, |row| routes[row] = discard_group);
         self.offer(&routes, words);
     }
 

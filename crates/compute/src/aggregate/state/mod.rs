@@ -15,38 +15,38 @@ pub(super) mod values;
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 
-pub(super) use self::rows::{Rows, Selection};
+pub(super) use self::rows::{GroupedRows, Selection};
 pub(super) use self::sum::{Addend, Sum};
 use super::alignment::Alignment;
 use super::column::Column;
 use super::encoding::Encoding;
-use crate::Result;
+use crate::error::Result;
 
 /// One column of state. Calls that need equal states share one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum State {
     /// How many rows were selected.
     Count(Selection),
-    /// Their exact sum.
+    /// The exact sum over the selected rows.
     Sum(Sum),
     /// The least or greatest value.
-    Extreme { input: Input, greatest: bool },
+    Extreme { input: ComparedArgument, greatest: bool },
     /// The distinct values in order, each with how often it occurred if `counted`.
-    Values { input: Input, counted: bool },
+    Values { input: ComparedArgument, counted: bool },
     /// A HyperLogLog sketch of the distinct values.
-    Sketch(Input),
+    Sketch(ComparedArgument),
 }
 
 /// An argument whose values are compared rather than added.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Input {
+pub(super) struct ComparedArgument {
     pub argument: usize,
     pub encoding: Encoding,
     pub selection: Selection,
 }
 
-impl Input {
-    fn column(&self, rows: &Rows) -> Result<Column> {
+impl ComparedArgument {
+    fn column(&self, rows: &GroupedRows) -> Result<Column> {
         Column::new(&self.encoding, rows.batches(self.argument))
     }
 }
@@ -63,7 +63,7 @@ impl State {
     }
 
     /// Makes the column for one chunk.
-    pub fn accumulate(&self, rows: &Rows) -> Result<ArrayRef> {
+    pub fn accumulate(&self, rows: &GroupedRows) -> Result<ArrayRef> {
         match self {
             State::Count(selection) => Ok(count::accumulate(selection, rows)),
             State::Sum(sum) => sum.accumulate(rows),

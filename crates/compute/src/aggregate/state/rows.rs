@@ -1,7 +1,7 @@
-//! A chunk's rows, once each knows its group.
+//! A chunk's rows, each with its group.
 //!
-//! Rows that a state must skip are not tested for in its loop. They are sent to one extra group, the *bin*, which is
-//! thrown away afterwards. So NULLs and filters cost no branch, and each state needs only one loop.
+//! Rows that a state must skip are not tested for in its loop. They are routed to one extra *discard group*, which is
+//! dropped afterwards. So NULLs and filters cost no branch, and each state needs only one loop.
 
 use std::borrow::Cow;
 
@@ -10,10 +10,10 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::concat;
 use arrow::datatypes::DataType;
 
-use crate::Result;
 use crate::aggregate::column::{for_each_null, nulls_of};
 use crate::aggregate::encoding::cast;
-use crate::aggregate::failure;
+use crate::aggregate::error::failure;
+use crate::error::Result;
 
 /// The rows that pass a filter, and in which none of some arguments is NULL. By default, all of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,7 +22,7 @@ pub(in crate::aggregate) struct Selection {
     pub arguments: Vec<usize>,
 }
 
-pub(in crate::aggregate) struct Rows<'a> {
+pub(in crate::aggregate) struct GroupedRows<'a> {
     pub groups: usize,
     pub group_of_row: Vec<u32>,
     arguments: &'a [Vec<ArrayRef>],
@@ -31,7 +31,7 @@ pub(in crate::aggregate) struct Rows<'a> {
     pub(super) sizes: ScalarBuffer<i64>,
 }
 
-impl<'a> Rows<'a> {
+impl<'a> GroupedRows<'a> {
     /// Each argument and filter is a list of batches.
     pub fn new(
         group_of_row: Vec<u32>,
@@ -39,7 +39,7 @@ impl<'a> Rows<'a> {
         arguments: &'a [Vec<ArrayRef>],
         filters: &'a [Vec<BooleanArray>],
     ) -> Self {
-        Rows { groups: sizes.len(), group_of_row, arguments, filters, sizes: sizes.into() }
+        GroupedRows { groups: sizes.len(), group_of_row, arguments, filters, sizes: sizes.into() }
     }
 
     pub(super) fn batches(&self, argument: usize) -> &[ArrayRef] {
@@ -68,7 +68,7 @@ impl<'a> Rows<'a> {
         nulls.fold(filter, |mask, nulls| NullBuffer::union(mask.as_ref(), nulls.as_ref()))
     }
 
-    /// Each row's group if it is selected, and otherwise the bin, whose number is `self.groups`.
+    /// Each row's group if it is selected, and otherwise the discard group, whose number is `self.groups`.
     pub(super) fn route(&self, selection: &Selection) -> Cow<'_, [u32]> {
         let Some(mask) = self.mask(selection) else {
             return Cow::Borrowed(&self.group_of_row);
@@ -86,6 +86,7 @@ impl<'a> Rows<'a> {
         mut visit: impl FnMut(&mut [T]),
     ) {
         let routes = self.route(selection);
+        // A counting sort by group. `ends` holds each group's size, then its start, and after the scatter its end.
         let mut ends = vec![0u32; self.groups + 1];
         routes.iter().for_each(|&group| ends[group as usize] += 1);
         ends.iter_mut().fold(0, |before, size| before + std::mem::replace(size, before));

@@ -1,15 +1,16 @@
 //! HyperLogLog sketches, for `approx_distinct`.
 //!
-//! Invariant: a sketch's bytes depend only on its registers. While that is shorter, it is a list of the registers that
-//! are not zero, in order, three bytes each. Otherwise it is a byte for every register. Its length tells which.
+//! Invariant: a sketch's bytes depend only on its registers. The *sparse* form lists the registers that are not zero,
+//! in order, three bytes each, and is used while it is shorter. The *dense* form has a byte for every register. A
+//! sketch's length tells which it is.
 
 use arrow::array::ArrayRef;
 use firstlight_model::mix;
 
-use super::{Input, Rows};
-use crate::Result;
+use super::{ComparedArgument, GroupedRows};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of, binary_rows};
+use crate::error::Result;
 
 const INDEX_BITS: u32 = 14;
 const REGISTERS: usize = 1 << INDEX_BITS;
@@ -19,7 +20,7 @@ const SPARSE_ENTRY_BYTES: usize = 3;
 /// A register's index and rank.
 type Register = (u16, u8);
 
-pub(super) fn accumulate(input: &Input, rows: &Rows) -> Result<ArrayRef> {
+pub(super) fn accumulate(input: &ComparedArgument, rows: &GroupedRows) -> Result<ArrayRef> {
     let register = |digest| {
         let hash = mix(0, digest);
         let rank = ((hash << INDEX_BITS).leading_zeros() as usize + 1).min(MAX_RANK);
@@ -70,7 +71,8 @@ fn sigma(x: f64) -> f64 {
         if next == sum {
             return sum;
         }
-        (sum, weight) = (next, 2.0 * weight);
+        sum = next;
+        weight *= 2.0;
     }
 }
 
@@ -82,7 +84,7 @@ fn sparse_registers(sketch: &[u8]) -> impl Iterator<Item = Register> {
 struct Sketches {
     ranks: Vec<u8>,
     /// The registers that are not zero, unless `dense`.
-    raised: Vec<u16>,
+    nonzero: Vec<u16>,
     dense: bool,
     bytes: Vec<u8>,
     ends: Vec<usize>,
@@ -90,13 +92,13 @@ struct Sketches {
 
 impl Sketches {
     fn new() -> Sketches {
-        Sketches { ranks: vec![0; REGISTERS], raised: Vec::new(), dense: false, bytes: Vec::new(), ends: Vec::new() }
+        Sketches { ranks: vec![0; REGISTERS], nonzero: Vec::new(), dense: false, bytes: Vec::new(), ends: Vec::new() }
     }
 
     fn raise(&mut self, (index, rank): Register) {
         let register = &mut self.ranks[usize::from(index)];
         if *register == 0 {
-            self.raised.push(index);
+            self.nonzero.push(index);
         }
         *register = rank.max(*register);
     }
@@ -111,17 +113,17 @@ impl Sketches {
     }
 
     fn end_group(&mut self) {
-        if self.dense || self.raised.len() * SPARSE_ENTRY_BYTES >= REGISTERS {
+        if self.dense || self.nonzero.len() * SPARSE_ENTRY_BYTES >= REGISTERS {
             self.bytes.extend_from_slice(&self.ranks);
             self.ranks.fill(0);
         } else {
-            self.raised.sort_unstable();
-            for &index in &self.raised {
+            self.nonzero.sort_unstable();
+            for &index in &self.nonzero {
                 let [low, high] = index.to_le_bytes();
                 self.bytes.extend([low, high, std::mem::take(&mut self.ranks[usize::from(index)])]);
             }
         }
-        self.raised.clear();
+        self.nonzero.clear();
         self.dense = false;
         self.ends.push(self.bytes.len());
     }

@@ -1,7 +1,7 @@
 //! Sums that neither wrap nor round.
 //!
 //! Integers of up to 64 bits are added in 128, which 2⁶³ rows cannot overflow. Everything else is added as
-//! [`Exact`] numbers.
+//! [`ExactNumber`] numbers.
 
 use std::sync::Arc;
 
@@ -9,14 +9,14 @@ use arrow::array::{ArrayRef, ArrowPrimitiveType, AsArray, Decimal128Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, i256};
 
-use super::{Rows, Selection, terms};
-use crate::Result;
+use super::{GroupedRows, Selection, terms};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of, binary_rows};
-use crate::aggregate::coded::{Coded, look_up};
+use crate::aggregate::dictionary::{DictionaryEncoded, look_up};
 use crate::aggregate::encoding::{cast, plain};
-use crate::aggregate::exact::{Adder, Exact};
+use crate::aggregate::exact::{Adder, ExactNumber};
 use crate::aggregate::numbers;
+use crate::error::Result;
 
 /// 10¹⁹ × 2⁶³ is less than 2¹²⁷.
 const NARROW_DIGITS: u8 = 19;
@@ -38,7 +38,7 @@ pub(in crate::aggregate) enum Addend {
     Wide(DataType),
     /// The argument, as a double.
     Float,
-    /// The argument times this one, as doubles.
+    /// The argument times the argument at this position, as doubles.
     Product(usize),
 }
 
@@ -78,7 +78,7 @@ impl Addend {
             return sums.map(|(group, &sum)| to_float(sum) / (unit * divisor(group))).collect();
         }
         let sums = binary_rows(&[column]).into_iter().enumerate();
-        sums.map(|(group, sum)| Exact(sum).round().divide(unit * divisor(group)).to_f64()).collect()
+        sums.map(|(group, sum)| ExactNumber(sum).round().divide(unit * divisor(group)).to_f64()).collect()
     }
 
     /// One group's unscaled sum of integers or decimals, if it fits in 256 bits.
@@ -86,7 +86,7 @@ impl Addend {
         let (narrow, wide) = (column.as_primitive_opt::<Decimal128Type>(), column.as_binary_opt::<i32>());
         move |group| match narrow {
             Some(sums) => Some(i256::from_i128(sums.value(group))),
-            None => Exact(wide?.value(group)).to_integer(),
+            None => ExactNumber(wide?.value(group)).to_integer(),
         }
     }
 }
@@ -96,12 +96,14 @@ impl Sum {
         if let Addend::Narrow(_) = self.addend { NARROW_SUM } else { DataType::Binary }
     }
 
-    pub fn accumulate(&self, rows: &Rows) -> Result<ArrayRef> {
+    pub fn accumulate(&self, rows: &GroupedRows) -> Result<ArrayRef> {
         let routes = rows.route(&self.selection);
         let floats = |argument| rows.whole(argument, &DataType::Float64).map(|floats| values_of(&floats));
         let own_floats = || -> Result<_> {
-            Ok(match Coded::of(rows.batches(self.argument)) {
-                Some(Coded { entries, codes }) => (values_of(&cast(&entries, &DataType::Float64)?), Some(codes)),
+            Ok(match DictionaryEncoded::of(rows.batches(self.argument)) {
+                Some(DictionaryEncoded { entries, codes }) => {
+                    (values_of(&cast(&entries, &DataType::Float64)?), Some(codes))
+                }
                 None => (floats(self.argument)?, None),
             })
         };
@@ -129,14 +131,14 @@ impl Sum {
         }
     }
 
-    fn add_narrow<T>(&self, data_type: &DataType, mut routes: &[u32], rows: &Rows) -> Result<ArrayRef>
+    fn add_narrow<T>(&self, data_type: &DataType, mut routes: &[u32], rows: &GroupedRows) -> Result<ArrayRef>
     where
         T: ArrowPrimitiveType<Native: Into<i128>>,
     {
         let mut sums = vec![0i128; rows.groups + 1];
         for batch in rows.batches(self.argument) {
-            match Coded::of(std::slice::from_ref(batch)) {
-                Some(Coded { entries, codes }) => {
+            match DictionaryEncoded::of(std::slice::from_ref(batch)) {
+                Some(DictionaryEncoded { entries, codes }) => {
                     add_to(&mut sums, routes, look_up(cast(&entries, data_type)?.as_primitive::<T>().values(), &codes));
                 }
                 None => add_to(&mut sums, routes, cast(batch, data_type)?.as_primitive::<T>().values().iter().copied()),
@@ -164,7 +166,7 @@ impl Sum {
             if let [only] = sources {
                 bytes.extend_from_slice(sums[*only as usize]);
             } else {
-                sources.iter().for_each(|&source| adder.add(Exact(sums[source as usize])));
+                sources.iter().for_each(|&source| adder.add(ExactNumber(sums[source as usize])));
                 adder.drain_into(&mut bytes);
             }
             ends.push(bytes.len());
@@ -175,7 +177,7 @@ impl Sum {
 
 fn add_to(sums: &mut [i128], routes: &[u32], values: impl Iterator<Item = impl Into<i128>>) {
     for (&group, value) in routes.iter().zip(values) {
-        // Only the bin can wrap, since anything may lie under a NULL.
+        // Only the discard group's sum can wrap, since any value may lie under a NULL.
         let sum = &mut sums[group as usize];
         *sum = sum.wrapping_add(value.into());
     }

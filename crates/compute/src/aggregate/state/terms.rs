@@ -8,10 +8,10 @@ use std::ops::RangeInclusive;
 use arrow::array::ArrayRef;
 use arrow::datatypes::i256;
 
-use crate::Result;
 use crate::aggregate::arrays::binary_of;
-use crate::aggregate::coded::look_up;
+use crate::aggregate::dictionary::look_up;
 use crate::aggregate::exact::{self, DIGIT_BITS, UNIT_PLACE, special};
+use crate::error::Result;
 
 /// Values of wildly different sizes, in very many groups, take several passes rather than more memory than this.
 const MAX_CELLS_PER_ROW: usize = 4;
@@ -22,17 +22,23 @@ const FRACTION_BITS: u32 = 52;
 const EXPONENT_BIAS: usize = 1075;
 const UNIT_BIT: usize = UNIT_PLACE * DIGIT_BITS;
 
-/// With `codes`, each row has one of the `values`, and otherwise the next.
+/// Each group's exact sum of floats. With `codes`, `values` is a dictionary; without, it has a value for each row.
 pub(super) fn add_floats(values: &[f64], codes: Option<&[u16]>, routes: &[u32], groups: usize) -> Result<ArrayRef> {
     let bit = |exponent| exponent + UNIT_BIT - EXPONENT_BIAS;
-    let coverage = Coverage::of(values);
-    let specials = specials(coverage.finite, values.iter().map(|&value| special::of(value)), codes, routes, groups);
+    let range = ExponentRange::of(values);
+    let specials = specials(range.finite, values.iter().map(|&value| special::of(value)), codes, routes, groups);
     let terms = values.iter().map(|&value| {
         let (significand, exponent) = split(value);
         let bit = bit(exponent);
         (bit / DIGIT_BITS, [i128::from(significand) * shift(bit)])
     });
-    add_coded(terms, codes, bit(coverage.least) / DIGIT_BITS..=bit(coverage.greatest) / DIGIT_BITS, &specials, routes)
+    add_dictionary_encoded(
+        terms,
+        codes,
+        bit(range.least) / DIGIT_BITS..=bit(range.greatest) / DIGIT_BITS,
+        &specials,
+        routes,
+    )
 }
 
 pub(super) fn add_products(
@@ -43,18 +49,18 @@ pub(super) fn add_products(
     groups: usize,
 ) -> Result<ArrayRef> {
     let bit = |x_exponent: usize, y_exponent: usize| x_exponent + y_exponent + UNIT_BIT - 2 * EXPONENT_BIAS;
-    let x_reach = Coverage::of(x);
-    let y_reach = if std::ptr::eq(x, y) { x_reach } else { Coverage::of(y) };
+    let x_range = ExponentRange::of(x);
+    let y_range = if std::ptr::eq(x, y) { x_range } else { ExponentRange::of(y) };
     let flags =
         x.iter().zip(y).map(|(x, y)| if x.is_finite() && y.is_finite() { special::NONE } else { special::of(x * y) });
-    let specials = specials(x_reach.finite && y_reach.finite, flags, codes, routes, groups);
+    let specials = specials(x_range.finite && y_range.finite, flags, codes, routes, groups);
     let terms = x.iter().zip(y).map(|(&x, &y)| {
         let ((x, x_exponent), (y, y_exponent)) = (split(x), split(y));
         let (product, bit) = (i128::from(x) * i128::from(y), bit(x_exponent, y_exponent));
         (bit / DIGIT_BITS, halves(product).map(|half| half * shift(bit)))
     });
-    let places = bit(x_reach.least, y_reach.least) / DIGIT_BITS..=bit(x_reach.greatest, y_reach.greatest) / DIGIT_BITS;
-    add_coded(terms, codes, places, &specials, routes)
+    let places = bit(x_range.least, y_range.least) / DIGIT_BITS..=bit(x_range.greatest, y_range.greatest) / DIGIT_BITS;
+    add_dictionary_encoded(terms, codes, places, &specials, routes)
 }
 
 pub(super) fn add_i128(values: &[i128], routes: &[u32], groups: usize) -> Result<ArrayRef> {
@@ -72,7 +78,7 @@ pub(super) fn add_i256(values: &[i256], routes: &[u32], groups: usize) -> Result
 }
 
 /// Splitting a value into terms costs more than adding them, so with codes it is done once for each entry.
-fn add_coded<const N: usize>(
+fn add_dictionary_encoded<const N: usize>(
     terms: impl Iterator<Item = (usize, [i128; N])> + Clone,
     codes: Option<&[u16]>,
     places: RangeInclusive<usize>,
@@ -100,10 +106,11 @@ fn add<const N: usize>(
     let mut bytes = Vec::new();
     let mut ends = Vec::with_capacity(specials.len());
     for specials in specials.chunks(groups_per_pass) {
-        let (first_group, bin) = (ends.len(), specials.len());
-        let mut cells = vec![0i128; (bin + 1) * width];
+        let (first_group, discard_group) = (ends.len(), specials.len());
+        let mut cells = vec![0i128; (discard_group + 1) * width];
         for (&group, (place, terms)) in routes.iter().zip(terms.clone()) {
-            let group = (group as usize).wrapping_sub(first_group).min(bin);
+            // Groups outside this pass go to the discard group, so the loop needs no branch.
+            let group = (group as usize).wrapping_sub(first_group).min(discard_group);
             let cell = group * width + place.wrapping_sub(lowest).min(highest_offset);
             let cells = &mut cells[cell..cell + 2 * N - 1];
             (0..N).for_each(|term| cells[2 * term] += terms[term]);
@@ -136,17 +143,19 @@ fn specials(
 
 /// The exponents of the least and the greatest magnitudes in a column, zeros and NaNs aside.
 #[derive(Clone, Copy)]
-struct Coverage {
+struct ExponentRange {
     least: usize,
     greatest: usize,
     finite: bool,
 }
 
-impl Coverage {
-    fn of(values: &[f64]) -> Coverage {
+impl ExponentRange {
+    fn of(values: &[f64]) -> ExponentRange {
         // The compiler turns independent lanes, and comparisons of just this form, into vector instructions.
         const LANES: usize = 8;
-        let (mut least, mut greatest, mut zeros) = ([f64::MAX; LANES], [0.0; LANES], [0.0; LANES]);
+        let mut least = [f64::MAX; LANES];
+        let mut greatest = [0.0; LANES];
+        let mut zeros = [0.0; LANES];
         let (whole, rest) = values.as_chunks::<LANES>();
         let last = std::array::from_fn(|lane| rest.get(lane).copied().unwrap_or(0.0));
         for values in [whole, &[last]].into_iter().flatten() {
@@ -161,11 +170,11 @@ impl Coverage {
         }
         let greatest = greatest.into_iter().fold(0.0, f64::max);
         let least = least.into_iter().fold(greatest, f64::min);
-        Coverage { least: split(least).1, greatest: split(greatest).1, finite: zeros == [0.0; LANES] }
+        ExponentRange { least: split(least).1, greatest: split(greatest).1, finite: zeros == [0.0; LANES] }
     }
 }
 
-/// A double's signed significand and exponent field. For an infinity or a NaN, both are harmless nonsense.
+/// A double's signed significand and exponent field. For an infinity or a NaN both are meaningless, but in range.
 fn split(value: f64) -> (i64, usize) {
     let bits = value.abs().to_bits();
     // A subnormal has the exponent of the least normal number, but no leading one.

@@ -3,7 +3,7 @@
 use std::hint::select_unpredictable;
 
 /// When one list is this many times as long as the other, copying stretches of it beats comparing every entry.
-const LOPSIDED: usize = 16;
+const SKEWED_LENGTH_RATIO: usize = 16;
 
 /// An entry of a sorted list: a value, alone or with a count.
 pub(super) trait Entry: Copy + Default {
@@ -11,7 +11,7 @@ pub(super) trait Entry: Copy + Default {
 
     fn value(self) -> Self::Value;
 
-    /// The one with the lesser value, or both together if their values are equal.
+    /// The entry with the lesser value. If the values are equal, their counts are added.
     fn first(self, other: Self) -> Self;
 }
 
@@ -42,7 +42,7 @@ impl<V: Value> Entry for (V, i64) {
     }
 
     fn first(self, other: Self) -> Self {
-        let count = |entry: Self, rival: Self| select_unpredictable(entry.0 <= rival.0, entry.1, 0);
+        let count = |entry: Self, opposite: Self| select_unpredictable(entry.0 <= opposite.0, entry.1, 0);
         (self.0.min(other.0), count(self, other) + count(other, self))
     }
 }
@@ -95,12 +95,13 @@ fn balance_point<E>(lists: &[&[E]]) -> usize {
 
 fn union_of_two<E: Entry>(a: &[E], b: &[E], out: &mut Vec<E>) {
     let (short, long) = if a.len() < b.len() { (a, b) } else { (b, a) };
-    if short.len() * LOPSIDED < long.len() {
+    if short.len() * SKEWED_LENGTH_RATIO < long.len() {
         return insert(short, long, out);
     }
-    let (mut in_a, mut in_b, mut end) = (0, 0, out.len());
+    let (mut in_a, mut in_b) = (0, 0);
+    let mut end = out.len();
     out.resize(end + a.len() + b.len(), E::default());
-    // Which list is ahead is as good as random, so the loop does not branch on it.
+    // Which list is ahead is unpredictable, so the loop does not branch on it.
     while in_a < a.len() && in_b < b.len() {
         let (x, y) = (a[in_a], b[in_b]);
         out[end] = x.first(y);
@@ -113,6 +114,7 @@ fn union_of_two<E: Entry>(a: &[E], b: &[E], out: &mut Vec<E>) {
     out.extend_from_slice(&b[in_b..]);
 }
 
+/// The union of a short list and a much longer one, which is copied in stretches.
 fn insert<E: Entry>(short: &[E], mut long: &[E], out: &mut Vec<E>) {
     for &entry in short {
         let before = long.iter().position(|other| other.value() >= entry.value()).unwrap_or(long.len());

@@ -1,4 +1,4 @@
-//! Each group's distinct values, for `DISTINCT` aggregates; and with their counts, for percentiles.
+//! Each group's distinct values, for `DISTINCT` aggregates. For percentiles, each value also has a count.
 //!
 //! Invariant: a group's list is in order, and has no repeats and no NULLs. The whole list lies in one row of one page.
 
@@ -8,10 +8,10 @@ use arrow::array::{ArrayRef, ArrowPrimitiveType, AsArray, Int64Array, ListArray,
 use arrow::datatypes::{DataType, Field, Fields, Int32Type, Int64Type};
 
 use super::union::{Entry, Merger, Value};
-use super::{Input, Rows};
-use crate::Result;
+use super::{ComparedArgument, GroupedRows};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of_values, binary_rows, list_field, list_of};
+use crate::error::Result;
 
 /// A view of a column of lists, without whatever lies outside a slice.
 pub(in crate::aggregate) struct Lists {
@@ -47,8 +47,8 @@ pub(super) fn stored_type(value: DataType, counted: bool) -> DataType {
     DataType::List(list_field(if counted { DataType::Struct(pair_fields(value)) } else { value }))
 }
 
-pub(super) fn accumulate(input: &Input, counted: bool, rows: &Rows) -> Result<ArrayRef> {
-    let column = input.column(rows)?.ordered();
+pub(super) fn accumulate(input: &ComparedArgument, counted: bool, rows: &GroupedRows) -> Result<ArrayRef> {
+    let column = input.column(rows)?.into_ordered();
     let (mut words, mut counts) = (Vec::with_capacity(column.words.len()), Vec::new());
     let mut ends = Vec::with_capacity(rows.groups);
     rows.for_each_group(&input.selection, &column.words, |group| {

@@ -11,7 +11,8 @@ use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::DataType;
 
 use super::{Aggregation, Argument, Call, Function};
-use crate::{Page, Result};
+use crate::error::Result;
+use crate::page::Page;
 
 const VARIANCE: Function = Function::Variance { sample: true, sqrt: false };
 const STDDEV: Function = Function::Variance { sample: true, sqrt: true };

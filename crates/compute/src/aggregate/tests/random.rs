@@ -9,7 +9,7 @@ use rand::prelude::*;
 
 use super::array;
 use crate::aggregate::Aggregation;
-use crate::{HashRange, Page};
+use crate::page::{HashRange, Page};
 
 /// Columns of equal length, of which the first `keys` are keys and the rest arguments, and one filter.
 pub struct Table {
@@ -19,7 +19,7 @@ pub struct Table {
 }
 
 impl Table {
-    /// Shuffles the rows, deals them into chunks and batches, and merges the pages in a random tree.
+    /// Shuffles the rows, splits them into chunks and batches, and merges the pages in a random tree.
     pub fn aggregate(&self, aggregation: &Aggregation, random: &mut StdRng) -> Page {
         let mut rows: Vec<u32> = (0..self.filter.len() as u32).collect();
         rows.shuffle(random);
@@ -33,7 +33,7 @@ impl Table {
         for batch in rows.chunks(random.random_range(rows.len() / 4 + 1..=rows.len())) {
             let batch = UInt32Array::from(batch.to_vec());
             let pick = |column: &dyn Array| take(column, &batch, None).unwrap();
-            let columns: Vec<_> = self.columns.iter().map(|column| disguise(pick(column), random)).collect();
+            let columns: Vec<_> = self.columns.iter().map(|column| reencode(pick(column), random)).collect();
             let (keys, arguments) = columns.split_at(self.keys);
             grouper.update(batch.len(), keys, arguments, &[pick(&self.filter).as_boolean().clone()]).unwrap();
         }
@@ -65,7 +65,7 @@ pub fn bytes(page: &Page) -> Vec<u8> {
 }
 
 /// The same values, perhaps encoded otherwise.
-fn disguise(column: ArrayRef, random: &mut StdRng) -> ArrayRef {
+fn reencode(column: ArrayRef, random: &mut StdRng) -> ArrayRef {
     let dictionary = DataType::Dictionary(Box::new(DataType::Int32), Box::new(column.data_type().clone()));
     match (column.data_type(), random.random_range(0..3)) {
         (DataType::Utf8 | DataType::Int64, 0) => cast(&column, &dictionary).unwrap(),

@@ -84,7 +84,7 @@ fn planes_restore_any_bytes_at_any_width() {
 #[test]
 fn a_row_costs_about_the_bytes_in_which_it_differs_from_its_neighbours() {
     // A step between hashes takes one byte, a key two, and a list of one chunk next to nothing: 3 bytes out of 20.
-    let rows: Rows =
+    let rows: ExpectedRows =
         (0..10_000).map(|row| (((row * 99 + mix(row, 1) % 99) as u32, mix(row, 2) >> 48), vec![0])).collect();
     assert!(encode(&page(&rows)).unwrap().len() < 32_000);
 }

@@ -1,7 +1,7 @@
-//! Runs are tested against recomputing, with a program whose state shows exactly which chunks went into it.
+//! Runs are tested against recomputing, with state that shows exactly which chunks went into it.
 
 mod codec;
-mod room;
+mod limits;
 mod run_sets;
 mod slices;
 
@@ -12,23 +12,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::{ArrayRef, AsArray, ListArray, RecordBatch, UInt32Array, UInt64Array};
-use arrow::datatypes::SchemaRef;
 use arrow::datatypes::{UInt32Type, UInt64Type};
-use bytes::Bytes;
-use firstlight_model::{Chunk, ChunkId, Failure, Label, mix};
+use firstlight_model::{ChunkId, Failure, Label, mix};
 use tempfile::TempDir;
 
 use super::*;
-use crate::{Coverage, HashRange, MapOutput, Page, Pages, Program, ProgramAnswer, Result};
+use crate::error::Result;
+use crate::page::{HashRange, Page, Pages};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
 /// By hash and key, the chunks that had the key.
-type Rows = BTreeMap<(u32, u64), Vec<u32>>;
+type ExpectedRows = BTreeMap<(u32, u64), Vec<u32>>;
 
-/// A program whose chunks each draw `draws` keys out of `keys`.
-struct Tally {
+/// State that lists each key's chunks. Each chunk draws `draws` keys out of `keys`.
+struct ChunkLists {
     draws: u64,
     keys: u64,
     /// Whether a key's list names all its chunks, and so grows, or only the first.
@@ -37,24 +36,24 @@ struct Tally {
     largest_window_bytes: AtomicU64,
 }
 
-impl Tally {
-    fn new(draws: u64, keys: u64) -> Tally {
-        Tally { draws, keys, lists_grow: true, combined_rows: 0.into(), largest_window_bytes: 0.into() }
+impl ChunkLists {
+    fn new(draws: u64, keys: u64) -> ChunkLists {
+        ChunkLists { draws, keys, lists_grow: true, combined_rows: 0.into(), largest_window_bytes: 0.into() }
     }
 
-    /// The reference: the state of some chunks, computed from nothing.
-    fn rows(&self, chunks: impl IntoIterator<Item = u32>) -> Rows {
-        let mut rows = Rows::new();
+    /// The reference: the state of some chunks, computed from scratch.
+    fn rows(&self, chunks: impl IntoIterator<Item = u32>) -> ExpectedRows {
+        let mut rows = ExpectedRows::new();
         for chunk in chunks {
             let keys = (0..self.draws).map(|draw| mix(u64::from(chunk), draw) % self.keys);
             // Keys share their hashes in pairs, so that splitting between equal hashes would show.
-            let drawn: Rows = keys.map(|key| ((mix(key / 2, 0) as u32, key), vec![chunk])).collect();
+            let drawn: ExpectedRows = keys.map(|key| ((mix(key / 2, 0) as u32, key), vec![chunk])).collect();
             drawn.into_iter().for_each(|(key, chunks)| self.add(&mut rows, key, chunks));
         }
         rows
     }
 
-    fn add(&self, rows: &mut Rows, key: (u32, u64), chunks: Vec<u32>) {
+    fn add(&self, rows: &mut ExpectedRows, key: (u32, u64), chunks: Vec<u32>) {
         let list = rows.entry(key).or_default();
         list.extend(chunks);
         list.sort_unstable();
@@ -80,29 +79,13 @@ impl Tally {
     }
 }
 
-impl Program for Tally {
-    fn combine(&self, pages: &[Page]) -> Result<Page> {
+impl Combine for &ChunkLists {
+    fn merge(&self, pages: &[Page]) -> Result<Page> {
         self.combined_rows.fetch_add(pages.iter().map(|page| page.rows() as u64).sum(), Relaxed);
         self.largest_window_bytes.fetch_max(pages.iter().map(sizing::used_bytes).sum(), Relaxed);
-        let mut rows = Rows::new();
+        let mut rows = ExpectedRows::new();
         pages.iter().flat_map(rows_of).for_each(|(key, chunks)| self.add(&mut rows, key, chunks));
         Ok(page(&rows))
-    }
-
-    fn schema(&self) -> SchemaRef {
-        unreachable!("runs only combine")
-    }
-
-    fn map(&self, _: &Chunk) -> Result<MapOutput> {
-        unreachable!("runs only combine")
-    }
-
-    fn reduce(&self, _: Pages<'_>, _: &Coverage) -> Result<Bytes> {
-        unreachable!("runs only combine")
-    }
-
-    fn finish(&self, _: &[Bytes], _: &Coverage) -> Result<ProgramAnswer> {
-        unreachable!("runs only combine")
     }
 }
 
@@ -110,7 +93,7 @@ fn label(chunks: Range<u32>) -> Label {
     chunks.map(|seq| ChunkId { map: 0, seq }).collect()
 }
 
-fn page(rows: &Rows) -> Page {
+fn page(rows: &ExpectedRows) -> Page {
     let lists = rows.values().map(|chunks| Some(chunks.iter().copied().map(Some)));
     let columns: [(&str, ArrayRef); 3] = [
         ("hash", Arc::new(UInt32Array::from_iter_values(rows.keys().map(|key| key.0)))),
@@ -128,8 +111,8 @@ fn rows_of(page: &Page) -> impl Iterator<Item = ((u32, u64), Vec<u32>)> {
 }
 
 /// Reads to the end, checking that the pages form a run.
-fn collect(pages: Pages<'_>) -> Result<Rows> {
-    let mut rows = Rows::new();
+fn collect(pages: Pages<'_>) -> Result<ExpectedRows> {
+    let mut rows = ExpectedRows::new();
     for page in pages {
         let page = page?;
         assert!(rows.last_key_value().is_none_or(|((hash, _), _)| *hash < page.hashes()[0]));

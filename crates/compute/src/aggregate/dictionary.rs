@@ -1,21 +1,21 @@
-//! Columns that come as their file has them: a few thousand entries, and a small code for each row.
+//! Dictionary-encoded columns, as Parquet files hold them: a few thousand entries, and a small code for each row.
 //!
-//! Whatever depends on the value alone is done for the entries, and a row then costs one look-up.
+//! Work that depends only on the value is done once for each entry, and a row then costs one look-up.
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::UInt16Type;
 
-/// A chunk's batches of one column, which all have the same entries.
-pub(super) struct Coded {
+/// One column of a chunk, whose batches all share one dictionary.
+pub(super) struct DictionaryEncoded {
     pub entries: ArrayRef,
-    /// Each is less than the number of entries, even under a NULL.
+    /// Each row's code. It is less than the number of entries, even under a NULL.
     pub codes: ScalarBuffer<u16>,
 }
 
-impl Coded {
-    /// `None` unless the batches are like that, and have more rows than entries.
-    pub fn of(batches: &[ArrayRef]) -> Option<Coded> {
+impl DictionaryEncoded {
+    /// `None` unless the batches share one dictionary with 16-bit codes, and have more rows than it has entries.
+    pub fn of(batches: &[ArrayRef]) -> Option<DictionaryEncoded> {
         let batches =
             batches.iter().map(|batch| batch.as_dictionary_opt::<UInt16Type>()).collect::<Option<Vec<_>>>()?;
         let (first, others) = batches.split_first()?;
@@ -28,9 +28,10 @@ impl Coded {
             [] => first.keys().values().clone(),
             _ => batches.iter().map(|batch| &batch.keys().values()[..]).collect::<Vec<_>>().concat().into(),
         };
+        // Arrow allows any code under a NULL, but the loops look every code up without testing for NULLs.
         let has_nulls = batches.iter().any(|batch| batch.keys().null_count() > 0);
-        let is_sound = !has_nulls || usize::from(codes.iter().copied().fold(0, u16::max)) < entries.len();
-        is_sound.then(|| Coded { entries: entries.clone(), codes })
+        let are_codes_in_range = !has_nulls || usize::from(codes.iter().copied().fold(0, u16::max)) < entries.len();
+        are_codes_in_range.then(|| DictionaryEncoded { entries: entries.clone(), codes })
     }
 }
 

@@ -1,4 +1,4 @@
-//! Budgets hold, the right runs give way, and neither a full disk nor a damaged one gives a wrong answer.
+//! Limits hold, the right runs are spilled and evicted, and neither a full disk nor a damaged one gives a wrong answer.
 
 use std::fs;
 
@@ -14,26 +14,26 @@ fn flip_a_bit(path: &PathBuf) {
 #[test]
 fn state_many_times_the_budget_is_held_and_merged_within_it() {
     let (space, _folder) = space(MIB, u64::MAX);
-    let tally = Tally::new(10_000, u64::MAX);
+    let lists = ChunkLists::new(10_000, u64::MAX);
     let run_set = RunSet::new(&space, Purpose::Reducing);
     for chunk in 0..60 {
-        tally.add_chunk(&run_set, chunk).unwrap();
+        lists.add_chunk(&run_set, chunk).unwrap();
         assert!(space.usage(Purpose::Reducing).memory_bytes <= MIB * 3 / 4);
     }
     let snapshot = run_set.take();
     assert!(snapshot.bytes() > 10 * MIB);
 
-    for page in snapshot.read(HashRange::ALL, &tally) {
+    for page in snapshot.read(HashRange::ALL, &lists) {
         assert!(sizing::used_bytes(&page.unwrap()) <= 16 * KIB);
     }
-    assert!(tally.largest_window_bytes.load(Relaxed) <= MIB / 16);
-    assert!(tally.combined_rows.load(Relaxed) > snapshot.rows(), "that many runs take more than one pass");
+    assert!(lists.largest_window_bytes.load(Relaxed) <= MIB / 16);
+    assert!(lists.combined_rows.load(Relaxed) > snapshot.rows(), "that many runs take more than one pass");
 }
 
 #[test]
 fn a_slice_does_not_pin_its_parent() {
     let (space, _folder) = space(1024 * MIB, 0);
-    let parent = page(&Tally::new(50_000, u64::MAX).rows([0]));
+    let parent = page(&ChunkLists::new(50_000, u64::MAX).rows([0]));
     let run = Run::write(&space, Purpose::Reducing, [Ok(parent.within(HashRange::of(3, 100)))]).unwrap();
 
     let held = run.read(HashRange::ALL).next().unwrap().unwrap();
@@ -46,7 +46,7 @@ fn a_slice_does_not_pin_its_parent() {
 fn pages_are_split_by_bytes_but_never_within_a_hash() {
     let (space, _folder) = space(MIB, u64::MAX);
     let length = |key: u64| if key % 500 < 2 { 20_000 } else { 1 };
-    let rows: Rows = (0..2001).map(|key| ((key as u32 / 2, key), vec![7; length(key)])).collect();
+    let rows: ExpectedRows = (0..2001).map(|key| ((key as u32 / 2, key), vec![7; length(key)])).collect();
     let run = Run::write(&space, Purpose::Reducing, [Ok(page(&rows))]).unwrap();
 
     assert!(collect(run.read(HashRange::ALL)).unwrap() == rows);
@@ -58,105 +58,105 @@ fn pages_are_split_by_bytes_but_never_within_a_hash() {
 #[test]
 fn an_idle_writer_gives_up_its_memory_to_a_busy_run_set() {
     let (space, _folder) = space(MIB, u64::MAX);
-    let tally = Tally::new(10_000, u64::MAX);
+    let lists = ChunkLists::new(10_000, u64::MAX);
     let mut idle = RunWriter::new(&space, Purpose::Reducing);
-    idle.push(page(&tally.rows([0]))).unwrap();
+    idle.push(page(&lists.rows([0]))).unwrap();
     assert_eq!(space.usage(Purpose::Reducing).disk_bytes, 0);
 
-    let _busy = tally.run_set(&space, Purpose::Mapping, 0..40);
+    let _busy = lists.run_set(&space, Purpose::Mapping, 0..40);
 
     assert!(space.usage(Purpose::Reducing).memory_bytes < 40 * KIB);
-    assert!(collect(idle.finish().unwrap().read(HashRange::ALL)).unwrap() == tally.rows([0]));
+    assert!(collect(idle.finish().unwrap().read(HashRange::ALL)).unwrap() == lists.rows([0]));
 }
 
 #[test]
-fn kept_runs_are_evicted_oldest_first_unless_held_for_more() {
+fn retained_runs_are_evicted_oldest_first_unless_held_for_another_purpose() {
     let (space, _folder) = space(256 * KIB, 2 * MIB);
-    let tally = Tally::new(5000, u64::MAX);
-    let parcel = |chunk: u32| tally.run_set(&space, Purpose::Mapping, chunk..chunk + 1).take();
+    let lists = ChunkLists::new(5000, u64::MAX);
+    let parcel = |chunk: u32| lists.run_set(&space, Purpose::Mapping, chunk..chunk + 1).take();
     let committed = RunSet::new(&space, Purpose::Reducing);
     let shared = parcel(0);
     committed.absorb(&shared).unwrap();
     let shared = shared.retained();
 
-    let kept: Vec<Snapshot> = (1..60).map(|chunk| parcel(chunk).retained()).collect();
+    let retained: Vec<Snapshot> = (1..60).map(|chunk| parcel(chunk).retained()).collect();
 
     assert!(Purpose::ALL.iter().map(|&purpose| space.usage(purpose).disk_bytes).sum::<u64>() <= 2 * MIB);
     assert!(space.has_room_to_map());
-    assert!(kept[0].is_gone() && !kept[50].is_gone() && !shared.is_gone());
-    assert_eq!(space.evicted_runs(), kept.iter().filter(|snapshot| snapshot.is_gone()).count() as u64);
-    assert_transient(collect(kept[0].read(HashRange::ALL, &tally)), "gone");
-    tally.assert_stands_for_its_label(&kept[50]);
-    tally.assert_stands_for_its_label(&committed.snapshot());
+    assert!(retained[0].is_gone() && !retained[50].is_gone() && !shared.is_gone());
+    assert_eq!(space.evicted_runs(), retained.iter().filter(|snapshot| snapshot.is_gone()).count() as u64);
+    assert_transient(collect(retained[0].read(HashRange::ALL, &lists)), "gone");
+    lists.assert_stands_for_its_label(&retained[50]);
+    lists.assert_stands_for_its_label(&committed.snapshot());
 }
 
 #[test]
 fn maps_pause_while_reducers_still_have_room_and_resume_when_parcels_leave() {
     for disk_bytes in [0, 4 * MIB] {
         let (space, _folder) = space(MIB, disk_bytes);
-        let tally = Tally::new(2000, u64::MAX);
+        let lists = ChunkLists::new(2000, u64::MAX);
         let (open, committed) = (RunSet::new(&space, Purpose::Mapping), RunSet::new(&space, Purpose::Reducing));
-        (0..).take_while(|_| space.has_room_to_map()).for_each(|chunk| tally.add_chunk(&open, chunk).unwrap());
+        (0..).take_while(|_| space.has_room_to_map()).for_each(|chunk| lists.add_chunk(&open, chunk).unwrap());
         let backlog = open.label().len() as u32;
 
-        let refused = (0..).find(|&chunk| tally.add_chunk(&committed, chunk).is_err()).unwrap();
+        let refused = (0..).find(|&chunk| lists.add_chunk(&committed, chunk).is_err()).unwrap();
 
         assert!(backlog > 2 && refused > backlog);
-        assert_transient(tally.add_chunk(&committed, refused), "--disk");
+        assert_transient(lists.add_chunk(&committed, refused), "--disk");
         assert_eq!(committed.label(), label(0..refused));
         drop(open);
         assert!(space.has_room_to_map());
-        committed.compact(&tally).unwrap();
-        tally.add_chunk(&committed, refused).unwrap();
+        committed.compact(&lists).unwrap();
+        lists.add_chunk(&committed, refused).unwrap();
     }
 }
 
 #[test]
-fn a_disk_that_is_really_full_evicts_kept_runs_and_then_fails_cleanly() {
+fn a_disk_that_is_really_full_evicts_retained_runs_and_then_fails_cleanly() {
     let (space, folder) = space(256 * KIB, u64::MAX);
-    let tally = Tally::new(5000, u64::MAX);
-    let kept = tally.run_set(&space, Purpose::Retained, 0..8).take();
-    let run_set = tally.run_set(&space, Purpose::Reducing, 0..1);
+    let lists = ChunkLists::new(5000, u64::MAX);
+    let retained = lists.run_set(&space, Purpose::Retained, 0..8).take();
+    let run_set = lists.run_set(&space, Purpose::Reducing, 0..1);
     for file in spills(&folder).len()..100 {
         std::os::unix::fs::symlink("/dev/full", folder.path().join(format!("{file}.spill"))).unwrap();
     }
 
-    assert_transient((1..9).try_for_each(|chunk| tally.add_chunk(&run_set, chunk)), "is full");
+    assert_transient((1..9).try_for_each(|chunk| lists.add_chunk(&run_set, chunk)), "is full");
 
-    assert!(kept.is_gone());
-    tally.assert_stands_for_its_label(&run_set.snapshot());
+    assert!(retained.is_gone());
+    lists.assert_stands_for_its_label(&run_set.snapshot());
 }
 
 #[test]
 fn a_compaction_that_cannot_write_changes_nothing() {
     let (space, folder) = space(0, u64::MAX);
-    let tally = Tally::new(5000, 2000);
-    let run_set = tally.run_set(&space, Purpose::Reducing, 0..4);
+    let lists = ChunkLists::new(5000, 2000);
+    let run_set = lists.run_set(&space, Purpose::Reducing, 0..4);
     for file in [4, 5] {
         fs::create_dir(folder.path().join(format!("{file}.spill"))).unwrap();
     }
 
-    run_set.compact(&tally).unwrap();
-    assert!(tally.combined_rows.load(Relaxed) > 0);
-    assert!(collect(run_set.read_and_compact(&tally).1).unwrap() == tally.rows(0..4));
+    run_set.compact(&lists).unwrap();
+    assert!(lists.combined_rows.load(Relaxed) > 0);
+    assert!(collect(run_set.read_and_compact(&lists).1).unwrap() == lists.rows(0..4));
 
     assert_eq!(run_set.snapshot().runs.len(), 4);
-    tally.assert_stands_for_its_label(&run_set.snapshot());
+    lists.assert_stands_for_its_label(&run_set.snapshot());
 }
 
 #[test]
 fn a_flipped_bit_fails_every_read_that_needs_the_page_and_no_other() {
     let (space, folder) = space(0, u64::MAX);
-    let tally = Tally::new(20_000, 8000);
-    let run_set = tally.run_set(&space, Purpose::Reducing, 0..4);
+    let lists = ChunkLists::new(20_000, 8000);
+    let run_set = lists.run_set(&space, Purpose::Reducing, 0..4);
     let damaged = spills(&folder).remove(0);
     flip_a_bit(&damaged);
 
-    assert_transient(run_set.compact(&tally), "checksum");
-    assert_transient(collect(run_set.read_and_compact(&tally).1), "checksum");
-    assert_transient(collect(run_set.snapshot().read(HashRange::ALL, &tally)), "checksum");
-    assert!(collect(run_set.snapshot().read(HashRange::of(0, 8), &tally)).is_ok());
+    assert_transient(run_set.compact(&lists), "checksum");
+    assert_transient(collect(run_set.read_and_compact(&lists).1), "checksum");
+    assert_transient(collect(run_set.snapshot().read(HashRange::ALL, &lists)), "checksum");
+    assert!(collect(run_set.snapshot().read(HashRange::of(0, 8), &lists)).is_ok());
 
     flip_a_bit(&damaged);
-    tally.assert_stands_for_its_label(&run_set.snapshot());
+    lists.assert_stands_for_its_label(&run_set.snapshot());
 }

@@ -5,25 +5,27 @@
 //!                  a table ─► stage 0 ══╝                  ══ crosses the exchange
 //! ```
 //!
-//! The plan's [`StageGraph`](firstlight_model::StageGraph) says what each stage reads. Every stage runs once on each of the
-//! job's partitions, on one thread, so a job with large stages wants about as many partitions as the cluster has
-//! threads. A *constant* stage, which the state does not reach, runs once, as soon as the job starts. The others run
-//! at every cut, and what they give replaces what they gave at the last.
+//! The plan's [`StageGraph`](firstlight_model::StageGraph) says what each stage reads. Every stage runs once on each of
+//! the job's partitions, on one thread, so a job with large stages needs about as many partitions as the cluster has
+//! threads. A *constant* stage, which does not depend on the state, runs once, as soon as the job starts. The others
+//! run at every cut, and their output replaces that of the previous cut.
 
 use std::sync::Arc;
 
 use firstlight_model::Partition;
 
+use super::coverage::Coverage;
+use crate::error::Result;
+use crate::page::{HashRange, Page, Pages};
 use crate::runs::RunStore;
-use crate::{Coverage, HashRange, Page, Pages, Result};
 
 /// The code of one stage. Its methods may be called from many threads at once.
 ///
 /// When a node is lost its partitions are run again, and some readers will have had one attempt and some the other. So
 /// there is a third law: **given the same rows, `run` gives the same rows under the same hashes**, on any node, however
 /// its inputs are cut into pages, and in whatever order [`Stage::combine`] leaves rows that share a hash.
-/// A reader takes all of its share from one attempt, so hashes may differ if they stay in the same partition, and the
-/// reader makes nothing of the difference.
+/// A reader takes all of its input from one attempt, so hashes may differ between attempts as long as each row stays in
+/// its partition and the reader's result does not depend on them.
 pub trait Stage: Send + Sync {
     /// One partition's output, in any number of pages. It is best to do the work as the pages are asked for.
     ///
@@ -47,27 +49,28 @@ pub trait Stage: Send + Sync {
 /// One run of a stage, on one partition.
 #[derive(Clone)]
 pub struct Task {
-    /// Which partition.
+    /// The partition that this task computes.
     pub partition: Partition,
-    /// How many there are.
+    /// How many partitions the job has.
     pub partitions: u32,
     /// The cut that the inputs stand for. A constant stage has none.
     pub coverage: Option<Coverage>,
-    /// What the stage reads, in the order in which it was wired.
+    /// The stage's inputs, in the order in which the stage graph lists them.
     pub inputs: Vec<Arc<dyn StageInput>>,
     /// The node's memory and disk, for runs of the stage's own.
     pub space: RunStore,
-    /// Gives way to more urgent work, and fails if the run is no longer wanted. The engine calls it for each page that
-    /// is read or given. A stage calls it during other long work, such as between a table's blocks, holding no lock.
+    /// Yields the thread to more urgent work, and fails if the task was cancelled. The engine calls it for each page
+    /// that is read or returned. A stage calls it during other long work, such as between a table's blocks, holding no
+    /// lock.
     pub pause: Arc<dyn Fn() -> Result<()> + Send + Sync>,
 }
 
 /// One input of a [`Task`]. It is all on this node, in memory or on disk, and can be read any number of times.
 pub trait StageInput: Send + Sync {
-    /// Its rows in `range`, as a run: fully combined, in hash order, and with no hash in two pages.
+    /// The input's rows in `range`, as a run: fully combined, in hash order, and with no hash in two pages.
     fn read(&self, range: HashRange) -> Pages<'static>;
 
-    /// How many rows it has at most. This may differ between attempts, so it must decide only how the work is done.
+    /// An upper bound on the input's rows. It may differ between attempts, so it may affect only how the work is done.
     fn rows(&self) -> u64;
 
     /// The size of those rows in memory.

@@ -1,7 +1,7 @@
-//! Where a job puts what is too large to pass from hand to hand.
+//! Spills results that are too large to send in one message to the shared store.
 //!
-//! Invariant: each object has a name of its own, and is whole and durable before anyone is told that name. So attempts
-//! cannot spoil each other's, and a reader need not ask whether the writer lives.
+//! Invariant: each object has a unique key, and is complete and durable before anyone is told that key. So attempts
+//! cannot overwrite each other, and a reader does not depend on the writer being alive.
 
 use std::hash::{BuildHasher, RandomState};
 
@@ -10,19 +10,20 @@ use firstlight_model::Failure;
 use firstlight_storage::shared::SharedStore;
 use tokio::runtime::Handle;
 
+use crate::budget;
+use crate::error::Result;
 use crate::runs::RunStore;
-use crate::{Result, budget};
 
-/// What a node lends to one query. Its methods block.
+/// Where one query may spill its results. The methods block.
 #[derive(Clone)]
 pub struct ResultSpill {
-    /// For what only this node will read.
+    /// Local memory and disk, for data that only this node will read.
     pub space: RunStore,
-    /// For what another may.
+    /// The shared store, for data that another node may read.
     pub store: SharedStore,
-    /// The job's place there, which is emptied when it ends.
+    /// The job's prefix in the shared store. Everything under it is deleted when the job ends.
     pub prefix: String,
-    /// What the store's I/O runs on.
+    /// The runtime for the shared store's I/O.
     pub runtime: Handle,
 }
 
@@ -46,8 +47,8 @@ impl ResultSpill {
     /// The frames that were stored under `key`.
     pub fn read(&self, key: &str) -> Result<impl Iterator<Item = Result<Bytes>> + Send + use<>> {
         let gone = || Failure::Transient(format!("{key} is gone from the shared store; run the query again"));
-        let (mut reader, runtime) =
-            (self.runtime.block_on(self.store.reader(key))?.ok_or_else(gone)?, self.runtime.clone());
+        let mut reader = self.runtime.block_on(self.store.reader(key))?.ok_or_else(gone)?;
+        let runtime = self.runtime.clone();
         Ok(std::iter::from_fn(move || runtime.block_on(reader.next()).transpose()))
     }
 }

@@ -1,6 +1,6 @@
-//! A node's budgets, how they are divided, and what is charged against them.
+//! Memory and disk accounting for runs: the node's limits, the sizes derived from them, and the bytes in use.
 //!
-//! Invariant: the ledger's totals are the sum of the live runs' charges, each booked under one purpose.
+//! Invariant: the counters are the sum of the live runs' charges, and each run is charged under exactly one purpose.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -9,26 +9,26 @@ use crate::budget;
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
-/// What a node gives to its runs.
+/// The resources that a node sets aside for runs.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// For held pages and for merges together, but not for what `map` and `reduce` use while they work.
+    /// Memory for held pages and for merges. It does not cover the working memory of `map` and `reduce`.
     pub memory_bytes: u64,
-    /// For spills.
+    /// Disk space for spill files.
     pub disk_bytes: u64,
     /// How many reads and compactions may be under way at once. A read that waits halfway is still under way.
     pub threads: usize,
 }
 
-/// Why a run is held. One that is held for several reasons counts under the greatest.
+/// Why a run is held. A run that is held for several purposes is charged under the last of them in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
-    /// A parcel that is kept only for recovery. It can be recomputed, so it is the first to be spilled, and the only
-    /// kind that is ever evicted.
+    /// A parcel that is retained only for recovery. It can be recomputed, so it is the first to be spilled, and the
+    /// only kind that is ever evicted.
     Retained,
-    /// An open or in-flight parcel. Too many of these pause the maps.
+    /// An open or in-flight parcel. Too many bytes of these pause the maps (backpressure).
     Mapping,
-    /// A tentative slice, committed state or a rerun. These may use the whole space.
+    /// A tentative slice, partition state, or recomputed state. These may fill the whole store.
     Reducing,
 }
 
@@ -40,9 +40,9 @@ impl Purpose {
 /// Bytes in use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// In memory.
+    /// Bytes of pages in memory.
     pub memory_bytes: u64,
-    /// In spills.
+    /// Bytes in spill files.
     pub disk_bytes: u64,
 }
 
@@ -54,15 +54,15 @@ impl Usage {
 
 /// The sizes that follow from a node's [`Limits`].
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Budget {
-    /// Memory for held pages: what is left when every thread is merging.
+pub(super) struct DerivedLimits {
+    /// Memory for held pages: what is left after each thread's share for merging.
     pub held_bytes: u64,
     pub disk_bytes: u64,
     /// The size of a page, unless the rows of a single hash are bigger.
     pub page_bytes: u64,
     /// How much input a merge gives to `combine` at a time.
     pub window_bytes: u64,
-    /// How much input a compaction merges before it lets go of its thread.
+    /// How much input one step of a compaction merges before it releases its thread.
     pub step_bytes: u64,
     /// The most that the rows of a single hash may take. They are in memory whole, several times over in a merge.
     pub group_bytes: u64,
@@ -70,14 +70,14 @@ pub(super) struct Budget {
     pub fan_in: usize,
 }
 
-impl Budget {
-    pub fn of(limits: Limits) -> Budget {
+impl DerivedLimits {
+    pub fn of(limits: Limits) -> DerivedLimits {
         let threads = limits.threads.max(1) as u64;
         // Half of this holds a page of each input. The rest is for a window, its output and `combine`'s scratch.
         let merge_bytes = (limits.memory_bytes / 4 / threads).min(64 * MIB);
         // Below 16 KiB a page's fixed costs dominate, so a tiny budget gives up fan-in instead.
         let page_bytes = (merge_bytes / 128).clamp(16 * KIB, 256 * KIB);
-        Budget {
+        DerivedLimits {
             held_bytes: limits.memory_bytes - merge_bytes * threads,
             disk_bytes: limits.disk_bytes,
             page_bytes,
@@ -89,17 +89,17 @@ impl Budget {
     }
 }
 
-/// What is in use, by purpose.
+/// The bytes in use, indexed by [`Purpose`].
 #[derive(Debug, Default)]
-pub(super) struct Ledger {
+pub(super) struct UsageCounters {
     memory_bytes: [AtomicU64; 3],
     disk_bytes: [AtomicU64; 3],
 }
 
-impl Ledger {
-    /// Replaces a run's charge.
-    pub fn rebook(&self, (old_purpose, old): (Purpose, Usage), (new_purpose, new): (Purpose, Usage)) {
-        let shift = |accounts: &[AtomicU64; 3], old_bytes: u64, new_bytes: u64| {
+impl UsageCounters {
+    /// Replaces a run's old charge by its new one.
+    pub fn replace_charge(&self, (old_purpose, old): (Purpose, Usage), (new_purpose, new): (Purpose, Usage)) {
+        let update = |accounts: &[AtomicU64; 3], old_bytes: u64, new_bytes: u64| {
             if old_purpose == new_purpose {
                 // In one step, so that no other thread sees the run counted twice, or not at all.
                 accounts[new_purpose as usize].fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
@@ -108,10 +108,10 @@ impl Ledger {
                 accounts[new_purpose as usize].fetch_add(new_bytes, Relaxed);
             }
         };
-        // Pages outlive the task that wrote them, and may be spilled by another, so they count as no task's memory.
+        // Pages outlive the task that wrote them and may be spilled by another, so they are no task's working memory.
         budget::disown(new.memory_bytes as isize - old.memory_bytes as isize);
-        shift(&self.memory_bytes, old.memory_bytes, new.memory_bytes);
-        shift(&self.disk_bytes, old.disk_bytes, new.disk_bytes);
+        update(&self.memory_bytes, old.memory_bytes, new.memory_bytes);
+        update(&self.disk_bytes, old.disk_bytes, new.disk_bytes);
     }
 
     pub fn usage(&self, purpose: Purpose) -> Usage {

@@ -1,7 +1,7 @@
-//! Rows as a part of a job's output.
+//! Writes rows as one part file of a job's output, in Parquet, CSV or JSON lines.
 //!
 //! When a plan has an [`Output`], a program writes its exact answer there instead of sending it. At the last cut, each
-//! call of `reduce` writes a part, and yields the [`Part`] that names it. `finish` then lists the parts, in order, in
+//! call of `reduce` writes a part, and returns the [`Part`] that names it. `finish` then lists the parts, in order, in
 //! [`ProgramAnswer::written`](crate::ProgramAnswer::written). The node does the rest: see [`firstlight_storage::output`].
 
 use std::error::Error;
@@ -18,12 +18,12 @@ use parquet::basic::Compression;
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 
-use crate::Result;
+use crate::error::Result;
 
-/// One block of the table that the output may become.
+/// The rows in a Parquet row group, which becomes one block if the output is later read as a table.
 const ROW_GROUP_ROWS: usize = 128 << 10;
 
-/// Writes batches of one schema into one part. Even with no rows, the part says what its columns are if it can.
+/// Writes batches of one schema into one part. A part with no rows still records its columns, if the format can.
 pub struct PartWriter {
     output: Output,
     encoder: Encoder,
@@ -54,6 +54,7 @@ impl PartWriter {
             }
         };
         let mut writer = PartWriter { output: output.clone(), encoder };
+        // An empty batch makes the CSV writer emit its header.
         writer.write(&RecordBatch::new_empty(schema))?;
         Ok(writer)
     }

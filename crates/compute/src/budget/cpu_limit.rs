@@ -7,22 +7,24 @@ use std::time::{Duration, Instant};
 use firstlight_model::Failure;
 
 use super::task;
-use crate::Result;
+use crate::error::Result;
 
-/// Runs `work`, but gives `None` if it reaches a [check](super::check) after `allowance` of processor time.
+/// Runs `work`, but gives `None` if it reaches a [check](super::check) after `limit` of processor time.
 ///
 /// Waiting does not count, whether for a thread or for a store, so a busy node gives up on no more than an idle one.
 /// Outside a task there is no limit.
-pub fn within<T>(allowance: Duration, work: impl FnOnce() -> T) -> Result<Option<T>> {
+pub fn within<T>(limit: Duration, work: impl FnOnce() -> T) -> Result<Option<T>> {
     let Some((account, outer_pause)) = task::current() else { return Ok(Some(work())) };
-    let (began, used_before, is_spent) = (Instant::now(), thread_time(), Arc::new(AtomicBool::new(false)));
-    let spend = is_spent.clone();
+    let began = Instant::now();
+    let used_before = thread_time();
+    let is_spent = Arc::new(AtomicBool::new(false));
+    let mark_spent = is_spent.clone();
     let pause = move || {
         outer_pause()?;
-        // The wall clock is the cheaper to read, and is never behind.
-        if began.elapsed() > allowance && thread_time() - used_before > allowance {
-            spend.store(true, Relaxed);
-            return Err(Failure::Transient(format!("this took over {allowance:?}")));
+        // Test the wall clock first: it is cheaper to read, and never shows less than the thread's processor time.
+        if began.elapsed() > limit && thread_time() - used_before > limit {
+            mark_spent.store(true, Relaxed);
+            return Err(Failure::Transient(format!("this took over {limit:?}")));
         }
         Ok(())
     };

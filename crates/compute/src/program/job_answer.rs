@@ -1,0 +1,90 @@
+//! The answer that a program gives at one cut.
+
+use std::collections::BTreeMap;
+
+use firstlight_model::WindowId;
+use firstlight_model::api::Counters;
+use firstlight_storage::output::Part;
+
+use crate::answer::ArrowRows;
+
+/// An answer, ready to be sent.
+#[derive(Debug)]
+pub struct ProgramAnswer {
+    /// How many rows the answer has, including any that are not in `rows`.
+    pub row_count: u64,
+    /// All the rows of an exact answer, or the first 10,000 of an estimate.
+    pub rows: ArrowRows,
+    /// An estimate's 95% intervals: for each estimated column, `[low, high]` or null in each row.
+    pub intervals: Option<ArrowRows>,
+    /// By column, why some or all of its cells have no interval.
+    pub no_interval: BTreeMap<String, String>,
+    /// An estimate's result before scaling, if the plan asks for receipts.
+    pub unscaled_rows: Option<ArrowRows>,
+    /// How precise an estimate is.
+    pub precision: Precision,
+    /// The files that hold an exact answer's rows, in order, if the plan has an output: see [`crate::output`].
+    pub written: Option<Vec<Part>>,
+    /// The key under which a [`ResultSpill`](crate::ResultSpill) stored an exact answer's rows, if they are too many
+    /// for `rows`. Each frame there is an [`ArrowRows`].
+    pub spilled: Option<String>,
+    /// The program's own counters, as in Hadoop.
+    pub counters: Counters,
+    /// A continuous job's answers, which it has in place of rows.
+    pub windows: WindowAnswers,
+}
+
+impl ProgramAnswer {
+    /// An answer with no intervals, which more time will not make more precise.
+    pub fn plain(row_count: u64, rows: ArrowRows) -> ProgramAnswer {
+        ProgramAnswer {
+            row_count,
+            rows,
+            intervals: None,
+            no_interval: BTreeMap::new(),
+            unscaled_rows: None,
+            precision: Precision::Usable,
+            written: None,
+            spilled: None,
+            counters: Counters::new(),
+            windows: WindowAnswers::default(),
+        }
+    }
+
+    /// An answer with no rows.
+    pub fn empty() -> ProgramAnswer {
+        ProgramAnswer::plain(0, ArrowRows::default())
+    }
+
+    /// An exact answer whose rows are in these parts.
+    pub fn written(row_count: u64, parts: Vec<Part>) -> ProgramAnswer {
+        ProgramAnswer { row_count, written: Some(parts), ..ProgramAnswer::empty() }
+    }
+
+    /// An exact answer whose rows were spilled to the shared store, under `key`.
+    pub fn spilled(row_count: u64, key: String) -> ProgramAnswer {
+        ProgramAnswer { row_count, spilled: Some(key), ..ProgramAnswer::empty() }
+    }
+}
+
+/// The answers of a continuous job at one cut.
+#[derive(Debug, Default)]
+pub struct WindowAnswers {
+    /// The exact answers of the closed windows, in order. An empty window has none.
+    pub closed: Vec<(WindowId, ProgramAnswer)>,
+    /// The results so far of the first few open windows.
+    pub open: Vec<(WindowId, ProgramAnswer)>,
+    /// The last window that has any state.
+    pub last_held: Option<WindowId>,
+}
+
+/// What the engine needs to know of an estimate's quality. Each level implies those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Precision {
+    /// More data would soon make the estimate more useful, so the job is scheduled ahead of those that are usable.
+    Imprecise,
+    /// An analyst could act on the estimate, or no estimate of this query will ever have intervals.
+    Usable,
+    /// The estimate meets the job's `until_error`, so the job may stop.
+    Sufficient,
+}

@@ -1,0 +1,89 @@
+//! The interface between the engine and a job's code: [`Program`], its optional [`Stage`]s, and their inputs and
+//! outputs.
+//!
+//! SQL, users' commands and Rust programs all implement it, so the engine shuffles, checkpoints and recovers them
+//! alike.
+
+mod coverage;
+mod job_answer;
+pub mod output;
+mod request;
+mod result_spill;
+mod stage;
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use firstlight_model::Chunk;
+use firstlight_storage::tables::Fetch;
+
+pub use self::coverage::Coverage;
+pub use self::job_answer::{Precision, ProgramAnswer, WindowAnswers};
+pub use self::request::Request;
+pub use self::result_spill::ResultSpill;
+pub use self::stage::{Stage, StageInput, Task};
+use crate::error::Result;
+use crate::page::{Page, Pages};
+use crate::runs::{self, Combine};
+
+/// A job's code. Every method runs to its end on the calling thread, and may be called from many threads at once.
+///
+/// The engine retries, repeats and regroups these calls freely. That is safe because of two laws:
+///
+/// 1. `map` gives identical bytes for the same chunk, on any node.
+/// 2. `combine` is associative and commutative, to the bit.
+pub trait Program: Send + Sync {
+    /// The columns of the answer.
+    fn schema(&self) -> SchemaRef;
+
+    /// A prefetch of a chunk's input, if `map` would otherwise wait for a remote store. This must not block, and must
+    /// be `None` for all of a job's chunks or for none.
+    fn fetch(&self, _chunk: &Chunk) -> Option<Fetch> {
+        None
+    }
+
+    /// Reads one chunk, and combines its rows into one page.
+    fn map(&self, chunk: &Chunk) -> Result<MapOutput>;
+
+    /// A digest of a chunk's output, for detecting that two attempts differed. It is used only for users' programs.
+    fn digest(&self, page: &Page) -> Result<u64> {
+        runs::encode(page).map(|bytes| xxhash_rust::xxh3::xxh3_64(&bytes))
+    }
+
+    /// Merges pages that stand for different chunks into one, with a single row for each key.
+    fn combine(&self, pages: &[Page]) -> Result<Page>;
+
+    /// The code of each stage in the plan's stage graph, in order. Most programs have none.
+    fn stages(&self) -> &[Arc<dyn Stage>] {
+        &[]
+    }
+
+    /// One partition's partial result at a cut, from its whole state, or from its last stage's output if there are
+    /// stages.
+    fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes>;
+
+    /// Makes the answer from every partition's partial result, in order, at the same cut.
+    ///
+    /// At an incomplete cut, a permanent failure means only that this cut has no answer. A partial sum may overflow, or
+    /// a partial count be a zero divisor, in a query whose exact answer is sound.
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer>;
+}
+
+/// Lets runs be merged by a program, although they know nothing of programs.
+impl<P: Program + ?Sized> Combine for &P {
+    fn merge(&self, pages: &[Page]) -> Result<Page> {
+        self.combine(pages)
+    }
+}
+
+/// A chunk's output.
+#[derive(Debug)]
+pub struct MapOutput {
+    /// The chunk's state.
+    pub page: Page,
+    /// The rows (bytes, for text) in the chunk's block, whether or not they passed the filter.
+    pub weight: u64,
+    /// How many records could not be parsed, in a table that allows that.
+    pub skipped_records: u64,
+}

@@ -1,0 +1,23 @@
+//! The input to planning, for SQL and for users' programs.
+
+use chrono::{DateTime, Utc};
+use firstlight_model::Options;
+
+/// A query as it was submitted, and the cluster that will run it.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// The text of the query.
+    pub sql: String,
+    /// The user who submitted it.
+    pub user: String,
+    /// When it was submitted.
+    pub submitted: DateTime<Utc>,
+    /// The job's options. The caller should have chosen the seed by now; if not, it is zero.
+    pub options: Options,
+    /// How many nodes the cluster has.
+    pub nodes: u32,
+    /// How many compute threads the cluster has in all.
+    pub threads: u32,
+    /// Whether to plan without reading a sample of the tables, at the price of a worse estimate of the state's size.
+    pub skip_planning_sample: bool,
+}
