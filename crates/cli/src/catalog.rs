@@ -17,7 +17,8 @@ pub enum Command {
     Add {
         /// What queries will call it
         name: String,
-        /// A file, or a folder that is read at any depth, here or at s3:// or hdfs://. Parquet, CSV or JSON lines; plain, gzip or zstd
+        /// A file, or a folder that is read at any depth, here or at s3:// or hdfs://. Parquet, CSV or JSON lines;
+        /// plain, gzip or zstd
         path: String,
         #[command(flatten)]
         remote: Remote,

@@ -1,4 +1,4 @@
-//! JsonRows and columns as lines of text. Numbers line up on their decimal points, and so do their margins.
+//! Rows and columns as lines of text. Numbers line up on their decimal points, and so do their margins.
 
 use console::{Alignment, Style, measure_text_width, pad_str, style, truncate_str};
 
@@ -36,7 +36,7 @@ impl Cell {
     }
 }
 
-/// JsonRows under named columns.
+/// Rows under named columns.
 pub struct Table {
     columns: Vec<ColumnLayout>,
     rows: Vec<Vec<Cell>>,

@@ -51,7 +51,8 @@ struct CoordinatorDriver {
     /// The event that ends the job, once the job state that commits it is stored.
     last_event: Option<EncodedEvent>,
     latency: LatencyTimers,
-    /// When the first job state was stored after the job was cancelled. Time without the store does not count against it.
+    /// When the first job state was stored after a cancel. The stop timeout runs from then, so that an earlier outage
+    /// of the store does not count against it.
     stopping_since: Option<Time>,
     /// Present only for a continuous job.
     window_driver: Option<Arc<WindowDriver>>,
@@ -75,7 +76,8 @@ enum ActionOutcome {
 }
 
 impl CoordinatorRunner {
-    /// Coordinates the job in a new epoch, until it ends or another node takes it over. `stored` is its job state, if any.
+    /// Starts coordinating the job in a new epoch, from its `stored` job state if it has one. The coordinator runs
+    /// until the job ends or another node takes it over.
     pub(crate) fn start(self: &Arc<Self>, claim: Claim, job: Arc<Job>, stored: Option<Stored<JobState>>) {
         claim.mark_coordinating();
         self.lifecycle.spawn(drive(self.clone(), claim, job, stored));

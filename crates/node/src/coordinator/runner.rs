@@ -92,7 +92,8 @@ impl CoordinatorRunner {
         answer: Option<ArrowAnswer>,
         ExternalRows { parts, spilled }: ExternalRows,
     ) -> Option<StoredJobState> {
-        tracing::debug!(job = %job.id, job_state.revision, job_state.commit.seq, map_tasks = job_state.map_tasks.len(), "storing a job state");
+        let map_tasks = job_state.map_tasks.len();
+        tracing::debug!(job = %job.id, job_state.revision, job_state.commit.seq, map_tasks, "storing a job state");
         // If the output or the result cannot be saved, the job state that is stored says that the job failed instead.
         if job_state.ending == Some(Ending::Finished)
             && let Err(failure) = output::assemble(&job.plan, job_state.epoch, parts).await

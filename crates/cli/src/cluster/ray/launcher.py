@@ -204,7 +204,8 @@ def get_agent(request: dict, machine: dict):
         memory=memory,
         scheduling_strategy=NodeAffinitySchedulingStrategy(machine["NodeID"], soft=False),
     )
-    return actor.remote(request["folder"], machine["NodeManagerAddress"]), [f"--threads={threads}", f"--memory={memory}"]
+    budget = [f"--threads={threads}", f"--memory={memory}"]
+    return actor.remote(request["folder"], machine["NodeManagerAddress"]), budget
 
 
 def monitor(request: dict, report) -> None:

@@ -49,7 +49,7 @@ async fn follow(folder: &ClusterFolder, manifest: &mut ClusterManifest) -> Resul
             }
         }
         if let Err(error) = drain_removed(manifest, &status).await {
-            output::note(format!("cannot see to the nodes of machines that have left: {error:#}"));
+            output::note(format!("cannot drain the nodes of machines that have left: {error:#}"));
         }
         manifest.nodes.sort_by(|one, other| one.id.cmp(&other.id));
         if manifest.nodes != before {

@@ -1,4 +1,4 @@
-//! What this node has done for streams. Summed over the nodes, these are a cluster's rates.
+//! The metrics of ingest and sequencing on this node. Summing them over the nodes gives the cluster's rates.
 
 use firstlight_model::stream::{Decision, Ingested, MIN_TIME, RecordCounts};
 use prometheus_client::metrics::counter::Counter;
@@ -18,15 +18,17 @@ pub(crate) struct StreamMetrics {
 }
 
 impl StreamMetrics {
+    /// Counts the records of a batch that this node acknowledged, rejected ones included.
     pub(crate) fn count_ingested(&self, stream: &str, batch: &Ingested) {
         self.ingested.get_or_create(&[("stream", stream.into())]).inc_by(batch.accepted + batch.rejected.len() as u64);
     }
 
+    /// Counts the records that one decision added, and updates the partition's watermark.
     pub(super) fn count(&self, stream: &str, partition: u32, Decision { from, to, duplicates, .. }: &Decision) {
-        let counts = |tally: RecordCounts| [tally.on_time, tally.late, tally.future, tally.rejected];
-        let fates = ["on_time", "late", "future", "rejected"].into_iter();
-        for ((fate, before), after) in fates.zip(counts(from.counts)).zip(counts(to.counts)) {
-            self.decided.get_or_create(&[("stream", stream.into()), ("timing", fate.into())]).inc_by(after - before);
+        let counts = |counts: RecordCounts| [counts.on_time, counts.late, counts.future, counts.rejected];
+        let timings = ["on_time", "late", "future", "rejected"].into_iter();
+        for ((timing, before), after) in timings.zip(counts(from.counts)).zip(counts(to.counts)) {
+            self.decided.get_or_create(&[("stream", stream.into()), ("timing", timing.into())]).inc_by(after - before);
         }
         self.duplicates.get_or_create(&[("stream", stream.into())]).inc_by(duplicates.len() as u64);
         if to.watermark > MIN_TIME {
@@ -34,8 +36,8 @@ impl StreamMetrics {
         }
     }
 
-    /// A watermark that another node now moves would seem stuck here.
-    pub(super) fn lay_down(&self, stream: &str, partition: u32) {
+    /// Removes a partition's watermark gauge, which would look stuck here once another node runs the partition.
+    pub(super) fn remove_partition(&self, stream: &str, partition: u32) {
         self.watermarks.remove(&of_partition(stream, partition));
     }
 

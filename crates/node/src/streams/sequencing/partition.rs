@@ -88,6 +88,6 @@ impl OwnedPartition {
 
 impl Drop for OwnedPartition {
     fn drop(&mut self) {
-        self.node.metrics.streams.lay_down(self.stream.name(), self.partition);
+        self.node.metrics.streams.remove_partition(self.stream.name(), self.partition);
     }
 }
