@@ -1,10 +1,11 @@
 //! `firstlight table`: the tables that a cluster knows by name.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytesize::ByteSize;
 use firstlight_model::api::{TableDefinition, TableSummary};
 
 use crate::connect::Remote;
+use crate::paths::absolute;
 use crate::output::{self, Cell, Table, counted, grouped};
 
 /// What to do with the catalog.
@@ -62,15 +63,6 @@ pub fn print_columns(table: &TableSummary) -> Result<()> {
 /// Builds a table's definition. A relative path is resolved here, because nodes have other working directories.
 pub fn definition(path: &str, schema: Option<String>, skip_bad_records: bool) -> Result<TableDefinition> {
     Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records })
-}
-
-/// Makes a path absolute, and leaves a URL unchanged.
-pub fn absolute(place: &str) -> Result<String> {
-    if place.contains("://") {
-        return Ok(place.into());
-    }
-    let path = std::path::absolute(place).with_context(|| format!("{place:?} is not a path"))?;
-    path.to_str().map(String::from).with_context(|| format!("{} is not valid UTF-8", path.display()))
 }
 
 fn size(table: &TableSummary) -> String {

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use firstlight_client::Client;
 
-use crate::cluster::ClusterManifest;
+use crate::manifest::ClusterManifest;
 
 const CLUSTER_VARIABLE: &str = "FIRSTLIGHT_CLUSTER";
 const TOKEN_VARIABLE: &str = "FIRSTLIGHT_TOKEN";

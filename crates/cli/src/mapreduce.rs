@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use firstlight_client::{Client, Files};
 use firstlight_model::{Code, Commands, Options, Source, Step, UserProgram};
 
-use crate::catalog::absolute;
+use crate::paths::absolute;
 use crate::connect::Remote;
 use crate::node;
 use crate::output::Format;

@@ -15,7 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use crate::connect::Remote;
 use crate::output::{self, Format, View};
 use crate::signals::{INTERRUPTED, Signals};
-use crate::{catalog, node};
+use crate::{catalog, node, paths};
 
 /// How often the elapsed time on the terminal is redrawn.
 const TICK: Duration = Duration::from_millis(100);
@@ -39,7 +39,7 @@ pub struct Query {
     #[arg(long, value_name = "SHARE", conflicts_with = "blocking")]
     until_error: Option<Fraction>,
     /// Write the exact answer into this new folder, which appears whole or not at all
-    #[arg(long, value_name = "DIR", value_parser = catalog::absolute, conflicts_with = "until_error")]
+    #[arg(long, value_name = "DIR", value_parser = paths::absolute, conflicts_with = "until_error")]
     output: Option<String>,
     /// How to write it: parquet, csv or jsonl
     #[arg(long, value_name = "FORMAT", default_value = "parquet", requires = "output")]

@@ -24,10 +24,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use sysinfo::Signal;
 
-use super::manifest::{ClusterManifest, NodeEntry};
+use crate::manifest::{ClusterManifest, NodeEntry, SECRETS};
 use crate::machine;
-
-pub const SECRETS: &str = "secrets";
 
 /// How long a node has to end after each signal.
 const GRACE: Duration = Duration::from_secs(10);

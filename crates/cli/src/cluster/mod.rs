@@ -1,7 +1,6 @@
 //! `firstlight cluster`: a cluster of real processes on this machine or on Ray, kept in one folder.
 
 mod folder;
-mod manifest;
 mod ray;
 mod up;
 
@@ -14,7 +13,7 @@ use futures::future::join_all;
 pub use firstlight_server::new_token;
 
 pub use self::folder::ClusterFolder;
-pub use self::manifest::{ClusterManifest, ClusterSettings};
+use crate::manifest::{ClusterManifest, ClusterSettings};
 pub use self::up::up;
 use crate::connect::Remote;
 use crate::machine;

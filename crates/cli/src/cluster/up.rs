@@ -13,7 +13,7 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 
 use super::folder::ClusterFolder;
-use super::manifest::{ClusterManifest, ClusterSettings, NodeEntry};
+use crate::manifest::{ClusterManifest, ClusterSettings, NodeEntry};
 use crate::machine;
 
 /// The ports for nodes. They lie below the kernel's ephemeral range, so that an outgoing connection cannot take the

@@ -10,7 +10,8 @@ use console::style;
 use firstlight_client::Client;
 use firstlight_model::Options;
 
-use crate::cluster::{self, ClusterFolder, ClusterManifest, ClusterSettings};
+use crate::cluster::{self, ClusterFolder};
+use crate::manifest::{ClusterManifest, ClusterSettings};
 use crate::generate::{Dataset, Shard};
 use crate::output::{self, Live, counted, seconds};
 use crate::query::{self, OnInterrupt};

@@ -12,7 +12,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 use crate::cluster::folder::ClusterFolder;
-use crate::cluster::manifest::{self, ClusterManifest, NodeEntry};
+use crate::manifest::{self, ClusterManifest, NodeEntry};
 use crate::cluster::up::{PORTS, common_options};
 
 /// Environment variables with these prefixes are forwarded to the nodes, on top of each machine's own.

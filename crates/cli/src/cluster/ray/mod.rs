@@ -19,7 +19,7 @@ use self::launcher::{Launcher, LauncherTask, MachineState, RayStatus};
 use self::monitor::status_path;
 pub use self::monitor::{MONITOR, monitor};
 use super::folder::ClusterFolder;
-use super::manifest::{ClusterManifest, ClusterSettings, NodeEntry};
+use crate::manifest::{ClusterManifest, ClusterSettings, NodeEntry};
 use super::up::{UpReport, is_seen_by_all, member_views};
 use crate::output;
 

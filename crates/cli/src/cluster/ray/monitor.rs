@@ -14,7 +14,7 @@ use anyhow::Result;
 
 use super::launcher::{Launcher, LauncherTask, MachineState, RayStatus};
 use crate::cluster::folder::ClusterFolder;
-use crate::cluster::manifest::{ClusterManifest, NodeEntry};
+use crate::manifest::{ClusterManifest, NodeEntry};
 use crate::output;
 
 /// The name of the monitor's pid file and log. It is kept from earlier versions, so that `up` and `down` find a monitor

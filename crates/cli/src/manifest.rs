@@ -16,9 +16,10 @@ use firstlight_client::Client;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::folder::SECRETS;
-use crate::catalog::absolute;
+use crate::paths::absolute;
 
+/// The subfolder of a cluster's folder that jobs cannot read.
+pub const SECRETS: &str = "secrets";
 pub const FILE_NAME: &str = "cluster.json";
 
 /// One cluster, on this machine or on Ray.
