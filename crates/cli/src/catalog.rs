@@ -5,8 +5,8 @@ use bytesize::ByteSize;
 use firstlight_model::api::{TableDefinition, TableSummary};
 
 use crate::connect::Remote;
-use crate::paths::absolute;
 use crate::output::{self, Cell, Table, counted, grouped};
+use crate::paths::absolute;
 
 /// What to do with the catalog.
 #[derive(clap::Subcommand)]

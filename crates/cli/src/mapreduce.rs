@@ -9,10 +9,10 @@ use anyhow::{Context, Result, ensure};
 use firstlight_client::{Client, Files};
 use firstlight_model::{Code, Commands, Options, Source, Step, UserProgram};
 
-use crate::paths::absolute;
 use crate::connect::Remote;
 use crate::node;
 use crate::output::Format;
+use crate::paths::absolute;
 use crate::query::{ContinuousOptions, OnInterrupt, STOP_HINT, Tuning, follow};
 use crate::signals::Signals;
 

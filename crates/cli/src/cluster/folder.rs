@@ -24,8 +24,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use sysinfo::Signal;
 
-use crate::manifest::{ClusterManifest, NodeEntry, SECRETS};
 use crate::machine;
+use crate::manifest::{ClusterManifest, NodeEntry, SECRETS};
 
 /// How long a node has to end after each signal.
 const GRACE: Duration = Duration::from_secs(10);

@@ -13,10 +13,10 @@ use futures::future::join_all;
 pub use firstlight_server::new_token;
 
 pub use self::folder::ClusterFolder;
-use crate::manifest::{ClusterManifest, ClusterSettings};
 pub use self::up::up;
 use crate::connect::Remote;
 use crate::machine;
+use crate::manifest::{ClusterManifest, ClusterSettings};
 use crate::nodes::{self, resources};
 use crate::output::{self, Cell, Table, counted};
 

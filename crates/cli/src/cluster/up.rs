@@ -13,8 +13,8 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 
 use super::folder::ClusterFolder;
-use crate::manifest::{ClusterManifest, ClusterSettings, NodeEntry};
 use crate::machine;
+use crate::manifest::{ClusterManifest, ClusterSettings, NodeEntry};
 
 /// The ports for nodes. They lie below the kernel's ephemeral range, so that an outgoing connection cannot take the
 /// port of a node that is down.

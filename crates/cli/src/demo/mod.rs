@@ -11,8 +11,8 @@ use firstlight_client::Client;
 use firstlight_model::Options;
 
 use crate::cluster::{self, ClusterFolder};
-use crate::manifest::{ClusterManifest, ClusterSettings};
 use crate::generate::{Dataset, Shard};
+use crate::manifest::{ClusterManifest, ClusterSettings};
 use crate::output::{self, Live, counted, seconds};
 use crate::query::{self, OnInterrupt};
 use crate::signals::{INTERRUPTED, Signals};

@@ -12,8 +12,8 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 use crate::cluster::folder::ClusterFolder;
-use crate::manifest::{self, ClusterManifest, NodeEntry};
 use crate::cluster::up::{PORTS, common_options};
+use crate::manifest::{self, ClusterManifest, NodeEntry};
 
 /// Environment variables with these prefixes are forwarded to the nodes, on top of each machine's own.
 const FORWARDED_VARIABLES: [&str; 3] = ["AWS_", "HADOOP_", "FIRSTLIGHT_LOG"];

@@ -19,8 +19,8 @@ use self::launcher::{Launcher, LauncherTask, MachineState, RayStatus};
 use self::monitor::status_path;
 pub use self::monitor::{MONITOR, monitor};
 use super::folder::ClusterFolder;
-use crate::manifest::{ClusterManifest, ClusterSettings, NodeEntry};
 use super::up::{UpReport, is_seen_by_all, member_views};
+use crate::manifest::{ClusterManifest, ClusterSettings, NodeEntry};
 use crate::output;
 
 /// Long enough to copy the binary to hundreds of machines.

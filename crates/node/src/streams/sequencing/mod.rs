@@ -7,7 +7,6 @@
 //! only one sequencer and one table writer can make progress at a time.
 
 mod garbage;
-mod metrics;
 mod partition;
 mod sequencer;
 mod standby;
@@ -23,7 +22,6 @@ use firstlight_storage::streams::{Stream, Streams};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-pub(crate) use self::metrics::StreamMetrics;
 use self::partition::OwnedPartition;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::ClusterClock;

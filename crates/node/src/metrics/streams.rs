@@ -24,7 +24,7 @@ impl StreamMetrics {
     }
 
     /// Counts the records that one decision added, and updates the partition's watermark.
-    pub(super) fn count(&self, stream: &str, partition: u32, Decision { from, to, duplicates, .. }: &Decision) {
+    pub(crate) fn count(&self, stream: &str, partition: u32, Decision { from, to, duplicates, .. }: &Decision) {
         let counts = |counts: RecordCounts| [counts.on_time, counts.late, counts.future, counts.rejected];
         let timings = ["on_time", "late", "future", "rejected"].into_iter();
         for ((timing, before), after) in timings.zip(counts(from.counts)).zip(counts(to.counts)) {
@@ -37,7 +37,7 @@ impl StreamMetrics {
     }
 
     /// Removes a partition's watermark gauge, which would look stuck here once another node runs the partition.
-    pub(super) fn remove_partition(&self, stream: &str, partition: u32) {
+    pub(crate) fn remove_partition(&self, stream: &str, partition: u32) {
         self.watermarks.remove(&of_partition(stream, partition));
     }
 

@@ -1,5 +1,7 @@
 //! What `GET /metrics` reports.
 
+mod streams;
+
 use firstlight_compute::runs::Purpose;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -9,10 +11,10 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::metrics::{counter::ConstCounter, gauge::Gauge};
 use prometheus_client::registry::Registry;
 
+use self::streams::StreamMetrics;
 use crate::Settings;
 use crate::cluster::versions::BUILD;
 use crate::node::Context;
-use crate::streams::sequencing::StreamMetrics;
 
 /// Counts of what has happened. Levels are read from their owners when they are asked for.
 #[derive(Default)]
