@@ -19,6 +19,21 @@ from support.tables import Tables
 
 Maker = Callable[[Path], Tables]
 
+LONGEST_FILES = ("test_faults.py", "test_kafka.py", "test_ray.py")
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Each worker starts with an equal stretch of the list. One of the longest tests goes at the head of each stretch,
+    so that they run side by side, and the suite does not end by waiting for them."""
+    workers, starts = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1")), [0]
+    for remaining in range(workers, 1, -1):
+        starts.append(starts[-1] + (len(items) - starts[-1]) // remaining)
+    longest = [item for item in items if item.path.name in LONGEST_FILES]
+    items[:] = [item for item in items if item not in longest]
+    heads = sorted((starts[turn % workers] + turn // workers, turn) for turn in range(len(longest)))
+    for place, turn in heads:
+        items.insert(place, longest[turn])
+
 
 @pytest.fixture(scope="session")
 def firstlight() -> Firstlight:

@@ -33,7 +33,7 @@ def test_prometheus_can_read_the_metrics_and_each_job_is_counted_once(own_cluste
     after = own_cluster.api.metrics()
     for name in (
         "first_estimate_seconds_count",
-        "settled_estimate_seconds_count",
+        "usable_estimate_seconds_count",
         'jobs_ended_total{state="finished"}',
     ):
         assert after[f"firstlight_{name}"] == before[f"firstlight_{name}"] + 1

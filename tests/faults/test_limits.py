@@ -267,14 +267,14 @@ def test_an_exact_answer_larger_than_the_memory_is_sent_within_it(start, oracle,
     wait_until_freed(cluster)
 
 
-def test_a_large_answer_survives_its_coordinator_once_rows_are_shelved(start, oracle):
+def test_a_large_answer_survives_its_coordinator_once_rows_are_spilled(start, oracle):
     cluster = start(nodes=3)
     sql = "SELECT id, grams FROM wide WHERE lane = 0 ORDER BY grams DESC, id"
     job = cluster.api.submit(sql, reducers=3, blocking=True)
-    wait_until(lambda: any(cluster.store_folder.glob(f"checkpoints/{job}/shelf/*")), "rows are shelved")
+    wait_until(lambda: any(cluster.store_folder.glob(f"checkpoints/{job}/result_spill/*")), "rows are spilled")
     kill(cluster.nodes[0].pid)
     assert final(list(cluster.nodes[1].api.watch(job)))["rows"] == oracle.compute(sql).rows
-    wait_until(lambda: not any(cluster.store_folder.glob("checkpoints/*/shelf/*")), "the shelf is cleared")
+    wait_until(lambda: not any(cluster.store_folder.glob("checkpoints/*/result_spill/*")), "the spill is deleted")
 
 
 # Half of the rows have one key, and a quarter have none.

@@ -202,7 +202,7 @@ def test_windows_outlast_the_draining_of_every_node_and_are_collected_only_after
         assert again.lines == follower.lines
 
         windows = cluster.store_folder / "windows" / job
-        assert len(list((windows / "debuts").iterdir())) > 1, "one coordinator published all the windows"
+        assert len(list((windows / "epoch_starts").iterdir())) > 1, "one coordinator published all the windows"
         cluster.api.cancel(job)
         wait_until(lambda: not windows.exists(), "the windows are collected")
         assert "collected" in cluster.fail("watch", job)

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import random
 import resource
 import signal
 import socket
@@ -11,6 +12,8 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 PATIENCE_S = 120
+
+SERVER_PORTS = range(10_000, 32_768)
 
 
 def wait_until(condition: Callable[[], object], what: str):
@@ -23,9 +26,15 @@ def wait_until(condition: Callable[[], object], what: str):
 
 
 def free_ports(count: int) -> list[int]:
+    """Ports below the kernel's ephemeral range, so that no outgoing connection takes one before its server binds it."""
+    ports = []
     with ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [listener.getsockname()[1] for listener in listeners]
+        while len(ports) < count:
+            port = random.SystemRandom().choice(SERVER_PORTS)
+            with suppress(OSError):
+                stack.enter_context(socket.create_server(("127.0.0.1", port)))
+                ports.append(port)
+    return ports
 
 
 def raise_open_file_limit() -> None:
