@@ -10,7 +10,7 @@ use crate::paths::absolute;
 
 /// What to do with the catalog.
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum TableCommand {
     /// Index a table's files and give it a name. Add it again after its files change
     #[command(after_help = "Examples:
   firstlight table add scans data/scans
@@ -37,15 +37,15 @@ pub enum Command {
     },
 }
 
-impl Command {
+impl TableCommand {
     pub async fn run(self) -> Result<()> {
         match self {
-            Command::Add { name, path, remote, schema, skip_bad_records } => {
+            TableCommand::Add { name, path, remote, schema, skip_bad_records } => {
                 let table = remote.client()?.add_table(&name, &definition(&path, schema, skip_bad_records)?).await?;
                 output::print([format!("Added {}: {}.", table.name, size(&table)), String::new()])?;
                 print_columns(&table)
             }
-            Command::List { remote } => print_tables(&remote.client()?.tables().await?),
+            TableCommand::List { remote } => print_tables(&remote.client()?.tables().await?),
         }
     }
 }

@@ -122,16 +122,16 @@ enum Command {
     },
     /// Add and list a cluster's tables
     #[command(subcommand)]
-    Table(catalog::Command),
+    Table(catalog::TableCommand),
     /// Create, feed, list and drop a cluster's streams
     #[command(subcommand)]
-    Stream(stream::Command),
+    Stream(stream::StreamCommand),
     /// Make, list and revoke the tokens of a cluster's users
     #[command(subcommand)]
-    Token(token::Command),
+    Token(token::TokenCommand),
     /// Start, stop and inspect a cluster, on this machine or on Ray
     #[command(subcommand)]
-    Cluster(cluster::Command),
+    Cluster(cluster::ClusterCommand),
     /// Run one node, logging to standard error at the level in FIRSTLIGHT_LOG. SIGTERM drains it; Ctrl-C stops it
     #[command(args_override_self = true, arg = settings::file_option())]
     Node(firstlight_node::Settings),

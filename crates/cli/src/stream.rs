@@ -23,7 +23,7 @@ const SHOWN_REJECTIONS: u64 = 10;
 
 /// What to do with streams.
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum StreamCommand {
     /// Create a stream. It is also a table, and so is NAME_rejected
     #[command(after_help = "Examples:
   firstlight stream create scans --schema \"scan_time TIMESTAMP, depot VARCHAR\" --time scan_time --lateness 10s
@@ -80,10 +80,10 @@ pub enum Command {
     },
 }
 
-impl Command {
+impl StreamCommand {
     pub async fn run(self) -> Result<()> {
         match self {
-            Command::Create { name, remote, schema, time, lateness, partitions, topic, ahead, idle, history } => {
+            StreamCommand::Create { name, remote, schema, time, lateness, partitions, topic, ahead, idle, history } => {
                 let ahead = ahead.unwrap_or_else(StreamDefinition::default_ahead);
                 let idle = idle.unwrap_or_else(StreamDefinition::default_idle);
                 let history = history.unwrap_or_else(StreamDefinition::default_history);
@@ -93,14 +93,14 @@ impl Command {
                 let partitions = counted(stream.partitions.len() as u64, "partition");
                 output::print([format!("Created the stream {}, with {partitions}.", stream.name)])
             }
-            Command::Send { name, remote } => send(&remote.client()?, &name).await,
-            Command::List { remote } => {
+            StreamCommand::Send { name, remote } => send(&remote.client()?, &name).await,
+            StreamCommand::List { remote } => {
                 let streams = remote.client()?.streams().await?;
                 streams.iter().for_each(warn);
                 let names = ["stream", "partitions", "on time", "late", "future", "rejected", "lag", "watermark"];
                 output::print(Table::new(names, streams.iter().map(row).collect()).lines())
             }
-            Command::Drop { name, remote } => {
+            StreamCommand::Drop { name, remote } => {
                 remote.client()?.drop_stream(&name).await?;
                 output::print([format!("Dropped the stream {name}.")])
             }

@@ -9,7 +9,7 @@ use crate::output::{self, Cell, Table};
 
 /// The subcommands for tokens. Each requires an administrator's token.
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum TokenCommand {
     /// Make a token and print it. The cluster keeps only its digest, so it cannot be shown again
     #[command(after_help = "Examples:
   firstlight token create ana
@@ -37,19 +37,19 @@ pub enum Command {
     },
 }
 
-impl Command {
+impl TokenCommand {
     pub async fn run(self) -> Result<()> {
         match self {
-            Command::Create { user, role, remote } => {
+            TokenCommand::Create { user, role, remote } => {
                 let new = remote.client()?.create_token(&Grant { user: user.clone(), role }).await?;
                 output::note(format!("Made token {} for {user}, with the {role} role. It is shown only once.", new.id));
                 output::print([new.token])
             }
-            Command::List { remote } => {
+            TokenCommand::List { remote } => {
                 let rows = remote.client()?.tokens().await?.iter().map(row).collect();
                 output::print(Table::new(["id", "user", "role", "created", "revoked"], rows).lines())
             }
-            Command::Revoke { id, remote } => {
+            TokenCommand::Revoke { id, remote } => {
                 let token = remote.client()?.revoke_token(&id).await?;
                 output::print([format!("Revoked {}'s token {id}.", token.user)])
             }

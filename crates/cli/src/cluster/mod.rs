@@ -24,7 +24,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What to do with a cluster.
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum ClusterCommand {
     /// Start nodes on free ports, and leave them running. Run it again to restart those that have died
     #[command(after_help = "Examples:
   firstlight cluster up --nodes 4 --dir cluster
@@ -67,10 +67,10 @@ pub enum Command {
     },
 }
 
-impl Command {
+impl ClusterCommand {
     pub async fn run(self) -> Result<()> {
         match self {
-            Command::Up { nodes, dir, settings } => {
+            ClusterCommand::Up { nodes, dir, settings } => {
                 let folder = ClusterFolder::create(&dir)?;
                 let was_on_ray = ClusterManifest::exists(&dir) && ClusterManifest::read(&dir)?.settings.ray.is_some();
                 if settings.ray.is_none() && !was_on_ray {
@@ -79,22 +79,22 @@ impl Command {
                 ensure!(nodes.is_none(), "this cluster has a node on each of Ray's machines; leave out --nodes");
                 report(&ray::up(&folder, settings).await?, &folder)
             }
-            Command::Down { dir } => {
+            ClusterCommand::Down { dir } => {
                 let (folder, manifest) = ClusterFolder::open(&dir)?;
                 let _lock = folder.lock()?;
                 let ended =
                     if manifest.settings.ray.is_some() { ray::down(&folder).await? } else { folder.end_nodes()? };
                 output::print([format!("Ended {}.", counted(ended as u64, "node"))])
             }
-            Command::Monitor { dir } => {
+            ClusterCommand::Monitor { dir } => {
                 let (folder, manifest) = ClusterFolder::open(&dir)?;
                 ray::monitor(&folder, manifest).await
             }
-            Command::Certify { dir } => {
+            ClusterCommand::Certify { dir } => {
                 let authority = std::path::absolute(firstlight_node::certify(&dir)?)?.display().to_string();
                 output::print([format!("For clients: export FIRSTLIGHT_CA={}", shlex::try_quote(&authority)?)])
             }
-            Command::Status { dir, remote } => match dir.as_deref().or(remote.folder().as_deref()) {
+            ClusterCommand::Status { dir, remote } => match dir.as_deref().or(remote.folder().as_deref()) {
                 Some(dir) => status_of_processes(dir).await,
                 None => nodes::list(&remote).await,
             },
