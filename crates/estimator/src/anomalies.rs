@@ -7,11 +7,11 @@
 
 use arrow::array::{Array, UInt32Array};
 use arrow::compute::take;
+use firstlight_compute::Result;
 use firstlight_model::{BlockId, mix};
 
 use super::block_statistics::InputColumn;
 use super::floats::{failure, to_floats};
-use firstlight_compute::Result;
 
 /// In a larger scan, anomalies are looked for in a random sample of this many blocks.
 const EXAMINED_BLOCKS: usize = 4096;

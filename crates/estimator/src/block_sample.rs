@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 
 use arrow::array::{Array, ArrayRef, Float64Array};
+use firstlight_compute::aggregate::Aggregation;
+use firstlight_compute::{Coverage, Page, Result};
 use firstlight_model::{BlockId, Cut};
 
 use super::anomalies::UnseenAnomalies;
@@ -14,8 +16,6 @@ use super::floats::{from_floats, to_floats};
 use super::frame::SamplingFrame;
 use super::strata::{BlockTotals, StratumShare};
 use super::tails::Tails;
-use firstlight_compute::aggregate::Aggregation;
-use firstlight_compute::{Coverage, Page, Result};
 
 /// Stratifying takes a pass over the cut for each answer. Past this many blocks, one expansion factor is as good.
 const MAX_STRATIFIED_BLOCKS: u32 = 1 << 18;

@@ -9,10 +9,10 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Arr
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{binary, cast, take};
 use arrow::datatypes::{DataType, Int64Type};
+use firstlight_compute::Result;
 use firstlight_model::BlockId;
 
 use super::floats::failure;
-use firstlight_compute::Result;
 
 /// The block statistics that bear on one query.
 #[derive(Default)]

@@ -4,9 +4,8 @@ use arrow::array::{ArrayRef, AsArray, Float64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type};
 use arrow::error::ArrowError;
-use firstlight_model::Failure;
-
 use firstlight_compute::Result;
+use firstlight_model::Failure;
 
 pub(super) fn to_floats(array: &ArrayRef) -> Result<Float64Array> {
     Ok(cast(array, &DataType::Float64).map_err(failure)?.as_primitive::<Float64Type>().clone())

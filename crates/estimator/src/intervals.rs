@@ -4,6 +4,8 @@
 //! effects are added in quadrature. Invariant: every cell gets either a finite interval or a [`Reason`].
 
 use arrow::array::{Array, ArrayRef, Float64Array, UInt64Array};
+use firstlight_compute::aggregate::{Aggregation, Observations};
+use firstlight_compute::{Page, Result};
 
 use super::block_sample::{BlockSample, MeasureTotals};
 use super::cell::{Cell, OutputColumn};
@@ -13,8 +15,6 @@ use super::margin::{self, MIN_BLOCKS_FOR_INTERVALS, Margin};
 use super::precision::{Grade, is_rate};
 use super::reason::Reason;
 use super::selection_bias::{Selection, SelectionBias};
-use firstlight_compute::aggregate::{Aggregation, Observations};
-use firstlight_compute::{Page, Result};
 
 /// The intervals of some rows.
 #[derive(Debug)]

@@ -4,11 +4,12 @@
 //! cannot reflect what the sample does not contain, so this module also gives allowances for unseen rows, tails and
 //! anomalies.
 
+use firstlight_compute::aggregate::{Formula, Observations};
+
 use super::anomalies::UnseenAnomalies;
 use super::block_sample::BlockSample;
 use super::frame::SamplingFrame;
 use super::tails::{SAFETY_FACTOR, Tails};
-use firstlight_compute::aggregate::{Formula, Observations};
 
 /// The 97.5% upper confidence limit of a Poisson mean after no events: the two-sided form of the rule of three.
 const UNSEEN_ROWS: f64 = 3.7;

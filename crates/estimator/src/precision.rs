@@ -4,11 +4,11 @@
 //! because a group counts only if it has 0.1% of all the rows.
 
 use arrow::array::UInt64Array;
+use firstlight_compute::Precision;
 
 use super::cell::{Cell, OutputColumn};
 use super::linearisation::Groups;
 use super::reason::Reason;
-use firstlight_compute::Precision;
 
 /// A group counts toward the verdict if it has this share of the rows.
 pub(super) const MIN_GROUP_SHARE: f64 = 0.001;

@@ -1,8 +1,7 @@
 //! Why a cell has no interval.
 
-use serde::{Deserialize, Serialize};
-
 use firstlight_compute::aggregate::Function;
+use serde::{Deserialize, Serialize};
 
 /// Why a cell has no interval, as a sentence for an analyst. If several apply to a column, the first in this order is
 /// shown.

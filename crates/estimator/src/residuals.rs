@@ -5,9 +5,10 @@
 //! a systematic sample, for which the successive-difference estimator applies; a ragged one is treated as a simple
 //! random sample. Invariant: residuals are in the table's order, so adjacent slots are adjacent observed blocks.
 
+use firstlight_compute::aggregate::Observation;
+
 use super::frame::SamplingFrame;
 use super::linearisation::Gradient;
-use firstlight_compute::aggregate::Observation;
 
 /// With fewer observed blocks, adjacent ones are too far apart to be correlated, so successive differences are not
 /// used.

@@ -10,11 +10,11 @@
 use std::ops::Range;
 
 use arrow::array::ArrayRef;
+use firstlight_compute::Result;
 use firstlight_model::BlockId;
 
 use super::block_statistics::ExpressionBounds;
 use super::stratum_keys::{StratumKeys, is_clustered_by};
-use firstlight_compute::Result;
 
 /// The most blocks that are probed one by one. A larger scan has strata only if most of it can be placed a range at a
 /// time.

@@ -7,11 +7,11 @@ use arrow::compute::cast;
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
+use firstlight_compute::Result;
 use firstlight_model::{BlockId, mix};
 
 use super::block_statistics::{ExpressionBounds, Role};
 use super::floats::failure;
-use firstlight_compute::Result;
 
 /// How many blocks are drawn to test whether the table is clustered by an expression.
 const TRIAL_BLOCKS: usize = 256;

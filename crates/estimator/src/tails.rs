@@ -5,11 +5,11 @@
 //! peaks-over-threshold method) above which the sample is unlikely to hold any value.
 
 use arrow::array::Array;
+use firstlight_compute::Result;
 use firstlight_model::BlockId;
 
 use super::block_statistics::ExpressionBounds;
 use super::floats::to_floats;
-use firstlight_compute::Result;
 
 /// Only this many of the highest block maxima are retained. The rest count as ordinary values.
 const MAX_TAIL_LENGTH: usize = 1 << 16;

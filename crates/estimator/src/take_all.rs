@@ -12,11 +12,11 @@ use std::collections::BTreeMap;
 
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
+use firstlight_compute::Result;
 use firstlight_model::BlockId;
 
 use super::block_statistics::{BlockStatistics, Role};
 use super::floats::{failure, to_floats};
-use firstlight_compute::Result;
 
 /// A block is extreme if one of its bounds lies this many typical ranges beyond the median of that bound.
 const MIN_SCORE: f64 = 3.0;

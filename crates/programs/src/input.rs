@@ -1,4 +1,4 @@
-//! A user's program's input: the same batches for a chunk, on any node.
+//! The input of a user's program. Invariant: a chunk gives the same batches on any node.
 
 use std::sync::Arc;
 
@@ -9,11 +9,10 @@ use arrow::ipc::writer::StreamWriter;
 use arrow::json::WriterBuilder;
 use arrow::json::writer::LineDelimited;
 use bytes::Bytes;
+use firstlight_compute::{Fetch, MapOutput, Page, Result};
 use firstlight_model::api::BlockReceipt;
 use firstlight_model::{Chunk, Failure, Source};
 use firstlight_storage::tables::{Format, Table};
-
-use firstlight_compute::{Fetch, MapOutput, Page, Result};
 
 /// Reads the chunks of one job.
 pub struct Reader {
@@ -43,7 +42,8 @@ impl Reader {
         Ok(Reader { columns: columns.iter().map(find).collect::<Result<_>>()?, table })
     }
 
-    /// What a program that reads with this gives for [`Program::fetch`](firstlight_compute::Program::fetch).
+    /// The prefetch that a program using this reader should return from
+    /// [`Program::fetch`](firstlight_compute::Program::fetch).
     pub fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
         self.table.fetch(chunk.block, &self.columns)
     }
@@ -58,7 +58,7 @@ impl Reader {
         &self.columns
     }
 
-    /// Records of a stream as a process reads them: as a table's if it is `resident`, and else as JSON lines.
+    /// Encodes a stream's records for a process: like a table's rows if it is `resident`, and otherwise as JSON lines.
     pub(super) fn encode_records(&self, batch: &RecordBatch, resident: bool) -> Result<Bytes> {
         let batch = self.in_table_types(batch).map_err(unreadable)?;
         if resident {
@@ -73,7 +73,7 @@ impl Reader {
         self.table.format() == Format::Lines
     }
 
-    /// A batch as a process reads it: lines as they are, and anything else as an Arrow stream.
+    /// Encodes a batch for a process: lines as they are, and anything else as an Arrow IPC stream.
     pub(super) fn encode(&self, batch: &RecordBatch) -> Result<Bytes> {
         if self.is_lines() {
             let lines = batch.column(0).as_binary::<i32>();
@@ -89,13 +89,14 @@ impl Reader {
     }
 
     /// The full path of a chunk's file, and where in it the chunk starts and how long it is, in rows or bytes.
-    pub(super) fn place(&self, chunk: &Chunk) -> (String, u64, u64) {
+    pub(super) fn location(&self, chunk: &Chunk) -> (String, u64, u64) {
         let (BlockReceipt::Rows { first_row: start, .. } | BlockReceipt::Bytes { start, .. }) =
             self.table.receipt(chunk.block);
         (self.table.path(chunk.block).display().to_string(), start, self.table.weight(chunk.block))
     }
 
-    /// Whether a block's text comes as a dictionary is up to its file, which a user's code should not have to know.
+    /// Casts a batch to the table's declared types. Whether text comes dictionary-encoded depends on its file, which a
+    /// user's code should not have to know.
     fn in_table_types(&self, batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
         if batch.num_columns() == 0 {
             return Ok(batch.clone());
@@ -108,7 +109,7 @@ impl Reader {
 }
 
 impl Batches<'_> {
-    /// The chunk's output, with what the engine must know of what was read.
+    /// Makes the chunk's output from its page, adding the block's weight and the count of skipped records.
     pub fn mapped(&self, page: Page) -> MapOutput {
         MapOutput { page, weight: self.weight, skipped_records: self.decoded.skipped_records() }
     }

@@ -1,4 +1,4 @@
-//! Commands as a [`Program`].
+//! A job of mapper and reducer commands, as a [`Program`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,19 +6,16 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use firstlight_model::api::Counters;
-use firstlight_model::{Chunk, Commands, Pane, Step};
-
-use super::answer::{self, Listing};
-use super::pairs::{self, Collector};
-use super::process::Sink;
-use super::shell::{Pause, Shell, Task};
-use super::sorting::{self, LOAD_BYTES, Sorted};
-use super::{Batches, Files, Reader, Setup, chain};
 use firstlight_compute::output::Output;
-use firstlight_compute::runs::RunStore;
 use firstlight_compute::windows::PaneProgram;
 use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result, Stage};
+use firstlight_model::{Chunk, Commands, Pane};
+
+use super::answer::{self, ReducerOutput};
+use super::host::{Files, Setup};
+use super::input::{Batches, Reader};
+use super::steps::{MapperInput, Steps};
+use super::{chain, pairs};
 
 pub(super) struct MapReduce {
     setup: Setup,
@@ -28,30 +25,9 @@ pub(super) struct MapReduce {
     resident: bool,
 }
 
-/// What the program and its stages have in common: how to map and how to reduce, at any step.
-pub(super) struct Steps {
-    steps: Vec<Step>,
-    shell: Shell,
-    space: RunStore,
-    partitions: u32,
-}
-
-/// What one run of a mapper reads.
-pub(super) struct Portion<'a> {
-    pub(super) subject: String,
-    pub(super) variables: BTreeMap<&'static str, String>,
-    pub(super) is_needed: bool,
-    pub(super) pause: Pause<'a>,
-}
-
 impl MapReduce {
     pub(super) fn new(commands: &Commands, files: &Files, setup: Setup) -> MapReduce {
-        let steps = Arc::new(Steps {
-            steps: commands.steps.clone(),
-            shell: Shell::new(commands.clone(), files.clone(), setup.host.clone()),
-            space: setup.host.space().clone(),
-            partitions: setup.plan.reducers,
-        });
+        let steps = Arc::new(Steps::new(commands, files, &setup));
         MapReduce {
             stages: chain::stages(&steps),
             steps,
@@ -73,18 +49,20 @@ impl Program for MapReduce {
 
     fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let Setup { input, host, .. } = &self.setup;
-        let (path, start, length) = input.place(chunk);
+        let (path, start, length) = input.location(chunk);
         let unit = if input.is_lines() { "byte" } else { "place" };
         let subject = format!("{path}, from {unit} {start}");
-        // Hadoop's names, the old with the new.
+        // The variables that Hadoop Streaming sets, under both its old and its new names.
         let variables = [
             ("map_input_file", path.clone()),
             ("mapreduce_map_input_file", path),
             ("mapreduce_map_input_start", start.to_string()),
             ("mapreduce_map_input_length", length.to_string()),
         ];
-        let portion = Portion { subject, variables: variables.into(), is_needed: true, pause: &|| host.pause() };
-        let (read, page) = self.steps.map(0, portion, || Ok(Encoded { input, batches: input.batches(chunk)? }))?;
+        let mapper_input =
+            MapperInput { subject, variables: variables.into(), is_needed: true, pause: &|| host.pause() };
+        let (read, page) =
+            self.steps.map(0, mapper_input, || Ok(EncodedBatches { input, batches: input.batches(chunk)? }))?;
         Ok(read.batches.mapped(page))
     }
 
@@ -102,10 +80,10 @@ impl Program for MapReduce {
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
         let (last, pause) = (self.steps.len() - 1, &|| self.setup.host.pause());
-        let listing = || Listing::new(self.output.as_ref(), coverage);
-        match self.steps.reduce(last, state, coverage.complete, pause, listing) {
-            Ok((listing, counters)) => listing.finish(counters),
-            Err(failure) => listing()?.finish(answer::excuse(failure, coverage.complete)?),
+        let reducer_output = || ReducerOutput::new(self.output.as_ref(), coverage);
+        match self.steps.reduce(last, state, coverage.complete, pause, reducer_output) {
+            Ok((reducer_output, counters)) => reducer_output.finish(counters),
+            Err(failure) => reducer_output()?.finish(answer::defer_failure(failure, coverage.complete)?),
         }
     }
 
@@ -122,77 +100,20 @@ impl PaneProgram for MapReduce {
     fn map_pane(&self, _pane: Pane, batches: &[RecordBatch]) -> Result<Page> {
         let Setup { input, host, .. } = &self.setup;
         let subject = "some of the stream's records".to_owned();
-        let portion = Portion { subject, variables: BTreeMap::new(), is_needed: true, pause: &|| host.pause() };
+        let mapper_input =
+            MapperInput { subject, variables: BTreeMap::new(), is_needed: true, pause: &|| host.pause() };
         let open = || Ok(batches.iter().map(|batch| input.encode_records(batch, self.resident)));
-        self.steps.map(0, portion, open).map(|(_, page)| page)
+        self.steps.map(0, mapper_input, open).map(|(_, page)| page)
     }
 }
 
-impl Steps {
-    pub(super) fn len(&self) -> usize {
-        self.steps.len()
-    }
-
-    /// Runs a step's mapper and then its combiner. Gives back the input that was read, and the page.
-    pub(super) fn map<Input: Iterator<Item = Result<Bytes>>>(
-        &self,
-        step: usize,
-        Portion { subject, variables, is_needed, pause }: Portion<'_>,
-        open: impl Fn() -> Result<Input>,
-    ) -> Result<(Input, Page)> {
-        let Step { mapper, combiner, .. } = &self.steps[step];
-        let task = |role, command| Task { role, command, subject: &subject, variables: &variables, is_needed, pause };
-        let mut counters = Counters::new();
-        let (input, mut collected) =
-            self.shell.run(task("mapper", mapper), &mut counters, || Ok((open()?, Collector::default())))?;
-        if let Some(combiner) = combiner {
-            let pairs = collected.sorted();
-            if !pairs.is_empty() {
-                let begin = || Ok((sorting::lines(pairs.iter().cloned().map(Ok)), Collector::default()));
-                let (_, combined) = self.shell.run(task("combiner", combiner), &mut counters, begin)?;
-                collected = combined;
-            }
-        }
-        let mut page = collected.page(self.partitions)?;
-        if !counters.is_empty() {
-            page = pairs::merge(&[page, pairs::page_of_counters([(0, &counters)].into_iter(), self.partitions)?])?;
-        }
-        Ok((input, page))
-    }
-
-    /// Runs a step's reducer on one partition. Gives its output, and all the counters that have reached it.
-    pub(super) fn reduce<Output: Sink>(
-        &self,
-        step: usize,
-        state: Pages<'_>,
-        is_exact: bool,
-        pause: Pause<'_>,
-        output: impl Fn() -> Result<Output>,
-    ) -> Result<(Output, Counters)> {
-        let sorted = Sorted::new(state, LOAD_BYTES, &self.space, pause)?;
-        let subject = if is_exact { "a partition" } else { "a partition so far" };
-        let task = Task {
-            role: "reducer",
-            command: &self.steps[step].reducer,
-            subject,
-            variables: &BTreeMap::new(),
-            is_needed: is_exact,
-            pause,
-        };
-        let mut counters = sorted.counters.clone();
-        chain::pass_on_seals(&mut counters, step);
-        let (_, output) = self.shell.run(task, &mut counters, || Ok((sorted.lines()?, output()?)))?;
-        Ok((output, counters))
-    }
-}
-
-/// A chunk, as its mapper reads it.
-struct Encoded<'a> {
+/// A chunk's batches, encoded as its mapper reads them.
+struct EncodedBatches<'a> {
     input: &'a Reader,
     batches: Batches<'a>,
 }
 
-impl Iterator for Encoded<'_> {
+impl Iterator for EncodedBatches<'_> {
     type Item = Result<Bytes>;
 
     fn next(&mut self) -> Option<Result<Bytes>> {

@@ -12,21 +12,21 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, Int64Array, RecordBatch, UInt32Array};
 use arrow::datatypes::Int64Type;
+use firstlight_compute::{HashRange, Page, Result};
 use firstlight_model::api::Counters;
 use firstlight_model::{Failure, Partition, mix};
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::process::Sink;
-use firstlight_compute::{HashRange, Page, Result};
+use super::process::LineSink;
 
 /// A chunk's output is one page, which must fit in memory.
 const CHUNK_BYTES_MAX: usize = 1 << 30;
 
-/// Starts a counter's entry, and ends its group. No pair holds one.
+/// The byte that starts a counter's entry, and ends its group's name. It cannot occur in a pair, which is one line.
 const NEWLINE: u8 = b'\n';
 
-/// A key and a value, and how many times they were given. Pairs sort as a reducer gets them.
+/// A key and a value, and how many times they were emitted. Pairs sort in the order in which a reducer reads them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Pair<Text> {
     pub(super) key: Text,
@@ -67,19 +67,19 @@ pub(super) fn count(counters: &mut Counters, group: &[u8], name: &[u8], amount: 
     *total = total.wrapping_add(amount);
 }
 
-/// Adds all of `more`.
+/// Adds every counter in `more`.
 pub(super) fn count_all(counters: &mut Counters, more: &Counters) {
     for (group, names) in more {
         names.iter().for_each(|(name, &amount)| count(counters, group.as_bytes(), name.as_bytes(), amount));
     }
 }
 
-/// The union of pages.
+/// The multiset union of some pages.
 pub(super) fn merge(pages: &[Page]) -> Result<Page> {
     page_of(pages.iter().flat_map(rows).collect())
 }
 
-/// Tells pages apart by their pairs. Counters are left out, since programs count such things as time.
+/// A multiset hash of a page's pairs. Counters are left out, since programs count such things as elapsed time.
 ///
 /// Digests add up as pages merge, so a sum of them does not depend on which page each pair was in.
 pub(super) fn digest(page: &Page) -> u64 {
@@ -102,7 +102,7 @@ pub(super) fn page_of_counters<'a>(
     page_of(owned.iter().map(|(hash, text, amount)| (*hash, text.as_bytes(), *amount)).collect())
 }
 
-/// Gathers the lines that a mapper or a combiner writes.
+/// Collects the lines that a mapper or a combiner writes, storing each distinct line once with its count.
 #[derive(Default)]
 pub(super) struct Collector {
     text: Vec<u8>,
@@ -122,7 +122,7 @@ impl Line {
     }
 }
 
-impl Sink for Collector {
+impl LineSink for Collector {
     fn take(&mut self, line: &[u8]) -> Result<()> {
         // An empty value is the same with its tab and without.
         let line = match split(line, b'\t') {
@@ -158,7 +158,9 @@ impl Collector {
         pairs
     }
 
+    /// The collected lines as a page, for a job with this many `partitions`.
     pub(super) fn page(&self, partitions: u32) -> Result<Page> {
+        // Maps a hash to `0..count` by multiplying and shifting.
         let scale = |hash: u64, count: u64| ((u128::from(hash) * u128::from(count)) >> u64::BITS) as u64;
         let row = |line: &Line| {
             let bytes = line.of(&self.text);

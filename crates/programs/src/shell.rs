@@ -1,4 +1,4 @@
-//! Running a job's commands: in a clean place, with its files at hand, and again if they fail.
+//! Runs a job's commands: each in a fresh folder and environment that hold the job's files, with retries if it fails.
 //!
 //! Invariant: a task's output and counters are those of one attempt that succeeded. A failed one leaves only a log.
 
@@ -10,16 +10,16 @@ use std::process::Command;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use firstlight_compute::Result;
 use firstlight_model::api::Counters;
 use firstlight_model::{Commands, Failure};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
+use super::host::{Files, Host, Pause};
+use super::namespaces::Namespaces;
 use super::pairs::{count, count_all};
-use super::process::{Conversation, Fault, Process, SHELL, Sink};
-use super::veil::Veil;
-use super::{Files, Host};
-use firstlight_compute::Result;
+use super::process::{LineSink, Process, SHELL, TaskError, TaskIo};
 
 /// A command that fails this many times on one input fails the job.
 const ATTEMPTS: u32 = 3;
@@ -28,19 +28,16 @@ const ATTEMPTS: u32 = 3;
 const LOGGED_BYTES: usize = 64 << 10;
 const SHOWN_LINES: usize = 20;
 
-/// Lets other work go first, and fails if this work is no longer wanted.
-pub(super) type Pause<'a> = &'a (dyn Fn() -> Result<()> + Send + Sync);
-
 /// One run of one command.
-pub(super) struct Task<'a> {
+pub(super) struct CommandTask<'a> {
     /// `mapper`, `combiner` or `reducer`.
     pub(super) role: &'static str,
     pub(super) command: &'a str,
-    /// What it reads, for people.
+    /// A description of the input, for logs and errors.
     pub(super) subject: &'a str,
-    /// What it reads, for the command.
+    /// Environment variables that describe the input to the command.
     pub(super) variables: &'a BTreeMap<&'static str, String>,
-    /// Whether the job needs it. An early answer can be done without, so its tasks get one attempt.
+    /// Whether the exact answer depends on the task. An estimate can be skipped, so its tasks get only one attempt.
     pub(super) is_needed: bool,
     pub(super) pause: Pause<'a>,
 }
@@ -52,28 +49,29 @@ pub(super) struct Shell {
     /// Resident processes that have no task, by their command.
     idle: Mutex<HashMap<String, Vec<Process>>>,
     files: Files,
-    /// Where the files are, once a task has needed them.
+    /// The folder that holds the job's files, once a task has needed them.
     unpacked: Mutex<Option<Arc<TempDir>>>,
-    /// Drawn for the first task, if this machine allows it.
-    veil: OnceLock<Option<Veil>>,
+    /// The namespaces that mask the node's secrets. They are created for the first task, if this machine allows it.
+    namespaces: OnceLock<Option<Namespaces>>,
 }
 
 impl Shell {
     pub(super) fn new(commands: Commands, files: Files, host: Arc<dyn Host>) -> Shell {
-        Shell { commands, host, idle: Mutex::default(), files, unpacked: Mutex::default(), veil: OnceLock::new() }
+        Shell { commands, host, idle: Mutex::default(), files, unpacked: Mutex::default(), namespaces: OnceLock::new() }
     }
 
     /// Runs a task, and adds to `counters`. `begin` gives each attempt its input, and somewhere to put its output.
-    pub(super) fn run<Input: Iterator<Item = Result<Bytes>>, Output: Sink>(
+    pub(super) fn run<Input: Iterator<Item = Result<Bytes>>, Output: LineSink>(
         &self,
-        task: Task<'_>,
+        task: CommandTask<'_>,
         counters: &mut Counters,
         begin: impl Fn() -> Result<(Input, Output)>,
     ) -> Result<(Input, Output)> {
-        let Task { role, command, subject, .. } = task;
+        let CommandTask { role, command, subject, .. } = task;
         let mut attempt = 1;
         loop {
-            let ((mut input, mut output), mut stderr) = (begin()?, Stderr::default());
+            let (mut input, mut output) = begin()?;
+            let mut stderr = Stderr::default();
             let outcome = self.attempt(&task, &mut input, &mut output, &mut stderr);
             let what = match outcome {
                 Ok(()) => {
@@ -83,17 +81,18 @@ impl Shell {
                     count_all(counters, &stderr.counters);
                     return Ok((input, output));
                 }
-                Err(Fault::Engine(failure)) => return Err(failure),
-                Err(Fault::Program(what)) => what,
+                // The engine retries its own failures, so they do not use up the command's attempts.
+                Err(TaskError::Engine(failure)) => return Err(failure),
+                Err(TaskError::Program(what)) => what,
             };
             self.host.log(format!("{role} on {subject}: attempt {attempt} {what}\n{}", stderr.last(usize::MAX)));
             if attempt == ATTEMPTS || !task.is_needed {
-                let last_words = match stderr.last(SHOWN_LINES).trim_end() {
+                let stderr_tail = match stderr.last(SHOWN_LINES).trim_end() {
                     "" => "It wrote nothing to standard error".to_owned(),
                     lines => format!("The end of its standard error:\n{lines}"),
                 };
                 return Err(Failure::Permanent(format!(
-                    "the {role} `{command}` failed {attempt} times on {subject}. The last time, it {what}. {last_words}"
+                    "the {role} `{command}` failed {attempt} times on {subject}. The last time, it {what}. {stderr_tail}"
                 )));
             }
             attempt += 1;
@@ -102,28 +101,29 @@ impl Shell {
 
     fn attempt(
         &self,
-        task: &Task<'_>,
+        task: &CommandTask<'_>,
         input: &mut dyn Iterator<Item = Result<Bytes>>,
-        stdout: &mut dyn Sink,
+        stdout: &mut dyn LineSink,
         stderr: &mut Stderr,
-    ) -> Result<(), Fault> {
+    ) -> Result<(), TaskError> {
         let Commands { timeout, resident, .. } = self.commands;
         let idle = self.idle.lock().get_mut(task.command).and_then(Vec::pop);
         let mut process = idle.map_or_else(|| self.start(task), Ok)?;
         // A resident process has its environment already, so a task's own variables are its first frame.
         let variables = resident.then(|| Ok(serde_json::json!(task.variables).to_string().into()));
         let input = &mut variables.into_iter().chain(input);
-        process.converse(Conversation { input, stdout, stderr, timeout, pause: task.pause })?;
+        process.run_task(TaskIo { input, stdout, stderr, timeout, pause: task.pause })?;
         if resident {
             self.idle.lock().entry(task.command.to_owned()).or_default().push(process);
         }
         Ok(())
     }
 
-    fn start(&self, task: &Task<'_>) -> io::Result<Process> {
+    fn start(&self, task: &CommandTask<'_>) -> io::Result<Process> {
         let (unpacked, folder) = (self.unpacked()?, self.new_folder()?);
         self.files.keys().try_for_each(|name| symlink(unpacked.path().join(name), folder.path().join(name)))?;
 
+        // The task's folder leads the PATH, so that a script sent with the job can be run by its name.
         let mut path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/local/bin:/usr/bin:/bin".into());
         path = [folder.path().as_os_str(), &path].join(":".as_ref());
         let mut command = Command::new(SHELL);
@@ -132,18 +132,18 @@ impl Shell {
         // Whatever the node's own settings, text sorts and sets iterate in the same order everywhere.
         command.envs([("LANG", "C.UTF-8"), ("PYTHONHASHSEED", "0"), ("PERL_HASH_SEED", "0")]);
         command.envs(task.variables).envs(&self.commands.environment);
-        let unveiled = |error: &io::Error| {
+        let warn_unmasked = |error: &io::Error| {
             tracing::warn!(%error, "a user's commands can read this node's secrets; install util-linux, and allow user namespaces");
         };
-        if let Some(veil) = self.veil.get_or_init(|| Veil::draw().inspect_err(unveiled).ok()) {
-            command = veil.cover(&command, folder.path());
+        if let Some(namespaces) = self.namespaces.get_or_init(|| Namespaces::create().inspect_err(warn_unmasked).ok()) {
+            command = namespaces.wrap(&command, folder.path());
         }
         Process::start(command, folder, self.commands.resident)
     }
 
     fn unpacked(&self) -> io::Result<Arc<TempDir>> {
         let mut unpacked = self.unpacked.lock();
-        // The node's own folder may be lost at any time.
+        // The node's local disk may be wiped at any time, so unpack the files again if they are gone.
         if let Some(folder) = unpacked.as_ref().filter(|folder| folder.path().exists()) {
             return Ok(folder.clone());
         }
@@ -174,7 +174,7 @@ struct Stderr {
     lines_dropped: u64,
 }
 
-impl Sink for Stderr {
+impl LineSink for Stderr {
     fn take(&mut self, line: &[u8]) -> Result<()> {
         let line = String::from_utf8_lossy(&line[..line.len().min(LOGGED_BYTES / 8)]);
         if let Some((group, name, amount)) = counter(&line) {
@@ -183,7 +183,8 @@ impl Sink for Stderr {
             self.bytes += line.len() + 1;
             self.lines.push_back(line.into_owned());
             while let Some(oldest) = self.lines.pop_front_if(|_| self.bytes > LOGGED_BYTES) {
-                (self.bytes, self.lines_dropped) = (self.bytes - oldest.len() - 1, self.lines_dropped + 1);
+                self.bytes -= oldest.len() + 1;
+                self.lines_dropped += 1;
             }
         }
         Ok(())

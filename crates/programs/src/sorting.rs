@@ -1,79 +1,82 @@
-//! From a partition's pages, which are in the order of their hashes, to what a reducer reads: lines in the order of
-//! their keys, and then of their values, as bytes.
+//! Sorts a partition's pages, which are in hash order, into what a reducer reads: lines in byte order of their keys,
+//! and then of their values.
 //!
-//! This is an external merge sort. It holds one load of pages, or one blob of each spool, whatever the keys are.
+//! This is an external merge sort. It holds one buffer of pages, or one blob of each spool, however the keys are
+//! skewed.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::iter;
 
 use bytes::{Buf, Bytes};
-use firstlight_model::api::Counters;
-
-use super::pairs::{self, Entry, Pair};
-use super::shell::Pause;
-use super::spool::{BLOB_BYTES, Spool, Spooler};
 use firstlight_compute::runs::RunStore;
 use firstlight_compute::{Page, Pages, Result};
+use firstlight_model::api::Counters;
+
+use super::host::Pause;
+use super::pairs::{self, Entry, Pair};
+use super::spool::{BLOB_BYTES, Spool, SpoolWriter};
 
 /// How much is sorted at a time, counting what the sort itself needs for each pair.
-pub(super) const LOAD_BYTES: usize = 16 << 20;
+pub(super) const SORT_BUFFER_BYTES: usize = 16 << 20;
 
 /// How many spools are merged at once.
 const FAN_IN: usize = 128;
 
 /// A partition's pairs, ready to be read any number of times.
-pub(super) struct Sorted {
+pub(super) struct SortedPairs {
     spools: Vec<Spool>,
     pub(super) counters: Counters,
 }
 
-impl Sorted {
-    pub(super) fn new(pages: Pages<'_>, load_bytes: usize, space: &RunStore, pause: Pause) -> Result<Sorted> {
-        let mut sorted = Sorted { spools: Vec::new(), counters: Counters::new() };
-        let (mut load, mut bytes) = (Vec::new(), 0);
+impl SortedPairs {
+    pub(super) fn new(pages: Pages<'_>, buffer_bytes: usize, space: &RunStore, pause: Pause) -> Result<SortedPairs> {
+        let mut sorted = SortedPairs { spools: Vec::new(), counters: Counters::new() };
+        let (mut buffer, mut bytes) = (Vec::new(), 0);
         for page in pages {
             let page = page?;
-            let used_bytes = page.batch().column(1).to_data().get_slice_memory_size().unwrap_or(load_bytes);
+            let used_bytes = page.batch().column(1).to_data().get_slice_memory_size().unwrap_or(buffer_bytes);
             bytes += used_bytes + page.rows() * size_of::<Pair<&[u8]>>();
-            load.push(page);
-            if bytes >= load_bytes {
-                sorted.add(&std::mem::take(&mut load), space)?;
+            buffer.push(page);
+            if bytes >= buffer_bytes {
+                sorted.add(&std::mem::take(&mut buffer), space)?;
                 bytes = 0;
             }
         }
-        sorted.add(&load, space)?;
+        sorted.add(&buffer, space)?;
 
+        // Merge spools in intermediate passes, until the final merge can take all that are left.
         while sorted.spools.len() > FAN_IN {
             let oldest: Vec<Spool> = sorted.spools.drain(..FAN_IN).collect();
-            let mut spooler = Spooler::new(space);
-            for (pair, number) in Merge::new(&oldest)?.zip(0u64..) {
+            let mut writer = SpoolWriter::new(space);
+            for (pair, number) in SpoolMerge::new(&oldest)?.zip(0u64..) {
                 if number.is_multiple_of(1 << 14) {
                     pause()?;
                 }
-                write(&mut spooler, &pair?)?;
+                write(&mut writer, &pair?)?;
             }
-            sorted.spools.push(spooler.finish()?);
+            sorted.spools.push(writer.finish()?);
         }
         Ok(sorted)
     }
 
     pub(super) fn lines(&self) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
-        Merge::new(&self.spools).map(lines)
+        SpoolMerge::new(&self.spools).map(lines)
     }
 
-    fn add(&mut self, load: &[Page], space: &RunStore) -> Result<()> {
-        let mut pairs = Vec::with_capacity(load.iter().map(Page::rows).sum());
-        for entry in load.iter().flat_map(pairs::entries) {
+    /// Sorts one buffer of pages into a new spool, and adds up their counters.
+    fn add(&mut self, buffer: &[Page], space: &RunStore) -> Result<()> {
+        let mut pairs = Vec::with_capacity(buffer.iter().map(Page::rows).sum());
+        for entry in buffer.iter().flat_map(pairs::entries) {
             match entry {
                 Entry::Pair(pair) => pairs.push(pair),
                 Entry::Counter { group, name, amount } => pairs::count(&mut self.counters, group, name, amount),
             }
         }
         pairs.sort_unstable();
-        let mut spooler = Spooler::new(space);
-        pairs.iter().try_for_each(|pair| write(&mut spooler, pair))?;
-        self.spools.push(spooler.finish()?);
+        let mut writer = SpoolWriter::new(space);
+        pairs.iter().try_for_each(|pair| write(&mut writer, pair))?;
+        self.spools.push(writer.finish()?);
         Ok(())
     }
 }
@@ -98,14 +101,15 @@ pub(super) fn lines<Text: AsRef<[u8]>>(
     iter::from_fn(move || next_blob().transpose())
 }
 
-fn write(spooler: &mut Spooler, Pair { key, value, repeats }: &Pair<impl AsRef<[u8]>>) -> Result<()> {
+/// Appends a pair to a spool: the lengths of its key and value, its repeats, and then the key and the value.
+fn write(writer: &mut SpoolWriter, Pair { key, value, repeats }: &Pair<impl AsRef<[u8]>>) -> Result<()> {
     let (key, value) = (key.as_ref(), value.as_ref());
     let [key_bytes, value_bytes] = [key, value].map(|text| (text.len() as u32).to_le_bytes());
-    spooler.push(&[&key_bytes, &value_bytes, &repeats.to_le_bytes(), key, value])
+    writer.push(&[&key_bytes, &value_bytes, &repeats.to_le_bytes(), key, value])
 }
 
 /// The pairs of several spools, in order.
-struct Merge {
+struct SpoolMerge {
     cursors: Vec<Cursor>,
     /// The next pair of each cursor that has one.
     heads: BinaryHeap<Reverse<(Pair<Bytes>, usize)>>,
@@ -116,10 +120,10 @@ struct Cursor {
     unread: Bytes,
 }
 
-impl Merge {
-    fn new(spools: &[Spool]) -> Result<Merge> {
+impl SpoolMerge {
+    fn new(spools: &[Spool]) -> Result<SpoolMerge> {
         let cursor = |spool: &Spool| Cursor { blobs: Box::new(spool.read(0, spool.len())), unread: Bytes::new() };
-        let mut merge = Merge { cursors: spools.iter().map(cursor).collect(), heads: BinaryHeap::new() };
+        let mut merge = SpoolMerge { cursors: spools.iter().map(cursor).collect(), heads: BinaryHeap::new() };
         (0..spools.len()).try_for_each(|cursor| merge.advance(cursor))?;
         Ok(merge)
     }
@@ -137,7 +141,7 @@ impl Merge {
     }
 }
 
-impl Iterator for Merge {
+impl Iterator for SpoolMerge {
     type Item = Result<Pair<Bytes>>;
 
     fn next(&mut self) -> Option<Self::Item> {

@@ -1,32 +1,33 @@
-//! Bytes that are written once and read many times, within the node's budget: in memory while there is room.
+//! Spools: bytes that are written once and read many times, in memory while the node has room and otherwise on disk.
 //!
-//! A spool is a run whose rows are blobs, and whose "hashes" count them. So it is spilled and checked like any other.
+//! A spool is a run with one blob in each page, and the blob's sequence number in place of a hash. So it is accounted
+//! for, spilled and checksummed like any other run.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array};
 use bytes::Bytes;
-use firstlight_model::Failure;
-
-use super::process::Sink;
 use firstlight_compute::runs::{Purpose, Run, RunStore, RunWriter};
 use firstlight_compute::{HashRange, Page, Result};
+use firstlight_model::Failure;
 
-/// What a reader holds at a time. It is also about what a pipe takes.
+use super::process::LineSink;
+
+/// The size of a blob, which is what a reader holds at a time. It is also about the capacity of a pipe.
 pub(super) const BLOB_BYTES: usize = 64 << 10;
 
-pub(super) struct Spooler {
+pub(super) struct SpoolWriter {
     writer: RunWriter,
     blob: Vec<u8>,
     blobs: u32,
 }
 
-/// Blobs, each of whole records.
+/// A sequence of blobs, each of which holds only whole records.
 pub(super) struct Spool(Run);
 
-impl Spooler {
-    pub(super) fn new(space: &RunStore) -> Spooler {
-        Spooler { writer: RunWriter::new(space, Purpose::Reducing), blob: Vec::new(), blobs: 0 }
+impl SpoolWriter {
+    pub(super) fn new(space: &RunStore) -> SpoolWriter {
+        SpoolWriter { writer: RunWriter::new(space, Purpose::Reducing), blob: Vec::new(), blobs: 0 }
     }
 
     /// Appends one record, which is given in pieces.
@@ -54,14 +55,14 @@ impl Spooler {
     }
 }
 
-impl Sink for Spooler {
+impl LineSink for SpoolWriter {
     fn take(&mut self, line: &[u8]) -> Result<()> {
         self.push(&[line, b"\n"])
     }
 }
 
 impl Spool {
-    /// How many blobs it has.
+    /// How many blobs the spool has.
     pub(super) fn len(&self) -> u64 {
         self.0.rows()
     }

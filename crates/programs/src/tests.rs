@@ -1,15 +1,15 @@
 use std::collections::BTreeMap;
 
+use firstlight_compute::runs::{Limits, RunStore};
+use firstlight_compute::{HashRange, Page};
 use firstlight_model::api::Counters;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::pairs::{self, Collector, Entry};
-use super::process::Sink;
-use super::sorting::Sorted;
-use super::{chain, spool};
-use firstlight_compute::runs::{Limits, RunStore};
-use firstlight_compute::{HashRange, Page};
+use super::process::LineSink;
+use super::sorting::SortedPairs;
+use super::{spool, stage_digests};
 
 fn page(lines: &[impl AsRef<[u8]>], partitions: u32) -> Page {
     let mut collector = Collector::default();
@@ -51,7 +51,7 @@ fn a_reducer_reads_every_pair_in_order_through_many_merges_and_spills() {
     let mut lines = random_lines(30_000);
     lines.extend(std::iter::repeat_n("a\tone pair, many times".to_owned(), spool::BLOB_BYTES));
     let pages: Vec<_> = lines.chunks(100).map(|lines| Ok(page(lines, 1))).collect();
-    let sorted = Sorted::new(Box::new(pages.into_iter()), 1, &space, &|| Ok(())).unwrap();
+    let sorted = SortedPairs::new(Box::new(pages.into_iter()), 1, &space, &|| Ok(())).unwrap();
 
     lines.sort_by(|a, b| a.split_once('\t').cmp(&b.split_once('\t')));
     let read: Vec<u8> = sorted.lines().unwrap().flat_map(Result::unwrap).collect();
@@ -81,11 +81,11 @@ fn readers_that_got_different_attempts_of_a_stage_fail_the_job() {
     let verdict = |sums: [i64; 2]| {
         let mut all = Counters::new();
         for sum in sums {
-            let mut counters = chain::seal(sum as u64);
-            chain::pass_on_seals(&mut counters, 1);
+            let mut counters = stage_digests::digest_counter(sum as u64);
+            stage_digests::forward_digests(&mut counters, 1);
             pairs::count_all(&mut all, &counters);
         }
-        chain::check_seals(&mut all).map(|()| all)
+        stage_digests::check_digests(&mut all).map(|()| all)
     };
     assert_eq!(verdict([5, 5]), Ok(Counters::new()));
     assert!(verdict([5, 6]).unwrap_err().to_string().contains("not deterministic: the reducer of step 1"));

@@ -1,8 +1,9 @@
 //! Keeps a Rust program that hangs from taking the node's threads with it.
 //!
 //! Invariant: the program's code runs only on threads that were started for one call, and the caller waits only while
-//! the call shows signs of life and its job runs. A thread cannot be killed, so one that hangs is abandoned: it holds
-//! nothing of the engine's but its arguments, and whatever it gives later is dropped.
+//! the call sends heartbeats and its job runs. A heartbeat is a pause, or a request for a page. A thread cannot be
+//! killed, so one that hangs is abandoned: it holds nothing of the engine's but its arguments, and whatever it returns
+//! later is dropped.
 
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -15,39 +16,39 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use firstlight_model::{Chunk, Failure};
-
-use super::{Factory, Host, Setup};
 use firstlight_compute::budget;
 use firstlight_compute::runs::RunStore;
 use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result};
+use firstlight_model::{Chunk, Failure};
+
+use super::host::{Factory, Host, Setup};
 
 const TRIES: u32 = 3;
 
-/// Silence is counted in looks, not by the clock, so a node that was frozen does not blame the program.
-const LOOK: Duration = Duration::from_millis(50);
+/// A timeout is counted in polls rather than by the clock, so that a node that was frozen does not blame the program.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 const STACK_BYTES: usize = 16 << 20;
 
 thread_local! {
     /// The call that this thread was started for.
-    static CALL: RefCell<Option<Arc<Call>>> = const { RefCell::new(None) };
+    static CALL: RefCell<Option<Arc<WatchedCall>>> = const { RefCell::new(None) };
 }
 
 #[derive(Default)]
-struct Call {
-    silent_looks: AtomicU32,
-    /// Linux's name for its thread: `PID/task/TID`.
+struct WatchedCall {
+    silent_polls: AtomicU32,
+    /// The path of the call's thread under `/proc`: `PID/task/TID`.
     thread: OnceLock<PathBuf>,
 }
 
-enum Message<T> {
+enum CallMessage<T> {
     WantsPage(SyncSender<Option<Result<Page>>>),
     Ended(std::thread::Result<Result<T>>),
 }
 
-/// A registered program, each of whose calls is watched.
-pub(super) struct Watched {
+/// A registered program, each of whose calls runs under the watchdog.
+pub(super) struct WatchedProgram {
     program: Arc<dyn Program>,
     schema: SchemaRef,
     watchdog: Watchdog,
@@ -57,21 +58,27 @@ struct Watchdog {
     name: String,
     timeout: Duration,
     host: Arc<dyn Host>,
-    /// How many times a call has hung here. Calls that hang side by side count once.
+    /// How many times a call has hung on this node. Calls that hang at the same time count once.
     hangs: AtomicU32,
 }
 
-impl Watched {
-    pub(super) fn new(name: &str, timeout: Duration, make: Factory, argument: String, setup: Setup) -> Result<Watched> {
+impl WatchedProgram {
+    pub(super) fn new(
+        name: &str,
+        timeout: Duration,
+        make: Factory,
+        argument: String,
+        setup: Setup,
+    ) -> Result<WatchedProgram> {
         let watchdog = Watchdog { name: name.to_owned(), timeout, host: setup.host.clone(), hangs: AtomicU32::new(0) };
-        let setup = Setup { host: Arc::new(Listening(setup.host)), ..setup };
+        let setup = Setup { host: Arc::new(HeartbeatHost(setup.host)), ..setup };
         let (schema, program) =
             watchdog.run("constructor", move || make(&argument, setup).map(|program| (program.schema(), program)))?;
-        Ok(Watched { program, schema, watchdog })
+        Ok(WatchedProgram { program, schema, watchdog })
     }
 }
 
-impl Program for Watched {
+impl Program for WatchedProgram {
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
     }
@@ -97,7 +104,7 @@ impl Program for Watched {
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
         let (program, coverage) = (self.program.clone(), coverage.clone());
-        self.watchdog.feed("reduce", state, move |state| program.reduce(state, &coverage))
+        self.watchdog.run_with_pages("reduce", state, move |state| program.reduce(state, &coverage))
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
@@ -108,27 +115,29 @@ impl Program for Watched {
 
 impl Watchdog {
     fn run<T: Send + 'static>(&self, method: &str, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-        self.feed(method, Box::new(std::iter::empty()), |_| work())
+        self.run_with_pages(method, Box::new(std::iter::empty()), |_| work())
     }
 
-    /// The pages are read on the calling thread, so a call that is abandoned pins none of the state.
-    fn feed<T: Send + 'static>(
+    /// Runs `work` on a thread of its own, and serves it `pages` on request. They are read on the calling thread, so a
+    /// call that is abandoned pins none of the state.
+    fn run_with_pages<T: Send + 'static>(
         &self,
         method: &str,
         mut pages: Pages<'_>,
         work: impl FnOnce(Pages<'static>) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (call, (to_caller, messages)) = (Arc::new(Call::default()), sync_channel(1));
+        let call = Arc::new(WatchedCall::default());
+        let (to_caller, messages) = sync_channel(1);
         let tries = self.hangs.load(Relaxed) + 1;
         start(call.clone(), to_caller, work)?;
         let failure = loop {
-            match messages.recv_timeout(LOOK) {
-                Ok(Message::Ended(outcome)) => return outcome.unwrap_or_else(|panic| resume_unwind(panic)),
-                Ok(Message::WantsPage(reply)) => {
+            match messages.recv_timeout(POLL_INTERVAL) {
+                Ok(CallMessage::Ended(outcome)) => return outcome.unwrap_or_else(|panic| resume_unwind(panic)),
+                Ok(CallMessage::WantsPage(reply)) => {
                     _ = reply.send(pages.next());
-                    call.silent_looks.store(0, Relaxed);
+                    call.silent_polls.store(0, Relaxed);
                 }
-                Err(_) if LOOK * call.silent_looks.fetch_add(1, Relaxed) >= self.timeout => {
+                Err(_) if POLL_INTERVAL * call.silent_polls.fetch_add(1, Relaxed) >= self.timeout => {
                     break self.on_hang(method, tries);
                 }
                 Err(_) => {}
@@ -137,7 +146,7 @@ impl Watchdog {
                 break ended;
             }
         };
-        call.demote();
+        call.lower_priority();
         Err(failure)
     }
 
@@ -154,14 +163,15 @@ impl Watchdog {
 }
 
 fn start<T: Send + 'static>(
-    call: Arc<Call>,
-    to_caller: SyncSender<Message<T>>,
+    call: Arc<WatchedCall>,
+    to_caller: SyncSender<CallMessage<T>>,
     work: impl FnOnce(Pages<'static>) -> Result<T> + Send + 'static,
 ) -> Result<()> {
-    let (asker, runtime) = (to_caller.clone(), tokio::runtime::Handle::try_current().ok());
+    let requests = to_caller.clone();
+    let runtime = tokio::runtime::Handle::try_current().ok();
     let next_page = move || {
         let (reply, page) = sync_channel(1);
-        _ = asker.send(Message::WantsPage(reply));
+        _ = requests.send(CallMessage::WantsPage(reply));
         // The state must not seem to have ended, or an abandoned call could take a part of it for the whole.
         page.recv().unwrap_or_else(|_| Some(Err(Failure::Transient("this call has been abandoned".to_owned()))))
     };
@@ -171,26 +181,26 @@ fn start<T: Send + 'static>(
         _ = std::fs::read_link("/proc/thread-self").map(|name| call.thread.set(name));
         CALL.set(Some(call));
         let outcome = catch_unwind(AssertUnwindSafe(work));
-        _ = to_caller.send(Message::Ended(outcome));
+        _ = to_caller.send(CallMessage::Ended(outcome));
     });
     started.map(drop).map_err(|error| Failure::Transient(format!("cannot start a thread for a program: {error}")))
 }
 
-impl Call {
-    /// Leaves a thread that spins only the time that nothing else wants. If that fails, it costs speed and no more.
-    fn demote(&self) {
+impl WatchedCall {
+    /// Gives an abandoned thread the lowest priority, in case it spins. If that fails, the only cost is speed.
+    fn lower_priority(&self) {
         if let Some(id) = self.thread.get().and_then(|name| name.file_name()) {
             _ = Command::new("renice").args(["19", "-p"]).arg(id).stdout(Stdio::null()).stderr(Stdio::null()).status();
         }
     }
 }
 
-/// The host as the program sees it: a pause is a sign of life.
-struct Listening(Arc<dyn Host>);
+/// The host as the program sees it: each pause also counts as a heartbeat.
+struct HeartbeatHost(Arc<dyn Host>);
 
-impl Host for Listening {
+impl Host for HeartbeatHost {
     fn pause(&self) -> Result<()> {
-        CALL.with_borrow(|call| call.iter().for_each(|call| call.silent_looks.store(0, Relaxed)));
+        CALL.with_borrow(|call| call.iter().for_each(|call| call.silent_polls.store(0, Relaxed)));
         self.0.pause()
     }
 

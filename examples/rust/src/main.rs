@@ -1,4 +1,5 @@
-//! A node that also runs `line-lengths`: a histogram of the lengths of a text's lines. `docs/programs.md` says how.
+//! An example of a Rust program that is built into a node: `line-lengths`, a histogram of the lengths of a text's
+//! lines. `docs/programs.md` says how to run it.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -50,7 +51,8 @@ impl Program for LineLengths {
     }
 
     fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
-        let (mut batches, mut histogram) = (self.setup.input.batches(chunk)?, Histogram::new());
+        let mut batches = self.setup.input.batches(chunk)?;
+        let mut histogram = Histogram::new();
         for batch in &mut batches {
             for line in batch?.column(0).as_binary::<i32>().iter().flatten() {
                 *histogram.entry(line.len() as u64 / self.bucket_bytes * self.bucket_bytes).or_default() += 1;
@@ -60,11 +62,13 @@ impl Program for LineLengths {
     }
 
     fn combine(&self, pages: &[Page]) -> Result<Page> {
+        // Adding integers is associative and commutative, as `combine` must be.
         page_of(sum(pages.iter().flat_map(buckets)))
     }
 
     fn reduce(&self, state: Pages<'_>, _coverage: &Coverage) -> Result<Bytes> {
         let mut histogram = Histogram::new();
+        // The state is fully combined, so each bucket occurs once.
         for page in state {
             histogram.extend(buckets(&page?));
         }
@@ -73,6 +77,7 @@ impl Program for LineLengths {
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
         let mut histogram = Histogram::new();
+        // Each bucket belongs to one partition, so nothing is left to add up.
         for bytes in partitions {
             histogram.extend(serde_json::from_slice::<Histogram>(bytes).map_err(failure)?);
         }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, TimestampSecondArray};
+use firstlight_compute::Precision;
 
 use super::log::{Rng, Row, log};
 use super::query::{COUNT, JOB, Job, LATE_RATE, MAX, MEAN, Query, SUM, day_bounds, formula, plain};
 use crate::strata::Strata;
 use crate::{Reason, precision};
-use firstlight_compute::Precision;
 
 fn steady() -> Query {
     Query::new(log(&[1000; 300], 1, |rng, _| Some(rng.row(4))), false)

@@ -5,11 +5,11 @@
 use std::f64::consts::TAU;
 
 use arrow::array::Array;
+use firstlight_compute::Precision;
 
 use super::log::{Rng, Row, log};
 use super::query::{self, COUNT, Evaluated, Job, LATE_RATE, MEAN, Query, STDDEV, SUM, formula, plain};
 use crate::{Intervals, OutputColumn, precision};
-use firstlight_compute::Precision;
 
 const SEEDS: u64 = 200;
 /// The gate is meant for a few dozen runs, so the first seeds must pass it by themselves too.

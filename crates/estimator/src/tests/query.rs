@@ -7,6 +7,8 @@ use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, TimestampSecondA
 use arrow::compute::cast;
 use arrow::compute::kernels::numeric::div;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function};
+use firstlight_compute::{Coverage, Page};
 use firstlight_model::{Cut, Options, Plan, Scan, StageGraph, Work};
 
 use super::log::{Block, DAY_SECONDS};
@@ -14,8 +16,6 @@ use crate::{
     BlockStatistics, Estimator, ExpressionBounds, InputColumn, Intervals, OutputColumn, Role, Selection,
     prioritize_scan,
 };
-use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function};
-use firstlight_compute::{Coverage, Page};
 
 const MAPS: u32 = 16;
 /// The positions of the calls in the aggregation.

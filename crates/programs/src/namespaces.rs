@@ -1,0 +1,75 @@
+//! Masks the cluster's secrets from users' commands, with Linux namespaces.
+//!
+//! A job's commands run in a user namespace and a mount namespace of their own. There the secrets' paths are empty, and
+//! the kernel shows them no outside process's environment, memory or open files. They keep their user id, and see
+//! everything else as it is. This is not a sandbox: `docs/security.md` says what a programmer can still do.
+//!
+//! Creating namespaces is slow compared with a small task, so one idle process holds them, and each task only enters
+//! them.
+
+use std::ffi::OsString;
+use std::io::{self, Read};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use firstlight_storage::secrets;
+
+use super::process::SHELL;
+
+const TOOLS: &str = "/usr/sbin:/usr/bin:/sbin:/bin";
+
+/// The script of the process that holds the namespaces. It mounts something empty over each path that it is given. A
+/// second, nested pair of namespaces then locks those mounts and restores the user's own id. The script prints a line
+/// when it is ready, and runs until its input ends.
+const HOLDER: &str = r#"
+    cover='
+        user=$1 group=$2; shift 2
+        for place; do
+            if [ -d "$place" ]; then mount -n -t tmpfs -o ro hidden "$place"
+            elif [ -e "$place" ]; then mount -n --bind /dev/null "$place"; fi
+        done
+        exec unshare --map-user="$user" --map-group="$group" --mount sh -c "echo; read -r _"'
+    command -v nsenter >/dev/null &&
+        exec unshare --map-root-user --mount sh -ec "$cover" cover "$(id -u)" "$(id -g)" "$@"
+"#;
+
+/// The namespaces of one job on one node.
+pub(super) struct Namespaces {
+    holder: Child,
+}
+
+impl Namespaces {
+    /// Creates the namespaces. This fails where they are forbidden, as in many containers.
+    pub(super) fn create() -> io::Result<Namespaces> {
+        let mut holder = Command::new(SHELL);
+        holder.args(["-c", HOLDER, "holder"]).args(secrets::protected_paths()).env_clear().env("PATH", TOOLS);
+        let holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+        let mut namespaces = Namespaces { holder };
+        // The holder writes one byte when the mounts are in place. If it fails, the read meets the end of the pipe.
+        namespaces.holder.stdout.take().ok_or(io::ErrorKind::BrokenPipe)?.read_exact(&mut [0])?;
+        Ok(namespaces)
+    }
+
+    /// Wraps `command` so that it runs inside the namespaces, in `folder`.
+    ///
+    /// Its environment and folder take effect only once it is inside. Otherwise `LD_PRELOAD` would run a user's code
+    /// outside, and `..` would lead through the outside's mounts.
+    pub(super) fn wrap(&self, command: &Command, folder: &Path) -> Command {
+        let mut wrapped = Command::new("nsenter");
+        wrapped.env_clear().env("PATH", TOOLS);
+        wrapped.args(["--user", "--mount", "--preserve-credentials", "--target", &self.holder.id().to_string()]);
+        wrapped.args(["env", "--ignore-environment", "--chdir"]).arg(folder).arg("--");
+        for (name, value) in command.get_envs() {
+            wrapped.arg(OsString::from_iter([name, "=".as_ref(), value.unwrap_or_default()]));
+        }
+        wrapped.arg(command.get_program()).args(command.get_args());
+        wrapped
+    }
+}
+
+impl Drop for Namespaces {
+    fn drop(&mut self) {
+        // These calls fail only if the holder has already exited.
+        self.holder.kill().and_then(|()| self.holder.wait()).ok();
+    }
+}
