@@ -1,8 +1,9 @@
-//! A query over `TUMBLE` or `HOP`, as a [`PaneProgram`].
+//! Runs a continuous query, over `TUMBLE` or `HOP`, as a [`PaneProgram`].
 //!
-//! It is planned as any other, over a table that has the stream's columns, `window_start` and `window_end`, and no rows.
-//! A pane of tumbling windows is a window, and is mapped with its own bounds. One of hopping windows is in many, so it
-//! is mapped with the bounds of window zero, and the keys that hold them are moved when a window is reduced.
+//! The query is planned like any other, over an empty table that has the stream's columns plus `window_start` and
+//! `window_end`. With tumbling windows a pane is a window, and is mapped with its own bounds. With hopping windows a
+//! pane belongs to many windows but is mapped only once, with the bounds of window zero. The keys that hold those
+//! bounds are shifted when a particular window is reduced.
 
 use std::sync::Arc;
 
@@ -30,7 +31,7 @@ use crate::planning::{sample, sizing};
 
 const BOUNDS: [&str; 2] = ["window_start", "window_end"];
 
-/// The table to plan with, as [`WINDOWED`], for a stream that has these columns.
+/// Builds the empty table that a continuous query is planned against, as [`WINDOWED`], from the stream's schema.
 pub fn table_of_a_window(stream: &Schema) -> firstlight_compute::Result<Arc<Table>> {
     if let Some(field) = stream.fields().iter().find(|field| BOUNDS.contains(&&*field.name().to_lowercase())) {
         return Err(Failure::Permanent(format!("the stream has a column {}, which windows need", field.name())));
@@ -39,7 +40,8 @@ pub fn table_of_a_window(stream: &Schema) -> firstlight_compute::Result<Arc<Tabl
     Table::without_rows(Schema::new(stream.fields().iter().cloned().chain(bounds).collect::<Vec<_>>())).map(Arc::new)
 }
 
-/// A plan that lacks only its stream. Whatever the query joins to is pinned, so that a replay agrees.
+/// Makes the stored plan, to which the caller adds the stream. Joined tables are pinned to their current versions, so
+/// that a replay gives the same windows.
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing: Windowing) -> Result<Plan> {
     let split = split_of(&query.plan)?;
     let whole = broadcast_paths(&query.plan, Some(&split.path))?;
@@ -48,11 +50,12 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing:
     }
     let mut plan = sizing::base_plan(request, query, tables, None, &whole);
     plan.whole.retain(|table| table.name != WINDOWED);
-    // What cannot be prepared is refused now, rather than at the first record.
+    // Compile the program once, so that a query that cannot run is refused now rather than at its first record.
     sample::within_time_limit(|| WindowProgram::new(query, &plan, windowing))?;
     Ok(plan)
 }
 
+/// Splits the plan along the path of the windowed scan, which takes the role of the sampled table.
 pub(super) fn split_of(plan: &LogicalPlan) -> Result<PlanSplit> {
     let is_windowed = |path: &ScanPath| path.name == WINDOWED;
     let path = ScanPath::all_in(plan).into_iter().find(is_windowed).filter(can_be_sampled).ok_or_else(|| {
@@ -68,14 +71,15 @@ pub(super) fn split_of(plan: &LogicalPlan) -> Result<PlanSplit> {
     Ok(PlanSplit::along(path))
 }
 
+/// The program of a continuous query: the single-stage mapper and answer builder, fed with panes instead of blocks.
 pub(super) struct WindowProgram {
     mapper: Mapper,
     answers: AnswerBuilder,
     schema: SchemaRef,
     windowing: Windowing,
-    /// The first of the table's two last columns, which are the bounds.
+    /// The index of `window_start` in the windowed table. `window_end` follows it, and is the last column.
     first_bound: usize,
-    /// The columns of a page that hold window zero's bounds.
+    /// The page columns that hold window zero's bounds, and must be shifted. Empty for tumbling windows.
     moving_keys: Vec<usize>,
 }
 
@@ -93,7 +97,7 @@ impl WindowProgram {
         })
     }
 
-    /// The columns that the mapper reads: those that were given, and any bounds in their places.
+    /// Builds the batch that the mapper expects, by inserting any window bounds that it reads among `batch`'s columns.
     fn with_bounds(&self, pane: Pane, batch: &RecordBatch) -> Result<RecordBatch> {
         let bounds = self.windowing.bounds(if self.windowing.hops() { 0 } else { pane });
         let (mut given, rows) = (batch.columns().iter().cloned(), batch.num_rows());
@@ -111,6 +115,7 @@ impl WindowProgram {
         Ok(RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options)?)
     }
 
+    /// Shifts the window bounds in a page's keys by `micros`. The hashes are kept, so groups stay in their partitions.
     fn moved_by(&self, micros: i64, page: Page) -> Result<Page> {
         let (schema, mut columns, _) = page.batch().clone().into_parts();
         for &key in &self.moving_keys {
@@ -154,11 +159,14 @@ impl Program for WindowProgram {
     }
 }
 
-/// Where in a page the bounds are. Mappers may copy them into keys, and do nothing else with them.
+/// Finds the page columns that hold a hopping window's bounds.
+///
+/// Fails if the map phase does anything with a bound but copy it into a group key, since a value computed from window
+/// zero's bounds could not be corrected by shifting.
 fn keys_that_are_bounds(split: &PlanSplit, first_bound: usize) -> Result<Vec<usize>> {
     let ScanPath { columns, schema, .. } = &split.path;
     let mut lineage = Lineage::new(schema);
-    // Whether `expr` is a bound as it stands. It fails if it is worked out from one.
+    // Tells whether `expr` is a bound itself. It is an error to compute from one, or to use one unless `may_be`.
     let is_bound = |lineage: &Lineage, expr: &Expr, may_be: bool| {
         let origin = lineage.origin(expr);
         let reads_bound = lineage.sources(&origin).iter().any(|&source| columns[source] >= first_bound);
@@ -188,6 +196,7 @@ fn keys_that_are_bounds(split: &PlanSplit, first_bound: usize) -> Result<Vec<usi
         None => split.mapped_schema().columns().into_iter().map(Expr::Column).collect(),
     };
     let mut places = Vec::new();
+    // Column 0 of a page is the hash, so the keys start at 1.
     for (key, place) in keys.iter().zip(1..) {
         places.extend(is_bound(&lineage, key, true)?.then_some(place));
     }

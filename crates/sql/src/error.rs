@@ -1,4 +1,4 @@
-//! Errors, and how they are put to the person who wrote the query.
+//! The crate's error type, and how an error is worded and located for the person who wrote the query.
 
 use arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, Diagnostic, Location, Span};
@@ -8,32 +8,33 @@ use firstlight_model::Failure;
 
 pub(super) type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Lets `?` pass over DataFusion's errors, Arrow's and the engine's alike.
+/// One type for DataFusion's errors, Arrow's and the engine's, so that `?` works on all three.
 #[derive(Debug)]
 pub(super) enum Error {
-    /// The query, or the data that it met, is at fault.
+    /// An error from DataFusion, Arrow or the parser: the query or its data is at fault.
     Query(DataFusionError),
-    /// Already worded by another part of the engine.
+    /// A failure that is already worded for the user, and is passed on unchanged.
     Engine(Failure),
 }
 
 impl Error {
-    /// A query that will not be run, and why.
+    /// A permanent error that explains why a query will not be run.
     pub(super) fn refusal(why: impl Into<String>) -> Error {
         Error::Engine(Failure::Permanent(why.into()))
     }
 
-    /// The same, when one piece of the text is to blame.
+    /// A refusal that points at one span of the query's text.
     pub(super) fn refusal_at(place: tokenizer::Span, why: impl Into<String>) -> Error {
         let why = why.into();
         let diagnostic = Diagnostic::new_error(&why, Span::try_from_sqlparser_span(place));
         Error::Query(DataFusionError::Plan(why).with_diagnostic(diagnostic))
     }
 
-    /// The same error, with the place that `find` gives if it has none of its own.
+    /// Gives an error that has no location the span that `find` returns. `find` is costly, so it runs only if needed.
     pub(super) fn or_at(self, find: impl FnOnce() -> Option<tokenizer::Span>) -> Error {
         let placeless = match &self {
             Error::Engine(Failure::Permanent(why)) => Some(why.clone()),
+            // A transient failure is not the text's fault.
             Error::Engine(Failure::Transient(_)) => None,
             Error::Query(error) => {
                 let first = error.iter().next().unwrap_or(error);
@@ -43,12 +44,13 @@ impl Error {
         placeless.and_then(|why| Some(Error::refusal_at(find()?, why))).unwrap_or(self)
     }
 
-    /// Words the error, and quotes the line of `sql` that caused it if that is known.
+    /// Converts to a [`Failure`], quoting the offending line of `sql` if the location is known.
     pub(super) fn pointing_into(self, sql: &str) -> Failure {
         let error = match self {
             Error::Engine(failure) => return failure,
             Error::Query(error) => error,
         };
+        // DataFusion may collect several errors. Only the first is reported.
         let first = error.iter().next().unwrap_or(&error);
         let mut message = cause(first);
         let place = first.diagnostic().and_then(|diagnostic| diagnostic.span).or_else(|| parser_place(&message, sql));
@@ -77,6 +79,7 @@ impl From<Failure> for Error {
 impl From<DataFusionError> for Error {
     fn from(error: DataFusionError) -> Error {
         match error.find_root() {
+            // One of our own failures, back from a trip through DataFusion. It must stay transient if it was.
             DataFusionError::External(inner) if let Some(failure) = inner.downcast_ref::<Failure>() => {
                 Error::Engine(failure.clone())
             }
@@ -85,7 +88,7 @@ impl From<DataFusionError> for Error {
     }
 }
 
-/// For passing one of ours through DataFusion's walks over a plan.
+/// Wraps our error so that it survives DataFusion's tree traversals, and can be unwrapped afterwards.
 impl From<Error> for DataFusionError {
     fn from(error: Error) -> DataFusionError {
         match error {
@@ -117,7 +120,7 @@ fn cause(error: &DataFusionError) -> String {
         DataFusionError::NotImplemented(what) => format!("Not supported: {what}"),
         root => {
             let message = root.message();
-            // Our own functions' reasons come wrapped in a description of their signatures, which says nothing.
+            // DataFusion wraps our functions' coercion errors in a list of candidate signatures, which only distracts.
             let ours = message.split_once("coercion failed with: Error during planning: ");
             let ours = ours.and_then(|(_, reason)| reason.split_once(". No function matches"));
             ours.map_or(&*message, |(reason, _)| reason).trim().to_owned()
@@ -125,7 +128,7 @@ fn cause(error: &DataFusionError) -> String {
     }
 }
 
-/// The parser tells the place of a syntax error only in its message.
+/// Recovers a syntax error's location from its message, which is the only place where the parser reports it.
 fn parser_place(message: &str, sql: &str) -> Option<Span> {
     let start = if message.ends_with("found: EOF") {
         let (line, text) = (1..).zip(sql.trim_end().lines()).last()?;
@@ -137,7 +140,7 @@ fn parser_place(message: &str, sql: &str) -> Option<Span> {
     Some(Span::new(start, start))
 }
 
-/// The first line of `place`, with carets under it.
+/// Quotes the first line of `place`, with carets under the span, as PostgreSQL does.
 fn quote(sql: &str, place: Span) -> Option<String> {
     let text = sql.lines().nth((place.start.line as usize).checked_sub(1)?)?.replace('\t', " ");
     let indent = (place.start.column as usize).checked_sub(1)?;

@@ -1,17 +1,43 @@
-//! SQL as a [`Program`]: DataFusion plans it and evaluates its expressions, and the engine aggregates.
+//! SQL as a [`Program`]: DataFusion plans a query and evaluates its expressions, and the engine aggregates.
 //!
-//! Invariant: [`load`] depends on nothing but the plan and the tables that it pins, so every node derives the same
-//! program from the query's text. Every call here blocks, needs no async runtime, and starts no thread.
+//! [`plan`] runs once, when a query is submitted, and returns the small [`Plan`] that the job stores. [`load`] runs on
+//! every node that works on the job, and compiles the query's text again into a program.
 //!
-//! The plan is cut along the *route* from the sampled table's scan to its top. Whatever joins that route is read whole.
+//! Invariant: [`load`] depends only on the plan and the table versions that it pins, so every node derives the same
+//! program. Every call here blocks, needs no async runtime, and starts no thread.
+//!
+//! # How a query runs
+//!
+//! One table, normally the largest, is *sampled*: its blocks are mapped in a random order, which is what makes
+//! estimates possible. Tables that join it are broadcast, meaning that every node reads them in full. The operators on
+//! the path from the sampled scan to the root are split into three phases:
 //!
 //! ```text
-//! map      scan -> filters, projections, joins -> first aggregate
-//! reduce   its groups -> HAVING, projections, joins -> the best k, or a second aggregate
-//! finish   the partitions merged in a canonical order -> whatever is left -> the answer
+//! map      block -> filters, projections, joins -> partial aggregate -> page
+//! reduce   partition state -> HAVING, projections, joins -> top-k or a second aggregate -> partial result
+//! finish   partial results, merged in a canonical order -> the remaining operators -> answer
 //! ```
 //!
-//! A query that would then leave something large to one node runs in [stages](staged) instead.
+//! A query that would leave too much to one node this way, such as a join of two large tables, runs in several stages
+//! with shuffles between them.
+//!
+//! # Modules
+//!
+//! Each imports only those above it in this table. To follow a simple aggregate, read `analysis/split.rs`, and then
+//! `program.rs`, `mapper.rs`, `reducer.rs` and `finisher.rs` in `execution/`.
+//!
+//! | Module | Role |
+//! | --- | --- |
+//! | `error` | The error type, and messages that point into the query's text |
+//! | `semantics` | The meaning of tables, aggregates and floats, shared by the next two |
+//! | `operators` | Expressions, joins, aggregates, sorts and windows over Arrow batches |
+//! | `language` | From text to an optimised logical plan, with DuckDB's semantics |
+//! | `analysis` | Which table is sampled, what runs where, and what can be estimated |
+//! | `execution` | The map, reduce and finish phases of a single-stage query |
+//! | `planning` | The single-stage planner: blocks, maps and reducers |
+//! | `staged` | The multi-stage planner and its stages |
+//! | `continuous` | Queries over `TUMBLE` and `HOP` |
+//! | `explain` | A plan, described for people |
 
 mod analysis;
 mod continuous;
@@ -45,42 +71,45 @@ use self::language::{Query, Syntax};
 pub use self::language::{Tables, WINDOWED, WindowCall, check_inlining, type_limiter};
 use self::planning::sizing;
 
-/// The tables that a query mentions, each once and in lower case, so that the caller can fetch them; and its windows, if
-/// it is continuous. The caller then adds [`table_of_a_window`] as [`WINDOWED`], and puts the stream in the plan.
+/// Lists the tables that a query mentions, each once and in lower case, so that the caller can fetch them.
+///
+/// For a continuous query this also returns its `TUMBLE` or `HOP` call. The caller then adds [`table_of_a_window`] to
+/// the tables under the name [`WINDOWED`], and records the stream in the plan.
 pub fn sources(sql: &str) -> Result<(Vec<String>, Option<WindowCall>)> {
     let syntax = Syntax::parse(sql).map_err(|error| error.pointing_into(sql))?;
     Ok((syntax.mentioned.into_keys().collect(), syntax.window_call))
 }
 
-/// The one query in a text of another dialect, held to the same limits as ours.
+/// Parses a single query in another SQL dialect, under the same size limits as our own queries.
 pub fn parse(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
     language::parse_query(dialect, sql).map_err(|error| error.pointing_into(sql))
 }
 
-/// The columns of a query's answer. No block is read.
+/// The names and SQL types of a query's result columns. No block is read.
 pub fn columns(request: &Request, tables: &Tables) -> Result<Vec<Column>> {
     let query = Query::new(&request.sql, tables, request.submitted);
     query.map(|query| query.columns).map_err(|error| error.pointing_into(&request.sql))
 }
 
-/// The same with their Arrow types, for a query that has been planned, without running what its program reads whole.
+/// The Arrow schema of a planned query's result. Unlike [`load`], this reads no broadcast table and runs no subquery.
 pub fn schema_of_plan(plan: &Plan, tables: &Tables) -> Result<SchemaRef> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
     Query::new(sql, tables, plan.submitted).map(|query| query.answer_schema()).map_err(|error| error.pointing_into(sql))
 }
 
-/// The SQL types of a query's parameters, such as `$1`, where they can be told.
+/// The SQL types of those of a query's parameters, such as `$1`, whose types can be inferred.
 pub fn parameter_types(request: &Request, tables: &Tables) -> Result<HashMap<String, String>> {
     language::parameter_types(&request.sql, tables).map_err(|error| error.pointing_into(&request.sql))
 }
 
-/// Plans a query. Leave a table that does not exist out of `tables`: the error then points at its name.
+/// Plans a query. If a table does not exist, leave it out of `tables`: the error then points at its name in the text.
 pub fn plan(request: &Request, tables: &Tables) -> Result<Plan> {
     Query::new(&request.sql, tables, request.submitted)
         .and_then(|query| plan_of(request, &query, tables))
         .map_err(|error| error.pointing_into(&request.sql))
 }
 
+/// Chooses among the three kinds of plan: continuous, multi-stage and single-stage.
 fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<Plan> {
     if let Some(call) = &query.window_call {
         return continuous::plan(request, query, tables, call.windowing);
@@ -89,7 +118,7 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
     plan(request, query, tables)
 }
 
-/// The program of a plan. `tables` holds those that the plan pins (`sampled` and `whole`), at those versions.
+/// Compiles a stored plan into its program. `tables` must hold the tables that the plan pins, at the pinned versions.
 pub fn load(plan: &Plan, tables: &Tables, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
     let load = if plan.stage_graph.is_empty() { program::load } else { staged::load };
@@ -98,14 +127,14 @@ pub fn load(plan: &Plan, tables: &Tables, result_spill: &ResultSpill) -> Result<
         .map_err(|error| error.pointing_into(sql))
 }
 
-/// The same for a continuous query, whose windows `tables` also holds.
+/// Compiles a continuous query into its program. `tables` must also hold the [`WINDOWED`] table.
 pub fn load_per_window(sql: &str, plan: &Plan, tables: &Tables, windowing: Windowing) -> Result<Arc<dyn PaneProgram>> {
     let program =
         Query::new(sql, tables, plan.submitted).and_then(|it| continuous::WindowProgram::new(&it, plan, windowing));
     Ok(Arc::new(program.map_err(|error| error.pointing_into(sql))?))
 }
 
-/// How a query would run, for people to read.
+/// Describes how a query would run, as `EXPLAIN` does.
 pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
     Query::new(&request.sql, tables, request.submitted)
         .and_then(|query| {
@@ -119,7 +148,8 @@ pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
         .map_err(|error| error.pointing_into(&request.sql))
 }
 
-/// Every block of the `sampled` table, and the chunk that reads it.
+/// Lists which map reads each block of the `sampled` table, and which blocks were skipped, so that a client can check
+/// an answer's receipt against the files.
 pub fn plan_receipt(plan: &Plan, sampled: &Table) -> PlanReceipt {
     let mut maps = vec![Vec::new(); plan.scan.maps() as usize];
     let mut skipped = vec![true; sampled.block_count() as usize];

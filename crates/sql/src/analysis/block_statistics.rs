@@ -1,4 +1,8 @@
-//! Finds what the index can tell the estimator about a query's keys, filters and arguments in unread blocks.
+//! Collects the block statistics that the estimator uses to reason about blocks that have not been read yet.
+//!
+//! The table's index has each column's minimum and maximum in each block. This module restates the query's filters,
+//! group keys and aggregate arguments over table columns, so that the estimator can evaluate them at those bounds: to
+//! tell which blocks may hold a group, say, or that an unread block holds an outlier.
 
 use std::sync::Arc;
 
@@ -16,7 +20,7 @@ use crate::operators::lineage::{Lineage, Origin, columns_of};
 use crate::operators::{Expression, RowBatch, ScanPath};
 use crate::semantics::function_of;
 
-/// The clues to a query's first aggregate.
+/// The statistics that bear on a query's first aggregate. They are empty if it has none.
 pub(crate) fn block_statistics(split: &PlanSplit) -> BlockStatistics {
     let (path, Some(node)) = (&split.path, &split.grouping) else { return BlockStatistics::default() };
     let mut lineage = Lineage::new(&path.schema);
@@ -25,21 +29,23 @@ pub(crate) fn block_statistics(split: &PlanSplit) -> BlockStatistics {
         Origin::Formula(formula) => Some(formula),
         Origin::Opaque(_) => None,
     };
+    // Per-column bounds say little about a filter or key that combines columns.
     let has_one_column = |expr: &Expr| expr.column_refs().len() == 1;
     let conditions: Vec<Expr> = path.conditions().into_iter().filter(has_one_column).collect();
     let mut found: Vec<(Role, Expr)> = conditions.iter().map(|condition| (Role::Filter, condition.clone())).collect();
 
-    // In a grouping set, a key is NULL in some groups whatever the block.
+    // A key of a grouping set is NULL in some groups whatever the block holds, so its bounds do not apply.
     let keys = node.group_expr.iter().enumerate().filter(|(_, key)| !matches!(key, Expr::GroupingSet(_)));
     found.extend(keys.filter_map(|(place, key)| Some((Role::Key(place), formula(key).filter(has_one_column)?))));
 
     for (place, call) in node.aggr_expr.iter().enumerate() {
         let Expr::AggregateFunction(call) = call.clone().unalias_nested().data else { continue };
+        // Only these aggregates can be dominated by an outlier.
         let Ok((Function::Sum | Function::Mean | Function::Variance { .. }, [argument])) = function_of(&call) else {
             continue;
         };
         let Some(value) = formula(argument).and_then(extreme_at_bounds) else { continue };
-        // A query that filters out a column's outliers has nothing to fear from them.
+        // Apply the query's filters to the argument, so that outliers which they remove do not widen its intervals.
         let own = call.params.filter.iter().flat_map(|filter| split_conjunction(filter)).filter_map(formula);
         let guards =
             conditions.iter().cloned().chain(own).filter(|guard| guard.column_refs().is_subset(&value.column_refs()));
@@ -53,7 +59,7 @@ pub(crate) fn block_statistics(split: &PlanSplit) -> BlockStatistics {
     BlockStatistics { expressions, inputs: inputs(path, &lineage, &node.aggr_expr) }
 }
 
-/// The numeric columns that each of the `calls` depends on, itself or through the query's conditions.
+/// The numeric columns that each of the `calls` depends on, directly or through the query's filters.
 fn inputs(path: &ScanPath, lineage: &Lineage, calls: &[Expr]) -> Vec<InputColumn> {
     let filtered: Vec<usize> = path.conditions().iter().flat_map(|it| columns_of(it, &path.schema)).collect();
     let sources: Vec<Vec<usize>> = calls.iter().map(|call| lineage.sources(&lineage.origin(call))).collect();
@@ -67,8 +73,8 @@ fn inputs(path: &ScanPath, lineage: &Lineage, calls: &[Expr]) -> Vec<InputColumn
     path.columns.iter().enumerate().filter_map(input).collect()
 }
 
-/// An expression that is about as extreme, with its columns all at their lower or all at their upper bounds, as `value`
-/// is in any row. `price * quantity` is one; `sent - received` has none.
+/// Returns an expression whose value, with all its columns at their lower or all at their upper bounds, approximates
+/// the extremes of `value` over a block. `price * quantity` qualifies; `sent - received` does not.
 fn extreme_at_bounds(value: Expr) -> Option<Expr> {
     match value {
         _ if value.column_refs().len() <= 1 => Some(value),
@@ -83,7 +89,7 @@ fn extreme_at_bounds(value: Expr) -> Option<Expr> {
     }
 }
 
-/// The bounds of several columns go together as a struct.
+/// Pairs `expr` with the per-block bounds of its columns. The bounds of several columns are packed into a struct.
 fn bounds_of(path: &ScanPath, role: Role, expr: &Expr) -> Option<ExpressionBounds> {
     let places = columns_of(expr, &path.schema);
     let bounds = |end: fn(&ColumnStatistics) -> &ArrayRef| -> Option<ArrayRef> {
@@ -100,6 +106,7 @@ fn bounds_of(path: &ScanPath, role: Role, expr: &Expr) -> Option<ExpressionBound
     let (expression, width) = (Expression::compile(expr, &path.schema).ok()?, path.columns.len());
     let evaluate = move |values: &ArrayRef| {
         let given = values.as_struct_opt().map_or(std::slice::from_ref(values), StructArray::columns);
+        // The expression is compiled against the whole scan schema, so the columns that it does not read are padded.
         let mut columns = vec![Arc::new(NullArray::new(values.len())) as ArrayRef; width];
         places.iter().zip(given).for_each(|(&place, column)| columns[place] = column.clone());
         Ok(expression.evaluate(&RowBatch::new(columns, values.len())).map_err(Error::from)?)

@@ -1,7 +1,7 @@
-//! What can honestly be said of each column of an early answer.
+//! Decides which columns of an early answer can have confidence intervals, and has the estimator compute them.
 //!
-//! Invariant: a column gets an interval only if it is a function of one group's keys and aggregates, and then the
-//! interval is computed for that function. One that also draws on other rows or tables gets a reason instead.
+//! Invariant: a column gets an interval only if it is a function of one group's keys and aggregates, and the interval
+//! is computed for that whole function. A column that also depends on other rows or tables gets a reason instead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,21 +22,23 @@ use crate::operators::{Expression, Operator, RowBatch, RowLimit};
 
 const SPANS_GROUPS: &str = "it is computed from several groups, or with another table's values, after aggregating";
 
+/// What the operators above a query's last aggregate mean for its intervals.
 #[derive(Default)]
 pub(crate) struct IntervalAnalysis {
     estimated: Vec<EstimatedColumn>,
-    /// By name, the columns that can never have intervals, and why.
+    /// The columns that can never have intervals, by name, each with the reason to show the user.
     pub no_interval: BTreeMap<String, String>,
-    /// The calls whose values decide which rows pass.
+    /// The aggregate calls that a `HAVING` or a join tests. Selecting rows by their estimates biases those estimates.
     filtered_by: Vec<usize>,
-    /// Those that decide which come first.
+    /// The aggregate calls behind the first key of a sort, which cause the same selection bias under a `LIMIT`.
     ranked_by: Vec<usize>,
+    /// Whether a `LIMIT` applies above the aggregate.
     limited: bool,
-    /// For each sort, whether it is by one call as it is, greatest first.
+    /// For each sort, whether its first key is a plain column of the aggregate, in descending order.
     sorts_descend: Vec<bool>,
 }
 
-/// A column that is a function of one group.
+/// An answer column that is a function of one group: `formula`, over the aggregate's output schema `base`.
 struct EstimatedColumn {
     name: String,
     calls: Vec<usize>,
@@ -54,6 +56,7 @@ impl IntervalAnalysis {
         else {
             return Ok(analysis);
         };
+        // The aggregate's output has its keys first, so later columns correspond to its calls.
         let keys = node.schema.fields().len() - node.aggr_expr.len();
         let calls = |sources: Vec<usize>| -> Vec<usize> {
             sources.into_iter().filter_map(|source| source.checked_sub(keys)).collect()
@@ -80,10 +83,12 @@ impl IntervalAnalysis {
             lineage.pass(operator);
         }
 
+        // A first aggregate with no calls is a `DISTINCT`, which gets a more specific reason.
         let counts_keys = split.grouping.as_ref().is_some_and(|first| first.aggr_expr.is_empty());
         for (column, origin) in columns.iter().zip(&lineage.columns) {
             let (name, calls) = (column.name.clone(), calls(lineage.sources(origin)));
             let why = match origin {
+                // A column made only of keys is exact.
                 _ if calls.is_empty() => continue,
                 _ if !split.is_estimated() => if counts_keys { Reason::Distinct } else { Reason::Nested }.to_string(),
                 Origin::Opaque(_) => SPANS_GROUPS.to_owned(),
@@ -102,12 +107,13 @@ impl IntervalAnalysis {
         Ok(analysis)
     }
 
-    /// The columns that may get intervals.
+    /// The names of the columns that may get intervals.
     pub(crate) fn estimated(&self) -> impl Iterator<Item = &str> {
         self.estimated.iter().map(|column| column.name.as_str())
     }
 
-    /// How a partition's rows were picked from its `groups`.
+    /// Describes how the rows shown were selected from a partition's `groups`, so that the estimator can allow for
+    /// selection bias.
     pub(crate) fn selection(&self, groups: usize, some_were_cut_off: bool) -> Selection {
         let ranked_by = self.ranked_by.iter().filter(|_| self.limited || some_were_cut_off);
         let mut calls: Vec<usize> = self.filtered_by.iter().chain(ranked_by).copied().collect();
@@ -117,7 +123,10 @@ impl IntervalAnalysis {
         Selection { candidates: groups, calls, keeps_greatest }
     }
 
-    /// What the rows of `page` are to carry: each estimated column's low and high bounds, and then their grades.
+    /// Computes intervals for the groups of `page`.
+    ///
+    /// Returns the columns for their rows to carry (each estimated column's low and high bounds, then the rows'
+    /// precision grades), and for each estimated column the reason why some of its cells have no interval.
     pub(crate) fn intervals(
         &self,
         sample: &BlockSample<'_>,
@@ -128,6 +137,7 @@ impl IntervalAnalysis {
         if self.estimated.is_empty() {
             return Ok(Default::default());
         }
+        // In a top-k query, only the columns that set the ranking decide whether the answer is precise enough.
         let ranks = |column: &EstimatedColumn| column.calls.iter().any(|call| self.ranked_by.contains(call));
         let shows_rank = self.limited && self.estimated.iter().any(ranks);
         let outputs = self.estimated.iter().map(|column| {
@@ -150,17 +160,18 @@ impl IntervalAnalysis {
         Ok((bounds.chain([Arc::new(intervals.grades) as ArrayRef]).collect(), reasons))
     }
 
-    /// The bounds that `rows` carry, by column.
+    /// The low and high bounds that `rows` carry, by column name.
     pub(crate) fn bounds<'a>(&'a self, rows: &'a RowBatch) -> Vec<(&'a str, [&'a Float64Array; 2])> {
         let pairs = rows.carried.as_chunks::<2>().0.iter();
         self.estimated().zip(pairs.map(|pair| pair.each_ref().map(AsArray::as_primitive::<Float64Type>))).collect()
     }
 
+    /// The precision of a whole answer, from the grades that its rows carry.
     pub(crate) fn precision(&self, rows: &RowBatch) -> Precision {
         if self.estimated.is_empty() {
             return Precision::Usable;
         }
-        // A row that an outer join made up has no grade.
+        // A row that an outer join added has no grade, and is skipped.
         let grades = rows.carried.last().into_iter().flat_map(|grades| grades.as_primitive::<UInt64Type>()).flatten();
         firstlight_estimator::precision(
             &UInt64Array::from_iter_values(grades),

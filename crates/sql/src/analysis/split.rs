@@ -1,7 +1,7 @@
-//! Chooses the table to sample, and cuts its route into what mappers, reducers and the coordinator each run.
+//! Chooses the table to sample, and splits its scan path among map tasks, reducers and the coordinator.
 //!
-//! Invariant: between the sampled scan and the first aggregate there are only row-wise operators. So the state of a set
-//! of blocks is the merge of each block's state, and an early answer is the query's own result over the blocks read.
+//! Invariant: only row-wise operators lie between the sampled scan and the first aggregate. So the state of a set of
+//! blocks is the merge of each block's state, and an early answer is the query's own result over the blocks read.
 
 use std::cmp::Reverse;
 
@@ -13,22 +13,24 @@ use firstlight_model::BlockId;
 use crate::error::Result;
 use crate::operators::{Operator, RowLimit, ScanPath};
 
+/// A single-stage plan, divided by where each operator runs. The fields are in the order of execution.
 pub(crate) struct PlanSplit {
-    /// Mappers run its row-wise start.
+    /// The sampled table's scan path. Map tasks run its leading row-wise operators.
     pub path: ScanPath,
-    /// What they then group by. Without it, the rows themselves go to the reducers.
+    /// The first aggregate, which map tasks start and reducers complete. Without one, plain rows are shuffled.
     pub grouping: Option<Aggregate>,
-    /// Row-wise operators on its groups.
+    /// The row-wise operators above the first aggregate, such as `HAVING`.
     pub on_reducers: Vec<Operator>,
-    /// An aggregate of those, which each reducer starts and the coordinator completes.
+    /// A second aggregate, which reducers start and the coordinator completes.
     pub regrouping: Option<Aggregate>,
-    /// All the rest.
+    /// The remaining operators, such as sorts, limits and window functions.
     pub on_coordinator: Vec<Operator>,
 }
 
 impl PlanSplit {
-    /// Samples the largest table that can be, if any can.
+    /// Splits `plan` along the largest table that can be sampled. Returns `None` if none can be.
     pub(crate) fn of(plan: &LogicalPlan) -> Option<PlanSplit> {
+        // Unlike `max_by_key`, this picks the leftmost of equally large tables.
         let paths = ScanPath::all_in(plan).into_iter().filter(can_be_sampled);
         paths.min_by_key(|path| Reverse(path.table_rows())).map(PlanSplit::along)
     }
@@ -46,12 +48,12 @@ impl PlanSplit {
         PlanSplit { path, grouping, on_reducers, regrouping, on_coordinator }
     }
 
-    /// The columns that reach the first aggregate.
+    /// The schema of the rows that reach the first aggregate.
     pub(crate) fn mapped_schema(&self) -> &DFSchemaRef {
         self.path.row_wise().last().map_or(&self.path.schema, |last| last.plan.schema())
     }
 
-    /// The columns that reach the coordinator's operators.
+    /// The schema of the rows that reach the coordinator's operators.
     pub(crate) fn reduced_schema(&self) -> &DFSchemaRef {
         let below = &self.path.operators[..self.path.operators.len() - self.on_coordinator.len()];
         below.last().map_or(&self.path.schema, |last| last.plan.schema())
@@ -62,13 +64,13 @@ impl PlanSplit {
         self.grouping.is_some() && self.path.operators.iter().filter(|operator| operator.is_aggregate()).count() == 1
     }
 
-    /// Whether each row of the table becomes exactly one row on the reducers.
+    /// Whether the map phase neither drops nor aggregates rows, so that every row of the table reaches a reducer.
     pub(crate) fn passes_every_row(&self) -> bool {
         let drops_rows = |operator: &Operator| matches!(operator.plan, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
         self.grouping.is_none() && !self.path.row_wise().iter().any(drops_rows)
     }
 
-    /// Whether only the first so many rows matter to the coordinator.
+    /// Whether the coordinator's first operator has a `LIMIT`, so that only the top k rows matter.
     pub(crate) fn is_limited(&self) -> Result<bool> {
         self.on_coordinator.first().map_or(Ok(false), |first| Ok(RowLimit::of(&first.plan)?.end() < usize::MAX))
     }
@@ -76,7 +78,7 @@ impl PlanSplit {
     /// The blocks that the job must read.
     pub(crate) fn needed_blocks(&self) -> Result<Vec<BlockId>> {
         let mut needed = self.path.needed_blocks();
-        // Any rows will do for `SELECT * FROM t LIMIT 10`, so a look at a huge table reads only its start.
+        // Any rows satisfy `SELECT * FROM t LIMIT 10`, so a preview of a huge table reads only its first blocks.
         if let Some(Operator { plan: limit @ LogicalPlan::Limit(_), .. }) = self.on_coordinator.first()
             && self.passes_every_row()
             && self.path.is_weighed_in_rows()
@@ -92,14 +94,15 @@ impl PlanSplit {
     }
 }
 
-/// A table cannot be sampled if its rows must meet each other in a join, as on the NULL side of an outer one. Nor if
-/// they are pooled with other rows before they are aggregated.
+/// Whether a table can be sampled. It cannot be if its first operator that is not row-wise has several inputs: an outer
+/// join that NULL-extends it, say, or a `UNION`. Such an operator cannot be run block by block.
 pub(crate) fn can_be_sampled(path: &ScanPath) -> bool {
     path.operators.get(path.row_wise().len()).is_none_or(|barrier| barrier.plan.inputs().len() == 1)
 }
 
-/// Every scan of `plan` but the sampled one, including those in subqueries.
+/// The paths of the tables that every node reads in full: each scan but the sampled one, including those in subqueries.
 pub(crate) fn broadcast_paths(plan: &LogicalPlan, sampled: Option<&ScanPath>) -> Result<Vec<ScanPath>> {
+    // A table may be scanned twice, so a scan is identified by the input that leads to it at each operator.
     let sides = |path: &ScanPath| path.operators.iter().map(|operator| operator.side).collect::<Vec<_>>();
     let mut paths = ScanPath::all_in(plan);
     paths.retain(|path| sampled.is_none_or(|sampled| sides(path) != sides(sampled)));

@@ -1,7 +1,7 @@
-//! From the reducers' shares to the rows of an answer.
+//! The finish phase: merges the reducers' partial results on the coordinator, and runs the remaining operators.
 //!
-//! Invariant: the coordinator's operators get their rows in the top-k's order, which depends only on the rows'
-//! values. So even a window function, or a `LIMIT` among ties, gives the same result under any partitioning.
+//! Invariant: those operators get their rows in the top-k's order, which depends only on the rows' values. So even a
+//! window function, or a `LIMIT` among ties, gives the same result under any partitioning.
 
 use arrow::array::RecordBatch;
 use datafusion::common::DFSchemaRef;
@@ -15,13 +15,15 @@ use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::operators::{Grouping, Operator, RowBatch, Sink, local};
 
+/// The coordinator's part of a single-stage query.
 pub(crate) struct Finisher {
+    /// The schema of the rows that the reducers send.
     reduced: DFSchemaRef,
-    /// Each operator, with all its inputs but the one that comes from the reducers.
+    /// Each remaining operator, with its other inputs already evaluated.
     operators: Vec<(Operator, Vec<RowBatch>)>,
 }
 
-/// The rows that an answer shows, and how many it has in all.
+/// The rows that an answer shows, and its full row count, which is larger if an early answer was truncated.
 pub(crate) struct AnswerRows {
     pub rows: RowBatch,
     pub row_count: usize,
@@ -30,7 +32,7 @@ pub(crate) struct AnswerRows {
 impl Finisher {
     pub(crate) fn new(split: &PlanSplit) -> Result<Finisher> {
         let operators = match &split.on_coordinator[..] {
-            // The top-k sorts as this would.
+            // A leading sort is skipped, because the top-k has already put the rows in its order.
             [Operator { plan: LogicalPlan::Sort(_), .. }, rest @ ..] => rest,
             all => all,
         };
@@ -40,7 +42,7 @@ impl Finisher {
         Ok(Finisher { reduced: split.reduced_schema().clone(), operators: operators.collect::<Result<_>>()? })
     }
 
-    /// Merges what each partition listed.
+    /// Merges the partitions' candidate rows into the answer's rows.
     pub(crate) fn merge<'a>(
         &self,
         reducer: &Reducer,
@@ -56,6 +58,7 @@ impl Finisher {
             let rows = RowBatch::concat(&batches)?.unwrap_or_else(|| RowBatch::empty(&self.reduced));
             return self.finalize(reducer, &rows, offered, exact);
         };
+        // Under a second aggregate the reducers sent partial aggregate state, rather than rows.
         let as_page = |rows: RowBatch| {
             Ok(Page::new(RecordBatch::try_new(regrouping.aggregation.schema().clone(), rows.columns)?))
         };
@@ -63,7 +66,7 @@ impl Finisher {
         self.finalize(reducer, &rows, rows.count, exact)
     }
 
-    /// The answer when no partition has a group. An aggregate without keys has a row even then.
+    /// The answer when no partition has a group. An aggregate without keys returns one row even then.
     pub(crate) fn of_no_groups(&self, grouping: &Grouping, reducer: &Reducer, exact: bool) -> Result<AnswerRows> {
         let feed = |sink: Sink<'_>| reducer.pipeline.run(grouping.finalize(&[])?, sink);
         let rows = match &reducer.regrouping {
@@ -77,6 +80,7 @@ impl Finisher {
         self.finalize(reducer, &rows, rows.count, exact)
     }
 
+    /// Sorts the merged rows and runs the remaining operators. `offered` counts the rows before the top-k dropped any.
     fn finalize(&self, reducer: &Reducer, rows: &RowBatch, offered: usize, exact: bool) -> Result<AnswerRows> {
         let mut rows = reducer.top_k.rank(rows, exact)?;
         for (operator, others) in &self.operators {

@@ -1,5 +1,6 @@
-//! An exact answer that is too large to hold. Each partition sorts its rows onto the [`ResultSpill`], and the coordinator
-//! merges them from there.
+//! Handles an exact answer that is too large to hold in memory, by an external merge sort.
+//!
+//! Each partition sorts its rows and writes them to the [`ResultSpill`], and the coordinator merges them from there.
 //!
 //! Invariant: the rows are those that the [`TopK`] would have given, in the same order.
 
@@ -18,14 +19,16 @@ use crate::error::Result;
 use crate::operators::sorter::{Batches, Keys, Sorter, merge};
 use crate::operators::{Operator, RowLimit, Sink, local, page_of, rows_of};
 
-/// What all the partitions together may put in their yields. As JSON for a client it grows several times.
+/// The most bytes that all partitions together send inline in their partial results. As JSON this grows severalfold.
 const INLINE_BYTES: usize = 2 << 20;
 
-/// Rows that compete under a `LIMIT` are held for longer, since they spare the sorting of all that lose to them.
+/// Under a `LIMIT` more rows are buffered before spilling, since each row that the top-k discards need not be sorted.
 const TOP_K_BUFFER_BYTES: usize = 8 << 20;
 
+/// The target size of one batch in the result spill.
 const FRAME_BYTES: usize = 128 << 10;
 
+/// Produces an exact answer, spilling it if it turns out to be large.
 pub(crate) struct LargeResult {
     top_k: Arc<TopK>,
     operators: Vec<Operator>,
@@ -34,7 +37,8 @@ pub(crate) struct LargeResult {
 }
 
 impl LargeResult {
-    /// For rows of `schema` that are to go through `operators`, unless one of those needs them all at once.
+    /// Prepares for rows of `schema` that will go through `operators` on the coordinator. Returns `None` if one of
+    /// those needs all the rows at once, so that they cannot be streamed.
     pub(crate) fn before(
         operators: &[Operator],
         schema: &DFSchema,
@@ -46,7 +50,7 @@ impl LargeResult {
         Ok(top_k.keeps_order().then(|| LargeResult { top_k: Arc::new(top_k), operators, inline_bytes, result_spill }))
     }
 
-    /// One partition's rows, which `produce` gives.
+    /// Collects one partition's rows from `produce`: inline if they are few, and otherwise as a sorted spill.
     pub(crate) fn list(&self, produce: impl FnOnce(Sink<'_>) -> Result<()>) -> Result<CandidateRows> {
         let held_bytes = if self.top_k.is_limited() { TOP_K_BUFFER_BYTES } else { self.inline_bytes };
         let (mut best, mut sorter) = (self.top_k.start(true), Sorter::new(self.keys(), &self.result_spill.space));
@@ -69,13 +73,14 @@ impl LargeResult {
         sorter.finish(&|| Ok(()))?;
         let key = self.result_spill.write(|put| {
             in_frames(first(sorter.read(), self.top_k.length(true)), &mut |rows| {
+                // The rows are stored as pages to reuse their encoding. The hashes are unused.
                 Ok(put(runs::encode(&page_of(vec![0; rows.count], rows)?)?)?)
             })
         })?;
         Ok(CandidateRows::spilled(offered, key))
     }
 
-    /// The answer, if any partition has spilled its rows.
+    /// Merges the partitions' rows into the answer. Returns `None` if none spilled, so the caller can merge in memory.
     pub(crate) fn finish(
         &self,
         candidate_sets: Vec<&CandidateRows>,
@@ -88,6 +93,7 @@ impl LargeResult {
         let sources = candidate_sets.into_iter().map(|candidates| self.open(candidates)).collect::<Result<Vec<_>>>()?;
         let rows = self.operators.iter().try_fold(merge(self.keys(), sources.into_iter()), pass)?;
         let mut count = 0;
+        // With no output location, the merged rows go back to the result spill, and clients read them from there.
         let Some((output, format)) = destination else {
             let key = self.result_spill.write(|put| {
                 in_frames(rows, &mut |rows| {
@@ -115,10 +121,12 @@ impl LargeResult {
         Arc::new(move |rows| top_k.order.keys(rows))
     }
 
+    /// Opens one partition's rows as a sorted input of the merge.
     fn open(&self, candidates: &CandidateRows) -> Result<Batches> {
         Ok(match &candidates.spilled {
             Some(key) => Box::new(self.result_spill.read(key)?.map(|frame| Ok(rows_of(&runs::decode(frame?)?)))),
             None => {
+                // Inline rows are not sorted yet.
                 let rows = candidates.rows()?.filter(|rows| rows.count > 0);
                 Box::new(rows.map(|rows| self.top_k.rank(&rows, true)).into_iter())
             }
@@ -126,7 +134,7 @@ impl LargeResult {
     }
 }
 
-/// What `operator` makes of rows that are already in order.
+/// Applies `operator` to a stream that is already sorted, so a sort only applies its limit.
 fn pass(batches: Batches, operator: &Operator) -> Result<Batches> {
     let plan = operator.plan.clone();
     if !matches!(plan, LogicalPlan::Sort(_) | LogicalPlan::Limit(_)) {
@@ -142,6 +150,7 @@ fn pass(batches: Batches, operator: &Operator) -> Result<Batches> {
     })))
 }
 
+/// Truncates a stream to `count` rows, reading no further than it must.
 fn first(mut batches: Batches, mut count: usize) -> Batches {
     Box::new(std::iter::from_fn(move || {
         let rows = (count > 0).then(|| batches.next())??.map(|rows| rows.slice(0, count));

@@ -1,4 +1,6 @@
-//! From a block to a page.
+//! The map phase: scans a block, runs the row-wise operators, and aggregates the rows into one page.
+//!
+//! Invariant: a chunk's page depends only on the plan and the block, so a retried map task produces the same bytes.
 
 use std::sync::Arc;
 
@@ -13,13 +15,15 @@ use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::operators::{Grouping, Pipeline, Sink};
 
+/// The map task's part of a single-stage query.
 pub(crate) struct Mapper {
     table: Arc<Table>,
     scan_filter: ScanFilter,
     pipeline: Pipeline,
-    /// When rows go to the reducers as they are, a `LIMIT` applies to each chunk too.
+    /// For a query with a `LIMIT` and no aggregate, the top-k that is pushed down into each chunk.
     limit: Option<TopK>,
     pub grouping: Grouping,
+    /// Chunks of a lower rank than this also record their own block's contribution, for the estimator's variances.
     observed_ranks: u32,
 }
 
@@ -29,6 +33,7 @@ impl Mapper {
             Some(node) => (Grouping::new(node, plan.observed_ranks > 0)?, None),
             None => (Grouping::of_rows(split.mapped_schema())?, Some(TopK::new(split)?).filter(TopK::is_limited)),
         };
+        // Column pruning runs backwards: from what the aggregate reads, through the pipeline, to the scan.
         let live = grouping.inputs(split.mapped_schema().fields().len());
         let pipeline = Pipeline::feeding(ScanFilter::operators_after(&split.path), live)?;
         Ok(Mapper {
@@ -41,6 +46,7 @@ impl Mapper {
         })
     }
 
+    /// Describes the read-ahead for `block`, covering only the columns that will be decoded.
     pub(crate) fn fetch(&self, block: BlockId) -> Option<Fetch> {
         self.table.fetch(block, &self.scan_filter.for_block(block).columns)
     }
@@ -52,19 +58,19 @@ impl Mapper {
         Ok(MapOutput { page, weight: self.table.weight(chunk.block), skipped_records })
     }
 
-    /// The table's columns that [`Mapper::map_batches`] is to be given.
+    /// The table columns that the batches given to [`Mapper::map_batches`] must have.
     pub(crate) fn columns(&self) -> &[usize] {
         &self.scan_filter.full.columns
     }
 
-    /// The state of rows that are in no block.
+    /// Aggregates batches that come from a stream rather than from a block.
     pub(crate) fn map_batches(&self, batches: impl Iterator<Item = Result<RecordBatch>>) -> Result<Page> {
         let mut grouper = self.grouping.aggregation.grouper();
         self.pass(&self.scan_filter.full, batches, &mut |rows| self.grouping.update(&mut grouper, &rows))?;
         Ok(grouper.finish(None)?)
     }
 
-    /// Gives `sink` the rows of a block that are to be grouped. Says how many bad records were skipped.
+    /// Sends `sink` the rows of a block that reach the aggregate. Returns how many malformed records were skipped.
     pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
         let filter = self.scan_filter.for_block(block);
         let mut batches = self.table.dictionary_batches(block, &filter.columns)?;

@@ -14,19 +14,20 @@ use super::finisher::AnswerRows;
 use crate::error::Result;
 use crate::operators::{RowBatch, reserve};
 
-/// About how many times larger a value is while it is written for a client, as a JSON value and then as text.
+/// Roughly how much a value grows while it is written for a client, first as a JSON value and then as text.
 const JSON_GROWTH: usize = 10;
 
-/// Rows are compacted, and then written into a buffer that doubles as it grows.
+/// The copies that encoding may hold at once: the rows are compacted, then written to a buffer that grows by doubling.
 const ENCODING_COPIES: usize = 3;
 
-/// Where the exact answer goes, if not to the client.
+/// Where and in what format the exact answer is written. `None` returns it to the client.
 pub(crate) type Destination = Option<(Output, OutputFormat)>;
 
 pub(crate) fn destination(plan: &Plan) -> Destination {
     Output::of(plan).map(|output| (output, plan.options.output_format))
 }
 
+/// Delivers an exact answer that fits in memory.
 pub(crate) fn exact(columns: &[Column], shown: &AnswerRows, destination: &Destination) -> Result<ProgramAnswer> {
     let Some((output, format)) = destination else {
         return Ok(ProgramAnswer::plain(shown.row_count as u64, encoded(columns, &shown.rows)?));
@@ -37,15 +38,17 @@ pub(crate) fn exact(columns: &[Column], shown: &AnswerRows, destination: &Destin
     Ok(ProgramAnswer::written(shown.row_count as u64, vec![writer.finish()?]))
 }
 
-/// Rows as an answer holds them.
+/// Encodes rows as the Arrow batches that an answer holds.
 pub(crate) fn encoded(columns: &[Column], rows: &RowBatch) -> Result<ArrowRows> {
     let rows = rows.decoded()?;
-    // Values that are too large to be written for a client must fail their query here, and not a node at the edge.
+    // Reserve what rendering for a client will take, so that an oversized value fails its query here rather than
+    // exhausting the memory of the node that serves it.
     let slices = (0..rows.count).step_by(ROWS_AT_A_TIME).map(|start| rows.slice(start, ROWS_AT_A_TIME).copied_bytes());
     reserve((slices.max().unwrap_or(0) * JSON_GROWTH).max(rows.copied_bytes() * ENCODING_COPIES))?;
     Ok(ArrowRows::encode(&named(columns, &rows)?)?)
 }
 
+/// Converts rows to a record batch with the answer's column names and no dictionaries.
 pub(crate) fn named(columns: &[Column], rows: &RowBatch) -> Result<RecordBatch> {
     let named = columns.iter().zip(rows.decoded()?.columns);
     let (fields, values): (Vec<_>, Vec<_>) =

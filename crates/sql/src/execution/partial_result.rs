@@ -10,18 +10,18 @@ use serde::{Deserialize, Serialize};
 use crate::error::Result;
 use crate::operators::RowBatch;
 
-/// What a reducer sends to the coordinator.
+/// One partition's part of an answer.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct PartialResult {
-    /// How many groups the partition has.
+    /// The number of groups in the partition's state.
     pub groups: usize,
-    /// The rows so far, as they are: an exact answer's, or a receipt's. Under a second aggregate, its state.
+    /// The unscaled rows, for an exact answer or a receipt. Under a second aggregate, that aggregate's partial state.
     pub plain: CandidateRows,
-    /// The same scaled up, carrying their intervals.
+    /// The rows of an estimate: scaled up, and carrying their intervals.
     pub scaled: CandidateRows,
-    /// For each estimated column, why some cells have no interval.
+    /// For each estimated column, why some of its cells have no interval.
     pub reasons: Vec<Option<Reason>>,
-    /// Why the query has no value at this cut, though it may have one at the last: a partial sum overflows, say.
+    /// An error at this cut that may not recur at the final one, such as a division by a count that is still zero.
     pub failure: Option<String>,
 }
 
@@ -37,15 +37,16 @@ impl PartialResult {
     }
 }
 
-/// The best of some rows.
+/// The rows of one partition that survived its top-k, and so may appear in the answer.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct CandidateRows {
-    /// How many there were to choose from.
+    /// How many rows the partition had before the top-k.
     pub offered: usize,
+    /// How many of the encoded columns the query can see. The rest are carried columns.
     visible_columns: usize,
-    /// An Arrow stream of one batch, or nothing.
+    /// An Arrow IPC stream of one batch. It is empty if there are no rows, or if they were spilled.
     encoded: Bytes,
-    /// Where the rows are instead, in order, if they [overflowed](super::overflow).
+    /// The key of the sorted rows in the result spill, if they were [too large](super::large_result) to send inline.
     pub spilled: Option<String>,
 }
 

@@ -1,4 +1,4 @@
-//! A query's [`Program`].
+//! The [`Program`] of a single-stage query: what a node calls to map a chunk, reduce a partition and finish an answer.
 
 use std::sync::Arc;
 
@@ -25,6 +25,7 @@ use crate::operators::{Grouping, local};
 
 const NOTHING_YET: &str = "no row has qualified yet";
 
+/// Compiles a query's program. This evaluates its scalar subqueries and reads its broadcast tables.
 pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
     let schema = query.answer_schema();
     let columns = query.columns;
@@ -43,7 +44,7 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
     }))
 }
 
-/// A query that scans one table in chunks.
+/// The program of a query that scans one table in chunks.
 struct SampledProgram {
     schema: SchemaRef,
     mapper: Mapper,
@@ -76,16 +77,20 @@ impl Program for SampledProgram {
     }
 }
 
-/// Makes answers from the state of a shape's first aggregate.
+/// Builds answers from the state of a query's first aggregate: the reduce and finish phases.
+///
+/// Single-stage, multi-stage and continuous queries all share this.
 pub(crate) struct AnswerBuilder {
     columns: Vec<Column>,
     destination: Destination,
     reducer: Reducer,
     finisher: Finisher,
+    /// Absent if the coordinator's operators need all their rows at once.
     large_result: Option<LargeResult>,
     analysis: IntervalAnalysis,
-    /// Without one, early answers are the result so far.
+    /// Scales early answers up. Without it, an early answer is the result over the blocks read so far.
     estimator: Option<Estimator>,
+    /// Whether early answers also include their unscaled rows, which a client can verify.
     receipt: bool,
 }
 
@@ -105,11 +110,12 @@ impl AnswerBuilder {
         };
         let large_result =
             LargeResult::before(&split.on_coordinator, split.reduced_schema(), plan.reducers, result_spill)?;
+        // Under a second aggregate reducers send aggregate state, which cannot be merged as sorted rows.
         let large_result = large_result.filter(|_| split.regrouping.is_none());
         Ok(AnswerBuilder { estimator, large_result, ..AnswerBuilder::unscaled(split, plan, columns)? })
     }
 
-    /// Answers that are the result so far, whatever the shape.
+    /// A builder that never scales or spills, as continuous queries need.
     pub(crate) fn unscaled(split: &PlanSplit, plan: &Plan, columns: Vec<Column>) -> Result<AnswerBuilder> {
         Ok(AnswerBuilder {
             reducer: Reducer::new(split, plan.reducers)?,
@@ -123,6 +129,7 @@ impl AnswerBuilder {
         })
     }
 
+    /// Turns one partition's state into its encoded partial result.
     pub(crate) fn reduce(
         &self,
         grouping: &Grouping,
@@ -130,7 +137,8 @@ impl AnswerBuilder {
         coverage: &Coverage,
     ) -> firstlight_compute::Result<Bytes> {
         match self.partial(grouping, state, coverage).map_err(Failure::from) {
-            // The partition is sound, so its reducer carries on. It is `finish` that declines to answer.
+            // An error over part of the input may vanish once all of it is in, so it must not fail the reducer. It
+            // travels in the partial result, and `finish` then withholds only this answer.
             Err(Failure::Permanent(why)) if !coverage.complete => {
                 PartialResult { failure: Some(why), ..PartialResult::default() }.to_bytes()
             }
@@ -138,6 +146,7 @@ impl AnswerBuilder {
         }
     }
 
+    /// Merges every partition's partial result into an answer.
     pub(crate) fn finish(
         &self,
         grouping: &Grouping,
@@ -165,7 +174,7 @@ impl AnswerBuilder {
             return Err(Failure::Permanent(why.clone()));
         }
         if !coverage.windows.is_empty() {
-            // The records so far are no sample of a window, so nothing is said of the rest.
+            // An open window's records are not a random sample of it, so its result is shown unscaled.
             return Ok(exact(
                 &self.columns,
                 &self.merge(grouping, &partials, |partial| &partial.plain, false)?,
@@ -208,6 +217,7 @@ impl AnswerBuilder {
         self.finisher.merge(&self.reducer, partials.iter().map(candidates), exact)
     }
 
+    /// Assembles an estimate: its rows, their intervals, and the reasons for any that are missing.
     fn early_answer(&self, grouping: &Grouping, partials: &[PartialResult]) -> Result<ProgramAnswer> {
         let plain = || self.merge(grouping, partials, |partial| &partial.plain, false);
         let shown = if self.estimator.is_some() {
@@ -218,6 +228,7 @@ impl AnswerBuilder {
 
         let mut no_interval = self.analysis.no_interval.clone();
         for (place, name) in self.analysis.estimated().enumerate() {
+            // Partitions may give different reasons. Taking the least makes the choice independent of their order.
             if let Some(reason) = partials.iter().filter_map(|partial| *partial.reasons.get(place)?).min() {
                 no_interval.insert(name.to_owned(), reason.to_string());
             } else if partials.iter().all(|partial| partial.groups == 0) {
@@ -234,7 +245,7 @@ impl AnswerBuilder {
     }
 }
 
-/// A query with no table to sample. Its scan has no chunks, and the coordinator works out the whole answer.
+/// The program of a query with no table to sample. It has no chunks, and the coordinator computes the whole answer.
 struct LocalProgram {
     schema: SchemaRef,
     columns: Vec<Column>,

@@ -1,6 +1,6 @@
-//! From one partition's state to its share of an answer.
+//! The reduce phase: turns one partition's state into its partial result.
 //!
-//! Invariant: the state is read once, a page at a time, and only rows that can appear in the answer are held.
+//! Invariant: the state is read once, a page at a time, and only rows that can appear in the answer are kept.
 
 use std::sync::Arc;
 
@@ -19,11 +19,14 @@ use crate::error::Result;
 use crate::operators::limits::{MAX_BYTES, too_many_rows};
 use crate::operators::{Grouping, Pipeline, RowBatch};
 
+/// The reduce task's part of a single-stage query.
 pub(crate) struct Reducer {
+    /// The row-wise operators above the first aggregate, such as `HAVING`.
     pub pipeline: Pipeline,
     pub regrouping: Option<Grouping>,
     pub top_k: TopK,
-    /// The coordinator holds every share at once, so each has a part of its allowance, with room for some skew.
+    /// The most that one partial result may hold. The coordinator holds all of them at once, so each gets twice its
+    /// even part of [`MAX_BYTES`], which allows for skew.
     max_bytes: usize,
 }
 
@@ -37,7 +40,7 @@ impl Reducer {
         })
     }
 
-    /// The share of an answer in which nothing is scaled.
+    /// Builds a partial result in which nothing is scaled.
     pub(crate) fn plain(&self, grouping: &Grouping, state: Pages<'_>, exact: bool) -> Result<PartialResult> {
         let (mut groups, mut best, mut regrouped) = (0, self.top_k.start(exact), Vec::new());
         for page in state {
@@ -61,7 +64,7 @@ impl Reducer {
         Ok(PartialResult { groups, plain, ..PartialResult::default() })
     }
 
-    /// The share of an estimate, and of its receipt if one is wanted.
+    /// Builds the partial result of an estimate, including the unscaled rows if a `receipt` is wanted.
     pub(crate) fn scaled(
         &self,
         grouping: &Grouping,
@@ -81,9 +84,12 @@ impl Reducer {
             }
         }
 
+        // Intervals are costly, so they are computed only for the groups that survived the top-k.
         let (offered, mut reasons) = (best.offered, Vec::new());
         let mut survivors = best.into_rows()?;
         if let Some(rows) = &mut survivors {
+            // Rebuild a page from the state that the survivors carry. A page must be sorted by its first column, the
+            // hash.
             *rows = rows.take(&sort_to_indices(&rows.carried[0], None, None)?)?;
             let state = RecordBatch::try_new(grouping.aggregation.schema().clone(), std::mem::take(&mut rows.carried))?;
             let selection = analysis.selection(groups, offered > rows.count);
@@ -98,8 +104,10 @@ impl Reducer {
         if bytes > self.max_bytes { Err(too_many_rows()) } else { Ok(()) }
     }
 
-    /// Those of the page's `groups` that stay in the contest carry their rows of state, for their intervals.
+    /// Offers a page's `groups` to the top-k. Those that it keeps carry their aggregate state, to compute intervals
+    /// from.
     fn offer_with_state(&self, mut groups: RowBatch, page: &Page, best: &mut TopKBuffer<'_>) -> Result<()> {
+        // Only a row number goes through the pipeline. The wider state is attached once the row has been kept.
         groups.carried.push(Arc::new(UInt32Array::from_iter_values(0..page.rows() as u32)));
         let attach_state = |rows: RowBatch| {
             let places = rows.carried[0].as_primitive::<UInt32Type>();

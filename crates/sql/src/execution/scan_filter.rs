@@ -1,9 +1,9 @@
-//! The filter that stands right on a scan, and what a block's statistics make unnecessary of it.
+//! The filter directly above a scan, with the conditions removed that a block's statistics already prove.
 //!
-//! Most queries ask for a span of time, and most of the blocks that they need lie wholly inside it. For those, the
-//! condition is not evaluated, and a column that only it reads is not even decoded.
+//! Most queries ask for a time range, and most blocks that they read lie wholly inside it. For those the condition is
+//! not evaluated, and a column that only the condition reads is not even decoded.
 //!
-//! Invariant: a condition is passed over only in a block whose statistics prove that every row meets it.
+//! Invariant: a condition is skipped only in a block whose statistics prove that every row meets it.
 
 use std::sync::Arc;
 
@@ -16,33 +16,36 @@ use crate::error::Result;
 use crate::operators::{Expression, Operator, RowBatch, ScanPath};
 
 pub(crate) struct ScanFilter {
+    /// The filter with all its conditions, which is correct for any block.
     pub full: BlockFilter,
-    /// What is left of it in the blocks that are marked.
+    /// The filter without the provable conditions, and for each block whether they are all proved there.
     reduced: Option<(BlockFilter, Vec<bool>)>,
 }
 
-/// What to read of a block, and which of its rows to keep.
+/// Which columns to decode from a block, and which of its rows to keep.
 pub(crate) struct BlockFilter {
     /// The table's columns that must be decoded.
     pub columns: Vec<usize>,
-    /// For each of the scan's columns, whether it is one of those.
+    /// For each of the scan's columns, whether it is decoded.
     decoded: Vec<bool>,
     condition: Option<Expression>,
-    /// The same for the columns that are read after the condition.
+    /// For each of the scan's columns, whether it is read after the condition. The others need not be filtered.
     live: Vec<bool>,
 }
 
 impl ScanFilter {
-    /// The row-wise operators of `route` that come after its scan filter.
+    /// The row-wise operators of `path` that come after its scan filter.
     pub(crate) fn operators_after(path: &ScanPath) -> &[Operator] {
         &path.row_wise()[usize::from(!conditions_of(path).is_empty())..]
     }
 
-    /// `live` marks the scan's columns that those operators read.
+    /// Builds the filter for the blocks of `scan`. `live` marks the columns that later operators read.
     pub(crate) fn new(path: &ScanPath, scan: &Scan, live: &[bool]) -> Result<ScanFilter> {
         let conditions = conditions_of(path);
         let (mut unproven, mut is_implied) = (Vec::new(), vec![true; path.table.block_count() as usize]);
         for &condition in &conditions {
+            // There is only one reduced filter, so a condition is left out of it only if most blocks prove that
+            // condition.
             let mostly = |met: &Vec<bool>| {
                 2 * scan.needed().flatten().filter(|&block| met[block as usize]).count() > scan.len() as usize
             };
@@ -77,7 +80,7 @@ impl BlockFilter {
         Ok(BlockFilter { columns: columns.collect(), decoded, condition, live: live.to_vec() })
     }
 
-    /// The rows that pass, of a batch of [`Mesh::columns`].
+    /// Filters a batch of [`BlockFilter::columns`]. The result has all the scan's columns, with NULLs for unread ones.
     pub(crate) fn apply(&self, batch: RecordBatch) -> Result<RowBatch> {
         let (_, columns, count) = batch.into_parts();
         let mut columns = columns.into_iter();

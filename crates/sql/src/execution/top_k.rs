@@ -1,7 +1,7 @@
-//! Keeps only the rows that can still appear in the answer.
+//! Top-k pushdown: keeps only the rows that can still appear in the answer.
 //!
-//! Invariant: rows are ranked by the query's `ORDER BY` and then by every column, so the best k of the partitions' best
-//! k are the best k of all, ties included, however the rows were partitioned.
+//! Invariant: rows are ordered by the query's `ORDER BY` and then by every column. So the top k of the partitions' top
+//! k are the top k overall, ties included, however the rows were partitioned.
 
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::LogicalPlan;
@@ -13,12 +13,12 @@ use crate::operators::{Operator, Order, RowBatch, RowLimit};
 /// The most rows that an early answer shows.
 pub(crate) const ROWS_IN_AN_ESTIMATE: usize = 10_000;
 
-/// Which of the rows that reach the coordinator's operators matter, and in what order.
+/// How many of the rows bound for the coordinator's operators are needed, and in what order.
 pub(crate) struct TopK {
     pub order: Order,
-    /// How many matter to the exact answer.
+    /// The k of the exact answer: `OFFSET` plus `LIMIT`, or `usize::MAX` without a limit.
     length: usize,
-    /// What those operators do to the number of rows, if all that they do is to drop some from each end.
+    /// Each operator's limit, if the operators preserve the order and change the row count only by their limits.
     limits: Option<Vec<RowLimit>>,
 }
 
@@ -27,7 +27,7 @@ impl TopK {
         TopK::before(&split.on_coordinator, split.reduced_schema())
     }
 
-    /// For rows of `schema` that are to go through `operators`.
+    /// The top-k for rows of `schema` that will go through `operators`.
     pub(crate) fn before(operators: &[Operator], schema: &DFSchema) -> Result<TopK> {
         let first = operators.first().map(|operator| &operator.plan);
         let keys = match first {
@@ -51,12 +51,12 @@ impl TopK {
         self.length < usize::MAX
     }
 
-    /// Whether the operators only sort, drop rows from each end, and work on each row by itself.
+    /// Whether the operators only sort, limit and project, so that sorted rows can be streamed through them.
     pub(crate) fn keeps_order(&self) -> bool {
         self.limits.is_some()
     }
 
-    /// How many rows matter to an answer.
+    /// The k for an exact or an early answer. An early one needs only the rows that it shows, plus any `OFFSET`.
     pub(crate) fn length(&self, exact: bool) -> usize {
         match &self.limits {
             Some(limits) if !exact => self
@@ -66,12 +66,12 @@ impl TopK {
         }
     }
 
-    /// The rows that matter, in order.
+    /// The top k of `rows`, in order.
     pub(crate) fn rank(&self, rows: &RowBatch, exact: bool) -> Result<RowBatch> {
         self.order.first(rows, self.length(exact))
     }
 
-    /// How many rows the answer has if `offered` were candidates, where that follows without looking at them.
+    /// The answer's row count given `offered` input rows, if it follows from the limits alone.
     pub(crate) fn rows_in_answer(&self, offered: usize) -> Option<usize> {
         Some(self.limits.as_ref()?.iter().fold(offered, |rows, limit| rows.saturating_sub(limit.skip).min(limit.fetch)))
     }
@@ -81,17 +81,18 @@ impl TopK {
     }
 }
 
-/// A running best k, which holds about twice that at most.
+/// A running top k. It is compacted whenever it exceeds 2k rows, which amortises the cost of selection.
 pub(crate) struct TopKBuffer<'a> {
     order: &'a Order,
     length: usize,
     held: Vec<RowBatch>,
     pub held_bytes: usize,
+    /// How many rows have been offered, including those that were discarded.
     pub offered: usize,
 }
 
 impl TopKBuffer<'_> {
-    /// `furnish` adds whatever is too costly to give to rows that lose at once.
+    /// Adds rows. `enrich` runs only on the batch's own top k, to attach columns that are too costly to give to all.
     pub(crate) fn offer(&mut self, rows: RowBatch, enrich: impl FnOnce(RowBatch) -> Result<RowBatch>) -> Result<()> {
         self.offered += rows.count;
         let rows = enrich(self.best_of(rows.decoded()?)?)?;
@@ -104,7 +105,7 @@ impl TopKBuffer<'_> {
         Ok(())
     }
 
-    /// The winners, in no particular order.
+    /// The top k rows, in no particular order.
     pub(crate) fn into_rows(self) -> Result<Option<RowBatch>> {
         self.best_held()
     }

@@ -1,4 +1,5 @@
-//! A plan, put into words.
+//! `EXPLAIN`: describes which operators run where, and what early answers will offer. [`staged`] does so for
+//! multi-stage plans.
 
 pub(crate) mod staged;
 
@@ -12,6 +13,7 @@ use crate::error::Result;
 use crate::language::Query;
 use crate::operators::Operator;
 
+/// Describes a single-stage or continuous plan.
 pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     let whole: Vec<&str> = plan.whole.iter().map(|table| table.name.as_str()).collect();
     let mut lines = Vec::new();
@@ -52,6 +54,7 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     Ok(lines.join("\n"))
 }
 
+/// Describes which columns of an early answer are scaled up and get intervals, and why the others do not.
 fn early_answers(split: &PlanSplit, analysis: &IntervalAnalysis, plan: &Plan) -> Vec<String> {
     if plan.options.blocking {
         return vec!["  None: this is a blocking run".to_owned()];
@@ -69,7 +72,7 @@ fn early_answers(split: &PlanSplit, analysis: &IntervalAnalysis, plan: &Plan) ->
     lines
 }
 
-/// An operator, and under it whatever it reads whole.
+/// One line for an operator, followed by the plans of its broadcast inputs.
 fn describe_operator(operator: &Operator) -> Vec<String> {
     if matches!(operator.plan, LogicalPlan::SubqueryAlias(_)) {
         return Vec::new();

@@ -1,4 +1,4 @@
-//! A layout, put into words.
+//! `EXPLAIN` for a multi-stage plan: each stage's sources, operators and output.
 
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::{Input, Plan};

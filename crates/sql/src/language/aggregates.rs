@@ -1,7 +1,7 @@
-//! The aggregate functions of SQL, and which of the engine's each one is.
+//! Declares SQL's aggregate functions to DataFusion, which only plans them.
 //!
-//! DataFusion only plans these. Where its own signature would cast exact numbers to floats, or give another type than
-//! DuckDB does, ours takes its place.
+//! Where DataFusion's signature would cast exact numbers to floats, or return another type than DuckDB does, ours
+//! replaces it.
 
 use std::sync::Arc;
 
@@ -19,7 +19,8 @@ pub(super) fn is_aggregate(name: &str) -> bool {
     FUNCTIONS.aggregate.contains_key(name) || macros::AGGREGATES.contains(&name)
 }
 
-/// DataFusion leaves casts and brackets out of names, and so would take `sum(x)` and `sum(x::DOUBLE)` for one column.
+/// Aliases aggregate arguments by their full text. DataFusion leaves casts and brackets out of column names, and so
+/// would take `sum(x)` and `sum(x::DOUBLE)` for one column.
 #[derive(Debug)]
 pub(super) struct NameCasts;
 
@@ -57,6 +58,7 @@ pub(super) fn declarations() -> Vec<Arc<AggregateUDF>> {
     ]
 }
 
+/// An aggregate that has a signature but no DataFusion implementation.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Declared {
     name: &'static str,

@@ -1,7 +1,7 @@
-//! Lets a column's alias be used later in the same `SELECT` list, and in `WHERE`, as DuckDB does.
+//! Lateral column aliases: lets an alias be used later in the same `SELECT` list, and in `WHERE`, as DuckDB does.
 //!
-//! Invariant: a real column always wins, because a name is taken for an alias only once planning has failed on it. And
-//! a definition keeps its meaning wherever it is copied to: no subquery's table captures its columns.
+//! Invariant: a real column always wins, because a name is treated as an alias only after planning has failed on it. A
+//! definition also keeps its meaning wherever it is substituted: no subquery's table captures its columns.
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
@@ -19,12 +19,14 @@ use super::catalog::Catalog;
 use super::{aggregates, ambiguity, macros, replace, text_limits, using};
 use crate::error::Error;
 
-/// Each use costs one more attempt at planning.
+/// The most alias uses in a query. Each costs one more attempt at planning.
 const MAX_USES: usize = 200;
 
-/// Each use is written out, so aliases that are made of aliases can double at every step.
+/// The most terms that substitution may add. Aliases that are built from aliases can double at every step.
 const MAX_ADDED_TERMS: usize = 5_000;
 
+/// Builds the unoptimised plan. Whenever planning fails on a name that is an alias, this substitutes the definition and
+/// tries again.
 pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<LogicalPlan> {
     let (mut uses, mut first_terms) = (0, None);
     loop {
@@ -47,7 +49,7 @@ pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<Logica
     }
 }
 
-/// Where a name is that no column has, and the columns that are in scope there.
+/// If `error` is an unknown column, its location and the columns that are in scope there.
 fn unknown_name(error: &DataFusionError) -> Option<(Span, &[Column])> {
     let first = error.iter().next()?;
     let DataFusionError::SchemaError(cause, _) = first.find_root() else { return None };
@@ -93,8 +95,8 @@ impl AliasUse {
         Ok(())
     }
 
-    /// The columns of the owner's `FROM`. The planner lists them when it fails on a `WHERE` that names none of them,
-    /// which saves us from resolving `WITH`, `*` and joins a second time.
+    /// The columns in scope in the `SELECT` that defines the alias. They are read from the planner's error for a
+    /// deliberately unknown name, which saves resolving `WITH`, `*` and joins a second time.
     fn owners_columns(&self, mut statement: Statement, catalog: &Catalog) -> Vec<Column> {
         struct Probe<'a>(&'a AliasUse);
         impl VisitorMut for Probe<'_> {
@@ -102,7 +104,7 @@ impl AliasUse {
 
             fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
                 if select.select_token.0.span == self.0.owner {
-                    // A query's own names are in lower case.
+                    // The query's own names are in lower case, so no column has this one.
                     let unknown = Ident::with_quote_and_span('"', self.0.name.span, "UNKNOWN");
                     select.selection = Some(Expr::Identifier(unknown));
                 }
@@ -117,8 +119,8 @@ impl AliasUse {
     }
 }
 
-/// Names the table of each column in a definition. Breaks if that cannot keep its meaning among `inner_tables`, or if
-/// it has an aggregate or a window function, which would range over the subquery's rows, or a subquery of its own.
+/// Qualifies each column in a definition with its table. Breaks if one of `inner_tables` would capture it, or if the
+/// definition has a subquery, or an aggregate or window function that would range over the inner rows.
 fn qualify(definition: &mut Expr, columns: &[Column], inner_tables: &HashSet<String>) -> ControlFlow<()> {
     visit_expressions_mut(definition, |expr| {
         let (table, name) = match &*expr {
@@ -144,7 +146,7 @@ fn qualify(definition: &mut Expr, columns: &[Column], inner_tables: &HashSet<Str
     })
 }
 
-/// Breaks at the innermost `SELECT` that has an alias for the name at this place.
+/// Finds the innermost `SELECT` that defines an alias for the name at this span.
 struct FindAlias(Span);
 
 impl Visitor for FindAlias {
@@ -189,7 +191,7 @@ fn redefines(item: &SelectItem, alias: &Ident, definition: &Expr) -> bool {
     !is_use && other.value.rsplit_once(':').is_some_and(|(stem, _)| stem == alias.value)
 }
 
-/// Looks for the name at a place, and breaks once it has seen all of the outermost subquery around it.
+/// Finds the name at a span, and collects the tables of the outermost subquery around it.
 struct FindName {
     place: Span,
     /// How many subqueries down the visit is.

@@ -1,5 +1,5 @@
-//! Refuses a bare name that two tables of a subquery share. DataFusion passes over such a name as if neither table had
-//! it, and takes the outer query's column of that name instead.
+//! Refuses an unqualified name that two tables of a subquery share. DataFusion would skip both, and silently bind the
+//! name to the outer query's column instead.
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
@@ -12,9 +12,9 @@ use datafusion::sql::sqlparser::tokenizer::Span;
 
 use crate::error::Error;
 
-/// Returns the statement's plan, which is not yet optimised, unless it may have such a reference.
+/// Returns the statement's unoptimised plan unchanged, unless it may have such a reference.
 pub(super) fn check(statement: &Statement, plan: LogicalPlan) -> Result<LogicalPlan> {
-    // A plan does not say whether a name was bare, so that is read from the statement.
+    // The plan does not record whether a name was qualified, so that is read from the statement.
     let mut bare = BareNames::default();
     let _ = statement.visit(&mut bare);
     if bare.places.is_empty() {

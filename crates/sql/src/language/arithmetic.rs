@@ -1,8 +1,8 @@
-//! Arithmetic as an analyst who knows DuckDB expects it.
+//! Arithmetic and type coercion that follow DuckDB.
 //!
 //! Left to itself, DataFusion truncates when it divides integers or casts to them, turns a float into a decimal when
-//! the two meet (which fails on NaN and on large values), wraps when it folds constants that overflow,
-//! ranks any number of hours below one day, and drops the hours that are added to a date.
+//! the two meet (which fails on NaN and on large values), wraps when it folds constants that overflow, orders any
+//! number of hours below one day, and drops the hours that are added to a date.
 
 use std::sync::{Arc, LazyLock};
 
@@ -31,7 +31,7 @@ use crate::semantics::rewrite::rewrite_expressions;
 
 pub(super) const HUGEINT: DataType = DataType::Decimal128(38, 0);
 
-/// Plans `/`, which always gives a float, and `//`, which keeps integers whole.
+/// Plans `/`, which always returns a float, and `//`, which is integer division on integers.
 #[derive(Debug)]
 pub(super) struct Division;
 
@@ -46,6 +46,8 @@ impl ExprPlanner for Division {
                 PlannerResult::Planned(expr.left / expr.right)
             }
             BinaryOperator::DuckIntegerDivide if both(|found| found.is_integer() || *found == HUGEINT) => {
+                // HUGEINT is a decimal, whose division keeps a fraction. Subtracting the remainder first makes it
+                // exact.
                 let whole = expr.left.clone() - expr.left % expr.right.clone();
                 PlannerResult::Planned(cast(whole / expr.right, HUGEINT))
             }
@@ -84,7 +86,7 @@ pub(super) fn coerce_like_duckdb(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(coerced?.data)
 }
 
-/// Makes a decimal the widest kind of float among its peers, if there is one.
+/// Casts a decimal to the widest float type among its `peers`, if any of them is a float.
 fn promote_to_float(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
     let float = [DataType::Float64, DataType::Float32].into_iter().find(|float| peers.contains(float));
     if let Some(float) = float.filter(|_| own.is_decimal()) {
@@ -92,7 +94,7 @@ fn promote_to_float(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
     }
 }
 
-/// Settles a union's types now, because until then it claims to have those of its first branch.
+/// Coerces a union's types now, because until DataFusion's analyzer runs it reports those of its first branch.
 fn coerce_union(mut union: Union) -> Result<LogicalPlan> {
     let schemas: Vec<_> = union.inputs.iter().map(|input| input.schema().clone()).collect();
     for input in &mut union.inputs {
@@ -113,6 +115,7 @@ fn coerce_union(mut union: Union) -> Result<LogicalPlan> {
     TypeCoercionRewriter::coerce_union(union)
 }
 
+/// Adds DuckDB's implicit casts to the operands of one expression node.
 fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let is = |expr: &Expr, test: fn(&DataType) -> bool| expr.get_type(schema).is_ok_and(|found| test(&found));
     let to_float = |expr: &mut Expr| *expr = cast(std::mem::take(expr), DataType::Float64);
@@ -120,6 +123,7 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         true => *expr = LENGTH_OF.call(vec![std::mem::take(expr)]),
         false => *expr = cast(std::mem::take(expr), DataType::Duration(TimeUnit::Microsecond)),
     };
+    // Brings operands that are compared or combined to a common type, where DuckDB's differs from DataFusion's.
     let unify = |peers: Vec<&mut Expr>| {
         if peers.iter().any(|peer| is(peer, DataType::is_floating)) {
             let types = Vec::from_iter(peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)));
@@ -127,7 +131,7 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         } else if peers.iter().any(|peer| is(peer, is_duration)) && peers.iter().any(|peer| is(peer, is_interval)) {
             peers.into_iter().for_each(to_duration);
         } else if let Some(time) = peers.iter().filter_map(|peer| peer.get_type(schema).ok()).find(is_timestamp) {
-            // DataFusion would make them meet in nanoseconds, which end in the year 2262.
+            // DataFusion would coerce both to nanoseconds, which overflow in the year 2262.
             for date in peers.into_iter().filter(|peer| is(peer, |found| found == &DataType::Date32)) {
                 *date = cast(std::mem::take(date), time.clone());
             }
@@ -139,6 +143,7 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         {
             [left, right].into_iter().for_each(|side| to_duration(side));
         }
+        // A date plus an interval is a timestamp, so that hours are not dropped.
         Expr::BinaryExpr(BinaryExpr { left, right, .. }) if is(left, is_interval) || is(right, is_interval) => {
             for date in
                 [&mut *left, &mut *right].into_iter().filter(|side| is(side, |found| found == &DataType::Date32))
@@ -179,6 +184,7 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             call.args.iter_mut().filter(|argument| is(argument, DataType::is_numeric)).for_each(to_float);
         }
         Expr::ScalarFunction(call) => unify(call.args.iter_mut().collect()),
+        // Casts to integers round rather than truncate: floats to even, and decimals away from zero.
         Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })
             if field.data_type().is_integer() =>
         {
@@ -210,7 +216,7 @@ fn is_duration(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Duration(_))
 }
 
-/// How long an interval is, when a month is 30 days.
+/// A function that converts an interval to a duration, counting a month as 30 days.
 pub(super) static LENGTH_OF: LazyLock<ScalarUDF> = LazyLock::new(|| {
     let micros = |interval: IntervalMonthDayNano| {
         let days = i64::from(interval.months) * 30 + i64::from(interval.days);
@@ -234,7 +240,7 @@ static ROUND_TO_EVEN: LazyLock<ScalarUDF> = LazyLock::new(|| {
     create_udf("round_to_even", vec![DataType::Float64], DataType::Float64, Volatility::Immutable, Arc::new(round))
 });
 
-/// Fails if arithmetic on integer constants overflows, before the optimiser folds it.
+/// Fails if arithmetic on constants overflows. This must run before the optimiser, whose constant folding wraps.
 pub(super) fn check_constant_arithmetic(plan: &LogicalPlan) -> Result<()> {
     let nothing = DFSchema::empty();
     let check = |expr: &Expr| {

@@ -6,7 +6,7 @@ use datafusion::functions::expr_fn::regexp_replace;
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, TryCast, lit};
 use firstlight_storage::tables::sql_type_name;
 
-/// Gives text that is a bare number its unit before it is cast to an interval: Arrow would count months.
+/// Appends `seconds` to text that is a bare number, before it is cast to an interval. Arrow would take it for months.
 pub(super) fn with_seconds(text: Expr) -> Expr {
     regexp_replace(text, lit(r"^\s*([-+]?[\d.]+)\s*$"), lit("${1} seconds"), None)
 }

@@ -1,4 +1,4 @@
-//! What names mean: one query's tables, and the functions and settings that all queries share.
+//! Name resolution for DataFusion's planner: one query's tables, and the functions and types that all queries share.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, LazyLock};
@@ -17,10 +17,10 @@ use super::{aggregates, arithmetic, formats, generators, plan_limits};
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
 
-/// Tables by their names in the catalog.
+/// Tables by their lower-case names in the catalog.
 pub type Tables = BTreeMap<String, Arc<Table>>;
 
-/// Built once for the process, since that takes longer than planning a query does.
+/// The function registry. It is built once for the process, since that takes longer than planning a query.
 pub(super) static FUNCTIONS: LazyLock<Functions> = LazyLock::new(Functions::new);
 
 /// Every function, under each of its names.
@@ -43,7 +43,7 @@ impl Functions {
             table
         }
         let mut scalar = SessionStateDefaults::default_scalar_functions();
-        // These parse a type out of a string, by unbounded recursion and out of sight of every limit on types.
+        // These parse a type from a string by unbounded recursion, bypassing every limit on types.
         scalar.retain(|function| !["arrow_cast", "arrow_try_cast"].contains(&function.name()));
         let scalar = scalar.into_iter().map(generators::with_size_check).chain(formats::functions()).collect();
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
@@ -78,7 +78,7 @@ impl Catalog {
         Ok(Catalog { sources: sources.collect::<Result<_, _>>()?, relation_planners: [plan_limits::type_limiter()] })
     }
 
-    /// Each column's name in plans, and in its table.
+    /// Each column's lower-case name in plans, paired with its spelling in the table.
     pub(super) fn spellings(&self) -> impl Iterator<Item = (String, String)> {
         let columns =
             self.sources.values().flat_map(|source| source.schema.fields().iter().zip(source.table.schema().fields()));
@@ -170,7 +170,7 @@ impl TypePlanner for DuckDbTypes {
                 DataType::Time64(TimeUnit::Microsecond)
             }
             ast::DataType::JSON => return Err(plan_datafusion_err!("There is no JSON type; keep JSON as VARCHAR")),
-            // The precision is in bits, and a single has 24.
+            // The precision is in bits, and a single-precision float has 24.
             ast::DataType::Float(ast::ExactNumberInfo::Precision(25..=53)) => DataType::Float64,
             ast::DataType::Float(
                 ast::ExactNumberInfo::Precision(0 | 54..) | ast::ExactNumberInfo::PrecisionAndScale(..),

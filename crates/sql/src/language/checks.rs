@@ -1,4 +1,4 @@
-//! Refusals that depend on types: what DataFusion would run, but with an answer that SQL does not give.
+//! Type-dependent checks, which refuse queries that DataFusion would run but answer differently from standard SQL.
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, plan_err};
@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 
 use super::{casts, intervals};
 
-/// For a plan whose types have been coerced, and that has not been optimised.
+/// Checks a plan after type coercion, and before optimisation.
 pub(super) fn check_types(plan: &LogicalPlan) -> Result<()> {
     plan.apply_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
@@ -23,7 +23,8 @@ pub(super) fn check_types(plan: &LogicalPlan) -> Result<()> {
     Ok(())
 }
 
-/// DataFusion pairs all the keys of a batch with all its values, so one short list would shift every later row's.
+/// Refuses a `map()` whose lists might differ in length. DataFusion pairs all the keys of a batch with all its values,
+/// so one short list would misalign every later row.
 fn check_map(expr: &Expr) -> Result<()> {
     let Expr::ScalarFunction(call) = expr else { return Ok(()) };
     let written_length = |list: &Expr| match list {

@@ -1,7 +1,8 @@
-//! An aggregate used as a value, and correlated by more than `=`. DataFusion makes joins only of the others.
+//! Decorrelates a scalar aggregate subquery whose correlation is not a plain equality, which DataFusion cannot do.
 //!
-//! Invariant: it is worked out once for each distinct set of the outer values that it uses, by a join that loses none of
-//! them. So each outer row then finds exactly one answer, even if its values are NULL or match nothing.
+//! Invariant: the subquery is computed once for each distinct combination of the outer values that it uses, through a
+//! left join that loses none of them (the magic-set technique). So each outer row finds exactly one result, even if its
+//! values are NULL or match nothing.
 
 use std::sync::Arc;
 
@@ -14,10 +15,10 @@ use datafusion::logical_expr::{
     ident, lit,
 };
 
-/// A query's own names are in lower case, so this cannot clash, and nor can those made below.
+/// The query's own names are in lower case, so this and the other generated names here cannot clash with them.
 const MATCHED: &str = "MATCHED";
 
-/// For a plan that is not yet optimised.
+/// Rewrites each such subquery of an unoptimised plan as a join.
 pub(super) fn into_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut made = 0;
     let joined = plan.transform_up_with_subqueries(|node| {
@@ -44,6 +45,7 @@ pub(super) fn into_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
         }
         let node = node.with_new_exprs(expressions, vec![input.build()?])?;
         Ok(Transformed::yes(match node {
+            // A filter passes all its input's columns on, so project away those that the join added.
             LogicalPlan::Filter(_) => LogicalPlan::Projection(Projection::new_from_schema(Arc::new(node), schema)),
             projection => projection,
         }))
@@ -51,13 +53,13 @@ pub(super) fn into_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(joined?.data)
 }
 
-/// `SELECT value FROM ... WHERE filter`, where the value is made of aggregates.
+/// A subquery of the form `SELECT value FROM ... WHERE filter`, where the value is made of aggregates.
 struct Correlated<'a> {
     name: String,
     value: &'a Expr,
     aggregate: &'a Aggregate,
     filter: &'a Filter,
-    /// The outer columns that it uses, and its own name for each.
+    /// The outer columns that the subquery uses, each with the name that it has inside the rewritten plan.
     uses: Vec<(&'a Column, String)>,
 }
 
@@ -86,13 +88,14 @@ impl<'a> Correlated<'a> {
         Some(Correlated { name: format!("CORRELATED{number}"), value, aggregate, filter, uses })
     }
 
-    /// A row for each distinct set of outer values: those, and the subquery's value.
+    /// A plan with one row for each distinct combination of outer values: those values, and the subquery's result.
     fn answers(&self, outer: &Arc<LogicalPlan>) -> Result<LogicalPlan> {
         let keys = || self.uses.iter().map(|(_, name)| ident(name));
         let inner = self.filter.input.schema().columns().into_iter().map(Expr::Column);
         let inner =
             LogicalPlanBuilder::from(self.filter.input.clone()).project(inner.chain([lit(true).alias(MATCHED)]))?;
-        // The row that stands for no match must count for nothing.
+        // The NULL-extended row of an unmatched combination must not be aggregated, or `count(*)` would be 1 (the COUNT
+        // bug).
         let only_matches = |expr| match expr {
             Expr::AggregateFunction(mut call) => {
                 let own = call.params.filter.take().map(|filter| *filter);
@@ -113,11 +116,13 @@ impl<'a> Correlated<'a> {
             .build()
     }
 
+    /// The null-safe conditions that join an outer row to its result.
     fn matches(&self) -> impl Iterator<Item = Expr> {
         let same = |column: &Column, name| binary_expr(column.clone().into(), Operator::IsNotDistinctFrom, ident(name));
         self.uses.iter().map(move |(column, name)| same(column, name))
     }
 
+    /// Replaces the outer references in `expr` with their names inside the rewritten plan.
     fn localised(&self, expr: &Expr) -> Result<Expr> {
         let own_name = |expr: Expr| {
             let is_it = |column: &Column| matches!(&expr, Expr::OuterReferenceColumn(_, outer) if outer == column);

@@ -1,8 +1,9 @@
-//! Keeps a `count(DISTINCT x)` within the memory budget.
+//! Rewrites a large `count(DISTINCT x)` as two aggregates, to keep it within the memory budget.
 //!
-//! A group's distinct values are one list, which is compact and quick to merge, but lies whole in one row on one
-//! reducer. As a count of `GROUP BY keys, x`, the values spread over all the reducers, and can be spilled. The choice
-//! depends only on the tables' indexes, so every node makes it alike.
+//! Normally a group's distinct values are one list, which is compact and quick to merge but sits in one row on one
+//! reducer. Rewritten as a count over `GROUP BY keys, x`, the values are spread over all reducers and can spill.
+//!
+//! Invariant: the choice depends only on the tables' indexes, so every node makes the same one.
 
 use std::sync::Arc;
 
@@ -17,14 +18,14 @@ use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 use crate::operators::ScanPath;
 use crate::operators::lineage::{Lineage, Origin};
 
-/// A list of this many values takes a few megabytes. It is fewer if they may be long.
+/// The longest list of numbers to keep in one row, which takes a few megabytes. Strings are larger, so fewer are kept.
 const LONGEST_LIST_OF_NUMBERS: u64 = 1 << 22;
 const LONGEST_LIST_OF_TEXT: u64 = 1 << 20;
 
-/// A whole number with a wider range than this is an id, and the groups that it makes are small.
+/// An integer key with a wider range than this is taken for an id, whose groups are small.
 const WIDEST_CATEGORY: u64 = 1 << 16;
 
-/// Rewrites an aggregate that is just one distinct count, if its lists may be long.
+/// Rewrites an aggregate whose only call is a distinct count, if it has no keys or its lists may be long.
 pub(crate) fn split_in_two(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     if let LogicalPlan::Aggregate(Aggregate { input, group_expr: keys, aggr_expr, schema, .. }) = &plan
         && let [call] = &aggr_expr[..]
@@ -45,8 +46,10 @@ pub(crate) fn split_in_two(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>
     Ok(Transformed::no(plan))
 }
 
+/// Guesses from the index whether a group of `keys` may have too many distinct `value`s for one list.
 pub(crate) fn may_have_long_lists(path: &ScanPath, keys: &[Expr], value: &Expr) -> bool {
     if path.row_wise().len() < path.operators.len() {
+        // The statistics describe the table's rows, and not those of an intermediate aggregate or window.
         return false;
     }
     let mut lineage = Lineage::new(&path.schema);
@@ -60,12 +63,13 @@ pub(crate) fn may_have_long_lists(path: &ScanPath, keys: &[Expr], value: &Expr) 
     let range = |expr: &Expr| statistics(expr).and_then(|statistics| range_of(&statistics.min, &statistics.max));
 
     let is_number = statistics(value).is_some_and(|statistics| statistics.min.data_type().is_primitive());
+    // There are no more distinct values than rows, nor than integers in the column's range.
     let values = path.table_rows().min(range(value).unwrap_or(u64::MAX));
     values > if is_number { LONGEST_LIST_OF_NUMBERS } else { LONGEST_LIST_OF_TEXT }
         && keys.iter().all(|key| range(key).is_none_or(|range| range <= WIDEST_CATEGORY))
 }
 
-/// How far apart the least and the greatest value of a column of whole numbers are.
+/// The difference between an integer column's greatest and least values, given their per-block bounds.
 fn range_of(least: &ArrayRef, greatest: &ArrayRef) -> Option<u64> {
     let whole = |bounds: &ArrayRef| cast(bounds, &DataType::Int64).ok().filter(|_| bounds.data_type().is_integer());
     let (least, greatest) = (whole(least)?, whole(greatest)?);

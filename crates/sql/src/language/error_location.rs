@@ -1,13 +1,14 @@
-//! Finds the place of an error that came without one, as most errors of type do.
+//! Locates an error that DataFusion reported without a span, as it does most type errors.
 //!
-//! The culprit is the innermost expression that the query would be sound without: each is tried as NULL in turn.
+//! Each expression is replaced by NULL in turn, innermost first. The first whose removal makes the query valid is the
+//! one to point at.
 
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{Expr, Spanned, Statement, Value, visit_expressions_mut};
 use datafusion::sql::sqlparser::tokenizer::Span;
 
-/// Each suspect costs a planning of the whole query.
+/// The most expressions to try, since each try plans the whole query.
 const CANDIDATES_MAX: usize = 64;
 
 pub(super) fn locate(statement: &Statement, is_valid: impl Fn(Statement) -> bool) -> Option<Span> {
@@ -15,8 +16,8 @@ pub(super) fn locate(statement: &Statement, is_valid: impl Fn(Statement) -> bool
     trials.find_map(|(trial, place)| is_valid(trial).then_some(place))
 }
 
-/// The statement with NULL for one suspect, counted from the inside out, and where that was. A bare name or value is
-/// never at fault by itself.
+/// Replaces expression number `candidate`, in post-order, with NULL, and returns the statement and that expression's
+/// span. Bare names and literals are skipped, since they cannot be at fault alone.
 fn without(mut statement: Statement, candidate: usize) -> Option<(Statement, Span)> {
     let mut candidates = 0..;
     let place = visit_expressions_mut(&mut statement, |expr| {

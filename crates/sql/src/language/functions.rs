@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
 
 use super::nested;
 
-/// `expr`, with DuckDB's meaning. Its parts have been seen to already.
+/// Rewrites one expression node to have DuckDB's meaning. Its children must have been rewritten already.
 pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let type_of = |expr: &Expr| expr.get_type(schema).unwrap_or(DataType::Null);
     Ok(match expr {

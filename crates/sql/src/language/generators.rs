@@ -1,7 +1,7 @@
-//! Functions whose result is as large as a number says, such as `range(500000000)`.
+//! Size checks for functions whose result is as large as an argument says, such as `range(500000000)`.
 //!
-//! Invariant: such a call is weighed before it is made. DataFusion builds the result in one piece, which
-//! nothing can interrupt, so without this a few words of SQL could end a node, and then each node that took the job over.
+//! Invariant: the result's size is estimated before the call is made. DataFusion builds it in one uninterruptible step,
+//! so otherwise a few words of SQL could crash a node, and then each node that took the job over.
 
 use std::sync::Arc;
 
@@ -20,13 +20,14 @@ use crate::operators::reserve;
 
 const GENERATORS: [&str; 7] = ["range", "generate_series", "repeat", "lpad", "rpad", "array_repeat", "array_resize"];
 
-/// For all the rows of one batch.
+/// The largest result allowed, over all the rows of one batch.
 const RESULT_MAX: ByteSize = ByteSize::mib(256);
 
-/// A constant is later copied for each row. So a larger one stays a call, which is weighed with the rows counted.
+/// The largest result that is folded to a constant. A constant is later copied for each row, so a larger one stays a
+/// call, whose check counts the rows.
 const CONSTANT_MAX: ByteSize = ByteSize::kib(32);
 
-/// `function`, refusing to build too much if it is one that could.
+/// Wraps `function` in a size check if it is one of the [`GENERATORS`].
 pub(super) fn with_size_check(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
     if GENERATORS.contains(&function.name()) { Arc::new(SizeChecked(function).into()) } else { function }
 }
@@ -35,7 +36,7 @@ pub(super) fn with_size_check(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
 struct SizeChecked(Arc<ScalarUDF>);
 
 impl SizeChecked {
-    /// Roughly the bytes of the result for one row, on average.
+    /// Estimates the average size of the result for one row.
     fn estimate_bytes(&self, arguments: &[ColumnarValue]) -> Result<f64> {
         let arguments = ColumnarValue::values_to_arrays(arguments)?;
         let rows = arguments.first().map_or(1, |first| first.len());
@@ -101,7 +102,8 @@ impl ScalarUDFImpl for SizeChecked {
     }
 }
 
-/// Times and intervals are in milliseconds, with the shortest of months. A null is not a number.
+/// Converts values to floats, with NaN for NULL. Times and intervals become milliseconds, counting a month as 28 days
+/// so that the estimate errs on the large side.
 fn numbers(values: &ArrayRef) -> Result<Vec<f64>> {
     if let Some(intervals) = values.as_primitive_opt::<IntervalMonthDayNanoType>() {
         let lengths = intervals.iter().map(|interval| {
@@ -125,7 +127,7 @@ fn numbers(values: &ArrayRef) -> Result<Vec<f64>> {
 /// The bytes of each value.
 fn widths(values: &ArrayRef) -> Result<Vec<f64>> {
     if values.data_type().is_string() {
-        // Even nothing, repeated, takes time.
+        // Count an empty string as one byte, since repeating it still takes time.
         return Ok(numbers(&length(values)?)?.into_iter().map(|bytes| bytes.max(1.0)).collect());
     }
     let average = values.to_data().get_slice_memory_size()? / values.len().max(1);

@@ -1,8 +1,8 @@
-//! Intervals of months, days and nanoseconds, where rows are sorted or matched by them.
+//! Handles sorting and matching by `INTERVAL` values, which have separate months, days and nanoseconds.
 //!
-//! SQL compares intervals by length, so `1 day` equals `24 hours`, but Arrow compares their three parts in turn. So a
-//! sort is given their lengths. Matching rows by them is refused, because a group would have no one spelling to show.
-//! The difference of two timestamps is a plain duration, and needs none of this.
+//! SQL compares intervals by length, so `1 day` equals `24 hours`, but Arrow compares their three fields in turn. Sorts
+//! therefore use their lengths. Grouping or joining by them is refused, because a group would have no single spelling
+//! to show. The difference of two timestamps is a plain duration, and needs none of this.
 
 use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, plan_err};
@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, SortE
 
 use super::arithmetic::LENGTH_OF;
 
-/// Makes each key that is an interval its length.
+/// Replaces each sort key that is an interval with its length.
 pub(super) fn sort_by_length(keys: &mut [SortExpr], schema: &DFSchema) {
     for key in keys.iter_mut().filter(|key| is_interval(&key.expr, schema)) {
         key.expr = LENGTH_OF.call(vec![std::mem::take(&mut key.expr)]);

@@ -14,7 +14,7 @@ use crate::error::Result;
 /// The macros that stand for aggregates.
 pub(super) const AGGREGATES: [&str; 2] = ["count_if", "countif"];
 
-/// The definition of a function, given its name and its arguments.
+/// The SQL text that a call expands to, with `$1`, `$2` and so on for its arguments.
 fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
     let text = match (name, arguments) {
         (_, [_]) if AGGREGATES.contains(&name) => "sum(CAST($1 AS TINYINT))",
@@ -51,7 +51,7 @@ fn is_in_months(interval: &Expr) -> bool {
     ["mon", "year", "decade", "centur"].iter().any(|unit| text.contains(unit))
 }
 
-/// How many boundaries of `unit` lie between two times.
+/// The definition of `date_diff`: the number of `unit` boundaries between two times.
 fn date_diff(unit: &str) -> Option<String> {
     let months = "date_part('year', $) * 12 + date_part('month', $)";
     let whole = |seconds: u32| format!("CAST(floor(date_part('epoch', CAST($ AS TIMESTAMP)) / {seconds}) AS BIGINT)");
@@ -67,9 +67,9 @@ fn date_diff(unit: &str) -> Option<String> {
     Some(format!("({}) - ({})", position.replace('$', "$3"), position.replace('$', "$2")))
 }
 
-/// What a call stands for, if it is a call of one of these functions.
+/// Expands a call, if it is to one of these functions.
 pub(super) fn expand(call: &Function) -> Result<Option<Expr>> {
-    // DataFusion's are unsigned, and so would become decimals as soon as they met another integer.
+    // DataFusion's ranking functions return unsigned integers, which would become decimals when mixed with signed ones.
     if call.over.is_some() && ["row_number", "rank", "dense_rank", "ntile"].contains(&&*call.name.to_string()) {
         let mut signed = parse("CAST(0 AS BIGINT)")?;
         if let Expr::Cast { expr, .. } = &mut signed {
@@ -82,14 +82,18 @@ pub(super) fn expand(call: &Function) -> Result<Option<Expr>> {
 
     let mut expansion = parse(&definition)?;
     match &mut expansion {
-        Expr::Function(outer) => (outer.filter, outer.over) = (call.filter.clone(), call.over.clone()),
+        Expr::Function(outer) => {
+            outer.filter = call.filter.clone();
+            outer.over = call.over.clone();
+        }
         _ if call.filter.is_some() || call.over.is_some() => return Ok(None),
         _ => {}
     }
     Ok(Some(substitute(expansion, &arguments)))
 }
 
-/// `value = ANY(list)` and its like. If no item matches and one is NULL, the answer is NULL; DataFusion's is false.
+/// Expands `value = ANY(list)` and similar comparisons. If no item matches and one is NULL, the answer must be NULL,
+/// where DataFusion's is false.
 pub(super) fn any_in_list(value: &Expr, comparison: &BinaryOperator, list: &Expr) -> Result<Expr> {
     // For a constant list without a NULL this folds to the plain test, which a table's statistics can decide.
     let definition = format!("(($1 {comparison} ANY($2)) OR (array_position($2, NULL) IS NOT NULL AND NULL))");

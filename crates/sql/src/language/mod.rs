@@ -1,7 +1,11 @@
-//! From a query's text to DataFusion's optimised logical plan.
+//! The SQL front end: from a query's text to DataFusion's optimised logical plan.
 //!
-//! Invariant: the plan depends only on the text, the tables' indexes and the time of submission. Whatever could give
-//! another answer on another run is refused here.
+//! [`syntax`] parses and normalises the text, and [`aliases`] binds its names against the [`catalog`]. [`Query::of`]
+//! then runs the rewrites and checks in order. Most other modules here each correct or refuse one construct for which
+//! DataFusion's answer would differ from DuckDB's.
+//!
+//! Invariant: the plan depends only on the text, the tables' indexes and the time of submission. Anything that could
+//! give a different answer on another run is refused here.
 
 mod aggregates;
 mod aliases;
@@ -51,7 +55,7 @@ pub use self::windows::{WINDOWED, WindowCall};
 use crate::error::Result;
 use crate::semantics::{CONFIG, distinct_names, floats};
 
-/// DataFusion's rules, but for those that only suit its own executor.
+/// DataFusion's optimiser, without the rules that only suit its own executor.
 static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
     let unwanted =
         ["single_distinct_aggregation_to_group_by", "extract_leaf_expressions", "push_down_leaf_projections"];
@@ -60,18 +64,19 @@ static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
     optimizer
 });
 
-/// A query that has been understood.
+/// A query that has been parsed, checked and optimised.
 pub(super) struct Query {
     pub plan: LogicalPlan,
     /// The answer's columns: distinct names, spelled as the query or the table spells them.
     pub columns: Vec<Column>,
     /// Every table that the text mentions, even if the plan turned out not to need it.
     pub mentioned: Vec<String>,
-    /// Its `TUMBLE` or `HOP`, if it is continuous.
+    /// The query's `TUMBLE` or `HOP` call, if it is continuous.
     pub window_call: Option<WindowCall>,
 }
 
 impl Query {
+    /// Plans `sql`. `now` is the value of `now()`, and must be the same on every node.
     pub(super) fn new(sql: &str, tables: &Tables, now: DateTime<Utc>) -> Result<Query> {
         let syntax = Syntax::parse(sql)?;
         Query::of(syntax.clone(), tables, now).map_err(|error| {
@@ -90,7 +95,10 @@ impl Query {
             spellings.entry(name).or_insert(spelled);
         }
 
-        let plan = correlation::into_joins(set_operations::number(aliases::plan(statement, &catalog)?)?)?;
+        let plan = aliases::plan(statement, &catalog)?;
+        let plan = set_operations::number(plan)?;
+        let plan = correlation::into_joins(plan)?;
+        // The parser admits only queries, so this is a second line of defence.
         SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)
@@ -123,7 +131,7 @@ impl Query {
     }
 }
 
-/// The SQL types of those parameters whose places in the query give them one, by their names.
+/// The SQL types of the parameters whose types can be inferred from their context, by name.
 pub(super) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<String, String>> {
     let Syntax { statement, mentioned, .. } = Syntax::parse(sql)?;
     let types = aliases::plan(statement, &Catalog::new(&mentioned, tables)?)?.get_parameter_types()?;

@@ -21,7 +21,7 @@ pub(super) fn with_nulls_last(BinaryExpr { left, op, right }: BinaryExpr) -> Exp
     binary_expr(COMPARE.call(vec![*left, *right]), op, lit(0_i8))
 }
 
-/// Gives -1, 0 or 1, or NULL if either operand is NULL as a whole.
+/// A three-way comparison, which returns -1, 0 or 1, or NULL if either operand is NULL as a whole.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Compare(Signature);
 

@@ -1,7 +1,7 @@
-//! Limits on what a query can grow into while it is planned.
+//! Limits on how large a query's types and expressions may grow while it is planned.
 //!
-//! [`bounds`](super::bounds) measures the text. But each step of a short query may build on the last one, so that its
-//! types or its expressions double at every step. DataFusion walks both by recursion, and cannot be stopped midway.
+//! [`text_limits`](super::text_limits) measures the text. But each step of a short query may build on the previous one,
+//! so that its types or expressions double at every step. DataFusion walks both recursively, and cannot be interrupted.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -34,7 +34,8 @@ pub fn type_limiter() -> Arc<dyn RelationPlanner> {
 
 #[derive(Debug, Default)]
 struct TypeLimiter {
-    /// DataFusion offers a relation to this planner again when it is asked to plan that relation itself.
+    /// Set while DataFusion plans a relation on our behalf, since it then offers the same relation to this planner
+    /// again.
     is_delegating: AtomicBool,
 }
 
@@ -56,7 +57,8 @@ impl RelationPlanner for TypeLimiter {
     }
 }
 
-/// It stops at the limit, because fields are shared and a type may stand for more than could ever be visited.
+/// Checks a type's depth and field count. The walk stops at the limit, because fields are shared and a type may expand
+/// to more than could ever be visited.
 fn check_type(data_type: &DataType, depth: usize, parts: &mut u64) -> Result<()> {
     *parts += 1;
     if depth > TYPE_DEPTH_MAX || *parts > TYPE_PARTS_MAX {
@@ -78,7 +80,7 @@ fn check_type(data_type: &DataType, depth: usize, parts: &mut u64) -> Result<()>
     children.iter().try_for_each(|child| check_type(child.data_type(), depth + 1, parts))
 }
 
-/// Even a NULL of type `INT[2000000000]` takes the room of all its items.
+/// Refuses a huge fixed-size array. Even a NULL of type `INT[2000000000]` takes the memory of all its items.
 pub(super) fn check_fixed_size(sql_type: &ast::DataType) -> Result<()> {
     if fixed_items(sql_type) > TYPE_PARTS_MAX {
         return plan_err!("An array of a fixed size may have {TYPE_PARTS_MAX} items at most; leave the size out");
@@ -101,13 +103,13 @@ fn fixed_items(sql_type: &ast::DataType) -> u64 {
 /// The size of an expression once each column in it is replaced by its definition.
 #[derive(Clone, Copy, Default)]
 struct Inlined {
-    /// How many terms it has as it is written.
+    /// The number of terms before inlining.
     written: usize,
     terms: usize,
     depth: usize,
 }
 
-/// The computed columns at one point of a plan. Where two share a name, the larger stands for both.
+/// The sizes of the computed columns at one point of a plan. Where two share a name, the larger is assumed for both.
 type Definitions = HashMap<String, Inlined>;
 
 /// Refuses a plan whose expressions would be too large with their columns' definitions inlined, which is what pushing a
@@ -157,7 +159,8 @@ fn definitions_of(plan: &LogicalPlan) -> Result<Definitions> {
 
 fn define(definitions: &mut Definitions, name: String, size: Inlined) {
     let known = definitions.entry(name).or_default();
-    (known.terms, known.depth) = (known.terms.max(size.terms), known.depth.max(size.depth));
+    known.terms = known.terms.max(size.terms);
+    known.depth = known.depth.max(size.depth);
 }
 
 fn inlined(expr: &Expr, known: &Definitions) -> Result<Inlined> {

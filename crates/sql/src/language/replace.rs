@@ -1,4 +1,4 @@
-//! Refuses a `* REPLACE (... AS name)` that replaces nothing, which the planner would pass over without a word.
+//! Refuses a `* REPLACE (... AS name)` that replaces nothing, which the planner would silently ignore.
 
 use std::ops::ControlFlow;
 
@@ -12,8 +12,8 @@ use firstlight_compute::budget::check_or_unwind;
 use super::catalog::Catalog;
 use crate::error::Error;
 
-/// A replacement has no effect if the plan is the same when it names no column. Asking the planner saves us from
-/// working out what each `*` stands for.
+/// Checks each replacement by planning again with its column renamed: if the plan is unchanged, it had no effect. This
+/// saves working out what each `*` expands to.
 pub(super) fn check(statement: &Statement, plan: &LogicalPlan, catalog: &Catalog) -> Result<()> {
     let mut names = Vec::new();
     let _ = statement.clone().visit(&mut ReplacedNames(|name: &mut Ident| names.push(name.clone())));
@@ -23,7 +23,7 @@ pub(super) fn check(statement: &Statement, plan: &LogicalPlan, catalog: &Catalog
         let mut probe = statement.clone();
         let _ = probe.visit(&mut ReplacedNames(|other: &mut Ident| {
             if other.span == name.span && *other == name {
-                // A query's own names are in lower case.
+                // The query's own names are in lower case, so no column has this one.
                 other.value = "UNKNOWN".to_owned();
             }
         }));

@@ -14,13 +14,13 @@ use datafusion::sql::sqlparser::ast::{
 use super::{macros, text_limits, using};
 use crate::error::{Error, Result};
 
-/// Each field nests a comparison more deeply.
+/// The most fields in a compared row, since each one nests the comparison a level deeper.
 const FIELDS_MAX: usize = 64;
 
 /// `row IN (...)` repeats the row for each item of the list.
 const REPEATED_TERMS_MAX: usize = 100_000;
 
-/// What `expr` stands for, if it compares rows or tests one for NULL.
+/// Expands `expr` into comparisons of fields, if it compares rows or tests one for NULL.
 pub(super) fn expand_comparison(expr: &Expr) -> Result<Option<Expr>> {
     use BinaryOperator::*;
     let negate_if = |negated: bool, test: Expr| {
@@ -105,8 +105,8 @@ fn fields_of(expr: &Expr) -> Option<Vec<&Expr>> {
     (!fields.is_empty()).then_some(fields)
 }
 
-/// Makes `count(t.*)` count the rows that `t` has a part in, which after an outer join are not all of them. The table
-/// gains a column that is never NULL, and that is counted instead. Names must be in lower case by now.
+/// Makes `count(t.*)` count only the rows to which `t` contributed, which after an outer join are not all of them. The
+/// table gains a marker column that is never NULL, and that is counted instead. Names must be in lower case by now.
 pub(super) fn count_table_rows(query: &mut Query) -> Result<()> {
     let ordered_by = take_counted_tables(&mut query.order_by);
     add_markers_in(&mut query.body, ordered_by)
@@ -133,7 +133,7 @@ fn add_markers_in(body: &mut SetExpr, mut counted: BTreeSet<Ident>) -> Result<()
     })
 }
 
-/// Points each `count(t.*)` at the marker of `t`, and returns those tables. Subqueries have had their turn.
+/// Points each `count(t.*)` at the marker of `t`, and returns those tables. Subqueries have been rewritten already.
 fn take_counted_tables(clauses: &mut impl VisitMut) -> BTreeSet<Ident> {
     let mut tables = BTreeSet::new();
     let _: ControlFlow<()> = visit_expressions_mut(clauses, |expr| {
@@ -151,7 +151,7 @@ fn take_counted_tables(clauses: &mut impl VisitMut) -> BTreeSet<Ident> {
     tables
 }
 
-/// Adds a marker to each of these tables that is counted, and strikes it from `counted`.
+/// Adds a marker column to each of these tables that is in `counted`, and removes the table from that set.
 fn add_markers(tables: &mut TableWithJoins, counted: &mut BTreeSet<Ident>) -> Result<()> {
     for factor in tables.joins.iter_mut().map(|join| &mut join.relation).chain([&mut tables.relation]) {
         if let TableFactor::NestedJoin { table_with_joins, alias: None } = factor {

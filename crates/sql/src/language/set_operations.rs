@@ -1,6 +1,7 @@
-//! `INTERSECT ALL` and `EXCEPT ALL`. DataFusion would keep or drop all the copies of a row alike.
+//! Gives `INTERSECT ALL` and `EXCEPT ALL` their multiset semantics. DataFusion would keep or drop all copies of a row
+//! alike.
 //!
-//! Invariant: the nth copy of a row on one side matches just the nth on the other.
+//! Invariant: copies are numbered with `row_number()`, so the nth copy on one side matches only the nth on the other.
 
 use std::sync::Arc;
 
@@ -9,14 +10,15 @@ use datafusion::common::{NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{Expr, ExprFunctionExt, Join, LogicalPlan, Projection, Window, ident};
 
-/// For a plan that is not yet optimised, in which only a set operation makes a join whose NULLs match.
+/// Numbers the copies on both sides of each such operation. The plan must be unoptimised, since only then is a join
+/// whose NULLs match sure to be a set operation.
 pub(super) fn number(plan: LogicalPlan) -> Result<LogicalPlan> {
     let numbered = plan.transform_up_with_subqueries(|node| match node {
         LogicalPlan::Join(join)
             if join.null_equality == NullEquality::NullEqualsNull
                 && !matches!(*join.left, LogicalPlan::Distinct(_)) =>
         {
-            // A query's own names are in lower case, so these cannot clash.
+            // The query's own names are in lower case, so these cannot clash.
             let (left, right) = (numbered(join.left, "LEFT_COPY")?, numbered(join.right, "RIGHT_COPY")?);
             let on = [join.on, vec![(ident("LEFT_COPY"), ident("RIGHT_COPY"))]].concat();
             let joined =

@@ -1,6 +1,6 @@
-//! Parses a query, and settles what can be settled from its words alone.
+//! Parses a query, and applies the rewrites that need only its syntax tree and no catalog.
 //!
-//! Invariant: every name in the statement ends up in lower case, quoted or not, because names match in any case.
+//! Invariant: every name in the statement ends up in lower case, quoted or not, because names are case-insensitive.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::ControlFlow;
@@ -20,19 +20,19 @@ use super::{WindowCall, allowed, group_by, macros, rows, text_limits, using, win
 use crate::error::{Error, Result};
 use crate::semantics::distinct_names;
 
-/// One query, parsed.
+/// A parsed and normalised query.
 #[derive(Clone)]
 pub(crate) struct Syntax {
     pub statement: ast::Statement,
-    /// The tables that it reads, and where each is first named.
+    /// The tables that the query reads, each with the span of its first mention.
     pub mentioned: BTreeMap<String, Span>,
-    /// How its column aliases were written.
+    /// The original spelling of each column alias, by its lower-case form.
     pub spellings: HashMap<String, String>,
-    /// Its `TUMBLE` or `HOP`, which the statement now has a table for.
+    /// The query's `TUMBLE` or `HOP` call, which has been replaced by a table in the statement.
     pub window_call: Option<WindowCall>,
 }
 
-/// The one query in `sql`, unless it is too large to be planned safely.
+/// Parses `sql`, which must be a single query that is small enough to be planned safely.
 pub(crate) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
     text_limits::check_text(sql)?;
     let mut tokens = Tokenizer::new(dialect, sql).tokenize_with_location().map_err(ParserError::from)?;
@@ -63,7 +63,8 @@ fn refuse_hexadecimal_numbers(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
-/// The parser would take `bool_or(event = 'lost')` for a call with a named argument. `==` can only be a comparison.
+/// Turns `=` into `==` inside brackets. The parser would take `bool_or(event = 'lost')` for a call with a named
+/// argument, whereas `==` can only be a comparison.
 fn double_equals_in_brackets(tokens: &mut [TokenWithSpan]) {
     let mut depth = 0;
     for TokenWithSpan { token, .. } in tokens {
@@ -84,6 +85,7 @@ impl Syntax {
         if let ControlFlow::Break(error) = query.visit(&mut normalizer) {
             return Err(error);
         }
+        // Check again, since macros have been expanded.
         text_limits::check_tree(&query)?;
         let statement = ast::Statement::Query(query);
         let wrapped = parser::Statement::Statement(Box::new(statement.clone()));
@@ -100,6 +102,7 @@ impl Syntax {
     }
 }
 
+/// Rewrites the syntax tree in one traversal, and collects what [`Syntax`] reports about it.
 #[derive(Default)]
 struct Normalizer {
     places: HashMap<String, Span>,
@@ -132,6 +135,7 @@ impl VisitorMut for Normalizer {
                 _ => {}
             }
         }
+        // DuckDB's `FROM t` means `SELECT * FROM t`.
         if select.projection.is_empty() {
             select.projection.push(SelectItem::Wildcard(WildcardAdditionalOptions::default()));
         }
@@ -158,6 +162,7 @@ impl VisitorMut for Normalizer {
         let rewritten = match expr {
             Expr::Function(function) => macros::expand(function),
             Expr::Value(literal) => match &literal.value {
+                // A literal with an exponent is a DOUBLE. Other literals with a fraction are decimals.
                 Value::Number(digits, _) if digits.contains(['e', 'E']) => {
                     macros::parse(&format!("CAST('{digits}' AS DOUBLE)")).map(Some)
                 }
@@ -181,7 +186,7 @@ impl VisitorMut for Normalizer {
             }
             _ => rows::expand_comparison(expr),
         };
-        // A macro may repeat its argument, which may be a macro.
+        // A macro may repeat its argument, which may itself be a macro, so check the size after every expansion.
         match rewritten.and_then(|it| text_limits::check_tree(&it).map(|()| it)) {
             Ok(Some(rewritten)) => *expr = rewritten,
             Ok(None) => {}

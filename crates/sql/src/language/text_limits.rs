@@ -1,8 +1,8 @@
-//! How large a query may be.
+//! Limits on the size and depth of a query's text and syntax tree.
 //!
-//! Invariant: no text can overflow a thread's stack, which would end the node, and then each node that its client tried
-//! next. The parser limits brackets, but builds `1 + 1 + …` in a loop, as a tree that all else walks by recursion. And
-//! a short text can stand for a huge plan, if each step names the last one twice.
+//! Invariant: no text can overflow a thread's stack, which would crash the node, and then each node that the client
+//! tried next. The parser limits brackets, but it builds `1 + 1 + …` in a loop, as a deep tree that all other code
+//! walks recursively. A short text can also stand for a huge plan, if each `WITH` uses the previous one twice.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
@@ -17,18 +17,19 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::error::{Error, Result};
 
-/// The plan holds the text, and etcd takes 1.5 MiB at most.
+/// The stored plan includes the text, and etcd accepts 1.5 MiB at most.
 const TEXT_BYTES_MAX: usize = 512 << 10;
 
-/// Each level of a tree takes at least one, so a tree that is refused is still shallow enough to be dropped.
+/// Each level of a syntax tree takes at least one operator token. Checking this before parsing keeps even a refused
+/// tree shallow enough to be dropped, which also recurses.
 const OPERATORS_MAX: usize = 20_000;
 
 const DEPTH_MAX: usize = 500;
 
-/// DataFusion works out the types of a call's arguments anew at each level, so calls may not nest as deeply as operators.
+/// DataFusion derives a call's argument types anew at each level, so calls may not nest as deeply as operators.
 const CALL_DEPTH_MAX: usize = 100;
 
-/// It does so twice where the argument is an operator, which doubles the time at each such level.
+/// DataFusion derives the type twice where a call's argument is an operator, which doubles the time at each such level.
 const ALTERNATIONS_MAX: usize = 16;
 
 pub(super) const TYPE_DEPTH_MAX: usize = 32;
@@ -46,11 +47,17 @@ pub(super) fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
     for TokenWithSpan { token, .. } in tokens {
         match token {
             Token::Whitespace(_) | Token::Number(..) | Token::RBracket => {}
-            // `INT[][]…` is a tree too, but not one that a visitor sees.
-            Token::LBracket => (operators, subscripts) = (operators + 1, subscripts + 1),
+            // `INT[][]…` is also a deep tree, but no visitor sees it, so it is measured in tokens.
+            Token::LBracket => {
+                operators += 1;
+                subscripts += 1;
+            }
             Token::Comma | Token::SingleQuotedString(_) => subscripts = 0,
             Token::Word(word) if word.keyword == Keyword::NoKeyword => subscripts = 0,
-            _ => (operators, subscripts) = (operators + 1, 0),
+            _ => {
+                operators += 1;
+                subscripts = 0;
+            }
         }
         check(subscripts, TYPE_DEPTH_MAX, "`[` in a row").break_value().map_or(Ok(()), Err)?;
     }
@@ -62,7 +69,7 @@ pub(super) fn check_tree(tree: &impl Visit) -> Result<()> {
     terms(tree).map(drop)
 }
 
-/// How many expressions there are in a tree, if it is within bounds.
+/// Counts the expressions in a tree, or fails if it exceeds a limit.
 pub(super) fn terms(tree: &impl Visit) -> Result<usize> {
     let mut measure = Measure::default();
     tree.visit(&mut measure).break_value().map_or(Ok(measure.size.terms), Err)
@@ -76,14 +83,14 @@ fn check(count: usize, max: usize, things: &str) -> ControlFlow<Error> {
     ControlFlow::Break(Error::refusal(format!("The query is too large: it has over {max} {things}. {advice}")))
 }
 
-/// How much there is of a tree, once each use of a `WITH` is written out.
+/// The size of a tree with each use of a `WITH` expanded.
 #[derive(Clone, Copy, Default)]
 struct Size {
     relations: usize,
     terms: usize,
 }
 
-/// How deep an expression is in calls, counting casts and `CASE` as calls.
+/// The nesting of an expression within calls. Casts and `CASE` count as calls.
 #[derive(Clone, Copy, Default)]
 struct Nesting {
     is_call: bool,
@@ -104,6 +111,7 @@ impl Nesting {
     }
 }
 
+/// A visitor that measures a tree, and stops at the first limit that it exceeds.
 #[derive(Default)]
 struct Measure {
     /// One for each enclosing expression, the innermost last.
@@ -140,11 +148,11 @@ impl Visitor for Measure {
     fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
         let start = self.starts.pop().unwrap_or_default();
         if let Some(name) = self.unmeasured.remove(&(&raw const *query)) {
-            // Where an inner name hides an outer one, the larger stands for both.
+            // Where an inner `WITH` shadows an outer one, assume the larger size for both.
             let size = self.named.entry(name).or_default();
             size.relations = size.relations.max(self.size.relations - start.relations);
             size.terms = size.terms.max(self.size.terms - start.terms);
-            // It counts where it is used.
+            // A `WITH` query's relations are counted where it is used, and not where it is defined.
             self.size = Size { relations: start.relations + 1, ..self.size };
         }
         ControlFlow::Continue(())
@@ -218,7 +226,7 @@ fn repeated_parts(expr: &Expr) -> Vec<&Expr> {
     }
 }
 
-/// How many things `UNION` and its like combine.
+/// Counts the operands of a tree of set operations, without recursion.
 fn operands(body: &SetExpr) -> usize {
     let (mut count, mut unseen) = (0, vec![body]);
     while let Some(body) = unseen.pop() {

@@ -1,4 +1,4 @@
-//! Gives a column that `USING` shares its standard value: that of the side whose row is there.
+//! Gives a column that `USING` merges its standard value: that of whichever side has a row.
 //!
 //! Left to itself, DataFusion takes a bare name from the left table, and `*` from the table that is first in the
 //! alphabet. Either may be the NULL side of an outer join.
@@ -14,11 +14,11 @@ use datafusion::sql::sqlparser::ast::{
 use super::macros;
 use crate::error::{Error, Result};
 
-/// What each shared name stands for.
+/// The expression that each merged column's name stands for.
 #[derive(Default)]
 struct Shared {
     columns: BTreeMap<String, Expr>,
-    /// How many subqueries down a visit is. They have names of their own.
+    /// The visitor's subquery depth. Subqueries have their own scopes, and are left alone.
     depth: usize,
 }
 

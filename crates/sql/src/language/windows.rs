@@ -1,4 +1,5 @@
-//! `TUMBLE` and `HOP`. Each becomes a plain table, [`WINDOWED`], that stands for the records of any one window.
+//! Parses `TUMBLE` and `HOP`. Each is replaced by a plain table, [`WINDOWED`], that stands for the records of one
+//! window.
 
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use datafusion::sql::sqlparser::ast::{
@@ -8,19 +9,19 @@ use firstlight_model::Windowing;
 
 use crate::error::{Error, Result};
 
-/// No table can have this name.
+/// The name of the table that stands for a window. No real table can have this name.
 pub const WINDOWED: &str = "a window";
 
 const USAGE: &str = "Write TUMBLE(stream, time_column, INTERVAL '1 minute'), or HOP(stream, time_column, slide, size) with two intervals";
 
-/// What a continuous query says of its windows.
+/// The arguments of a continuous query's `TUMBLE` or `HOP`.
 #[derive(Clone, Debug)]
 pub struct WindowCall {
     /// The stream, in lower case.
     pub stream: String,
-    /// The column that it takes for the event time, in lower case.
+    /// The event-time column, in lower case.
     pub time: String,
-    /// The windows.
+    /// The windows' size and slide.
     pub windowing: Windowing,
 }
 
@@ -29,7 +30,7 @@ pub(super) fn is_window_function(name: &ObjectName) -> bool {
     ["tumble", "hop"].contains(&&*name.to_string().to_lowercase())
 }
 
-/// If `factor` is such a call, puts the table in its place.
+/// If `factor` is a `TUMBLE` or `HOP` call, replaces it with the [`WINDOWED`] table and returns its arguments.
 pub(super) fn replace(factor: &mut TableFactor) -> Result<Option<WindowCall>> {
     let TableFactor::Table { name, args: call @ Some(_), alias, .. } = factor else { return Ok(None) };
     let function = name.to_string().to_lowercase();
@@ -44,13 +45,15 @@ pub(super) fn replace(factor: &mut TableFactor) -> Result<Option<WindowCall>> {
     let windowing = Windowing::new(micros(slide)?, micros(size)?).map_err(|why| refusal(&why))?;
 
     let table = ObjectName::from(vec![Ident::with_quote_and_span('"', name.span(), WINDOWED)]);
+    // The stream's name becomes the alias, so that the query can still qualify columns with it.
     alias.get_or_insert_with(|| TableAlias {
         explicit: true,
         name: Ident::new(&stream),
         columns: Vec::new(),
         at: None,
     });
-    (*name, *call) = (table, None);
+    *name = table;
+    *call = None;
     Ok(Some(WindowCall { stream, time, windowing }))
 }
 

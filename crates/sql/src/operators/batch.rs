@@ -1,10 +1,9 @@
-//! What passes from one operator to the next.
+//! The batch of rows that passes from one operator to the next.
 //!
-//! Invariant: a column has the type that the plan gives it, with exceptions that only a [`Pipeline`] meets. A string
-//! column may be a dictionary; so may any that [`may_be_coded`], with 16-bit codes, if the pipeline was fed such columns;
-//! and a column that nothing later reads may be a `NullArray`, which costs nothing.
-//!
-//! [`Pipeline`]: super::Pipeline
+//! Invariant: each column has the type that the plan gives it, with three exceptions that only a
+//! [`Pipeline`](super::Pipeline) meets. A string column may be a dictionary. Any column that [`may_be_dictionary`] may
+//! be one with 16-bit codes, if the pipeline's input was. And a column that nothing later reads may be a `NullArray`,
+//! which costs nothing.
 
 use std::sync::Arc;
 
@@ -19,14 +18,14 @@ use super::sizes::{bytes_in, concat, decoded_bytes, reserve, take};
 
 type Result<T> = std::result::Result<T, ArrowError>;
 
-/// The name of a column that the query cannot see.
+/// The field name that marks a carried column in a page.
 const CARRIED: &str = "carried";
 
-/// A batch whose schema is known from its place in the plan.
+/// Arrow columns without a schema, which is known from the batch's position in the plan.
 #[derive(Clone, Debug)]
 pub(crate) struct RowBatch {
     pub columns: Vec<ArrayRef>,
-    /// Columns that the query cannot see, and that follow each row wherever it goes: its state, or its intervals.
+    /// Hidden columns that follow each row through the operators, such as its aggregate state or its intervals.
     pub carried: Vec<ArrayRef>,
     pub count: usize,
 }
@@ -40,6 +39,7 @@ impl RowBatch {
         RowBatch::new(schema.fields().iter().map(|field| arrow::array::new_empty_array(field.data_type())).collect(), 0)
     }
 
+    /// The visible columns as a record batch with unnamed fields.
     pub(crate) fn batch(&self) -> Result<RecordBatch> {
         let fields = self.columns.iter().map(|column| Field::new("", column.data_type().clone(), true));
         let options = RecordBatchOptions::new().with_row_count(Some(self.count));
@@ -50,7 +50,7 @@ impl RowBatch {
         )
     }
 
-    /// Drops the columns that are not `live`.
+    /// Replaces the columns that are not `live` with `NullArray`s, so that the others keep their indexes.
     pub(crate) fn keep(mut self, live: &[bool]) -> RowBatch {
         for (column, _) in self.columns.iter_mut().zip(live).filter(|(_, live)| !**live) {
             *column = Arc::new(NullArray::new(self.count));
@@ -68,24 +68,25 @@ impl RowBatch {
         self.rebuild(indices.len(), |column| take(column, indices))
     }
 
+    /// Up to `count` rows from `start`, without copying. Both are clamped to the batch.
     pub(crate) fn slice(&self, start: usize, count: usize) -> RowBatch {
         let (start, count) = (start.min(self.count), count.min(self.count.saturating_sub(start)));
         let slice = |columns: &[ArrayRef]| columns.iter().map(|column| column.slice(start, count)).collect();
         RowBatch { columns: slice(&self.columns), carried: slice(&self.carried), count }
     }
 
-    /// The same rows, in slices that are neither empty nor much over `bytes`.
+    /// Splits the batch into non-empty pieces of roughly `bytes` at most.
     pub(crate) fn pieces(&self, bytes: usize) -> impl Iterator<Item = RowBatch> {
         let step = self.count.div_ceil(self.bytes() / bytes + 1).max(1);
         (0..self.count).step_by(step).map(move |start| self.slice(start, step))
     }
 
-    /// The same, with no dictionaries.
+    /// The same rows, with every dictionary decoded.
     pub(crate) fn decoded(&self) -> Result<RowBatch> {
         self.rebuild(self.count, decode)
     }
 
-    /// Joins up decoded batches, or gives `None` if there are none.
+    /// Concatenates decoded batches, or returns `None` if there are none.
     pub(crate) fn concat(batches: &[RowBatch]) -> Result<Option<RowBatch>> {
         let Some(first) = batches.first() else { return Ok(None) };
         let join = |part: fn(&RowBatch) -> &[ArrayRef]| {
@@ -104,7 +105,8 @@ impl RowBatch {
         self.columns.iter().map(size).sum()
     }
 
-    /// How much memory a copy of the visible columns would take. Unlike `bytes`, it leaves out what slices only share.
+    /// How much memory a copy of the visible columns would take. Unlike `bytes`, this excludes the unused parts of
+    /// shared buffers.
     pub(crate) fn copied_bytes(&self) -> usize {
         self.columns.iter().map(|column| bytes_in(column, 0..self.count)).sum()
     }
@@ -126,12 +128,12 @@ impl From<RecordBatch> for RowBatch {
     }
 }
 
-/// Whether a column of this type can be a dictionary.
+/// Whether a column of this type may arrive dictionary-encoded.
 pub(super) fn may_be_dictionary(data_type: &DataType) -> bool {
     data_type.is_primitive() || matches!(data_type, DataType::Utf8 | DataType::Boolean)
 }
 
-/// A column's values, one for each row.
+/// Decodes a column if it is a dictionary, reserving the memory first.
 pub(super) fn decode(column: &ArrayRef) -> Result<ArrayRef> {
     match column.as_any_dictionary_opt() {
         Some(dictionary) => {
@@ -142,7 +144,7 @@ pub(super) fn decode(column: &ArrayRef) -> Result<ArrayRef> {
     }
 }
 
-/// A page of decoded `rows`, whose `hashes` already rise.
+/// Builds a page from decoded `rows` and their `hashes`, which must already be sorted.
 pub(crate) fn page_of(hashes: Vec<u32>, rows: RowBatch) -> Result<Page> {
     let mut columns = vec![("hash", Arc::new(UInt32Array::from(hashes)) as ArrayRef, false)];
     columns.extend(rows.columns.into_iter().map(|column| ("", column, true)));
@@ -150,6 +152,7 @@ pub(crate) fn page_of(hashes: Vec<u32>, rows: RowBatch) -> Result<Page> {
     Ok(Page::new(RecordBatch::try_from_iter_with_nullable(columns)?))
 }
 
+/// The inverse of [`page_of`]: a page's rows, without their hashes.
 pub(crate) fn rows_of(page: &Page) -> RowBatch {
     let visible = page.batch().schema_ref().fields().iter().filter(|field| field.name() != CARRIED).count();
     let (columns, carried) = page.batch().columns().split_at(visible);

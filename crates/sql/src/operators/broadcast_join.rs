@@ -1,7 +1,7 @@
-//! Joins a stream of rows (the *probe* side) to a side that was read whole and indexed once.
+//! The broadcast hash join: the build side is read in full and indexed once, and the probe side streams past it.
 //!
-//! Invariant: only joins whose result for a probe row depends on no other probe row are run here. That is what makes
-//! it sound to sample the probe side, and to join it block by block.
+//! Invariant: only joins whose result for a probe row depends on no other probe row run here. That makes it sound to
+//! sample the probe side, and to join it block by block.
 
 use std::sync::Arc;
 
@@ -21,23 +21,23 @@ use crate::error::{Error, Result};
 /// Pairs are passed on in batches of about this many, so that a join that multiplies rows needs little memory.
 const PAIRS_IN_A_BATCH: usize = 1 << 17;
 
-/// What a join does with a probe row.
+/// What a join does with each row of one of its sides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum JoinKind {
-    /// Pairs it with each match.
+    /// Pairs the row with each match.
     Inner,
-    /// The same, or with NULLs if it has none.
+    /// Pairs the row with each match, or with NULLs if it has none.
     Outer,
-    /// Keeps it if it has a match.
+    /// Keeps the row if it has a match.
     Semi,
-    /// Keeps it if it has none.
+    /// Keeps the row if it has no match.
     Anti,
-    /// Adds a column that says whether it has one.
+    /// Adds a boolean column that says whether the row has a match.
     Mark,
 }
 
 impl JoinKind {
-    /// How `join` treats the rows of one side, unless that side cannot be the probe side.
+    /// How `join` treats the rows of `side`. Returns `None` if it cannot decide each of them independently.
     pub(super) fn of(join: &Join, side: usize) -> Option<JoinKind> {
         if join.null_aware && (join.on.len() != 1 || join.filter.is_some()) {
             return None;
@@ -53,33 +53,37 @@ impl JoinKind {
     }
 }
 
+/// A join with its build side in memory.
 pub(super) struct BroadcastJoin {
     kind: JoinKind,
     probe_is_left: bool,
     keys: Vec<Expression>,
     build: RowBatch,
     index: JoinIndex,
-    /// What a pair must meet besides equal keys, and the columns that it reads.
+    /// The join's non-equality condition, and the columns that it reads.
     residual: Option<(Expression, Columns)>,
     output: Columns,
     unknown: Unknown,
 }
 
-/// Some of the columns of each side.
+/// A mask over the columns of each side.
 struct Columns {
     probe: Vec<bool>,
     build: Vec<bool>,
 }
 
-/// When the lack of a match is NULL rather than false, as it can be for `IN`.
+/// When the lack of a match is NULL rather than false, as in the three-valued logic of `IN`.
 enum Unknown {
     Never,
+    /// Only when the probe row's key is NULL.
     ForNullKeys,
+    /// For every unmatched row, because the build side has a NULL key.
     Always,
 }
 
 impl BroadcastJoin {
-    /// Reads and indexes the other side than `side`. `live` says which columns of the join's output will be read.
+    /// Reads and indexes the build side, given that `side` is the probe side. `live` marks the output columns that will
+    /// be read.
     pub(super) fn new(join: &Join, side: usize, live: &[bool]) -> Result<BroadcastJoin> {
         let kind = JoinKind::of(join, side).ok_or_else(|| Error::refusal("This join cannot be run block by block"))?;
         let probe_is_left = side == 0;
@@ -107,7 +111,7 @@ impl BroadcastJoin {
             Some(nulls) if nulls.null_count() > 0 => Unknown::Always,
             _ => Unknown::ForNullKeys,
         };
-        // Joined strings are then copied, and grouped by, as codes.
+        // Dictionary-encode the build side's strings, so that later operators copy and group by codes.
         for column in build.columns.iter_mut().filter(|column| column.data_type() == &DataType::Utf8) {
             *column = cast(column, &DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8)))?;
         }
@@ -126,7 +130,7 @@ impl BroadcastJoin {
         Ok(BroadcastJoin { kind, probe_is_left, keys, build, index, residual: residual.transpose()?, output, unknown })
     }
 
-    /// The columns of the probe side that it reads or passes on.
+    /// Marks the probe side's columns that the join reads or passes on.
     pub(super) fn inputs(&self) -> Vec<bool> {
         let mut live = self.output.probe.clone();
         self.keys.iter().for_each(|key| key.mark_inputs(&mut live));
@@ -163,8 +167,10 @@ impl BroadcastJoin {
         }
     }
 
-    /// The usual join, of a coded key to a table that has each key once, is a join of the key's entries. The columns that
-    /// it adds borrow the key's codes, so they cost nothing for each row.
+    /// The fast path for the usual star join: a dictionary-encoded key against a build side with unique keys.
+    ///
+    /// Only the dictionary's entries are looked up. The added columns reuse the key's codes, so they cost nothing for
+    /// each row. Returns `None` if the fast path does not apply.
     fn via_dictionary(&self, rows: &RowBatch, keys: &[ArrayRef]) -> Result<Option<RowBatch>> {
         let ([key], JoinKind::Inner, None) = (keys, self.kind, &self.residual) else { return Ok(None) };
         let key = key.as_dictionary_opt::<UInt16Type>();
@@ -176,6 +182,7 @@ impl BroadcastJoin {
         if self.build.count == 0 || partners.iter().any(|partners| partners.len() > 1) {
             return Ok(None);
         }
+        // Unmatched entries point at row 0, which is harmless because their probe rows are filtered out below.
         let places = UInt32Array::from_iter_values(partners.iter().map(|it| it.first().copied().unwrap_or(0)));
         let entries = self.build.clone().keep(&self.output.build).take(&places)?.decoded()?.columns;
         if !entries.iter().all(|column| column.data_type().is_null() || may_be_dictionary(column.data_type())) {
@@ -185,6 +192,7 @@ impl BroadcastJoin {
         let matched = expand_dictionary(&key.with_values(Arc::new(BooleanArray::from(matched))))?;
 
         let mut probe = rows.clone().keep(&self.output.probe);
+        // The key goes through the filter as an extra column, so that its codes stay aligned with the rows.
         probe.columns.push(Arc::new(key.clone()));
         let mut probe = probe.filter(matched.as_boolean())?;
         let Some(key) = probe.columns.pop().filter(|_| probe.count > 0) else { return Ok(None) };
@@ -196,7 +204,7 @@ impl BroadcastJoin {
         Ok(Some(self.side_by_side(probe, build)))
     }
 
-    /// Says which rows have a match. If this kind of join yields the pairs themselves, they go to `sink`.
+    /// Returns which probe rows have a match. For inner and outer joins, the matching pairs also go to `sink`.
     fn pair_up(&self, rows: &RowBatch, buckets: &[u32], sink: Sink<'_>) -> Result<Vec<bool>> {
         let yields_pairs = matches!(self.kind, JoinKind::Inner | JoinKind::Outer);
         if !yields_pairs && self.residual.is_none() {
@@ -226,7 +234,7 @@ impl BroadcastJoin {
 
     fn gather(&self, rows: &RowBatch, pairs: &Pairs, columns: &Columns) -> Result<RowBatch> {
         let mut probe = rows.clone().keep(&columns.probe);
-        // Usually each row has exactly one match, and stays where it is.
+        // Usually each probe row has exactly one match, and then the probe columns need no copying.
         if !pairs.probe.iter().copied().eq(0..rows.count as u32) {
             probe = probe.take(&pairs.probe.clone().into())?;
         }
@@ -249,7 +257,7 @@ impl BroadcastJoin {
     }
 }
 
-/// Row numbers on each side.
+/// The row numbers of candidate pairs, on each side.
 struct Pairs {
     probe: Vec<u32>,
     build: Vec<u32>,

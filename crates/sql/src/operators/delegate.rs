@@ -1,7 +1,7 @@
-//! Hands one node to DataFusion's executor: a window, a join of two things in memory, `VALUES`, `unnest`.
+//! Runs one plan node on DataFusion's own executor: a window, a join of two in-memory inputs, `VALUES` or `unnest`.
 //!
-//! Invariant: it gets one partition for each input, so it keeps to one order, and a runtime of its own on the calling
-//! thread, so none of its work lands on the threads that serve the network.
+//! Invariant: each input is a single partition, so the output order is deterministic. The node runs on a private
+//! runtime on the calling thread, so none of its work lands on the threads that serve the network.
 
 use std::sync::{Arc, LazyLock};
 
@@ -35,16 +35,16 @@ use super::{Expression, RowBatch, Sink, metered_window};
 use crate::error::Result;
 use crate::semantics::{CONFIG, window_counterpart};
 
-/// Starts the names of carried columns. A query's own names are in lower case, so they cannot clash.
+/// The prefix of carried columns' names. The query's own names are in lower case, so they cannot clash.
 const CARRIED: &str = "CARRIED";
 
 pub(super) static SESSION: LazyLock<SessionState> =
     LazyLock::new(|| SessionStateBuilder::new().with_config(SessionConfig::from((**CONFIG).clone())).build());
 
-/// DataFusion's batches are of so many rows, whatever their width. This is what one should come to at most.
+/// The most bytes that a batch should take. DataFusion sizes batches in rows, so the row count is derived from this.
 const BATCH_BYTES: usize = 16 << 20;
 
-/// The node's whole output.
+/// Runs the node and collects its whole output.
 pub(super) fn run(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<RowBatch> {
     let mut batches = Vec::new();
     stream(plan, inputs, &mut |rows| {
@@ -54,9 +54,10 @@ pub(super) fn run(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<RowBatch>
     Ok(RowBatch::concat(&batches)?.expect("there is always a batch"))
 }
 
-/// Gives `sink` the node's output as it is made, in at least one batch.
+/// Sends `sink` the node's output as it is produced, in at least one batch.
 pub(super) fn stream(plan: &LogicalPlan, mut inputs: Vec<RowBatch>, sink: Sink<'_>) -> Result<()> {
     let is_window = matches!(plan, LogicalPlan::Window(_));
+    // Number the rows, for `with_stable_sort` to break ties by. The column is removed again in `pass_on`.
     for rows in inputs.iter_mut().filter(|_| is_window) {
         rows.carried.push(Arc::new(UInt64Array::from_iter_values(0..rows.count as u64)));
     }
@@ -87,8 +88,8 @@ pub(super) fn stream(plan: &LogicalPlan, mut inputs: Vec<RowBatch>, sink: Sink<'
     if is_empty { pass_on(RecordBatch::new_empty(output.schema())) } else { Ok(()) }
 }
 
-/// A join that asks only whether a key exists needs each key once. DataFusion would go through every pair of rows with
-/// equal keys, and with no filter among them nothing could interrupt it.
+/// Deduplicates the keys on the lookup side of a semi, anti or mark join. DataFusion would visit every pair of rows
+/// with equal keys, and without a join filter there is no point at which that could be interrupted.
 fn drop_repeated_keys(join: &Join, inputs: &mut [RowBatch]) -> Result<()> {
     let (side, schema) = match join.join_type {
         _ if join.filter.is_some() || join.on.is_empty() => return Ok(()),
@@ -105,7 +106,8 @@ fn drop_repeated_keys(join: &Join, inputs: &mut [RowBatch]) -> Result<()> {
     Ok(())
 }
 
-/// `unnest` copies a row for each item of its list in one step, however small the batches. `widths` are its columns' most.
+/// The memory that one step of `unnest` may take. It copies a row once for each list item, whatever the batch size.
+/// `widths` has each input column's largest value, in bytes.
 fn unnested_bytes(plan: &LogicalPlan, widths: &[usize]) -> usize {
     const LEAST_ITEM_BYTES: usize = 4;
     let LogicalPlan::Unnest(unnest) = plan else { return 0 };
@@ -119,11 +121,12 @@ pub(super) fn runtime() -> FusionResult<Runtime> {
     Ok(tokio::runtime::Builder::new_current_thread().build()?)
 }
 
-/// A node, as DataFusion would run it on some rows.
+/// DataFusion's physical plan for one node over in-memory inputs.
 pub(super) struct Delegated {
     pub physical: Arc<dyn ExecutionPlan>,
-    /// What it gives, with the carried columns among the others.
+    /// The schema that the physical plan produces, including the carried columns.
     given: DFSchemaRef,
+    /// The node's schema in the query's logical plan.
     planned: DFSchemaRef,
 }
 
@@ -145,7 +148,7 @@ impl Delegated {
         Ok(Delegated { physical, given: node.schema().clone(), planned: plan.schema().clone() })
     }
 
-    /// What it gave, with the types that were planned.
+    /// Converts the physical plan's output to the logical plan's types, and separates the carried columns.
     pub(super) fn rows_of(&self, columns: &[ArrayRef], count: usize) -> Result<RowBatch> {
         let (mut rows, strictly) =
             (RowBatch::new(Vec::new(), count), CastOptions { safe: false, ..Default::default() });
@@ -161,8 +164,8 @@ impl Delegated {
     }
 }
 
-/// Breaks ties by the last column, which numbers the rows. Otherwise the order of one partition's peers would depend
-/// on which other partitions were sorted with it.
+/// Makes a window's sort stable, by adding the row number as its last key. Otherwise the order of peers within one
+/// `PARTITION BY` group would depend on which other groups were sorted with it.
 fn with_stable_sort(plan: Arc<dyn ExecutionPlan>) -> FusionResult<Arc<dyn ExecutionPlan>> {
     let stable = plan.transform_up(|node| {
         let Some(sort) = node.downcast_ref::<SortExec>() else { return Ok(Transformed::no(node)) };
@@ -174,7 +177,7 @@ fn with_stable_sort(plan: Arc<dyn ExecutionPlan>) -> FusionResult<Arc<dyn Execut
     Ok(stable?.data)
 }
 
-/// A plan that yields `rows` under the names of `schema`, with the carried columns last.
+/// An in-memory scan of `rows` under the names of `schema`, with the carried columns last.
 fn leaf(schema: &DFSchema, rows: RowBatch) -> Result<LogicalPlan> {
     let visible =
         schema.iter().map(|(table, field)| (table.cloned(), Arc::new(Field::clone(field).with_nullable(true))));
@@ -187,15 +190,17 @@ fn leaf(schema: &DFSchema, rows: RowBatch) -> Result<LogicalPlan> {
     let batch =
         RecordBatch::try_new_with_options(schema.inner().clone(), [rows.columns, rows.carried].concat(), &options)?;
     let table = Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?);
-    // Two columns may have the same name and different qualifiers, which the builder would refuse in one table.
+    // Two columns may differ only in their qualifiers, which the builder would refuse. So build the scan of an empty
+    // table, and then swap in the real source and schema.
     let nameless = Arc::new(EmptyTable::new(Arc::new(Schema::empty())));
     let mut scan = TableScanBuilder::new("input", provider_as_source(nameless)).build()?;
-    (scan.source, scan.projected_schema) = (provider_as_source(table), Arc::new(schema));
+    scan.source = provider_as_source(table);
+    scan.projected_schema = Arc::new(schema);
     Ok(LogicalPlan::TableScan(scan))
 }
 
-/// Swaps an aggregate that only the engine can compute for DataFusion's own, makes it safe for a moving frame, and
-/// meters it.
+/// Prepares a window function for DataFusion: swaps in its own form of an aggregate that we only declare, makes that
+/// safe for a sliding frame, and adds budget checks.
 fn with_counterpart(function: &Expr, input: &DFSchema) -> FusionResult<Expr> {
     let Expr::WindowFunction(mut call) = function.clone().unalias_nested().data else { return Ok(function.clone()) };
     if let (WindowFunctionDefinition::AggregateUDF(ours), Some(argument)) = (&call.fun, call.params.args.first_mut())

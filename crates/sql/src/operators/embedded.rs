@@ -1,7 +1,7 @@
-//! Embeds our own [`Expression`]s in the nodes that DataFusion's executor runs.
+//! Embeds our own [`Expression`]s, as user-defined functions, in the nodes that DataFusion's executor runs.
 //!
-//! To DataFusion each is a call of an unknown function on some columns. So inside a window or a join too, arithmetic
-//! fails on overflow, costly functions are metered, and a join that tests many pairs and passes none can be stopped.
+//! So inside a window or a join too, arithmetic fails on overflow, costly functions are metered, and a join that tests
+//! many pairs without passing any can be cancelled.
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -19,13 +19,14 @@ use datafusion::logical_expr::{
 use super::batch::decode;
 use super::{Expression, RowBatch};
 
-/// `node`, with each of its scalar expressions replaced by a call.
+/// Replaces each scalar expression of `node` with a call that evaluates it through [`Expression`].
 pub(super) fn embed_expressions(mut node: LogicalPlan) -> Result<LogicalPlan> {
     if let LogicalPlan::Join(join) = &mut node
         && join.null_aware
         && join.on.len() > 1
     {
-        // `NOT IN` of several columns compares a row that has a NULL with every other. This is a check among those pairs.
+        // A multi-column `NOT IN` compares a row that has a NULL with every other row. An always-true filter puts a
+        // budget check inside that loop.
         join.filter.get_or_insert_with(|| lit(true).is_true());
     }
     let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
@@ -41,6 +42,7 @@ pub(super) fn embed_expressions(mut node: LogicalPlan) -> Result<LogicalPlan> {
     Ok(rewritten?.data)
 }
 
+/// Wraps `expr` in a function whose arguments are the columns that it reads.
 fn call_of(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let mut columns = Vec::from_iter(expr.column_refs().into_iter().cloned());
     columns.sort();

@@ -1,7 +1,7 @@
-//! DataFusion's physical expressions, made to fail on overflow, to keep to the memory budget, and to take advantage of dictionaries.
+//! DataFusion's physical expressions, adapted to fail on overflow, respect the memory budget and exploit dictionaries.
 //!
-//! Invariant: whether a column arrives as a dictionary changes how fast an expression is, never its value. DataFusion
-//! plans for plain values, so every use of a column that [`may_be_coded`] is wrapped in an [`OfOneColumn`].
+//! Invariant: dictionary encoding changes an expression's speed, never its value. DataFusion plans for plain columns,
+//! so every use of a column that [`may_be_dictionary`] is wrapped in an [`OfOneColumn`].
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -30,12 +30,14 @@ use crate::semantics::CONFIG;
 
 type Physical = Arc<dyn PhysicalExpr>;
 
-/// An expression, ready to be evaluated.
+/// A compiled scalar expression.
 #[derive(Clone, Debug)]
 pub(crate) struct Expression(Physical);
 
 impl Expression {
     pub(crate) fn compile(expr: &Expr, schema: &DFSchema) -> Result<Expression> {
+        // Bottom-up, make arithmetic checked and costly nodes metered. Then, top-down, wrap the largest subtrees that
+        // read a single column.
         let checked = Expression::physical(expr, schema)?.transform_up(|node| {
             let checked = node.downcast_ref::<BinaryExpr>().map(|binary| binary.clone().with_fail_on_overflow(true));
             meter(checked.map_or(node, |binary| Arc::new(binary))).map(Transformed::yes)
@@ -43,20 +45,21 @@ impl Expression {
         Ok(Expression(checked.data.transform_down(|node| OfOneColumn::wrap(node, schema.as_arrow()))?.data))
     }
 
-    /// The expression just as DataFusion plans it.
+    /// Compiles the expression just as DataFusion would, without our adaptations.
     pub(crate) fn physical(expr: &Expr, schema: &DFSchema) -> Result<Physical> {
         let mut properties = ExecutionProps::new();
         properties.config_options = Some(CONFIG.clone());
         create_physical_expr(expr, schema, &properties, &PhysicalPlanningContext::default())
     }
 
-    /// Marks the columns that it reads.
+    /// Sets `live` for each column that the expression reads.
     pub(crate) fn mark_inputs(&self, live: &mut [bool]) {
         collect_columns(&self.0).iter().for_each(|column| live[column.index()] = true);
     }
 
-    /// Its value for each row. It may come as a dictionary, as [`Rows`] says, whose values need not be distinct.
+    /// Evaluates the expression for each row. The result may be a dictionary, whose entries need not be distinct.
     pub(crate) fn evaluate(&self, rows: &RowBatch) -> Result<ArrayRef> {
+        // Reserving nothing still checks for cancellation.
         reserve(0)?;
         match self.0.downcast_ref::<OfOneColumn>() {
             Some(root) => root.encoded(&rows.batch()?),
@@ -64,7 +67,7 @@ impl Expression {
         }
     }
 
-    /// The value of a condition for each row.
+    /// Evaluates a predicate for each row.
     pub(crate) fn test(&self, rows: &RowBatch) -> Result<BooleanArray> {
         let value = self.evaluate(rows)?;
         let value = value.as_dictionary_opt::<UInt16Type>().map_or(Ok(value.clone()), expand_dictionary)?;
@@ -82,11 +85,11 @@ fn column_of(value: ColumnarValue, rows: usize) -> Result<ArrayRef> {
     value.into_array(rows)
 }
 
-/// A function of one column, worked out once for each entry of its dictionary instead of once for each row.
+/// A function of one column, evaluated once for each dictionary entry instead of once for each row.
 #[derive(Debug, Eq)]
 struct OfOneColumn {
     column: Physical,
-    /// Reads the values as column 0.
+    /// The function, rewritten to read its input as column 0.
     function: Physical,
     field: FieldRef,
 }
@@ -106,6 +109,7 @@ impl OfOneColumn {
         Ok(Transformed::new(Arc::new(wrapped), true, TreeNodeRecursion::Jump))
     }
 
+    /// Evaluates the function, leaving the result dictionary-encoded where possible.
     fn encoded(&self, batch: &RecordBatch) -> Result<ArrayRef> {
         let values = self.column.evaluate(batch)?.into_array(batch.num_rows())?;
         if self.function.is::<Column>() {
@@ -116,7 +120,10 @@ impl OfOneColumn {
         results.map_or_else(|| self.apply(decode(&values)?), Ok)
     }
 
-    /// A dictionary may hold entries that no row uses. If one of those fails, say in a cast, the rows decide.
+    /// Evaluates the function on a dictionary's entries.
+    ///
+    /// Returns `None`, so that the caller evaluates it row by row, if that would be no slower or if any entry fails. An
+    /// entry that no row uses must not fail the query, in a cast for instance.
     fn via_dictionary<K: ArrowDictionaryKeyType>(&self, dictionary: &DictionaryArray<K>) -> Option<ArrayRef> {
         let (codes, entries) = (dictionary.keys(), dictionary.values());
         if entries.len() >= dictionary.len() {
@@ -136,6 +143,7 @@ impl OfOneColumn {
                 }
             }
         };
+        // Keep the encoding only for the types that `RowBatch` allows to be dictionaries.
         match results.values().data_type() {
             DataType::Utf8 => Some(Arc::new(results)),
             other if other.is_primitive() && K::DATA_TYPE == DataType::UInt16 => Some(Arc::new(results)),
@@ -149,7 +157,7 @@ impl OfOneColumn {
     }
 }
 
-/// Each row's value. For conditions, this is the inner loop of most filters.
+/// Decodes a dictionary. Booleans have a fast path, since this is the inner loop of most filters.
 pub(super) fn expand_dictionary<K: ArrowDictionaryKeyType>(dictionary: &DictionaryArray<K>) -> Result<ArrayRef> {
     let Some(outcomes) = dictionary.values().as_boolean_opt() else {
         return Ok(take(dictionary.values(), dictionary.keys())?);
@@ -161,7 +169,7 @@ pub(super) fn expand_dictionary<K: ArrowDictionaryKeyType>(dictionary: &Dictiona
     Ok(Arc::new(BooleanArray::new(gather_bits(outcomes.values(), codes), nulls)))
 }
 
-/// For each code, its bit.
+/// Looks up each code's bit in `bits`, with shortcuts for when none, all or just one of them is set.
 fn gather_bits<Code: ArrowNativeType>(bits: &BooleanBuffer, codes: &[Code]) -> BooleanBuffer {
     let mut chosen = bits.set_indices();
     match (chosen.next().and_then(Code::from_usize), chosen.next()) {
@@ -175,7 +183,8 @@ fn gather_bits<Code: ArrowNativeType>(bits: &BooleanBuffer, codes: &[Code]) -> B
     }
 }
 
-/// Makes a byte for each code, which the compiler can do many at a time, and gathers eight into bits by multiplying.
+/// Packs `bit` of each code into a bitmap. It first computes a byte for each code, which the compiler vectorises, and
+/// then gathers each eight bytes into eight bits with one multiplication.
 fn pack<Code: Copy + Default>(codes: &[Code], bit: impl Fn(Code) -> u8) -> BooleanBuffer {
     let word = |codes: &[Code; 64]| {
         let bytes: [u8; 64] = std::array::from_fn(|row| bit(codes[row]));

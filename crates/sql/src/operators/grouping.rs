@@ -1,4 +1,4 @@
-//! An `Aggregate` node of a plan, in the terms of [`firstlight_compute::aggregate`].
+//! Compiles a plan's `Aggregate` node to the engine's own [`firstlight_compute::aggregate`], whose state is mergeable.
 
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ use super::{Expression, RowBatch};
 use crate::error::{Error, Result};
 use crate::semantics::function_of;
 
+/// An aggregation, and the expressions that compute its keys, arguments and `FILTER`s from input rows.
 pub(crate) struct Grouping {
     pub aggregation: Aggregation,
     keys: Vec<Expression>,
@@ -26,23 +27,25 @@ pub(crate) struct Grouping {
 
 enum Mode {
     Plain,
-    /// `ROLLUP`, `CUBE` or `GROUPING SETS`: each row counts once in each set. A last key tells the sets apart.
+    /// `ROLLUP`, `CUBE` or `GROUPING SETS`: each row is added once to each set. An extra last key identifies the set.
     Sets {
         key_types: Vec<DataType>,
         sets: Vec<KeySet>,
         values_of_no_rows: Vec<ArrayRef>,
     },
-    /// The query has no aggregate here. Its rows are the keys, and each stands for as many as were counted.
+    /// The query has no aggregate here. Whole rows are the keys and are counted, so that they can be shuffled as state.
     RowsAsKeys,
 }
 
+/// One grouping set: which keys it includes, and its grouping id.
 struct KeySet {
     included: Vec<bool>,
     id: ScalarValue,
 }
 
 impl Grouping {
-    /// With `observed`, the state has room for what the estimator needs.
+    /// Compiles `node`. With `observed`, the state also has room for the per-block observations that the estimator
+    /// needs.
     pub(crate) fn new(node: &Aggregate, observed: bool) -> Result<Grouping> {
         let input = node.input.schema();
         let types: Vec<DataType> = node.schema.fields().iter().map(|field| field.data_type().clone()).collect();
@@ -83,7 +86,7 @@ impl Grouping {
         })
     }
 
-    /// Carries rows of `schema` to the reducers unchanged.
+    /// A grouping that carries rows of `schema` to the reducers unchanged.
     pub(crate) fn of_rows(schema: &DFSchema) -> Result<Grouping> {
         let types: Vec<DataType> = schema.fields().iter().map(|field| field.data_type().clone()).collect();
         let count = Call { function: Function::Count, arguments: Vec::new(), filter: None, output: DataType::Int64 };
@@ -96,7 +99,7 @@ impl Grouping {
         })
     }
 
-    /// Which of its `width` input columns it reads.
+    /// Marks which of the `width` input columns are read.
     pub(crate) fn inputs(&self, width: usize) -> Vec<bool> {
         let mut live = vec![false; width];
         self.keys.iter().chain(&self.arguments).chain(&self.filters).for_each(|input| input.mark_inputs(&mut live));
@@ -121,14 +124,15 @@ impl Grouping {
         Ok(())
     }
 
-    /// The state of one batch.
+    /// Aggregates one batch into a page.
     pub(crate) fn page_of(&self, rows: &RowBatch) -> Result<Page> {
         let mut grouper = self.aggregation.grouper();
         self.update(&mut grouper, rows)?;
         Ok(grouper.finish(None)?)
     }
 
-    /// Adds `rows` to `pages`, and merges those whenever that would about halve them.
+    /// Aggregates `rows` onto `pages`. They are merged once the newer pages are as large as the first, which amortises
+    /// the cost of merging.
     pub(crate) fn fold(&self, pages: &mut Vec<Page>, rows: &RowBatch) -> Result<()> {
         pages.push(self.page_of(rows)?);
         if pages[1..].iter().map(Page::rows).sum::<usize>() >= pages[0].rows() && pages.len() >= 8 {
@@ -137,10 +141,11 @@ impl Grouping {
         Ok(())
     }
 
-    /// The node's output for the groups of one page.
+    /// The node's output rows for the groups of one page.
     pub(crate) fn evaluate(&self, page: &Page) -> Result<RowBatch> {
         let (keys, values) = self.aggregation.evaluate(page)?;
         let Mode::RowsAsKeys = self.mode else { return Ok(RowBatch::new([keys, values].concat(), page.rows())) };
+        // Expand each distinct row back into as many copies as were counted.
         let counts = values[0].as_primitive::<Int64Type>().values();
         if counts.iter().sum::<i64>() as u64 > MAX_ROWS {
             return Err(too_many_rows());
@@ -149,7 +154,8 @@ impl Grouping {
         Ok(RowBatch::new(keys, page.rows()).take(&UInt32Array::from_iter_values(copies))?)
     }
 
-    /// The node's whole output, given all of its state.
+    /// The node's whole output, given all its state. Unlike [`Grouping::evaluate`], this returns the grand-total rows
+    /// that SQL requires for an empty input.
     pub(crate) fn finalize(&self, pages: &[Page]) -> Result<RowBatch> {
         let page = self.aggregation.combine(pages)?;
         match &self.mode {
@@ -169,6 +175,7 @@ impl Grouping {
 }
 
 impl KeySet {
+    /// The keys of `count` rows in this set: NULL for each excluded key, and then the grouping id.
     fn keys(&self, keys: &[ArrayRef], types: &[DataType], count: usize) -> Result<Vec<ArrayRef>> {
         let keys = keys.iter().zip(types).zip(&self.included);
         let keys = keys.map(
@@ -178,7 +185,8 @@ impl KeySet {
     }
 }
 
-/// Numbers the sets as `grouping()` expects: a bit for each key left out, below a count of earlier equal sets.
+/// Assigns grouping ids as `grouping()` expects: one bit for each excluded key, with the number of earlier identical
+/// sets above those bits.
 fn key_sets(sets: &GroupingSet, keys: &[Expr], id_type: &DataType) -> Result<Vec<KeySet>> {
     let sets: Vec<Vec<&Expr>> = match sets {
         GroupingSet::Rollup(keys) => (0..=keys.len()).map(|length| keys[..length].iter().collect()).collect(),
@@ -196,7 +204,7 @@ fn key_sets(sets: &GroupingSet, keys: &[Expr], id_type: &DataType) -> Result<Vec
     Ok(numbered)
 }
 
-/// Where `expr` is in `list`, once it has been added if it is new. Calls with the same argument share their state.
+/// The index of `expr` in `list`, which gains it if it is new. Calls with the same argument can then share their state.
 fn place_in(list: &mut Vec<Expr>, expr: &Expr) -> usize {
     list.iter().position(|known| known == expr).unwrap_or_else(|| {
         list.push(expr.clone());

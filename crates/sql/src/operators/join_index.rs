@@ -1,6 +1,6 @@
-//! The hash table of a join: from a key to the rows of the whole side that have it.
+//! The hash table of a join, which maps a key to the build side's rows that have it.
 //!
-//! Invariant: rows with equal keys form a *bucket*, in their table's order. Bucket 0 is empty, and stands for every key
+//! Invariant: rows with equal keys form a *bucket*, in their input order. Bucket 0 is empty, and stands for every key
 //! that matches nothing.
 
 use std::hash::Hash;
@@ -18,15 +18,17 @@ use crate::error::Result;
 
 const NO_MATCH: u32 = 0;
 
+/// How many distinct keys are inserted between checks of the task's budget.
 const KEYS_IN_A_STEP: usize = 1 << 16;
 
 pub(super) struct JoinIndex {
     buckets: Buckets,
-    /// Where each bucket starts in `members`, and then where the last one ends.
+    /// Bucket `b` has the rows `members[starts[b]..starts[b + 1]]`, as in a compressed sparse row matrix.
     starts: Vec<u32>,
     members: Vec<u32>,
 }
 
+/// Maps a key to its bucket's number.
 enum Buckets {
     /// With no keys, every row matches every row.
     One,
@@ -57,14 +59,16 @@ impl JoinIndex {
 
         let mut members: Vec<u32> = (0..count as u32).filter(|&row| bucket_of_row[row as usize] != NO_MATCH).collect();
         members.sort_by_key(|&row| bucket_of_row[row as usize]);
+        // Count each bucket's rows, and turn the counts into offsets by a prefix sum.
         let mut starts = vec![0; 2 + bucket_of_row.iter().copied().max().unwrap_or(0).max(1) as usize];
         members.iter().for_each(|&row| starts[bucket_of_row[row as usize] as usize + 1] += 1);
         (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
         Ok(JoinIndex { buckets, starts, members })
     }
 
-    /// The bucket that each of `count` rows matches.
+    /// The bucket that each of `count` probe rows matches.
     pub(super) fn look_up(&self, keys: &[ArrayRef], count: usize) -> Result<Vec<u32>> {
+        // For a dictionary-encoded key, look up each entry once rather than each row.
         if let [key] = keys
             && let Some(dictionary) = key.as_any_dictionary_opt()
             && dictionary.values().len() < count
@@ -98,12 +102,12 @@ impl JoinIndex {
     }
 }
 
-/// Marks the rows in which some key is NULL.
+/// A validity mask in which a row is null if any of its keys is NULL.
 pub(crate) fn any_null(keys: &[ArrayRef]) -> Option<NullBuffer> {
     keys.iter().fold(None, |nulls, key| NullBuffer::union(nulls.as_ref(), key.logical_nulls().as_ref()))
 }
 
-/// Numbers the distinct keys from 1, and gives each row's number.
+/// Numbers the distinct keys from 1. Returns that mapping and each row's number, which is [`NO_MATCH`] for `None`.
 fn number<K: Eq + Hash>(keys: impl Iterator<Item = Option<K>>) -> (HashMap<K, u32>, Vec<u32>) {
     let (mut table, mut checked_at) = (HashMap::new(), 0);
     let mut bucket = |key| {

@@ -2,7 +2,7 @@
 
 use crate::error::Error;
 
-/// The most rows that are read whole. Every node reads them, on one thread, before the job's first chunk.
+/// The most rows that one node is asked to process by itself, such as a result without a `LIMIT`.
 pub(crate) const MAX_ROWS: u64 = 50_000_000;
 
 /// The most that one operator's input may take in memory.

@@ -1,7 +1,7 @@
-//! Says what a column further up a plan is, in terms of the columns further down.
+//! Column lineage: expresses a column higher up in a plan in terms of the columns of a *base* node lower down.
 //!
-//! Pruning uses this to state filters in terms of a table's columns, and the estimator to state an answer's columns in
-//! terms of the aggregates.
+//! Block pruning uses this to restate filters over a table's columns, and interval analysis to restate an answer's
+//! columns over the aggregates.
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef, JoinType};
@@ -9,16 +9,16 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 
 use super::Operator;
 
-/// Where a value comes from.
+/// How a column derives from the base.
 #[derive(Clone, Debug)]
 pub(crate) enum Origin {
-    /// It is this function of one row of the base.
+    /// The column is this expression over a single row of the base.
     Formula(Expr),
-    /// It depends on these columns of the base, but also on other rows or other tables.
+    /// The column depends on these columns of the base, but also on other rows or other tables.
     Opaque(Vec<usize>),
 }
 
-/// The origins of the columns at one point of a plan.
+/// The origin of each column at one point of a plan.
 pub(crate) struct Lineage {
     base: DFSchemaRef,
     schema: DFSchemaRef,
@@ -31,9 +31,10 @@ impl Lineage {
         Lineage { base: base.clone(), schema: base.clone(), columns }
     }
 
-    /// Moves up past one operator.
+    /// Advances up the plan past `operator`, whose input must be the current point.
     pub(crate) fn pass(&mut self, operator: &Operator) {
         let width = operator.plan.schema().fields().len();
+        // Columns from the other side of a join depend on no column of the base.
         let foreign = |count| vec![Origin::Opaque(Vec::new()); count];
         let ours = self.columns.clone();
         self.columns = match (&operator.plan, operator.side) {
@@ -53,16 +54,18 @@ impl Lineage {
                 (JoinType::RightMark, _) | (_, 0) => [ours, foreign(width - self.columns.len())].concat(),
                 _ => [foreign(width - ours.len()), ours].concat(),
             },
+            // For any other operator, assume that every output depends on every column of the base.
             _ => vec![Origin::Opaque((0..self.base.fields().len()).collect()); width],
         };
         self.schema = operator.plan.schema().clone();
     }
 
-    /// The origin of an expression of the columns at this point.
+    /// The origin of an expression over the columns at the current point.
     pub(crate) fn origin(&self, expr: &Expr) -> Origin {
         let inlined = expr.clone().unalias_nested().data.transform_up(|expr| match &expr {
             Expr::Column(column) => match &self.columns[self.schema.index_of_column(column)?] {
                 Origin::Formula(formula) => Ok(Transformed::yes(formula.clone())),
+                // The error only ends the traversal, and is never shown.
                 Origin::Opaque(_) => datafusion::common::plan_err!("{column} has no formula"),
             },
             _ => Ok(Transformed::no(expr)),
@@ -76,7 +79,7 @@ impl Lineage {
         }
     }
 
-    /// The columns of the base that a value depends on.
+    /// The indexes of the base's columns that a value depends on.
     pub(crate) fn sources(&self, origin: &Origin) -> Vec<usize> {
         match origin {
             Origin::Formula(formula) => columns_of(formula, &self.base),
@@ -85,7 +88,7 @@ impl Lineage {
     }
 }
 
-/// The places in `schema` of the columns that `expr` reads, each once, in order.
+/// The indexes in `schema` of the columns that `expr` reads, sorted and without repeats.
 pub(crate) fn columns_of(expr: &Expr, schema: &DFSchema) -> Vec<usize> {
     let mut places: Vec<usize> =
         expr.column_refs().iter().filter_map(|column| schema.maybe_index_of_column(column)).collect();

@@ -1,6 +1,6 @@
-//! Runs the parts of a plan that are not sampled: small tables, subqueries, and what is left once the reducers are done.
+//! Evaluates a plan on one node: broadcast tables, scalar subqueries, and the coordinator's operators.
 //!
-//! Invariant: all of it happens in the memory of one node, so there are limits on what it reads and holds.
+//! Invariant: all of this happens in one node's memory, so what it collects is bounded by [`MAX_BYTES`].
 
 use std::any::Any;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use super::limits::MAX_BYTES;
 use super::{Grouping, Operator, Order, Pipeline, RowBatch, RowLimit, ScanPath, Sink, delegate};
 use crate::error::{Error, Result};
 
-/// Decoded rows, as the source of a scan.
+/// A table source that holds decoded rows.
 pub(crate) struct InMemoryRows(pub RowBatch);
 
 impl TableSource for InMemoryRows {
@@ -24,12 +24,12 @@ impl TableSource for InMemoryRows {
     }
 }
 
-/// All the rows of `plan`, decoded.
+/// Evaluates `plan`, and returns all its rows, decoded.
 pub(crate) fn evaluate(plan: &LogicalPlan) -> Result<RowBatch> {
     collect(plan.schema(), |sink| stream(plan, sink))
 }
 
-/// Gathers the batches that `produce` yields.
+/// Collects the batches from `produce` into one, failing if they exceed [`MAX_BYTES`].
 pub(crate) fn collect(schema: &DFSchema, produce: impl FnOnce(Sink<'_>) -> Result<()>) -> Result<RowBatch> {
     let (mut batches, mut bytes) = (Vec::new(), 0);
     produce(&mut |rows| {
@@ -47,12 +47,13 @@ pub(crate) fn collect(schema: &DFSchema, produce: impl FnOnce(Sink<'_>) -> Resul
     Ok(RowBatch::concat(&batches)?.unwrap_or_else(|| RowBatch::empty(schema)))
 }
 
+/// Sends `sink` the rows of `plan`. Filters and projections are pipelined, so their input is never held whole.
 fn stream(plan: &LogicalPlan, sink: Sink<'_>) -> Result<()> {
     let mut operators = Vec::new();
     let mut source = plan;
     while let operator = (Operator { plan: source.clone(), side: 0 })
         && operator.is_row_wise()
-        // Which side of a join is the smaller is not known here, and DataFusion finds out.
+        // Joins go to DataFusion, which picks the smaller side to build on. That is not known here.
         && !matches!(source, LogicalPlan::Join(_))
     {
         operators.insert(0, operator);

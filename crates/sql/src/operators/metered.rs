@@ -1,10 +1,11 @@
-//! Runs the costly nodes of an expression in steps, with a [check](firstlight_compute::budget::check) before each.
+//! Runs the costly nodes of an expression in steps, with a [budget check](firstlight_compute::budget::check) before
+//! each.
 //!
-//! A kernel cannot be interrupted, so it must never be given too much at once. The arguments of each function, cast,
-//! concatenation and pattern match are evaluated first. They bound its output and its work, and it is then called on as
-//! many rows at a time as keep both small. An ordinary batch is one step.
+//! An Arrow kernel cannot be interrupted, so it must never be given too much at once. The arguments of each function,
+//! cast, concatenation and pattern match are evaluated first. Their sizes bound its output and its work, and it is then
+//! called on as many rows at a time as keep both small. An ordinary batch takes one step.
 //!
-//! Invariant: these nodes treat each row by itself, so where the steps end changes no value.
+//! Invariant: these nodes treat each row independently, so the step boundaries change no value.
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -34,32 +35,32 @@ const LINEAR_GROWTH: usize = 3;
 /// One row cannot be split, and this many comparisons take about half a second.
 const ROW_COMPARISONS_MAX: usize = 1 << 28;
 
-/// What a pattern costs cannot be told from its length, so a first step of one row is timed, and the next are sized to
-/// take this long.
+/// The target duration of a pattern-matching step. A pattern's cost cannot be told from its length, so a first step of
+/// one row is timed, and later steps are sized from it.
 const STEP_TIME: Duration = Duration::from_millis(50);
 
 /// A step keeps each regular expression that it compiles, and a short one can take 10 MB.
 const PATTERNS_IN_A_STEP: usize = 4;
 
-/// A constant of up to this size may be copied for each row of a batch unannounced.
+/// A constant of up to this size may be copied for each row of a batch without a reservation.
 const SMALL_CONSTANT_BYTES: usize = 64;
 
 /// How a node's cost follows from its arguments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Cost {
-    /// In proportion to their bytes.
+    /// The cost is proportional to the arguments' bytes.
     Linear,
-    /// The output may have a copy of the argument at this place for each byte or item of the first.
+    /// The output may hold a copy of the argument at this index for each byte or item of the first argument.
     Substitutes(usize),
-    /// The output has a copy of the first argument for each of the others.
+    /// The output holds a copy of the first argument, a separator, for each of the others.
     Separates,
-    /// It may compare each part of the first argument with each part of the second.
+    /// The node may compare each part of its first argument with each part of its second.
     Compares,
-    /// It matches the regular expression that is its second argument. `substitutes` is as above.
+    /// The node matches the regular expression in its second argument. `substitutes` is as in [`Cost::Substitutes`].
     Matches { substitutes: Option<usize> },
-    /// It is a `LIKE` whose pattern is long, or differs between rows.
+    /// A `LIKE` whose pattern is long, or differs between rows.
     Like,
-    /// It is a branch of a `CASE`, which copies a constant for each row.
+    /// A branch of a `CASE`, whose value may be a constant that is then copied for each row.
     Branch,
 }
 
@@ -100,8 +101,9 @@ fn is_small(constant: &Literal) -> bool {
     scalar_bytes(constant.value()) <= SMALL_CONSTANT_BYTES
 }
 
-/// `node`, metered if it may be costly. Its children have been seen to already.
+/// Wraps `node` in a [`Metered`] if it may be costly. Its children must have been metered already.
 pub(super) fn meter(node: Physical) -> Result<Physical> {
+    // `CASE` evaluates each branch only for its own rows, so its arguments cannot be evaluated first.
     if node.is::<CaseExpr>() {
         let branch = |child: &Physical| match child.downcast_ref::<Literal>().is_some_and(is_small) {
             true => child.clone(),
@@ -117,14 +119,14 @@ pub(super) fn meter(node: Physical) -> Result<Physical> {
     })
 }
 
-/// Stands in the place of its node: it has the same children and the same value.
+/// Replaces a costly node, with the same children and the same value.
 #[derive(Debug, Eq)]
 struct Metered {
     node: Physical,
     cost: Cost,
 }
 
-/// A node's arguments, for one batch.
+/// A node's evaluated arguments, for one batch.
 struct Arguments {
     values: Vec<ColumnarValue>,
     cost: Cost,
@@ -139,7 +141,7 @@ impl Arguments {
                 ColumnarValue::Array(array) => widest(array),
                 ColumnarValue::Scalar(scalar) => scalar_bytes(scalar),
             };
-            // Less an offset, which is no part of the value.
+            // Subtract the four-byte offset, which is not part of the value.
             values.iter().skip(place).map(|value| width(value).saturating_sub(4)).max().unwrap_or(0)
         };
         let factor = match cost {
@@ -159,7 +161,7 @@ impl Arguments {
         }
     }
 
-    /// At most how many bytes a step allocates, and how many comparisons it makes.
+    /// Upper bounds on the bytes that a step over `rows` allocates, and the comparisons that it makes.
     fn cost_of(&self, rows: Range<usize>) -> (usize, usize) {
         let bytes = |value: &ColumnarValue| match value {
             ColumnarValue::Array(array) => bytes_in(array, rows.clone()),
@@ -170,7 +172,7 @@ impl Arguments {
         if self.cost == Cost::Compares { (linear, product) } else { (linear.saturating_add(product), 0) }
     }
 
-    /// Reserves for as many of `rows` as make one step, and says which those are.
+    /// Halves `rows` until they fit in one step, reserves memory for that step, and returns its rows.
     fn admit(&self, mut rows: Range<usize>) -> Result<Range<usize>> {
         loop {
             let (bytes, comparisons) = self.cost_of(rows.clone());
@@ -194,13 +196,14 @@ impl Metered {
         let (mut arguments, count) = (Arguments::new(values, self.cost), batch.num_rows());
         let Some(patterns) = arguments.patterns() else { return self.evaluate_in_steps(&arguments, count) };
 
-        // Rows with the same pattern are brought together, or every step would compile every pattern again.
+        // Sort the rows by their pattern, or every step would compile every pattern again.
         let order = sort_to_indices(patterns, None, None)?;
         for value in &mut arguments.values {
             if let ColumnarValue::Array(array) = value {
                 *array = sizes::take(array, &order)?;
             }
         }
+        // Invert the permutation, to return the results in the input's order.
         let mut places = vec![0; count];
         order.values().iter().zip(0..).for_each(|(&row, place)| places[row as usize] = place);
         let results = self.evaluate_in_steps(&arguments, count)?.into_array(count)?;
@@ -220,6 +223,7 @@ impl Metered {
         };
         let kernel = self.node.clone().with_new_children(arguments.values.iter().map(leaf).collect())?;
         let input = RowBatch::new(columns, count).batch()?;
+        // All the arguments are constants, so the kernel runs once.
         if input.num_columns() == 0 {
             arguments.admit(0..1)?;
             return kernel.evaluate(&input);
@@ -241,7 +245,8 @@ impl Metered {
             parts.push(kernel.evaluate(&input.slice(start, rows.len()))?.into_array(rows.len())?);
             let took = began.elapsed().max(Duration::from_micros(1));
             if rows.len() == 1 {
-                // Each step compiles its pattern again. If that is slow, steps must be longer or it is all they do.
+                // Each step compiles its pattern again. If that is slow, lengthen the steps so that compiling does not
+                // dominate.
                 step_time = step_time.max(2 * took);
             }
             max_rows = ((rows.len() as f64 * step_time.div_duration_f64(took)).ceil() as usize).clamp(1, count);

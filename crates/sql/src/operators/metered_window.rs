@@ -1,8 +1,11 @@
-//! Puts [checks](firstlight_compute::budget::check) inside DataFusion's window operators, by wrapping the functions that they call.
+//! Puts [budget checks](firstlight_compute::budget::check) inside DataFusion's window operators, by wrapping the
+//! functions that they call.
 //!
-//! Those operators take a whole partition in one step, and its output may be quadratic: `array_agg(x) OVER ()` gives
-//! every row a copy of every value. Invariant: there is a check for every few values that a function gives, and room is
-//! reserved before a value is copied for many rows.
+//! Those operators process a whole partition in one step, and its output may be quadratic: `array_agg(x) OVER ()` gives
+//! every row a copy of every value.
+//!
+//! Invariant: there is a check for every few values that a function returns, and memory is reserved before a value is
+//! copied for many rows.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,7 +30,7 @@ use super::sizes::{bytes_in, fixed_width, reserve, scalar_bytes, widest};
 /// A check costs about as much as adding a row to a sum, so values of a fixed width share one.
 const SMALL_VALUES_FOR_A_CHECK: usize = 32;
 
-/// Checks as a function gives its values.
+/// Checks the budget as a function returns its values.
 #[derive(Debug)]
 struct Meter {
     is_small: bool,
@@ -39,13 +42,14 @@ impl Meter {
         Meter { is_small: result.is_primitive() || *result == DataType::Boolean, given: 0 }
     }
 
-    /// Passes on a value, which may be copied for so many `rows`.
+    /// Passes on a value, first reserving memory for the `rows` copies that may be made of it.
     fn pass(&mut self, value: ScalarValue, rows: usize) -> Result<ScalarValue> {
         self.given += 1;
         if self.is_small && self.given % SMALL_VALUES_FOR_A_CHECK != 1 {
             return Ok(value);
         }
-        // A list that shared its memory with the last would go uncounted until all of them are copied into a column.
+        // Compact the value first. A list that shared its buffer with the previous one would go uncounted until all of
+        // them were copied into a column.
         let value = value.compacted();
         reserve(scalar_bytes(&value) * rows)?;
         Ok(value)
@@ -60,7 +64,8 @@ pub(super) fn meter(call: &mut WindowFunction, input: &DFSchema) -> Result<()> {
             WindowFunctionDefinition::WindowUDF(Arc::new(MeteredFunction(function, result).into()))
         }
         WindowFunctionDefinition::AggregateUDF(function) => {
-            // DataFusion would hide from the accumulator the rows that fail a FILTER, though they get its value too.
+            // DataFusion hides the rows that fail a FILTER from the accumulator, though each still gets a copy of its
+            // value. To count those rows too, the filter becomes a last argument that the wrapper applies.
             let filter = call.params.filter.take_if(|_| fixed_width(&result).is_none());
             let (filters, signature) = (filter.is_some(), Signature::variadic_any(Volatility::Immutable));
             call.params.args.extend(filter.map(|filter| *filter));
@@ -79,6 +84,7 @@ struct MeteredAggregate {
 }
 
 impl MeteredAggregate {
+    /// The wrapped function's own arguments, without the `FILTER`.
     fn own<'a, T>(&self, arguments: &'a [T]) -> &'a [T] {
         &arguments[..arguments.len() - usize::from(self.filters)]
     }
@@ -134,7 +140,8 @@ struct MeteredAccumulator {
     inner: Box<dyn Accumulator>,
     meter: Meter,
     filters: bool,
-    /// The rows of the last update. When the frame is a whole partition, each is given a copy of the next value.
+    /// The row count of the last update. When the frame is a whole partition, each of those rows gets a copy of the
+    /// next value.
     new_rows: usize,
 }
 
@@ -183,7 +190,7 @@ impl Accumulator for MeteredAccumulator {
     }
 }
 
-/// A function that is no aggregate, and the type of its result.
+/// Wraps a window function that is not an aggregate, such as `lag`. The second field is its result type.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct MeteredFunction(Arc<WindowUDF>, DataType);
 
@@ -227,7 +234,7 @@ impl WindowUDFImpl for MeteredFunction {
 struct MeteredEvaluator {
     inner: Box<dyn PartitionEvaluator>,
     meter: Meter,
-    /// Of its constant arguments. Every row may get a copy of `lag`'s default.
+    /// The size of the function's constant arguments. Every row may get a copy of `lag`'s default, for instance.
     constant_bytes: usize,
 }
 
@@ -236,7 +243,8 @@ impl PartitionEvaluator for MeteredEvaluator {
         self.meter.pass(self.inner.evaluate(values, range)?, 1)
     }
 
-    /// Any one value, even from an earlier batch, may be given to every row. The first row's shows if it is large.
+    /// Evaluates in steps. Any one value, even from an earlier batch, may be copied to every row, so the first row is
+    /// evaluated alone to learn its size.
     fn evaluate_ranges(&mut self, values: &[ArrayRef], ranges: &[Range<usize>]) -> Result<ArrayRef> {
         const STEP_BYTES: usize = 16 << 20;
         reserve(0)?;

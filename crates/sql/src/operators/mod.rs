@@ -1,7 +1,10 @@
-//! Runs single nodes of a logical plan, on the calling thread.
+//! Physical operators: each runs one node of a logical plan, on the calling thread.
 //!
-//! Invariant: an operator's output, order included, is a function of its input. Nothing here depends on memory, on
-//! threads or on a random seed, which is why the engine does not hand whole plans to DataFusion's executor.
+//! Operators push a [`RowBatch`] at a time into a [`Sink`]. A [`Pipeline`] fuses filters, projections and broadcast
+//! joins, a [`Grouping`] aggregates, and [`local`] evaluates a whole small plan on one node.
+//!
+//! Invariant: an operator's output, including its order, is a function of its input. Nothing here depends on available
+//! memory, thread timing or a random seed, which is why whole plans are not handed to DataFusion's executor.
 
 mod batch;
 mod broadcast_join;
@@ -38,14 +41,14 @@ pub(super) use self::sizes::reserve;
 pub(super) use self::streamed_window::StreamedWindow;
 use crate::error::Result;
 
-/// Takes rows, a batch at a time.
+/// The consumer of an operator's output, which is called once for each batch.
 pub(super) type Sink<'a> = &'a mut dyn FnMut(RowBatch) -> Result<()>;
 
 /// A node of a plan, as seen from one of its inputs.
 #[derive(Clone, Debug)]
 pub(super) struct Operator {
     pub plan: LogicalPlan,
-    /// Which input.
+    /// The index of the input from which rows arrive: 0, or 1 for a join's right side.
     pub side: usize,
 }
 
@@ -64,7 +67,8 @@ impl Operator {
         matches!(self.plan, LogicalPlan::Aggregate(_))
     }
 
-    /// Whether what it makes of a row of this input does not depend on that input's other rows.
+    /// Whether the output for each row of this input is independent of the input's other rows, so that the operator can
+    /// run block by block.
     pub(super) fn is_row_wise(&self) -> bool {
         match &self.plan {
             LogicalPlan::Filter(_) | LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => true,

@@ -14,6 +14,7 @@ use super::{Expression, RowBatch};
 use crate::error::{Error, Result};
 use crate::semantics::comparable;
 
+/// The compiled keys of a sort.
 pub(crate) struct Order(Vec<(Expression, SortOptions)>);
 
 impl Order {
@@ -24,7 +25,7 @@ impl Order {
         keys.collect::<Result<_>>().map(Order)
     }
 
-    /// By `keys`, and then by every column from the left: rows that still tie cannot be told apart.
+    /// A total order: by `keys`, and then by every column from the left. Rows that still tie are indistinguishable.
     pub(crate) fn canonical(keys: &[SortExpr], schema: &DFSchema) -> Result<Order> {
         let columns = schema.columns().into_iter().map(|column| Expr::Column(column).sort(true, false));
         Order::new(&keys.iter().cloned().chain(columns).collect::<Vec<_>>(), schema)
@@ -34,7 +35,7 @@ impl Order {
         let (mut keys, mut bits) = (Vec::new(), Vec::new());
         for (key, options) in &self.0 {
             let values = key.evaluate(rows)?;
-            // The two zeros are equal, but are shown differently, so as a last resort their signs decide.
+            // 0.0 and -0.0 are equal but print differently, so the raw bits are the last tie-breaker.
             bits.extend(values.data_type().is_floating().then(|| SortColumn { values: values.clone(), options: None }));
             keys.push(SortColumn { values: comparable(values), options: Some(*options) });
         }
@@ -46,6 +47,8 @@ impl Order {
         let comparator = LexicographicalComparator::try_new(&self.keys(rows)?)?;
         let comparisons = Cell::new(0_u16);
         let compare = |a: &u32, b: &u32| {
+            // Check for cancellation every 65,536 comparisons. A comparator cannot return an error, so the check
+            // unwinds.
             if comparisons.replace(comparisons.get().wrapping_add(1)) == u16::MAX {
                 budget::check_or_unwind();
             }
@@ -62,7 +65,7 @@ impl Order {
     }
 }
 
-/// The rows that a `LIMIT`, or a sort that was given one, lets through.
+/// The `OFFSET` and `LIMIT` of a limit node, or of a sort into which a limit was pushed.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RowLimit {
     pub skip: usize,
@@ -70,7 +73,7 @@ pub(crate) struct RowLimit {
 }
 
 impl RowLimit {
-    /// Any other node lets everything through.
+    /// The limit that `plan` applies. Any other kind of node lets every row through.
     pub(crate) fn of(plan: &LogicalPlan) -> Result<RowLimit> {
         let (skip, fetch) = match plan {
             LogicalPlan::Sort(sort) => (0, sort.fetch),
@@ -83,7 +86,7 @@ impl RowLimit {
         Ok(RowLimit { skip, fetch: fetch.unwrap_or(usize::MAX) })
     }
 
-    /// How many rows from the start it looks at.
+    /// How many leading rows are needed: the offset plus the limit.
     pub(crate) fn end(self) -> usize {
         self.skip.saturating_add(self.fetch)
     }

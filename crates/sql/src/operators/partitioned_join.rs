@@ -1,7 +1,7 @@
-//! Joins some rows of one side, which are held and indexed, to a stream of the other side's.
+//! The hash join of two shuffled inputs: part of the build side is indexed in memory, and the probe side streams past.
 //!
-//! Invariant: the held side is the one whose lonely rows matter. So it can be cut into pieces anywhere, even within a key,
-//! as long as each piece meets every row that it could match.
+//! Invariant: the build side is the one whose unmatched rows matter. So it can be cut into pieces anywhere, even within
+//! a key, as long as each piece meets every probe row that it could match.
 
 use std::sync::Arc;
 
@@ -20,23 +20,25 @@ const PAIRS_IN_A_BATCH: usize = 1 << 16;
 
 /// One pass over both sides of a join.
 pub(crate) struct PartitionedJoin {
-    /// Which side is held.
+    /// The index of the build side: 0 for left, 1 for right.
     pub side: usize,
     kind: JoinKind,
+    /// Whether matching pairs are output, as opposed to only marking the build rows that have a match.
     yields_pairs: bool,
-    /// The left side's, and the right's.
+    /// The key expressions of the left and right sides.
     keys: [Vec<Expression>; 2],
     nulls_match: bool,
-    /// What a pair must meet besides equal keys, and the columns that it reads.
+    /// The join's non-equality condition, and the columns that it reads.
     residual: Option<(Expression, Vec<bool>)>,
     probe_schema: DFSchemaRef,
 }
 
 impl PartitionedJoin {
-    /// The passes whose rows together are those of `plan`. Given the choice, they hold the `smaller` side.
+    /// The passes that together compute `plan`. Where either side could be the build side, the `smaller` one is.
     pub(crate) fn passes(plan: &LogicalPlan, smaller: usize) -> Result<Vec<PartitionedJoin>> {
         let unsupported = || Error::refusal("This join cannot be run in parts; please report this bug");
         let LogicalPlan::Join(join) = plan else { return Err(unsupported()) };
+        // A full join is a left join, plus a second pass that finds the right side's unmatched rows.
         if join.join_type == JoinType::Full {
             let unmatched_right =
                 PartitionedJoin { yields_pairs: false, ..PartitionedJoin::new(join, 1, JoinKind::Outer)? };
@@ -70,7 +72,7 @@ impl PartitionedJoin {
         })
     }
 
-    /// Gives `sink` what the join makes of the `held` rows.
+    /// Joins one piece of the build side to the probe rows, and sends `sink` the output.
     pub(crate) fn run(
         &self,
         build: &RowBatch,
@@ -88,7 +90,10 @@ impl PartitionedJoin {
                 if self.yields_pairs {
                     pairs[0].extend(partners);
                 } else if self.residual.is_some() {
+                    // An existence test need not retest a build row that already has a match.
                     pairs[0].extend(partners.iter().filter(|&&partner| !matched[partner as usize]));
+                // With no residual condition a bucket's rows all match together, so its first row tells whether it is
+                // marked.
                 } else if partners.first().is_some_and(|&first| !matched[first as usize]) {
                     partners.iter().for_each(|&partner| matched[partner as usize] = true);
                 }
@@ -99,7 +104,8 @@ impl PartitionedJoin {
                 }
             }
             self.test_pairs([build, &rows], pairs, &mut matched, sink)?;
-            // Otherwise each piece of a key that is hot on both sides would read all of the other side.
+            // Stop once every build row has a match. Otherwise each piece of a key that is hot on both sides would read
+            // the whole probe side.
             if !self.yields_pairs && !matched.contains(&false) {
                 break;
             }
@@ -126,7 +132,7 @@ impl PartitionedJoin {
         self.keys[side].iter().map(|key| Ok(decode(&key.evaluate(rows)?)?)).collect()
     }
 
-    /// Tests pairs of a held and a passing row that have equal keys.
+    /// Applies the residual condition to (build, probe) pairs with equal keys, and marks the build rows that match.
     fn test_pairs(
         &self,
         sides: [&RowBatch; 2],
@@ -148,7 +154,7 @@ impl PartitionedJoin {
             }
         }
         pairs[0].iter().for_each(|&row| matched[row as usize] = true);
-        // Even when no pair passes, the sink hears of it, so that a long join can be interrupted.
+        // Call the sink even when there is no output, so that it can pause or cancel a long join.
         sink(if self.yields_pairs { self.gather(sides, &pairs)? } else { RowBatch::new(Vec::new(), 0) })
     }
 

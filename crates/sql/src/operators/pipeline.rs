@@ -1,4 +1,4 @@
-//! A chain of row-wise operators: filters, projections and probes of tables that were read whole.
+//! A fused chain of row-wise operators: filters, projections and broadcast joins.
 //!
 //! Invariant: no step copies a column that no later step reads.
 
@@ -14,7 +14,7 @@ use crate::error::Result;
 
 pub(crate) struct Pipeline {
     steps: Vec<PipelineStep>,
-    /// The columns of its input that it, or whatever it feeds, reads.
+    /// Marks the input columns that the pipeline, or its consumer, reads.
     pub inputs: Vec<bool>,
 }
 
@@ -25,15 +25,16 @@ enum PipelineStep {
 }
 
 impl Pipeline {
-    /// Prepares row-wise `operators`, the first to run first. This reads whatever they join to.
+    /// Compiles row-wise `operators`, given in execution order. This reads and indexes the build sides of their joins.
     pub(crate) fn new(operators: &[Operator]) -> Result<Pipeline> {
         let width = operators.last().map_or(0, |last| last.plan.schema().fields().len());
         Pipeline::feeding(operators, vec![true; width])
     }
 
-    /// The same, when only the `live` columns of its output will be read.
+    /// Like [`Pipeline::new`], when only the `live` columns of the output will be read.
     pub(crate) fn feeding(operators: &[Operator], mut live: Vec<bool>) -> Result<Pipeline> {
         let mut steps = Vec::new();
+        // Liveness analysis runs backwards, from the consumer to the input.
         for operator in operators.iter().rev() {
             let input = operator.input().schema();
             match &operator.plan {
@@ -64,7 +65,7 @@ impl Pipeline {
         Ok(Pipeline { steps, inputs: live })
     }
 
-    /// Gives `sink` what becomes of `rows`, in any number of batches, none of them empty.
+    /// Passes `rows` through the pipeline, and sends `sink` the output in any number of non-empty batches.
     pub(crate) fn run(&self, rows: RowBatch, sink: Sink<'_>) -> Result<()> {
         run_steps(&self.steps, rows, sink)
     }

@@ -1,6 +1,6 @@
-//! The way from one scan of a table up to the top of a plan, and the blocks that it needs.
+//! The path from one table scan up to the root of a plan, and the pruning of that scan's blocks by min/max statistics.
 //!
-//! Invariant: a block is left out only if its statistics prove that none of its rows could reach the answer.
+//! Invariant: a block is pruned only if its statistics prove that none of its rows can reach the answer.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -18,22 +18,23 @@ use super::lineage::{Lineage, Origin};
 use super::{Expression, Operator};
 use crate::semantics::{CatalogTable, unguarded};
 
-/// A guess, for comparing text files with tables that know their rows.
+/// A guess at the row width of text files, whose row counts are unknown until they are read.
 const BYTES_IN_A_TEXT_ROW: u64 = 100;
 
+/// A table scan, and the operators between it and the root.
 #[derive(Clone)]
 pub(crate) struct ScanPath {
     pub name: String,
     pub table: Arc<Table>,
-    /// The table's columns that are read, and what the plan calls them.
+    /// The indexes of the table's columns that are read. `schema` has their names in the plan.
     pub columns: Vec<usize>,
     pub schema: DFSchemaRef,
-    /// From the scan upward.
+    /// The operators above the scan, lowest first.
     pub operators: Vec<Operator>,
 }
 
 impl ScanPath {
-    /// The route through `operators`, if `plan` is a scan.
+    /// The path from `plan` through `operators`, if `plan` scans a catalog table.
     pub(crate) fn from_scan(plan: &LogicalPlan, operators: Vec<Operator>) -> Option<ScanPath> {
         let (LogicalPlan::TableScan(scan), Some(source)) = (plan, CatalogTable::of(plan)) else { return None };
         let columns = scan.projection.clone().unwrap_or_else(|| (0..source.table.schema().fields().len()).collect());
@@ -41,7 +42,7 @@ impl ScanPath {
         Some(ScanPath { name: source.name.clone(), table: source.table.clone(), columns, schema, operators })
     }
 
-    /// One for each scan in `plan`, from left to right, leaving out those in subqueries that are used as values.
+    /// The path of each scan in `plan`, from left to right. Scans inside scalar subqueries are left out.
     pub(crate) fn all_in(plan: &LogicalPlan) -> Vec<ScanPath> {
         let mut paths = Vec::from_iter(ScanPath::from_scan(plan, Vec::new()));
         for (side, input) in plan.inputs().into_iter().enumerate() {
@@ -53,12 +54,12 @@ impl ScanPath {
         paths
     }
 
-    /// The operators that see the table's rows one by one.
+    /// The leading operators that treat each row independently, and so can run block by block.
     pub(crate) fn row_wise(&self) -> &[Operator] {
         &self.operators[..self.operators.iter().take_while(|operator| operator.is_row_wise()).count()]
     }
 
-    /// What a row must meet to get past those, as far as that can be said of the table's own columns.
+    /// The conjuncts of the row-wise filters that can be restated over the table's own columns.
     pub(crate) fn conditions(&self) -> Vec<Expr> {
         let (mut lineage, mut conditions) = (Lineage::new(&self.schema), Vec::new());
         for operator in self.row_wise() {
@@ -74,19 +75,21 @@ impl ScanPath {
         conditions
     }
 
-    /// The blocks that may hold a row that meets those conditions, in order.
+    /// The blocks that survive pruning by [`ScanPath::conditions`], in table order.
     pub(crate) fn needed_blocks(&self) -> Vec<BlockId> {
         let mut needed: Vec<BlockId> = (0..self.table.block_count()).collect();
-        // A condition that cannot be judged from statistics rules nothing out.
+        // A condition that cannot be evaluated on statistics prunes nothing.
         for possible in self.conditions().iter().filter_map(|condition| self.may_match(condition).ok()) {
             needed.retain(|&block| possible[block as usize]);
         }
         needed
     }
 
-    /// By block, whether statistics prove that every row meets `condition`, if that compares a column with a constant.
+    /// For each block, whether its statistics prove that every row meets `condition`: no row can meet the negation, and
+    /// none is NULL.
     ///
-    /// No row can fail it then, and none is NULL. Floats are left out, because NaN is beyond their bounds.
+    /// Only a comparison of a column with a constant is handled. Floats are excluded, because NaN lies outside their
+    /// bounds.
     pub(crate) fn always_matches(&self, condition: &Expr) -> Option<Vec<bool>> {
         let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
         let (Expr::Column(column), Expr::Literal(value, _)) = (&**left, &**right) else { return None };
@@ -101,6 +104,7 @@ impl ScanPath {
         Some(may_fail.into_iter().zip(null_counts).map(|(may_fail, nulls)| !may_fail && nulls == Some(0)).collect())
     }
 
+    /// For each block, whether its statistics allow a row that meets `condition`.
     fn may_match(&self, condition: &Expr) -> datafusion::common::Result<Vec<bool>> {
         let builder = PruningPredicateBuilder::new().with_file_schema(self.schema.inner().clone());
         builder.try_build(Expression::physical(&unguarded(condition.clone())?, &self.schema)?)?.prune(self)
@@ -110,7 +114,7 @@ impl ScanPath {
         blocks.into_iter().map(|block| self.table.weight(block)).sum()
     }
 
-    /// About how many rows `blocks` hold.
+    /// The number of rows in `blocks`: exact for Parquet, and estimated from bytes for text.
     pub(crate) fn rows_in(&self, blocks: impl IntoIterator<Item = BlockId>) -> u64 {
         self.rows_weighing(self.weight_of(blocks))
     }

@@ -1,4 +1,4 @@
-//! How much memory a kernel's output will take, worked out before the kernel runs.
+//! Predicts the size of a kernel's output, so that memory can be reserved before the kernel runs.
 
 use std::ops::Range;
 
@@ -48,7 +48,7 @@ pub(super) fn bytes_in(array: &dyn Array, rows: Range<usize>) -> usize {
     }
 }
 
-/// The bytes of any one value, if all take the same. A dictionary's entries are shared, so only its codes count.
+/// The width of a type, if it is fixed. A dictionary's entries are shared, so only its codes count.
 pub(super) fn fixed_width(data_type: &DataType) -> Option<usize> {
     match data_type {
         DataType::Null | DataType::Boolean => Some(1),
@@ -77,7 +77,7 @@ pub(super) fn scalar_bytes(value: &ScalarValue) -> usize {
     }
 }
 
-/// At least the bytes of the rows at `indices`, which may repeat.
+/// An upper bound on the bytes of the rows at `indices`, which may repeat.
 pub(super) fn taken_bytes<I: ArrowPrimitiveType>(array: &dyn Array, indices: &PrimitiveArray<I>) -> usize {
     if let Some(width) = fixed_width(array.data_type()) {
         return width * indices.len();
@@ -94,7 +94,7 @@ pub(super) fn taken_bytes<I: ArrowPrimitiveType>(array: &dyn Array, indices: &Pr
     }
 }
 
-/// At least the bytes of a column that has a value for each row, even if it is now a dictionary.
+/// An upper bound on the bytes of a column once it is decoded.
 pub(super) fn decoded_bytes(column: &dyn Array) -> usize {
     downcast_dictionary_array! {
         column => taken_bytes(column.values(), column.keys()),
@@ -102,7 +102,7 @@ pub(super) fn decoded_bytes(column: &dyn Array) -> usize {
     }
 }
 
-/// Arrow's `take`, once there is room for its result.
+/// Arrow's `take`, after reserving memory for its result.
 pub(super) fn take<I: ArrowPrimitiveType>(
     array: &dyn Array,
     indices: &PrimitiveArray<I>,
@@ -111,7 +111,7 @@ pub(super) fn take<I: ArrowPrimitiveType>(
     arrow::compute::take(array, indices, None)
 }
 
-/// Arrow's `concat`, once there is room for its result.
+/// Arrow's `concat`, after reserving memory for its result.
 pub(super) fn concat(arrays: &[&dyn Array]) -> Result<ArrayRef, ArrowError> {
     if arrays.len() > 1 {
         reserve(arrays.iter().map(|array| bytes_in(*array, 0..array.len())).sum())?;

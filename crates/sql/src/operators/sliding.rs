@@ -1,8 +1,10 @@
-//! Aggregates over a moving frame, whose value owes nothing to the rows that have left it.
+//! Sliding-window aggregation without subtraction, by the two-stacks algorithm.
 //!
-//! DataFusion subtracts a row that leaves. With floats that fails: one NaN, infinity or huge value spoils every later
-//! frame, and a variance can go below zero. Invariant: here states are only ever added to and merged. The frame is a
-//! queue made of two stacks, so each row is still added just twice.
+//! DataFusion subtracts each row that leaves the frame. With floats that is wrong: one NaN, infinity or huge value
+//! spoils every later frame, and a variance can go below zero.
+//!
+//! Invariant: states are only ever added to and merged, so a frame's value owes nothing to the rows that have left it.
+//! Each row is still added only twice.
 
 use std::sync::Arc;
 
@@ -13,7 +15,8 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 
-/// `function`, made safe for a moving frame if it is not. Its first argument has the type `argument`.
+/// Wraps `function` in the two-stacks accumulator if it cannot safely subtract. `argument` is its first argument's
+/// type.
 pub(super) fn without_subtraction(function: Arc<AggregateUDF>, argument: &DataType) -> Arc<AggregateUDF> {
     let is_unsafe = match function.name() {
         "sum" | "avg" => argument.is_floating(),
@@ -60,17 +63,20 @@ impl AggregateUDFImpl for Sliding {
     }
 }
 
+/// A window frame, as a queue made of two stacks.
 #[derive(Debug)]
 struct Frame {
     function: AggregateFunctionExpr,
-    /// For each of the older rows, the state of it and of the older rows after it. The oldest is last.
+    /// The front stack: for each older row, the aggregate of that row and the older rows after it. The oldest is on
+    /// top.
     older: Vec<Vec<ScalarValue>>,
-    /// The rest of the rows, as they came.
+    /// The back stack: the newer rows in arrival order. `of_newer` is their aggregate.
     newer: Vec<Vec<ArrayRef>>,
     of_newer: Box<dyn Accumulator>,
 }
 
 impl Frame {
+    /// Moves the back stack to the front one, computing suffix aggregates from the newest row backwards.
     fn age_newer_rows(&mut self) -> Result<()> {
         let mut so_far = self.function.create_accumulator()?;
         for batch in self.newer.drain(..).rev() {

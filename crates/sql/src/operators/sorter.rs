@@ -1,6 +1,7 @@
-//! Sorts more rows than fit in memory.
+//! An external merge sort.
 //!
-//! Invariant: it holds one load of rows, or one batch of each run that it merges. The rest lies in the node's space.
+//! Invariant: only one input buffer, or one batch of each run being merged, is in memory. The rest is in the node's run
+//! store.
 
 use std::sync::Arc;
 
@@ -17,10 +18,11 @@ use crate::error::Result;
 const BUFFER_BYTES: usize = 4 << 20;
 const FAN_IN: usize = 64;
 
-/// A run's "hashes" count its rows, so many at a time, and it can be cut into pages between any two.
+/// Runs are ordered by hash, so the sorter uses row numbers as hashes, with this many rows to each. A run can be cut
+/// into pages wherever the hash changes.
 const ROWS_WITH_ONE_HASH: u64 = 16;
 
-/// What a batch is sorted by. Rows that tie come in any order, so it should be every column in the end.
+/// Computes a batch's sort keys. The sort is not stable, so the keys should end with every column.
 pub(crate) type Keys = Arc<dyn Fn(&RowBatch) -> Result<Vec<SortColumn>> + Send + Sync>;
 
 pub(crate) type Batches = Box<dyn Iterator<Item = Result<RowBatch>> + Send>;
@@ -50,10 +52,11 @@ impl Sorter {
         Ok(())
     }
 
-    /// Ends the input. `pause` is called during any merging that must be done beforehand.
+    /// Ends the input, and merges runs until one pass can read them all. `pause` is called for each merged batch.
     pub(crate) fn finish(&mut self, pause: &dyn Fn() -> firstlight_compute::Result<()>) -> Result<()> {
         self.spill_buffer()?;
         while self.runs.len() > FAN_IN {
+            // Merge no more runs than it takes to get down to the fan-in.
             let oldest: Vec<Run> = self.runs.drain(..FAN_IN.min(self.runs.len() - FAN_IN + 1)).collect();
             let merged = merge(self.keys.clone(), oldest.iter().map(batches_of));
             self.add_run(merged.map(|rows| Ok(pause()?).and(rows)))?;
@@ -61,7 +64,7 @@ impl Sorter {
         Ok(())
     }
 
-    /// All the rows in order, once it is finished. They can be read any number of times.
+    /// Reads all the rows in order. This may be called any number of times after [`Sorter::finish`].
     pub(crate) fn read(&self) -> Batches {
         merge(self.keys.clone(), self.runs.iter().map(batches_of))
     }
@@ -92,7 +95,8 @@ fn batches_of(run: &Run) -> Batches {
     Box::new(run.read(HashRange::ALL).map(|page| Ok(rows_of(&page?))))
 }
 
-/// Each row's keys, as bytes that compare as they do. Only bytes from one `converter` can be compared.
+/// Encodes each row's keys in Arrow's row format, which compares bytewise. Only rows from one `converter` are
+/// comparable.
 pub(crate) fn encode(keys: &Keys, converter: &mut Option<RowConverter>, rows: &RowBatch) -> Result<row::Rows> {
     let field =
         |key: &SortColumn| SortField::new_with_options(key.values.data_type().clone(), key.options.unwrap_or_default());
@@ -104,7 +108,7 @@ pub(crate) fn encode(keys: &Keys, converter: &mut Option<RowConverter>, rows: &R
     Ok(converter.convert_columns(&Vec::from_iter(keys.into_iter().map(|key| key.values)))?)
 }
 
-/// The rows of `sources`, each of which is in order and has no empty batch.
+/// Merges `sources`, each of which must be sorted and have no empty batch.
 pub(crate) fn merge(keys: Keys, sources: impl Iterator<Item = Batches>) -> Batches {
     let mut merge = Merge { keys, converter: None, heads: Vec::new(), exhausted: sources.collect() };
     Box::new(std::iter::from_fn(move || merge.next_batch().transpose()))
@@ -114,10 +118,11 @@ struct Merge {
     keys: Keys,
     converter: Option<RowConverter>,
     heads: Vec<Head>,
-    /// The sources that have no batch in hand.
+    /// The sources whose next batch has yet to be read.
     exhausted: Vec<Batches>,
 }
 
+/// The current batch of one source, and how many of its rows have been output.
 struct Head {
     source: Batches,
     rows: RowBatch,
@@ -126,7 +131,7 @@ struct Head {
 }
 
 impl Merge {
-    /// All the rows in hand up to the end of the batch that ends first. None that is unread can come before those.
+    /// Outputs all buffered rows up to the smallest last key of any current batch. No unread row can come before those.
     fn next_batch(&mut self) -> Result<Option<RowBatch>> {
         while let Some(mut source) = self.exhausted.pop() {
             if let Some(rows) = source.next().transpose()? {
@@ -141,7 +146,7 @@ impl Merge {
             let due = (head.taken..head.rows.count).take_while(|&row| head.keys.row(row) <= bound);
             places.extend(due.map(|row| (at, row)));
         }
-        // The stable sort finds the stretches that are already in order, and only merges them.
+        // Rust's stable sort detects sorted stretches, so this amounts to a k-way merge.
         places.sort_by_key(|&(at, row)| heads[at].keys.row(row));
         let pick = |part: fn(&RowBatch) -> &[ArrayRef]| {
             let of_each =

@@ -1,7 +1,7 @@
-//! Window functions over more rows than fit in memory, however many of them share a key.
+//! Window functions over more rows than fit in memory, however many of them share a `PARTITION BY` key.
 //!
-//! Invariant: rows come in the order in which [`delegate`] would sort them, and what a partition's rows get depends on
-//! no other partition, nor on where batches end.
+//! Invariant: rows come in the order in which [`delegate`] would sort them, and a window partition's values depend on
+//! no other partition, nor on batch boundaries.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -30,10 +30,11 @@ use super::sorter::{Keys, Sorter, encode};
 use super::{Order, RowBatch, Sink, delegate};
 use crate::error::Result;
 
-/// An aggregate is given a partition so many rows at a time, counted from its start, since floats round with each.
+/// Accumulators are fed this many rows at a time, counted from the partition's start, because float rounding depends on
+/// how the rows are batched.
 const ROWS_IN_AN_UPDATE: usize = 1 << 16;
 
-/// A window node that need not hold a partition whole.
+/// A window operator that does not need a whole partition in memory.
 pub(crate) struct StreamedWindow {
     delegated: Delegated,
     window: Arc<dyn ExecutionPlan>,
@@ -41,7 +42,8 @@ pub(crate) struct StreamedWindow {
 }
 
 impl StreamedWindow {
-    /// For rows like `sample`. There is none if a function must see its whole partition, and is not just its total.
+    /// Prepares for rows with the columns of `sample`. Returns `None` if a function needs its whole partition at once,
+    /// other than for a plain total.
     pub(crate) fn new(plan: &LogicalPlan, sample: &RowBatch) -> Result<Option<StreamedWindow>> {
         let (delegated, mut found) = (Delegated::new(plan, vec![sample.slice(0, 0)])?, None);
         let is_filtered = |expr: &Expr| Ok(matches!(expr, Expr::WindowFunction(call) if call.params.filter.is_some()));
@@ -57,7 +59,7 @@ impl StreamedWindow {
         Ok(found.map(|(window, sort)| StreamedWindow { delegated, window, sort }))
     }
 
-    /// What its rows must be given to. Ties go by `canonical`.
+    /// The sorter for this operator's input. Ties are broken by `canonical`.
     pub(crate) fn sorter(&self, canonical: Order, space: &RunStore) -> Sorter {
         let (sort, schema) = (self.sort.expr().clone(), self.sort.schema());
         let keys = move |rows: &RowBatch| {
@@ -72,6 +74,7 @@ impl StreamedWindow {
         if let Some(totals) = self.window.downcast_ref::<WindowAggExec>() {
             return self.add_totals(totals.window_expr(), &sorted, sink);
         }
+        // DataFusion's bounded window operator streams already. Only its in-memory sort needs replacing.
         let (schema, order) = (self.sort.schema(), [self.sort.expr().clone()]);
         let input = Arc::new(SortedInput { schema: schema.clone(), sorted });
         let input = StreamingTableExec::try_new(schema, vec![input], None, order, false, None)?;
@@ -83,7 +86,8 @@ impl StreamedWindow {
         Ok(())
     }
 
-    /// Reads the rows twice. One reader adds partitions up, and the other follows as far as their totals are known.
+    /// Appends each partition's totals to its rows, with two cursors over the sorted input. The leader aggregates
+    /// partitions, and the follower outputs the rows whose totals are known.
     fn add_totals(&self, functions: &[Arc<dyn WindowExpr>], sorted: &Sorter, sink: Sink<'_>) -> Result<()> {
         let (schema, partition_by) = (self.sort.schema(), functions[0].partition_by().to_vec());
         let keys: Keys = Arc::new(move |rows| {
@@ -106,7 +110,8 @@ impl StreamedWindow {
                     if key.data() != last_key {
                         totals.add(ahead.slice(start, row - start))?;
                         totals.close()?;
-                        (start, last_key) = (row, key.data().to_vec());
+                        start = row;
+                        last_key = key.data().to_vec();
                     }
                 }
                 totals.add(ahead.slice(start, usize::MAX))?;
@@ -118,6 +123,7 @@ impl StreamedWindow {
     }
 }
 
+/// Whether every function is an aggregate of its whole partition, with the same `PARTITION BY`.
 fn are_totals(functions: &[Arc<dyn WindowExpr>]) -> bool {
     functions.iter().all(|function| {
         let frame = function.get_window_frame();
@@ -137,9 +143,9 @@ struct Totals<'a> {
     functions: &'a [Arc<dyn WindowExpr>],
     schema: SchemaRef,
     open: Option<OpenPartition>,
-    /// For each partition that has ended, how many of its rows are still to be given its totals, and those.
+    /// For each finished partition, how many of its rows have yet to be output, and its totals.
     known: VecDeque<(usize, Vec<ScalarValue>)>,
-    /// The sum of those numbers.
+    /// The sum of the row counts in `known`.
     rows: usize,
 }
 
@@ -157,7 +163,8 @@ impl Totals<'_> {
                 None => self.open.insert(OpenPartition::new(self.functions)?),
             };
             let part = rows.slice(0, ROWS_IN_AN_UPDATE - open.rows % ROWS_IN_AN_UPDATE);
-            (rows, open.rows) = (rows.slice(part.count, usize::MAX), open.rows + part.count);
+            rows = rows.slice(part.count, usize::MAX);
+            open.rows += part.count;
             open.unadded.push(part);
             if open.rows.is_multiple_of(ROWS_IN_AN_UPDATE) {
                 open.update(self.functions, &self.schema)?;
@@ -175,7 +182,7 @@ impl Totals<'_> {
         Ok(())
     }
 
-    /// A column for each function, for the next `count` rows.
+    /// The totals for the next `count` rows, as one column for each function.
     fn take(&mut self, count: usize) -> Result<Vec<ArrayRef>> {
         let (mut owners, mut partitions) = (Vec::with_capacity(count), Vec::new());
         while let Some((rows, values)) = self.known.front_mut().filter(|_| owners.len() < count) {
@@ -210,7 +217,7 @@ impl OpenPartition {
     }
 }
 
-/// Takes the place of DataFusion's sort.
+/// Feeds our external sort's output to DataFusion, in place of its own sort.
 struct SortedInput {
     schema: SchemaRef,
     sorted: Sorter,

@@ -1,7 +1,7 @@
-//! A look at a few of the sampled table's blocks, while a query is being planned.
+//! The planning sample: a few blocks of the sampled table, read while a query is being planned.
 //!
-//! Invariant: which blocks are looked at does not depend on the seed, so what is decided here is repeatable, unless
-//! the look is so costly that it is [given up](briefly).
+//! Invariant: the blocks are chosen without the job's seed, so decisions made from them are repeatable, unless sampling
+//! [runs out of time](within_time_limit).
 
 use std::time::Duration;
 
@@ -13,31 +13,34 @@ use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::error::Result;
 use crate::operators::{Operator, Pipeline, RowLimit, ScanPath, Sink, local};
 
-/// A planning sample must read whatever is read whole, so there is none when that would hold up the job.
+/// Sampling must first read the broadcast tables, so it is skipped when they have more rows than this.
 const MAX_BROADCAST_ROWS: u64 = 1 << 20;
 
-/// How far to look for the rows of a `LIMIT`, before leaving the search to the whole cluster.
+/// How many rows the planner searches to satisfy a `LIMIT`, before leaving the search to the cluster.
 const MAX_ROWS_SEARCHED: u64 = 1 << 22;
 
-/// How far to go on, for as long as rows turn up often enough that this should do.
+/// The search may continue this far while the match rate so far predicts success.
 const MAX_ROWS_SEARCHED_WHILE_MATCHING: u64 = 1 << 26;
 
-/// Of processor time, for one look.
+/// The processor time allowed for one use of the sample.
 const TIME_MAX: Duration = Duration::from_secs(1);
 
-/// Runs a look at the data, or gives `None` if that proves costly. A look runs the user's own joins and functions, which
-/// may take any time, and such work belongs in the job, where it is listed, shared out and can be cancelled.
+/// Runs `look`, or returns `None` if it exceeds [`TIME_MAX`]. Sampling runs the user's joins and functions, which may
+/// take any time. Such work belongs in the job, where it is visible, distributed and can be cancelled.
 pub(crate) fn within_time_limit<T>(look: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
     budget::within(TIME_MAX, look)?.transpose()
 }
 
+/// Reads single blocks through a query's row-wise operators.
 pub(crate) struct PlanningSample {
-    /// With values for its subqueries.
+    /// The plan's split, with scalar subqueries replaced by their values.
     pub split: PlanSplit,
     pipeline: Pipeline,
 }
 
 impl PlanningSample {
+    /// Returns `None` if no table is sampled, no block is needed, or the tables or blocks are too large to read
+    /// quickly.
     pub(crate) fn of(plan: &LogicalPlan) -> Result<Option<PlanningSample>> {
         let Some(split) = PlanSplit::of(plan) else { return Ok(None) };
         if broadcast_rows(plan, &split)? > MAX_BROADCAST_ROWS {
@@ -50,14 +53,15 @@ impl PlanningSample {
         Ok(is_quick.then_some(PlanningSample { split, pipeline }))
     }
 
-    /// Gives `sink` those rows of a block that get past the row-wise operators.
+    /// Sends `sink` the rows of a block that pass the row-wise operators.
     pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<()> {
         let batches = self.split.path.table.read(block, &self.split.path.columns)?.batches;
         batches.into_iter().try_for_each(|batch| self.pipeline.run(batch.into(), sink))
     }
 }
 
-/// The rows that are read whole for subqueries' values, and on the way to the last aggregate that reducers run.
+/// Counts the broadcast rows that sampling would read: those of scalar subqueries, and of joins below the last
+/// aggregate that reducers run.
 fn broadcast_rows(plan: &LogicalPlan, split: &PlanSplit) -> Result<u64> {
     let rows = |paths: Vec<ScanPath>| paths.iter().map(|path| path.rows_in(path.needed_blocks())).sum::<u64>();
     let later = split.on_reducers.iter().filter(|_| split.regrouping.is_none()).chain(&split.on_coordinator);
@@ -65,8 +69,8 @@ fn broadcast_rows(plan: &LogicalPlan, split: &PlanSplit) -> Result<u64> {
     Ok(rows(broadcast_paths(plan, Some(&split.path))?).saturating_sub(rows(for_later.collect())))
 }
 
-/// The blocks that a job must read. Any rows will do for `SELECT ... WHERE ... LIMIT 10`, so if the first few blocks
-/// turn out to have enough, it reads only those.
+/// The blocks that a job must read. Any matching rows satisfy `SELECT ... WHERE ... LIMIT 10`, so if the first few
+/// blocks have enough, the job reads only those.
 pub(crate) fn needed_blocks(plan: &LogicalPlan, split: &PlanSplit) -> Result<Vec<BlockId>> {
     within_time_limit(|| search_for_limit(plan, split))?.map_or_else(|| split.needed_blocks(), Ok)
 }
@@ -83,10 +87,11 @@ fn search_for_limit(plan: &LogicalPlan, split: &PlanSplit) -> Result<Vec<BlockId
         return Ok(needed);
     }
     let Some(planning_sample) = PlanningSample::of(plan)? else { return Ok(needed) };
-    // One thread soon falls behind the cluster, so it looks at only a small part of the table.
+    // One thread is far slower than the cluster, so it searches at most an eighth of the table.
     let horizon = (split.path.rows_in(needed.iter().copied()) / 8).min(MAX_ROWS_SEARCHED_WHILE_MATCHING);
     for (place, &block) in needed.iter().enumerate() {
         searched += split.path.rows_in([block]);
+        // Give up if, at the match rate so far, the limit would not be reached within that many rows.
         if searched > MAX_ROWS_SEARCHED && searched * wanted > found * horizon {
             break;
         }

@@ -1,7 +1,7 @@
-//! Makes the stored plan: which blocks, how many maps and reducers, and how many blocks to observe.
+//! Makes the stored plan: the blocks to read, the numbers of maps and reducers, and how many blocks to observe.
 //!
-//! The last two depend on how large the state will grow, which is judged from a *pilot*: a few thousand rows of the
-//! first block. A wrong judgement costs time or intervals, and never a right answer.
+//! The last two depend on how large the aggregate state will grow, which is extrapolated from a planning sample: a few
+//! thousand rows of the first block. A bad forecast costs time or intervals, but never correctness.
 
 use arrow::array::AsArray;
 use arrow::compute::{cast, max, min};
@@ -22,16 +22,17 @@ use crate::operators::{RowBatch, ScanPath, local};
 
 pub(crate) const MAX_REDUCERS: u32 = 200;
 const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
-/// State that stays small only because its keys recur still comes from every node, and takes some reducers to merge.
+/// The reducers allowed for a state that stays small only because its keys recur. Every node still sends its own copy
+/// of each group, and merging those takes several reducers.
 const REDUCERS_FOR_RECURRING_KEYS: u32 = 32;
 
 const SAMPLE_ROWS: usize = 1 << 14;
-/// With fewer rows than this, a pilot cannot tell how fast the state grows.
+/// A sample with fewer rows than this cannot tell how fast the state grows.
 const MIN_SAMPLE_ROWS: usize = 16;
-/// A pilot must read whatever is read whole, so it is left out when that would hold up the job.
+/// Sampling must first read the broadcast tables, so it is skipped when they have more rows than this.
 const MAX_BROADCAST_ROWS: u64 = 1 << 20;
 
-/// How large a job's state is expected to be.
+/// The expected size of a job's aggregate state.
 struct StateForecast {
     groups_in_a_block: u64,
     state_bytes: f64,
@@ -39,12 +40,13 @@ struct StateForecast {
 }
 
 impl StateForecast {
-    /// For when nothing is known: a guess that is not far wrong for either small or large state.
+    /// The forecast without a sample: not far wrong for either a small or a large state.
     const DEFAULT: StateForecast =
         StateForecast { groups_in_a_block: 1_000, state_bytes: 8.0 * STATE_BYTES_FOR_A_REDUCER, group_bytes: 0.0 };
     const TINY: StateForecast = StateForecast { groups_in_a_block: 1, state_bytes: 0.0, group_bytes: 0.0 };
 }
 
+/// Plans a single-stage query.
 pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
     let split = PlanSplit::of(&query.plan);
     let sampled = split.as_ref().map(|split| &split.path);
@@ -55,6 +57,7 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     let Some(split) = split else { return Ok(plan) };
 
     let needed = sample::needed_blocks(&query.plan, &split)?;
+    // A result that is certain to be too large is refused before any work is done.
     if split.passes_every_row() && !split.is_limited()? && split.path.rows_in(needed.clone()) > MAX_ROWS {
         return Err(too_many_rows());
     }
@@ -63,7 +66,8 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     let run_sample = || {
         let evaluated = PlanSplit::of(&local::evaluate_subqueries(query.plan.clone())?);
         let mapper = Mapper::new(evaluated.as_ref().unwrap_or(&split), &plan)?;
-        // A bad block is the job's to report. Were it the planner's, a submit would be refused or not by its seed.
+        // A corrupt block is left for the job to report. Otherwise the seed, which picks the first block, would decide
+        // whether a submission is refused.
         let forecast = forecast_state(&mapper, &split, &plan).unwrap_or(StateForecast::DEFAULT);
         Ok((forecast, !mapper.grouping.aggregation.measures().is_empty()))
     };
@@ -72,6 +76,7 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     let (forecast, estimable) = measured.unwrap_or((StateForecast::DEFAULT, true));
     let reducers_for = |bytes: f64| (bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
     let mut wanted = reducers_for(forecast.state_bytes);
+    // Extrapolation overestimates when keys recur across blocks, so cap it by the keys' ranges if those are known.
     if wanted.min(request.threads) > REDUCERS_FOR_RECURRING_KEYS
         && let Some(most) = max_groups(&split)
     {
@@ -84,24 +89,24 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     Ok(plan)
 }
 
-/// The plan with its scan in the order that suits the estimator, and its first chunks observed.
+/// Reorders the scan as the estimator prefers, and sets how many of the first chunks are observed.
 fn for_estimates(mut plan: Plan, split: &PlanSplit, groups_in_a_block: u64) -> Plan {
     plan.scan = firstlight_estimator::prioritize_scan(
         plan.scan,
         |block| split.path.table.weight(block),
         &block_statistics(split),
     );
-    // The estimator tells the take-all blocks' rows from the rest by their observations.
+    // Take-all blocks must be observed too, since that is how the estimator separates their rows from the sampled ones.
     plan.observed_ranks = firstlight_estimator::observed_ranks(groups_in_a_block) + plan.scan.take_all().len() as u32;
     plan
 }
 
-/// The same when there can be no pilot.
+/// Like [`for_estimates`], for plans that take no planning sample.
 pub(crate) fn for_estimates_without_sample(plan: Plan, split: &PlanSplit) -> Plan {
     for_estimates(plan, split, StateForecast::DEFAULT.groups_in_a_block)
 }
 
-/// A plan with its tables pinned, and as yet no chunks.
+/// A plan with its tables pinned and an empty scan, which each planner then fills in.
 pub(crate) fn base_plan(
     request: &Request,
     query: &Query,
@@ -111,7 +116,7 @@ pub(crate) fn base_plan(
 ) -> Plan {
     let sampled = sampled.map(|path| &path.name);
     let pin = |name: &String| PinnedTable { name: name.clone(), version: tables[name].version() };
-    // A table that the optimiser dropped is pinned too, since every node plans the text again.
+    // A table that the optimiser eliminated is pinned too, because every node plans the text again and must resolve it.
     let is_broadcast = |name: &&String| Some(*name) != sampled || whole.iter().any(|path| &path.name == *name);
     let options = &request.options;
     let seed = options.seed.unwrap_or_default();
@@ -133,6 +138,7 @@ pub(crate) fn base_plan(
     }
 }
 
+/// Assigns the `needed` blocks to maps, in the random order that the plan's seed gives.
 pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, needed: Vec<BlockId>) {
     let maps = request.options.maps.unwrap_or(Scan::maps_for(request.nodes, path.table.block_count()));
     plan.weight = path.weight_of(needed.iter().copied());
@@ -141,7 +147,8 @@ pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, need
         .in_order_of_table(path.table.block_count());
 }
 
-/// Sees how much the state grows from a quarter of the pilot's rows to all of them, and supposes that it goes on so.
+/// Forecasts the state's size by fitting a power law (as in Heaps' law) to two points: the state of a quarter of the
+/// sample's rows, and the state of all of them.
 fn forecast_state(mapper: &Mapper, split: &PlanSplit, plan: &Plan) -> Result<StateForecast> {
     let Some(first) = plan.scan.in_order().next() else { return Ok(StateForecast::TINY) };
     if split.grouping.as_ref().is_some_and(|node| node.group_expr.is_empty()) {
@@ -168,6 +175,7 @@ fn forecast_state(mapper: &Mapper, split: &PlanSplit, plan: &Plan) -> Result<Sta
     let rows = passed.min(SAMPLE_ROWS);
     let (quarter, all) = (state_of(rows / 4)?, state_of(rows)?);
     let extrapolate = |size: fn(&Page) -> usize, to_rows: f64| {
+        // An exponent of 0 means that every group has been seen, and 1 that every row starts a new group.
         let exponent = (size(&all) as f64 / size(&quarter) as f64).log(4.0).clamp(0.0, 1.0);
         size(&all) as f64 * (to_rows / rows as f64).powf(exponent)
     };
@@ -180,9 +188,10 @@ fn forecast_state(mapper: &Mapper, split: &PlanSplit, plan: &Plan) -> Result<Sta
     })
 }
 
-/// How many groups there can be, if each key is made from one column of integers whose bounds the index knows.
+/// An upper bound on the number of groups, if each key derives from one integer column with known bounds.
 ///
-/// A pilot sees every customer as new, and would give 40 billion rows 200 reducers for two million keys.
+/// In a small sample every customer looks new, so the forecast alone would give 200 reducers to 40 billion rows that
+/// have only two million keys.
 fn max_groups(split: &PlanSplit) -> Option<f64> {
     let expressions = block_statistics(split).expressions;
     let values = |key| {

@@ -22,7 +22,7 @@ pub(crate) fn why_refused(name: &str) -> Option<String> {
     }
 }
 
-/// The engine's function for a call, and the arguments that it takes from each row.
+/// The engine's aggregate function for a call, and the arguments that it reads from each row.
 pub(crate) fn function_of(call: &AggregateFunction) -> Result<(Function, &[Expr])> {
     let (name, arguments) = (call.func.name(), &call.params.args[..]);
     let percentile = |fraction, interpolate| {
@@ -67,11 +67,12 @@ fn fraction(expr: &Expr) -> Result<f64> {
     }
 }
 
-/// DataFusion's own form of a function declared here, for use over a window, and the type that it must be given.
+/// DataFusion's implementation of an aggregate that we declare, for use with `OVER`, and the argument type that it
+/// needs.
 pub(crate) fn window_counterpart(name: &str, argument: DataType) -> Option<(Arc<AggregateUDF>, DataType)> {
     let as_float = if argument.is_numeric() { DataType::Float64 } else { argument.clone() };
     Some(match name {
-        // Its sum of integers would wrap.
+        // DataFusion's sum of integers would wrap on overflow.
         "sum" if argument.is_integer() => (sum::sum_udaf(), DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0)),
         "sum" => (sum::sum_udaf(), argument),
         "avg" => (average::avg_udaf(), as_float),

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::common::config::ConfigOptions;
 
-/// DataFusion's settings. None may depend on the machine.
+/// DataFusion's settings. None may depend on the machine, since every node must derive the same plan.
 pub(crate) static CONFIG: LazyLock<Arc<ConfigOptions>> = LazyLock::new(|| {
     let mut config = ConfigOptions::new();
     config.sql_parser.collect_spans = true;

@@ -17,12 +17,14 @@ use datafusion::logical_expr::{
 
 use super::rewrite::rewrite_expressions;
 
-/// The same values, with one NaN and one zero. Other types than floats are left as they are.
+/// Normalises floats to one NaN and one zero. Arrays of other types are returned unchanged.
 pub(crate) fn comparable(values: ArrayRef) -> ArrayRef {
     macro_rules! of {
         ($arrow:ty, $float:ty) => {{
+            // Adding 0.0 turns -0.0 into 0.0.
             let plain = |value: $float| if value.is_nan() { <$float>::NAN } else { value + 0.0 };
             let floats = values.as_primitive::<$arrow>();
+            // Most arrays are already normal, and need no copy.
             let differences =
                 floats.values().iter().fold(0, |bits, &value| bits | plain(value).to_bits() ^ value.to_bits());
             if differences == 0 { values } else { Arc::new(floats.unary::<_, $arrow>(plain)) }
@@ -35,17 +37,19 @@ pub(crate) fn comparable(values: ArrayRef) -> ArrayRef {
     }
 }
 
-/// For before the optimiser, which folds comparisons of constants.
+/// Normalises constant operands. This must run before the optimiser, which folds comparisons of constants.
 pub(crate) fn guard_constants(plan: LogicalPlan) -> Result<LogicalPlan> {
     guard(plan, |operand| !operand.any_column_refs() && !operand.contains_outer())
 }
 
-/// For after it, since it would not see through the guards to the columns that it joins on and pushes filters to.
+/// Normalises all operands. This must run after the optimiser, which would not see through the calls to find join keys
+/// or push filters down.
 pub(crate) fn guard_all(plan: LogicalPlan) -> Result<LogicalPlan> {
     guard(plan, |_| true)
 }
 
-/// `condition` without its guards, for judging a block by its bounds. Floats have those only where there is no NaN.
+/// Removes the normalising calls from `condition`, so that it can prune blocks. That is safe because a block has float
+/// bounds only if it has no NaN.
 pub(crate) fn unguarded(condition: Expr) -> Result<Expr> {
     let bare = condition.transform_up(|expr| match expr {
         Expr::ScalarFunction(mut call) if call.func == *COMPARABLE => Ok(Transformed::yes(call.args.remove(0))),

@@ -1,16 +1,10 @@
-//! Queries that are too large for one stage: joins of large tables, windows, sorts, and aggregates of those.
+//! Multi-stage queries: joins of large tables, large windows and sorts, and aggregates of those.
 //!
-//! Invariant: no node holds more of a large input than a window of its hashes. One table is still sampled, and an early
-//! answer follows from the query's own result over the blocks read of that table and all of every other.
+//! [`planning`] cuts the logical plan at each shuffle into a [`physical_plan`], at submission and again on every node.
+//! [`execution`] runs it. See `journal/19-sql-stages.md` for the design.
 //!
-//! ```text
-//! choice                                                            at submit
-//! top, planner, joins, aggregates ─► layout                         at submit, and again on every node
-//! sources ─► chain ─► outlet, placement                             in each stage, and in the map
-//! answer, estimated                                                 on each partition, then on the coordinator
-//! ```
-//!
-//! See `journal/19-sql-stages.md`.
+//! Invariant: no node holds more of a large input than one range of its hashes. One table is still sampled, and an
+//! early answer follows from the query's own result over the blocks read of that table, and all of every other table.
 
 mod broadcast;
 mod execution;
@@ -32,6 +26,7 @@ use crate::language::{Query, Tables};
 use crate::operators::Grouping;
 use crate::planning::sizing;
 
+/// Makes the stored plan of a multi-stage query.
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
     let has_long_lists = choice::has_long_lists(&query.plan, &request.options)?;
     let (physical, sampled) = plan_stages(&query.plan, &request.options, has_long_lists)?;
@@ -40,7 +35,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     if let Some(path) = &sampled {
         sizing::set_scan(&mut plan, request, path, path.needed_blocks());
     }
-    // A stage has one thread for each partition.
+    // A stage runs each partition on one thread, so use as many partitions as the cluster has threads.
     plan.reducers = request.options.reducers.unwrap_or(request.threads.min(sizing::MAX_REDUCERS)).max(1);
     plan.stage_graph = physical.stage_graph()?;
     plan.has_long_lists = has_long_lists;

@@ -1,7 +1,8 @@
-//! A query as stages: plain data, which the planner makes and every node derives again.
+//! The physical plan of a multi-stage query: plain data, which every node derives again from the query's text.
 //!
-//! Invariant: a plan node in here has no large table beneath it. Where rows stream in, its input is a stand-in that has
-//! only a schema. Where an earlier stage is read whole, it is an [inlet](super::inlet).
+//! Invariant: no plan node in here has a large table beneath it. Where rows stream in, the node's input is a
+//! placeholder that has only a schema. Where an earlier stage is read in full, it is a [broadcast
+//! input](super::broadcast).
 
 use arrow::datatypes::DataType;
 use datafusion::common::DFSchemaRef;
@@ -13,31 +14,34 @@ use super::broadcast;
 use crate::error::Result;
 use crate::operators::{Operator, Order, ScanPath};
 
+/// The map phase, the stages in dependency order, and the step that makes an answer.
 pub(crate) struct PhysicalPlan {
-    /// What mappers make of the sampled table, if there is one.
+    /// What map tasks do with the sampled table, if there is one.
     pub map: Option<(Branch, OutputMode)>,
     pub stages: Vec<StagePlan>,
     pub final_step: FinalStep,
 }
 
+/// How the last stage's output becomes an answer.
 pub(crate) enum FinalStep {
-    /// The last of the steps gives rows. Early answers are the result so far.
+    /// The last stage produces rows. Early answers are the unscaled result so far.
     Rows(RowOutput),
-    /// After the steps, one more stage hands on the state of an aggregate, which is scaled up and given intervals.
+    /// One more stage passes on an aggregate's state, which is scaled up and given intervals.
     Groups(FinalAggregate),
 }
 
-/// The one aggregate on the sampled table's route, and all that follows it.
+/// The only aggregate on the sampled table's path, and the operators after it.
 pub(crate) struct FinalAggregate {
     pub path: ScanPath,
     pub node: Aggregate,
+    /// Where the aggregate's partial state comes from.
     pub state: Input,
-    /// What takes the place of the route's operators above the aggregate.
+    /// The path's operators above the aggregate, with their large subqueries replaced by broadcast inputs.
     pub above: Vec<Operator>,
 }
 
 impl FinalAggregate {
-    /// The state, and then the stages that subqueries read.
+    /// The inputs of the final stage: the state first, then the stages that subqueries read.
     pub(crate) fn inputs(&self) -> Result<Vec<Input>> {
         let mut inputs = vec![self.state];
         for operator in &self.above {
@@ -47,40 +51,46 @@ impl FinalAggregate {
     }
 }
 
-/// One stage.
+/// The plan of one stage: the union of its branches, sent to one output.
 pub(crate) struct StagePlan {
     pub branches: Vec<Branch>,
-    /// Whether the state was made by the same outlet, and joins the output as it is.
+    /// Whether the maps' output is copied into this stage's. That is so when the maps ran one branch of a `UNION` and
+    /// have already applied the same output mode.
     pub relays_state: bool,
     pub output_mode: OutputMode,
 }
 
-/// Where rows come from, and what is done to them one by one. A `UNION` has several.
+/// A source of rows, and the row-wise operators applied to them. A stage has one for each input of a `UNION`.
 #[derive(Clone)]
 pub(crate) struct Branch {
     pub source: BranchSource,
     pub operators: Vec<Operator>,
 }
 
+/// Where a branch's rows come from. Any operator that needs its input partitioned is a source.
 #[derive(Clone)]
 pub(crate) enum BranchSource {
-    /// A table, whose blocks are chunks if it is `sampled`, and otherwise are dealt to the partitions.
+    /// A table scan. The blocks of a `sampled` table are the job's chunks. Others are assigned to the partitions in
+    /// turn.
     Scan {
         scan: LogicalPlan,
         sampled: bool,
     },
-    /// Something small, which the first partition works out.
+    /// A small plan, which only the first partition evaluates.
     Once(LogicalPlan),
+    /// This partition's rows of an input, unchanged.
     Rows(Input),
+    /// The final values of an aggregate, from this partition's merged state.
     Groups(Input, Aggregate),
-    /// The first groups of each partition. They are in the order of their hashes, and so a random sample.
+    /// The first few groups of each partition. Groups are in hash order, so these are a random sample.
     SomeGroups(Input, Aggregate),
-    /// Both sides have been shuffled by their keys.
+    /// A join of two inputs that were shuffled by its keys.
     Join([Input; 2], LogicalPlan),
-    /// The rows have been shuffled by their `PARTITION BY`.
+    /// A window operator over an input that was shuffled by its `PARTITION BY`.
     Window(Input, LogicalPlan),
     Ranks(PercentileSelection),
-    /// Distinct rows with their counts, and the same by [`Outlet::Range`]. Only an exact answer needs the latter.
+    /// The output of a distributed sort. `counted` has the distinct rows with their counts, and `ranged` has the same
+    /// after [`OutputMode::Range`]. Only an exact answer reads `ranged`.
     Sorted {
         counted: (Input, Aggregate),
         ranged: Input,
@@ -88,40 +98,44 @@ pub(crate) enum BranchSource {
     },
 }
 
-/// Some percentiles of one value. It gives a row for each group that has any values: its keys, and then those.
+/// Percentiles of one value. The output has a row for each group with any non-NULL values: its keys, then the
+/// percentiles.
 #[derive(Clone)]
 pub(crate) struct PercentileSelection {
-    /// Rows of keys, a value and how often it came, which have been shuffled by the keys.
+    /// Rows of (keys, value, count), shuffled by the keys.
     pub input: Input,
     pub schema: DFSchemaRef,
     pub percentiles: Vec<(Percentile, DataType)>,
 }
 
-/// How rows become pages, and so which partition they go to.
+/// How a stage's rows become pages, which determines the partition that receives each.
 #[derive(Clone)]
 pub(crate) enum OutputMode {
+    /// Partial aggregation, partitioned by the group keys.
     Group(Aggregate),
-    /// The same, noting what each observed block adds. Rows that come by way of a stage carry their block.
+    /// Like `Group`, but also records each observed block's contribution for the estimator. Rows that arrive through a
+    /// stage carry their block's id for this.
     Observe(Aggregate),
-    /// By the columns of a projection.
+    /// Hash partitioning by the expressions of a projection.
     Shuffle(LogicalPlan, NullKeys),
-    /// They stay where they are. A mapper's are scattered.
+    /// Rows stay in their partition. A map task has none, so its rows are spread over all of them.
     Keep,
-    /// The first so many, to be read whole.
+    /// Each partition's top k rows, to be broadcast.
     Gather(SortSpec, usize),
-    /// By where they rank among the rows of an inlet, so that hashes rise with the order.
+    /// Range partitioning, with the rows of a broadcast input as boundaries, so that hashes rise with the sort order.
     Range(SortSpec, LogicalPlan),
-    /// In the order given, for `reduce`.
+    /// The last stage's rows, passed to `reduce` in the order in which they were produced.
     Answer,
 }
 
 /// What a shuffle does with a row that has a NULL key.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum NullKeys {
-    /// NULL is a value like any other.
+    /// NULL is hashed like any other value.
     Match,
-    /// It matches nothing but is in the result, so any partition will do.
+    /// The row matches nothing but is in the result, so it goes to any partition, which avoids skew.
     Keep,
+    /// The row matches nothing and is not in the result.
     Drop,
 }
 
@@ -138,24 +152,26 @@ impl SortSpec {
     }
 }
 
-/// What becomes of the last stage's rows.
+/// How the last stage's rows become the answer.
 pub(crate) struct RowOutput {
     pub schema: DFSchemaRef,
-    /// A sort, limits and projections, which are still to be applied.
+    /// The final sort, limits and projections, which are still to be applied.
     pub operators: Vec<Operator>,
     pub row_order: RowOrder,
 }
 
+/// How the last stage's rows are ordered across partitions.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum RowOrder {
     Unordered,
-    /// The first partition has them all, in order.
+    /// The first partition has all the rows, in their final order.
     SinglePartition,
-    /// At the last cut they are in order, partition after partition, and each partition writes its own.
+    /// At the final cut the rows are range-partitioned and sorted, so each partition writes its own output file.
     Ranged,
 }
 
 impl PhysicalPlan {
+    /// The dependencies between the stages, which is all that the rest of the engine knows of them.
     pub(crate) fn stage_graph(&self) -> Result<StageGraph> {
         let mut stage_graph = StageGraph::default();
         for stage_plan in &self.stages {
@@ -195,6 +211,7 @@ impl StagePlan {
         for plan in plans {
             inputs.extend(broadcast::stages_in(plan)?.into_iter().map(Input::Broadcast));
         }
+        // A canonical order, since a task is given its inputs by position.
         inputs.sort_by_key(|input| (input.stage(), matches!(input, Input::Broadcast(_))));
         inputs.dedup();
         Ok(inputs)
@@ -213,7 +230,7 @@ impl OutputMode {
         }
     }
 
-    /// The stages that it reads whole.
+    /// The stages whose broadcast output this needs.
     pub(crate) fn awaited(&self) -> Result<Vec<StageId>> {
         self.plan().map_or(Ok(Vec::new()), broadcast::stages_in)
     }
@@ -224,7 +241,7 @@ impl Branch {
         matches!(self.source, BranchSource::Scan { sampled: true, .. })
     }
 
-    /// The way from its table, if it starts at one.
+    /// The branch as a scan path, if its source is a table.
     pub(crate) fn path(&self) -> Option<ScanPath> {
         let BranchSource::Scan { scan, .. } = &self.source else { return None };
         ScanPath::from_scan(scan, self.operators.clone())

@@ -4,15 +4,16 @@ use firstlight_model::Options;
 
 use crate::operators::{Operator, ScanPath};
 
+/// The default of the `small_rows` option.
 const SMALL_ROWS: u64 = 4_000_000;
 
-/// A table that would take more than this on every node is not small, however few its rows.
+/// A table that would take more memory than this on every node is not small, however few its rows.
 const SMALL_BYTES: u64 = 256 << 20;
 
-/// A guess, for a value with no fixed width.
+/// A guess at the width of a variable-length value.
 const BYTES_IN_A_STRING: usize = 24;
 
-/// How much one node may be asked to read or hold by itself.
+/// How much a single node may read or hold by itself. It wraps the `small_rows` option.
 #[derive(Clone, Copy)]
 pub(crate) struct SizeLimits(Option<u64>);
 
@@ -25,13 +26,14 @@ impl SizeLimits {
         self.0.unwrap_or(SMALL_ROWS)
     }
 
-    /// Whether a query that has stages anyway reads this table whole.
+    /// Whether a multi-stage plan broadcasts this table rather than partitioning it.
     pub(crate) fn holds_in_stages(self, path: &ScanPath) -> bool {
         let rows = path.table_rows();
         rows <= self.rows_in_stages() && rows * row_bytes(path) <= SMALL_BYTES
     }
 
-    /// Here only the blocks that are needed count, and rows that are aggregated at once take no room.
+    /// Whether a single-stage plan can broadcast this table. Only blocks that survive pruning count, and rows that are
+    /// aggregated as they are read take no memory.
     pub(crate) fn holds_in_one_stage(self, path: &ScanPath) -> bool {
         let rows = path.rows_in(path.needed_blocks());
         let mut barriers = path.operators.iter().filter(|it| it.plan.inputs().len() > 1 || !it.is_row_wise());

@@ -14,7 +14,7 @@ fn halfway(sql: &str, reducers: u32) -> ProgramAnswer {
     warehouse.answer(&warehouse.plan(sql, options).unwrap(), BLOCKS / 2).unwrap()
 }
 
-/// Each row with its intervals.
+/// Each row of an answer, paired with its intervals.
 fn cells(answer: &ProgramAnswer) -> Vec<(Value, Value)> {
     let list = |json| serde_json::from_value::<Vec<Value>>(json).unwrap();
     let (rows, intervals) = (list(parse(&answer.rows)), list(parse_intervals(answer)));
@@ -22,6 +22,7 @@ fn cells(answer: &ProgramAnswer) -> Vec<(Value, Value)> {
     rows.into_iter().zip(intervals).collect()
 }
 
+/// Whether `interval` contains `value`, and is narrower than a fifth of it.
 fn brackets(interval: &Value, value: &Value) -> bool {
     let [low, high, value] = [&interval[0], &interval[1], value].map(|number| number.as_f64().unwrap());
     low <= value && value <= high && high - low < 0.2 * value

@@ -75,7 +75,7 @@ fn depots_batch() -> RecordBatch {
     RecordBatch::try_from_iter(columns).unwrap()
 }
 
-/// The tables' files, which last as long as this does.
+/// Test tables in a temporary folder, which is deleted when this is dropped.
 struct Warehouse {
     _folder: TempDir,
     tables: Tables,
@@ -114,14 +114,14 @@ impl Warehouse {
         super::plan(&request(sql, options), &self.tables)
     }
 
-    /// Like a node, this knows only the tables that the plan pins.
+    /// Loads a plan as a node does, with only the tables that the plan pins.
     fn load(&self, plan: &Plan) -> Result<Arc<dyn Program>> {
         let pinned = plan.sampled.iter().chain(&plan.whole);
         let tables = pinned.map(|table| (table.name.clone(), self.tables[&table.name].clone())).collect();
         super::load(plan, &tables, &self.result_spill)
     }
 
-    /// The answer once the first `chunks` of the planned order are in.
+    /// The answer after the first `chunks` of the planned order, computed through map, reduce and finish.
     fn answer(&self, plan: &Plan, chunks: u32) -> Result<ProgramAnswer> {
         let program = self.load(plan)?;
         let (mut pages, mut prefixes, mut weight) = (Vec::new(), vec![0; plan.scan.maps() as usize], 0);
@@ -140,6 +140,7 @@ impl Warehouse {
         let state = program.combine(&pages)?;
         let partials = (0..plan.reducers).map(|partition| {
             let state = state.within(HashRange::of(partition, plan.reducers));
+            // Feed the state in several pages, as a reducer would.
             let run =
                 (0..16).map(move |page| state.within(HashRange::of(page, 16))).filter(|page: &Page| page.rows() > 0);
             program.reduce(Box::new(run.map(Ok)), &coverage)

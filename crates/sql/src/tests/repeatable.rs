@@ -1,4 +1,4 @@
-//! The same bytes, however the work is divided.
+//! Determinism: pages and answers have the same bytes however the work is divided.
 
 use arrow::ipc::writer::StreamWriter;
 use firstlight_compute::Page;

@@ -1,4 +1,4 @@
-//! Queries in stages give what they give in one, however they are partitioned and paged.
+//! A multi-stage plan gives the same answers as a single-stage one, however its rows are partitioned and paged.
 
 use std::sync::Arc;
 
@@ -65,7 +65,7 @@ const QUERIES: &[&str] = &[
     "SELECT x % 4, count(*) FROM (SELECT unnest(make_array(id, id * 2)) AS x FROM scans) GROUP BY 1 ORDER BY 1",
 ];
 
-/// Rows in one page, which are read in many.
+/// A stage input that holds one page, and serves it split into the given number of hash ranges.
 struct Paged(Option<Page>, u32);
 
 impl StageInput for Paged {
@@ -85,7 +85,7 @@ impl StageInput for Paged {
     }
 }
 
-/// Runs a plan's stages on `state`. Gives every partition's yield.
+/// Runs a plan's stages on the maps' `state`, and returns every partition's partial result.
 pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, coverage: &Coverage) -> Result<Vec<Bytes>> {
     let folder = TempDir::new().unwrap();
     let space = RunStore::new(folder.path(), Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 })?;
@@ -102,7 +102,7 @@ pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, cover
                     Input::Partitioned(stage) => own_part(&outputs[stage as usize]),
                     Input::Broadcast(stage) => outputs[stage as usize].clone(),
                 };
-                // With few pages some are larger than a window, and with many they divide a bucket.
+                // With few pages, some are larger than a hash window. With many, page boundaries fall inside buckets.
                 Arc::new(Paged(page, if plan.reducers == 1 { 3 } else { 1 << 10 }))
             };
             let made = code.run(Task {

@@ -1,4 +1,4 @@
-//! The clauses, tables and joins that the planner honours.
+//! The allow-list of clauses, tables and joins: those that DataFusion's planner implements faithfully.
 
 use datafusion::sql::sqlparser::ast::{
     Cte, Distinct, Expr, GroupByExpr, Join, JoinConstraint, JoinOperator, LimitClause, NamedWindowDefinition,

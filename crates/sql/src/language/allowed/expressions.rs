@@ -1,5 +1,5 @@
-//! The expressions and calls that the planner honours. Operators, literals and types need no list here, because the
-//! planner refuses each one that it does not know.
+//! The allow-list of expressions and calls. Operators, literals and types need no list, because the planner itself
+//! refuses those that it does not know.
 
 use datafusion::logical_expr::Volatility;
 use datafusion::sql::sqlparser::ast::{
@@ -14,7 +14,7 @@ use crate::language::catalog::FUNCTIONS;
 use crate::language::{aggregates, macros};
 use crate::semantics;
 
-/// The window functions that can pass over NULLs.
+/// The window functions that accept `IGNORE NULLS`.
 const SKIP_NULLS: [&str; 5] = ["first_value", "last_value", "nth_value", "lag", "lead"];
 
 pub(super) fn check(expr: &Expr) -> Result<()> {
@@ -142,7 +142,7 @@ fn check_call(call: &Function) -> Result<()> {
         Some(WindowType::NamedWindow(_)) | None => {}
     }
 
-    // The planner drops each of these from a function that has no use for it.
+    // The planner silently ignores each of these clauses on a function that has no use for it.
     let is_aggregate = aggregates::is_aggregate(&function) && !SKIP_NULLS.contains(&&*function);
     let is_window_function = FUNCTIONS.window.contains_key(&function);
     let misplaced = [
@@ -157,7 +157,8 @@ fn check_call(call: &Function) -> Result<()> {
     misplaced.map_or(Ok(()), |(_, clause)| Err(unsupported(call, format!("{function}() with {clause}"))))
 }
 
-/// The planner honours all of a window. This is here so that a new part of one, such as `EXCLUDE`, breaks the build.
+/// Checks nothing at run time, since the planner implements every part of a window. The exhaustive patterns break the
+/// build if the parser gains a new part, such as `EXCLUDE`.
 pub(super) fn check_window(window: &WindowSpec) {
     let WindowSpec { window_name: _, partition_by: _, order_by: _, window_frame } = window;
     let (None | Some(WindowFrame { units: _, start_bound: _, end_bound: _ })) = window_frame;

@@ -1,9 +1,9 @@
-//! The allow-list of syntax. The parser reads many dialects, and DataFusion's planner skips some of what it is given
-//! without a word, so that `TABLESAMPLE` on a subquery would sample nothing.
+//! The allow-list of syntax. The parser reads many dialects, and DataFusion's planner silently ignores some of what it
+//! is given: `TABLESAMPLE` on a subquery would sample nothing, for instance.
 //!
-//! Invariant: a query passes only if the planner is known to honour every part of it. Structs are destructured without
-//! `..`, so a field that a new parser adds breaks the build until someone has read what the planner does with it. A new
-//! variant of an enum is refused.
+//! Invariant: a query passes only if the planner is known to implement every part of it. Structs are destructured
+//! without `..`, so a field that a new parser adds breaks the build until someone has checked what the planner does
+//! with it. A new variant of an enum is refused.
 
 mod clauses;
 mod expressions;
@@ -54,7 +54,7 @@ fn stop_on_error(outcome: Result<()>) -> ControlFlow<Error> {
     outcome.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 
-/// Refuses the first of these pieces of syntax that is present, by its name.
+/// Refuses the first entry of `syntax` that is present. Each entry is a flag, and the name to put in the error.
 fn refuse_any(place: &impl Spanned, syntax: &[(bool, &str)]) -> Result<()> {
     syntax.iter().find(|(is_present, _)| *is_present).map_or(Ok(()), |(_, name)| Err(unsupported(place, name)))
 }

@@ -23,7 +23,7 @@ pub(super) enum Item {
     Zone(Case),
 }
 
-/// A number that a time has.
+/// A numeric field of a timestamp.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Field {
     ThousandsOfYear,
@@ -44,20 +44,20 @@ pub(super) enum Field {
     DayOfYear,
     DayOfIsoYear,
     Day,
-    /// With Sunday as this number.
+    /// The day of the week, with Sunday as this number.
     WeekdayFromSunday(u32),
-    /// With Monday as 1.
+    /// The day of the week, with Monday as 1.
     IsoWeekday,
-    /// On a clock of so many hours, from 0.
+    /// The hour on a clock of this many hours, from 0.
     HourFromZero(u32),
-    /// On a clock of so many hours, with the last in place of 0.
+    /// The hour on a clock of this many hours, from 1: midnight is 12 or 24.
     HourFromOne(u32),
     Minute,
     Second,
     SecondOfDay,
 }
 
-/// A word that a time has, in English.
+/// A field of a timestamp that is written as an English word.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Name {
     Month,
@@ -84,7 +84,7 @@ pub(super) enum Case {
     Lower,
 }
 
-/// The items for text that stands for itself.
+/// The items for literal text.
 pub(super) fn text(text: &str) -> Vec<Item> {
     text.chars().map(Item::Text).collect()
 }

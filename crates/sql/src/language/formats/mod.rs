@@ -24,7 +24,7 @@ use datafusion::logical_expr::{
 
 use self::items::Item;
 
-/// A pattern is written out for every row, outside the memory budget.
+/// The longest pattern allowed, since its output for every row is not charged to the memory budget.
 const PATTERN_BYTES_MAX: usize = 256;
 
 /// The three functions, which replace DataFusion's `to_char` and its alias `date_format`.
@@ -125,18 +125,20 @@ impl ScalarUDFImpl for FormatTime {
                 continue;
             };
             if compiled_from != Some(pattern) {
-                (compiled_from, items) = (Some(pattern), self.compile(pattern, values.data_type())?);
+                items = self.compile(pattern, values.data_type())?;
+                compiled_from = Some(pattern);
             }
             let written = time_at(ticks, unit)
                 .and_then(|time| items.iter().try_for_each(|item| item.write(time, is_zoned, &mut texts).ok()));
             written.ok_or_else(|| exec_datafusion_err!("{}(): a year is out of range 1 to 9999", self.name()))?;
+            // The items wrote into the builder's open value, and appending nothing closes it.
             texts.append_value("");
         }
         Ok(ColumnarValue::Array(Arc::new(texts.finish())))
     }
 }
 
-/// In UTC, which is every query's time zone.
+/// Converts ticks to a time in UTC, which is every query's time zone.
 fn time_at(ticks: i64, unit: TimeUnit) -> Option<NaiveDateTime> {
     let time = match unit {
         TimeUnit::Second => DateTime::from_timestamp_secs(ticks),

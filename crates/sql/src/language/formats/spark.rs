@@ -13,7 +13,10 @@ pub(super) fn compile(format: &str) -> Result<Vec<Item>, String> {
     let mut items_before_quote = 0;
     while let Some(letter) = letters.next() {
         match letter {
-            '\'' if !is_quoted => (is_quoted, items_before_quote) = (true, items.len()),
+            '\'' if !is_quoted => {
+                is_quoted = true;
+                items_before_quote = items.len();
+            }
             '\'' if letters.next_if_eq(&'\'').is_some() => items.push(Item::Text('\'')),
             // Two quotes with nothing between them stand for one.
             '\'' => {

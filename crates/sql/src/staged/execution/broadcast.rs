@@ -17,7 +17,8 @@ use crate::operators::local::InMemoryRows;
 use crate::operators::{Order, RowBatch, local, rows_of};
 use crate::staged::broadcast::stage_of;
 
-/// `plan`, with rows in its inlets and values for its subqueries. A mapper has no `run`, and no inlets.
+/// Returns `plan` with rows in its broadcast inputs, and values in place of its scalar subqueries. A map task has no
+/// `context`, and no broadcast inputs.
 pub(super) fn fill_broadcasts(plan: &LogicalPlan, context: Option<&StageContext>) -> Result<LogicalPlan> {
     let Some(context) = context else { return local::evaluate_subqueries(plan.clone()) };
     fill_broadcasts_from(plan, |stage| {
@@ -27,7 +28,7 @@ pub(super) fn fill_broadcasts(plan: &LogicalPlan, context: Option<&StageContext>
     })
 }
 
-/// The same, given a way to get each stage's rows, if it has any.
+/// Like [`fill_broadcasts`], with `rows` supplying each stage's output, or `None` if that is empty.
 pub(super) fn fill_broadcasts_from(
     plan: &LogicalPlan,
     rows: impl Fn(StageId) -> Result<Option<RowBatch>>,

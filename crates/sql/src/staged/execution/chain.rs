@@ -1,6 +1,7 @@
-//! A branch's row-wise operators, some of which may read an earlier stage.
+//! The row-wise operators of a branch, some of which may read an earlier stage's broadcast output.
 //!
-//! Invariant: whatever reads only small tables is prepared once on a node, for all its partitions and cuts.
+//! Invariant: operators that read only small tables are prepared once on each node, and shared by all its partitions
+//! and cuts, so a broadcast join's hash table is built once.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,15 +18,17 @@ use crate::staged::broadcast;
 
 const LOCK_WAIT: Duration = Duration::from_millis(5);
 
+/// A branch's operators, in segments that are each prepared as a unit.
 pub(super) struct OperatorChain(Vec<Segment>);
 
+/// Either consecutive row-wise operators, or one `unnest`.
 struct Segment {
     operators: Vec<Operator>,
-    /// Absent if they read a stage, whose rows may differ from cut to cut.
+    /// The cached preparation. `None` if the operators read a stage, whose rows may differ from cut to cut.
     shared: Option<Mutex<Option<Arc<PreparedSegment>>>>,
 }
 
-/// A stretch, ready for rows.
+/// A segment that is compiled, and whose broadcast inputs have been read.
 pub(super) enum PreparedSegment {
     Pipeline(Pipeline),
     Unnest(Box<LogicalPlan>),
@@ -52,10 +55,11 @@ impl OperatorChain {
         Ok(OperatorChain(segments))
     }
 
+    /// Prepares each segment, or takes it from the cache. A map task has no `context`, and reads no stage.
     pub(super) fn prepare(&self, context: Option<&StageContext>) -> Result<Vec<Arc<PreparedSegment>>> {
         let prepare = |Segment { operators, shared }: &Segment| {
             let Some(shared) = shared else { return prepare_segment(operators, context) };
-            // The task that holds the lock may be waiting for this one's turn to end.
+            // Poll rather than block: the lock's holder may be paused until this task yields in `budget::check`.
             let mut shared = loop {
                 match shared.try_lock_for(LOCK_WAIT) {
                     Some(shared) => break shared,
@@ -80,7 +84,7 @@ fn prepare_segment(operators: &[Operator], context: Option<&StageContext>) -> Re
     }))
 }
 
-/// Gives `sink` what becomes of `rows`, in any number of batches, none of them empty.
+/// Passes `rows` through the segments, and sends `sink` the output in any number of non-empty batches.
 pub(super) fn pass(segments: &[Arc<PreparedSegment>], rows: RowBatch, sink: Sink<'_>) -> Result<()> {
     if rows.count == 0 {
         return Ok(());

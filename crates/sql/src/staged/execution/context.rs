@@ -8,7 +8,7 @@ use firstlight_model::Input;
 use crate::error::{Error, Result};
 use crate::staged::size_limits::SizeLimits;
 
-/// A task, and what its inputs are.
+/// One task of a stage. `inputs` names the task's inputs, in the same order.
 pub(super) struct StageContext {
     pub task: Task,
     pub size_limits: SizeLimits,
@@ -22,15 +22,17 @@ impl StageContext {
             .ok_or_else(|| Error::refusal(format!("a stage lacks its input {input:?}; please report this bug")))
     }
 
-    /// This partition's hashes.
+    /// The range of hashes that this partition owns.
     pub(super) fn hash_range(&self) -> HashRange {
         HashRange::of(self.task.partition, self.task.partitions)
     }
 
+    /// Reads this partition's pages of `input`.
     pub(super) fn read(&self, input: Input) -> Result<Pages<'static>> {
         Ok(self.feed(input)?.read(self.hash_range()))
     }
 
+    /// Whether the task runs for an early cut, rather than for the exact answer.
     pub(super) fn is_early(&self) -> bool {
         self.task.coverage.as_ref().is_some_and(|coverage| !coverage.complete)
     }

@@ -1,7 +1,8 @@
-//! The end of a query whose stages lead up to an aggregate that can be estimated.
+//! The last stage of a multi-stage query that ends in an aggregate which can be estimated.
 //!
-//! Invariant: each row that reaches the aggregate stems from one row of the sampled table, and from nothing else that
-//! changes between cuts. So its state is a sum over blocks, just as in one stage, and is scaled and judged by the same code.
+//! Invariant: each row that reaches the aggregate derives from one row of the sampled table, and from nothing else that
+//! changes between cuts. So its state is a sum over blocks, as in a single-stage query, and the same code scales it and
+//! computes its intervals.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -19,20 +20,21 @@ use crate::execution::program::AnswerBuilder;
 use crate::operators::{Grouping, Operator, RowBatch, ScanPath, rows_of};
 use crate::staged::physical_plan::FinalAggregate;
 
-/// The last stage, which hands on the aggregate's state, and what `reduce` and `finish` then make of it.
+/// A stage that passes the aggregate's state through unchanged, together with the reduce and finish phases after it.
 pub(super) struct EstimatingStage {
     aggregate: FinalAggregate,
     plan: Plan,
     columns: Vec<Column>,
     grouping: Grouping,
     result_spill: ResultSpill,
-    /// It has to wait for the values of the subqueries above the aggregate.
+    /// Built on first use, because it needs the values of the subqueries above the aggregate, which are stages.
     prepared: OnceLock<Prepared>,
 }
 
 struct Prepared {
     answers: AnswerBuilder,
-    /// The rows of each inlet, encoded. Every yield repeats them, since the coordinator may have run no stage.
+    /// The encoded rows of each broadcast input. Every partial result repeats them, since the coordinator may have run
+    /// no stage.
     broadcasts: Bytes,
 }
 
@@ -67,6 +69,7 @@ impl EstimatingStage {
         Ok(prepared.answers.finish(&self.grouping, &partials, coverage)?)
     }
 
+    /// Builds the answer builder once, substituting the broadcast rows into the operators above the aggregate.
     fn prepare(&self, broadcasts: impl FnOnce() -> Result<Bytes>) -> Result<&Prepared> {
         if let Some(prepared) = self.prepared.get() {
             return Ok(prepared);
@@ -81,7 +84,7 @@ impl EstimatingStage {
         }
         let split = PlanSplit::along(ScanPath { operators, ..path.clone() });
         let answers = AnswerBuilder::new(&split, &self.plan, self.columns.clone(), &self.result_spill)?;
-        // What a stopped task has made may be incomplete, and must not be kept for others.
+        // A cancelled task may have built something incomplete, which must not be cached for other tasks.
         firstlight_compute::budget::check()?;
         Ok(self.prepared.get_or_init(|| Prepared { answers, broadcasts }))
     }
@@ -102,6 +105,7 @@ impl Stage for EstimatingStage {
     fn run(&self, task: Task) -> firstlight_compute::Result<Pages<'_>> {
         self.prepare(|| self.read_broadcasts(&task))?;
         let hash_range = HashRange::of(task.partition, task.partitions);
+        // The first input is the aggregate's state. The others are the broadcasts, which have now been read.
         Ok(Box::new(task.inputs.into_iter().take(1).flat_map(move |state| state.read(hash_range))))
     }
 }

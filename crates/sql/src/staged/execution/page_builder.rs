@@ -1,4 +1,4 @@
-//! From rows to pages, for mappers and stages alike.
+//! Builds pages from rows according to an [`OutputMode`], in map tasks and stages alike.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,20 +16,20 @@ use crate::error::{Error, Result};
 use crate::operators::{Expression, Grouping, Order, RowBatch, any_null, local, page_of};
 use crate::staged::physical_plan::{NullKeys, OutputMode};
 
-/// An [`Outlet`], ready for rows.
+/// An [`OutputMode`] with its expressions compiled and its broadcast inputs read.
 pub(super) enum PageBuilder {
     Group(Box<Grouping>),
-    /// At an early cut, for rows that carry their block if it is observed.
+    /// Partial aggregation at an early cut, of rows that carry their block's id if that block is observed.
     GroupByBlock(Box<Grouping>),
     Shuffle(Vec<Expression>, NullKeys),
     Keep,
-    /// The rows at which one hash gives way to the next.
+    /// Range partitioning, with the rows that are the boundaries between ranges.
     Range(Order, RowBatch),
     InOrder,
 }
 
 impl PageBuilder {
-    /// `observes` says whether the plan has any observed blocks.
+    /// Compiles `output_mode`. `observes` tells whether the plan has any observed blocks.
     pub(super) fn new(output_mode: &OutputMode, observes: bool, context: Option<&StageContext>) -> Result<PageBuilder> {
         Ok(match output_mode {
             OutputMode::Group(node) => PageBuilder::Group(Box::new(Grouping::new(node, false)?)),
@@ -50,7 +50,7 @@ impl PageBuilder {
         })
     }
 
-    /// One page for all of `batches`, if there are any.
+    /// Builds one page from all of `batches`. May return `None` if there are none.
     pub(super) fn page(&self, batches: &[RowBatch], placement: &Placement) -> Result<Option<Page>> {
         if let PageBuilder::Group(grouping) = self {
             return group(grouping, batches, None).map(Some);
@@ -74,6 +74,7 @@ pub(super) fn group(grouping: &Grouping, batches: &[RowBatch], observed: Option<
     Ok(grouper.finish(observed)?)
 }
 
+/// Aggregates each observed block's rows separately, so that the state records every block's own contribution.
 fn group_by_block(grouping: &Grouping, rows: &RowBatch) -> Result<Page> {
     let blocks = rows.carried.first().ok_or_else(|| Error::refusal("the rows' blocks are not known"))?;
     let mut rows_by_block: BTreeMap<Option<BlockId>, Vec<u32>> = BTreeMap::new();
@@ -93,7 +94,8 @@ fn shuffle(rows: &RowBatch, keys: &[Expression], nulls: NullKeys, placement: &Pl
     })
 }
 
-/// Sorts the boundaries in among the rows. A row's hash is in proportion to how many of them come before it.
+/// Range-partitions `rows` by sorting the boundaries in among them. A row's hash is proportional to the number of
+/// boundaries before it, so hash order agrees with sort order.
 fn range(rows: RowBatch, order: &Order, boundaries: &RowBatch) -> Result<Page> {
     let marked = |rows: RowBatch, is_row| RowBatch {
         carried: vec![Arc::new(BooleanArray::from(vec![is_row; rows.count]))],

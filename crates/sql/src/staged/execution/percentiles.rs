@@ -1,6 +1,7 @@
-//! Finds percentiles among more values than fit in memory.
+//! Computes exact percentiles of more values than fit in memory.
 //!
-//! Invariant: a group is never held. Its values are sorted, and read twice: once to count them, and once to pick.
+//! Invariant: no group is held in memory. Its values are sorted externally and read twice: once to count them, and once
+//! to pick those at the wanted positions.
 
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use crate::operators::{Order, RowBatch, Sink, rows_of};
 use crate::staged::physical_plan::PercentileSelection;
 
 impl PercentileSelection {
+    /// Sorts this partition's input by its keys and then its value.
     pub(super) fn sort(&self, context: &StageContext) -> Result<Sorter> {
         let order = Order::canonical(&[], &self.schema)?;
         let mut sorter = Sorter::new(Arc::new(move |rows| order.keys(rows)), &context.task.space);
@@ -24,6 +26,7 @@ impl PercentileSelection {
         Ok(sorter)
     }
 
+    /// Sends `sink` each group's percentiles.
     pub(super) fn pick(&self, sorted: &Sorter, sink: Sink<'_>) -> Result<()> {
         let width = self.schema.fields().len() - 2;
         let counts = |rows: &RowBatch| rows.columns[width + 1].as_primitive::<Int64Type>().values().clone();
@@ -32,9 +35,10 @@ impl PercentileSelection {
             let mut total = 0;
             leader.read_one(&mut |rows| {
                 total += counts(&rows).iter().sum::<i64>();
-                // The sink hears of it, so that a long group can be interrupted.
+                // An empty batch gives the sink a chance to pause or cancel the task during a long group.
                 sink(RowBatch::new(Vec::new(), 0))
             })?;
+            // Each percentile interpolates between the values at two positions.
             let places: Vec<_> = self.percentiles.iter().map(|(it, output)| it.place(total, output)).collect();
             let wanted: Vec<i64> = places.iter().flat_map(|(ranks, _)| *ranks).collect();
             let (mut picked, mut passed) = (vec![None; wanted.len()], 0);
@@ -49,6 +53,7 @@ impl PercentileSelection {
                 }
                 sink(RowBatch::new(Vec::new(), 0))
             })?;
+            // Nothing was picked if all the group's values are NULL.
             let Some(picked) = picked.into_iter().collect::<Option<Vec<RowBatch>>>() else { continue };
             let mut columns: Vec<ArrayRef> = picked[0].columns[..width].to_vec();
             for (((percentile, output), (_, weight)), pair) in self.percentiles.iter().zip(places).zip(picked.chunks(2))
@@ -66,18 +71,18 @@ impl PercentileSelection {
     }
 }
 
-/// Sorted rows, a group at a time.
+/// Reads sorted rows one group at a time.
 struct GroupReader {
     batches: Batches,
     keys: Keys,
     converter: Option<RowConverter>,
-    /// The batch in hand, its keys, and how many of its rows have been read.
+    /// The current batch, its encoded keys, and how many of its rows have been read.
     head: Option<(RowBatch, row::Rows, usize)>,
 }
 
 impl GroupReader {
     fn new(batches: Batches, width: usize) -> GroupReader {
-        // A column that is always the same stands in for the keys of a grand total, which has none.
+        // The row encoder needs at least one column, so a constant is added for the sake of aggregates without keys.
         let keys = move |rows: &RowBatch| {
             let same: ArrayRef = Arc::new(UInt32Array::from_value(0, rows.count));
             let columns = rows.columns[..width].iter().cloned().chain([same]);
@@ -97,6 +102,7 @@ impl GroupReader {
         Ok(self.head.is_some())
     }
 
+    /// Sends `sink` the rows of the next group, which may span batches.
     fn read_one(&mut self, sink: Sink<'_>) -> Result<()> {
         let mut key = None;
         while self.has_more()?

@@ -1,8 +1,8 @@
-//! Gives plain rows their hashes, and so their partitions.
+//! Assigns hashes, and so partitions, to rows that are not aggregate state.
 //!
-//! Invariant: rows with equal keys fall in one *bucket*, a range of hashes that lies within one partition. Where in its
-//! bucket a row falls is *salt*, which depends on the order of arrival and means nothing. So no key, however hot, makes a
-//! page that cannot be split, and a row's partition is still the same in every attempt.
+//! Invariant: rows with equal keys fall in one *bucket*, a small range of hashes within one partition. The position
+//! within the bucket is a *salt*, which depends on arrival order and means nothing. So even a hot key's rows can be
+//! split across pages, while a row's partition is the same in every attempt.
 
 use arrow::array::UInt32Array;
 use firstlight_compute::{HashRange, Page};
@@ -13,21 +13,22 @@ use crate::operators::{RowBatch, page_of};
 
 const HASHES_IN_A_BUCKET: u64 = 1 << 12;
 
-/// Neighbouring rows share their salt, which makes them cheaper to sort and merge.
+/// Consecutive rows share a salt, which makes them cheaper to sort and merge.
 const ROWS_WITH_ONE_SALT: usize = 64;
 
-/// Places one batch of rows.
+/// Assigns hashes to one batch of rows.
 pub(super) struct Placement {
     pub partitions: u32,
-    /// Where rows that may go anywhere are put.
+    /// The hash range for rows that may go to any partition.
     pub own_range: HashRange,
-    /// Differs from batch to batch.
+    /// Seeds the salt, and differs from batch to batch.
     pub seed: u64,
 }
 
 impl Placement {
-    /// The hash of the row numbered `row`, whose key has `key_hash`.
+    /// The salted hash of row number `row`, whose key hashes to `key_hash`.
     pub(super) fn by_key(&self, row: usize, key_hash: u32) -> u32 {
+        // Multiply-shift range reduction: the high half picks the partition, and the low half the bucket within it.
         let scaled = u64::from(key_hash) * u64::from(self.partitions);
         let start = HashRange::of((scaled >> 32) as Partition, self.partitions).start;
         let buckets = (1 << 32) / u64::from(self.partitions) / HASHES_IN_A_BUCKET;
@@ -44,14 +45,15 @@ impl Placement {
     }
 }
 
-/// The bucket that holds `hash`, in the partition whose hashes are `share`.
+/// The bucket that holds `hash`, within the partition that owns `hash_range`.
 pub(super) fn bucket_of(hash: u32, hash_range: HashRange) -> HashRange {
     let start = u64::from(hash) - (u64::from(hash) - hash_range.start) % HASHES_IN_A_BUCKET;
     HashRange { start, end: (start + HASHES_IN_A_BUCKET).min(hash_range.end) }
 }
 
-/// A page of those of the decoded `rows` to which `hash` gives one.
+/// Builds a page from decoded `rows`, sorted by `hash`. Rows for which that returns `None` are dropped.
 pub(super) fn scatter(rows: &RowBatch, hash: impl Fn(usize) -> Option<u32>) -> Result<Page> {
+    // Packing the hash above the row number makes this a plain integer sort, and a stable one.
     let placed = (0..rows.count).filter_map(|row| Some(u64::from(hash(row)?) << 32 | row as u64));
     let mut placed: Vec<u64> = placed.collect();
     placed.sort_unstable();

@@ -1,4 +1,4 @@
-//! The [`Program`] of a query that has stages.
+//! The [`Program`] of a multi-stage query.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,8 +29,10 @@ use crate::staged::planning::query::plan_stages;
 
 const SO_FAR: &str = "Nothing is scaled up through the stages that lead to this, so it is the value so far.";
 
+/// Plans the query's stages again on this node, and compiles them.
 pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
     let (physical, sampled) = plan_stages(&query.plan, &plan.options, plan.has_long_lists)?;
+    // A node of another version might cut the plan elsewhere, and would then misread the other nodes' shuffle data.
     if physical.stage_graph()? != plan.stage_graph {
         return Err(Error::refusal(
             "This node plans the query differently from the one that took it; run one version everywhere",
@@ -64,7 +66,8 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
     Ok(Arc::new(StagedProgram { schema: query.answer_schema(), mapper, stages, finalizer }))
 }
 
-/// The columns that an analyst might expect to be estimates: those that follow from an aggregate of the sampled table.
+/// Gives the reason for having no interval to each column that looks like an estimate: those computed from the last
+/// aggregate of the sampled table.
 fn unscaled(path: &ScanPath, columns: &[Column]) -> BTreeMap<String, String> {
     let mut reasons = BTreeMap::new();
     for (place, Operator { plan, .. }) in path.operators.iter().enumerate() {
@@ -84,11 +87,12 @@ fn unscaled(path: &ScanPath, columns: &[Column]) -> BTreeMap<String, String> {
     reasons
 }
 
+/// The map phase of a multi-stage query.
 struct StagedMapper {
     path: ScanPath,
     segments: Vec<Arc<PreparedSegment>>,
     page_builder: PageBuilder,
-    /// What stands for a block of which no row is left.
+    /// The page for a block whose rows were all filtered out.
     no_rows: Page,
     partitions: u32,
     observed_ranks: u32,
@@ -126,6 +130,7 @@ impl StagedMapper {
         let page = match &self.page_builder {
             PageBuilder::Group(grouping) => group(grouping, &batches, observed)?,
             page_builder => {
+                // The aggregate is in a later stage, so each row must carry its block's id there.
                 for rows in batches.iter_mut().filter(|_| self.observed_ranks > 0) {
                     rows.carried.push(blocks(observed, rows.count));
                 }
@@ -141,7 +146,7 @@ impl StagedMapper {
     }
 }
 
-/// What `count` rows carry to say which block they are from, if it is observed.
+/// A carried column that holds the block's id for `count` rows, or NULL if the block is not observed.
 fn blocks(observed: Option<BlockId>, count: usize) -> ArrayRef {
     Arc::new(observed.map_or_else(|| UInt32Array::new_null(count), |block| UInt32Array::from_value(block, count)))
 }
@@ -153,6 +158,7 @@ struct StagedProgram {
     finalizer: Finalizer,
 }
 
+/// The reduce and finish phases, for each kind of [`FinalStep`].
 enum Finalizer {
     Rows(Box<RowFinalizer>),
     Groups(Arc<EstimatingStage>),

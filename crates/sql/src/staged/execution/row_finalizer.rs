@@ -1,7 +1,7 @@
-//! From the last stage's rows to the answer.
+//! Turns the last stage's rows into the answer, for multi-stage queries whose early answers are not scaled.
 //!
-//! Invariant: the rows are in the order of the query's `ORDER BY` and then of their columns, whether the coordinator
-//! merges them or the partitions write them.
+//! Invariant: the rows are sorted by the query's `ORDER BY` and then by every column, whether the coordinator merges
+//! them or the partitions write them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,14 +28,15 @@ use crate::operators::limits::too_many_rows;
 use crate::operators::{RowBatch, local, rows_of};
 use crate::staged::physical_plan::{RowOrder, RowOutput};
 
-/// What one partition adds to an answer.
+/// One partition's part of an answer.
 #[derive(Serialize, Deserialize)]
 struct StagedPartialResult {
     candidates: CandidateRows,
-    /// Where its rows are, if they are not listed.
+    /// The output file that the partition wrote, if it wrote its rows instead of sending them.
     part: Option<Part>,
 }
 
+/// The reduce and finish phases of a plan that ends in [`RowOutput`].
 pub(super) struct RowFinalizer {
     row_output: RowOutput,
     top_k: TopK,
@@ -76,6 +77,7 @@ impl RowFinalizer {
 
     pub(super) fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
         let partials = partitions.iter().map(|bytes| decode(bytes)).collect::<Result<Vec<StagedPartialResult>>>()?;
+        // The partitions have written the output themselves, so only the list of files remains to be made.
         if partials.iter().any(|it| it.part.is_some()) {
             let row_count = partials.iter().map(|it| it.candidates.offered as u64).sum();
             return Ok(ProgramAnswer::written(row_count, partials.into_iter().filter_map(|it| it.part).collect()));
@@ -99,8 +101,9 @@ impl RowFinalizer {
         })
     }
 
-    /// Those of a partition's rows that the answer may show.
+    /// Collects those of a partition's rows that may appear in the answer.
     fn list(&self, mut pages: Pages<'_>, exact: bool) -> Result<StagedPartialResult> {
+        // One partition has already applied the sort and the limits, so its order must be kept.
         if self.row_output.row_order == RowOrder::SinglePartition {
             let rows =
                 local::collect(&self.row_output.schema, |sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
@@ -124,7 +127,7 @@ impl RowFinalizer {
         Ok(StagedPartialResult { candidates: CandidateRows::new(best.offered, best.into_rows()?)?, part: None })
     }
 
-    /// Writes a partition's rows, which are in order.
+    /// Writes a partition's rows, which arrive sorted, to an output file of its own.
     fn write(&self, pages: Pages<'_>, to: &(Output, OutputFormat)) -> Result<StagedPartialResult> {
         let types =
             self.row_output.operators.last().map_or(&self.row_output.schema, |last| last.plan.schema()).fields();
@@ -151,6 +154,7 @@ impl RowFinalizer {
         Ok(AnswerRows { rows: if exact { rows } else { rows.slice(0, ROWS_IN_AN_ESTIMATE) }, row_count })
     }
 
+    /// Applies the final limits and projections to rows that are already sorted.
     fn after_sorting(&self, rows: RowBatch) -> Result<RowBatch> {
         let mut rest =
             self.row_output.operators.iter().filter(|operator| !matches!(operator.plan, LogicalPlan::Sort(_)));

@@ -1,7 +1,7 @@
-//! Reads a stage's inputs as rows, a little at a time.
+//! Reads a branch's source as a sequence of morsels: small units of work, each of which produces some rows.
 //!
-//! Invariant: a source holds one block, one page or one *window* of hashes at a time. Only a partition of a window function
-//! that cannot be [streamed](StreamedWindow) can make that larger.
+//! Invariant: a source holds one block, one page or one [`HashWindow`] at a time. Only a window function that cannot be
+//! [streamed](StreamedWindow) holds more, namely a whole `PARTITION BY` group.
 
 use arrow::array::{AsArray, UInt32Array};
 use arrow::datatypes::Int64Type;
@@ -18,19 +18,20 @@ use crate::operators::limits::MAX_BYTES;
 use crate::operators::{Grouping, Order, PartitionedJoin, RowBatch, Sink, StreamedWindow, local, rows_of};
 use crate::staged::physical_plan::{Branch, BranchSource, SortSpec};
 
-/// Each window reopens a join's other side, which favours large ones. Every thread holds one, outside the node's budget.
+/// The target size of a hash window. Each one reopens a join's probe side, which favours large windows, but every
+/// thread holds one outside the node's memory budget.
 const WINDOW_BYTES: usize = 8 << 20;
 
-/// How many rows divide a sort's input, over all the partitions.
+/// How many rows are sampled, over all partitions, as the range boundaries of a distributed sort.
 const SAMPLED_ROWS: usize = 1 << 14;
 
 const COPIES_IN_A_BATCH: usize = 1 << 16;
 
-/// A part of a source's work, which gives its rows to a sink.
+/// A unit of a source's work, which sends its rows to a sink.
 pub(super) type Morsel<'a> = Box<dyn FnOnce(Sink<'_>) -> Result<()> + Send + 'a>;
 pub(super) type Morsels<'a> = Box<dyn Iterator<Item = Result<Morsel<'a>>> + Send + 'a>;
 
-/// All of one partition's rows from the source of `branch`.
+/// Opens this partition's part of the source of `branch`.
 pub(super) fn open<'a>(branch: &Branch, context: &StageContext) -> Result<Morsels<'a>> {
     Ok(match &branch.source {
         BranchSource::Scan { .. } => Box::new(branch.path().into_iter().flat_map({
@@ -63,6 +64,7 @@ pub(super) fn open<'a>(branch: &Branch, context: &StageContext) -> Result<Morsel
             let (sorted, ranks) = (ranks.sort(context)?, ranks.clone());
             Box::new(std::iter::once(morsel(move |sink| ranks.pick(&sorted, sink))))
         }
+        // An early answer shows only the top k, so it skips the range shuffle.
         BranchSource::Sorted { counted: (input, node), .. } if context.is_early() => {
             copies(groups(*input, node, context)?)
         }
@@ -78,13 +80,15 @@ fn one_morsel_per_batch<'a>(batches: impl Iterator<Item = Result<RowBatch>> + Se
     Box::new(batches.map(|rows| rows.and_then(|rows| morsel(|sink| sink(rows)))))
 }
 
+/// Evaluates an aggregate from this partition's merged state.
 fn groups(
     input: Input,
     node: &Aggregate,
     context: &StageContext,
 ) -> Result<impl Iterator<Item = Result<RowBatch>> + Send + use<>> {
     let (grouping, mut pages) = (Grouping::new(node, false)?, context.read(input)?.peekable());
-    // A grand total has a row even with no input. If there is any, the partition that owns that row has some state.
+    // A grand total has a row even with no input. Only the partition that owns that row's hash emits it. If there were
+    // any input, that partition would have state, so the row cannot be emitted twice.
     let mut totals = None;
     if pages.peek().is_none() {
         let rows = grouping.finalize(&[])?;
@@ -97,8 +101,10 @@ fn groups(
     Ok(pages.map(move |page| grouping.evaluate(&page?)).chain(totals))
 }
 
-/// Holds a window of one side, and streams the same buckets of the other past it. A hot key on the held side fills
-/// several windows, and one on the other side is never held, so neither takes more memory than any other key.
+/// Joins two shuffled inputs, by building a hash table on one window of the build side at a time and streaming the same
+/// buckets of the probe side past it.
+///
+/// A hot key on the build side spans several windows, and the probe side is never held, so skew takes no extra memory.
 fn join<'a>(sides: [Input; 2], node: &LogicalPlan, context: &StageContext) -> Result<Morsels<'a>> {
     let (feeds, hash_range) = ([context.feed(sides[0])?, context.feed(sides[1])?], context.hash_range());
     let mut passes = Vec::new();
@@ -107,6 +113,7 @@ fn join<'a>(sides: [Input; 2], node: &LogicalPlan, context: &StageContext) -> Re
         let (other, pass) = (feeds[1 - pass.side].clone(), std::sync::Arc::new(pass));
         passes.push(windows.map(move |window| {
             let (HashWindow { rows, first, last }, other, pass) = (window?, other.clone(), pass.clone());
+            // Widen the range to whole buckets, since equal keys have different salts.
             let buckets = HashRange { start: bucket_of(first, hash_range).start, end: bucket_of(last, hash_range).end };
             morsel(move |sink| pass.run(&rows, other.read(buckets).map(|page| Ok(rows_of(&page?))), sink))
         }));
@@ -114,10 +121,12 @@ fn join<'a>(sides: [Input; 2], node: &LogicalPlan, context: &StageContext) -> Re
     Ok(Box::new(passes.into_iter().flatten()))
 }
 
+/// Runs a window operator: streamed over an external sort if its functions allow, and otherwise in memory.
 fn window_functions<'a>(input: Input, node: LogicalPlan, context: &StageContext) -> Result<Morsels<'a>> {
     let (order, hash_range) = (Order::canonical(&[], node.inputs()[0].schema())?, context.hash_range());
     let Some(first) = context.read(input)?.next().transpose()? else { return Ok(Box::new(std::iter::empty())) };
     let Some(streamed) = StreamedWindow::new(&node, &rows_of(&first))? else {
+        // Each hash window ends at a bucket's end, so it holds whole `PARTITION BY` groups.
         let windows = HashWindows::new(input, context, move |hash| bucket_of(hash, hash_range).end)?;
         let apply =
             move |window: Result<HashWindow>| local::apply(&node, vec![order.first(&window?.rows, usize::MAX)?]);
@@ -129,6 +138,7 @@ fn window_functions<'a>(input: Input, node: LogicalPlan, context: &StageContext)
     Ok(Box::new(std::iter::once(morsel(move |sink| streamed.run(sorter, sink)))))
 }
 
+/// Sorts range-partitioned rows. Hashes rise with the sort order, so sorting each window in turn sorts them all.
 fn sorted(
     input: Input,
     sort_spec: &SortSpec,
@@ -139,7 +149,7 @@ fn sorted(
     Ok(windows.map(move |window| order.first(&window?.rows, usize::MAX)))
 }
 
-/// Repeats each row as many times as its last column says.
+/// Expands counted rows, repeating each as many times as its last column says.
 fn copies<'a>(counted: impl Iterator<Item = Result<RowBatch>> + Send + 'a) -> Morsels<'a> {
     Box::new(counted.map(|rows| {
         let mut rows = rows?;
@@ -156,14 +166,15 @@ fn copies<'a>(counted: impl Iterator<Item = Result<RowBatch>> + Send + 'a) -> Mo
     }))
 }
 
-/// Rows whose hashes are from `first` to `last`.
+/// As many of an input's rows as are held in memory at once: those with hashes from `first` to `last`.
 struct HashWindow {
     rows: RowBatch,
     first: u32,
     last: u32,
 }
 
-/// An input, in windows that each go on to the `end` of whatever hash fills them.
+/// Cuts an input into [`HashWindow`]s. Once a window is full it still extends to `end` of its last hash, so that rows
+/// which must stay together do.
 struct HashWindows<End> {
     pages: Pages<'static>,
     left_over: Option<Page>,
@@ -188,7 +199,8 @@ impl<End: Fn(u32) -> u64> HashWindows<End> {
             let inside = page.within(HashRange { start: 0, end });
             if let (Some(&first), Some(&last)) = (inside.hashes().first(), inside.hashes().last()) {
                 let batch = rows_of(&inside);
-                (rows, bytes) = (rows + batch.count, bytes + batch.bytes() + size_of_val(inside.hashes()));
+                rows += batch.count;
+                bytes += batch.bytes() + size_of_val(inside.hashes());
                 batches.push(batch);
                 reached = Some((reached.map_or(first, |(first, _)| first), last));
                 if bytes >= WINDOW_BYTES || rows >= self.max_rows {

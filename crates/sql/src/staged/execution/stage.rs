@@ -1,7 +1,7 @@
-//! Runs one step of a layout on one partition.
+//! Runs one stage on one partition, as an iterator of pages.
 //!
-//! Invariant: a portion of the input is read only when the pages of the one before have been taken. If one portion makes
-//! many, as a join that multiplies rows does, they wait in the node's space, where they can spill.
+//! Invariant: the next morsel is read only when the previous one's pages have been consumed. If one morsel produces
+//! many pages, as a join that multiplies rows does, they wait in the node's run store, which can spill to disk.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -26,13 +26,15 @@ const ROWS_IN_A_PAGE: usize = 1 << 17;
 const BYTES_IN_A_PAGE: usize = 4 << 20;
 const MAX_PAGES_IN_MEMORY: usize = 2;
 
+/// A stage's compiled plan, which all its tasks on a node share.
 pub(super) struct SqlStage {
     stage_plan: StagePlan,
     inputs: Vec<Input>,
     size_limits: SizeLimits,
     observes: bool,
-    /// One for each branch.
+    /// The operators of each branch.
     chains: Vec<OperatorChain>,
+    /// The partial aggregate of the stage's output, if it has one, which merges its pages.
     grouping: Option<Grouping>,
 }
 
@@ -52,6 +54,7 @@ impl SqlStage {
 
     fn pages(&self, context: StageContext) -> Result<Pages<'_>> {
         if matches!(self.stage_plan.output_mode, OutputMode::Range(..)) && context.is_early() {
+            // Only the exact answer needs a total order.
             return Ok(Box::new(std::iter::empty()));
         }
         let relayed = self.stage_plan.relays_state.then(|| context.read(Input::State)).transpose()?;
@@ -78,11 +81,11 @@ impl Stage for SqlStage {
     }
 }
 
-/// How far one run has got.
+/// The position of one task in its stage's branches.
 struct StageCursor<'a> {
     stage: &'a SqlStage,
     context: StageContext,
-    /// How many branches have been started.
+    /// How many branches have been opened.
     opened: usize,
     current: Option<(Morsels<'a>, Vec<Arc<PreparedSegment>>)>,
     buffer: PageBuffer,
@@ -101,6 +104,7 @@ impl StageCursor<'_> {
         }
     }
 
+    /// Takes one step: runs the next morsel, or opens the next branch, or flushes the last rows.
     fn advance(&mut self) -> Result<()> {
         let StageCursor { stage, context, buffer, .. } = self;
         (context.task.pause)()?;
@@ -123,22 +127,25 @@ impl StageCursor<'_> {
     }
 }
 
-/// Collects rows until there are enough for a page.
+/// Buffers output rows until there are enough for a page.
 struct PageBuffer {
     page_builder: PageBuilder,
-    /// When rows are gathered, only the first so many in this order are given, and only at the end.
+    /// For [`OutputMode::Gather`], the order and the k of the top-k. Nothing is flushed until the input ends.
     best: Option<(Order, usize)>,
     batches: Vec<RowBatch>,
     rows: usize,
     bytes: usize,
+    /// How many times the buffer has been flushed, which varies the salt.
     made: u64,
     ready: VecDeque<Pages<'static>>,
 }
 
 impl PageBuffer {
     fn push(&mut self, rows: RowBatch, context: &StageContext) -> Result<()> {
+        // Aggregation is faster on dictionaries. Every other output needs plain columns.
         let rows = if matches!(self.page_builder, PageBuilder::Group(_)) { rows } else { rows.decoded()? };
-        (self.rows, self.bytes) = (self.rows + rows.count, self.bytes + rows.bytes());
+        self.rows += rows.count;
+        self.bytes += rows.bytes();
         self.batches.push(rows);
         match self.best {
             Some((_, most)) if self.rows / 2 > most => self.keep_best(),
@@ -157,7 +164,9 @@ impl PageBuffer {
             && let Some(all) = RowBatch::concat(&self.batches)?
         {
             let best = order.first(&all, *most)?;
-            (self.rows, self.bytes, self.batches) = (best.count, best.bytes(), vec![best]);
+            self.rows = best.count;
+            self.bytes = best.bytes();
+            self.batches = vec![best];
         }
         Ok(())
     }
@@ -166,7 +175,9 @@ impl PageBuffer {
         let seed = mix(context.task.partition.into(), self.made);
         let placement = Placement { partitions: context.task.partitions, own_range: context.hash_range(), seed };
         let page = self.page_builder.page(&std::mem::take(&mut self.batches), &placement)?;
-        (self.rows, self.bytes, self.made) = (0, 0, self.made + 1);
+        self.rows = 0;
+        self.bytes = 0;
+        self.made += 1;
         let Some(page) = page.filter(|page| page.rows() > 0) else { return Ok(()) };
         self.ready.push_back(match self.ready.len() < MAX_PAGES_IN_MEMORY {
             true => Box::new(std::iter::once(Ok(page))),
@@ -176,7 +187,7 @@ impl PageBuffer {
     }
 }
 
-/// One partition's part of what may be held whole, with room for some skew.
+/// One partition's allowance for rows that a single node will later hold: twice its even part, to allow for skew.
 pub(super) fn max_bytes_per_partition(partitions: u32) -> usize {
     (MAX_BYTES / partitions as usize * 2).clamp(MAX_BYTES / 32, MAX_BYTES)
 }

@@ -1,6 +1,6 @@
-//! Plans an aggregate of a large input.
+//! Plans an aggregate over a large input: partial aggregation, a shuffle by its keys, and a merge in the next stage.
 //!
-//! Invariant: an aggregate's state has a layout that is known before any stage runs.
+//! Invariant: the schema of an aggregate's state is known before any stage runs.
 
 use std::sync::Arc;
 
@@ -23,6 +23,7 @@ impl Planner {
         self.group(node, input)
     }
 
+    /// Ends `input` with a partial aggregate, and starts a fragment that merges its groups.
     pub(super) fn group(&mut self, node: Aggregate, input: Fragment) -> Result<Fragment> {
         let (rows, schema) = (if node.group_expr.is_empty() { 1 } else { input.rows }, node.schema.clone());
         Ok(Fragment::new(
@@ -33,7 +34,8 @@ impl Planner {
     }
 }
 
-/// Moves subqueries into a projection below. Equal arguments share state, so the layout would depend on their values.
+/// Moves scalar subqueries out of the aggregate and into a projection below it. Calls with equal arguments share their
+/// state, so the state's schema would otherwise depend on the subqueries' values.
 fn without_subqueries(mut node: Aggregate, mut input: Fragment) -> Result<(Aggregate, Fragment)> {
     let mut columns: Vec<Expr> = input.schema.columns().into_iter().map(Expr::Column).collect();
     for expr in node.group_expr.iter_mut().chain(&mut node.aggr_expr) {

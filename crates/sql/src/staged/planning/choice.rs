@@ -1,7 +1,8 @@
-//! Decides what is small, and whether a query needs stages at all.
+//! Decides whether a query needs several stages.
 //!
-//! Invariant: the choice follows from the query, its tables and `small_rows`. It owes nothing to the seed or the cluster,
-//! so neither can change the order of an answer's rows. A query too costly to [look at](briefly) is taken to be large.
+//! Invariant: the choice depends on the query, its tables and the `small_rows` option, and not on the seed or the
+//! cluster, so neither can change the order of an answer's rows. A query that is too costly to
+//! [sample](within_time_limit) is assumed to be large.
 
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_compute::Page;
@@ -16,13 +17,14 @@ use crate::operators::{Grouping, Operator, Pipeline, ScanPath, Sink};
 use crate::planning::sample::{PlanningSample, within_time_limit};
 use crate::staged::size_limits::SizeLimits;
 
-/// Values that recur only in nearby blocks are overcounted several times, so this is generous.
+/// The most distinct values that one group may list. Capture-recapture overcounts values that recur only in nearby
+/// blocks several times over, so this is generous.
 const LONGEST_LIST: u64 = 50_000_000;
 
-/// A percentile's list also has counts, and grows for longer, since its values are seldom ids.
+/// The limit for a percentile, whose list also holds counts and keeps growing, since its values are seldom ids.
 const LONGEST_RANKED_LIST: u64 = 8_000_000;
 
-/// Whether one stage would leave something large to a single node.
+/// Whether a single-stage plan would leave too much work or data to one node.
 pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     let (size_limits, split) = (SizeLimits::of(options), PlanSplit::of(plan));
     let whole = broadcast_paths(plan, split.as_ref().map(|split| &split.path))?;
@@ -36,6 +38,7 @@ pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     if !(overloads_coordinator || regroups) || split.path.rows_in(split.needed_blocks()?) <= small {
         return Ok(false);
     }
+    // With no aggregate to shrink them, all of those rows may reach the coordinator.
     if split.grouping.is_none() {
         return Ok(true);
     }
@@ -46,7 +49,7 @@ pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     Ok(within_time_limit(look)?.unwrap_or(true))
 }
 
-/// Whether the coordinator would do, with any number of rows, something that stages could spread.
+/// Whether the coordinator would run, on an unlimited number of rows, an operator that stages could distribute.
 pub(super) fn may_overload_coordinator(split: &PlanSplit, options: &Options) -> Result<bool> {
     let can_be_spread = |operator: &Operator| match &operator.plan {
         LogicalPlan::Window(window) => !shared_partition_keys(window).is_empty(),
@@ -57,9 +60,11 @@ pub(super) fn may_overload_coordinator(split: &PlanSplit, options: &Options) -> 
     Ok(does_more_than_merge && !split.is_limited()?)
 }
 
-/// Whether a typical group of the first aggregate would have more distinct values to count or rank than one node should hold.
+/// Whether a typical group of the first aggregate would have more distinct values to count or rank than one node should
+/// hold.
 pub(crate) fn has_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     let Some(node) = PlanSplit::of(plan).and_then(|split| split.grouping) else { return Ok(false) };
+    // Consult the index first, so that most queries need no planning sample.
     let is_suspect = |value: &Expr| {
         let by_index = |path: &ScanPath| may_have_long_lists(path, &node.group_expr, value);
         options.small_rows.is_some() || ScanPath::all_in(&node.input).iter().any(by_index)
@@ -70,7 +75,7 @@ pub(crate) fn has_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bo
     Ok(within_time_limit(|| sees_long_lists(plan, options))?.unwrap_or(true))
 }
 
-/// The values of which an aggregate keeps lists, and how long each list may be.
+/// The expressions whose values an aggregate keeps in lists, each with the longest list allowed.
 fn lists(node: &Aggregate) -> impl Iterator<Item = (Expr, u64)> {
     let counted = counted_values(node).into_iter().flatten().map(|value| (value, LONGEST_LIST));
     counted.chain(ranked_values(node).into_iter().flatten().map(|(value, _)| (value, LONGEST_RANKED_LIST)))
@@ -85,6 +90,7 @@ fn sees_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
             Ok(page.clone())
         })
     };
+    // A list's average length is the number of (keys, value) pairs divided by the number of groups.
     let groups = groups_by(lit(0))?;
     for (value, longest) in lists(node) {
         if groups_by(value)? > options.small_rows.unwrap_or(longest).saturating_mul(groups) {
@@ -94,6 +100,7 @@ fn sees_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     Ok(false)
 }
 
+/// Estimates the number of groups in the last aggregate that the reducers run.
 fn groups_reaching_coordinator(planning_sample: &PlanningSample) -> Result<u64> {
     let Some(first) = &planning_sample.split.grouping else { return Ok(0) };
     let Some(second) = &planning_sample.split.regrouping else {
@@ -102,14 +109,14 @@ fn groups_reaching_coordinator(planning_sample: &PlanningSample) -> Result<u64> 
     let (first_grouping, second) = (Grouping::new(first, false)?, Grouping::new(second, false)?);
     let pipeline = Pipeline::new(&planning_sample.split.on_reducers)?;
     count_groups(planning_sample, first, |page| {
-        // A query may fail on part of its input, as at an early cut. That says nothing of its size.
+        // A query may fail on part of its input, as at an early cut. That says nothing of its size, so count no groups.
         page_of(&second, |sink| pipeline.run(first_grouping.evaluate(page)?, sink))
             .or_else(|_| page_of(&second, |_| Ok(())))
     })
 }
 
-/// Estimates how many keys the whole table would give, as one counts fish: from how many of those in one block are
-/// seen again in another. `then` makes the page whose keys are counted out of `node`'s.
+/// Estimates the number of groups in the whole table by capture-recapture (the Lincoln-Petersen estimator) on two
+/// blocks. `then` maps a page of `node`'s state to the page whose keys are counted.
 fn count_groups(
     planning_sample: &PlanningSample,
     node: &Aggregate,
@@ -119,6 +126,7 @@ fn count_groups(
     let seen_in = |place: usize| then(&page_of(&grouping, |sink| planning_sample.read(blocks[place], sink))?);
     let (here, there) = (seen_in(blocks.len() / 4)?, seen_in(blocks.len() * 3 / 4)?);
     let again = here.hashes().iter().filter(|hash| there.hashes().binary_search(hash).is_ok()).count();
+    // There can be no more groups than if no key recurred in any other block.
     let if_none_recur = here.rows().max(there.rows()) * blocks.len();
     Ok((here.rows() * there.rows()).checked_div(again).map_or(if_none_recur, |it| it.min(if_none_recur)) as u64)
 }

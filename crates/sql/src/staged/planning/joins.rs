@@ -1,7 +1,7 @@
-//! Plans a join that has a large side.
+//! Plans a join that has a large side, as a broadcast join or a shuffle join.
 //!
-//! Invariant: a side is copied to every partition only if the join treats the other side's rows one by one. Otherwise
-//! both are shuffled, so that rows that could match meet in one partition.
+//! Invariant: a side is broadcast only if the join treats the other side's rows independently. Otherwise both are
+//! shuffled by their keys, so that rows that could match meet in one partition.
 
 use std::sync::Arc;
 
@@ -21,9 +21,11 @@ impl Planner {
     pub(super) fn join(&mut self, join: Join, sides: [Relation; 2]) -> Result<Relation> {
         let node = LogicalPlan::Join(join.clone());
         let rows = sides.each_ref().map(|side| if let Relation::Large(fragment) = side { fragment.rows } else { 0 });
+        // Try the larger side first as the one that stays in place.
         for side in if rows[0] >= rows[1] { [0, 1] } else { [1, 0] } {
             let other = &sides[1 - side];
-            // With no keys there is nothing to shuffle by, so a side is copied in the hope that it turns out small.
+            // With no equality keys there is nothing to shuffle by, so a side is broadcast in the hope that it is
+            // small.
             if let Relation::Large(fragment) = &sides[side]
                 && (matches!(other, Relation::Small(_)) || rows[1 - side] <= 1 || join.on.is_empty())
                 && (Operator { plan: node.clone(), side }).is_row_wise()
@@ -38,6 +40,7 @@ impl Planner {
 
         let [left, right] = sides.map(Relation::into_fragment);
         let node = with_inputs(node, vec![left.placeholder(), right.placeholder()])?;
+        // A row with a NULL key matches nothing, so it is dropped unless the join outputs its side's unmatched rows.
         let nulls = |side| match (join.join_type, side) {
             _ if join.null_equality == NullEquality::NullEqualsNull => NullKeys::Match,
             (JoinType::Full, _)
@@ -50,11 +53,12 @@ impl Planner {
         Ok(Relation::Large(Fragment::new(BranchSource::Join(inputs, node), &join.schema, rows[0].max(rows[1]))))
     }
 
-    /// `x NOT IN (SELECT y ...)`, where a comparison with NULL leaves the outcome unknown.
+    /// Plans `x NOT IN (SELECT y ...)`, where a comparison with NULL makes the outcome unknown.
     fn null_aware_join(&mut self, mut join: Join, [left, right]: [Relation; 2]) -> Result<Relation> {
         join.null_aware = false;
         let values = join.null_aware_value_keys.max(1);
         match (join.join_type, &join.on[..], &join.filter) {
+            // Uncorrelated: run an ordinary anti or mark join, and correct it with one global fact about NULLs in `y`.
             (JoinType::LeftAnti | JoinType::LeftMark, [(x, y)], None) if values == 1 => {
                 let right = self.store(right.into_fragment())?;
                 let is_known = self.absence_is_known(x, y, &right)?;
@@ -71,7 +75,8 @@ impl Planner {
                 };
                 Ok(Relation::Large(joined.through(node, 0, None)?))
             }
-            // Among the rows that a correlation selects, one that might be equal rules a row out.
+            // Correlated: among the rows that the correlation selects, any that might be equal eliminates the outer
+            // row.
             (JoinType::LeftAnti, on, _)
                 if on.len() > values || on.len() == values && matches!(right, Relation::Small(_)) =>
             {
@@ -79,6 +84,7 @@ impl Planner {
                 join.filter = conjunction(maybe_equal.chain(join.filter.take()));
                 self.join(join, [left, right])
             }
+            // No distributed form is known for the rest, so one node joins both sides in memory.
             _ => {
                 let sides = vec![self.gather(left)?, self.gather(right)?];
                 Ok(Relation::Small(with_inputs(LogicalPlan::Join(Join { null_aware: true, ..join }), sides)?))
@@ -86,11 +92,12 @@ impl Planner {
         }
     }
 
-    /// Whether an `x` that equals no `y` is certainly not among them.
+    /// A condition that holds if an `x` that equals no `y` is certainly absent: either there are no rows, or neither
+    /// `x` nor any `y` is NULL.
     fn absence_is_known(&mut self, x: &Expr, y: &Expr, right: &Fragment) -> Result<Expr> {
         let census = Aggregate::try_new(Arc::new(right.placeholder()), Vec::new(), vec![bool_or(y.clone().is_null())])?;
         let census = self.aggregate(&census, right.clone())?;
-        // It is NULL if there are no rows at all.
+        // `bool_or` is NULL if there are no rows at all.
         let some_y_is_null = scalar_subquery(Arc::new(self.gather(Relation::Large(census))?));
         Ok(some_y_is_null.clone().is_null().or(not(some_y_is_null).and(x.clone().is_not_null())))
     }

@@ -1,7 +1,7 @@
-//! Cuts a logical plan into stages, from its leaves upward.
+//! Cuts a logical plan into stages, bottom-up.
 //!
-//! Invariant: the rows of a [`Stream`] are, as a multiset, exactly those of the plan node that it stands for. Which
-//! partition has which, and in what order, is left open. So whatever depends on order is done after a sort.
+//! Invariant: a [`Fragment`] has exactly the multiset of rows of the plan node that it stands for. Their partitioning
+//! and order are unspecified, so whatever depends on order must follow a sort.
 
 use std::sync::Arc;
 
@@ -17,20 +17,20 @@ use crate::staged::broadcast;
 use crate::staged::physical_plan::{Branch, BranchSource, NullKeys, OutputMode, SortSpec, StagePlan};
 use crate::staged::size_limits::SizeLimits;
 
-/// A plan node's rows.
+/// The planned form of a plan node's output.
 #[derive(Clone)]
 pub(super) enum Relation {
-    /// Any partition can work them all out, from this.
+    /// A plan small enough for any partition to evaluate in full.
     Small(LogicalPlan),
     Large(Fragment),
 }
 
-/// Rows that are spread over the partitions, in a stage that has yet to be given its outlet.
+/// A stage under construction: rows spread over the partitions, with no output mode yet.
 #[derive(Clone)]
 pub(super) struct Fragment {
     pub branches: Vec<Branch>,
     pub schema: DFSchemaRef,
-    /// A guess, which takes no account of filters.
+    /// An estimate of the row count, which ignores filters.
     pub rows: u64,
 }
 
@@ -39,12 +39,12 @@ impl Fragment {
         Fragment { branches: vec![Branch { source, operators: Vec::new() }], schema: schema.clone(), rows }
     }
 
-    /// The input to give a node that these rows pass through.
+    /// An empty relation with this schema, to be the input of a node that these rows stream through.
     pub(super) fn placeholder(&self) -> LogicalPlan {
         placeholder(&self.schema)
     }
 
-    /// Passes the rows through `node`, as its input number `side`. It has one `other` input at most.
+    /// Appends `node` to every branch, with these rows as its input number `side` and `other` as any second input.
     pub(super) fn through(mut self, node: LogicalPlan, side: usize, other: Option<LogicalPlan>) -> Result<Fragment> {
         let mut inputs = Vec::from_iter(other);
         inputs.insert(side, self.placeholder());
@@ -56,6 +56,7 @@ impl Fragment {
 }
 
 impl Relation {
+    /// Converts to a fragment. A small plan becomes one that only the first partition evaluates.
     pub(super) fn into_fragment(self) -> Fragment {
         match self {
             Relation::Large(fragment) => fragment,
@@ -64,12 +65,13 @@ impl Relation {
     }
 }
 
+/// Accumulates the map phase and the stages of one query.
 pub(super) struct Planner {
     pub size_limits: SizeLimits,
     pub has_long_lists: bool,
     pub map: Option<(Branch, OutputMode)>,
     pub stages: Vec<StagePlan>,
-    /// Whether mappers have to send their rows as they are, only because something that they need is not there yet.
+    /// Whether map tasks must shuffle raw rows, because their next operator or their output needs a stage to run first.
     pub defers_mapping: bool,
 }
 
@@ -78,7 +80,8 @@ impl Planner {
         Planner { size_limits, has_long_lists, map: None, stages: Vec::new(), defers_mapping: false }
     }
 
-    /// `sampled` says which input to take at each node, to get from this one down to the sampled scan.
+    /// Plans `plan` and everything beneath it. If the sampled scan is beneath it, `sampled` lists the input to follow
+    /// at each node on the way down.
     pub(super) fn relation(&mut self, plan: &LogicalPlan, sampled: Option<&[usize]>) -> Result<Relation> {
         if let Some(path) = ScanPath::from_scan(plan, Vec::new()) {
             if self.size_limits.holds_in_stages(&path) {
@@ -100,7 +103,7 @@ impl Planner {
         self.apply(node, inputs)
     }
 
-    /// What `node` makes of `inputs`, which take the place of its own.
+    /// Plans one node over `inputs`, which replace its own.
     pub(super) fn apply(&mut self, node: LogicalPlan, inputs: Vec<Relation>) -> Result<Relation> {
         let fragment = match (&node, &inputs[..]) {
             _ if inputs.iter().all(|input| matches!(input, Relation::Small(_))) => None,
@@ -127,6 +130,7 @@ impl Planner {
         if let Some(fragment) = fragment {
             return Ok(Relation::Large(fragment));
         }
+        // The node cannot be distributed, so its inputs are gathered. For a sort or limit, only the top k are needed.
         let keys = match &node {
             LogicalPlan::Sort(sort) if !has_subquery(&node) => Some(&sort.expr[..]),
             LogicalPlan::Limit(_) => Some(&[][..]),
@@ -138,14 +142,16 @@ impl Planner {
         Ok(Relation::Small(with_inputs(node, inputs)?))
     }
 
+    /// Plans the scalar subqueries of `node`, turning each large one into stages and a broadcast input.
     pub(super) fn with_small_subqueries(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
         let mut shrink = |expr| match expr {
             Expr::ScalarSubquery(inner) if inner.outer_ref_columns.is_empty() => {
                 let mut relation = self.relation(&inner.subquery, None)?;
+                // Evaluate it once in a stage of its own, rather than again in every partition that uses its value.
                 if matches!(&relation, Relation::Small(plan) if !broadcast::stages_in(plan)?.is_empty()) {
                     relation = Relation::Large(relation.into_fragment());
                 }
-                // A second row is enough to show that it is not a value.
+                // Two rows are enough to detect a scalar subquery that returns more than one.
                 let subquery = Arc::new(self.gather_first(relation, &[], 2)?);
                 Ok(Transformed::yes(Expr::ScalarSubquery(Subquery { subquery, ..inner })))
             }
@@ -154,7 +160,8 @@ impl Planner {
         Ok(node.map_expressions(|expr| expr.transform_up(&mut shrink))?.data)
     }
 
-    /// Shuffles by the keys that all its functions partition by, if there are any.
+    /// Plans a window operator as a shuffle by the keys that all its functions partition by. Returns `None` if they
+    /// share none.
     fn window(&mut self, window: &Window, input: &Fragment) -> Result<Option<Fragment>> {
         let keys = shared_partition_keys(window);
         if keys.is_empty() {
@@ -165,11 +172,12 @@ impl Planner {
         Ok(Some(Fragment::new(BranchSource::Window(shuffled, node), &window.schema, input.rows)))
     }
 
+    /// Makes all of a relation's rows available to every partition, as a small plan.
     pub(super) fn gather(&mut self, relation: Relation) -> Result<LogicalPlan> {
         self.gather_first(relation, &[], usize::MAX)
     }
 
-    /// A small plan whose rows include the first `most` by `keys`.
+    /// Like [`Planner::gather`], but only the first `most` rows by `keys` are sure to be included.
     fn gather_first(&mut self, relation: Relation, keys: &[SortExpr], most: usize) -> Result<LogicalPlan> {
         match relation {
             Relation::Small(plan) => Ok(plan),
@@ -187,13 +195,14 @@ impl Planner {
         self.exchange(fragment, OutputMode::Shuffle(LogicalPlan::Projection(keys), nulls))
     }
 
-    /// The same rows, stored so that more than one stage can read them.
+    /// Materialises a fragment, so that more than one stage can read its rows.
     pub(super) fn store(&mut self, fragment: Fragment) -> Result<Fragment> {
         let (schema, rows) = (fragment.schema.clone(), fragment.rows);
         Ok(Fragment::new(BranchSource::Rows(self.exchange(fragment, OutputMode::Keep)?), &schema, rows))
     }
 
-    /// Ends a stream, and says where each partition finds its share. Mappers do as much of it as they can.
+    /// Ends a fragment, and returns the input from which each partition reads its part. If map tasks can run the whole
+    /// sampled branch and its output mode, that branch needs no stage.
     pub(super) fn exchange(&mut self, mut fragment: Fragment, output_mode: OutputMode) -> Result<Input> {
         let mut mapped = None;
         if let Some(place) = fragment.branches.iter().position(Branch::is_sampled)
@@ -210,12 +219,14 @@ impl Planner {
         Ok(Input::Partitioned(self.add(StagePlan { branches: fragment.branches, relays_state: true, output_mode })))
     }
 
-    /// Ends a stream with a stage of its own.
+    /// Ends a fragment with a stage of its own.
     pub(super) fn stage(&mut self, mut fragment: Fragment, output_mode: OutputMode) -> Result<StageId> {
+        // Only map tasks may scan the sampled table. They run what they can of its branch, and the stage does the rest.
         if let Some(branch) = fragment.branches.iter_mut().find(|branch| branch.is_sampled()) {
             let operators = branch.operators.split_off(mappable_operators(branch)?);
             let mapped = std::mem::replace(branch, Branch { source: BranchSource::Rows(Input::State), operators });
-            (self.map, self.defers_mapping) = (Some((mapped, OutputMode::Keep)), true);
+            self.map = Some((mapped, OutputMode::Keep));
+            self.defers_mapping = true;
         }
         Ok(self.add(StagePlan { branches: fragment.branches, relays_state: false, output_mode }))
     }
@@ -226,6 +237,7 @@ impl Planner {
     }
 }
 
+/// The `PARTITION BY` keys that all of a window operator's functions have in common.
 pub(super) fn shared_partition_keys(window: &Window) -> Vec<Expr> {
     let partitions = window.window_expr.iter().map(|function| match function.clone().unalias_nested().data {
         Expr::WindowFunction(call) => call.params.partition_by,
@@ -235,7 +247,7 @@ pub(super) fn shared_partition_keys(window: &Window) -> Vec<Expr> {
     shared.unwrap_or_default()
 }
 
-/// How many of its operators come before the first that reads a stage, as a mapper cannot.
+/// How many of a branch's operators a map task can run: those before the first that reads a stage.
 fn mappable_operators(branch: &Branch) -> Result<usize> {
     for (place, operator) in branch.operators.iter().enumerate() {
         if !broadcast::stages_in(&operator.plan)?.is_empty() {
@@ -254,7 +266,7 @@ pub(super) fn placeholder(schema: &DFSchemaRef) -> LogicalPlan {
     LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: schema.clone() })
 }
 
-/// The same node, with the same schema, over other inputs.
+/// Replaces a node's inputs without recomputing its schema.
 pub(super) fn with_inputs(node: LogicalPlan, inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
     let mut inputs = inputs.into_iter();
     Ok(node.map_children(|own| Ok(Transformed::yes(inputs.next().unwrap_or(own))))?.data)

@@ -1,9 +1,9 @@
-//! Moves an `IN` or `EXISTS` off the sampled table's route, to the table that it is about.
+//! Pushes a semi or anti join (`IN`, `EXISTS`) off the sampled table's path, down to the table whose columns it tests.
 //!
-//! It is then worked out once instead of at each cut, and before that table is joined instead of after.
+//! The join then runs once instead of at every cut, and before that table is joined instead of after.
 //!
-//! Invariant: such a join only drops rows of its left side, by some of their columns. So like any filter, it may be done
-//! wherever those columns first appear, below inner joins, filters and projections that pass them on.
+//! Invariant: such a join only drops rows of its left side, based on some of their columns. So like any filter it can
+//! move below inner joins, filters and projections that pass those columns on.
 
 use std::sync::Arc;
 
@@ -12,7 +12,8 @@ use datafusion::logical_expr::{Expr, Join, LogicalPlan};
 
 use super::planner::with_inputs;
 
-/// The left input of `plan`, with `plan` moved into it, if it can be. `sampled` is the way down that input.
+/// Returns the left input of `plan` with `plan` pushed into it, if that is possible. `sampled` leads down that input to
+/// the sampled scan.
 pub(super) fn push_off_sampled_path(plan: &LogicalPlan, sampled: &[usize]) -> Option<LogicalPlan> {
     match plan {
         LogicalPlan::Join(test @ Join { join_type: JoinType::LeftSemi | JoinType::LeftAnti, filter: None, .. })
@@ -35,6 +36,7 @@ fn move_into(node: &LogicalPlan, sampled: &[usize], test: &Join) -> Option<Logic
     let columns = |input: &LogicalPlan| Vec::from_iter(input.schema().columns().into_iter().map(Expr::Column));
     let side = inputs.iter().position(|input| has_keys(&columns(input))).filter(|_| passes_keys_on)?;
     inputs[side] = match sampled.strip_prefix(&[side]) {
+        // The keys come from the sampled side, so keep descending until they branch off it.
         Some(further) => move_into(&inputs[side], further, test)?,
         None => {
             let (left, schema) = (Arc::new(inputs[side].clone()), inputs[side].schema().clone());

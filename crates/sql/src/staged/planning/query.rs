@@ -1,4 +1,4 @@
-//! Plans a whole query: which table is sampled, and how its last rows become the answer.
+//! Plans a whole multi-stage query: which table is sampled, and how the last stage's output becomes the answer.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use crate::staged::physical_plan::{
 };
 use crate::staged::size_limits::SizeLimits;
 
-/// The layout of `plan`, and the route of the table that it samples.
+/// Returns the physical plan of `plan`, and the scan path of the table that it samples, if any.
 pub(crate) fn plan_stages(
     plan: &LogicalPlan,
     options: &Options,
@@ -26,7 +26,7 @@ pub(crate) fn plan_stages(
 ) -> Result<(PhysicalPlan, Option<ScanPath>)> {
     let size_limits = SizeLimits::of(options);
     let rows = |path: &ScanPath| path.table_rows();
-    // Of two scans of one table, the one whose rows add to the answer is better than one whose rows are looked for.
+    // Between two scans of one table, prefer the one whose rows drive the result to one that a join only looks up.
     let is_looked_in = |path: &ScanPath| {
         path.operators.iter().any(|operator| matches!(operator.plan, LogicalPlan::Join(_)) && !operator.is_row_wise())
     };
@@ -38,7 +38,8 @@ pub(crate) fn plan_stages(
             true => planner.estimated_query(split.path, &way)?,
             false => planner.query(plan, Some(&way), options)?,
         };
-        // Early answers are not worth holding a huge table's rows that a stage could stream through.
+        // Sampling would retain a huge table's raw rows as shuffle data, which early answers are not worth. Without it,
+        // a stage streams through them.
         if !defers_mapping || path.rows_in(path.needed_blocks()) <= MAX_ROWS {
             return Ok((physical, Some(path)));
         }
@@ -46,7 +47,8 @@ pub(crate) fn plan_stages(
     Ok((Planner::new(size_limits, has_long_lists).query(plan, None, options)?.0, None))
 }
 
-/// Whether the stages can end with the route's aggregate, and leave the rest to the code that one stage uses.
+/// Whether the stages can end at the sampled path's aggregate, and leave the rest to the single-stage reduce and
+/// finish.
 fn can_be_estimated(split: &PlanSplit, options: &Options) -> Result<bool> {
     if !split.is_estimated() || may_overload_coordinator(split, options)? {
         return Ok(false);
@@ -60,6 +62,7 @@ fn can_be_estimated(split: &PlanSplit, options: &Options) -> Result<bool> {
 }
 
 impl Planner {
+    /// Plans a query that ends in [`FinalStep::Groups`]. The flag returned is [`Planner::defers_mapping`].
     fn estimated_query(mut self, path: ScanPath, sampled: &[usize]) -> Result<(PhysicalPlan, bool)> {
         let (aggregate, above) = (&path.operators[path.row_wise().len()], &path.operators[path.row_wise().len() + 1..]);
         let groups = self.relation(&aggregate.plan, Some(&sampled[above.len()..]))?.into_fragment();
@@ -68,6 +71,7 @@ impl Planner {
         else {
             return Err(Error::refusal("the sampled table does not reach its aggregate; please report this bug"));
         };
+        // Whichever step feeds the aggregate, the maps or a stage, must record the observed blocks' contributions.
         *state.stage().map_or(mapped, |stage| &mut self.stages[stage as usize].output_mode) =
             OutputMode::Observe(node.clone());
 
@@ -80,6 +84,7 @@ impl Planner {
         Ok((PhysicalPlan { map: self.map, stages: self.stages, final_step }, self.defers_mapping))
     }
 
+    /// Plans a query that ends in [`FinalStep::Rows`]. The flag returned is [`Planner::defers_mapping`].
     fn query(
         mut self,
         plan: &LogicalPlan,
@@ -99,6 +104,7 @@ impl Planner {
                 }
                 (relation.into_fragment(), RowOrder::SinglePartition)
             }
+            // A large result that goes to files is sorted and written in parallel, and never reaches the coordinator.
             Relation::Large(fragment) if options.output.is_some() && takes_all && fragment.rows > 1 => {
                 (self.sort(fragment, operators.first())?, RowOrder::Ranged)
             }
@@ -109,8 +115,8 @@ impl Planner {
         Ok((PhysicalPlan { map: self.map, stages: self.stages, final_step }, self.defers_mapping))
     }
 
-    /// Divides the rows among the partitions at some of their own values. Equal rows are counted first, so there is no
-    /// flood of them that could not be divided.
+    /// Plans a distributed sample sort, which range-partitions the rows at boundaries sampled from them. Equal rows are
+    /// first collapsed into a count, since no boundary could divide them.
     fn sort(&mut self, fragment: Fragment, first: Option<&Operator>) -> Result<Fragment> {
         let (schema, rows) = (fragment.schema.clone(), fragment.rows);
         let columns = schema.columns().into_iter().map(Expr::Column).collect();
@@ -130,7 +136,7 @@ impl Planner {
     }
 }
 
-/// The query's last sort or limit, and what follows it, from the bottom.
+/// The query's final sort or limit and the operators above it, lowest first.
 fn last_operators(mut plan: &LogicalPlan) -> Vec<Operator> {
     let (mut operators, mut wanted) = (Vec::new(), 0);
     while !has_subquery(plan) {

@@ -1,9 +1,10 @@
-//! Plans an aggregate in which one group would list too many distinct values for one reducer to hold.
+//! Plans an aggregate in which one group would have too many distinct values for one reducer to hold in a list.
 //!
-//! A lone distinct count has been [spread](crate::distinct) already. One that stands beside other calls, and a
-//! percentile, cost far more to spread and take the others' intervals away, so it is done only on the evidence of a planning sample.
+//! Each distinct count or percentile becomes a *part*: an aggregate over `GROUP BY keys, value`, joined back to the
+//! other calls. A lone distinct count has been [rewritten](crate::language::count_distinct) already. This rewrite costs
+//! far more and takes away the other calls' intervals, so it is used only on the evidence of a planning sample.
 //!
-//! Invariant: every part groups the same stored rows by the same keys, so none has two rows for a group.
+//! Invariant: every part groups the same stored rows by the same keys, so each has at most one row for a group.
 
 use std::sync::Arc;
 
@@ -18,10 +19,10 @@ use crate::error::Result;
 use crate::semantics::function_of;
 use crate::staged::physical_plan::{BranchSource, NullKeys, PercentileSelection};
 
-/// A query's own names are in lower case, so this cannot clash, and nor can those made below.
+/// The query's own names are in lower case, so this and the other generated names here cannot clash with them.
 pub(super) const VALUE: &str = "VALUE";
 
-/// For each call of `node`, the value whose distinct instances it counts, if that is what it does.
+/// For each call of `node`, its argument if it is a distinct count. A `FILTER` is folded into the argument as a `CASE`.
 pub(super) fn counted_values(node: &Aggregate) -> Vec<Option<Expr>> {
     let has_sets = matches!(node.group_expr[..], [Expr::GroupingSet(_)]);
     let value_of = |call: &Expr| {
@@ -35,7 +36,7 @@ pub(super) fn counted_values(node: &Aggregate) -> Vec<Option<Expr>> {
     node.aggr_expr.iter().map(value_of).collect()
 }
 
-/// For each call of `node`, the value of which it is a percentile, and which, if that is what it is.
+/// For each call of `node`, its argument and percentile if it is a percentile that sorting can compute.
 pub(super) fn ranked_values(node: &Aggregate) -> Vec<Option<(Expr, Percentile)>> {
     let has_sets = matches!(node.group_expr[..], [Expr::GroupingSet(_)]);
     let value_of = |call: &Expr| {
@@ -43,7 +44,7 @@ pub(super) fn ranked_values(node: &Aggregate) -> Vec<Option<(Expr, Percentile)>>
         let (Function::Percentile { fraction, interpolate, descending }, [value]) = function_of(&call).ok()? else {
             return None;
         };
-        // Intervals rank by their length, which a sort of rows knows nothing of.
+        // SQL orders intervals by length, but the row sorter would compare their fields.
         let can_sort = !matches!(value.get_type(node.input.schema()).ok()?, DataType::Interval(_));
         let value = match &call.params.filter {
             Some(filter) => when(*filter.clone(), value.clone()).end().ok()?,
@@ -54,7 +55,8 @@ pub(super) fn ranked_values(node: &Aggregate) -> Vec<Option<(Expr, Percentile)>>
     node.aggr_expr.iter().map(value_of).collect()
 }
 
-/// Parts are numbered by their first call, from one. Part zero has the calls that keep no list.
+/// The output name of a call. Calls are numbered from one, and a part has the number of its first call. Part zero has
+/// the calls that keep no list.
 fn call_name(part: usize) -> String {
     format!("CALL{part}")
 }
@@ -63,14 +65,14 @@ fn key_names(node: &Aggregate, part: usize) -> impl Iterator<Item = String> {
     (0..node.group_expr.len()).map(move |place| format!("KEY{place}_OF{part}"))
 }
 
-/// `node`'s input grouped for one part: by its keys, and by `value` if there is one.
+/// An aggregate of `node`'s input for one part: grouped by its keys, and also by `value` if there is one.
 fn grouped(node: &Aggregate, part: usize, value: Option<&Expr>, calls: Vec<Expr>) -> Result<Aggregate> {
     let keys = node.group_expr.iter().zip(key_names(node, part)).map(|(key, name)| key.clone().unalias().alias(name));
     Ok(Aggregate::try_new(node.input.clone(), keys.chain(value.map(|it| it.clone().alias(VALUE))).collect(), calls)?)
 }
 
 impl Planner {
-    /// Works out distinct counts and percentiles from `GROUP BY keys, value`, and joins those to the other calls.
+    /// Computes distinct counts and percentiles from `GROUP BY keys, value`, and joins them to the other calls.
     pub(super) fn aggregate_in_parts(&mut self, node: Aggregate, input: Fragment) -> Result<Fragment> {
         let (input, counted, ranked) = (self.store(input)?, counted_values(&node), ranked_values(&node));
         let others = node
@@ -79,12 +81,14 @@ impl Planner {
             .zip(1..)
             .filter(|(_, part)| counted[part - 1].is_none() && ranked[part - 1].is_none());
         let others = others.map(|(call, part)| call.clone().unalias().alias(call_name(part)));
+        // The extra count gives part zero a call even if all the query's own calls keep lists.
         let others = others.chain([count(lit(1)).alias(call_name(0))]).collect();
         let mut joined = self.group(grouped(&node, 0, None, others)?, input.clone())?;
 
         for part in 1..=node.aggr_expr.len() {
             let rows = match (&counted[part - 1], &ranked[part - 1]) {
                 (Some(value), _) => self.distinct_count(&node, part, value, input.clone())?,
+                // All the percentiles of one value share a part, which the first of them creates.
                 (_, Some((value, _))) if ranked[..part - 1].iter().flatten().all(|(earlier, _)| earlier != value) => {
                     self.percentiles(&node, part, value, input.clone())?
                 }
@@ -115,7 +119,7 @@ impl Planner {
         self.group(Aggregate::try_new(Arc::new(pairs.placeholder()), keys, calls)?, pairs)
     }
 
-    /// Every percentile that `node` wants of `value`.
+    /// Plans every percentile of `value` that `node` asks for.
     fn percentiles(&mut self, node: &Aggregate, part: usize, value: &Expr, input: Fragment) -> Result<Fragment> {
         let pairs = self.group(grouped(node, part, Some(value), vec![count(value.clone()).alias("COPIES")])?, input)?;
         let (schema, rows, width) = (pairs.schema.clone(), pairs.rows, node.group_expr.len());
