@@ -44,11 +44,11 @@ pub fn table_of_a_window(stream: &Schema) -> firstlight_compute::Result<Arc<Tabl
 /// that a replay gives the same windows.
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing: Windowing) -> Result<Plan> {
     let split = split_of(&query.plan)?;
-    let whole = broadcast_paths(&query.plan, Some(&split.path))?;
-    if let Some(large) = whole.iter().find(|path| path.rows_in(path.needed_blocks()) > MAX_ROWS) {
+    let broadcast = broadcast_paths(&query.plan, Some(&split.path))?;
+    if let Some(large) = broadcast.iter().find(|path| path.rows_in(path.needed_blocks()) > MAX_ROWS) {
         return Err(Error::refusal(format!("Windows can be joined only to small tables, and {} is not", large.name)));
     }
-    let mut plan = sizing::base_plan(request, query, tables, None, &whole);
+    let mut plan = sizing::base_plan(request, query, tables, None, &broadcast);
     plan.whole.retain(|table| table.name != WINDOWED);
     // Compile the program once, so that a query that cannot run is refused now rather than at its first record.
     sample::within_time_limit(|| WindowProgram::new(query, &plan, windowing))?;

@@ -51,7 +51,7 @@ impl LargeResult {
     }
 
     /// Collects one partition's rows from `produce`: inline if they are few, and otherwise as a sorted spill.
-    pub(crate) fn list(&self, produce: impl FnOnce(Sink<'_>) -> Result<()>) -> Result<CandidateRows> {
+    pub(crate) fn collect_candidates(&self, produce: impl FnOnce(Sink<'_>) -> Result<()>) -> Result<CandidateRows> {
         let held_bytes = if self.top_k.is_limited() { TOP_K_BUFFER_BYTES } else { self.inline_bytes };
         let (mut best, mut sorter) = (self.top_k.start(true), Sorter::new(self.keys(), &self.result_spill.space));
         let (mut offered, mut has_spilled) = (0, false);

@@ -187,7 +187,7 @@ impl AnswerBuilder {
     fn partial(&self, grouping: &Grouping, mut state: Pages<'_>, coverage: &Coverage) -> Result<PartialResult> {
         if let Some(large_result) = self.large_result.as_ref().filter(|_| coverage.complete) {
             let mut groups = 0;
-            let plain = large_result.list(|sink| {
+            let plain = large_result.collect_candidates(|sink| {
                 state.try_for_each(|page| {
                     let page = page?;
                     groups += page.rows();

@@ -15,12 +15,12 @@ use crate::operators::Operator;
 
 /// Describes a single-stage or continuous plan.
 pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
-    let whole: Vec<&str> = plan.whole.iter().map(|table| table.name.as_str()).collect();
+    let broadcast: Vec<&str> = plan.whole.iter().map(|table| table.name.as_str()).collect();
     let mut lines = Vec::new();
     if let Some(call) = &query.window_call {
         let split = continuous::split_of(&query.plan)?;
         lines.push(format!("Continuous: this runs over each window of {}, with a map for each partition", call.stream));
-        lines.extend(whole.iter().map(|table| format!("Read whole by every node, as it is now: {table}")));
+        lines.extend(broadcast.iter().map(|table| format!("Read whole by every node, as it is now: {table}")));
         lines.extend(split.path.operators.iter().flat_map(describe_operator));
         return Ok(lines.join("\n"));
     }
@@ -34,8 +34,8 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     let unit = if path.is_weighed_in_rows() { "rows" } else { "bytes" };
     let blocks = path.table.block_count();
     lines.push(format!("Sampled: {}, {} of its {blocks} blocks ({} {unit})", path.name, scan.len(), plan.weight));
-    if !whole.is_empty() {
-        lines.push(format!("Read whole by every node: {}", whole.join(", ")));
+    if !broadcast.is_empty() {
+        lines.push(format!("Read whole by every node: {}", broadcast.join(", ")));
     }
 
     let read: Vec<&str> = path.schema.fields().iter().map(|field| field.name().as_str()).collect();

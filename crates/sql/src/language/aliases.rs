@@ -177,8 +177,8 @@ impl Visitor for FindAlias {
     }
 }
 
-/// Whether `item` gives `alias` another meaning. Repeated names have been numbered by now, as in `z:1`, and that includes
-/// a column which merely uses the alias, before or after its definition is put in.
+/// Whether `item` gives `alias` another meaning. Repeated names have been numbered by now, as in `z:1`. So has a column
+/// that merely uses the alias, before or after substitution, which is not a redefinition.
 fn redefines(item: &SelectItem, alias: &Ident, definition: &Expr) -> bool {
     let SelectItem::ExprWithAlias { expr, alias: other } = item else { return false };
     let mut bare = expr;

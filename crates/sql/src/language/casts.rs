@@ -11,8 +11,8 @@ pub(super) fn with_seconds(text: Expr) -> Expr {
     regexp_replace(text, lit(r"^\s*([-+]?[\d.]+)\s*$"), lit("${1} seconds"), None)
 }
 
-/// Fails if `expr` is a cast with no faithful result. It must see the casts that type coercion adds too, since those
-/// are how `length([1, 2])` would come to count the characters of `[1, 2]`.
+/// Fails if `expr` is a cast that Arrow cannot perform faithfully. This must also see the casts that type coercion
+/// adds, which are how `length([1, 2])` would come to count the characters of `[1, 2]`.
 pub(super) fn check(expr: &Expr, schema: &DFSchema) -> Result<()> {
     let (Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })) = expr else {
         return Ok(());

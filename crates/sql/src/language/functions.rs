@@ -91,7 +91,8 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     })
 }
 
-/// `round(x, digits)`. DataFusion's gives infinity or NaN when scaling by the digits overflows, as in `round(1e300, 9)`.
+/// Our own `round(x, digits)`. DataFusion's returns infinity or NaN when scaling by the digits overflows, as in
+/// `round(1e300, 9)`.
 static ROUND_FLOAT: LazyLock<ScalarUDF> = LazyLock::new(|| {
     let round_one = |value: f64, digits: i64| {
         let scale = 10_f64.powi(digits.saturating_abs().min(i64::from(i32::MAX)) as i32);

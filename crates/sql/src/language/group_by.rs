@@ -9,7 +9,7 @@ use super::rows::is_row;
 use super::{aggregates, macros};
 use crate::error::{Error, Result};
 
-/// Rewrites them as plain keys. Names must be in lower case by now.
+/// Rewrites those keys of `select` as plain ones. Names must be in lower case by now.
 pub(super) fn spell_out(select: &mut Select) -> Result<()> {
     if matches!(select.group_by, GroupByExpr::All(_)) && has_only_aggregates_and_constants(&select.projection) {
         // DataFusion would group by the constants, and so give no row at all for an empty input.

@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 
 static COMPARE: LazyLock<ScalarUDF> = LazyLock::new(|| Compare(Signature::user_defined(Volatility::Immutable)).into());
 
-/// The same comparison, with NULLs inside its operands as the greatest values.
+/// Rewrites a comparison of lists or structs so that a NULL inside an operand is the greatest value.
 pub(super) fn with_nulls_last(BinaryExpr { left, op, right }: BinaryExpr) -> Expr {
     binary_expr(COMPARE.call(vec![*left, *right]), op, lit(0_i8))
 }

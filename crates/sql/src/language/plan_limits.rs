@@ -20,7 +20,7 @@ use super::text_limits::TYPE_DEPTH_MAX;
 /// The fields in one column's type, at all levels, or the items in one value of a fixed size.
 const TYPE_PARTS_MAX: u64 = 10_000;
 
-/// What inlining may add to the expressions of one operator.
+/// The most terms that inlining may add to the expressions of one operator.
 const INLINED_TERMS_MAX: usize = 50_000;
 const INLINED_DEPTH_MAX: usize = 1_000;
 

@@ -169,7 +169,8 @@ fn add_markers(tables: &mut TableWithJoins, counted: &mut BTreeSet<Ident>) -> Re
     Ok(())
 }
 
-/// A query's own names are in lower case, so this cannot clash. It differs by table, or `NATURAL JOIN` would match on it.
+/// The name of a table's marker column. The query's own names are in lower case, so it cannot clash with them. It
+/// differs by table, or `NATURAL JOIN` would match on it.
 fn marker_of(table: &Ident) -> Ident {
     Ident::with_quote('"', format!("ROW OF {}", table.value))
 }

@@ -29,7 +29,8 @@ type Physical = Arc<dyn PhysicalExpr>;
 /// The most bytes, or comparisons, in a step of more than one row.
 const STEP_MAX: usize = 16 << 20;
 
-/// What a kernel may allocate for each byte of its arguments: a buffer that doubles as it grows, or wider encodings.
+/// The bytes that a kernel may allocate for each byte of its arguments, allowing for a buffer that grows by doubling or
+/// for a wider encoding.
 const LINEAR_GROWTH: usize = 3;
 
 /// One row cannot be split, and this many comparisons take about half a second.

@@ -29,15 +29,15 @@ pub(crate) type Batches = Box<dyn Iterator<Item = Result<RowBatch>> + Send>;
 
 pub(crate) struct Sorter {
     keys: Keys,
-    space: RunStore,
+    store: RunStore,
     buffer: Vec<RowBatch>,
     buffer_bytes: usize,
     runs: Vec<Run>,
 }
 
 impl Sorter {
-    pub(crate) fn new(keys: Keys, space: &RunStore) -> Sorter {
-        Sorter { keys, space: space.clone(), buffer: Vec::new(), buffer_bytes: 0, runs: Vec::new() }
+    pub(crate) fn new(keys: Keys, store: &RunStore) -> Sorter {
+        Sorter { keys, store: store.clone(), buffer: Vec::new(), buffer_bytes: 0, runs: Vec::new() }
     }
 
     /// Adds decoded rows.
@@ -79,7 +79,7 @@ impl Sorter {
     }
 
     fn add_run(&mut self, sorted: impl Iterator<Item = Result<RowBatch>>) -> Result<()> {
-        let (mut writer, mut start) = (RunWriter::new(&self.space, Purpose::Reducing), 0);
+        let (mut writer, mut start) = (RunWriter::new(&self.store, Purpose::Reducing), 0);
         for rows in sorted {
             let rows = rows?;
             let end = start + rows.count as u64;

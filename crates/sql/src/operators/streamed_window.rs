@@ -60,14 +60,14 @@ impl StreamedWindow {
     }
 
     /// The sorter for this operator's input. Ties are broken by `canonical`.
-    pub(crate) fn sorter(&self, canonical: Order, space: &RunStore) -> Sorter {
+    pub(crate) fn sorter(&self, canonical: Order, store: &RunStore) -> Sorter {
         let (sort, schema) = (self.sort.expr().clone(), self.sort.schema());
         let keys = move |rows: &RowBatch| {
             let batch = batch_of(&schema, rows)?;
             let keys = sort.iter().map(|key| key.evaluate_to_sort_column(&batch)).collect::<Result<_, _>>()?;
             Ok([keys, canonical.keys(rows)?].concat())
         };
-        Sorter::new(Arc::new(keys), space)
+        Sorter::new(Arc::new(keys), store)
     }
 
     pub(crate) fn run(&self, sorted: Sorter, sink: Sink<'_>) -> Result<()> {

@@ -50,10 +50,10 @@ impl StateForecast {
 pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
     let split = PlanSplit::of(&query.plan);
     let sampled = split.as_ref().map(|split| &split.path);
-    let whole = broadcast_paths(&query.plan, sampled)?;
-    let broadcast_rows = whole.iter().map(|path| path.rows_in(path.needed_blocks())).sum::<u64>();
+    let broadcast = broadcast_paths(&query.plan, sampled)?;
+    let broadcast_rows = broadcast.iter().map(|path| path.rows_in(path.needed_blocks())).sum::<u64>();
 
-    let (options, mut plan) = (&request.options, base_plan(request, query, tables, sampled, &whole));
+    let (options, mut plan) = (&request.options, base_plan(request, query, tables, sampled, &broadcast));
     let Some(split) = split else { return Ok(plan) };
 
     let needed = sample::needed_blocks(&query.plan, &split)?;
@@ -112,12 +112,12 @@ pub(crate) fn base_plan(
     query: &Query,
     tables: &Tables,
     sampled: Option<&ScanPath>,
-    whole: &[ScanPath],
+    broadcast: &[ScanPath],
 ) -> Plan {
     let sampled = sampled.map(|path| &path.name);
     let pin = |name: &String| PinnedTable { name: name.clone(), version: tables[name].version() };
     // A table that the optimiser eliminated is pinned too, because every node plans the text again and must resolve it.
-    let is_broadcast = |name: &&String| Some(*name) != sampled || whole.iter().any(|path| &path.name == *name);
+    let is_broadcast = |name: &&String| Some(*name) != sampled || broadcast.iter().any(|path| &path.name == *name);
     let options = &request.options;
     let seed = options.seed.unwrap_or_default();
     Plan {

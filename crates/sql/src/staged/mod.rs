@@ -30,8 +30,8 @@ use crate::planning::sizing;
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
     let has_long_lists = choice::has_long_lists(&query.plan, &request.options)?;
     let (physical, sampled) = plan_stages(&query.plan, &request.options, has_long_lists)?;
-    let whole = broadcast_paths(&query.plan, sampled.as_ref())?;
-    let mut plan = sizing::base_plan(request, query, tables, sampled.as_ref(), &whole);
+    let broadcast = broadcast_paths(&query.plan, sampled.as_ref())?;
+    let mut plan = sizing::base_plan(request, query, tables, sampled.as_ref(), &broadcast);
     if let Some(path) = &sampled {
         sizing::set_scan(&mut plan, request, path, path.needed_blocks());
     }

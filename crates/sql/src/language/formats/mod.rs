@@ -1,6 +1,6 @@
 //! Times as text: PostgreSQL's `to_char`, Spark's `date_format` and DuckDB's `strftime`.
 //!
-//! Each has a pattern language of its own, which is compiled to the same [items](items).
+//! Each has a pattern language of its own, which is compiled to the same [`items`].
 //!
 //! Invariant: a pattern is either honoured or refused by name. None is copied to the result as if it were text, since a
 //! report that groups by the result would silently get the wrong groups.

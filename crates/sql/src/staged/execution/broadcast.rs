@@ -22,7 +22,7 @@ use crate::staged::broadcast::stage_of;
 pub(super) fn fill_broadcasts(plan: &LogicalPlan, context: Option<&StageContext>) -> Result<LogicalPlan> {
     let Some(context) = context else { return local::evaluate_subqueries(plan.clone()) };
     fill_broadcasts_from(plan, |stage| {
-        let mut pages = context.feed(Input::Broadcast(stage))?.read(HashRange::ALL);
+        let mut pages = context.input(Input::Broadcast(stage))?.read(HashRange::ALL);
         let rows = local::collect(&DFSchema::empty(), |sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
         Ok((rows.count > 0).then(|| RowBatch::new(rows.columns, rows.count)))
     })

@@ -16,9 +16,10 @@ pub(super) struct StageContext {
 }
 
 impl StageContext {
-    pub(super) fn feed(&self, input: Input) -> Result<Arc<dyn StageInput>> {
-        let feed = self.inputs.iter().position(|wired| *wired == input).and_then(|place| self.task.inputs.get(place));
-        feed.cloned()
+    pub(super) fn input(&self, input: Input) -> Result<Arc<dyn StageInput>> {
+        let source = self.inputs.iter().position(|wired| *wired == input).and_then(|place| self.task.inputs.get(place));
+        source
+            .cloned()
             .ok_or_else(|| Error::refusal(format!("a stage lacks its input {input:?}; please report this bug")))
     }
 
@@ -29,7 +30,7 @@ impl StageContext {
 
     /// Reads this partition's pages of `input`.
     pub(super) fn read(&self, input: Input) -> Result<Pages<'static>> {
-        Ok(self.feed(input)?.read(self.hash_range()))
+        Ok(self.input(input)?.read(self.hash_range()))
     }
 
     /// Whether the task runs for an early cut, rather than for the exact answer.

@@ -91,9 +91,10 @@ impl EstimatingStage {
 
     fn read_broadcasts(&self, task: &Task) -> Result<Bytes> {
         let mut candidate_sets = BTreeMap::new();
-        for (input, feed) in self.aggregate.inputs()?.into_iter().zip(&task.inputs) {
+        for (input, source) in self.aggregate.inputs()?.into_iter().zip(&task.inputs) {
             if let Input::Broadcast(stage) = input {
-                let batches = feed.read(HashRange::ALL).map(|page| Ok(rows_of(&page?))).collect::<Result<Vec<_>>>()?;
+                let batches =
+                    source.read(HashRange::ALL).map(|page| Ok(rows_of(&page?))).collect::<Result<Vec<_>>>()?;
                 candidate_sets.insert(stage, CandidateRows::new(0, RowBatch::concat(&batches)?)?);
             }
         }

@@ -71,7 +71,7 @@ impl RowFinalizer {
     pub(super) fn reduce(&self, pages: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
         encode(&match &self.destination {
             Some(to) if coverage.complete && self.row_output.row_order == RowOrder::Ranged => self.write(pages, to)?,
-            _ => self.list(pages, coverage.complete)?,
+            _ => self.collect_candidates(pages, coverage.complete)?,
         })
     }
 
@@ -102,7 +102,7 @@ impl RowFinalizer {
     }
 
     /// Collects those of a partition's rows that may appear in the answer.
-    fn list(&self, mut pages: Pages<'_>, exact: bool) -> Result<StagedPartialResult> {
+    fn collect_candidates(&self, mut pages: Pages<'_>, exact: bool) -> Result<StagedPartialResult> {
         // One partition has already applied the sort and the limits, so its order must be kept.
         if self.row_output.row_order == RowOrder::SinglePartition {
             let rows =
@@ -114,7 +114,8 @@ impl RowFinalizer {
             });
         }
         if let Some(large_result) = self.large_result.as_ref().filter(|_| exact) {
-            let candidates = large_result.list(|sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
+            let candidates =
+                large_result.collect_candidates(|sink| pages.try_for_each(|page| sink(rows_of(&page?))))?;
             return Ok(StagedPartialResult { candidates, part: None });
         }
         let mut best = self.top_k.start(exact);

@@ -106,11 +106,11 @@ fn groups(
 ///
 /// A hot key on the build side spans several windows, and the probe side is never held, so skew takes no extra memory.
 fn join<'a>(sides: [Input; 2], node: &LogicalPlan, context: &StageContext) -> Result<Morsels<'a>> {
-    let (feeds, hash_range) = ([context.feed(sides[0])?, context.feed(sides[1])?], context.hash_range());
+    let (inputs, hash_range) = ([context.input(sides[0])?, context.input(sides[1])?], context.hash_range());
     let mut passes = Vec::new();
-    for pass in PartitionedJoin::passes(node, usize::from(feeds[1].bytes() < feeds[0].bytes()))? {
+    for pass in PartitionedJoin::passes(node, usize::from(inputs[1].bytes() < inputs[0].bytes()))? {
         let windows = HashWindows::new(sides[pass.side], context, |hash| u64::from(hash) + 1)?;
-        let (other, pass) = (feeds[1 - pass.side].clone(), std::sync::Arc::new(pass));
+        let (other, pass) = (inputs[1 - pass.side].clone(), std::sync::Arc::new(pass));
         passes.push(windows.map(move |window| {
             let (HashWindow { rows, first, last }, other, pass) = (window?, other.clone(), pass.clone());
             // Widen the range to whole buckets, since equal keys have different salts.

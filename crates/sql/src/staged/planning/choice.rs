@@ -27,8 +27,8 @@ const LONGEST_RANKED_LIST: u64 = 8_000_000;
 /// Whether a single-stage plan would leave too much work or data to one node.
 pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     let (size_limits, split) = (SizeLimits::of(options), PlanSplit::of(plan));
-    let whole = broadcast_paths(plan, split.as_ref().map(|split| &split.path))?;
-    if !whole.iter().all(|path| size_limits.holds_in_one_stage(path)) || has_long_lists(plan, options)? {
+    let broadcast = broadcast_paths(plan, split.as_ref().map(|split| &split.path))?;
+    if !broadcast.iter().all(|path| size_limits.holds_in_one_stage(path)) || has_long_lists(plan, options)? {
         return Ok(true);
     }
     let Some(split) = split else { return Ok(false) };
