@@ -1,7 +1,8 @@
-//! Bad bytes give an error, never a crash or a huge allocation: seeded trials of every decoder that is fed from outside.
+//! Seeded fuzz tests of every decoder that is fed from outside: bad bytes must give an error, never a crash or a huge
+//! allocation.
 //!
-//! A checksum would stop nearly every trial at the door. So where there is one, it is made good again after the damage,
-//! as an attacker would. `FUZZ_TRIALS` runs more of them.
+//! A checksum would reject nearly every mutated input before the decoder saw it. So where there is one, it is computed
+//! again after the mutation, as an attacker would. Set `FUZZ_TRIALS` to run more trials.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -27,7 +28,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::cluster::wire::{Message, Request, decode, encode};
 use crate::jobs::event::News;
 
-/// Zeros are the least value of nearly any type, and the fuzzer finds the rest from there.
+/// Fuzzes the decoding of a `T` from `start` followed by zeros. Zeros decode as nearly any type, which gives the fuzzer
+/// a valid input to mutate.
 fn fuzz_value<T: DeserializeOwned>(start: &[u8]) {
     fuzz(100_000, vec![[start, &[0; 200]].concat()], |bytes| decode::<T>(&bytes).is_ok());
 }
@@ -66,7 +68,7 @@ fn sequence(stream: &Stream, payload: &[u8]) -> Result<(), Failure> {
     chunk.finish(Position::start(0), 0).map(drop)
 }
 
-/// Whatever is taken in must also be fit to sequence, or one record would stop its partition for good.
+/// Whatever ingest accepts must also be fit to sequence, or one record would stop its partition for good.
 #[tokio::test]
 async fn ingested_records() {
     let folder = tempfile::tempdir().unwrap();

@@ -26,14 +26,14 @@ use tokio::sync::Semaphore;
 
 use crate::Settings;
 use crate::api::{CatalogApi, ClientListeners, ClusterApi, ComputeApi, JobsApi, NodeApi, StreamsApi, Tasks};
-use crate::cluster::access;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::lifecycle::Lifecycle;
-use crate::cluster::lineage::Lineage;
 use crate::cluster::membership::{self, Member, Membership};
 use crate::cluster::quarantine::AlarmRecorder;
 use crate::cluster::records::Records;
+use crate::cluster::rollback::RollbackDetector;
+use crate::cluster::secret;
 use crate::cluster::suspicion::Suspicion;
 use crate::cluster::versions::{self, BUILD};
 use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover};
@@ -56,7 +56,7 @@ use crate::worker::{Inflow, Workers};
 pub struct Node {
     pub(crate) context: Arc<Context>,
     url: String,
-    lineage: Lineage,
+    rollback_detector: RollbackDetector,
     lease: Lease,
     notice: Option<Lease>,
 }
@@ -102,8 +102,8 @@ impl Node {
         let (meta, store) = open_stores(&settings)?;
         store.check_access().await?;
         versions::check(&meta).await?;
-        let lineage = Lineage::open(&meta, &store).await?;
-        let store = lineage.store().clone();
+        let rollback_detector = RollbackDetector::open(&meta, &store).await?;
+        let store = rollback_detector.store().clone();
         security::protect_secrets(&settings)?;
         let (http, client_address) = listen(&settings, settings.listen, "--listen").await?;
         let (postgres, postgres_address) = listen(&settings, settings.postgres_address(), "--postgres-listen").await?;
@@ -117,20 +117,14 @@ impl Node {
         let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
         let budget = Budget::new(settings.memory.as_u64());
         let lifecycle = Lifecycle::on_current_runtime();
-        let hosting = Hosting::open(
-            programs,
-            &settings.dir,
-            limits.threads,
-            budget.clone(),
-            settings.name.clone(),
-            lifecycle.stopping.clone(),
-            space.clone(),
-            store.clone(),
-        )?;
+        let program_pool =
+            Pool::start(limits.threads, budget.clone()).context("cannot start the threads for programs")?;
+        let hosting =
+            Hosting::open(&settings, programs, program_pool, space.clone(), store.clone(), lifecycle.stopping.clone())?;
 
         let opened = retry_transient(|| before_joining(meta.clone())).await?;
         let id = membership::claim_id(&meta, &settings.name).await?;
-        let (exchange, incoming) = Exchange::start(peers, id, &access::nodes_secret(&meta).await?, tls.clone());
+        let (exchange, incoming) = Exchange::start(peers, id, &secret::nodes_secret(&meta).await?, tls.clone());
         let url = format!("{}://{client_address}", tls.scheme());
         let me = Member {
             build: BUILD.to_owned(),
@@ -275,18 +269,18 @@ impl Node {
         if settings.has_room_for_a_shuffle_thread() {
             context.pool.start_shuffle_thread().context("cannot start the compute threads")?;
         }
-        let (stopping, watched) = (context.lifecycle.stopping.clone(), lineage.clone());
+        let (stopping, watched) = (context.lifecycle.stopping.clone(), rollback_detector.clone());
         context.spawn(async move {
-            watched.broken().await;
+            watched.detected().await;
             stopping.cancel();
         });
         context.spawn(router::route(context.clone(), incoming));
-        context.spawn(lineage.clone().send_heartbeats(context.membership.clone()));
+        context.spawn(rollback_detector.clone().send_heartbeats(context.membership.clone()));
         context.spawn(
             AlarmRecorder { records: context.records.clone(), budget, node_name: settings.name.clone() }
                 .run(context.lifecycle.clone()),
         );
-        context.spawn(context.suspicion.clone().keep_watch(context.pool.clone()));
+        context.spawn(context.suspicion.clone().monitor(context.pool.clone()));
         context.spawn(context.takeover.clone().take_over_orphans());
         context.spawn(coordinator::collect_job_garbage(context.membership.clone(), context.records.clone()));
         context.spawn(
@@ -304,7 +298,11 @@ impl Node {
         context.spawn(sequencing.clone().run(stream_listings));
         context.spawn(sequencing.collect_garbage());
         tracing::info!(name = context.name, %id, url, postgres = postgres_address, build = BUILD, threads = limits.threads, "the node is up");
-        Ok((Node { context, url, lineage, lease, notice: None }, ClientListeners { http, postgres, tls }, opened))
+        Ok((
+            Node { context, url, rollback_detector, lease, notice: None },
+            ClientListeners { http, postgres, tls },
+            opened,
+        ))
     }
 
     /// Starts a node without a server, for tests that drive it directly.
@@ -368,7 +366,7 @@ impl Node {
 
     /// Completes, with the reason, if the node has stopped serving because its metadata store went back in time.
     pub async fn failed(&self) -> anyhow::Error {
-        self.lineage.broken().await.into()
+        self.rollback_detector.detected().await.into()
     }
 
     /// Hands its part in every job to other nodes. Shut it down afterwards.
@@ -381,7 +379,7 @@ impl Node {
         self.context.lifecycle.stopping.cancel();
         self.context.pool.stop();
         self.context.loader.hosting.pool.stop();
-        tokio::join!(self.lease.withdraw(), self.lineage.beat_before_exit());
+        tokio::join!(self.lease.withdraw(), self.rollback_detector.beat_before_exit());
         if let Some(notice) = self.notice {
             notice.withdraw().await;
         }

@@ -163,7 +163,8 @@ impl Settings {
         self.token_digest.or_else(|| (!token.trim().is_empty()).then(|| digest_of(token.trim().as_bytes())))
     }
 
-    /// How the memory is divided. A small budget runs fewer threads, so that half of it is left for state.
+    /// How the memory budget is divided between threads and jobs' state. A small budget runs fewer threads, so that
+    /// half of it is left for state.
     pub(crate) fn limits(&self) -> Limits {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
         let memory_bytes = self.memory.as_u64();
@@ -175,7 +176,8 @@ impl Settings {
         Limits { memory_bytes, disk_bytes: self.disk.as_u64(), threads: threads as usize }
     }
 
-    /// Whether a merge may run beside every thread's chunk. A small node has no memory to spare for that.
+    /// Whether an extra thread may merge shuffle data while every compute thread maps a chunk. A small node has no
+    /// memory to spare for that.
     pub(crate) fn has_room_for_a_shuffle_thread(&self) -> bool {
         self.memory >= ByteSize::mib(512)
     }
@@ -195,7 +197,8 @@ impl Settings {
         self.stream_bytes() / 4
     }
 
-    /// Clusters that share an etcd keep apart. What makes nodes one cluster is that they share a store.
+    /// The prefix of this cluster's keys, which keeps clusters that share an etcd apart. It is derived from the shared
+    /// store, since sharing one is what makes nodes one cluster.
     pub(crate) fn etcd_namespace(&self) -> String {
         let embedded = self.cluster_dir.as_ref().map(|dir| dir.to_string_lossy());
         let store = self.store.as_deref().or(embedded.as_deref()).unwrap_or_default();

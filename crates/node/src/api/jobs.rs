@@ -165,7 +165,7 @@ impl JobHandle {
 
     /// The columns of the job's answer.
     pub async fn schema(&self) -> Result<SchemaRef, Failure> {
-        self.job.schema(&self.api.loader).await
+        self.api.loader.schema(&self.job).await
     }
 
     /// The job's events after the estimate or window numbered `after`. If this node cannot go on following the job, the

@@ -1,7 +1,9 @@
-//! Tables by name.
+//! The cluster's tables: their names in the metadata store, and their indexes in the shared store.
 //!
-//! An index is immutable, and is stored under its own digest before the catalog points at it. So a job that has pinned
-//! a version can always load it, and a node's copy of one never goes stale.
+//! An index lists a table's files and blocks, and its digest is the table's version.
+//!
+//! Invariant: an index is immutable, and is stored before the catalog points at it. So a job that has pinned a version
+//! can always load it, and a node's cached copy never goes stale.
 
 use std::sync::Arc;
 
@@ -20,30 +22,33 @@ use quick_cache::sync::Cache;
 use quick_cache::{Options, OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::copies;
+use crate::cluster::blobs;
 use crate::cluster::wire::{decode, encode};
 
 const PREFIX: &str = "tables/";
+/// Where indexes are in the shared store.
 pub(crate) const INDEXES: &str = "indexes";
-const REJECTED: &str = "_rejected";
+const REJECTED_SUFFIX: &str = "_rejected";
 const CACHED_INDEXES: usize = 256;
 const CACHED_INDEX_BYTES: u64 = 512 << 20;
-/// A smaller index is decoded in a few milliseconds.
+/// Indexes of at least this many blocks are loaded ahead of their use. A smaller one is decoded in a few milliseconds.
 const PRELOADED_BLOCKS: u64 = 10_000;
 const NAME_BYTES_MAX: usize = 63;
 
 #[derive(Serialize, Deserialize)]
-struct Entry {
+struct CatalogEntry {
     version: TableVersion,
     summary: TableSummary,
 }
 
+/// Looks tables up, and caches their indexes and data on this node.
 pub(crate) struct Catalog {
     meta: MetaStore,
     store: SharedStore,
     streams: Arc<Streams>,
     indexes: Cache<TableVersion, Arc<Table>, IndexSize>,
     decoded: Arc<DecodedColumns>,
+    /// This node's copies of what it has read from object stores.
     pub(crate) cache: Arc<DiskCache>,
 }
 
@@ -65,24 +70,26 @@ impl Catalog {
         }
     }
 
-    /// The tables' data that is held decoded.
+    /// The cache of tables' decoded columns.
     pub(crate) fn decoded(&self) -> &DecodedColumns {
         &self.decoded
     }
 
     /// Indexes a table's files as they are now, in place of any table of that name. Running jobs keep their version.
     pub(crate) async fn add(&self, name: &str, definition: TableDefinition) -> Result<TableSummary, Failure> {
-        let name = checked(name)?;
+        let name = normalised_name(name)?;
         if self.of_stream(&name).await?.is_some() {
             return Err(Failure::Permanent(format!("{name} is a stream's table: choose another name")));
         }
-        // An index that is lost, or of an older release, is just why a table may be added again.
+        // The former index saves work on files that have not changed. If it is lost, or of an older release, that is no
+        // error: it may be just why the table is being added again.
         let former = self.latest(vec![name.clone()]).await.unwrap_or_default().into_values().next();
         let index = move || former.map_or_else(|| Table::index(&definition), |former| former.refresh(&definition));
-        let table = off_the_runtime(index).await?;
-        let entry = Entry { version: table.version(), summary: table.summary(&name) };
-        self.keep(table).await?;
+        let table = run_blocking(index).await?;
+        let entry = CatalogEntry { version: table.version(), summary: table.summary(&name) };
+        self.store_index(table).await?;
 
+        // The last writer wins. The store has only compare-and-swap, so a conflict is retried.
         let key = format!("{PREFIX}{name}");
         loop {
             let expected = self.meta.get(&key).await?.map(|entry| entry.version);
@@ -94,44 +101,45 @@ impl Catalog {
 
     /// Creates a stream, which is also the tables `NAME` and `NAME_rejected`.
     pub(crate) async fn add_stream(&self, name: &str, definition: StreamDefinition) -> Result<Arc<Stream>, Failure> {
-        let name = checked(name)?;
-        for table in [name.clone(), checked(&format!("{name}{REJECTED}"))?] {
-            if name.ends_with(REJECTED) || self.meta.get(&format!("{PREFIX}{table}")).await?.is_some() {
+        let name = normalised_name(name)?;
+        for table in [name.clone(), normalised_name(&format!("{name}{REJECTED_SUFFIX}"))?] {
+            if name.ends_with(REJECTED_SUFFIX) || self.meta.get(&format!("{PREFIX}{table}")).await?.is_some() {
                 return Err(Failure::Permanent(format!("the name {table} is taken by a table: choose another")));
             }
         }
         self.streams.create(&name, definition).await
     }
 
-    /// What a version is made of, if it is of a stream's table.
+    /// Which of a stream's files and chunks a version is made of. `None` if it is not a version of a stream's table.
     pub(crate) async fn table_snapshot(&self, version: TableVersion) -> Result<Option<TableSnapshot>, Failure> {
         let bytes = match self.indexes.get(&version) {
             Some(table) => Some(table.to_bytes()),
-            None => copies::get(&self.store, &index_name(version)).await?,
+            None => blobs::get(&self.store, &index_name(version)).await?,
         };
         Ok(bytes.and_then(|bytes| TableSnapshot::from_bytes(&bytes)))
     }
 
     /// Indexes files as lines, for one job. The table has a version that the job can pin, and no name.
     pub(crate) async fn lines(&self, path: String) -> Result<Arc<Table>, Failure> {
-        self.keep(off_the_runtime(move || Table::index_lines(&path)).await?).await
+        self.store_index(run_blocking(move || Table::index_lines(&path)).await?).await
     }
 
-    /// The same for Parquet files that are in one folder, and have one schema.
+    /// Indexes Parquet files that are in one folder and have one schema, as a table with a version and no name.
     pub(crate) async fn files(&self, paths: Vec<String>) -> Result<Arc<Table>, Failure> {
         let index = move || {
             let parts = paths.into_iter().map(|path| Table::index_file(path).map(Arc::new));
             Table::join(&parts.collect::<Result<Vec<_>, _>>()?, None)
         };
-        self.keep(off_the_runtime(index).await?).await
+        self.store_index(run_blocking(index).await?).await
     }
 
+    /// Every table, including the two that each stream has.
     pub(crate) async fn list(&self) -> Result<Vec<TableSummary>, Failure> {
         let listing = self.meta.list(PREFIX).await?;
-        let summaries = listing.values().map(|entry| Ok(decode::<Entry>(&entry.value)?.summary));
+        let summaries = listing.values().map(|entry| Ok(decode::<CatalogEntry>(&entry.value)?.summary));
         let mut summaries = summaries.collect::<Result<Vec<_>, Failure>>()?;
         for stream in self.streams.list().await? {
-            for (side, suffix) in [(StreamTable::Records, ""), (StreamTable::Rejected, REJECTED)] {
+            for (side, suffix) in [(StreamTable::Records, ""), (StreamTable::Rejected, REJECTED_SUFFIX)] {
                 let table = self.streams.table(&stream.table_snapshot(side).await?).await?;
                 summaries.push(table.summary(&format!("{}{suffix}", stream.name())));
             }
@@ -145,7 +153,7 @@ impl Catalog {
         let mut seen = Vec::new();
         loop {
             let listing = listings.borrow_and_update().clone();
-            let entries = listing.values().filter_map(|entry| decode::<Entry>(&entry.value).ok());
+            let entries = listing.values().filter_map(|entry| decode::<CatalogEntry>(&entry.value).ok());
             let large = entries.filter(|entry| entry.summary.blocks >= PRELOADED_BLOCKS);
             let pins =
                 Vec::from_iter(large.map(|entry| PinnedTable { name: entry.summary.name, version: entry.version }));
@@ -161,10 +169,10 @@ impl Catalog {
         }
     }
 
-    /// The names of the indexes that the catalog points at.
+    /// The blob names of the indexes that the catalog points at.
     pub(crate) async fn indexes_in_use(&self) -> Result<Vec<String>, Failure> {
         let entries = self.meta.list(PREFIX).await?;
-        entries.values().map(|entry| Ok(index_name(decode::<Entry>(&entry.value)?.version))).collect()
+        entries.values().map(|entry| Ok(index_name(decode::<CatalogEntry>(&entry.value)?.version))).collect()
     }
 
     /// The latest versions of those of `names` that exist.
@@ -174,16 +182,17 @@ impl Catalog {
                 let version = self.snapshot(&name.to_lowercase()).await?;
                 return Ok(version.map(|version| PinnedTable { name, version }));
             };
-            decode(&entry.value).map(|Entry { version, .. }| Some(PinnedTable { name, version }))
+            decode(&entry.value).map(|CatalogEntry { version, .. }| Some(PinnedTable { name, version }))
         };
         let pins = try_join_all(names.into_iter().filter(|name| is_plain(name)).map(pin)).await?;
         self.pinned(pins.into_iter().flatten().collect()).await
     }
 
+    /// Exactly these versions of tables, from the cache or else from the shared store.
     pub(crate) async fn pinned(&self, pins: Vec<PinnedTable>) -> Result<Tables, Failure> {
         let mut tables = Tables::new();
         for pin in pins {
-            let table = self.indexes.get_or_insert_async(&pin.version, self.fetch(&pin)).await?;
+            let table = self.indexes.get_or_insert_async(&pin.version, self.load_index(&pin)).await?;
             tables.insert(pin.name, table);
         }
         Ok(tables)
@@ -196,47 +205,51 @@ impl Catalog {
 
     /// The stream whose records, or rejected lines, this table holds.
     pub(crate) async fn of_stream(&self, table: &str) -> Result<Option<(Arc<Stream>, StreamTable)>, Failure> {
-        let (name, side) =
-            table.strip_suffix(REJECTED).map_or((table, StreamTable::Records), |name| (name, StreamTable::Rejected));
+        let (name, side) = table
+            .strip_suffix(REJECTED_SUFFIX)
+            .map_or((table, StreamTable::Records), |name| (name, StreamTable::Rejected));
         Ok(self.streams.named(name).await?.map(|stream| (stream, side)))
     }
 
-    /// Makes a version of a stream's table as it is now.
+    /// Stores a version of a stream's table as it is now. `None` if there is no such stream.
     async fn snapshot(&self, table: &str) -> Result<Option<TableVersion>, Failure> {
         let Some((stream, side)) = self.of_stream(table).await? else { return Ok(None) };
-        Ok(Some(self.keep(self.streams.table(&stream.table_snapshot(side).await?).await?).await?.version()))
+        Ok(Some(self.store_index(self.streams.table(&stream.table_snapshot(side).await?).await?).await?.version()))
     }
 
-    async fn keep(&self, table: Table) -> Result<Arc<Table>, Failure> {
-        copies::put(&self.store, &index_name(table.version()), table.to_bytes()).await?;
-        let table = self.equip(table);
+    /// Stores a table's index, so that any node can load this version, and caches it here.
+    async fn store_index(&self, table: Table) -> Result<Arc<Table>, Failure> {
+        blobs::put(&self.store, &index_name(table.version()), table.to_bytes()).await?;
+        let table = self.attach_caches(table);
         self.indexes.insert(table.version(), table.clone());
         Ok(table)
     }
 
-    async fn fetch(&self, PinnedTable { name, version }: &PinnedTable) -> Result<Arc<Table>, Failure> {
-        let bytes = copies::get(&self.store, &index_name(*version)).await?.ok_or_else(|| {
+    async fn load_index(&self, PinnedTable { name, version }: &PinnedTable) -> Result<Arc<Table>, Failure> {
+        let bytes = blobs::get(&self.store, &index_name(*version)).await?.ok_or_else(|| {
             Failure::Permanent(format!(
                 "the index of table {name} is gone from the store; run `firstlight table add` again"
             ))
         })?;
-        Ok(self.equip(match TableSnapshot::from_bytes(&bytes) {
+        Ok(self.attach_caches(match TableSnapshot::from_bytes(&bytes) {
             Some(recipe) => self.streams.table(&recipe).await?,
-            None => off_the_runtime(move || Table::from_bytes(&bytes)).await?,
+            None => run_blocking(move || Table::from_bytes(&bytes)).await?,
         }))
     }
 
-    fn equip(&self, table: Table) -> Arc<Table> {
+    fn attach_caches(&self, table: Table) -> Arc<Table> {
         Arc::new(table.sharing(self.decoded.clone()).cached_in(self.cache.clone()))
     }
 }
 
-fn checked(name: &str) -> Result<String, Failure> {
+/// The lower-case form under which a name is stored, or an error if it cannot name a table.
+fn normalised_name(name: &str) -> Result<String, Failure> {
     let rule = format!("up to {NAME_BYTES_MAX} letters, digits and underscores, not starting with a digit");
     let refusal = || Failure::Permanent(format!("{name:?} cannot name a table: use {rule}"));
     is_plain(name).then(|| name.to_lowercase()).ok_or_else(refusal)
 }
 
+/// Whether `name` is an SQL identifier that needs no quotes, and so is also safe in a key.
 pub(crate) fn is_plain(name: &str) -> bool {
     let starts_well = name.starts_with(|first: char| first.is_ascii_alphabetic() || first == '_');
     starts_well
@@ -254,18 +267,19 @@ fn cache_options() -> Options {
 struct IndexSize;
 
 impl Weighter<TableVersion, Arc<Table>> for IndexSize {
-    /// However large an index is, it is kept: loading it for every job would cost more.
+    /// The weight is capped, so that even a huge index is cached: loading it for every job would cost more.
     fn weight(&self, _: &TableVersion, table: &Arc<Table>) -> u64 {
         table.memory_bytes().clamp(CACHED_INDEX_BYTES / CACHED_INDEXES as u64, CACHED_INDEX_BYTES / 3)
     }
 }
 
+/// The name of the blob that holds a version's index.
 pub(crate) fn index_name(version: TableVersion) -> String {
     format!("{INDEXES}/{version}")
 }
 
 /// Indexing can take minutes, and mostly waits for files, so it takes no thread from the pool.
-async fn off_the_runtime<T: Send + 'static>(
+async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
 ) -> Result<T, Failure> {
     let outcome = tokio::task::spawn_blocking(work).await;

@@ -1,7 +1,7 @@
 //! Which nodes there are. A node is a member while it holds a lease in the metadata store.
 //!
-//! Membership decides only where work is offered. A node that loses its lease keeps what it holds, which is labelled
-//! and so still true, and is a member again as soon as it can reach the store.
+//! Membership decides only where work is offered, never what an answer holds. A node that loses its lease keeps its
+//! data, which is labelled and so still true, and is a member again as soon as it can reach the store.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -15,18 +15,18 @@ use firstlight_transport::Exchange;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::cluster::versions::BUILD;
 use crate::cluster::wire::{decode, encode};
 
 const PREFIX: &str = "nodes/";
 
-/// What a node says of itself.
+/// A node's entry in the metadata store.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Member {
-    /// This and the name come first, so that any build can read them.
+    /// The build and the name come first in the encoding, so that any other build can read them.
     pub(crate) build: String,
     pub(crate) name: String,
     pub(crate) id: NodeId,
+    /// Whether the node is draining, and so should be given no more work.
     pub(crate) is_leaving: bool,
     pub(crate) url: String,
     pub(crate) exchange_address: SocketAddr,
@@ -35,20 +35,23 @@ pub(crate) struct Member {
 }
 
 impl Member {
+    /// The member's line in listings.
     pub(crate) fn summary(&self) -> NodeSummary {
         let Member { id, name, url, threads, memory_bytes, is_leaving: draining, .. } = self.clone();
         NodeSummary { id: name, incarnation: id.incarnation, url, threads, memory_bytes, draining, load: None }
     }
 }
 
-/// The members at one moment, by name. It always includes this node.
+/// The members at one moment, by name. They always include this node.
 pub(crate) struct Members(BTreeMap<String, Member>);
 
 impl Members {
-    /// A restarted node's former life may still hold its lease, but is known to be over.
+    /// The members in a listing that run this node's build, one for each name.
     fn of(listing: &Listing, me: &Member) -> Members {
         let listed = listing.values().filter_map(|entry| decode::<Member>(&entry.value).ok());
-        let mut members: Vec<Member> = listed.filter(|member| member.build == BUILD).chain([me.clone()]).collect();
+        let mut members: Vec<Member> = listed.filter(|member| member.build == me.build).chain([me.clone()]).collect();
+        // The last entry under each name wins. A restarted node's former incarnation may still hold its lease, but is
+        // known to be over; and a notice of leaving overrides the same node's ordinary entry.
         members.sort_by_key(|member| (member.id == me.id, member.id.incarnation, member.is_leaving));
         Members(members.into_iter().map(|member| (member.name.clone(), member)).collect())
     }
@@ -61,6 +64,7 @@ impl Members {
         self.iter().map(|member| member.id).collect()
     }
 
+    /// The members that are draining.
     pub(crate) fn leaving(&self) -> Vec<NodeId> {
         self.iter().filter(|member| member.is_leaving).map(|member| member.id).collect()
     }
@@ -73,6 +77,7 @@ impl Members {
     }
 }
 
+/// This node's identity, and its view of the members, which a watch keeps up to date. It is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Membership {
     meta: MetaStore,
@@ -81,26 +86,27 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    /// Takes a lease, and from then on keeps the exchange's directory up to date.
+    /// Takes a lease, and from then on keeps the exchange's list of peers up to date.
     pub(crate) async fn join(meta: &MetaStore, me: &Member, exchange: Exchange) -> Result<(Self, Lease), Failure> {
         let key = key_of(me.id);
         let lease = retry_transient(|| meta.announce(&key, encode(me), DEFAULT_TTL)).await?;
         let mut listings = retry_transient(|| meta.watch(PREFIX)).await?;
 
-        let myself = me.clone();
-        let digest = move |listing: &Listing| {
-            let members = Members::of(listing, &myself);
+        let this_node = me.clone();
+        let publish = move |listing: &Listing| {
+            let members = Members::of(listing, &this_node);
             exchange.set_peers(members.iter().map(|member| (member.id, member.exchange_address)));
             Arc::new(members)
         };
-        let (sender, members) = watch::channel(digest(&listings.borrow_and_update()));
+        let (sender, members) = watch::channel(publish(&listings.borrow_and_update()));
         tokio::spawn(async move {
-            while listings.changed().await.is_ok() && sender.send(digest(&listings.borrow_and_update())).is_ok() {}
+            while listings.changed().await.is_ok() && sender.send(publish(&listings.borrow_and_update())).is_ok() {}
         });
         Ok((Membership { meta: meta.clone(), me: Arc::new(me.clone()), members }, lease))
     }
 
-    /// Tells every node that this one is leaving. It has a key of its own, so that the lease is never let go of.
+    /// Tells every node that this one is leaving. The notice has a key of its own, so that the node never has to give
+    /// up its lease to change its entry.
     pub(crate) async fn give_notice(&self) -> Result<Lease, Failure> {
         let (key, me) =
             (format!("{}-leaving", key_of(self.me.id)), Member { is_leaving: true, ..Member::clone(&self.me) });
@@ -128,18 +134,22 @@ impl Membership {
         self.members.borrow().clone()
     }
 
+    /// A receiver that wakes whenever the members change.
     pub(crate) fn changes(&self) -> watch::Receiver<Arc<Members>> {
         self.members.clone()
     }
 
-    /// Asks the store itself, for a decision that should not rest on a view that lags.
+    /// Whether `node` still holds its lease. This asks the store itself, for a decision that must not rest on a view
+    /// that lags.
     pub(crate) async fn is_alive(&self, node: NodeId) -> Result<bool, Failure> {
-        let succeeded = self.members().iter().any(|member| member.id.seat == node.seat && member.id > node);
-        Ok(!succeeded && self.meta.get(&key_of(node)).await?.is_some())
+        // A later incarnation proves that this one is dead, even while its lease lasts.
+        let has_restarted = self.members().iter().any(|member| member.id.seat == node.seat && member.id > node);
+        Ok(!has_restarted && self.meta.get(&key_of(node)).await?.is_some())
     }
 }
 
-/// An id that no process has had before (rule 5). A write of unknown outcome at worst skips a number.
+/// An id that no process has had before: a hash of the node's name, and the next incarnation number under that hash. A
+/// write whose outcome is unknown at worst skips a number.
 pub(crate) async fn claim_id(meta: &MetaStore, name: &str) -> Result<NodeId, Failure> {
     let seat = xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32;
     let key = format!("seats/{seat:08x}");
@@ -153,11 +163,14 @@ pub(crate) async fn claim_id(meta: &MetaStore, name: &str) -> Result<NodeId, Fai
     }
 }
 
-/// The build and the name of a node that holds a lease, and runs another build.
-pub(crate) async fn stranger(meta: &MetaStore) -> Result<Option<(String, String)>, Failure> {
+/// The build and the name of some node that holds a lease and does not run `own_build`.
+pub(crate) async fn member_of_another_build(
+    meta: &MetaStore,
+    own_build: &str,
+) -> Result<Option<(String, String)>, Failure> {
     let listing = meta.list(PREFIX).await?;
     let mut listed = listing.values().filter_map(|entry| decode::<(String, String)>(&entry.value).ok());
-    Ok(listed.find(|(build, _)| build != BUILD))
+    Ok(listed.find(|(build, _)| build != own_build))
 }
 
 fn key_of(node: NodeId) -> String {

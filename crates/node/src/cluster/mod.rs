@@ -1,15 +1,31 @@
-//! What the nodes of a cluster share: members, tokens, the catalog, job records and the messages between them.
+//! What the nodes of a cluster share, and what one node knows of the others. It runs no job itself.
+//!
+//! | Module | Role |
+//! | --- | --- |
+//! | `membership` | which nodes there are, by their leases in the metadata store |
+//! | `suspicion` | which peers have stopped responding, and how starved of CPU this node is |
+//! | `load` | asks a node how busy it is |
+//! | `wire` | the messages and requests between nodes |
+//! | `secret` | what nodes authenticate each other with |
+//! | `clock` | a monotonic clock for timers, and the time of day that the nodes agree on |
+//! | `lifecycle` | ties background tasks to the life of this node |
+//! | `catalog` | tables by name, and their indexes by version |
+//! | `records` | jobs' plans and states in the metadata store |
+//! | `blobs` | content-addressed objects that can be garbage collected safely |
+//! | `quarantine` | keeps a query that brings one node down from going on to the others |
+//! | `versions` | keeps different builds and storage formats apart |
+//! | `rollback` | stops the cluster if its metadata store goes back in time |
 
-pub(crate) mod access;
+pub(crate) mod blobs;
 pub(crate) mod catalog;
 pub(crate) mod clock;
-pub(crate) mod copies;
 pub(crate) mod lifecycle;
-pub(crate) mod lineage;
 pub(crate) mod load;
 pub(crate) mod membership;
 pub(crate) mod quarantine;
 pub(crate) mod records;
+pub(crate) mod rollback;
+pub(crate) mod secret;
 pub(crate) mod suspicion;
 pub(crate) mod versions;
 pub(crate) mod wire;

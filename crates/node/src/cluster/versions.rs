@@ -1,4 +1,4 @@
-//! Keeping apart what different builds make.
+//! Keeps different builds, and different formats of stored records, apart.
 //!
 //! Invariant: all of a job's chunks are made by one build. A rerun must give the very same bytes, and any change to the
 //! code or its libraries could break that unseen, so no two builds are taken to be compatible. A node does not start
@@ -20,13 +20,15 @@ use crate::cluster::wire::{decode, encode};
 /// A digest of the sources, the libraries' versions, the compiler and the kind of machine.
 pub const BUILD: &str = env!("FIRSTLIGHT_BUILD");
 
-/// Raise this in any release that changes the shape of a stored record, such as a plan, a job state or a catalog's entry.
+/// Raise this in any release that changes the shape of a stored record, such as a plan, a job state or a catalog's
+/// entry.
 const FORMAT: u32 = 2;
 const FORMAT_KEY: &str = "format";
 
-const POLL: Duration = Duration::from_millis(200);
+const POLL_PERIOD: Duration = Duration::from_millis(200);
 
-/// Comes before any other use of the stores.
+/// Fails if the cluster's records are in another format, or a member runs another build. Call it before any other use
+/// of the stores.
 pub(crate) async fn check(meta: &MetaStore) -> anyhow::Result<()> {
     let stored: u32 = loop {
         match retry_transient(|| meta.get(FORMAT_KEY)).await? {
@@ -42,14 +44,14 @@ pub(crate) async fn check(meta: &MetaStore) -> anyhow::Result<()> {
 
     // A node that was killed a moment ago still holds its lease.
     let deadline = Instant::now() + 2 * DEFAULT_TTL;
-    while let Some((build, name)) = retry_transient(|| membership::stranger(meta)).await? {
+    while let Some((build, name)) = retry_transient(|| membership::member_of_another_build(meta, BUILD)).await? {
         if Instant::now() > deadline {
             bail!(
                 "node {name} runs build {build}, and this is build {BUILD}: different builds cannot share a job. \
                  Run one binary everywhere; to upgrade, stop every node first"
             );
         }
-        sleep(POLL).await;
+        sleep(POLL_PERIOD).await;
     }
     Ok(())
 }

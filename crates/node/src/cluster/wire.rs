@@ -1,4 +1,6 @@
 //! What nodes say to each other over the exchange, and how values become bytes.
+//!
+//! The encoding is postcard, which names no fields. That is safe between nodes because they all run one build.
 
 use std::sync::Arc;
 
@@ -9,24 +11,27 @@ use firstlight_protocol::{Assignment, MapTaskId, Pull, ReduceTask, Report, Slice
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// A message about one job. It may be lost.
+/// A one-way message about one job. It may be lost, and whatever matters is sent again.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// With the plan, until the worker is known to have it.
+    /// A coordinator's tasks for one worker. The plan comes along until the worker is known to have it.
     Assignment(JobId, Box<Assignment>, Option<Arc<Plan>>),
+    /// A coordinator asks a map task to send what it has mapped so far.
     Collect(JobId, MapTaskId),
+    /// A worker tells its coordinator what it has done and holds.
     Report(JobId, Box<Report>),
+    /// A client has cancelled the job. The request is also stored, so this only saves time.
     Cancel(JobId),
     /// The stored job state names the receiver as the coordinator.
     HandOver(JobId),
 }
 
-/// What a call is for.
+/// The header of a call, which says what is streamed in each direction.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// The caller sends a slice's pages. The reply is an [`ACKNOWLEDGEMENT`].
     Slice(Slice),
-    /// The caller sends a partition's yield. The reply is an [`ACKNOWLEDGEMENT`].
+    /// The caller sends a partition's partial result at cut `seq`. The reply is an [`ACKNOWLEDGEMENT`].
     PartialResult { reduce_task: ReduceTask, seq: u64 },
     /// The reply is a label within `wanted` and its digest, then that partition's pages of it.
     Kept { partition: Partition, wanted: Label },
@@ -36,18 +41,20 @@ pub(crate) enum Request {
     Follow,
     /// The same, passed on from a coordinator that the caller cannot reach.
     FollowFor(NodeId),
-    /// The reply is whether that node fails to respond to this one too.
+    /// The reply is whether the receiver suspects that node too.
     Testify(NodeId),
-    /// The reply is what the node's own clock says.
+    /// The reply is the receiver's wall clock.
     Time,
-    /// The reply is the node's load, and the room that this job takes there.
+    /// The reply is the receiver's load, and the memory and disk that this job takes there.
     Load,
-    /// The node is to leave. The reply is an [`ACKNOWLEDGEMENT`].
+    /// The receiver is to hand its work over and leave. The reply is an [`ACKNOWLEDGEMENT`].
     Drain,
-    /// The reply is whether the batch at this offset reuses another body's idempotency key, once the node has read it.
+    /// The reply is whether the batch at this offset reuses another body's idempotency key. It comes once the receiver
+    /// has read that far in the log.
     IsConflict { stream: StreamId, partition: u32, offset: u64 },
 }
 
+/// The reply which says that the receiver has all that the caller sent.
 pub(crate) const ACKNOWLEDGEMENT: Bytes = Bytes::from_static(b"held");
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

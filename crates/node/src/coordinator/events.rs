@@ -24,7 +24,7 @@ pub(crate) async fn started_event(
     job: &Job,
     coordinator: String,
 ) -> Result<EncodedEvent, Failure> {
-    let schema = job.schema(loader).await?;
+    let schema = loader.schema(job).await?;
     let fields = schema.fields().iter();
     let columns =
         fields.map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) }).collect();

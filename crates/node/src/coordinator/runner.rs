@@ -157,11 +157,11 @@ impl CoordinatorRunner {
         if !job.answers_at(&commit) {
             return Ok(FinishedCut::NO_ANSWER);
         }
-        let program = retry_transient(|| job.program(&self.loader)).await?;
+        let program = retry_transient(|| self.loader.program(&job)).await?;
         // Finishing may write the job's output, so retry it: a transient disk error must not fail the whole job.
         let attempt = || {
             let (program, partial_results, coverage) = (program.clone(), partial_results.clone(), coverage_of(&commit));
-            job.pool(&self.loader).run_task(Priority::Quick, job.account(&self.loader), move || {
+            self.loader.pool_for(&job).run_task(Priority::Quick, self.loader.account(&job), move || {
                 program.finish(&partial_results, &coverage)
             })
         };

@@ -140,9 +140,10 @@ impl WindowDriver {
         let WindowDriver { store, loader, job, .. } = &*self;
         let finish = async || {
             let (program, partial_results, coverage) =
-                (job.program(loader).await?, partial_results.clone(), coverage_of(&commit));
-            job.pool(loader)
-                .run_task(Priority::Quick, job.account(loader), move || program.finish(&partial_results, &coverage))
+                (loader.program(job).await?, partial_results.clone(), coverage_of(&commit));
+            loader
+                .pool_for(job)
+                .run_task(Priority::Quick, loader.account(job), move || program.finish(&partial_results, &coverage))
                 .await
         };
         let answers = self.retry_for_ever(finish).await?.windows;

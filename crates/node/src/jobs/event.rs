@@ -18,8 +18,8 @@ use crate::cluster::wire;
 /// An event as a header and bodies, much as Arrow Flight sends one. A clone shares the bytes.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct EncodedEvent {
-    /// The event, with a place in `bodies` for each set of rows. It is JSON because the API's types leave out their
-    /// empty fields, which only a format that names its fields can read back.
+    /// The event, with an index into `bodies` in place of each set of rows. It is JSON because the API's types leave
+    /// out their empty fields, which only a format that names its fields can read back.
     header: Bytes,
     bodies: Vec<ArrowRows>,
 }
@@ -38,10 +38,10 @@ impl EncodedEvent {
     /// Puts the event together again.
     pub fn decode(&self) -> Result<Event<ArrowRows>, Failure> {
         let header: Event<usize> = serde_json::from_slice(&self.header).map_err(unreadable)?;
-        header.try_map_rows(|place, _| self.bodies.get(place).cloned().ok_or_else(|| unreadable("rows are missing")))
+        header.try_map_rows(|index, _| self.bodies.get(index).cloned().ok_or_else(|| unreadable("rows are missing")))
     }
 
-    /// About how many bytes it takes.
+    /// Roughly how many bytes the event takes.
     pub fn size(&self) -> usize {
         self.header.len() + self.bodies.iter().map(|rows| rows.bytes().len()).sum::<usize>()
     }
@@ -51,7 +51,7 @@ impl EncodedEvent {
         wire::encode(self)
     }
 
-    /// For bytes from the shared store. They have passed its checksum, so reading them again would not help.
+    /// Decodes bytes from the shared store. They have passed its checksum, so a failure is permanent.
     pub(crate) fn from_bytes(bytes: &[u8]) -> Result<EncodedEvent, Failure> {
         postcard::from_bytes(bytes).map_err(unreadable)
     }
@@ -87,17 +87,17 @@ impl From<EncodedEvent> for Delivery {
 /// Rows that are read from the shared store a piece at a time, as fast as the client takes them.
 pub struct MoreRows {
     first: Option<Bytes>,
-    /// It is never locked. The mutex makes it `Sync`, which a PostgreSQL session needs of all that it holds.
+    /// Never locked: the mutex only makes the reader `Sync`, which a PostgreSQL session needs of all that it holds.
     rest: Mutex<FrameReader>,
 }
 
 impl MoreRows {
-    /// The rows in the frames that are still unread, unless there are none.
+    /// The rows in the frames that are still unread. `None` if there are no more frames.
     pub(crate) async fn in_rest_of(mut frames: FrameReader) -> Result<Option<MoreRows>, Failure> {
         Ok(frames.next().await?.map(|first| MoreRows { first: Some(first), rest: Mutex::new(frames) }))
     }
 
-    /// The next piece, which is never empty. It is not safe to cancel.
+    /// The next batch of rows, which is never empty. This is not cancel-safe.
     pub async fn next(&mut self) -> Result<Option<ArrowRows>, Failure> {
         let frame = match self.first.take() {
             Some(first) => Some(first),

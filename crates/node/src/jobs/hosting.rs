@@ -1,8 +1,8 @@
-//! Users' programs on this node: planning one, keeping its files and its log, and lending it a place to run.
+//! Hosts users' programs on this node: plans them, stores their files and logs, and gives them threads to run on.
 //!
 //! | Key in the shared store | Holds | Written |
 //! | --- | --- | --- |
-//! | `files/DIGEST` | [`copies`] of the files that were sent with a job | before the plan that names them |
+//! | `files/DIGEST` | the files that were sent with a job, as one of the [`blobs`] | before the plan that names them |
 //! | `logs/JOB/TIME-RANDOM` | what one task wrote to standard error | before the task counts as done |
 
 use std::collections::BTreeMap;
@@ -11,13 +11,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use anyhow::Context as _;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use chrono::{SecondsFormat, Utc};
 use firstlight_compute::Program;
-use firstlight_compute::budget::{Account, Budget};
+use firstlight_compute::budget::Account;
 use firstlight_compute::runs::RunStore;
 use firstlight_compute::windows::PaneProgram;
 use firstlight_model::{Code, Commands, Failure, JobId, Plan, Source, UserProgram, Work};
@@ -29,24 +28,28 @@ use futures::{Stream, StreamExt};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use crate::cluster::blobs;
 use crate::cluster::catalog::Catalog;
-use crate::cluster::copies;
 use crate::cluster::records::log_prefix;
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::job::Job;
 use crate::scheduler::{Pool, Priority};
+use crate::settings::Settings;
 
+/// Where programs' files are in the shared store.
 pub(crate) const FILES: &str = "files";
 
-/// What one node adds to one job's log.
+/// The most that one node adds to one job's log.
 const LOG_BYTES_MAX: usize = 16 << 20;
 
 const LOG_READS_AT_ONCE: usize = 16;
 
-/// What this node has for users' programs.
+/// What this node provides to users' programs.
 pub(crate) struct Hosting {
-    /// As many threads again as the node has. Each mostly waits for one process, which is what computes.
+    /// As many threads again as the node has for queries. Each mostly waits for a child process, which does the
+    /// computing.
     pub(crate) pool: Pool,
+    /// The Rust programs that are linked into this binary.
     registry: Registry,
     scratch: PathBuf,
     node_name: String,
@@ -56,37 +59,26 @@ pub(crate) struct Hosting {
 }
 
 impl Hosting {
-    /// Removes the scratch files of the node's last life.
-    #[expect(clippy::too_many_arguments)]
+    /// `pool` is for users' programs alone. Removes the scratch files that the node's last incarnation left.
     pub(crate) fn open(
+        settings: &Settings,
         registry: Registry,
-        node_folder: &Path,
-        threads: usize,
-        budget: Budget,
-        node_name: String,
-        stopping: CancellationToken,
+        pool: Pool,
         space: RunStore,
         store: SharedStore,
-    ) -> anyhow::Result<Hosting> {
-        let scratch = std::path::absolute(node_folder)?.join("programs");
-        // What cannot be removed is in nobody's way: each task's folder has a new name.
+        stopping: CancellationToken,
+    ) -> std::io::Result<Hosting> {
+        let scratch = std::path::absolute(&settings.dir)?.join("programs");
+        // Files that cannot be removed are in nobody's way, since each task's folder has a new name.
         if let Err(error) = std::fs::remove_dir_all(&scratch)
             && error.kind() != ErrorKind::NotFound
         {
             tracing::warn!(%error, folder = %scratch.display(), "cannot remove old scratch files");
         }
-        Ok(Hosting {
-            pool: Pool::start(threads, budget).context("cannot start the threads for programs")?,
-            registry,
-            scratch,
-            node_name,
-            stopping,
-            space,
-            store,
-        })
+        Ok(Hosting { pool, registry, scratch, node_name: settings.name.clone(), stopping, space, store })
     }
 
-    /// Pins a program's input as it is now, stores its files, and plans it.
+    /// Pins a program's input as it is now, stores its files, and plans it. `stream` is the input of a continuous job.
     pub(crate) async fn plan(
         &self,
         catalog: &Catalog,
@@ -96,7 +88,7 @@ impl Hosting {
         stream: Option<&firstlight_storage::streams::Stream>,
     ) -> Result<Plan, Failure> {
         if let Code::Commands(commands) = &mut program.code {
-            check_text(commands)?;
+            refuse_nul_bytes(commands)?;
             commands.files = store_files(&self.store, files).await?;
         }
         let table = match (&program.input, stream) {
@@ -112,7 +104,7 @@ impl Hosting {
         self.registry.plan(program, &table, &request)
     }
 
-    /// The code of a job that runs `program`.
+    /// Loads a batch job's program. That runs users' code, and so happens on the programs' threads.
     pub(crate) async fn load(
         &self,
         job: &Job,
@@ -126,7 +118,7 @@ impl Hosting {
         self.pool.run_task(Priority::Quick, account, move || registry.load(&program, &files, setup)).await
     }
 
-    /// The same for a continuous job, whose stream has the columns of `table`.
+    /// Loads the program that a continuous job runs for each window. `table` has the columns of its stream.
     pub(crate) async fn load_per_window(
         &self,
         job: &Job,
@@ -137,12 +129,13 @@ impl Hosting {
         Registry::load_per_window(program, &files, setup)
     }
 
+    /// Fetches the job's files, and builds what its program may use of this node.
     async fn prepare(&self, job: &Job, program: &UserProgram, table: Arc<Table>) -> Result<(Files, Setup), Failure> {
         let store = &self.store;
         let files = match &program.code {
             Code::Commands(Commands { files: Some(digest), .. }) => {
                 let gone = || Failure::Permanent("the job's files are gone from the store; submit it again".to_owned());
-                decode(&copies::get(store, &files_name(digest)).await?.ok_or_else(gone)?)?
+                decode(&blobs::get(store, &files_name(digest)).await?.ok_or_else(gone)?)?
             }
             _ => Files::new(),
         };
@@ -171,8 +164,9 @@ pub(crate) async fn log(store: SharedStore, job: JobId) -> Result<impl Stream<It
     Ok(futures::stream::iter(keys).map(read).buffered(LOG_READS_AT_ONCE))
 }
 
-/// No process can be given a NUL, and no node would do better than another.
-fn check_text(commands: &Commands) -> Result<(), Failure> {
+/// A process's arguments and environment cannot hold a NUL. It is refused at the submit, since it would fail on every
+/// node.
+fn refuse_nul_bytes(commands: &Commands) -> Result<(), Failure> {
     let lines = commands.steps.iter().flat_map(|step| [&step.mapper, &step.reducer].into_iter().chain(&step.combiner));
     let variables = commands.environment.iter().flat_map(|(name, value)| [name, value]);
     match lines.chain(variables).find(|text| text.contains('\0')) {
@@ -181,13 +175,15 @@ fn check_text(commands: &Commands) -> Result<(), Failure> {
     }
 }
 
-/// Gives the files' digest, if there are any.
+/// Stores the files that came with a submit, which are in base64, as one blob. Returns its digest, unless there are
+/// none.
 async fn store_files(store: &SharedStore, sent: BTreeMap<String, String>) -> Result<Option<String>, Failure> {
     if sent.is_empty() {
         return Ok(None);
     }
     let mut files = Files::new();
     for (name, text) in sent {
+        // A name with a folder in it could be written outside the task's scratch folder.
         if name.contains('\0') || Path::new(&name).file_name() != Some(name.as_ref()) {
             return Err(Failure::Permanent(format!("{name:?} cannot name a file; give a name with no folder in it")));
         }
@@ -197,10 +193,10 @@ async fn store_files(store: &SharedStore, sent: BTreeMap<String, String>) -> Res
     }
     let bytes = encode(&files);
     let digest = blake3::hash(&bytes).to_string();
-    copies::put(store, &files_name(&digest), bytes).await.map(|()| Some(digest))
+    blobs::put(store, &files_name(&digest), bytes).await.map(|()| Some(digest))
 }
 
-/// The name of the files that were sent with a job.
+/// The name of the blob that holds a job's files, if it has any.
 pub(crate) fn files_of(plan: &Plan) -> Option<String> {
     let Work::Program(program) = &plan.work else { return None };
     let Code::Commands(commands) = &program.code else { return None };
@@ -211,10 +207,11 @@ fn files_name(digest: &str) -> String {
     format!("{FILES}/{digest}")
 }
 
+/// The services that one job's program gets from this node.
 struct JobHost {
     job: JobId,
     node: String,
-    /// The job's end, and the node's.
+    /// Cancelled when the job ends, and when the node stops.
     ended: [CancellationToken; 2],
     pool: Pool,
     space: RunStore,
@@ -235,6 +232,7 @@ impl Host for JobHost {
 
     fn log(&self, entry: String) {
         let before = self.logged_bytes.fetch_add(entry.len(), Relaxed);
+        // The entry that crosses the limit is replaced by a notice, and later ones are dropped.
         let entry = match before + entry.len() {
             _ if before > LOG_BYTES_MAX => return,
             after if after > LOG_BYTES_MAX => "has logged all that it may for this job; the rest is left out",
@@ -242,6 +240,7 @@ impl Host for JobHost {
         };
         let now = Utc::now();
         let text = format!("== {} {} {entry}\n", now.to_rfc3339_opts(SecondsFormat::Millis, true), self.node);
+        // Keys sort by time, so listing them gives the log in order.
         let key = format!("{}/{:020}-{:08x}", log_prefix(self.job), now.timestamp_micros(), rand::random::<u32>());
         // A job is not worth failing for its log.
         if let Err(failure) = self.runtime.block_on(self.store.put(&key, text.into())) {

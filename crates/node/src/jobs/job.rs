@@ -1,60 +1,34 @@
-//! A job's plan and code, as one node holds them. Its worker and its coordinator share one copy.
+//! A job's plan and program, as one node holds them. Its worker, its coordinator and its followers share one copy.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
 
-use arrow::datatypes::SchemaRef;
 use firstlight_compute::budget::Account;
 use firstlight_compute::{Coverage, Program};
 use firstlight_model::api::JobSummary;
-use firstlight_model::{Failure, JobId, Partition, Plan};
+use firstlight_model::{JobId, Partition, Plan};
 use firstlight_protocol::{Commit, Ending, JobSpec, JobState};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::membership::Members;
-use crate::cluster::quarantine::Statement;
 use crate::cluster::records::checkpoints_prefix;
-use crate::jobs::loader::ProgramLoader;
-use crate::scheduler::Pool;
 
+/// One job on this node. Get it from [`Jobs::share`].
 pub(crate) struct Job {
     pub(crate) id: JobId,
     pub(crate) plan: Arc<Plan>,
+    /// The part of the plan that the protocol's state machines need.
     pub(crate) spec: Arc<JobSpec>,
     /// Cancelled once this node's worker knows that the job is over.
     pub(crate) ended: CancellationToken,
-    account: OnceLock<Account>,
-    program: OnceCell<Arc<dyn Program>>,
+    /// The memory account and the program are made when they are first needed, by the loader.
+    pub(super) account: OnceLock<Account>,
+    pub(super) program: OnceCell<Arc<dyn Program>>,
 }
 
 impl Job {
-    /// The job's code, which is loaded when it is first needed.
-    pub(crate) async fn program(&self, loader: &ProgramLoader) -> Result<Arc<dyn Program>, Failure> {
-        self.program.get_or_try_init(|| loader.load(self)).await.cloned()
-    }
-
-    /// The columns of its answer. A query is not loaded for this: loading runs its subqueries, which may never end, and
-    /// a client must learn the job's id to cancel it, and must be able to watch a job that was cancelled.
-    pub(crate) async fn schema(&self, loader: &ProgramLoader) -> Result<SchemaRef, Failure> {
-        if self.program.initialized() || self.plan.work.is_user_code() || self.plan.continuous.is_some() {
-            return Ok(self.program(loader).await?.schema());
-        }
-        loader.schema_of_query(self).await
-    }
-
-    /// What its working memory on this node is charged to.
-    pub(crate) fn account(&self, loader: &ProgramLoader) -> Account {
-        let open = || Statement::new(&self.plan.user, &self.plan.work.to_string()).account(&loader.pool, Some(self.id));
-        self.account.get_or_init(open).clone()
-    }
-
-    /// Users' programs have threads of their own, so that one that hangs holds up no query.
-    pub(crate) fn pool<'a>(&self, loader: &'a ProgramLoader) -> &'a Pool {
-        if self.plan.work.is_user_code() { &loader.hosting.pool } else { &loader.pool }
-    }
-
     /// Where a partition's checkpoints are in the shared store. The plan's nonce is part of it, so what an earlier plan
     /// with the same job id left behind is never read.
     pub(crate) fn checkpoint_prefix(&self, partition: Partition) -> String {
@@ -66,11 +40,13 @@ impl Job {
         format!("{}/result_spill/{:016x}", checkpoints_prefix(self.id), self.plan.nonce)
     }
 
+    /// Gives the job a test's own program, in place of the one that its plan describes.
     #[cfg(test)]
     pub(crate) fn preload(&self, program: Arc<dyn Program>) {
         assert!(self.program.set(program).is_ok());
     }
 
+    /// The job's program, if it has been loaded on this node.
     pub(crate) fn loaded_program(&self) -> Option<&Arc<dyn Program>> {
         self.program.get()
     }
@@ -81,12 +57,13 @@ impl Job {
     }
 }
 
+/// What a commit covers, in the form that a program needs to make an answer of it.
 pub(crate) fn coverage_of(commit: &Commit) -> Coverage {
     let windows = commit.window_close.as_ref().map_or(0..0, |closing| closing.closed.clone());
     Coverage { cut: commit.cut.clone(), weight: commit.totals.weight, complete: commit.complete, windows }
 }
 
-/// The share of the planned input that a cut holds. A continuous job plans none.
+/// The fraction of the planned input that a cut holds. It is zero for a continuous job, whose input has no end.
 pub(crate) fn coverage(plan: &Plan, commit: &Commit) -> f64 {
     match (commit.complete, plan.weight) {
         (true, _) => 1.0,
@@ -95,6 +72,7 @@ pub(crate) fn coverage(plan: &Plan, commit: &Commit) -> f64 {
     }
 }
 
+/// A job's line in listings.
 pub(crate) fn summary(job: JobId, plan: &Plan, job_state: &JobState, members: &Members) -> JobSummary {
     JobSummary {
         job: job.to_string(),
@@ -109,7 +87,7 @@ pub(crate) fn summary(job: JobId, plan: &Plan, job_state: &JobState, members: &M
     }
 }
 
-/// What listings say of a job.
+/// The word for a job's state in listings, logs and metrics.
 pub(crate) fn state_of(job_state: &JobState) -> &'static str {
     match job_state.ending {
         None => "running",
@@ -119,7 +97,7 @@ pub(crate) fn state_of(job_state: &JobState) -> &'static str {
     }
 }
 
-/// The jobs that some part of this node holds.
+/// The jobs that some part of this node holds. The references are weak, so a job is freed with its last user.
 #[derive(Default)]
 pub(crate) struct Jobs(Mutex<HashMap<JobId, Weak<Job>>>);
 
@@ -130,7 +108,7 @@ impl Jobs {
         jobs.iter().filter(|job| job.plan.user == user && !job.ended.is_cancelled()).count()
     }
 
-    /// The job with this id. `plan` must be its stored plan.
+    /// This node's one copy of the job with this id, which is made if there is none. `plan` must be its stored plan.
     pub(crate) fn share(&self, id: JobId, plan: Arc<Plan>) -> Arc<Job> {
         let mut jobs = self.0.lock();
         if let Some(job) = jobs.get(&id).and_then(Weak::upgrade) {

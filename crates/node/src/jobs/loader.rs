@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use firstlight_compute::budget::Account;
 use firstlight_compute::runs::RunStore;
 use firstlight_compute::windows::Windowed;
 use firstlight_compute::{Program, ResultSpill};
@@ -17,6 +18,7 @@ use firstlight_storage::tables::Table;
 use tokio::runtime::Handle;
 
 use crate::cluster::catalog::Catalog;
+use crate::cluster::quarantine::Statement;
 use crate::jobs::hosting::Hosting;
 use crate::jobs::job::Job;
 use crate::scheduler::{Pool, Priority};
@@ -34,21 +36,47 @@ pub(crate) struct ProgramLoader {
 }
 
 impl ProgramLoader {
-    /// Loads the job's program. [`Job::program`] calls this once and keeps the outcome.
-    pub(super) async fn load(&self, job: &Job) -> Result<Arc<dyn Program>, Failure> {
+    /// The job's program. The first call on this node loads it, and a failed load is tried again by the next.
+    pub(crate) async fn program(&self, job: &Job) -> Result<Arc<dyn Program>, Failure> {
+        job.program.get_or_try_init(|| self.load(job)).await.cloned()
+    }
+
+    /// The columns of the job's answer. A batch query is not loaded for this, because loading runs its subqueries,
+    /// which may never end: a client must learn the job's id to cancel it, and must be able to watch a job that was
+    /// cancelled.
+    pub(crate) async fn schema(&self, job: &Job) -> Result<SchemaRef, Failure> {
+        if job.program.initialized() || job.plan.work.is_user_code() || job.plan.continuous.is_some() {
+            return Ok(self.program(job).await?.schema());
+        }
+        self.schema_of_query(job).await
+    }
+
+    /// The account to which the job's working memory on this node is charged.
+    pub(crate) fn account(&self, job: &Job) -> Account {
+        let open = || Statement::new(&job.plan.user, &job.plan.work.to_string()).account(&self.pool, Some(job.id));
+        job.account.get_or_init(open).clone()
+    }
+
+    /// The threads that run the job. Users' programs have their own, so that one that hangs holds up no query.
+    pub(crate) fn pool_for(&self, job: &Job) -> &Pool {
+        if job.plan.work.is_user_code() { &self.hosting.pool } else { &self.pool }
+    }
+
+    /// Builds the program afresh.
+    async fn load(&self, job: &Job) -> Result<Arc<dyn Program>, Failure> {
         let tables = self.pinned_tables(job).await?;
         match (&job.plan.continuous, &job.plan.work) {
             (Some(continuous), _) => self.load_continuous(job, continuous, tables).await,
             (None, Work::Sql(_)) => self.load_query(job, tables).await,
-            (None, Work::Program(program)) => self.hosting.load(job, job.account(self), program, tables).await,
+            (None, Work::Program(program)) => self.hosting.load(job, self.account(job), program, tables).await,
         }
     }
 
     /// The columns of a batch query's answer, found without running its subqueries.
-    pub(super) async fn schema_of_query(&self, job: &Job) -> Result<SchemaRef, Failure> {
+    async fn schema_of_query(&self, job: &Job) -> Result<SchemaRef, Failure> {
         let plan = job.plan.clone();
         let tables = self.pinned_tables(job).await?;
-        self.pool.run_task(Priority::Quick, job.account(self), move || sql::schema_of_plan(&plan, &tables)).await
+        self.pool.run_task(Priority::Quick, self.account(job), move || sql::schema_of_plan(&plan, &tables)).await
     }
 
     async fn pinned_tables(&self, job: &Job) -> Result<Tables, Failure> {
@@ -66,7 +94,7 @@ impl ProgramLoader {
         // Loading reads the tables that are joined whole, and so may wait for an object store.
         let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
         let load = move || sql::load(&plan, &tables, &result_spill);
-        self.pool.run_reading(Priority::Of(job.id), job.account(self), may_wait, load).await
+        self.pool.run_reading(Priority::Of(job.id), self.account(job), may_wait, load).await
     }
 
     /// Wraps the code for one window in a program that runs it for every window. `tables` are those that it joins to.
@@ -83,7 +111,7 @@ impl ProgramLoader {
                 let (sql, plan) = (sql.clone(), job.plan.clone());
                 let may_wait = tables.values().any(|table| table.is_remote());
                 let load = move || sql::load_per_window(&sql, &plan, &tables, windowing);
-                self.pool.run_reading(Priority::Of(job.id), job.account(self), may_wait, load).await?
+                self.pool.run_reading(Priority::Of(job.id), self.account(job), may_wait, load).await?
             }
             Work::Program(program) => {
                 let table = Arc::new(Table::without_rows((**stream.schema()).clone())?);

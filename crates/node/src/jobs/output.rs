@@ -1,4 +1,7 @@
-//! The node's part in committing a job's output. [`firstlight_storage::output`] has the steps, and why they are safe.
+//! The node's part in the two-phase commit of a job's output files.
+//!
+//! [`firstlight_storage::output`] has the steps, and why they are safe. The commit point is the stored job state that
+//! finishes the job: files are assembled in a hidden folder before it, and published after it.
 
 use std::sync::Arc;
 
@@ -14,18 +17,18 @@ use crate::cluster::records::Records;
 pub(crate) struct Outputs {
     records: Arc<Records>,
     /// The places below which the operator allows output.
-    places: AllowedOutputs,
+    allowed: AllowedOutputs,
 }
 
 impl Outputs {
-    pub(crate) fn new(records: Arc<Records>, places: AllowedOutputs) -> Outputs {
-        Outputs { records, places }
+    pub(crate) fn new(records: Arc<Records>, allowed: AllowedOutputs) -> Outputs {
+        Outputs { records, allowed }
     }
 
     /// The canonical path of `target`, if a job may create it.
     pub(crate) async fn admit(&self, target: &str) -> Result<String, Failure> {
-        let (places, target) = (self.places.clone(), target.to_owned());
-        let admitted = tokio::task::spawn_blocking(move || places.admit(&target)).await;
+        let (allowed, target) = (self.allowed.clone(), target.to_owned());
+        let admitted = tokio::task::spawn_blocking(move || allowed.admit(&target)).await;
         admitted.map_err(|error| Failure::Transient(error.to_string()))?
     }
 
@@ -55,16 +58,16 @@ impl Outputs {
 async fn check_unfinished_outputs(records: &Records, job: JobId, plan: &Plan) -> Result<(), Failure> {
     let nests = |other: &Plan| Output::of(plan).zip(Output::of(other)).is_some_and(|(own, it)| own.nests_with(&it));
     for (_, intent) in records.output_intents().await? {
-        let (other, its_plan) = intent.value;
-        // An intent with no plan may be a dead submit's. Burying its id makes sure that it never becomes a job.
-        if other == job || !nests(&its_plan) || records.plan_or_bury(other).await?.as_ref() != Some(&its_plan) {
+        let (other, other_plan) = intent.value;
+        // An intent with no plan may be a dead submit's. A tombstone makes sure that it never becomes a job.
+        if other == job || !nests(&other_plan) || records.plan_or_bury(other).await?.as_ref() != Some(&other_plan) {
             continue;
         }
         match records.job_state(other).await? {
-            // Its output may be committed and not yet in place.
-            Some(job_state) if job_state.value.ending.is_some() => settle(&its_plan, &job_state.value).await?,
+            // The other job's output may be committed and not yet in place, and must be before this one is admitted.
+            Some(job_state) if job_state.value.ending.is_some() => settle(&other_plan, &job_state.value).await?,
             _ => {
-                let [own, its] = [plan, &its_plan].map(|plan| plan.options.output.as_deref().unwrap_or_default());
+                let [own, its] = [plan, &other_plan].map(|plan| plan.options.output.as_deref().unwrap_or_default());
                 return Err(Failure::Permanent(format!(
                     "cannot write to {own}: job {other} is writing {its}, and one output may not lie inside another; \
                      name a folder beside it"
@@ -75,25 +78,29 @@ async fn check_unfinished_outputs(records: &Records, job: JobId, plan: &Plan) ->
     Ok(())
 }
 
-/// Undoes [`Outputs::prepare`], and all that was written since. What it cannot remove is hidden, and harms only the disk.
+/// Undoes [`Outputs::prepare`], and all that was written since. A failure is only logged, since what is left is hidden
+/// and costs only disk space.
 pub(crate) async fn discard(plan: &Plan) {
     if let Err(failure) = remove_drafts(plan).await {
         tracing::warn!(%failure, "cannot remove a job's drafts");
     }
 }
 
+/// Removes the plan's hidden folder, with every file that was not published.
 pub(crate) async fn remove_drafts(plan: &Plan) -> Result<(), Failure> {
     with_output(plan, Output::discard).await
 }
 
-/// Comes before the job state that finishes the job in this epoch.
+/// Gathers the parts of the output in its hidden folder. Call it before storing the job state that finishes the job in
+/// this epoch.
 pub(crate) async fn assemble(plan: &Plan, epoch: u32, parts: Vec<Part>) -> Result<(), Failure> {
     with_output(plan, move |output| output.assemble(epoch, &parts)).await
 }
 
-/// Makes the files agree with a stored `job_state` that ends the job. No client hears of that ending before this.
+/// Makes the files agree with a stored `job_state` that ends the job: publishes them if it finished, and removes the
+/// drafts. No client hears of the ending before this.
 ///
-/// It fails only if output that was committed is not in its place.
+/// Fails only if output that was committed cannot be put in its place.
 pub(crate) async fn settle(plan: &Plan, job_state: &JobState) -> Result<(), Failure> {
     if let (Some(Ending::Finished), epoch) = (&job_state.ending, job_state.epoch) {
         with_output(plan, move |output| output.publish(epoch)).await?;
@@ -102,6 +109,7 @@ pub(crate) async fn settle(plan: &Plan, job_state: &JobState) -> Result<(), Fail
     Ok(())
 }
 
+/// Runs a blocking, idempotent step on the plan's output, if it has one, and retries transient failures.
 async fn with_output(
     plan: &Plan,
     step: impl Fn(&Output) -> Result<(), Failure> + Clone + Send + 'static,

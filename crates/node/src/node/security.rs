@@ -1,6 +1,6 @@
-//! What a node's settings mean for its safety. It is all settled before the node answers anyone.
+//! Checks a node's settings for safety, and opens its connections accordingly, before it answers anyone.
 //!
-//! Invariant: nothing of a node's crosses a network in plain text, unless `--allow-plain-text` says that it may.
+//! Invariant: a node sends nothing across a network in plain text, unless `--allow-plain-text` says that it may.
 
 use std::fs::Permissions;
 use std::net::IpAddr;
@@ -16,11 +16,12 @@ use crate::Settings;
 
 const OR_ALLOW_IT: &str = "or, if no one else can use this network, give --allow-plain-text";
 
-/// Keeps jobs away from the secrets' folder, Kafka's properties and the embedded metadata, which must exist by now if it is used.
+/// Keeps jobs from reading the secrets' folder, Kafka's properties and the embedded metadata. Call it after the
+/// metadata store is opened, since its folder must exist.
 pub(crate) fn protect_secrets(settings: &Settings) -> Result<()> {
     let metadata = settings.cluster_dir.as_ref().filter(|_| settings.etcd.is_empty()).map(|dir| dir.join("metadata"));
     if let Some(folder) = &metadata {
-        // It holds the nodes' secret, which is not for the machine's other users.
+        // The metadata holds the nodes' secret, which the machine's other users must not read.
         let closed = std::fs::set_permissions(folder, Permissions::from_mode(0o700));
         closed.with_context(|| format!("cannot make {} private", folder.display()))?;
     }
@@ -46,6 +47,7 @@ pub(crate) fn tls(settings: &Settings, addresses: [IpAddr; 3]) -> Result<Tls> {
     Tls::open(settings.secrets.as_ref().with_context(advice)?, hosts).with_context(advice)
 }
 
+/// Connects to etcd, unless that would cross a network in plain text.
 pub(crate) fn open_etcd(settings: &Settings) -> Result<MetaStore> {
     let credentials = settings.secrets.as_deref().map(EtcdCredentials::read).transpose()?.unwrap_or_default();
     let meta = MetaStore::etcd(&settings.etcd, &settings.etcd_namespace(), credentials)?;
@@ -57,10 +59,12 @@ pub(crate) fn open_etcd(settings: &Settings) -> Result<MetaStore> {
     }
 }
 
+/// Connects to Kafka, unless that would cross a network in plain text.
 pub(crate) fn open_kafka(settings: &Settings) -> Result<Logs> {
     let read = |path| std::fs::read_to_string(path).context("cannot read the file that --kafka-properties names");
     let properties = settings.kafka_properties.as_ref().map(read).transpose()?.unwrap_or_default();
     let mut pairs = properties.lines().filter_map(|line| line.split_once('='));
+    // Of a property that is set twice, the last value counts.
     let protocol = pairs.rfind(|(name, _)| name.trim() == "security.protocol");
     let has_tls = protocol.is_some_and(|(_, value)| value.trim().to_lowercase().ends_with("ssl"));
     match settings.kafka.iter().find(|broker| is_exposed(broker)) {

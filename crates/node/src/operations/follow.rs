@@ -1,12 +1,12 @@
 //! One client's stream of one job's events, served by any node and across any change of coordinator.
 //!
-//! Every estimate passes the stream's [`Floor`] (rule 6). The last event is either passed on from the coordinator that
-//! has just stored it, or read from where the job state says that it is.
+//! Invariant: a client's estimates never go backwards, because each must pass the stream's [`Floor`]. The last event is
+//! either passed on from the coordinator that has just stored it, or read from where the job state says that it is.
 //!
-//! A continuous job's news only says how many windows are published. They are read from the store, each in its turn, so
-//! a client misses none however slow it is.
+//! A continuous job's news says only how many windows are published. They are read from the store in order, so a client
+//! misses none, however slow it is.
 //!
-//! `sim/src/clients.rs` models these steps and times, to hold them to the longest wait for a refresh. Change both.
+//! `sim/src/clients.rs` models these steps and timeouts, to check the longest wait for a refresh. Change both together.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -34,20 +34,21 @@ use crate::jobs::{output, result};
 use crate::streams::continuous::windows_after;
 
 /// After this long without news, the job state is read again: the coordinator may be deposed, and not know it.
-const DOUBT: Duration = Duration::from_millis(1500);
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 
-const SUSPECT_DOUBT: Duration = Duration::from_millis(250);
+/// The same for a coordinator that is suspected of having failed, whose successor is probably on its way.
+const SUSPECT_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
-/// A node that has been unable to reach any coordinator for longer than a lease lasts is itself the one that is cut off.
-const UNREACHED_MAX: Duration = Duration::from_millis(3500);
+/// Longer than a lease lasts. A node that cannot reach a live coordinator for this long is itself the one cut off.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(3500);
 
 /// Where a stream begins.
 pub(crate) enum Start {
-    /// At the job's birth, on this node.
+    /// At the job's first event. The job was just submitted to this node, which coordinates it.
     Birth(Subscription),
-    /// After this window; or after this answer, or later if the job state is.
+    /// After the window or the estimate with this number. No estimate older than the job state's commit is sent either.
     After(u64, Box<JobState>),
 }
 
@@ -71,8 +72,8 @@ impl Followers {
             job,
             events: events.clone(),
             floor: Floor::new(0, 0),
-            windows: 0,
-            lost: None,
+            windows_sent: 0,
+            outage: None,
         };
         self.lifecycle.spawn(async move {
             tokio::select! {
@@ -121,23 +122,23 @@ struct Follower {
     events: mpsc::Sender<Delivery>,
     floor: Floor,
     /// The number of the last window that the client has.
-    windows: u64,
-    lost: Option<Lost>,
+    windows_sent: u64,
+    outage: Option<Outage>,
 }
 
-/// A stream that has had no news since it lost a coordinator.
+/// A period in which the stream has had no news since it lost a coordinator.
 #[derive(Clone, Copy)]
-struct Lost {
-    /// A change of coordinator does not start this again: a node that is cut off reaches the new one no better.
+struct Outage {
+    /// A change of coordinator does not reset this, since a node that is cut off reaches the new one no better.
     since: Instant,
-    /// Whose feed was the last to fail.
+    /// The epoch of the last coordinator whose feed failed.
     epoch: u32,
 }
 
 /// News from one coordinator.
 enum Feed {
-    Here(Subscription),
-    From(Call),
+    Local(Subscription),
+    Remote(Call),
 }
 
 impl Follower {
@@ -145,25 +146,27 @@ impl Follower {
     async fn run(mut self, start: Start) -> Result<Delivery, Failure> {
         let mut job_state = match start {
             Start::Birth(news) => {
-                self.introduce(self.node.membership.id()).await?;
-                if let Some(last_event) = self.relay(Feed::Here(news), self.node.membership.id(), 1).await? {
+                self.send_started(self.node.membership.id()).await?;
+                if let Some(last_event) = self.relay(Feed::Local(news), self.node.membership.id(), 1).await? {
                     return Ok(last_event);
                 }
                 self.on_feed_lost(1, self.node.membership.id()).await?
             }
             Start::After(after, job_state) => {
+                // A continuous job's `after` counts windows, not estimates.
                 self.floor =
                     Floor::new(if job_state.window_progress.is_some() { 0 } else { after }, job_state.commit.seq);
-                self.windows = after;
-                self.introduce(job_state.coordinator).await?;
+                self.windows_sent = after;
+                self.send_started(job_state.coordinator).await?;
                 *job_state
             }
         };
         loop {
             if let Some(window_progress) = &job_state.window_progress {
-                self.catch_up(&window_progress.published).await?;
+                self.send_windows(&window_progress.published).await?;
             }
             if job_state.ending.is_some() {
+                // The coordinator may have died between storing the ending and publishing the output.
                 output::settle(&self.job.plan, &job_state).await?;
             }
             match &job_state.ending {
@@ -174,28 +177,30 @@ impl Follower {
                 }
                 None => {}
             }
-            let call = self.call(job_state.coordinator, self.lost.is_some_and(|lost| lost.epoch == job_state.epoch));
-            if let Some(last_event) = self.relay(Feed::From(call), job_state.coordinator, job_state.epoch).await? {
+            let call = self
+                .subscribe(job_state.coordinator, self.outage.is_some_and(|outage| outage.epoch == job_state.epoch));
+            if let Some(last_event) = self.relay(Feed::Remote(call), job_state.coordinator, job_state.epoch).await? {
                 return Ok(last_event);
             }
             job_state = self.on_feed_lost(job_state.epoch, job_state.coordinator).await?;
         }
     }
 
-    /// Reads the job state, to see whom to ask next. It fails if asking from this node is no use.
+    /// Reads the job state, to learn which coordinator to ask next. Fails if this node seems to be cut off.
     async fn on_feed_lost(&mut self, epoch: u32, coordinator: NodeId) -> Result<JobState, Failure> {
-        let before = self.lost;
-        let since = before.map_or_else(Instant::now, |lost| lost.since);
-        self.lost = Some(Lost { since, epoch });
+        let before = self.outage;
+        let since = before.map_or_else(Instant::now, |outage| outage.since);
+        self.outage = Some(Outage { since, epoch });
         let job_state = self.node.current_job_state(&self.job).await?;
         if job_state.ending.is_some() || job_state.epoch != epoch {
             return Ok(job_state);
         }
-        if since.elapsed() > UNREACHED_MAX && self.node.membership.is_alive(job_state.coordinator).await? {
+        if since.elapsed() > UNREACHABLE_TIMEOUT && self.node.membership.is_alive(job_state.coordinator).await? {
             return Err(Failure::Transient(format!("cannot reach node {}", job_state.coordinator)));
         }
-        // A coordinator that named its successor did not fail, and the job needs no recovery.
-        if before.is_some_and(|lost| lost.epoch == epoch) || job_state.coordinator != coordinator {
+        // The client is told of a recovery only at the first loss of a coordinator that still owns the job. A repeated
+        // loss has been told already, and a coordinator that named its successor did not fail.
+        if before.is_some_and(|outage| outage.epoch == epoch) || job_state.coordinator != coordinator {
             sleep(RECONNECT_PAUSE).await;
         } else {
             self.send(recovery_event(true)).await;
@@ -203,8 +208,9 @@ impl Follower {
         Ok(job_state)
     }
 
-    /// Asks for the coordinator's news. Once that has failed, it asks through any member, in case only a link is down.
-    fn call(&self, coordinator: NodeId, has_failed: bool) -> Call {
+    /// Asks for the coordinator's news. If that `has_failed` before, it asks through a random other member, in case
+    /// only one link is down.
+    fn subscribe(&self, coordinator: NodeId, has_failed: bool) -> Call {
         let members = self.node.membership.members().ids();
         let others: Vec<NodeId> = members
             .into_iter()
@@ -217,33 +223,35 @@ impl Follower {
         self.node.exchange.call(to, self.job.id, encode(&request))
     }
 
-    async fn introduce(&self, coordinator: NodeId) -> Result<(), Failure> {
+    async fn send_started(&self, coordinator: NodeId) -> Result<(), Failure> {
         let name = self.node.membership.members().name_of(coordinator);
         self.send(started_event(&self.node.loader, &self.job, name).await?).await;
         Ok(())
     }
 
-    /// Passes on the news of one epoch, until the job's last event or the loss of that coordinator.
+    /// Passes on the news of one epoch. Returns the job's last event, or `None` when it is time to go by the job state.
     ///
-    /// A node that has no news and cannot read the job state may be cut off, with the job going on elsewhere. It fails, so
-    /// that its client looks there.
+    /// A node that has no news and cannot read the job state may be cut off, with the job going on elsewhere. This then
+    /// fails, so that the client tries another node.
     async fn relay(&mut self, mut feed: Feed, coordinator: NodeId, epoch: u32) -> Result<Option<Delivery>, Failure> {
         loop {
-            let Some(news) = feed.next_unless_doubted(&self.node.suspicion, coordinator).await else {
+            let Some(news) = feed.next_before_timeout(&self.node.suspicion, coordinator).await else {
                 let stored = self.node.records.job_state(self.job.id).await?;
                 if stored.is_some_and(|stored| stored.value.epoch != epoch || stored.value.ending.is_some()) {
                     return Ok(None);
                 }
                 continue;
             };
-            self.lost.take_if(|_| news.is_some());
+            self.outage.take_if(|_| news.is_some());
             match news {
                 None => return Ok(None),
                 // Windows may have been published along with the ending, and the job state has both.
                 Some(News::Ending(_)) if self.job.plan.continuous.is_some() => return Ok(None),
                 Some(News::Windows { published, seq, provisional }) => {
-                    self.catch_up(&published).await?;
-                    if let Some(event) = provisional.filter(|_| published.count() == self.windows)
+                    self.send_windows(&published).await?;
+                    // A provisional answer is for the window after the last published one, so it is stale if the client
+                    // is ahead.
+                    if let Some(event) = provisional.filter(|_| published.count() == self.windows_sent)
                         && self.floor.admit(seq)
                     {
                         self.send(event).await;
@@ -260,13 +268,14 @@ impl Follower {
         }
     }
 
-    async fn catch_up(&mut self, published: &Published) -> Result<(), Failure> {
+    /// Sends, from the shared store, the published windows that the client does not have yet.
+    async fn send_windows(&mut self, published: &Published) -> Result<(), Failure> {
         let records = self.node.records.clone();
         let job = self.job.clone();
-        let mut windows = pin!(windows_after(records.store(), &job, published, self.windows));
+        let mut windows = pin!(windows_after(records.store(), &job, published, self.windows_sent));
         while let Some(event) = windows.try_next().await? {
             self.send(event).await;
-            self.windows += 1;
+            self.windows_sent += 1;
         }
         Ok(())
     }
@@ -278,22 +287,23 @@ impl Follower {
 }
 
 impl Feed {
-    /// `None` once it is time to read the job state. That is sooner if the coordinator is silent, for its successor is on the way.
-    async fn next_unless_doubted(&mut self, suspicion: &Suspicion, coordinator: NodeId) -> Option<Option<News>> {
+    /// The outcome of [`Feed::next`], or `None` once the coordinator has been silent for too long.
+    async fn next_before_timeout(&mut self, suspicion: &Suspicion, coordinator: NodeId) -> Option<Option<News>> {
         let since = Instant::now();
         loop {
-            match timeout(SUSPECT_DOUBT, self.next()).await {
+            match timeout(SUSPECT_SILENCE_TIMEOUT, self.next()).await {
                 Ok(news) => return Some(news),
-                Err(_) if since.elapsed() >= DOUBT || suspicion.is_suspected(coordinator) => return None,
+                Err(_) if since.elapsed() >= SILENCE_TIMEOUT || suspicion.is_suspected(coordinator) => return None,
                 Err(_) => {}
             }
         }
     }
 
+    /// The next news, or `None` if the feed has ended or broken.
     async fn next(&mut self) -> Option<News> {
         match self {
-            Feed::Here(subscription) => subscription.next().await,
-            Feed::From(call) => decode(&call.recv().await.ok()??).ok(),
+            Feed::Local(subscription) => subscription.next().await,
+            Feed::Remote(call) => decode(&call.recv().await.ok()??).ok(),
         }
     }
 }

@@ -1,10 +1,11 @@
-//! Deleting what is no longer needed: old jobs, and what only they or failed submits kept alive.
+//! Garbage collection: deletes old jobs, and whatever only they or failed submits kept alive.
 //!
 //! Invariant: once something has been found to be garbage, its name is never in use again. So a collector may freeze
 //! between any two steps and carry on a day later, and two may run at once. A collected job leaves a tombstone that
-//! keeps its id from being taken, and indexes and files are stored as [`copies`](crate::cluster::copies).
+//! keeps its id from being taken, and every write of an index or a file has a key of its own (see [`blobs`]).
 //!
-//! A node's calendar may be wrong, so nothing goes until this collector has also watched it for a while itself.
+//! A node's wall clock may be wrong, so nothing is deleted until this collector has also seen it as garbage for a grace
+//! period, by its own monotonic clock.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
@@ -14,15 +15,16 @@ use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, JobId, Plan};
 use tokio::time::{Instant, sleep};
 
+use crate::cluster::blobs;
 use crate::cluster::catalog::{self, Catalog};
-use crate::cluster::copies;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{Ended, PlanRecord, Records, Stored};
 use crate::jobs::{hosting, output};
 use crate::metrics::Metrics;
 use crate::streams::continuous;
 
-/// The longest that a submit, or an addition of a table, may take between its writes and still be sure to succeed.
+/// The longest grace period, and so the longest that a submit, or the addition of a table, may take between its writes
+/// and still be sure to succeed.
 const GRACE_MAX: Duration = Duration::from_secs(60 * 60);
 
 /// How long a collected job's id stays taken. No node that froze while the job ran is expected back after that.
@@ -30,7 +32,7 @@ const TOMBSTONE_LIFE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 const PERIOD_MAX: Duration = Duration::from_secs(10 * 60);
 
-/// Eighty jobs' job states can fill etcd's usual quota in a quarter of an hour.
+/// Compaction must be frequent: the states of eighty jobs can fill etcd's usual quota in a quarter of an hour.
 const COMPACTION_PERIOD_MAX: Duration = Duration::from_secs(60);
 
 /// Deletes garbage, and compacts the metadata store's history, for the whole cluster.
@@ -95,7 +97,7 @@ struct Pass<'a> {
 impl Pass<'_> {
     async fn run(&mut self) -> Result<(), Failure> {
         let GarbageCollector { records, catalog, membership, metrics, retention } = self.collector;
-        // Copies are listed before their pins, so one that is made meanwhile is not taken to be unpinned.
+        // Blobs are listed before what pins them, so one that is stored meanwhile is not taken to be unpinned.
         let mut stored = records.store().list(catalog::INDEXES).await?;
         stored.extend(records.store().list(hosting::FILES).await?);
         let mut pinned: HashSet<String> = catalog.indexes_in_use().await?.into_iter().collect();
@@ -103,6 +105,7 @@ impl Pass<'_> {
         let ended = records.ended_jobs().await?;
         let running = records.running_plans().await?;
         for (&job, record) in &ended {
+            // A running query may be reading this job's windows as a table.
             let is_read = running.iter().any(|plan| continuous::reads_windows_of(plan, &record.value.summary));
             if self.has_outlived_grace(format!("ended {job}")) && is_older(record.value.at, *retention) && !is_read {
                 records.release_name(job, &record.value.summary).await?;
@@ -114,7 +117,8 @@ impl Pass<'_> {
                 match record.value {
                     PlanRecord::Made { plan, .. } => {
                         pinned.extend(pins_of(&plan));
-                        // Its submit died between two writes. With a hint it is run, or cleared up after.
+                        // A plan with no hint is from a submit that died between its two writes. A hint gets the job
+                        // run, or cleaned up after.
                         let is_lost = !ended.contains_key(&job) && !records.seems_running(job);
                         if is_lost && self.has_outlived_grace(format!("lost {job}")) {
                             records.hint(job, None, membership.id()).await?;
@@ -128,14 +132,16 @@ impl Pass<'_> {
                 }
             }
         }
-        for copy in copies::spare(&stored, &pinned) {
+        for copy in blobs::unneeded(&stored, &pinned) {
             if self.has_outlived_grace(copy.clone()) {
-                copies::delete(records.store(), copy).await?;
+                blobs::delete(records.store(), copy).await?;
             }
         }
         self.remove_abandoned_outputs(&ended).await
     }
 
+    /// Removes the hidden folders of submits that never became jobs, and withdraws the intents that are no longer
+    /// needed.
     async fn remove_abandoned_outputs(&mut self, ended: &BTreeMap<JobId, Stored<Ended>>) -> Result<(), Failure> {
         let records = &self.collector.records;
         for (key, intent) in records.output_intents().await? {
@@ -155,7 +161,7 @@ impl Pass<'_> {
         Ok(())
     }
 
-    /// Notes that something seems to be garbage, and says whether it has for long enough.
+    /// Notes that something seems to be garbage, and says whether it has at every pass for the whole grace period.
     fn has_outlived_grace(&mut self, name: String) -> bool {
         let since = self.earlier_candidates.get(&name).copied().unwrap_or_else(Instant::now);
         self.candidates.insert(name, since);
@@ -167,7 +173,8 @@ fn is_older(moment: DateTime<Utc>, age: Duration) -> bool {
     (Utc::now() - moment).to_std().is_ok_and(|elapsed| elapsed > age)
 }
 
-/// An ended job pins these too, since its columns are worked out from them for whoever watches it.
+/// The blobs that a plan keeps alive. An ended job pins them too, since its columns are worked out from them for
+/// whoever watches it.
 fn pins_of(plan: &Plan) -> impl Iterator<Item = String> {
     let indexes = plan.sampled.iter().chain(&plan.whole).map(|table| catalog::index_name(table.version));
     indexes.chain(hosting::files_of(plan))

@@ -36,7 +36,7 @@ impl Backlog for Working {
         let fetched = self.arrivals.take(chunk_work.chunk.block);
         let began = Instant::now();
         let (account, pause) =
-            (self.job.account(&self.context.loader), self.pool().pause(Priority::Of(self.job.id), self.ended.clone()));
+            (self.context.loader.account(&self.job), self.pool().pause(Priority::Of(self.job.id), self.ended.clone()));
         let task = || account.run(pause, || fetched.and_then(|()| map(&chunk_work, &program)));
         let output = catch_unwind(AssertUnwindSafe(task));
         self.relay.on_chunk(began.elapsed());
@@ -50,7 +50,7 @@ impl Backlog for Working {
 impl Working {
     /// Loads the job's code. If that fails, so does the chunk that was waiting for it.
     pub(super) async fn load(self: Arc<Self>) {
-        let loaded = self.job.program(&self.context.loader).await;
+        let loaded = self.context.loader.program(&self.job).await;
         self.step(|worker, _| {
             self.loading.store(false, Relaxed);
             if let Err(failure) = loaded
@@ -108,7 +108,7 @@ impl Working {
             };
             program.reduce(pages, &coverage_of(&commit)).map(|bytes| (state.clone(), bytes))
         };
-        self.pool().run_task(priority, self.job.account(&self.context.loader), task).await
+        self.pool().run_task(priority, self.context.loader.account(&self.job), task).await
     }
 
     /// Where to queue the merging of this much state.

@@ -19,7 +19,7 @@ pub(super) struct Courteous {
 
 impl Working {
     pub(super) async fn program(self: &Arc<Self>) -> Result<Courteous> {
-        Ok(Courteous { program: self.job.program(&self.context.loader).await?, working: self.clone() })
+        Ok(Courteous { program: self.context.loader.program(&self.job).await?, working: self.clone() })
     }
 }
 

@@ -176,7 +176,7 @@ impl Working {
     }
 
     fn pool(&self) -> &Pool {
-        self.job.pool(&self.context.loader)
+        self.context.loader.pool_for(&self.job)
     }
 
     fn demand(self: &Arc<Self>, worker: &mut Worker<Data>, since_cut: Duration) -> Demand {

@@ -109,7 +109,7 @@ impl Runner {
         *self.baton.lock() = Some(self.wait_for_baton()?);
         let this = self.clone();
         let pause: Pause = Arc::new(move || this.pause());
-        self.working.job.account(&self.working.context.loader).run(pause.clone(), || work(pause))
+        self.working.context.loader.account(&self.working.job).run(pause.clone(), || work(pause))
     }
 
     fn pause(&self) -> Result<()> {

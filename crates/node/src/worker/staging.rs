@@ -16,7 +16,7 @@ use crate::jobs::job::coverage_of;
 impl Working {
     pub(super) async fn run_stage(self: Arc<Self>, run: StageRun, commit: Option<Commit>, inputs: Vec<Gathered<Data>>) {
         let outcome = async {
-            let (this, program) = (self.clone(), self.job.program(&self.context.loader).await?);
+            let (this, program) = (self.clone(), self.context.loader.program(&self.job).await?);
             self.in_relay(run, move |pause| this.make(program, run, commit, inputs, pause)).await
         };
         let outcome = outcome.await;

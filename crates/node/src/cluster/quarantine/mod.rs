@@ -1,8 +1,8 @@
-//! Keeps a query that brings one node down from going on to the others.
+//! Keeps a query that brings one node down (a "query of death") from going on to the others.
 //!
-//! Recovery gives a dead node's work to the next node, and a client sends its statement to the next. So a node that a
-//! query is about to end first stores a [`Halt`] for the job and for the statement, while the guilty thread is held by
-//! its [`Alarm`]. The job then fails with that reason, and every node refuses the statement for a while.
+//! Recovery gives a dead node's work to the next node, and a client sends its statement to the next. So when a thread
+//! faults or takes far too much memory, it raises an [`Alarm`] and is held while the node stores a [`Halt`] for the job
+//! and for the statement. The job then fails with that reason, and every node refuses the statement for a while.
 //!
 //! Invariant: only an alarm leads to a halt. Deaths are never counted, so no number of kills or power cuts fails a job.
 
@@ -21,14 +21,15 @@ use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::records::{Halt, QUARANTINE, Records};
 use crate::scheduler::Pool;
 
-/// A thread that raises an alarm cannot wake a task, so alarms are looked for.
+/// Alarms are polled for, because they are raised in a signal handler or the allocator, which cannot wake a task.
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 
-/// Longer than a watch lags. By the time that anyone learns of this node's death, every node knows the reason, so no
-/// submit has to ask the store whether its statement is safe.
-const SPREAD_TIME: Duration = Duration::from_millis(600);
+/// How long the thread is held after its halt is stored. It is longer than a watch lags, so by the time that anyone
+/// learns of this node's death, every node knows the reason, and no submit has to ask the store whether its statement
+/// is safe.
+const PROPAGATION_TIME: Duration = Duration::from_millis(600);
 
-/// One user's statement, whichever node, port and options it is sent with.
+/// A digest of one user's statement. It is the same whichever node, port and options the statement is sent with.
 #[derive(Clone, Copy)]
 pub(crate) struct Statement(u128);
 
@@ -40,7 +41,7 @@ impl Statement {
         Statement(u128::from_le_bytes(digest))
     }
 
-    /// A new account, whose alarms are blamed on this statement and on its `job`, if it has one yet.
+    /// A new memory account, whose alarms are blamed on this statement and on its `job`, if it has one yet.
     pub(crate) fn account(self, pool: &Pool, job: Option<JobId>) -> Account {
         pool.account().owned_by(Owner { job, statement: self.0 })
     }
@@ -88,12 +89,12 @@ impl AlarmRecorder {
         let cause = alarm.cause;
         let reason = match cause {
             Cause::Fault => format!(
-                "This query crashed node {name}, and was stopped before it could crash others; this is a bug, please report \
-             it with that node's log"
+                "This query crashed node {name}, and was stopped before it could crash others; this is a bug, please \
+                 report it with that node's log"
             ),
             Cause::Memory => format!(
-                "This query ran out of memory: it took node {name} far past its budget, and was stopped before it could do \
-             so to others. Make it smaller, or give the nodes more --memory"
+                "This query ran out of memory: it took node {name} far past its budget, and was stopped before it \
+                 could do so to others. Make it smaller, or give the nodes more --memory"
             ),
         };
         tracing::error!(job = job.map(|job| job.to_string()), reason, "a query is bringing this node down");
@@ -104,7 +105,8 @@ impl AlarmRecorder {
         if let Err(failure) = retry_transient(store).await {
             tracing::error!(%failure, "cannot record which query is bringing this node down");
         }
-        sleep(SPREAD_TIME).await;
+        sleep(PROPAGATION_TIME).await;
+        // This releases the thread. After a fault, the process dies here.
         drop(alarm);
 
         // If the node lives to see its memory come back, the statement was only too large, and may be tried again.

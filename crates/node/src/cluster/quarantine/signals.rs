@@ -1,4 +1,4 @@
-//! Raises an alarm on the thread that faults, and then lets the process die as it would have.
+//! A signal handler that raises an alarm on the thread that faults, and then lets the process die as it would have.
 
 #![expect(unsafe_code, reason = "no library runs a handler on the alternate stack before the one that it replaces")]
 
@@ -8,8 +8,8 @@ use std::sync::OnceLock;
 
 use firstlight_compute::budget::{self, HOLD_MAX};
 
-/// A stack overflow is the first of these, and a failed allocation the second. `SIGBUS` is left out, because it comes
-/// from a disk or from memory, and says nothing of the code that was running.
+/// The signals that show a fault in the running code. A stack overflow gives `SIGSEGV`, and a failed allocation
+/// `SIGABRT`. `SIGBUS` is left out, because it comes from a disk or from memory, and says nothing of the code.
 const FAULTS: [c_int; 4] = [libc::SIGSEGV, libc::SIGABRT, libc::SIGILL, libc::SIGFPE];
 
 /// The handlers that were replaced, in the order of [`FAULTS`]. Rust's own reports a stack overflow.
@@ -35,15 +35,16 @@ extern "C" fn on_fault(signal: c_int, info: *mut libc::siginfo_t, _context: *mut
     unsafe {
         // Whatever goes wrong from here on, the process must not linger.
         libc::alarm(2 * HOLD_MAX.as_secs() as u32);
-        let (is_from_outside, is_from_kernel) = ((*info).si_code == libc::SI_USER, (*info).si_code > 0);
+        let is_from_outside = (*info).si_code == libc::SI_USER;
+        let is_from_kernel = (*info).si_code > 0;
         // A signal that was sent to the whole process, as by `kill`, lands on any thread, and so proves nothing.
         if !is_from_outside {
             budget::on_fault();
         }
-        let place = FAULTS.iter().position(|&fault| fault == signal);
-        match REPLACED.get().zip(place) {
+        let index = FAULTS.iter().position(|&fault| fault == signal);
+        match REPLACED.get().zip(index) {
             // The instruction runs again on return, and faults into the former handler.
-            Some((replaced, place)) if is_from_kernel => _ = libc::sigaction(signal, &replaced[place], null_mut()),
+            Some((replaced, index)) if is_from_kernel => _ = libc::sigaction(signal, &replaced[index], null_mut()),
             _ => {
                 libc::signal(signal, libc::SIG_DFL);
                 libc::raise(signal);

@@ -1,14 +1,14 @@
-//! Stored reasons why a job must stop, or a statement must not be planned.
+//! Halts: stored reasons why a job must stop, or a statement must not be planned.
 //!
-//! Only a job's coordinator writes its job state, and a job may have none just when it has to be stopped. So any node may
-//! write one of these keys instead. Every node watches them, and reads them before it starts, so looking one up costs
-//! no round trip.
+//! Only a job's coordinator writes its job state, and a job may have no coordinator just when it has to be stopped. So
+//! any node may write one of these keys instead. Every node reads them before it starts and then watches them, so
+//! looking one up costs no round trip.
 //!
 //! | Key | Means | Deleted |
 //! | --- | --- | --- |
 //! | `halts/cancelled/JOB` | a client cancelled the job | once the job has ended |
 //! | `halts/fatal/JOB` | the job brought a node down | once the job has ended |
-//! | `halts/statement/DIGEST` | so did this user's statement | after [`QUARANTINE`] |
+//! | `halts/statement/DIGEST` | this user's statement brought a node down | after [`QUARANTINE`] |
 
 use std::time::Duration;
 
@@ -18,10 +18,8 @@ use firstlight_storage::meta::Snapshot;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::Records;
+use super::jobs::{HALTS_PREFIX, Records};
 use crate::cluster::wire::{decode, encode};
-
-pub(super) const PREFIX: &str = "halts/";
 
 /// How long a statement that brought a node down is refused. It outlasts any client's retries, but is not for ever,
 /// since the cause may have been in a table that has since been replaced.
@@ -30,9 +28,11 @@ pub(crate) const QUARANTINE: Duration = Duration::from_secs(60 * 60);
 /// What is halted, and why.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Halt {
+    /// A client cancelled the job.
     Cancelled(JobId),
+    /// The job crashed a node, or ran it out of memory.
     Fatal(JobId),
-    /// By the digest of a [`Statement`](crate::cluster::quarantine::Statement).
+    /// The [`Statement`](crate::cluster::quarantine::Statement) with this digest did so, and is in quarantine.
     Statement(u128),
 }
 
@@ -46,9 +46,9 @@ struct HaltRecord {
 impl Halt {
     fn key(self) -> String {
         match self {
-            Halt::Cancelled(job) => format!("{PREFIX}cancelled/{job}"),
-            Halt::Fatal(job) => format!("{PREFIX}fatal/{job}"),
-            Halt::Statement(digest) => format!("{PREFIX}statement/{digest:032x}"),
+            Halt::Cancelled(job) => format!("{HALTS_PREFIX}cancelled/{job}"),
+            Halt::Fatal(job) => format!("{HALTS_PREFIX}fatal/{job}"),
+            Halt::Statement(digest) => format!("{HALTS_PREFIX}statement/{digest:032x}"),
         }
     }
 }
@@ -60,6 +60,7 @@ impl Records {
         self.meta.put_if(&halt.key(), None, encode(&record)).await.map(drop)
     }
 
+    /// Deletes a halt, if it is stored.
     pub(crate) async fn lift_halt(&self, halt: Halt) -> Result<(), Failure> {
         let Some(entry) = self.meta.get(&halt.key()).await? else { return Ok(()) };
         self.meta.delete_if(&halt.key(), entry.version).await.map(drop)
@@ -71,6 +72,7 @@ impl Records {
         Some(record.reason)
     }
 
+    /// A receiver that wakes whenever any halt is stored or deleted.
     pub(crate) fn halt_changes(&self) -> watch::Receiver<Snapshot> {
         self.halts.clone()
     }
@@ -82,26 +84,27 @@ impl Records {
             if let Some(reason) = self.halt_reason(halt) {
                 return reason;
             }
+            // The watch ends only when the node is stopping, and that is no halt.
             if changes.changed().await.is_err() {
                 return std::future::pending().await;
             }
         }
     }
 
-    /// Deletes the halts that have served their purpose.
+    /// Deletes the halts of jobs that have ended, and those of statements whose quarantine is over.
     pub(crate) async fn sweep_halts(&self) -> Result<(), Failure> {
         let halts = self.halts.borrow().clone();
         for (key, entry) in halts.iter() {
             let HaltRecord { halt, written, .. } = decode(&entry.value)?;
-            let is_spent = match halt {
+            let is_obsolete = match halt {
                 Halt::Statement(_) => (Utc::now() - written).to_std().is_ok_and(|age| age > QUARANTINE),
                 Halt::Cancelled(job) | Halt::Fatal(job) => match self.job_state(job).await? {
                     Some(job_state) => job_state.value.ending.is_some(),
-                    // It has either not begun, or been collected.
+                    // A job with a plan has yet to begin. One without has been garbage collected.
                     None => self.plan(job).await?.is_none(),
                 },
             };
-            if is_spent {
+            if is_obsolete {
                 self.meta.delete_if(key, entry.version).await?;
             }
         }

@@ -57,7 +57,7 @@ impl ContinuousPlanner {
             .map(|window_progress| window_progress.published)
             .unwrap_or_default();
         let job = self.jobs.share(id, Arc::new(plan));
-        let schema = job.program(&self.loader).await?.schema();
+        let schema = self.loader.program(&job).await?.schema();
 
         let (store, folder) = (self.records.store(), format!("windows/{id}/table/{:016x}", job.plan.nonce));
         let (stored, mut paths) = (store.list(&folder).await?, Vec::new());

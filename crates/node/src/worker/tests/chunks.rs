@@ -41,7 +41,7 @@ async fn a_chunk_has_the_same_bytes_on_nodes_with_different_threads_and_memory()
     for Node { context, .. } in &nodes {
         // By the third time, the large node reads columns that it has kept decoded.
         for _ in 0..3 {
-            let program = context.jobs.share(JobId(1), plan.clone()).program(&context.loader).await.unwrap();
+            let program = context.loader.program(&context.jobs.share(JobId(1), plan.clone())).await.unwrap();
             let page = context.pool.run(Priority::Quick, async move { program.map(&chunk) }).await.unwrap().page;
             assert!(page.rows() > 1_000);
             outputs.push(encode(&page).unwrap());

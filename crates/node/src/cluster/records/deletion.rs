@@ -1,4 +1,4 @@
-//! What is stored about jobs that have ended or never began, and the steps that delete it.
+//! The records of jobs that have ended or never began, and the steps by which garbage collection deletes them.
 //!
 //! Invariant: whatever names a piece of garbage is deleted last, so a collector that dies leaves the rest to the next.
 
@@ -10,10 +10,10 @@ use firstlight_model::{Failure, JobId, Plan};
 use firstlight_storage::meta::{Put, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Holder, PlanRecord, Records, Stored, by_job, log_prefix, result_prefix};
+use super::jobs::{Holder, PlanRecord, Records, Stored, by_job, log_prefix, result_prefix};
 use crate::cluster::wire::{decode, encode};
 
-/// A job that has been cleared up after. It is small, so that a day's jobs can be listed without their job states.
+/// The record of an ended job. It is small, so that a day's jobs can be listed without reading their states.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ended {
     pub(crate) at: DateTime<Utc>,
@@ -21,6 +21,7 @@ pub(crate) struct Ended {
 }
 
 impl Records {
+    /// Stores that a job has ended. If that is stored already, the first time stands.
     pub(crate) async fn note_end(&self, job: JobId, summary: JobSummary) -> Result<(), Failure> {
         self.meta.put_if(&format!("ended/{job}"), None, encode(&Ended { at: Utc::now(), summary })).await.map(drop)
     }
@@ -29,7 +30,8 @@ impl Records {
         Ok(by_job(&self.meta.list("ended/").await?))
     }
 
-    /// A sixteenth of the plans. One that cannot be read is an error, since its pins are unknown.
+    /// The plans of the jobs whose ids start with this hexadecimal digit, so that no one listing is too large. A plan
+    /// that cannot be read is an error, since the indexes that it pins are then unknown.
     pub(crate) async fn plans_starting_with(&self, digit: u8) -> Result<BTreeMap<JobId, Stored<PlanRecord>>, Failure> {
         let listing = self.meta.list(&format!("plans/{digit:x}")).await?;
         let plans = by_job(&listing);
@@ -37,9 +39,10 @@ impl Records {
         (plans.len() == listing.len()).then_some(plans).ok_or_else(unreadable)
     }
 
-    /// Deletes an ended job, and leaves a tombstone. Says whether this call was the one that finished that.
+    /// Deletes an ended job, and leaves a tombstone in place of its plan. Says whether this call completed that.
     pub(crate) async fn collect(&self, job: JobId, ended: Version) -> Result<bool, Failure> {
         let key = format!("plans/{job}");
+        // The tombstone comes first: from then on no client finds the job, so none sees it half deleted.
         if let Some(Stored { value: PlanRecord::Made { .. }, version }) = self.get(&key).await? {
             let has_ended = self.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_some());
             let tombstone = encode(&PlanRecord::Tombstone(Utc::now()));
@@ -47,19 +50,20 @@ impl Records {
                 return Ok(false);
             }
         }
-        self.delete_remains(job).await?;
+        self.delete_job_data(job).await?;
         self.meta.delete_if(&format!("ended/{job}"), ended).await
     }
 
-    /// Frees a job's id. A zombie may have written more since the job was collected.
+    /// Frees a job's id. Its data is deleted again first, since a node that was frozen may have written more.
     pub(crate) async fn remove_tombstone(&self, job: JobId, tombstone: Version) -> Result<(), Failure> {
-        self.delete_remains(job).await?;
+        self.delete_job_data(job).await?;
         self.meta.delete_if(&format!("plans/{job}"), tombstone).await.map(drop)
     }
 
-    async fn delete_remains(&self, job: JobId) -> Result<(), Failure> {
+    async fn delete_job_data(&self, job: JobId) -> Result<(), Failure> {
         self.store.delete_prefix(&result_prefix(job)).await?;
-        // The events go before the epoch starts, without which a reader could take a deposed coordinator's copy.
+        // The windows go before the records of where each epoch starts. Without those, a reader could take a deposed
+        // coordinator's copy of a window.
         self.store.delete_prefix(&format!("windows/{job}/events")).await?;
         self.store.delete_prefix(&format!("windows/{job}")).await?;
         self.store.delete_prefix(&log_prefix(job)).await?;
@@ -71,7 +75,8 @@ impl Records {
         }
     }
 
-    /// Takes its name from an ended job, and leaves the count of its windows there. Call it before [`Self::collect`].
+    /// Frees an ended job's name, but keeps the count of the windows that were published under it. Call it before
+    /// [`Self::collect`].
     pub(crate) async fn release_name(&self, job: JobId, summary: &JobSummary) -> Result<(), Failure> {
         let Some(name) = summary.name.as_deref().map(str::to_lowercase) else { return Ok(()) };
         while let Some(Stored { value, version }) = self.name(&name).await?.filter(|it| it.value.job == Some(job)) {
@@ -81,7 +86,7 @@ impl Records {
         Ok(())
     }
 
-    /// A job's plan. If it has none, it is made sure that it never will.
+    /// A job's plan. If it has none, this stores a tombstone, so that a submit which is only slow can never store one.
     pub(crate) async fn plan_or_bury(&self, job: JobId) -> Result<Option<Plan>, Failure> {
         match self.meta.put_if(&format!("plans/{job}"), None, encode(&PlanRecord::Tombstone(Utc::now()))).await? {
             Put::Written(_) => Ok(None),
@@ -89,7 +94,8 @@ impl Records {
         }
     }
 
-    /// Gives the intent's key and version, by which it can be withdrawn.
+    /// Stores that a submit is about to make an output's hidden folder. Returns the intent's key and version, by which
+    /// it can be withdrawn.
     pub(crate) async fn declare_output_intent(
         &self,
         job: JobId,
@@ -102,6 +108,7 @@ impl Records {
         })
     }
 
+    /// Every declared output, with its key, its job and the plan that would write it.
     pub(crate) async fn output_intents(&self) -> Result<Vec<(String, Stored<(JobId, Plan)>)>, Failure> {
         let listing = self.meta.list("outputs/").await?.into_iter();
         listing.map(|(key, it)| Ok((key, Stored { value: decode(&it.value)?, version: it.version }))).collect()
@@ -111,6 +118,7 @@ impl Records {
         self.meta.delete_if(key, version).await.map(drop)
     }
 
+    /// Discards the metadata store's old revisions.
     pub(crate) async fn compact(&self) -> Result<(), Failure> {
         self.meta.compact().await
     }

@@ -1,8 +1,8 @@
-//! Objects that are named by their digest, and can still be collected safely.
+//! Content-addressed objects, such as tables' indexes and programs' files, that can be garbage collected safely.
 //!
 //! Invariant: no key is written twice. The same bytes may be stored again just after a collector has found them unused,
-//! and it may then freeze for any time before it deletes them. So each write makes a new copy, `NAME/TIME-RANDOM`, and a
-//! collector deletes only the copies that it has seen.
+//! and the collector may then freeze for any time before it deletes them. So each write makes a new copy of the blob,
+//! `NAME/TIME-RANDOM`, and a collector deletes only the copies that it has seen.
 
 use std::collections::HashSet;
 
@@ -11,23 +11,27 @@ use chrono::Utc;
 use firstlight_model::Failure;
 use firstlight_storage::shared::SharedStore;
 
+/// Stores a new copy of the blob called `name`.
 pub(crate) async fn put(store: &SharedStore, name: &str, bytes: Bytes) -> Result<(), Failure> {
     store.put(&format!("{name}/{:020}-{:08x}", Utc::now().timestamp_micros(), rand::random::<u32>()), bytes).await
 }
 
-/// Reads the newest copy.
+/// Reads the newest copy of a blob. `None` if it has none.
 pub(crate) async fn get(store: &SharedStore, name: &str) -> Result<Option<Bytes>, Failure> {
     let Some(newest) = store.list(name).await?.pop() else { return Ok(None) };
     let replaced = || Failure::Transient(format!("{newest} was collected just as it was being read; try again"));
     store.get(&newest).await?.ok_or_else(replaced).map(Some)
 }
 
-/// All of the sorted `copies` but the newest of each name that is `pinned`.
-pub(crate) fn spare<'a>(copies: &'a [String], pinned: &HashSet<String>) -> Vec<&'a String> {
+/// The keys among the sorted `copies` that can be deleted: all but the newest copy of each blob that is `pinned`.
+pub(crate) fn unneeded<'a>(copies: &'a [String], pinned: &HashSet<String>) -> Vec<&'a String> {
     let by_name = copies.chunk_by(|one, next| name_of(one) == name_of(next));
-    by_name.flat_map(|alike| &alike[..alike.len() - usize::from(pinned.contains(name_of(&alike[0])))]).collect()
+    by_name
+        .flat_map(|same_name| &same_name[..same_name.len() - usize::from(pinned.contains(name_of(&same_name[0])))])
+        .collect()
 }
 
+/// Deletes one copy, and the blob's folder if that leaves it empty.
 pub(crate) async fn delete(store: &SharedStore, copy: &str) -> Result<(), Failure> {
     store.delete(copy).await?;
     store.prune(name_of(copy)).await;
@@ -48,12 +52,12 @@ mod tests {
         let store = SharedStore::open(&folder.path().to_string_lossy())?;
         put(&store, "indexes/a", "same".into()).await?;
         let seen = store.list("indexes").await?;
-        let doomed = spare(&seen, &HashSet::new());
+        let garbage = unneeded(&seen, &HashSet::new());
 
         put(&store, "indexes/a", "same".into()).await?;
         let both = store.list("indexes").await?;
-        assert_eq!(spare(&both, &["indexes/a".to_owned()].into()), doomed);
-        delete(&store, doomed[0]).await?;
+        assert_eq!(unneeded(&both, &["indexes/a".to_owned()].into()), garbage);
+        delete(&store, garbage[0]).await?;
         assert_eq!(get(&store, "indexes/a").await?, Some("same".into()));
         Ok(())
     }

@@ -1,0 +1,255 @@
+//! Reads and writes the records of running jobs: plans, job states, hints and names.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chrono::{DateTime, Utc};
+use firstlight_model::{Failure, JobId, NodeId, Plan};
+use firstlight_protocol::JobState;
+use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
+use firstlight_storage::retry::retry_transient;
+use firstlight_storage::shared::SharedStore;
+use futures::{StreamExt, TryStreamExt};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::cluster::versions::BUILD;
+use crate::cluster::wire::{decode, encode};
+
+pub(super) const HALTS_PREFIX: &str = "halts/";
+const HINTS_PREFIX: &str = "running/";
+
+const READS_AT_ONCE: usize = 16;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A digest of a submit. It tells a true repeat from a different request with the same idempotency key.
+pub(crate) type RequestDigest = [u8; blake3::OUT_LEN];
+
+/// A stored value, and the version to give to a compare-and-swap that replaces it.
+pub(crate) struct Stored<T> {
+    pub(crate) value: T,
+    pub(crate) version: Version,
+}
+
+/// Says that a job may be running, and which node was last known to coordinate it. Every node watches the hints, and so
+/// finds orphaned jobs without reading their states. Only the job state is authoritative.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hint {
+    pub(crate) coordinator: NodeId,
+    pub(crate) written: DateTime<Utc>,
+}
+
+/// Which continuous job has a name. The record outlives the job, so that the numbers of the windows that are published
+/// under the name never start again.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Holder {
+    /// `None` once the job has been garbage collected.
+    pub(crate) job: Option<JobId>,
+    pub(crate) since: DateTime<Utc>,
+    /// How many windows earlier jobs published under the name.
+    pub(crate) windows_before: u64,
+}
+
+/// What is stored under a job's id: its plan, or a tombstone that keeps the id from being used.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum PlanRecord {
+    Made { build: String, plan: Box<Plan>, request: RequestDigest },
+    Tombstone(DateTime<Utc>),
+}
+
+/// This node's access to every job's records.
+pub(crate) struct Records {
+    pub(super) meta: MetaStore,
+    pub(super) store: SharedStore,
+    running: watch::Receiver<Snapshot>,
+    pub(super) halts: watch::Receiver<Snapshot>,
+}
+
+impl Records {
+    /// Starts watching the hints and the halts, and returns once both have been read.
+    pub(crate) async fn open(meta: MetaStore, store: SharedStore) -> Result<Records, Failure> {
+        let halts = retry_transient(|| meta.watch(HALTS_PREFIX)).await?;
+        Ok(Records { halts, running: retry_transient(|| meta.watch(HINTS_PREFIX)).await?, meta, store })
+    }
+
+    pub(crate) fn store(&self) -> &SharedStore {
+        &self.store
+    }
+
+    /// Stores a plan unless the id is taken, and says whether this call created the job.
+    pub(crate) async fn create_plan(&self, job: JobId, plan: &Plan, request: RequestDigest) -> Result<bool, Failure> {
+        let record = PlanRecord::Made { build: BUILD.to_owned(), plan: Box::new(plan.clone()), request };
+        Ok(self.meta.put_if(&format!("plans/{job}"), None, encode(&record)).await? != Put::Conflict)
+    }
+
+    /// A job's plan. `None` if it has none, or has been garbage collected.
+    pub(crate) async fn plan(&self, job: JobId) -> Result<Option<Plan>, Failure> {
+        Ok(self.plan_and_build(job).await?.map(|(_, plan)| plan))
+    }
+
+    /// A job's plan, and the build that made it.
+    pub(crate) async fn plan_and_build(&self, job: JobId) -> Result<Option<(String, Plan)>, Failure> {
+        Ok(match self.get(&format!("plans/{job}")).await?.map(|stored| stored.value) {
+            Some(PlanRecord::Made { build, plan, .. }) => Some((build, *plan)),
+            Some(PlanRecord::Tombstone(_)) | None => None,
+        })
+    }
+
+    /// A job's plan, and the digest of the submit that made it. Fails if the job has been garbage collected.
+    pub(crate) async fn plan_and_request(&self, job: JobId) -> Result<Option<(Plan, RequestDigest)>, Failure> {
+        match self.get(&format!("plans/{job}")).await?.map(|stored| stored.value) {
+            Some(PlanRecord::Made { plan, request, .. }) => Ok(Some((*plan, request))),
+            Some(PlanRecord::Tombstone(_)) => {
+                Err(Failure::Permanent("that Idempotency-Key's job has been collected; send a new key".to_owned()))
+            }
+            None => Ok(None),
+        }
+    }
+
+    /// A job's state, read linearizably. `None` until its first coordinator has stored one.
+    pub(crate) async fn job_state(&self, job: JobId) -> Result<Option<Stored<JobState>>, Failure> {
+        self.get(&format!("job_states/{job}")).await
+    }
+
+    /// Who has this lower-case name, if anyone ever had it.
+    pub(crate) async fn name(&self, name: &str) -> Result<Option<Stored<Holder>>, Failure> {
+        self.get(&format!("names/{name}")).await
+    }
+
+    /// Gives a name to `holder`, and says whether the name was still at version `previous`.
+    pub(crate) async fn replace_name(
+        &self,
+        name: &str,
+        previous: Option<Version>,
+        holder: &Holder,
+    ) -> Result<bool, Failure> {
+        Ok(self.meta.put_if(&format!("names/{name}"), previous, encode(holder)).await? != Put::Conflict)
+    }
+
+    /// The jobs that have a hint and a job state: those that are running, or have only just ended.
+    pub(crate) async fn current_jobs(&self) -> Result<Vec<(JobId, Plan, JobState)>, Failure> {
+        let read = async |job| {
+            let (plan, job_state) = tokio::try_join!(self.plan(job), self.job_state(job))?;
+            Ok::<_, Failure>(plan.zip(job_state).map(|(plan, job_state)| (job, plan, job_state.value)))
+        };
+        let jobs = by_job::<Hint>(&self.meta.list(HINTS_PREFIX).await?).into_keys();
+        let found: Vec<_> = futures::stream::iter(jobs).map(read).buffered(READS_AT_ONCE).try_collect().await?;
+        Ok(found.into_iter().flatten().collect())
+    }
+
+    /// The plans of the jobs that may be running, read from the store itself and not from the watch.
+    pub(crate) async fn running_plans(&self) -> Result<Vec<Plan>, Failure> {
+        let jobs = by_job::<Hint>(&self.meta.list(HINTS_PREFIX).await?);
+        let plans = futures::future::try_join_all(jobs.into_keys().map(|job| self.plan(job))).await?;
+        Ok(plans.into_iter().flatten().collect())
+    }
+
+    /// Stores `job_state` only in place of `previous`, which fences off a deposed coordinator. `None` means that
+    /// another coordinator has the job.
+    ///
+    /// This waits out any outage, because a write that seemed to fail may have happened, and only the store can say.
+    pub(crate) async fn replace_job_state(
+        &self,
+        job: JobId,
+        previous: Option<Version>,
+        job_state: &JobState,
+    ) -> Option<Version> {
+        let (key, bytes) = (format!("job_states/{job}"), encode(job_state));
+        let attempt = async || match self.meta.put_if(&key, previous, bytes.clone()).await? {
+            Put::Written(version) => Ok(Some(version)),
+            // The conflict may be with an earlier try of this very write.
+            Put::Conflict => {
+                self.meta.get(&key).await.map(|found| found.filter(|it| it.value == bytes).map(|it| it.version))
+            }
+        };
+        loop {
+            match attempt().await {
+                Ok(version) => return version,
+                Err(failure) => tracing::warn!(%job, %failure, "cannot store the job state; the job waits"),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// The hints, as of a moment ago.
+    pub(crate) fn hints(&self) -> BTreeMap<JobId, Stored<Hint>> {
+        by_job(&self.running.borrow())
+    }
+
+    pub(crate) fn hint_changes(&self) -> watch::Receiver<Snapshot> {
+        self.running.clone()
+    }
+
+    /// How many jobs had a hint a moment ago.
+    pub(crate) fn running_count(&self) -> usize {
+        self.running.borrow().len()
+    }
+
+    /// Whether the job had a hint a moment ago.
+    pub(crate) fn seems_running(&self, job: JobId) -> bool {
+        self.running.borrow().contains_key(&hint_key(job))
+    }
+
+    /// Writes a hint in place of `previous`. A conflict is no error: another node has just written one.
+    pub(crate) async fn hint(&self, job: JobId, previous: Option<Version>, coordinator: NodeId) -> Result<(), Failure> {
+        let hint = Hint { coordinator, written: Utc::now() };
+        self.meta.put_if(&hint_key(job), previous, encode(&hint)).await.map(drop)
+    }
+
+    /// Deletes an ended job's checkpoints, and then its hint. If this fails, the hint leads another node to finish it.
+    pub(crate) async fn tidy(&self, job: JobId, hint: Version) -> Result<(), Failure> {
+        self.delete_checkpoints(job).await?;
+        self.meta.delete_if(&hint_key(job), hint).await.map(drop)
+    }
+
+    /// Deletes checkpoints that were written after their job was cleaned up, by a reducer that had not heard of its
+    /// end.
+    pub(crate) async fn sweep(&self) -> Result<(), Failure> {
+        let jobs = self.store.list_prefixes("checkpoints").await?;
+        for job in jobs.iter().filter_map(|name| name.parse().ok()).filter(|&job| !self.seems_running(job)) {
+            if self.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_some()) {
+                self.delete_checkpoints(job).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn delete_checkpoints(&self, job: JobId) -> Result<(), Failure> {
+        self.store.delete_prefix(&checkpoints_prefix(job)).await
+    }
+
+    pub(super) async fn get<T: DeserializeOwned>(&self, key: &str) -> Result<Option<Stored<T>>, Failure> {
+        let entry = self.meta.get(key).await?;
+        entry.map(|entry| Ok(Stored { value: decode(&entry.value)?, version: entry.version })).transpose()
+    }
+}
+
+/// Where a job's checkpoints and result spills are in the shared store.
+pub(crate) fn checkpoints_prefix(job: JobId) -> String {
+    format!("checkpoints/{job}")
+}
+
+/// Where a job's final result is in the shared store.
+pub(crate) fn result_prefix(job: JobId) -> String {
+    format!("results/{job}")
+}
+
+/// Where the log of a user's program is in the shared store.
+pub(crate) fn log_prefix(job: JobId) -> String {
+    format!("logs/{job}")
+}
+
+fn hint_key(job: JobId) -> String {
+    format!("{HINTS_PREFIX}{job}")
+}
+
+/// Decodes a listing whose keys end in job ids. Entries that cannot be read are left out.
+pub(super) fn by_job<T: DeserializeOwned>(listing: &Listing) -> BTreeMap<JobId, Stored<T>> {
+    let parsed = listing.iter().filter_map(|(key, entry)| {
+        let job = key.rsplit('/').next()?.parse().ok()?;
+        Some((job, Stored { value: decode(&entry.value).ok()?, version: entry.version }))
+    });
+    parsed.collect()
+}
