@@ -46,8 +46,8 @@ pub(super) struct Population {
 }
 
 impl Estimator {
-    /// `weight` gives the rows (bytes, for text) of a block of the sampled table. Estimates are valid without `statistics`,
-    /// but with them are tighter for groups tied to time, and safer on heavy tails.
+    /// `weight` gives the rows (bytes, for text) of a block of the sampled table. Estimates are valid without
+    /// `statistics`, but with them are tighter for groups tied to time, and safer on heavy tails.
     pub fn new(
         plan: &Plan,
         weight: impl Fn(BlockId) -> u64 + Send + Sync + 'static,

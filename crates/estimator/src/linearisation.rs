@@ -19,8 +19,8 @@ pub(super) struct Groups<'a> {
     pub(super) sample: &'a BlockSample<'a>,
     /// Each group's sampling frame.
     pub(super) frames: Vec<&'a SamplingFrame>,
-    /// [`MeasureTotals::weighted`](super::block_sample::MeasureTotals::weighted), by measure and then by row. Measure 0 counts a
-    /// group's rows.
+    /// [`MeasureTotals::weighted`](super::block_sample::MeasureTotals::weighted), by measure and then by row. Measure 0
+    /// counts a group's rows.
     pub(super) totals: Vec<Vec<f64>>,
     /// The same totals, over the sampled blocks only.
     pub(super) sampled_totals: Vec<Vec<f64>>,

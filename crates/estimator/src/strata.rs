@@ -195,8 +195,8 @@ fn place_whole(
     Ok(unplaced)
 }
 
-/// A block's [`SPLIT_VARIANCE_FACTOR`]: the more its arrival rate differs from its neighbours', the less likely that rate was steady
-/// within the block.
+/// A block's [`SPLIT_VARIANCE_FACTOR`]: the more its arrival rate differs from its neighbours', the less likely that
+/// rate was steady within the block.
 fn split_variance_factor(block: BlockId, needed: &[BlockId], time_per_row: impl Fn(BlockId) -> f64) -> f64 {
     let place = needed.partition_point(|&other| other < block);
     let around = &needed[place.saturating_sub(2)..needed.len().min(place + 3)];

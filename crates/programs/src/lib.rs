@@ -1,6 +1,7 @@
 //! Users' own programs: Hadoop Streaming commands, Python functions, and Rust that is built into the nodes.
 //!
-//! A user's code is not trusted to keep the laws of [`Program`](firstlight_compute::Program), so for commands the engine keeps them itself:
+//! A user's code is not trusted to keep the laws of [`Program`](firstlight_compute::Program), so for commands the
+//! engine keeps them itself:
 //!
 //! ```text
 //! map      block -> mapper -> sort -> combiner -> a page of pairs

@@ -33,7 +33,8 @@ impl Column {
         Ok(Column { words: column.for_rows(entries), codes: None, ..column })
     }
 
-    /// Like [`new`](Self::new), but if the batches are [`DictionaryEncoded`] there is only a word for each dictionary entry.
+    /// Like [`new`](Self::new), but if the batches are [`DictionaryEncoded`] there is only a word for each dictionary
+    /// entry.
     pub fn of_entries(encoding: &Encoding, batches: &[ArrayRef]) -> Result<Column> {
         let Some(DictionaryEncoded { entries, codes }) = DictionaryEncoded::of(batches) else {
             return Column::of_rows(encoding, batches);

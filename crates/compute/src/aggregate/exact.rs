@@ -1,7 +1,7 @@
 //! Exact arithmetic with a Kulisch-style long accumulator, wide enough for any sum of doubles or of their products.
 //!
-//! Invariant: nothing here rounds, except [`ExactNumber::round`], and each number has one encoding. So a sum's bytes depend
-//! only on what was added.
+//! Invariant: nothing here rounds, except [`ExactNumber::round`], and each number has one encoding. So a sum's bytes
+//! depend only on what was added.
 //!
 //! A number is a sum of digits times powers of 2³². The digits are *balanced*: each is an `i32`, so that negative
 //! numbers need no special case. Zero is encoded as no bytes. Any other finite number is the place of its lowest digit

@@ -1,7 +1,7 @@
 //! An answer's rows, from the program that makes them to the API that sends them.
 //!
-//! Invariant: the rows stay Arrow, with their types, on the coordinator, between nodes and in the shared store. Only the
-//! API turns them into what a client asked for, and nothing in the engine reads that back.
+//! Invariant: the rows stay Arrow, with their types, on the coordinator, between nodes and in the shared store. Only
+//! the API turns them into what a client asked for, and nothing in the engine reads that back.
 
 pub mod json;
 

@@ -1,13 +1,13 @@
 //! Per-query memory accounting and cooperative preemption, so that one query cannot take a node's memory or its
 //! threads.
 //!
-//! Runs are budgeted by the [`RunStore`](crate::runs::RunStore), which spills them. This module covers all the rest: the
-//! *working memory* that operators allocate while they run, most of it inside DataFusion and Arrow.
+//! Runs are budgeted by the [`RunStore`](crate::runs::RunStore), which spills them. This module covers all the rest:
+//! the *working memory* that operators allocate while they run, most of it inside DataFusion and Arrow.
 //!
 //! A query has an [`Account`] on each node, and its code runs as [tasks](Account::run) of that account. The
-//! [allocator](Counting) tells what each task holds. Operators call [`check`] between small steps, and [`reserve`] before
-//! a step whose output may be far larger than its input. At those points a task yields its thread, learns of a cancel,
-//! and is held to one rule:
+//! [allocator](Counting) tells what each task holds. Operators call [`check`] between small steps, and [`reserve`]
+//! before a step whose output may be far larger than its input. At those points a task yields its thread, learns of a
+//! cancel, and is held to one rule:
 //!
 //! **If the heap and the reservations together pass the node's budget, and queries' working memory is more than a
 //! quarter of that budget, the query with the most of it fails.**

@@ -2,7 +2,8 @@
 //!
 //! When a plan has an [`Output`], a program writes its exact answer there instead of sending it. At the last cut, each
 //! call of `reduce` writes a part, and returns the [`Part`] that names it. `finish` then lists the parts, in order, in
-//! [`ProgramAnswer::written`](crate::ProgramAnswer::written). The node does the rest: see [`firstlight_storage::output`].
+//! [`ProgramAnswer::written`](crate::ProgramAnswer::written). The node does the rest: see
+//! [`firstlight_storage::output`].
 
 use std::error::Error;
 use std::io;

@@ -31,8 +31,8 @@ pub trait Stage: Send + Sync {
     ///
     /// Each page is sorted by hash and combined within itself, and all have one schema. Pages may overlap in their
     /// hashes: the engine merges and spills them. That is cheapest when they are a few megabytes each, and free when
-    /// each starts above the one before. The hash decides which partition gets a row: see [`HashRange::of`]. All the rows
-    /// of one hash end up in one page, in memory, so a hot key should be combined, or spread over many hashes.
+    /// each starts above the one before. The hash decides which partition gets a row: see [`HashRange::of`]. All the
+    /// rows of one hash end up in one page, in memory, so a hot key should be combined, or spread over many hashes.
     ///
     /// The last stage's pages go straight to [`reduce`](crate::Program::reduce) on the same partition, in the order in
     /// which they are given. Their hashes mean nothing to the engine.

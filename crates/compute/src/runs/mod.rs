@@ -14,13 +14,13 @@
 //! | Caller | Calls |
 //! | --- | --- |
 //! | A map, for each chunk | [`RunSet::add_page`], then [`RunSet::compact`] |
-//! | A sender | [`RunSet::take`], [`Snapshot::read`] and [`RunSet::note_slice`] for each reducer's range, and at last [`Snapshot::retained`] |
+//! | A sender | [`RunSet::take`], then [`Snapshot::read`] and [`RunSet::note_slice`] for each reducer's range |
 //! | A reducer, for each slice | [`RunWriter::push_encoded`] for each page, then [`RunWriter::finish`] |
 //! | A reducer, at a cut | [`RunSet::add`] for each slice, then [`RunSet::read_and_compact`] |
 //! | A node that serves a recovery | [`Snapshot::join`] over its retained runs, then [`Snapshot::read`] |
 //!
 //! Every call is synchronous, and knows nothing of a page beyond its hashes and a [`Combine`]. A read never
-//! yields an empty page, so state without rows is read as no pages at all.
+//! returns an empty page, so state without rows is read as no pages at all.
 
 mod accounting;
 mod codec;

@@ -60,7 +60,8 @@ impl RunStore {
     /// Whether maps may start more chunks. This is the backpressure on mapping, and it takes no lock.
     ///
     /// Parcels may fill a third of what reducers leave: merging them can take as much again, and the last third stays
-    /// free for reducers and recomputation. Sending parcels always ends a pause, so paused maps must not hold them back.
+    /// free for reducers and recomputation. Sending parcels always ends a pause, so paused maps must not hold them
+    /// back.
     pub fn has_room_to_map(&self) -> bool {
         let left = self.capacity_bytes().saturating_sub(self.usage(Purpose::Reducing).total_bytes());
         self.usage(Purpose::Mapping).total_bytes() <= left / 3

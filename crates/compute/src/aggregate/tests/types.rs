@@ -60,13 +60,13 @@ fn floats_have_one_zero_and_one_nan() {
 #[test]
 fn a_dictionary_may_hold_nulls_repeats_or_nothing() {
     let distinct = Aggregation::new(&[DataType::Utf8], &[]).unwrap();
-    let coded = |codes: Vec<Option<i8>>, values: Vec<Option<&str>>| {
+    let dictionary_encoded = |codes: Vec<Option<i8>>, values: Vec<Option<&str>>| {
         page(&distinct, &[array(DictionaryArray::new(Int8Array::from(codes), array(StringArray::from(values))))], &[])
     };
     let plain = |values: Vec<Option<&str>>| page(&distinct, &[array(StringArray::from(values))], &[]);
     let values = vec![Some("unused"), Some(""), None, Some("")];
-    assert_eq!(coded(vec![Some(1), Some(2), None, Some(3)], values), plain(vec![None, Some("")]));
-    assert_eq!(coded(vec![None, None], vec![]), plain(vec![None]));
+    assert_eq!(dictionary_encoded(vec![Some(1), Some(2), None, Some(3)], values), plain(vec![None, Some("")]));
+    assert_eq!(dictionary_encoded(vec![None, None], vec![]), plain(vec![None]));
 }
 
 /// Nodes of different versions must send a key to the same reducer. This also guards against changes to Arrow's rows.
