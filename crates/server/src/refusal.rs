@@ -1,4 +1,7 @@
-//! Replies that are not a success.
+//! The error that a refused request gets: an HTTP status, and a message that says what to do next.
+//!
+//! Invariant: 429 and 503 mean that the same request may succeed later, or at another node, so clients retry them.
+//! The PostgreSQL port translates the status into a SQLSTATE.
 
 use axum::Json;
 use axum::http::StatusCode;
@@ -10,6 +13,7 @@ use serde::de::DeserializeOwned;
 
 use crate::auth::Forbidden;
 
+/// A refusal. Over HTTP, its body is the JSON of [`Refusal`].
 pub(crate) struct Refused {
     pub(crate) status: StatusCode,
     pub(crate) message: String,
@@ -53,7 +57,7 @@ impl IntoResponse for Refused {
     }
 }
 
-/// Reads a body as JSON, whatever its `Content-Type` claims, since `curl -d` claims otherwise.
+/// Parses a body as JSON whatever its `Content-Type` says, since `curl -d` sends that of a form.
 pub(crate) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Refused> {
     serde_json::from_slice(body)
         .map_err(|error| Refused::new(StatusCode::BAD_REQUEST, format!("cannot read the request: {error}")))

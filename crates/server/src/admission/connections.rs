@@ -1,7 +1,7 @@
-//! Clients' connections: how many, and for how long.
+//! Accepts clients' connections, for either port, and limits how many there are.
 //!
-//! Invariant: strangers cannot keep out anyone who has a token. A connection is a stranger's until a request on it has
-//! shown a good one, and there is always room for another stranger, because the oldest makes way.
+//! Invariant: clients without a token cannot lock out a client with one. A connection is unauthenticated until a
+//! request on it has shown a valid token. A new connection is always accepted among those, by closing the oldest.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,45 +14,46 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::quotas::{CONNECTIONS_MAX, Place, Quotas};
+use super::quotas::{CONNECTIONS_MAX, Quotas, Slot};
 use crate::refusal::Refused;
 
-const STRANGERS_MAX: usize = 2_048;
+const UNAUTHENTICATED_MAX: usize = 2_048;
 
+/// How long to back off after `accept` fails, which it goes on doing while the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// A connection, as its requests see it.
+/// The state that a connection's requests share with the accept loop.
 #[derive(Default)]
 pub(crate) struct Connection {
-    /// Its part of the share of the first user whose token it showed.
-    place: Mutex<Option<Place>>,
+    /// The connection's slot in the quota of the first user whose token it showed. `None` while unauthenticated.
+    slot: Mutex<Option<Slot>>,
     closed: CancellationToken,
 }
 
 impl Connection {
-    /// Notes that it has shown a good token. If that user has too many connections, it stays a stranger's.
-    pub(crate) fn recognise(&self, quotas: &Quotas, user: &str) -> Result<(), Refused> {
-        let mut place = self.place.lock();
-        if place.is_none() {
-            *place = Some(quotas.connect(user)?);
+    /// Records that the connection has shown `user`'s token. If that user is over quota, it stays unauthenticated.
+    pub(crate) fn authenticated_as(&self, quotas: &Quotas, user: &str) -> Result<(), Refused> {
+        let mut slot = self.slot.lock();
+        if slot.is_none() {
+            *slot = Some(quotas.admit_connection(user)?);
         }
         Ok(())
     }
 
-    fn is_stranger(&self) -> bool {
-        self.place.lock().is_none() && !self.closed.is_cancelled()
+    fn is_unauthenticated(&self) -> bool {
+        self.slot.lock().is_none() && !self.closed.is_cancelled()
     }
 }
 
-/// Has `serve` attend to each connection, in whatever protocol.
+/// Accepts connections until the node stops, and runs `serve` on each in a task of its own.
 pub(crate) async fn accept<F: Future<Output = anyhow::Result<()>> + Send + 'static>(
     tasks: &Tasks,
     listener: TcpListener,
     serve: impl Fn(TcpStream, Arc<Connection>) -> F,
 ) {
-    let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-    let mut strangers = VecDeque::<Arc<Connection>>::new();
-    while let Ok(place) = room.clone().acquire_owned().await {
+    let permits = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    let mut unauthenticated = VecDeque::<Arc<Connection>>::new();
+    while let Ok(permit) = permits.clone().acquire_owned().await {
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,
             Err(error) => {
@@ -61,22 +62,23 @@ pub(crate) async fn accept<F: Future<Output = anyhow::Result<()>> + Send + 'stat
                 continue;
             }
         };
-        if strangers.len() == STRANGERS_MAX {
-            strangers.retain(|connection| connection.is_stranger());
+        // The queue is cleaned lazily: only when it is full are closed and authenticated connections removed.
+        if unauthenticated.len() == UNAUTHENTICATED_MAX {
+            unauthenticated.retain(|connection| connection.is_unauthenticated());
         }
-        if strangers.len() == STRANGERS_MAX {
-            strangers.pop_front().inspect(|oldest| oldest.closed.cancel());
+        if unauthenticated.len() == UNAUTHENTICATED_MAX {
+            unauthenticated.pop_front().inspect(|oldest| oldest.closed.cancel());
         }
         let connection = Arc::<Connection>::default();
-        strangers.push_back(connection.clone());
+        unauthenticated.push_back(connection.clone());
         let serving = serve(socket, connection.clone());
         tasks.spawn(async move {
             if let Some(Err(error)) = connection.closed.run_until_cancelled(serving).await {
                 tracing::debug!(%error, "a client's connection broke");
             }
             connection.closed.cancel();
-            // The queue of strangers may hold on to the connection for long after it has closed.
-            drop((place, connection.place.lock().take()));
+            // The queue may keep the `Connection` long after it has closed, so its user's slot is freed here.
+            drop((permit, connection.slot.lock().take()));
         });
     }
 }

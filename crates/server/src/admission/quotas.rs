@@ -1,7 +1,7 @@
-//! How much the node takes on at once.
+//! Per-user quotas on connections, requests and jobs.
 //!
-//! Invariant: no one user can take more than half of the connections, requests or jobs, so there is always room for the
-//! others. Memory for bodies is shared as [`super::bodies`] says. A request that finds no room is told to come again.
+//! Invariant: no one user can take more than half of any of these, so there is always room for the others. Memory for
+//! bodies is shared as [`super::bodies`] says. A request that is over quota is refused with 429, and may be retried.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -15,25 +15,26 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use super::bodies::{BodyBudget, Charge, Limits, Unread};
+use super::bodies::{BodyBudget, BodyError, BodyLimits, Reservation};
 use crate::refusal::Refused;
 
-/// Beyond this, a connection waits in the kernel's queue.
+/// The most connections that one port serves. Further ones wait in the kernel's listen queue.
 pub(super) const CONNECTIONS_MAX: usize = 16_384;
 
 /// A request whose body takes longer is given up, however steadily it trickles.
 pub(crate) const BODY_DEADLINE: Duration = Duration::from_secs(120);
 
-/// An open stream of events is a request under way.
+/// The most requests in flight. An open event stream counts as one, and so does a PostgreSQL session.
 const REQUESTS_MAX: usize = 8_192;
 
-/// The bodies of submits that the node holds at once.
+/// The memory for the bodies of submits.
 const HELD_BYTES_MAX: usize = 256 << 20;
 
-/// Others wait their turn. A job counts against its limit only once it is planned, so this is how far that can be passed.
+/// How many submits are planned at once, while the rest queue. A job counts against `--max-jobs` only once it is
+/// planned, so this also bounds how far that limit can be overshot.
 const SUBMITS_AT_ONCE: usize = 128;
 
-/// The connections and requests that are under way.
+/// What each user holds on this node, across both ports.
 pub(crate) struct Quotas {
     connections: Arc<Mutex<Counts>>,
     requests: Arc<Mutex<Counts>>,
@@ -48,13 +49,14 @@ struct Counts {
     by_user: HashMap<String, usize>,
 }
 
-/// One request's or connection's place, until it is dropped.
-pub(crate) struct Place {
+/// One request or connection that counts against a quota, until this is dropped.
+pub(crate) struct Slot {
     counts: Arc<Mutex<Counts>>,
     user: String,
 }
 
 impl Quotas {
+    /// Quotas for a cluster that may run `jobs_max` jobs at once.
     pub(crate) fn new(jobs_max: usize) -> Quotas {
         Quotas {
             requests: Arc::default(),
@@ -65,13 +67,14 @@ impl Quotas {
         }
     }
 
-    pub(crate) fn enter(&self, user: &str) -> Result<Place, Refused> {
-        Place::take(&self.requests, "requests under way at this node", user, REQUESTS_MAX)
+    /// Counts a request against `user`'s quota.
+    pub(crate) fn admit_request(&self, user: &str) -> Result<Slot, Refused> {
+        Slot::take(&self.requests, "requests under way at this node", user, REQUESTS_MAX)
     }
 
-    /// Counts a connection that has shown this user's token. It holds a socket even while it has no request.
-    pub(crate) fn connect(&self, user: &str) -> Result<Place, Refused> {
-        Place::take(&self.connections, "connections to this node", user, CONNECTIONS_MAX)
+    /// Counts a connection against `user`'s quota, since it holds a socket even between requests.
+    pub(crate) fn admit_connection(&self, user: &str) -> Result<Slot, Refused> {
+        Slot::take(&self.connections, "connections to this node", user, CONNECTIONS_MAX)
     }
 
     /// Submits a job, unless its user or the cluster already runs as many as it may.
@@ -84,44 +87,50 @@ impl Quotas {
         abandoned: &CancellationToken,
     ) -> Result<AcceptedJob, Refused> {
         let _permit = self.submits.acquire().await;
-        check_room("jobs running", user, jobs.running_for(user), jobs.running_count(), self.jobs_max)?;
+        check_quota("jobs running", user, jobs.running_for(user), jobs.running_count(), self.jobs_max)?;
         Ok(jobs.submit(user, key, submission, abandoned).await?)
     }
 
     /// Reads the body of a submit, or of a request to explain one.
-    pub(crate) async fn read(&self, user: &str, body: Body, bytes_max: usize) -> Result<(Vec<u8>, Charge), Refused> {
+    pub(crate) async fn read(
+        &self,
+        user: &str,
+        body: Body,
+        bytes_max: usize,
+    ) -> Result<(Vec<u8>, Reservation), Refused> {
         if body.size_hint().lower() > bytes_max as u64 {
-            return Err(Unread::TooLarge { bytes_max }.into());
+            return Err(BodyError::TooLarge { bytes_max }.into());
         }
-        // An ordinary query is never refused because of someone's files.
-        let free_bytes = HELD_BYTES_MAX / REQUESTS_MAX;
-        let limits = Limits { bytes_max, free_bytes, charge_bytes_min: 0, deadline: BODY_DEADLINE };
+        // Small bodies are exempt, so an ordinary query is never refused because others are uploading programs.
+        let exempt_bytes = HELD_BYTES_MAX / REQUESTS_MAX;
+        let limits = BodyLimits { bytes_max, exempt_bytes, reserved_bytes_min: 0, deadline: BODY_DEADLINE };
         Ok(self.bodies.read(user, body, limits).await?)
     }
 }
 
-impl Place {
-    fn take(counts: &Arc<Mutex<Counts>>, things: &str, user: &str, max: usize) -> Result<Place, Refused> {
+impl Slot {
+    fn take(counts: &Arc<Mutex<Counts>>, things: &str, user: &str, max: usize) -> Result<Slot, Refused> {
         let Counts { all, by_user } = &mut *counts.lock();
-        let theirs = by_user.entry(user.to_owned()).or_default();
-        check_room(things, user, *theirs, *all, max)?;
-        (*theirs, *all) = (*theirs + 1, *all + 1);
-        Ok(Place { counts: counts.clone(), user: user.to_owned() })
+        let user_count = by_user.entry(user.to_owned()).or_default();
+        check_quota(things, user, *user_count, *all, max)?;
+        *user_count += 1;
+        *all += 1;
+        Ok(Slot { counts: counts.clone(), user: user.to_owned() })
     }
 }
 
-impl Drop for Place {
+impl Drop for Slot {
     fn drop(&mut self) {
         let mut counts = self.counts.lock();
         counts.all -= 1;
-        counts.by_user.entry(std::mem::take(&mut self.user)).and_modify(|theirs| *theirs -= 1);
+        counts.by_user.entry(std::mem::take(&mut self.user)).and_modify(|user_count| *user_count -= 1);
     }
 }
 
-/// Whether a user who has `theirs` of `all` the `things` may have another.
-fn check_room(things: &str, user: &str, theirs: usize, all: usize, max: usize) -> Result<(), Refused> {
-    let why = if theirs >= max.div_ceil(2) {
-        format!("{user} has {theirs} {things}, which is all that one user may")
+/// Fails unless a user who holds `user_count` of `all` the `things` may have another.
+fn check_quota(things: &str, user: &str, user_count: usize, all: usize, max: usize) -> Result<(), Refused> {
+    let why = if user_count >= max.div_ceil(2) {
+        format!("{user} has {user_count} {things}, which is all that one user may")
     } else if all >= max {
         format!("there are {all} {things}, which is the limit")
     } else {

@@ -1,12 +1,12 @@
-//! Who is calling: tokens, and the secret that nodes have instead of one.
+//! Bearer tokens: making, checking, listing and revoking them, and what their holders may do.
 //!
-//! | Key in the metadata store | Holds | Written |
-//! | --- | --- | --- |
-//! | `tokens/ID` | a token's digest, user and role | when it is made, and once more if it is revoked |
+//! Each token has a record in the metadata store, at `tokens/ID`, with its digest, user and role. The record is
+//! written when the token is made, and once more if it is revoked.
 //!
-//! Invariant: no token is stored, and one that is revoked is never good again, since its record stays.
+//! Invariant: no token is stored, only its digest. A revoked token never becomes valid again, since its record stays.
 //!
-//! Every node watches the tokens, so a request costs no trip to the store. A revocation arrives as any change does.
+//! Every node watches these records, so a request costs no round trip to the store. A revocation takes effect on a
+//! node when its watch delivers the change.
 
 use bytes::Bytes;
 use chrono::Utc;
@@ -20,31 +20,33 @@ use tokio::sync::{Semaphore, watch};
 
 const PREFIX: &str = "tokens/";
 const FIRST_USER: &str = "admin";
+/// A token's public id is this many hexadecimal digits of its digest.
 const ID_DIGITS: usize = 16;
 const USER_BYTES_MAX: usize = 128;
 
-/// Every node holds them all, revoked or not.
+/// Every node holds every token's record in memory, revoked or not, so their number is bounded.
 const TOKENS_MAX: usize = 10_000;
 
-/// So that guesses, each of which is looked for in the store, cannot crowd out commits.
+/// Each unknown token costs a read of the metadata store. This keeps guessing from crowding out jobs' commits.
 const LOOKUPS_AT_ONCE: usize = 4;
 
-/// A secret that cannot be guessed. So a fast, unsalted digest is all that it needs.
+/// Makes a token of 128 random bits. It cannot be guessed, so a fast, unsalted digest protects it well enough.
 pub fn new_token() -> String {
     format!("fl_{:032x}", rand::random::<u128>())
 }
 
 #[derive(Serialize, Deserialize)]
-struct Record {
+struct TokenRecord {
     digest: [u8; blake3::OUT_LEN],
     summary: TokenSummary,
 }
 
-/// Someone who has shown a good token. An API handler gets one with `Extension<Caller>`.
+/// An authenticated user, with the role of their token. An HTTP handler gets one with `Extension<Caller>`.
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub(crate) user: String,
     pub(crate) role: Role,
+    /// The key of the token's record, which is watched for a revocation.
     key: String,
     tokens: watch::Receiver<Snapshot>,
 }
@@ -55,18 +57,18 @@ pub(crate) struct Caller {
 pub(crate) struct Forbidden(String);
 
 impl Caller {
-    /// `deed` is what they are about to do, such as "running a program".
-    pub(crate) fn require(&self, needed: Role, deed: &str) -> Result<(), Forbidden> {
+    /// Fails unless the caller's role includes `needed`. `action` goes in the error, as in "running a program".
+    pub(crate) fn require(&self, needed: Role, action: &str) -> Result<(), Forbidden> {
         let Caller { user, role, .. } = self;
         role.includes(needed).then_some(()).ok_or_else(|| {
             Forbidden(format!(
-                "{deed} needs the {needed} role, and this token of {user}'s has the {role} role; \
+                "{action} needs the {needed} role, and this token of {user}'s has the {role} role; \
                  an administrator can make another with `firstlight token create`"
             ))
         })
     }
 
-    /// Only its owner or an administrator may stop a job.
+    /// Fails unless the caller is the job's `owner`, or an administrator.
     pub(crate) fn require_owner(&self, owner: &str) -> Result<(), Forbidden> {
         let may = self.user == owner || self.role == Role::Administrator;
         may.then_some(()).ok_or_else(|| Forbidden(format!("this job is {owner}'s; ask them, or an administrator")))
@@ -81,6 +83,7 @@ impl Caller {
     }
 }
 
+/// This node's view of the cluster's tokens.
 pub(crate) struct Tokens {
     meta: MetaStore,
     tokens: watch::Receiver<Snapshot>,
@@ -88,7 +91,8 @@ pub(crate) struct Tokens {
 }
 
 impl Tokens {
-    /// Makes the token with the digest `first` an administrator's, unless the cluster knows it already.
+    /// Starts watching the tokens. The token whose digest is `first` becomes an administrator's, unless the cluster
+    /// already knows it. Safe to repeat.
     pub(crate) async fn open(meta: MetaStore, first: Option<blake3::Hash>) -> Result<Tokens, Failure> {
         if let Some(digest) = first {
             let grant = Grant { user: FIRST_USER.to_owned(), role: Role::Administrator };
@@ -97,23 +101,25 @@ impl Tokens {
         Ok(Tokens { tokens: meta.watch(PREFIX).await?, meta, lookups: Semaphore::new(LOOKUPS_AT_ONCE) })
     }
 
-    /// Whose token this is. `None` if it is unknown or revoked.
+    /// The holder of `token`. `None` if the token is unknown or revoked.
     pub(crate) async fn authenticate(&self, token: &[u8]) -> Result<Option<Caller>, Failure> {
         let digest = digest_of(token);
         let key = key_of(&id_of(digest));
         let watched = || record_in(&self.tokens.borrow(), &key);
         let mut record = watched();
         if record.is_none() {
-            // It may have been made a moment ago, at another node.
-            let _turn = self.lookups.acquire().await;
+            // The token may have been made a moment ago at another node, and the watch may lag, so ask the store.
+            let _permit = self.lookups.acquire().await;
+            // The watch may have caught up during the wait for a permit.
             record = match watched() {
                 None => self.meta.get(&key).await?.and_then(|entry| decode(&entry.value).ok()),
                 arrived => arrived,
             };
         }
-        let good = record
+        // The id is only a prefix of the digest, so the whole is compared too, in constant time.
+        let valid = record
             .filter(|record| bool::from(record.digest.ct_eq(digest.as_bytes())) && record.summary.revoked.is_none());
-        Ok(good.map(|Record { summary, .. }| Caller {
+        Ok(valid.map(|TokenRecord { summary, .. }| Caller {
             user: summary.user,
             role: summary.role,
             key,
@@ -121,6 +127,7 @@ impl Tokens {
         }))
     }
 
+    /// Makes a token. The reply is the only place where it ever appears.
     pub(crate) async fn create(&self, grant: Grant) -> Result<NewToken, Failure> {
         let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "._-@".contains(letter);
         if !(1..=USER_BYTES_MAX).contains(&grant.user.len()) || !grant.user.chars().all(is_plain) {
@@ -145,14 +152,15 @@ impl Tokens {
         Ok(summaries)
     }
 
-    /// `None` if there is no such token. It is safe to repeat.
+    /// Revokes the token with this id, and is safe to repeat. `None` if there is no such token.
     pub(crate) async fn revoke(&self, id: &str) -> Result<Option<TokenSummary>, Failure> {
         if id.len() != ID_DIGITS || !id.bytes().all(|digit| digit.is_ascii_hexdigit()) {
             return Ok(None);
         }
         let key = key_of(id);
+        // Compare-and-swap, retried if another node wrote the record in between.
         while let Some(entry) = self.meta.get(&key).await? {
-            let mut record: Record = decode(&entry.value)?;
+            let mut record: TokenRecord = decode(&entry.value)?;
             record.summary.revoked.get_or_insert_with(Utc::now);
             if let Put::Written(_) = self.meta.put_if(&key, Some(entry.version), encode(&record)).await? {
                 return Ok(Some(record.summary));
@@ -162,13 +170,13 @@ impl Tokens {
     }
 }
 
-/// A token that is known already stays as it is.
+/// Writes a token's record unless one exists, so a restart cannot bring back a revoked first token.
 async fn store(meta: &MetaStore, digest: blake3::Hash, Grant { user, role }: Grant) -> Result<(), Failure> {
     let summary = TokenSummary { id: id_of(digest), user, role, created: Utc::now(), revoked: None };
-    meta.put_if(&key_of(&summary.id), None, encode(&Record { digest: digest.into(), summary })).await.map(drop)
+    meta.put_if(&key_of(&summary.id), None, encode(&TokenRecord { digest: digest.into(), summary })).await.map(drop)
 }
 
-fn record_in(tokens: &Listing, key: &str) -> Option<Record> {
+fn record_in(tokens: &Listing, key: &str) -> Option<TokenRecord> {
     decode(&tokens.get(key)?.value).ok()
 }
 
@@ -180,11 +188,11 @@ fn key_of(id: &str) -> String {
     format!("{PREFIX}{id}")
 }
 
-fn encode(record: &Record) -> Bytes {
+fn encode(record: &TokenRecord) -> Bytes {
     postcard::to_stdvec(record).expect("plain data always serialises").into()
 }
 
-fn decode(bytes: &[u8]) -> Result<Record, Failure> {
+fn decode(bytes: &[u8]) -> Result<TokenRecord, Failure> {
     postcard::from_bytes(bytes).map_err(|error| {
         Failure::Transient(format!("cannot decode a token's record: {error}; check that all nodes run the same build"))
     })

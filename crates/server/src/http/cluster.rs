@@ -1,4 +1,4 @@
-//! Requests from those who run the cluster: how jobs and nodes are doing, and draining.
+//! Handlers for operators: health checks, the list of nodes, draining, and metrics.
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -13,17 +13,17 @@ use crate::refusal::Refused;
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub(super) struct Wanted {
+pub(super) struct NodesParameters {
     load: bool,
 }
 
-/// Whether the process answers at all. Restarting it would mend nothing else.
+/// Liveness: whether the process answers at all. A restart would mend no other fault, so nothing else is checked.
 #[utoipa::path(get, path = "/healthz", responses((status = OK, body = String)))]
 pub(super) async fn health() -> &'static str {
     "ok\n"
 }
 
-/// Whether to send clients here. Anyone may ask, so the reply gives no particulars.
+/// Readiness: whether to send clients here. It needs no token, so the reply gives no details.
 #[utoipa::path(get, path = "/readyz", responses((status = OK, body = String), (status = 503, body = String)))]
 pub(super) async fn readiness(State(cluster): State<ClusterApi>) -> (StatusCode, &'static str) {
     if cluster.is_draining() {
@@ -43,8 +43,12 @@ pub(super) async fn readiness(State(cluster): State<ClusterApi>) -> (StatusCode,
     params(("load" = Option<bool>, Query, description = "Ask each how busy it is.")),
     responses((status = OK, body = Vec<NodeSummary>))
 )]
-pub(super) async fn nodes(State(cluster): State<ClusterApi>, Query(wanted): Query<Wanted>) -> Json<Vec<NodeSummary>> {
-    Json(cluster.nodes(wanted.load).await)
+/// The members of the cluster.
+pub(super) async fn nodes(
+    State(cluster): State<ClusterApi>,
+    Query(parameters): Query<NodesParameters>,
+) -> Json<Vec<NodeSummary>> {
+    Json(cluster.nodes(parameters.load).await)
 }
 
 /// Has a node hand its work over, and leave.
@@ -54,6 +58,7 @@ pub(super) async fn nodes(State(cluster): State<ClusterApi>, Query(wanted): Quer
     params(("name" = String, Path)),
     responses((status = OK, body = NodeSummary))
 )]
+/// Asks a node to hand its work over, and leave.
 pub(super) async fn drain(
     State(cluster): State<ClusterApi>,
     Path(name): Path<String>,

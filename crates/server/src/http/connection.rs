@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::admission::connections::{self, Connection};
 
-/// How long a connection may take over its handshake, or go without sending the head of a request.
+/// How long a connection may spend on its TLS handshake, or go without sending a request's headers.
 const IDLE_MAX: Duration = Duration::from_secs(120);
 const HEAD_BYTES_MAX: usize = 64 << 10;
 
@@ -31,11 +31,12 @@ async fn serve_connection(
     routes: Router,
     connection: Arc<Connection>,
 ) -> anyhow::Result<()> {
-    // An estimate is a small write, which must not wait for the acknowledgement of the last.
+    // An estimate is a small write, which Nagle's algorithm would hold until the last one is acknowledged.
     socket.set_nodelay(true)?;
     let channel = timeout(IDLE_MAX, tls.accept_client(socket)).await??;
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(|mut request| {
+        // The guard marks the connection as authenticated through this.
         request.extensions_mut().insert(connection.clone());
         routes.call(request)
     });

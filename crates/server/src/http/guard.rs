@@ -1,6 +1,6 @@
-//! What every request passes before its handler: is the token good, does its role allow this, and is there room?
+//! The middleware that every request passes before its handler: authentication, authorisation, and the user's quota.
 //!
-//! Invariant: a route that [`needed_role`] does not name is for administrators only. So one that is forgotten is closed.
+//! Invariant: a route that [`needed_role`] does not name is for administrators only, so a forgotten route is closed.
 
 use std::sync::Arc;
 
@@ -18,7 +18,8 @@ use crate::admission::connections::Connection;
 use crate::auth::Tokens;
 use crate::refusal::Refused;
 
-/// The least role that may use a route, or `None` if any token may. Handlers check what depends on the body or the job.
+/// The least role that may use a route, or `None` if any token may. Checks that depend on the body or on the job are
+/// left to the handlers.
 pub(super) fn needed_role(method: &Method, route: &str) -> Option<Role> {
     match (method.as_str(), route) {
         ("GET", "/v1/me" | "/v1/nodes" | "/v1/openapi.json" | "/metrics") => None,
@@ -40,6 +41,7 @@ pub(super) fn needed_role(method: &Method, route: &str) -> Option<Role> {
     }
 }
 
+/// Runs the request's handler if its token, role and quota allow, and gives the handler the `Caller`.
 pub(super) async fn admit(
     State(tokens): State<Arc<Tokens>>,
     State(quotas): State<Arc<Quotas>>,
@@ -52,30 +54,33 @@ pub(super) async fn admit(
     };
     let Some(caller) = caller else { return Ok(unauthorized()) };
     if let Some(connection) = request.extensions().get::<Arc<Connection>>() {
-        connection.recognise(&quotas, &caller.user)?;
+        connection.authenticated_as(&quotas, &caller.user)?;
     }
     if let Some(route) = request.extensions().get::<MatchedPath>()
         && let Some(role) = needed_role(request.method(), route.as_str())
     {
         caller.require(role, &format!("{} {}", request.method(), route.as_str()))?;
     }
-    let place = quotas.enter(&caller.user)?;
+    let slot = quotas.admit_request(&caller.user)?;
     request.extensions_mut().insert(caller.clone());
     let response = next.run(request).await;
     let is_arrow = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == ARROW_STREAM);
+    // A body of unknown length is a stream that outlives its handler. It keeps the request's slot, and ends if the
+    // token is revoked.
     Ok(response.map(|body| match body.size_hint().exact() {
         Some(_) => body,
-        None => until(body, is_arrow, async move {
-            let _place = place;
+        None => until_revoked(body, is_arrow, async move {
+            let _slot = slot;
             caller.revoked().await;
         }),
     }))
 }
 
-/// Cuts a streamed body short once its token is `revoked`. The client sees that it broke off, asks again, and is told why.
+/// Cuts a streamed body short once its token is `revoked`. The client then reconnects, and is told why.
 ///
-/// An Arrow stream that merely ends looks whole to its readers, so that one `must_abort` the connection.
-fn until(body: Body, must_abort: bool, revoked: impl Future<Output = ()> + Send + 'static) -> Body {
+/// A truncated Arrow stream looks complete to its readers, so it needs `must_abort`, which breaks the connection
+/// instead of ending the body.
+fn until_revoked(body: Body, must_abort: bool, revoked: impl Future<Output = ()> + Send + 'static) -> Body {
     let unsent = (body.into_data_stream(), Box::pin(revoked));
     Body::from_stream(futures::stream::try_unfold(unsent, move |(mut pieces, mut revoked)| async move {
         let piece = tokio::select! {

@@ -1,4 +1,6 @@
-//! Requests about jobs.
+//! Handlers for `/v1/jobs` and `/v1/explain`: starting, following, inspecting and cancelling jobs.
+//!
+//! Invariant: a program can read files that are in no table, so only a programmer may run one or see what it produced.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -26,17 +28,18 @@ use crate::admission::Quotas;
 use crate::auth::Caller;
 use crate::refusal::{Refused, parse};
 
-/// While there is no event, a space is sent this often. JSON ignores it, and a client can tell that the node is not frozen.
+/// While there is no event, a space is sent this often. JSON parsers skip it, and it tells the client that the node is
+/// not frozen.
 const KEEPALIVE: Duration = Duration::from_millis(500);
 
 const QUERY_BYTES_MAX: usize = 2 << 20;
 
-/// A program may bring its files.
+/// A program's submit includes its files, so it may be larger than a query's.
 const PROGRAM_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub(super) struct Parameters {
+pub(super) struct EventParameters {
     follow: bool,
     after: u64,
     omit_large: bool,
@@ -50,7 +53,11 @@ pub(super) struct Parameters {
     params(
         ("follow" = Option<bool>, Query, description = "Reply with its events, one a line, instead of its id."),
         ("omit_large" = Option<bool>, Query, description = "As for a job's events."),
-        ("Idempotency-Key" = Option<String>, Header, description = "The same again, at any node, adds nothing. With another body: 409.")
+        (
+            "Idempotency-Key" = Option<String>,
+            Header,
+            description = "A repeat with this key, at any node, adds nothing. With another body, it gets 409."
+        )
     ),
     responses((status = OK, content((Submitted = "application/json"), (Event<Rows> = "application/x-ndjson"))))
 )]
@@ -58,13 +65,14 @@ pub(super) async fn submit(
     State(jobs): State<JobsApi>,
     State(quotas): State<Arc<Quotas>>,
     Extension(caller): Extension<Caller>,
-    Query(parameters): Query<Parameters>,
+    Query(parameters): Query<EventParameters>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Refused> {
     let key = headers.get("idempotency-key").map(|key| key.as_bytes());
+    // The body must be read before it is known to be a program, so the limit goes by the caller's role.
     let bytes_max = if caller.role.includes(Role::Programmer) { PROGRAM_BYTES_MAX } else { QUERY_BYTES_MAX };
-    let (body, _room) = quotas.read(&caller.user, body, bytes_max).await?;
+    let (body, _reservation) = quotas.read(&caller.user, body, bytes_max).await?;
     let submission: Submission = parse(&body)?;
     if submission.program.is_some() {
         caller.require(Role::Programmer, "running a program")?;
@@ -75,6 +83,7 @@ pub(super) async fn submit(
     if !parameters.follow {
         return Ok(Json(Submitted { job: job.id().to_string() }).into_response());
     }
+    // A repeated submit finds its job already running, and joins it as any other follower would.
     let events = match accepted.follow_from_start() {
         Some(events) => events,
         None => job.follow_after(0).await?,
@@ -97,10 +106,11 @@ pub(super) async fn events(
     State(jobs): State<JobsApi>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    Query(parameters): Query<Parameters>,
+    Query(parameters): Query<EventParameters>,
 ) -> Result<Response, Refused> {
     let job = find_to_read(&jobs, &caller, &id).await?;
-    // A reader that resumes by name may have left off in the windows of an earlier job.
+    // Under a name, window numbers continue from one job to the next, while each job counts its own from one. A reader
+    // that resumes by name may have left off among the windows of an earlier job.
     let before = job.plan().continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
     if id != job.id().to_string() && (1..before).contains(&parameters.after) {
         let why = format!(
@@ -145,7 +155,7 @@ pub(super) async fn explain(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<Explanation>, Refused> {
-    let (body, _room) = quotas.read(&caller.user, body, QUERY_BYTES_MAX).await?;
+    let (body, _reservation) = quotas.read(&caller.user, body, QUERY_BYTES_MAX).await?;
     Ok(Json(Explanation { text: jobs.explain(&caller.user, parse(&body)?).await? }))
 }
 
@@ -170,6 +180,7 @@ pub(super) async fn progress(
     Ok(Json(job.progress().await?))
 }
 
+/// The job with this id or name, or else a 404.
 async fn find(jobs: &JobsApi, id: &str) -> Result<JobHandle, Refused> {
     let unknown = || {
         Refused::new(
@@ -180,16 +191,17 @@ async fn find(jobs: &JobsApi, id: &str) -> Result<JobHandle, Refused> {
     jobs.find(id).await?.ok_or_else(unknown)
 }
 
-/// A job whose answers `caller` may see.
+/// Like [`find`], for a caller who is about to read the job's answers.
 pub(super) async fn find_to_read(jobs: &JobsApi, caller: &Caller, id: &str) -> Result<JobHandle, Refused> {
     let job = find(jobs, id).await?;
     if job.plan().work.is_user_code() {
-        // It may have read files that are in no table.
+        // A program may have read files that are in no table.
         caller.require(Role::Programmer, "following a program")?;
     }
     Ok(job)
 }
 
+/// A streaming response of one JSON line for each event, with keepalives in between.
 fn event_stream(events: mpsc::Receiver<Delivery>, omit_large: bool) -> Response {
     let lines = json_lines::write(events, omit_large);
     let lines = futures::stream::unfold(lines, async |mut lines| {

@@ -16,15 +16,15 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use tokio::sync::mpsc;
 
-/// An event of this size is written in a fraction of a millisecond, so it is not worth the hop to another thread.
+/// An event of up to this size is encoded in a fraction of a millisecond, so it is not worth a hop to another thread.
 const INLINE_BYTES_MAX: usize = 8 << 10;
 
 const CACHE_BYTES: u64 = 8 << 20;
 const EXPECTED_LINES: usize = 256;
 
-/// The lines of recent large events, by their digests, so that each is written once however many clients follow its job.
+/// The lines of recent large events, by digest, so that each is encoded once however many clients follow its job.
 static RECENT_LINES: LazyLock<Cache<blake3::Hash, Bytes, ByLength>> = LazyLock::new(|| {
-    // A line must fit in one shard.
+    // The cache admits no entry larger than a shard, so it has just one.
     let options =
         OptionsBuilder::new().shards(1).estimated_items_capacity(EXPECTED_LINES).weight_capacity(CACHE_BYTES).build();
     let options = options.expect("both capacities are given");
@@ -40,10 +40,10 @@ impl Weighter<blake3::Hash, Bytes> for ByLength {
     }
 }
 
-/// A line for each event. That of a large exact answer comes in pieces, which end between rows. With
-/// `omit_large` it has no rows instead.
+/// Encodes each event as a line. A large exact answer's line is streamed in pieces that end between rows, or with
+/// `omit_large` is sent without its rows.
 ///
-/// If this node cannot go on, the lines end without a last event, so that the client tries another.
+/// If this node cannot go on, the stream ends without a last event, so that the client tries another node.
 pub(super) fn write(mut deliveries: mpsc::Receiver<Delivery>, omit_large: bool) -> BoxStream<'static, Bytes> {
     let deliveries = stream::poll_fn(move |waker| deliveries.poll_recv(waker));
     let pieces = deliveries.then(move |it| pieces_of(it.event, it.more_rows.filter(|_| !omit_large))).try_flatten();
@@ -53,6 +53,7 @@ pub(super) fn write(mut deliveries: mpsc::Receiver<Delivery>, omit_large: bool) 
     until_failure.boxed()
 }
 
+/// One event's line, with `more_rows` spliced into it if there are any.
 async fn pieces_of(
     event: EncodedEvent,
     more_rows: Option<MoreRows>,
@@ -73,7 +74,7 @@ async fn pieces_of(
     Ok(stream::iter([Ok(head)]).chain(rows).chain(stream::iter([Ok(line)])).boxed())
 }
 
-/// The next piece of a large answer, after `separator`.
+/// The next rows of a large answer, as JSON objects with commas between, after `separator`.
 async fn next_rows(
     (mut more_rows, separator): (MoreRows, &'static str),
 ) -> Result<Option<(Bytes, (MoreRows, &'static str))>, Failure> {
@@ -86,7 +87,7 @@ async fn next_rows(
     Ok(Some((off_the_runtime(write).await?, (more_rows, ","))))
 }
 
-/// A large event's line is written off the async threads, by the first of its followers to ask.
+/// An event's line. A large one is encoded off the async threads, by the first follower that asks for it.
 async fn line_once(event: EncodedEvent) -> Result<Bytes, Failure> {
     if event.size() <= INLINE_BYTES_MAX {
         return line_of(&event);
@@ -101,12 +102,13 @@ fn line_of(event: &EncodedEvent) -> Result<Bytes, Failure> {
     })?;
     let mut line = serde_json::to_vec(&event).expect("an event is plain data");
     line.push(b'\n');
-    // The cache counts a line's length, and not the room that it grew into.
+    // The cache weighs a line by its length, so spare capacity would go uncounted.
     line.shrink_to_fit();
     Ok(line.into())
 }
 
-/// This avoids the compute pool, where a finished answer would wait a second time for a thread to end its chunk.
+/// Runs `write` on a blocking thread. On the compute pool, a finished answer would wait once more for some thread to
+/// finish its chunk.
 async fn off_the_runtime(write: impl FnOnce() -> Result<Bytes, Failure> + Send + 'static) -> Result<Bytes, Failure> {
     let outcome = tokio::task::spawn_blocking(write).await;
     outcome.map_err(|error| Failure::Transient(format!("cannot write an event as JSON: {error}")))?

@@ -1,4 +1,7 @@
-//! The HTTP API, as `docs/api.md` lists it. `guard` says which role may use each route.
+//! The HTTP API, as `docs/api.md` lists it.
+//!
+//! Invariant: every route passes [`guard`], which checks its token and role, except the health checks and the web
+//! page's files, which hold no data.
 
 mod cluster;
 mod connection;
@@ -57,6 +60,7 @@ pub(crate) fn routes(api: &NodeApi, tokens: Arc<Tokens>, quotas: Arc<Quotas>, in
     let NodeApi { jobs, catalog, streams, cluster, .. } = api.clone();
     let ingest_budget = IngestBudget::new(ingest_bytes);
     let state = RouterState { jobs, catalog, streams, cluster, tokens, quotas, ingest_budget };
+    // Each `routes!` both routes its handlers and describes them in OpenAPI. Its handlers share one path.
     let (guarded, guarded_described) = OpenApiRouter::new()
         .routes(routes!(jobs::submit, jobs::list))
         .routes(routes!(jobs::cancel, jobs::progress))
@@ -79,6 +83,7 @@ pub(crate) fn routes(api: &NodeApi, tokens: Arc<Tokens>, quotas: Arc<Quotas>, in
         .split_for_parts();
     let (open, open_described) =
         OpenApiRouter::new().routes(routes!(cluster::health)).routes(routes!(cluster::readiness)).split_for_parts();
+    // A layer wraps only what was added before it, so the routes that are merged after the guard need no token.
     guarded
         .layer(Extension(Arc::new(openapi::complete(guarded_described, open_described))))
         .fallback(async || Refused::new(StatusCode::NOT_FOUND, "there is no such path; docs/api.md lists them"))

@@ -1,7 +1,7 @@
 //! The API's description in OpenAPI.
 //!
-//! Invariant: a route exists only by being described, since the router and the description are made from the same
-//! annotations. Shapes come from the types that are sent, and roles from the guard that enforces them.
+//! Invariant: every route is described, since the router and the description are made from the same annotations.
+//! Schemas come from the types that are sent, and roles from the guard that enforces them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,9 +28,9 @@ pub(super) struct Rows(Vec<BTreeMap<String, Value>>);
     info(title = "Firstlight", description = "Every node serves every request, for any job."),
     components(schemas(Refusal, Event<Rows>))
 )]
-struct Frame;
+struct BaseDocument;
 
-/// The whole description, given those of the routes behind the guard and of those before it.
+/// Merges the descriptions of the `guarded` routes and of the `open` ones, and adds each route's role and refusals.
 pub(super) fn complete(mut guarded: OpenApi, open: OpenApi) -> OpenApi {
     let refusal = ResponseBuilder::new()
         .description("401: the token is not good. 403: its role does not allow this. 429, 503: try again, at any node.")
@@ -47,8 +47,8 @@ pub(super) fn complete(mut guarded: OpenApi, open: OpenApi) -> OpenApi {
             operation.responses.responses.insert("default".to_owned(), refusal.clone().into());
         }
     }
-    let mut whole = Frame::openapi().merge_from(guarded).merge_from(open);
-    // OpenAPI wants words on every reply. Its operation and its shape have said all there is.
+    let mut whole = BaseDocument::openapi().merge_from(guarded).merge_from(open);
+    // OpenAPI requires a description of every response. The status's own name is all that there is to add.
     let items = whole.paths.paths.values_mut();
     for operation in items.flat_map(|it| [&mut it.get, &mut it.post, &mut it.put, &mut it.delete]).flatten() {
         for (status, reply) in &mut operation.responses.responses {
@@ -62,7 +62,7 @@ pub(super) fn complete(mut guarded: OpenApi, open: OpenApi) -> OpenApi {
     whole
 }
 
-/// This description.
+/// This OpenAPI description.
 #[utoipa::path(get, path = "/v1/openapi.json", responses((status = OK, body = Object)))]
 pub(super) async fn describe(Extension(description): Extension<Arc<OpenApi>>) -> Json<Arc<OpenApi>> {
     Json(description)

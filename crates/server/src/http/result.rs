@@ -1,7 +1,7 @@
-//! An ended job's rows, as an Arrow stream.
+//! The handler that serves an ended job's rows as an Arrow IPC stream.
 //!
-//! Invariant: a reply that does not hold every row breaks off, and does not end as HTTP ends a body. Arrow's readers take
-//! a stream that stops between two batches for a whole one, so they could not tell by themselves.
+//! Invariant: a response that lacks any row is aborted, and does not end as a complete HTTP body does. Arrow's readers
+//! take a stream that stops between two batches for a complete one, so they could not tell by themselves.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -61,7 +61,7 @@ pub(super) async fn as_arrow(
     }
 
     let own_rows = answer.rows.decode()?;
-    // An event that holds no rows of its own may not say what the columns are.
+    // A large result's rows are stored after its event, which may then not even name the columns.
     let schema = if own_rows.num_columns() > 0 { own_rows.schema() } else { job.schema().await? };
     let metadata = HashMap::from([
         ("exact".to_owned(), is_exact.to_string()),
@@ -74,12 +74,14 @@ pub(super) async fn as_arrow(
     Ok(([(header::CONTENT_TYPE, ARROW_STREAM)], Body::from_stream(pieces)).into_response())
 }
 
+/// Whether the `Accept` header allows an Arrow stream. A request without the header accepts anything.
 fn accepts_arrow(headers: &HeaderMap) -> bool {
     let accepted = headers.get_all(header::ACCEPT).iter().filter_map(|value| value.to_str().ok());
     let mut ranges = accepted.flat_map(|list| list.split(',')).filter_map(|range| range.split(';').next()).peekable();
     ranges.peek().is_none() || ranges.any(|range| [ARROW_STREAM, "application/*", "*/*"].contains(&range.trim()))
 }
 
+/// The job's last event, or a 409 that says why it has no result.
 async fn stored_result(job: &JobHandle) -> Result<Delivery, Refused> {
     let id = job.id();
     let why_not = match job.outcome().await? {
@@ -91,7 +93,7 @@ async fn stored_result(job: &JobHandle) -> Result<Delivery, Refused> {
     Err(Refused::new(StatusCode::CONFLICT, why_not))
 }
 
-/// What is left to send, until the stream's end has been.
+/// The encoder, and the stored rows that it has yet to write. `None` once the end-of-stream marker has been sent.
 type Unsent = Option<(Encoder, Option<MoreRows>)>;
 
 async fn next_piece(unsent: Unsent) -> Result<Option<(Bytes, Unsent)>, Failure> {
@@ -104,7 +106,7 @@ async fn next_piece(unsent: Unsent) -> Result<Option<(Bytes, Unsent)>, Failure> 
     Ok(Some((encoder.finish()?, None)))
 }
 
-/// Writes one stream, and hands over its bytes as they are made.
+/// Writes one Arrow IPC stream, and hands over its bytes batch by batch so that they do not accumulate.
 struct Encoder {
     schema: SchemaRef,
     writer: StreamWriter<Vec<u8>>,

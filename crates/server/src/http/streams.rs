@@ -1,4 +1,4 @@
-//! The requests about streams.
+//! Handlers for `/v1/streams`: creating, showing and dropping streams, and ingesting their records.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,18 +11,18 @@ use firstlight_model::stream::{Ingested, StreamDefinition, StreamStatus};
 use firstlight_node::api::{Appended, StreamsApi};
 use serde::Deserialize;
 
-use crate::admission::bodies::{BodyBudget, Limits, Unread};
+use crate::admission::bodies::{BodyBudget, BodyError, BodyLimits};
 use crate::auth::Caller;
 use crate::refusal::{Refused, parse};
 
 /// The largest body of a batch of records.
 const BATCH_BYTES_MAX: usize = 16 << 20;
 
-const BATCH_LIMITS: Limits = Limits {
+const BATCH_LIMITS: BodyLimits = BodyLimits {
     bytes_max: BATCH_BYTES_MAX,
-    free_bytes: 0,
-    // Even a small batch may hold a thread while it is appended.
-    charge_bytes_min: 256 << 10,
+    exempt_bytes: 0,
+    // Even a small batch may occupy a thread while it is appended, so this bounds how many are in flight.
+    reserved_bytes_min: 256 << 10,
     deadline: Duration::from_secs(30),
 };
 
@@ -82,7 +82,7 @@ pub(super) async fn show(
 }
 
 #[derive(Deserialize)]
-pub(super) struct Which {
+pub(super) struct DropParameters {
     id: Option<String>,
 }
 
@@ -100,9 +100,10 @@ pub(super) struct Which {
 pub(super) async fn remove(
     State(streams): State<StreamsApi>,
     Path(name): Path<String>,
-    Query(Which { id }): Query<Which>,
+    Query(DropParameters { id }): Query<DropParameters>,
 ) -> Result<StatusCode, Refused> {
     let existed = streams.drop_stream(&name, id.as_deref()).await?;
+    // With an id, a stream that is already gone counts as dropped, so that the request can be retried.
     if existed || id.is_some() { Ok(StatusCode::NO_CONTENT) } else { Err(unknown(&name)) }
 }
 
@@ -111,8 +112,13 @@ pub(super) async fn remove(
     post,
     path = "/v1/streams/{name}/records",
     request_body(content = Object, content_type = "application/x-ndjson"),
-    params(("name" = String, Path), 
-        ("Idempotency-Key" = Option<String>, Header, description = "The same again, at any node, adds nothing. With another body: 409.")
+    params(
+        ("name" = String, Path),
+        (
+            "Idempotency-Key" = Option<String>,
+            Header,
+            description = "A repeat with this key, at any node, adds nothing. With another body, it gets 409."
+        )
     ),
     responses((status = OK, body = Ingested))
 )]
@@ -125,12 +131,12 @@ pub(super) async fn ingest(
     body: Body,
 ) -> Result<Json<Ingested>, Refused> {
     let read = budget.read(&caller.user, body, BATCH_LIMITS).await;
-    if matches!(read, Err(Unread::NoRoom)) {
+    if matches!(read, Err(BodyError::NoRoom)) {
         streams.count_overload();
     }
-    let (lines, room) = read?;
+    let (lines, reservation) = read?;
     let key = headers.get("Idempotency-Key").filter(|key| !key.is_empty()).map(|key| key.as_bytes().to_vec());
-    match streams.append(&name, key, lines, room).await? {
+    match streams.append(&name, key, lines, reservation).await? {
         Appended::Accepted(reply) => Ok(Json(reply)),
         Appended::NoSuchStream => Err(unknown(&name)),
         Appended::KeyReused => Err(Refused::new(

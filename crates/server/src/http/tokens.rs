@@ -1,4 +1,4 @@
-//! Requests about tokens.
+//! Handlers for `/v1/tokens` and `/v1/me`.
 
 use std::sync::Arc;
 
@@ -45,7 +45,7 @@ pub(super) async fn revoke(
     State(tokens): State<Arc<Tokens>>,
     Path(id): Path<String>,
 ) -> Result<Json<TokenSummary>, Refused> {
-    // The id is not repeated, in case it is the token itself.
+    // The error does not echo the id, in case the client sent the token itself by mistake.
     let unknown = || Refused::new(StatusCode::NOT_FOUND, "no token has that id; `firstlight token list` shows them");
     Ok(Json(tokens.revoke(&id).await?.ok_or_else(unknown)?))
 }

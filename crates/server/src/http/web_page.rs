@@ -1,7 +1,7 @@
-//! The web page, whose source is in `web/`, and what lets a page from one node call another.
+//! The web page, which is embedded from `web/`, and the CORS headers that let one node's page call another node.
 //!
-//! Invariant: a request is trusted only for its bearer token, which no browser adds by itself. So every origin may
-//! ask: a site that has no token gets 401, like anyone else.
+//! Invariant: a request is trusted only for its bearer token, which no browser adds by itself. So every origin may be
+//! allowed: a site that has no token gets 401, like anyone else.
 
 use axum::Router;
 use axum::extract::Request;
@@ -11,41 +11,48 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 
-/// Only our own script runs. It may call any address, because nodes join after the page has loaded.
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src http: https:; \
-                      base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+/// The content security policy. Only our own script runs, but it may call any address, because nodes join after the
+/// page has loaded.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+                      connect-src http: https:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+                      require-trusted-types-for 'script'";
 
-struct File {
+struct StaticFile {
     path: &'static str,
-    kind: &'static str,
-    /// Every browser takes gzip, so there is no plain copy.
+    content_type: &'static str,
+    /// Every browser accepts gzip, so no uncompressed copy is embedded.
     is_gzipped: bool,
     bytes: &'static [u8],
 }
 
-static FILES: [File; 4] = [
-    File { path: "/", kind: "text/html", is_gzipped: false, bytes: include_bytes!("../../../../web/index.html") },
-    File {
+static FILES: [StaticFile; 4] = [
+    StaticFile {
+        path: "/",
+        content_type: "text/html",
+        is_gzipped: false,
+        bytes: include_bytes!("../../../../web/index.html"),
+    },
+    StaticFile {
         path: "/icon.svg",
-        kind: "image/svg+xml",
+        content_type: "image/svg+xml",
         is_gzipped: false,
         bytes: include_bytes!("../../../../web/icon.svg"),
     },
-    File {
+    StaticFile {
         path: "/app.js",
-        kind: "text/javascript",
+        content_type: "text/javascript",
         is_gzipped: true,
         bytes: include_bytes!("../../../../web/dist/app.js.gz"),
     },
-    File {
+    StaticFile {
         path: "/app.css",
-        kind: "text/css",
+        content_type: "text/css",
         is_gzipped: true,
         bytes: include_bytes!("../../../../web/dist/app.css.gz"),
     },
 ];
 
-/// The page's files. They hold no data, so they need no token.
+/// Routes for the page's files. They hold no data, so they need no token.
 pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     FILES.iter().fold(Router::new(), |routes, file| {
         let tag = format!("\"{}\"", &blake3::hash(file.bytes).to_hex()[..16]);
@@ -53,15 +60,16 @@ pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     })
 }
 
-impl File {
-    /// A browser asks each time whether its copy is current, so an upgraded node never runs an old page.
+impl StaticFile {
+    /// The file, or 304 if the browser has this version. `no-cache` makes browsers revalidate by ETag each time, so an
+    /// upgraded node never runs an old page.
     fn reply(&self, tag: &str, request: &HeaderMap) -> Response {
         let validation = [(header::ETAG, tag), (header::CACHE_CONTROL, "no-cache")];
         if request.get(header::IF_NONE_MATCH).is_some_and(|theirs| theirs == tag) {
             return (StatusCode::NOT_MODIFIED, validation).into_response();
         }
         let description = [
-            (header::CONTENT_TYPE, &*format!("{}; charset=utf-8", self.kind)),
+            (header::CONTENT_TYPE, &*format!("{}; charset=utf-8", self.content_type)),
             (header::CONTENT_SECURITY_POLICY, POLICY),
             (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
             (header::REFERRER_POLICY, "no-referrer"),
@@ -71,7 +79,7 @@ impl File {
     }
 }
 
-/// Answers a browser's preflight, which never has a token, and lets it read every other reply.
+/// Answers a CORS preflight, which never carries a token, and lets any origin read every other response.
 pub(super) async fn allow_other_origins(request: Request, next: Next) -> Response {
     let mut response = if request.method() == Method::OPTIONS {
         let allowed = [

@@ -1,4 +1,4 @@
-//! A job's answer as rows, taken from the same events that an HTTP client gets.
+//! Runs a query as a job, and turns the same events that an HTTP client would get into rows.
 //!
 //! Invariant: the rows end without an error only if they are all there, each once, and are exact or come with a notice
 //! that they are not. A job that nobody is left to read is cancelled.
@@ -16,17 +16,18 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::error::{Error, Result, code};
-use super::rows::Rows;
+use super::rows::PendingRows;
 use super::types::{Field, Type};
 use super::values::Value;
 use crate::admission::Quotas;
 
-/// An HTTP client whose node cannot follow a job tries another. A session can only wait for its own.
-const UNFOLLOWED_MAX: Duration = Duration::from_secs(60);
+/// How long to keep trying to follow or cancel a job. An HTTP client would fail over to another node, but a session is
+/// tied to this one.
+const REFOLLOW_TIMEOUT: Duration = Duration::from_secs(60);
 const FOLLOW_PAUSE: Duration = Duration::from_millis(200);
 
-/// What comes of a statement, one piece at a time.
-pub(super) enum Piece {
+/// The next thing to send to the client.
+pub(super) enum AnswerItem {
     Row(Vec<Value>),
     Notice(String),
 }
@@ -40,39 +41,43 @@ pub(super) struct JobRunner {
     pub(super) node_name: Arc<str>,
 }
 
-/// A job, and how much of its answer has been given.
-pub(super) struct Answer {
+/// A running or ended job, and how much of its answer the client has been sent.
+pub(super) struct JobAnswer {
     runner: JobRunner,
     user: String,
     job: JobHandle,
-    /// The types that the client has been told to expect.
-    promised: Vec<Type>,
+    /// The column types that the client has been told to expect.
+    described_types: Vec<Type>,
     events: mpsc::Receiver<Delivery>,
-    /// What is at hand to give: first the notices, and then the rows.
+    /// Notices that are waiting to be sent. They go before the rows.
     notices: VecDeque<String>,
-    rows: Rows,
-    /// The rest of a large exact answer.
+    rows: PendingRows,
+    /// The stored rows of a large exact answer that have yet to be read.
     more_rows: Option<MoreRows>,
-    /// How many rows have been put in `rows`. A result that is read again has the same ones, from the first.
+    /// How many rows have been put in `rows` in all. A result that is read again starts over with the same rows in the
+    /// same order, so this many are skipped.
     rows_taken: u64,
-    /// How many have been read since the job's last event was, some of them perhaps for the second time.
+    /// How many rows the present read of the result has produced, including those that were skipped.
     rows_read: u64,
-    /// How many there are to give, once the job has ended.
+    /// The size of the whole answer, once the job has ended.
     row_count: Option<u64>,
+    /// When the job's events broke off, if no estimate has come since.
     lost_at: Option<Instant>,
 }
 
-impl Answer {
+impl JobAnswer {
+    /// Submits `sql`. With `until_error`, the job stops at the first estimate that is that tight.
     pub(super) async fn start(
         runner: JobRunner,
         user: String,
         sql: String,
         until_error: Option<Fraction>,
-        promised: Vec<Type>,
-    ) -> Result<Answer> {
+        described_types: Vec<Type>,
+    ) -> Result<JobAnswer> {
         let options = Options { until_error, ..Options::default() };
         let submission = Submission { sql: Some(sql), options, ..Submission::default() };
-        // A submit that was dropped halfway could leave a job that nobody knows of. This one ends, and then cancels.
+        // Dropping a submit halfway could leave a job that nobody knows of. So the submit runs to its end in a task of
+        // its own, and if nobody is waiting by then, dropping its `JobAnswer` cancels the job.
         let abandoned = CancellationToken::new();
         let _abandon_on_drop = abandoned.clone().drop_guard();
         let submit = tokio::spawn(async move {
@@ -80,14 +85,14 @@ impl Answer {
             let job = accepted.job().clone();
             // A closed channel makes `next` follow the job from its stored state.
             let events = accepted.follow_from_start().unwrap_or_else(|| mpsc::channel(1).1);
-            Ok(Answer {
+            Ok(JobAnswer {
                 runner,
                 user,
                 job,
-                promised,
+                described_types,
                 events,
                 notices: VecDeque::new(),
-                rows: Rows::default(),
+                rows: PendingRows::default(),
                 more_rows: None,
                 rows_taken: 0,
                 rows_read: 0,
@@ -95,25 +100,27 @@ impl Answer {
                 lost_at: None,
             })
         });
-        submit.await.map_err(garbled)?
+        submit.await.map_err(unreadable_answer)?
     }
 
-    pub(super) async fn next(&mut self) -> Result<Option<Piece>> {
+    /// The next notice or row. `None` once all have been given.
+    pub(super) async fn next(&mut self) -> Result<Option<AnswerItem>> {
         loop {
             if let Some(notice) = self.notices.pop_front() {
-                return Ok(Some(Piece::Notice(notice)));
+                return Ok(Some(AnswerItem::Notice(notice)));
             }
             if let Some(row) = self.rows.next_row()? {
-                return Ok(Some(Piece::Row(row)));
+                return Ok(Some(AnswerItem::Row(row)));
             }
             if self.row_count == Some(self.rows_taken) {
                 return Ok(None);
             }
-            // A read that fails or is cancelled drops the reader, and the job is then followed again.
+            // The reader is taken out because it is not cancel-safe. If a read fails or is cancelled, the reader is
+            // dropped, and the job is followed again to get a new one.
             if let Some(mut more_rows) = self.more_rows.take() {
                 match more_rows.next().await {
                     Ok(rows) => {
-                        self.take_rows(&rows.ok_or_else(|| garbled("rows are missing"))?)?;
+                        self.take_rows(&rows.ok_or_else(|| unreadable_answer("rows are missing"))?)?;
                         self.more_rows = Some(more_rows);
                     }
                     Err(failure) => tracing::warn!(job = %self.job.id(), %failure, "will read a result again"),
@@ -126,7 +133,7 @@ impl Answer {
         }
     }
 
-    /// Puts the result's next rows at hand, but for any that the client has had.
+    /// Queues the result's next rows, except those that the client already got from an earlier read.
     fn take_rows(&mut self, rows: &ArrowRows) -> Result<()> {
         let batch = rows.decode()?;
         self.rows_read += batch.num_rows() as u64;
@@ -139,21 +146,28 @@ impl Answer {
     async fn on_event(&mut self, Delivery { event, more_rows }: Delivery) -> Result<()> {
         let answer = match event.decode()? {
             Event::Started(started) => {
-                return check_types(started.columns.into_iter().map(|column| Field::from(column).of), &self.promised);
+                return check_types(
+                    started.columns.into_iter().map(|column| Field::from(column).pg_type),
+                    &self.described_types,
+                );
             }
             Event::Estimate(_) => {
                 self.lost_at = None;
                 return Ok(());
             }
-            Event::Error { message } => return Err(Error::from_words(message, code::DATA_EXCEPTION)),
+            Event::Error { message } => return Err(Error::from_message(message, code::DATA_EXCEPTION)),
             Event::Final(answer) => answer,
             Event::Stopped(answer) if self.job.plan().options.until_error.is_none() || answer.coverage == 0.0 => {
                 let message = format!("job {} was cancelled from elsewhere", answer.job);
                 return Err(Error::new(code::QUERY_CANCELED, message));
             }
+            // An estimate holds only its first rows. Rather than return part of an answer, run the query again to its
+            // exact end.
             Event::Stopped(answer) if answer.row_count > answer.rows.decode()?.num_rows() as u64 => {
                 let sql = self.job.plan().work.to_string();
-                *self = Answer::start(self.runner.clone(), self.user.clone(), sql, None, self.promised.clone()).await?;
+                *self =
+                    JobAnswer::start(self.runner.clone(), self.user.clone(), sql, None, self.described_types.clone())
+                        .await?;
                 let notice = format!("{} rows are too many for an estimate, so this will be exact", answer.row_count);
                 self.notices.push_back(notice);
                 return Ok(());
@@ -164,6 +178,7 @@ impl Answer {
             }
             Event::Window(_) | Event::Provisional(_) | Event::Status { .. } => return Ok(()),
         };
+        // The last event may be read more than once, but its notice is sent only the first time.
         if self.row_count.is_none() {
             self.notices.extend(answer.skipped_records.map(|count| format!("{count} bad records were skipped")));
         }
@@ -172,13 +187,14 @@ impl Answer {
         self.rows_read = 0;
         self.take_rows(&answer.rows)?;
         if self.more_rows.is_none() && self.rows_taken != answer.row_count {
-            return Err(garbled("rows are missing"));
+            return Err(unreadable_answer("rows are missing"));
         }
         Ok(())
     }
 
+    /// Reattaches to the job after its events broke off.
     async fn follow_again(&mut self) -> Result<()> {
-        if self.lost_at.get_or_insert_with(Instant::now).elapsed() > UNFOLLOWED_MAX {
+        if self.lost_at.get_or_insert_with(Instant::now).elapsed() > REFOLLOW_TIMEOUT {
             let (node, job) = (&self.runner.node_name, self.job.id());
             return Err(Failure::Transient(format!("{node} is cut off from job {job}; connect to another node")).into());
         }
@@ -190,29 +206,32 @@ impl Answer {
     }
 }
 
-impl Drop for Answer {
+impl Drop for JobAnswer {
     fn drop(&mut self) {
+        // A job that has ended needs no cancelling.
         if self.row_count.is_some() {
             return;
         }
         let job = self.job.clone();
         let since = Instant::now();
         self.runner.tasks.spawn(async move {
-            while job.cancel().await.is_err() && since.elapsed() < UNFOLLOWED_MAX {
+            while job.cancel().await.is_err() && since.elapsed() < REFOLLOW_TIMEOUT {
                 sleep(FOLLOW_PAUSE).await;
             }
         });
     }
 }
 
-/// A table may have been replaced since its query was described. Drivers know this message, and prepare it again.
-pub(super) fn check_types(found: impl Iterator<Item = Type>, promised: &[Type]) -> Result<()> {
-    let is_same = found.map(Type::oid).eq(promised.iter().map(|of| of.oid()));
+/// Fails if the columns differ from those that the client was told, as when a table has been replaced since. The
+/// message is PostgreSQL's own, on which drivers prepare the statement again.
+pub(super) fn check_types(found: impl Iterator<Item = Type>, described_types: &[Type]) -> Result<()> {
+    let is_same = found.map(Type::oid).eq(described_types.iter().map(|pg_type| pg_type.oid()));
     is_same
         .then_some(())
         .ok_or_else(|| Error::new(code::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"))
 }
 
+/// The notice that tells a client that its rows are not exact.
 fn about_estimate(answer: &api::Answer<ArrowRows>) -> String {
     let mut notice = format!("this is an estimate, with coverage {:.2}% (job {})", answer.coverage * 100.0, answer.job);
     for (column, why) in &answer.no_interval {
@@ -222,6 +241,6 @@ fn about_estimate(answer: &api::Answer<ArrowRows>) -> String {
         + "\nHint: RESET firstlight.until_error gives exact answers; `firstlight watch JOB` shows this one's intervals."
 }
 
-fn garbled(why: impl std::fmt::Display) -> Error {
+fn unreadable_answer(why: impl std::fmt::Display) -> Error {
     Error::new(code::INTERNAL_ERROR, format!("cannot read the job's answer: {why}; run the query again"))
 }

@@ -1,4 +1,4 @@
-//! The statements that are about the session, which drivers send by themselves. None of them starts a job.
+//! Parses the commands that concern only the session, which drivers often send by themselves. None starts a job.
 
 use sqlparser::tokenizer::Token;
 
@@ -13,7 +13,7 @@ pub(crate) enum Command {
     Savepoint(String),
     Release(String),
     RollbackTo(String),
-    /// With no value, it is `RESET`.
+    /// `SET`, or `RESET` if there is no value.
     Set {
         name: String,
         value: Option<String>,
@@ -21,22 +21,22 @@ pub(crate) enum Command {
     },
     ResetAll,
     DiscardAll,
-    /// With no name, it is of all.
+    /// `SHOW` of one setting, or of all.
     Show(Option<String>),
-    /// With no name, it is of all.
+    /// `DEALLOCATE` of one prepared statement, or of all.
     Deallocate(Option<String>),
-    /// With no name, it is of all.
+    /// `CLOSE` of one cursor, or of all.
     Close(Option<String>),
-    /// So many of a cursor's rows, or with no number all.
+    /// `FETCH` of this many of a cursor's rows, or of all.
     Fetch(String, Option<u64>),
-    /// One that changes nothing where nothing can be written. It has the tag of its reply.
-    Idle(&'static str),
+    /// A command that has no effect on a read-only server, with the command tag to reply with.
+    NoOp(&'static str),
 }
 
 impl Command {
-    /// `None` if the words are not a command.
+    /// The command that `tokens` spell. `None` if they are not one, and so may be a query.
     pub(crate) fn parse(tokens: &[&Token]) -> Result<Option<Command>> {
-        // Every command is short, and a query may be long.
+        // Every command is short, so there is no need to copy all of a long query.
         let words: Vec<String> = tokens.iter().take(64).map(|token| word_of(token)).collect();
         let words: Vec<&str> = words.iter().map(String::as_str).collect();
         let one_or_all = |name: &str| (name != "all").then(|| name.to_owned());
@@ -53,7 +53,7 @@ impl Command {
                 return Err(Error::new(code::FEATURE_NOT_SUPPORTED, "snapshots are not supported"));
             }
             ["set", "transaction" | "constraints", ..] | ["set", "session", "characteristics", ..] => {
-                Command::Idle("SET")
+                Command::NoOp("SET")
             }
             ["set", "local", ref rest @ ..] => set(rest, true)?,
             ["set", "session", ref rest @ ..] | ["set", ref rest @ ..] => set(rest, false)?,
@@ -61,16 +61,17 @@ impl Command {
             ["reset", ref name @ ..] => Command::Set { name: name_of(name), value: None, is_local: false },
             ["show", ref name @ ..] => Command::Show(one_or_all(&name_of(name))),
             ["discard", "all"] => Command::DiscardAll,
-            ["discard", _] => Command::Idle("DISCARD"),
+            ["discard", _] => Command::NoOp("DISCARD"),
             ["deallocate", .., name] => Command::Deallocate(one_or_all(name)),
             ["close", name] => Command::Close(one_or_all(name)),
             ["fetch", ref how @ .., name] => Command::Fetch(name.to_owned(), rows_to_fetch(how)?),
-            ["unlisten", _] => Command::Idle("UNLISTEN"),
+            ["unlisten", _] => Command::NoOp("UNLISTEN"),
             _ => return Ok(None),
         }))
     }
 }
 
+/// A token's text: folded to lower case unless it was quoted, and without its quotes.
 pub(crate) fn word_of(token: &Token) -> String {
     match token {
         Token::Word(word) if word.quote_style.is_none() => word.value.to_lowercase(),
@@ -80,6 +81,7 @@ pub(crate) fn word_of(token: &Token) -> String {
     }
 }
 
+/// A setting's name, of which SQL spells a few as several words.
 fn name_of(words: &[&str]) -> String {
     match words {
         ["transaction", "isolation", "level"] => "transaction_isolation".to_owned(),
@@ -98,6 +100,7 @@ fn rows_to_fetch(how: &[&str]) -> Result<Option<u64>> {
     }
 }
 
+/// Parses what follows `SET [LOCAL | SESSION]`.
 fn set(words: &[&str], is_local: bool) -> Result<Command> {
     let (name, value) = match words {
         ["time", "zone", "local"] => ("timezone".to_owned(), &["default"][..]),

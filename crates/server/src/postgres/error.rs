@@ -39,8 +39,9 @@ pub(crate) mod code {
     pub(crate) const INTERNAL_ERROR: &str = "XX000";
 }
 
-/// The engine's failures are only words, since they are stored and sent as such. The first of these that fits counts.
-const CODES_BY_WORDS: [(&str, &str); 17] = [
+/// The engine's failures are plain messages, since they are stored and sent as such, so their SQLSTATE is inferred from
+/// a phrase in them. The first match wins.
+const CODES_BY_PHRASE: [(&str, &str); 17] = [
     ("syntax error", code::SYNTAX_ERROR),
     ("there is no table named", code::UNDEFINED_TABLE),
     ("no field named", code::UNDEFINED_COLUMN),
@@ -70,20 +71,21 @@ pub(crate) struct Error {
     pub(crate) code: &'static str,
     /// What happened, and what to do next.
     pub(crate) message: String,
-    /// Where in the client's text, in characters from one.
+    /// The position in the client's text, in characters from one.
     pub(crate) position: Option<usize>,
 }
 
 impl Error {
-    /// One with no position.
+    /// An error with no position.
     pub(crate) fn new(code: &'static str, message: impl Into<String>) -> Error {
         Error { code, message: message.into(), position: None }
     }
 
-    /// The engine's message, with the code that fits it, or else `otherwise`.
-    pub(crate) fn from_words(message: String, otherwise: &'static str) -> Error {
+    /// An error with one of the engine's messages, and the SQLSTATE that fits it, or else `otherwise`.
+    pub(crate) fn from_message(message: String, otherwise: &'static str) -> Error {
+        // Later lines quote the query, which could contain any phrase.
         let words = message.lines().next().unwrap_or_default().to_lowercase();
-        let found = CODES_BY_WORDS.iter().find(|(telling, _)| words.contains(telling));
+        let found = CODES_BY_PHRASE.iter().find(|(phrase, _)| words.contains(phrase));
         Error::new(found.map_or(otherwise, |(_, code)| code), message)
     }
 }
@@ -91,7 +93,7 @@ impl Error {
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Error {
         match failure {
-            Failure::Permanent(message) => Error::from_words(message, code::SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION),
+            Failure::Permanent(message) => Error::from_message(message, code::SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION),
             Failure::Transient(message) => Error::new(code::CANNOT_CONNECT_NOW, message),
         }
     }

@@ -1,17 +1,28 @@
-//! The PostgreSQL wire protocol, as `docs/postgres.md` describes it: who gets a session, and how it ends.
+//! The PostgreSQL port, as `docs/postgres.md` describes it. This file logs clients in, and ends their connections.
+//!
+//! A query is in Firstlight's own SQL, and runs as any other job. Only what drivers add around it is PostgreSQL's.
 //!
 //! Invariant: a session can do just what its token could over HTTP, within the same limits, and ends when the token is
 //! revoked. Where the node has TLS, a password is never asked for without it.
+//!
+//! | Module | Role |
+//! | --- | --- |
+//! | `wire` | reads and writes one connection's messages |
+//! | `session` | the simple and extended query protocols, prepared statements, portals and cursors |
+//! | `answer` | runs a query as a job, and turns its events into rows |
+//! | `statement` | splits a client's text into statements, and binds their parameters |
+//! | `command`, `settings`, `supported_settings` | transactions, `SET` and `SHOW` |
+//! | `catalog` | answers queries of `pg_catalog` and `information_schema` |
+//! | `types`, `parameters`, `rows`, `values` | types and values, each way, as text and in binary |
+//! | `error` | SQLSTATEs |
 
 mod answer;
 mod catalog;
 mod command;
 mod error;
 mod parameters;
-mod portal;
 mod rows;
 mod session;
-mod session_commands;
 mod settings;
 mod statement;
 mod supported_settings;
@@ -24,7 +35,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::access::Role;
-use firstlight_node::api::{CatalogApi, ComputeApi, NodeApi};
+use firstlight_node::api::NodeApi;
 use firstlight_transport::Tls;
 use parking_lot::Mutex;
 use pgwire::messages::PgWireFrontendMessage as Request;
@@ -38,96 +49,94 @@ use tokio::time::timeout;
 
 use self::answer::JobRunner;
 use self::error::{Error, Result, code};
-use self::session::Session;
-use self::settings::Settings;
+use self::session::{Backend, Session};
+use self::settings::SessionSettings;
 use self::wire::Wire;
 use crate::admission::Quotas;
 use crate::admission::connections::{self, Connection};
 use crate::auth::{Caller, Tokens};
 use crate::refusal::Refused;
 
-const LOGIN_TIME_MAX: Duration = Duration::from_secs(60);
-const FAREWELL_TIME_MAX: Duration = Duration::from_secs(1);
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(60);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A client whose machine has vanished is found out, and its job cancelled, within a few times this.
-const PROBE_AFTER: Duration = Duration::from_secs(15);
+/// The idle time before TCP keepalive probes begin. A client whose machine has vanished is detected, and its job
+/// cancelled, within a few times this.
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(15);
 
 const CATALOG_QUERIES_AT_ONCE: usize = 4;
 
-/// A session's number, and the secret that a request to cancel must also have.
-type Key = (i32, i32);
+/// A session's process id, and the secret key that a `CancelRequest` must show with it.
+type CancelKey = (i32, i32);
 
-/// What a node's sessions share.
+/// The PostgreSQL port of one node, and what its sessions share.
 pub(crate) struct Server {
-    runner: JobRunner,
-    catalog: CatalogApi,
-    compute: ComputeApi,
+    backend: Backend,
     tokens: Arc<Tokens>,
     tls: Tls,
-    cancels: Mutex<HashMap<Key, watch::Sender<()>>>,
-    catalog_turns: Arc<Semaphore>,
+    /// A `CancelRequest` arrives on a connection of its own, and finds its session here.
+    cancels: Mutex<HashMap<CancelKey, watch::Sender<()>>>,
 }
 
-/// A session's entry among those that can be cancelled, until it is dropped.
-struct Listed<'a>(&'a Server, Key);
+/// Removes a session from [`Server::cancels`] when it is dropped.
+struct CancelRegistration<'a>(&'a Server, CancelKey);
 
 impl Server {
     pub(crate) fn new(api: &NodeApi, tokens: Arc<Tokens>, quotas: Arc<Quotas>, tls: Tls) -> Server {
         let NodeApi { jobs, catalog, cluster, compute, tasks, .. } = api.clone();
-        Server {
-            runner: JobRunner { jobs, quotas, tasks, node_name: cluster.node_name().into() },
-            catalog,
-            compute,
-            tokens,
-            tls,
-            cancels: Mutex::default(),
-            catalog_turns: Arc::new(Semaphore::new(CATALOG_QUERIES_AT_ONCE)),
-        }
+        let runner = JobRunner { jobs, quotas, tasks, node_name: cluster.node_name().into() };
+        let catalog_permits = Arc::new(Semaphore::new(CATALOG_QUERIES_AT_ONCE));
+        let backend = Backend { runner, catalog, compute, catalog_permits };
+        Server { backend, tokens, tls, cancels: Mutex::default() }
     }
 
     /// Serves PostgreSQL's clients until the node stops.
     pub(crate) async fn serve(self, listener: TcpListener) {
         let server = Arc::new(self);
-        let attend = |socket, connection| server.clone().attend(socket, connection);
-        connections::accept(&server.runner.tasks, listener, attend).await;
+        let serve_connection = |socket, connection| server.clone().serve_connection(socket, connection);
+        connections::accept(&server.backend.runner.tasks, listener, serve_connection).await;
     }
 
-    async fn attend(self: Arc<Server>, socket: TcpStream, connection: Arc<Connection>) -> anyhow::Result<()> {
+    async fn serve_connection(self: Arc<Server>, socket: TcpStream, connection: Arc<Connection>) -> anyhow::Result<()> {
         socket.set_nodelay(true)?;
         SockRef::from(&socket)
-            .set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_AFTER / 3))?;
-        let mut wire = timeout(LOGIN_TIME_MAX, Wire::open(socket, &self.tls)).await??;
-        if let Err(error) = self.converse(&mut wire, &connection).await {
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_IDLE / 3))?;
+        let mut wire = timeout(LOGIN_TIMEOUT, Wire::open(socket, &self.tls)).await??;
+        if let Err(error) = self.run_session(&mut wire, &connection).await {
             wire.report("FATAL", error);
         }
         // The client may be gone, or not reading.
-        let _ = timeout(FAREWELL_TIME_MAX, wire.close()).await;
+        let _ = timeout(CLOSE_TIMEOUT, wire.close()).await;
         Ok(())
     }
 
-    async fn converse(&self, wire: &mut Wire, connection: &Connection) -> Result<()> {
-        let Ok(login) = timeout(LOGIN_TIME_MAX, self.log_in(wire)).await else { return Ok(()) };
+    /// Logs a client in, and serves it until it leaves or its token is revoked. An error is fatal to the connection.
+    async fn run_session(&self, wire: &mut Wire, connection: &Connection) -> Result<()> {
+        let Ok(login) = timeout(LOGIN_TIMEOUT, self.log_in(wire)).await else { return Ok(()) };
         let Some((caller, startup)) = login? else { return Ok(()) };
-        connection.recognise(&self.runner.quotas, &caller.user)?;
+        connection.authenticated_as(&self.backend.runner.quotas, &caller.user)?;
         caller.require(Role::Analyst, "querying").map_err(Refused::from)?;
-        let _place = self.runner.quotas.enter(&caller.user)?;
-        let settings = Settings::new(&startup.parameters)?;
+        // A session counts as one request in flight for as long as it lasts.
+        let _slot = self.backend.runner.quotas.admit_request(&caller.user)?;
+        let settings = SessionSettings::new(&startup.parameters)?;
 
-        let (key, (cancel, cancelled)) = ((rand::random_range(1..i32::MAX), rand::random()), watch::channel(()));
+        let key: CancelKey = (rand::random_range(1..i32::MAX), rand::random());
+        let (cancel, cancelled) = watch::channel(());
         self.cancels.lock().insert(key, cancel);
-        let _listed = Listed(self, key);
+        let _registration = CancelRegistration(self, key);
         wire.put(Authentication::Ok);
         for (name, value) in settings.reported().chain([("session_authorization", &*caller.user)]) {
             wire.put(ParameterStatus::new(name.to_owned(), value.to_owned()));
         }
         wire.put(BackendKeyData::new(key.0, SecretKey::I32(key.1)));
         tokio::select! {
-            outcome = Session::new(self, wire, &caller, key.0, settings, cancelled).run() => outcome,
+            outcome = Session::new(&self.backend, wire, &caller, key.0, settings, cancelled).run() => outcome,
             () = caller.clone().revoked() => Err(Error::new(code::INVALID_PASSWORD, "the token was revoked")),
         }
     }
 
-    /// `None` if the client wants no session. The token says who it is, whatever user and database it names.
+    /// Reads the startup message and the password, which is a token. The user and database that the client names are
+    /// ignored. `None` if the client wants no session: it has hung up, or only sent a `CancelRequest`.
     async fn log_in(&self, wire: &mut Wire) -> Result<Option<(Caller, Startup)>> {
         let startup = match wire.next().await? {
             Some(Request::Startup(startup)) => startup,
@@ -145,7 +154,7 @@ impl Server {
         if startup.protocol_number_minor > 0 {
             wire.put(NegotiateProtocolVersion::new(Startup::PROTOCOL_VERSION_3_0, Vec::new()));
         }
-        // Only a token's digest is stored, from which no challenge can be made.
+        // SCRAM and MD5 need a verifier made from the password, and only the token's digest is stored.
         wire.put(Authentication::CleartextPassword);
         wire.flush().await?;
         let Some(Request::PasswordMessageFamily(reply)) = wire.next().await? else { return Ok(None) };
@@ -157,7 +166,7 @@ impl Server {
     }
 }
 
-impl Drop for Listed<'_> {
+impl Drop for CancelRegistration<'_> {
     fn drop(&mut self) {
         self.0.cancels.lock().remove(&self.1);
     }

@@ -1,7 +1,8 @@
-//! Parameters' values, as the SQL that stands in their place.
+//! Turns the values of a client's parameters into SQL literals.
 //!
-//! Invariant: whatever a client sends ends up inside one [`quoted`] string, so it can never be read as SQL. A plan is
-//! stored as its text, and every node derives the same job from that alone.
+//! Parameters are bound in the text because a plan is stored as its SQL, from which every node derives the same job.
+//!
+//! Invariant: whatever a client sends ends up inside one [`quoted`] string, so it cannot inject SQL.
 
 use bytes::Buf;
 use chrono::{NaiveDate, NaiveDateTime, TimeDelta};
@@ -12,41 +13,44 @@ use super::values::{EPOCH, Interval, NUMERIC_NEGATIVE, clock};
 
 const DECIMAL_DIGITS_MAX: usize = 76;
 
-/// The expression for a value, or for NULL.
-pub(crate) fn literal(value: Option<&[u8]>, of: Type, format: Format) -> Result<String> {
-    let Some(bytes) = value else { return Ok(null(of)) };
-    let written = match (format, of.is_array) {
-        (Format::Text, false) => str::from_utf8(bytes).ok().and_then(|text| scalar(text, of)),
-        (Format::Binary, false) => text_of_binary(bytes, of.entry.scalar).and_then(|text| scalar(&text, of)),
-        (Format::Text, true) => items_of_text(bytes).and_then(|items| list(items, of.item())),
-        (Format::Binary, true) => items_of_binary(bytes, of.entry.scalar).and_then(|items| list(items, of.item())),
+/// The SQL expression for a parameter's value, or for NULL.
+pub(crate) fn literal(value: Option<&[u8]>, pg_type: Type, format: Format) -> Result<String> {
+    let Some(bytes) = value else { return Ok(null(pg_type)) };
+    let written = match (format, pg_type.is_array) {
+        (Format::Text, false) => str::from_utf8(bytes).ok().and_then(|text| scalar(text, pg_type)),
+        (Format::Binary, false) => text_of_binary(bytes, pg_type.entry.scalar).and_then(|text| scalar(&text, pg_type)),
+        (Format::Text, true) => items_of_text(bytes).and_then(|items| list(items, pg_type.item())),
+        (Format::Binary, true) => {
+            items_of_binary(bytes, pg_type.entry.scalar).and_then(|items| list(items, pg_type.item()))
+        }
     };
     written.ok_or_else(|| {
         let shown = String::from_utf8_lossy(&bytes[..bytes.len().min(100)]);
-        Error::new(code::INVALID_TEXT_REPRESENTATION, format!("{shown:?} is not a valid {}", of.long_name()))
+        Error::new(code::INVALID_TEXT_REPRESENTATION, format!("{shown:?} is not a valid {}", pg_type.long_name()))
     })
 }
 
-/// Our SQL has no other escape than the doubled quote.
+/// `text` as a string literal. The engine's SQL has no escape other than the doubled quote.
 pub(crate) fn quoted(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-fn our_type(of: Type) -> &'static str {
-    match of.entry.scalar {
+fn engine_type(pg_type: Type) -> &'static str {
+    match pg_type.entry.scalar {
         // Drivers pick the narrowest type for each value, and the query's own integers are this wide.
         Scalar::Int2 | Scalar::Int4 => "BIGINT",
-        _ => of.entry.ours[0],
+        _ => pg_type.entry.engine_types[0],
     }
 }
 
-fn null(of: Type) -> String {
-    format!("CAST(NULL AS {}{})", our_type(of), if of.is_array { "[]" } else { "" })
+fn null(pg_type: Type) -> String {
+    format!("CAST(NULL AS {}{})", engine_type(pg_type), if pg_type.is_array { "[]" } else { "" })
 }
 
-fn scalar(text: &str, of: Type) -> Option<String> {
+/// The expression for a value that is not an array, given in PostgreSQL's text format. `None` if it is malformed.
+fn scalar(text: &str, pg_type: Type) -> Option<String> {
     let word = text.trim();
-    let text = match of.entry.scalar {
+    let text = match pg_type.entry.scalar {
         // Bare, since some functions take only a plain string, such as the name of a unit.
         Scalar::Text | Scalar::Json | Scalar::Uuid => return Some(quoted(text)),
         Scalar::Bytea => return Some(format!("decode({}, 'hex')", quoted(word.strip_prefix("\\x")?))),
@@ -65,20 +69,21 @@ fn scalar(text: &str, of: Type) -> Option<String> {
         ),
         _ => word.to_owned(),
     };
-    Some(format!("CAST({} AS {})", quoted(&text), our_type(of)))
+    Some(format!("CAST({} AS {})", quoted(&text), engine_type(pg_type)))
 }
 
 fn is_common_era<T>((_, rest): &(T, &str)) -> bool {
     !rest.contains("BC")
 }
 
-/// A decimal of just the size that holds it.
+/// A cast to the smallest decimal type that holds `text`. NaN and the infinities become doubles.
 fn decimal(text: &str) -> Option<String> {
     let lowered = text.to_lowercase();
     let (digits, power) = lowered.split_once('e').unwrap_or((&lowered, "0"));
     let (digits, power) = (digits.trim_start_matches(['+', '-']), i64::from(power.parse::<i16>().ok()?));
     let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
-    let (whole, scale) = ((whole.len() as i64 + power).max(1), (fraction.len() as i64 - power).max(0));
+    let whole = (whole.len() as i64 + power).max(1);
+    let scale = (fraction.len() as i64 - power).max(0);
     let is_finite = digits.ends_with(|last: char| last.is_ascii_digit() || last == '.');
     text.parse::<f64>().ok()?;
     match is_finite {
@@ -91,12 +96,12 @@ fn decimal(text: &str) -> Option<String> {
 fn list(items: Vec<Option<String>>, item: Type) -> Option<String> {
     let items = items.iter().map(|text| text.as_ref().map_or_else(|| Some(null(item)), |text| scalar(text, item)));
     match items.collect::<Option<Vec<_>>>()?.join(", ") {
-        none if none.is_empty() => Some(format!("CAST([] AS {}[])", our_type(item))),
+        none if none.is_empty() => Some(format!("CAST([] AS {}[])", engine_type(item))),
         some => Some(format!("[{some}]")),
     }
 }
 
-/// Reads `{a,"b c",NULL}`.
+/// Parses a one-dimensional array in text format, such as `{a,"b c",NULL}`.
 fn items_of_text(bytes: &[u8]) -> Option<Vec<Option<String>>> {
     let inside = str::from_utf8(bytes).ok()?.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
     let (mut items, mut letters) = (Vec::new(), inside.chars().peekable());
@@ -105,7 +110,10 @@ fn items_of_text(bytes: &[u8]) -> Option<Vec<Option<String>>> {
         while let Some(letter) = letters.next() {
             match letter {
                 '\\' => item.push(letters.next()?),
-                '"' => (is_open, was_quoted) = (!is_open, true),
+                '"' => {
+                    is_open = !is_open;
+                    was_quoted = true;
+                }
                 _ if is_open => item.push(letter),
                 ',' => break,
                 '{' | '}' => return None,
@@ -119,6 +127,7 @@ fn items_of_text(bytes: &[u8]) -> Option<Vec<Option<String>>> {
     Some(items)
 }
 
+/// Parses a one-dimensional array in binary format. An element with a negative length is NULL.
 fn items_of_binary(mut bytes: &[u8], scalar: Scalar) -> Option<Vec<Option<String>>> {
     let (dimensions, _flags_and_type) = (bytes.try_get_i32().ok()?, bytes.try_get_u64().ok()?);
     let (count, _first_index) = match dimensions {
@@ -133,6 +142,7 @@ fn items_of_binary(mut bytes: &[u8], scalar: Scalar) -> Option<Vec<Option<String
     (0..count).map(next).collect()
 }
 
+/// Converts a value from the binary format to the text one, so that both take one path to a literal.
 fn text_of_binary(mut bytes: &[u8], scalar: Scalar) -> Option<String> {
     let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
     let text = match scalar {
@@ -152,17 +162,22 @@ fn text_of_binary(mut bytes: &[u8], scalar: Scalar) -> Option<String> {
             EPOCH.checked_add_signed(TimeDelta::microseconds(bytes.try_get_i64().ok()?))?.to_string()
         }
         Scalar::Interval => {
-            let (micros, days, months) =
-                (bytes.try_get_i64().ok()?, bytes.try_get_i32().ok()?, bytes.try_get_i32().ok()?);
+            let micros = bytes.try_get_i64().ok()?;
+            let days = bytes.try_get_i32().ok()?;
+            let months = bytes.try_get_i32().ok()?;
             Interval { months, days, micros }.to_string()
         }
     };
     bytes.is_empty().then_some(text)
 }
 
+/// Decodes a binary `numeric`: a header of four 16-bit fields, and then digits in base 10,000.
 fn text_of_numeric(bytes: &mut &[u8]) -> Option<String> {
     let mut next = || bytes.try_get_u16().ok();
-    let (count, first_power, sign, scale) = (next()?, i32::from(next()? as i16), next()?, usize::from(next()?));
+    let count = next()?;
+    let first_power = i32::from(next()? as i16);
+    let sign = next()?;
+    let scale = usize::from(next()?);
     let digits = (0..count).map(|_| next().filter(|&digit| digit < 10_000)).collect::<Option<Vec<_>>>()?;
     let sign = match sign {
         0 => "",
@@ -172,11 +187,11 @@ fn text_of_numeric(bytes: &mut &[u8]) -> Option<String> {
         _ => return Some("NaN".to_owned()),
     };
     let at = |power: i32| {
-        let digit = usize::try_from(first_power - power).ok().and_then(|place| digits.get(place));
+        let digit = usize::try_from(first_power - power).ok().and_then(|index| digits.get(index));
         format!("{:04}", digit.unwrap_or(&0))
     };
     let whole: String = (0..=first_power).rev().map(at).collect();
-    let fraction: String = (1..=scale.div_ceil(4) as i32).map(|place| at(-place)).collect();
+    let fraction: String = (1..=scale.div_ceil(4) as i32).map(|index| at(-index)).collect();
     let point = if scale > 0 { "." } else { "" };
     Some(format!("{sign}{:0>1}{point}{}", whole.trim_start_matches('0'), &fraction[..scale]))
 }

@@ -1,6 +1,6 @@
-//! An answer's Arrow columns, as the values of PostgreSQL's rows.
+//! Converts an answer's Arrow columns into the values of PostgreSQL's rows.
 //!
-//! Invariant: no digit is lost, except below the microsecond, for which PostgreSQL has no room.
+//! Invariant: no digit is lost, except below the microsecond, which is PostgreSQL's resolution.
 
 use std::sync::Arc;
 
@@ -19,31 +19,31 @@ use super::error::{Error, Result, code};
 use super::types::{Scalar, Type};
 use super::values::{Interval, Value};
 
-/// Values are many times larger than their Arrow, so only this many rows of them exist at a time.
+/// A [`Value`] is many times larger than its Arrow form, so a batch is converted this many rows at a time.
 const ROWS_AT_A_TIME: usize = 1024;
 
 const DAY_MICROS: i64 = 86_400_000_000;
 
-/// The rows that are yet to be sent of one batch.
+/// The rows of one batch that have yet to be sent.
 #[derive(Default)]
-pub(crate) struct Rows {
+pub(crate) struct PendingRows {
     unconverted: Option<RecordBatch>,
     converted: std::vec::IntoIter<Vec<Value>>,
 }
 
-impl From<RecordBatch> for Rows {
-    fn from(batch: RecordBatch) -> Rows {
-        Rows { unconverted: Some(batch), ..Rows::default() }
+impl From<RecordBatch> for PendingRows {
+    fn from(batch: RecordBatch) -> PendingRows {
+        PendingRows { unconverted: Some(batch), ..PendingRows::default() }
     }
 }
 
-impl From<Vec<Vec<Value>>> for Rows {
-    fn from(rows: Vec<Vec<Value>>) -> Rows {
-        Rows { unconverted: None, converted: rows.into_iter() }
+impl From<Vec<Vec<Value>>> for PendingRows {
+    fn from(rows: Vec<Vec<Value>>) -> PendingRows {
+        PendingRows { unconverted: None, converted: rows.into_iter() }
     }
 }
 
-impl Rows {
+impl PendingRows {
     /// The next row's values, each of the [`Type`] that stands for its column's.
     pub(crate) fn next_row(&mut self) -> Result<Option<Vec<Value>>> {
         if self.converted.len() == 0
@@ -60,9 +60,9 @@ impl Rows {
 fn rows_of(batch: &RecordBatch) -> Result<Vec<Vec<Value>>> {
     let mut rows: Vec<Vec<Value>> = (0..batch.num_rows()).map(|_| Vec::with_capacity(batch.num_columns())).collect();
     for (field, column) in batch.schema().fields().iter().zip(batch.columns()) {
-        let of = Type::of(&sql_type_name(column.data_type()));
-        let values = values_of(column, of).map_err(|error| {
-            let message = format!("cannot send {} as {}: {error}; cast it", field.name(), of.long_name());
+        let pg_type = Type::of(&sql_type_name(column.data_type()));
+        let values = values_of(column, pg_type).map_err(|error| {
+            let message = format!("cannot send {} as {}: {error}; cast it", field.name(), pg_type.long_name());
             Error::new(code::DATA_EXCEPTION, message)
         })?;
         rows.iter_mut().zip(values).for_each(|(row, value)| row.push(value));
@@ -70,14 +70,14 @@ fn rows_of(batch: &RecordBatch) -> Result<Vec<Vec<Value>>> {
     Ok(rows)
 }
 
-fn values_of(column: &ArrayRef, of: Type) -> Result<Vec<Value>, ArrowError> {
+fn values_of(column: &ArrayRef, pg_type: Type) -> Result<Vec<Value>, ArrowError> {
     if let Some(dictionary) = column.as_any_dictionary_opt() {
-        return values_of(&cast(column, dictionary.values().data_type())?, of);
+        return values_of(&cast(column, dictionary.values().data_type())?, pg_type);
     }
-    if of.is_array {
-        return lists(column, of.item());
+    if pg_type.is_array {
+        return lists(column, pg_type.item());
     }
-    match of.entry.scalar {
+    match pg_type.entry.scalar {
         Scalar::Bool => each(cast(column, &DataType::Boolean)?.as_boolean(), |value| Some(Value::Bool(value))),
         Scalar::Int2 | Scalar::Int4 | Scalar::Int8 => {
             each(cast(column, &DataType::Int64)?.as_primitive::<Int64Type>(), |value| Some(Value::Integer(value)))
@@ -118,7 +118,7 @@ fn lists(column: &ArrayRef, item: Type) -> Result<Vec<Value>, ArrowError> {
     lists.as_list::<i32>().iter().map(list).collect()
 }
 
-/// The stored numbers are in UTC whatever the zone.
+/// Converts a column of timestamps. Arrow stores them in UTC, whatever zone their type names.
 fn timestamps(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
     let moment = |ticks| match column.data_type() {
         DataType::Timestamp(TimeUnit::Second, _) => DateTime::from_timestamp(ticks, 0),
@@ -145,7 +145,7 @@ fn intervals(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
     })
 }
 
-/// Strings, the digits of numerics, and the types that are sent as text, such as maps.
+/// Converts the columns that are sent as text: strings, numerics, and types such as maps.
 fn texts(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
     let texts = if column.data_type().is_nested() {
         Arc::new(json::values(column)?.iter().map(|json| json.as_str()).collect::<StringArray>())
@@ -164,7 +164,7 @@ fn each<T>(
     converted.ok_or_else(|| ArrowError::CastError("a value is out of range".to_owned()))
 }
 
-/// A value that does not fit is an error, and not a null.
+/// Arrow's cast, except that a value that does not fit is an error rather than a null.
 fn cast(column: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
     cast_with_options(column, to, &CastOptions { safe: false, ..CastOptions::default() })
 }

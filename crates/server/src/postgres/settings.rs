@@ -1,4 +1,4 @@
-//! A session's settings, and its transaction, which with nothing to write matters only to them.
+//! A session's settings, and its transaction. Nothing can be written, so a transaction only scopes settings.
 //!
 //! Invariant: a setting lasts exactly as long as it would in PostgreSQL. An `until_error` that outlived its `SET LOCAL`
 //! would give estimates to the next user of a pooled connection.
@@ -14,7 +14,7 @@ use super::supported_settings;
 const UNTIL_ERROR: &str = "firstlight.until_error";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 
-/// What clients are told when they connect. These never change.
+/// The settings that clients are sent as `ParameterStatus` when they connect. These never change.
 const REPORTED: [(&str, &str); 11] = [
     ("server_version", "16.0"),
     ("server_encoding", "UTF8"),
@@ -48,38 +48,43 @@ const SAVEPOINTS_MAX: usize = 64;
 
 /// Where a session is in its transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
-    /// In none.
+pub(crate) enum TransactionState {
+    /// Outside any transaction block.
     Idle,
-    /// In one.
+    /// Inside a transaction block.
     Open,
-    /// In one that has had an error, and must be rolled back.
+    /// Inside a transaction block that has had an error, and must be rolled back.
     Failed,
 }
 
 /// The settings of one session.
 #[derive(Clone)]
-pub(crate) struct Settings {
+pub(crate) struct SessionSettings {
     /// What `RESET` goes back to.
     initial: BTreeMap<String, String>,
-    now: Values,
-    /// How they were at `BEGIN`, and then at each savepoint.
-    marks: Vec<(String, Values)>,
+    current: Overrides,
+    /// The overrides as they were at `BEGIN`, and then at each named savepoint. Empty outside a transaction.
+    savepoints: Vec<(String, Overrides)>,
     has_failed: bool,
 }
 
+/// What `SET` and `SET LOCAL` have changed.
 #[derive(Clone, Default)]
-struct Values {
+struct Overrides {
     session: BTreeMap<String, String>,
     local: BTreeMap<String, String>,
 }
 
-impl Settings {
-    /// With what a client asked for as it connected, directly or in `options`.
-    pub(crate) fn new(asked: &BTreeMap<String, String>) -> Result<Settings> {
+impl SessionSettings {
+    /// The defaults, overridden by the startup message's parameters, whether given directly or in `options`.
+    pub(crate) fn new(asked: &BTreeMap<String, String>) -> Result<SessionSettings> {
         let initial = DEFAULTS.iter().chain(&REPORTED).map(|(name, value)| (name.to_lowercase(), (*value).to_owned()));
-        let mut settings =
-            Settings { initial: initial.collect(), now: Values::default(), marks: Vec::new(), has_failed: false };
+        let mut settings = SessionSettings {
+            initial: initial.collect(),
+            current: Overrides::default(),
+            savepoints: Vec::new(),
+            has_failed: false,
+        };
         let options = asked.get("options").into_iter().flat_map(|options| options.split_whitespace());
         let options = options.filter_map(|it| it.trim_start_matches("-c").trim_start_matches("--").split_once('='));
         // Only the last value of each counts, so that `options` can overrule the time zone that JDBC always sends.
@@ -90,7 +95,8 @@ impl Settings {
                 settings.set(&name, Some(value), false)?;
             }
         }
-        settings.initial.append(&mut settings.now.session);
+        // As in PostgreSQL, `RESET` goes back to what the startup message asked for.
+        settings.initial.append(&mut settings.current.session);
         Ok(settings)
     }
 
@@ -101,26 +107,28 @@ impl Settings {
 
     /// The value of a setting, by its name in lower case.
     pub(crate) fn get(&self, name: &str) -> Result<&str> {
-        let value = [&self.now.local, &self.now.session, &self.initial].into_iter().find_map(|layer| layer.get(name));
+        let value =
+            [&self.current.local, &self.current.session, &self.initial].into_iter().find_map(|layer| layer.get(name));
         let unknown = || Error::new(code::UNDEFINED_OBJECT, format!("there is no setting {name}; SHOW ALL lists them"));
         value.map(String::as_str).ok_or_else(unknown)
     }
 
     /// Every setting.
     pub(crate) fn all(&self) -> BTreeMap<String, String> {
-        [&self.initial, &self.now.session, &self.now.local].into_iter().flat_map(Clone::clone).collect()
+        [&self.initial, &self.current.session, &self.current.local].into_iter().flat_map(Clone::clone).collect()
     }
 
-    /// Sets one, or resets it. Returns a warning if `SET LOCAL` has no transaction to last for.
+    /// Sets a setting, or resets it if `asked` is `None`. Returns a warning for a `SET LOCAL` outside a transaction.
     pub(crate) fn set(&mut self, name: &str, asked: Option<&str>, is_local: bool) -> Result<Option<Error>> {
         let value = asked.or(self.initial.get(name).map(String::as_str)).unwrap_or_default().to_owned();
         let invalid = |why| Error::new(code::INVALID_PARAMETER_VALUE, format!("cannot set {name}: {why}"));
         match name {
-            UNTIL_ERROR => drop(share(&value).map_err(invalid)?),
+            UNTIL_ERROR => drop(fraction(&value).map_err(invalid)?),
             STATEMENT_TIMEOUT => drop(duration(&value).map_err(invalid)?),
             _ if name.starts_with("firstlight.") => return Err(invalid(format!("there is only {UNTIL_ERROR}"))),
             _ => asked.map_or(Ok(()), |value| supported_settings::check(name, value))?,
         }
+        // The check above lets these be set only to what they already are, so there is nothing to store.
         if REPORTED.iter().any(|(fixed, _)| fixed.eq_ignore_ascii_case(name)) {
             return Ok(None);
         }
@@ -131,12 +139,14 @@ impl Settings {
                 "this session has too many settings; RESET ALL",
             ));
         }
-        match (is_local, self.standing()) {
-            (true, Standing::Idle) => return Ok(Some(Error::new(code::WARNING, "SET LOCAL needs a transaction"))),
-            (true, _) => self.now.local.insert(name.to_owned(), value),
+        match (is_local, self.transaction_state()) {
+            (true, TransactionState::Idle) => {
+                return Ok(Some(Error::new(code::WARNING, "SET LOCAL needs a transaction")));
+            }
+            (true, _) => self.current.local.insert(name.to_owned(), value),
             (false, _) => {
-                self.now.local.remove(name);
-                self.now.session.insert(name.to_owned(), value)
+                self.current.local.remove(name);
+                self.current.session.insert(name.to_owned(), value)
             }
         };
         Ok(None)
@@ -144,12 +154,12 @@ impl Settings {
 
     /// `RESET ALL`.
     pub(crate) fn reset_all(&mut self) {
-        self.now = Values::default();
+        self.current = Overrides::default();
     }
 
     /// How tight an estimate must be to serve as the answer, if one may.
     pub(crate) fn until_error(&self) -> Option<Fraction> {
-        share(self.get(UNTIL_ERROR).ok()?).ok()?
+        fraction(self.get(UNTIL_ERROR).ok()?).ok()?
     }
 
     /// How long a statement may take, if there is a limit.
@@ -158,74 +168,75 @@ impl Settings {
     }
 
     /// Where the session is in its transaction.
-    pub(crate) fn standing(&self) -> Standing {
-        match (self.marks.is_empty(), self.has_failed) {
-            (true, _) => Standing::Idle,
-            (false, false) => Standing::Open,
-            (false, true) => Standing::Failed,
+    pub(crate) fn transaction_state(&self) -> TransactionState {
+        match (self.savepoints.is_empty(), self.has_failed) {
+            (true, _) => TransactionState::Idle,
+            (false, false) => TransactionState::Open,
+            (false, true) => TransactionState::Failed,
         }
     }
 
     /// Notes that a statement has failed.
     pub(crate) fn fail(&mut self) {
-        self.has_failed = !self.marks.is_empty();
+        self.has_failed = !self.savepoints.is_empty();
     }
 
     /// Opens a transaction, unless one is open.
     pub(crate) fn begin(&mut self) {
-        if self.marks.is_empty() {
-            self.marks.push((String::new(), self.now.clone()));
+        if self.savepoints.is_empty() {
+            self.savepoints.push((String::new(), self.current.clone()));
         }
     }
 
-    /// Ends the transaction. Says whether it was committed, which one that has failed cannot be.
+    /// Ends the transaction, and returns whether it was committed. A failed one is rolled back even on `COMMIT`.
     pub(crate) fn end(&mut self, commit: bool) -> bool {
         let is_committed = !std::mem::take(&mut self.has_failed) && commit;
-        if let Some((_, before)) = self.marks.drain(..).next().filter(|_| !is_committed) {
-            self.now = before;
+        if let Some((_, before)) = self.savepoints.drain(..).next().filter(|_| !is_committed) {
+            self.current = before;
         }
-        self.now.local.clear();
+        self.current.local.clear();
         is_committed
     }
 
     /// `SAVEPOINT`.
     pub(crate) fn save(&mut self, name: &str) -> Result<()> {
-        if self.marks.is_empty() {
+        if self.savepoints.is_empty() {
             return Err(Error::new(code::INVALID_SAVEPOINT_SPECIFICATION, "a savepoint needs a transaction"));
         }
-        // Some drivers make one before each statement, and release none.
-        if self.marks.len() > SAVEPOINTS_MAX {
-            self.marks.remove(1);
+        // Some drivers make a savepoint before each statement and release none, so the oldest is forgotten.
+        if self.savepoints.len() > SAVEPOINTS_MAX {
+            self.savepoints.remove(1);
         }
-        self.marks.push((name.to_owned(), self.now.clone()));
+        self.savepoints.push((name.to_owned(), self.current.clone()));
         Ok(())
     }
 
     /// `RELEASE`.
     pub(crate) fn release(&mut self, name: &str) -> Result<()> {
-        self.marks.truncate(self.place_of(name)?);
+        self.savepoints.truncate(self.index_of(name)?);
         Ok(())
     }
 
     /// `ROLLBACK TO`.
     pub(crate) fn roll_back_to(&mut self, name: &str) -> Result<()> {
-        let place = self.place_of(name)?;
-        self.marks.truncate(place + 1);
-        (self.now, self.has_failed) = (self.marks[place].1.clone(), false);
+        let index = self.index_of(name)?;
+        self.savepoints.truncate(index + 1);
+        self.current = self.savepoints[index].1.clone();
+        self.has_failed = false;
         Ok(())
     }
 
-    fn place_of(&self, name: &str) -> Result<usize> {
-        let place = self.marks.iter().rposition(|(mark, _)| mark == name).filter(|&place| place > 0);
-        place.ok_or_else(|| Error::new(code::INVALID_SAVEPOINT_SPECIFICATION, format!("there is no savepoint {name}")))
+    fn index_of(&self, name: &str) -> Result<usize> {
+        let index = self.savepoints.iter().rposition(|(mark, _)| mark == name).filter(|&index| index > 0);
+        index.ok_or_else(|| Error::new(code::INVALID_SAVEPOINT_SPECIFICATION, format!("there is no savepoint {name}")))
     }
 }
 
-fn share(text: &str) -> Result<Option<Fraction>, String> {
+fn fraction(text: &str) -> Result<Option<Fraction>, String> {
     if ["", "0", "off"].contains(&text) { Ok(None) } else { text.parse().map(Some) }
 }
 
-/// A bare number is of milliseconds.
+/// Parses a timeout. As in PostgreSQL, a bare number is in milliseconds.
 fn duration(text: &str) -> Result<Duration, String> {
     text.parse().map(Duration::from_millis).or_else(|_| humantime::parse_duration(text)).map_err(|why| why.to_string())
 }

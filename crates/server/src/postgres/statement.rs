@@ -1,9 +1,9 @@
-//! A client's text: its statements, and the SQL that the engine is given for each.
+//! Splits a client's text into statements, and makes of each the SQL that the engine is given.
 //!
-//! Invariant: the engine sees strings and comments begin and end where PostgreSQL would. Comments are dropped and
-//! strings written anew, since the two dialects differ there, and a parameter must never land inside either.
+//! Invariant: the engine sees strings and comments begin and end where PostgreSQL would. The two dialects differ
+//! there, and a parameter must never land inside either, so comments are dropped and strings are quoted anew.
 //!
-//! The text is edited, not parsed and printed, so that an error's position can be traced back to it.
+//! The text is edited rather than parsed and printed, so that an error's position can be traced back to it.
 
 use std::ops::Range;
 
@@ -16,7 +16,7 @@ use super::error::{Error, Result, code};
 use super::parameters::quoted;
 use super::types::Type;
 
-/// With its parameters, as over HTTP.
+/// The largest query, with its parameters in place: the same limit as over HTTP.
 const SQL_BYTES_MAX: usize = 2 << 20;
 
 /// Stands for a `numeric` of any precision. A product of two still has 14 digits before the point.
@@ -24,42 +24,41 @@ const NUMERIC: &str = "DECIMAL(38,12)";
 
 /// What a statement asks for.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Kind {
-    /// Nothing: it has no words.
+pub(crate) enum StatementKind {
+    /// A statement of only whitespace and comments.
     Empty,
-    /// A job.
+    /// A query, which runs as a job.
     Query,
-    /// How a job would run.
+    /// `EXPLAIN` of a query.
     Explain,
-    /// Something about the tables, or the session.
+    /// A query of `pg_catalog` or `information_schema`.
     Catalog,
-    /// A cursor of this name, for a statement of this kind.
-    Declare(String, Box<Kind>),
-    /// A change to the session, or one of its settings.
+    /// `DECLARE` of a cursor with this name, for a statement of this kind.
+    Declare(String, Box<StatementKind>),
+    /// A command that concerns only the session.
     Command(Command),
 }
 
-/// One statement, with its parameters still open.
+/// One statement, whose parameters are not yet bound.
 #[derive(Debug)]
 pub(crate) struct Statement {
-    /// What it asks for.
-    pub(crate) kind: Kind,
-    /// Each with where it starts in the client's text, in characters.
-    pieces: Vec<(usize, Piece)>,
+    pub(crate) kind: StatementKind,
+    /// The statement's text, each fragment with its offset in the client's text, in characters.
+    fragments: Vec<(usize, Fragment)>,
 }
 
 #[derive(Debug)]
-enum Piece {
+enum Fragment {
     Sql(String),
     Parameter { index: usize, is_list: bool },
 }
 
-/// A statement's SQL, with values in place.
+/// A statement with its parameters bound.
 #[derive(Clone)]
 pub(crate) struct Bound {
-    /// For the engine.
+    /// The SQL that the engine is given.
     pub(crate) sql: String,
-    /// For each piece, the characters that it has in `sql`, and where it came from.
+    /// For each fragment, its range of characters in `sql`, and its offset in the client's text.
     origins: Vec<(Range<usize>, usize)>,
 }
 
@@ -71,67 +70,74 @@ struct Lexeme<'a> {
 }
 
 impl Statement {
-    /// The statements in a text. There is always one at least.
+    /// The statements in `text`. Empty ones are dropped, unless there is no other: the protocol has a reply for that.
     pub(crate) fn split(text: &str) -> Result<Vec<Statement>> {
         let lexemes = lex(text)?;
         let parts = lexemes.split(|lexeme| lexeme.token == Token::SemiColon).map(Statement::of);
         let statements: Vec<_> = parts.collect::<Result<_>>()?;
-        let (mut real, mut empty): (Vec<_>, Vec<_>) = statements.into_iter().partition(|it| it.kind != Kind::Empty);
+        let (mut real, mut empty): (Vec<_>, Vec<_>) =
+            statements.into_iter().partition(|it| it.kind != StatementKind::Empty);
         real.extend(empty.pop().filter(|_| real.is_empty()));
         Ok(real)
     }
 
     fn of(lexemes: &[Lexeme]) -> Result<Statement> {
-        let places: Vec<usize> =
-            (0..lexemes.len()).filter(|&place| !matches!(lexemes[place].token, Token::Whitespace(_))).collect();
-        let words: Vec<&Token> = places.iter().map(|&place| &lexemes[place].token).collect();
-        let query = if catalog::is_asked(&words) { Kind::Catalog } else { Kind::Query };
-        // The words before a query are not the engine's.
+        let indexes: Vec<usize> =
+            (0..lexemes.len()).filter(|&index| !matches!(lexemes[index].token, Token::Whitespace(_))).collect();
+        let words: Vec<&Token> = indexes.iter().map(|&index| &lexemes[index].token).collect();
+        let query = if catalog::is_catalog_query(&words) { StatementKind::Catalog } else { StatementKind::Query };
+        // `next` skips the words that the engine must not see, such as `EXPLAIN` or `DECLARE name CURSOR FOR`.
         let (kind, mut next) = match (Command::parse(&words)?, &words[..]) {
-            (Some(command), _) => (Kind::Command(command), words.len()),
-            (None, []) => (Kind::Empty, 0),
-            (None, [first, ..]) if is_word(first, "explain") => (Kind::Explain, 1),
+            (Some(command), _) => (StatementKind::Command(command), words.len()),
+            (None, []) => (StatementKind::Empty, 0),
+            (None, [first, ..]) if is_word(first, "explain") => (StatementKind::Explain, 1),
             (None, [first, name, ..]) if is_word(first, "declare") => {
                 let before = words.iter().take_while(|word| !is_word(word, "for")).count();
-                (Kind::Declare(word_of(name), Box::new(query)), before + 1)
+                (StatementKind::Declare(word_of(name), Box::new(query)), before + 1)
             }
             (None, _) => (query, 0),
         };
 
-        let (mut pieces, mut copied_to, mut brackets) = (Vec::new(), None, Vec::new());
-        while let Some(&place) = places.get(next) {
-            // There is one database, with one schema of tables and one of functions.
+        let mut fragments = Vec::new();
+        let mut copied_to = None;
+        let mut brackets = Vec::new();
+        while let Some(&index) = indexes.get(next) {
+            // There is one database, with one schema of tables and one of functions, so those qualifiers are dropped.
             let is_implied = |schema| matches!(words[next..], [name, Token::Period, ..] if is_word(name, schema));
             let is_database = is_implied("firstlight") && words.get(next + 3) == Some(&&Token::Period);
-            let is_member = matches!(pieces.last(), Some((_, Piece::Sql(text))) if text.ends_with('.'));
+            let is_member = matches!(fragments.last(), Some((_, Fragment::Sql(text))) if text.ends_with('.'));
             if !is_member && (is_database || is_implied("public") || is_implied("pg_catalog")) {
                 next += 2;
                 continue;
             }
+            // A parameter in `ANY($1)` or `ALL($1)` is an array.
             let is_list = next >= 2 && ["any", "all"].iter().any(|word| is_word(words[next - 2], word));
-            let mut our_type = respelled_type(&words, next, &mut brackets);
+            let mut engine_type = respelled_type(&words, next, &mut brackets);
             next += 1;
-            for lexeme in &lexemes[place..places.get(next).copied().unwrap_or(place + 1)] {
-                let piece = match our_type.take() {
-                    Some(name) => Piece::Sql(name.to_owned()),
-                    None => piece_for(lexeme, is_list)?,
+            for lexeme in &lexemes[index..indexes.get(next).copied().unwrap_or(index + 1)] {
+                let fragment = match engine_type.take() {
+                    Some(name) => Fragment::Sql(name.to_owned()),
+                    None => fragment_for(lexeme, is_list)?,
                 };
-                let is_copy = matches!(&piece, Piece::Sql(text) if text == lexeme.text);
-                match pieces.last_mut() {
-                    Some((_, Piece::Sql(text))) if is_copy && copied_to == Some(lexeme.start) => *text += lexeme.text,
-                    _ => pieces.push((lexeme.start, piece)),
+                // Adjacent text that is copied unchanged joins one fragment, within which offsets map one to one.
+                let is_copy = matches!(&fragment, Fragment::Sql(text) if text == lexeme.text);
+                match fragments.last_mut() {
+                    Some((_, Fragment::Sql(text))) if is_copy && copied_to == Some(lexeme.start) => {
+                        *text += lexeme.text
+                    }
+                    _ => fragments.push((lexeme.start, fragment)),
                 }
                 copied_to = is_copy.then(|| lexeme.start + lexeme.text.chars().count());
             }
         }
-        Ok(Statement { kind, pieces })
+        Ok(Statement { kind, fragments })
     }
 
-    /// For each parameter, what to take it for if neither the client nor the query's plan says.
+    /// The type of each parameter, for when neither the client nor the planner gives one.
     pub(crate) fn default_types(&self) -> Vec<Type> {
         let mut types = Vec::new();
-        for (_, piece) in &self.pieces {
-            if let Piece::Parameter { index, is_list } = *piece {
+        for (_, fragment) in &self.fragments {
+            if let Fragment::Parameter { index, is_list } = *fragment {
                 types.resize(types.len().max(index + 1), Type::TEXT);
                 types[index].is_array = is_list;
             }
@@ -139,13 +145,14 @@ impl Statement {
         types
     }
 
-    /// Puts the [literals](super::parameters::literal) in place. A parameter that has none stays, for the planner to see.
+    /// Puts the [literals](super::parameters::literal) in place of the parameters. A parameter that has none stays as
+    /// `$N`, for the planner to infer its type.
     pub(crate) fn bind(&self, literals: &[String]) -> Result<Bound> {
         let (mut bound, mut length) = (Bound { sql: String::new(), origins: Vec::new() }, 0);
-        for (origin, piece) in &self.pieces {
-            let text = match piece {
-                Piece::Sql(text) => text,
-                Piece::Parameter { index, .. } => &match literals.get(*index) {
+        for (origin, fragment) in &self.fragments {
+            let text = match fragment {
+                Fragment::Sql(text) => text,
+                Fragment::Parameter { index, .. } => &match literals.get(*index) {
                     Some(literal) => format!(" {literal} "),
                     None => format!("${}", index + 1),
                 },
@@ -164,7 +171,8 @@ impl Statement {
 }
 
 impl Bound {
-    /// Turns the line that an engine's error quotes into a position, from which clients make their own quotation.
+    /// Replaces the line that an engine's error quotes with a position in the client's text, which clients use to quote
+    /// it themselves. An error that quotes nothing is returned as it is.
     pub(crate) fn locate(&self, error: Error) -> Error {
         let located = || {
             let (cause, quotation) = error.message.split_once("\n\nLINE ")?;
@@ -172,11 +180,11 @@ impl Bound {
             let line = lines.next()?.split_once(':')?.0;
             let column = lines.next()?.find('^')?.checked_sub("LINE : ".len() + line.len())?;
             let before = self.sql.split('\n').take(line.parse::<usize>().ok()?.checked_sub(1)?);
-            let place = before.map(|line| line.chars().count() + 1).sum::<usize>() + column;
-            let (piece, origin) = self.origins.iter().rfind(|(piece, _)| piece.start <= place)?;
+            let index = before.map(|line| line.chars().count() + 1).sum::<usize>() + column;
+            let (fragment, origin) = self.origins.iter().rfind(|(fragment, _)| fragment.start <= index)?;
             let cause = cause.rsplit_once(" at Line: ").map_or(cause, |(cause, _)| cause);
             let message = [cause].into_iter().chain(lines).collect::<Vec<_>>().join("\n");
-            Some(Error { code: error.code, message, position: Some(origin + (place - piece.start) + 1) })
+            Some(Error { code: error.code, message, position: Some(origin + (index - fragment.start) + 1) })
         };
         located().unwrap_or(error)
     }
@@ -186,14 +194,14 @@ pub(crate) fn is_word(token: &Token, wanted: &str) -> bool {
     matches!(token, Token::Word(word) if word.value.eq_ignore_ascii_case(wanted))
 }
 
-/// The engine's name for the type at `place`, if that is one which means more in PostgreSQL than it does there: a bare
-/// `float` would have single precision, and a bare `numeric` three decimal places.
+/// The engine's name for the type at `index`, if the same name would be narrower in the engine than in PostgreSQL: a
+/// bare `float` would have single precision, and a bare `numeric` three decimal places.
 ///
-/// Must see each word in turn. `brackets` says of each that is open whether it belongs to a `CAST`.
-fn respelled_type(words: &[&Token], place: usize, brackets: &mut Vec<bool>) -> Option<&'static str> {
-    let (before, after) = (place.checked_sub(1).map(|before| words[before]), words.get(place + 1));
+/// This must be called for each word in turn. `brackets` records, for each open parenthesis, whether it is a `CAST`'s.
+fn respelled_type(words: &[&Token], index: usize, brackets: &mut Vec<bool>) -> Option<&'static str> {
+    let (before, after) = (index.checked_sub(1).map(|before| words[before]), words.get(index + 1));
     let follows = |wanted| before.is_some_and(|before| is_word(before, wanted));
-    match words[place] {
+    match words[index] {
         Token::LParen => brackets.push(follows("cast") || follows("try_cast")),
         Token::RParen => drop(brackets.pop()),
         _ => {}
@@ -203,29 +211,30 @@ fn respelled_type(words: &[&Token], place: usize, brackets: &mut Vec<bool>) -> O
         || matches!(after, Some(Token::SingleQuotedString(_)));
     let has_precision = after == Some(&&Token::LParen);
     let respellings = [("float", "FLOAT8"), ("numeric", NUMERIC), ("decimal", NUMERIC), ("dec", NUMERIC)];
-    let found = respellings.into_iter().find(|(theirs, _)| is_type && !has_precision && is_word(words[place], theirs));
-    found.map(|(_, ours)| ours)
+    let found = respellings.into_iter().find(|(theirs, _)| is_type && !has_precision && is_word(words[index], theirs));
+    found.map(|(_, engine_types)| engine_types)
 }
 
-fn piece_for(lexeme: &Lexeme, is_list: bool) -> Result<Piece> {
+fn fragment_for(lexeme: &Lexeme, is_list: bool) -> Result<Fragment> {
     Ok(match &lexeme.token {
         Token::Placeholder(name) if let Some(number) = name.strip_prefix('$') => match number.parse::<u16>() {
-            Ok(number @ 1..) => Piece::Parameter { index: usize::from(number - 1), is_list },
+            Ok(number @ 1..) => Fragment::Parameter { index: usize::from(number - 1), is_list },
             _ => {
                 let error = Error::new(code::UNDEFINED_PARAMETER, format!("there is no parameter {name}"));
                 return Err(Error { position: Some(lexeme.start + 1), ..error });
             }
         },
-        Token::EscapedStringLiteral(text) | Token::UnicodeStringLiteral(text) => Piece::Sql(quoted(text)),
-        Token::DollarQuotedString(text) => Piece::Sql(quoted(&text.value)),
-        Token::Whitespace(Whitespace::SingleLineComment { .. }) => Piece::Sql("\n".to_owned()),
-        Token::Whitespace(Whitespace::MultiLineComment(_)) => Piece::Sql(" ".to_owned()),
-        _ => Piece::Sql(lexeme.text.to_owned()),
+        Token::EscapedStringLiteral(text) | Token::UnicodeStringLiteral(text) => Fragment::Sql(quoted(text)),
+        Token::DollarQuotedString(text) => Fragment::Sql(quoted(&text.value)),
+        Token::Whitespace(Whitespace::SingleLineComment { .. }) => Fragment::Sql("\n".to_owned()),
+        Token::Whitespace(Whitespace::MultiLineComment(_)) => Fragment::Sql(" ".to_owned()),
+        _ => Fragment::Sql(lexeme.text.to_owned()),
     })
 }
 
 fn lex(text: &str) -> Result<Vec<Lexeme<'_>>> {
-    // The tokenizer counts in lines and columns, and only ever forward.
+    // The tokenizer gives positions as lines and columns, in increasing order. `advance` turns them into character and
+    // byte offsets in a single pass.
     let (mut here, mut characters, mut rest) = (Location::new(1, 1), 0, text.chars());
     let mut advance = |to: Location| {
         while here < to

@@ -6,8 +6,9 @@
 
 use super::error::{Error, Result, code};
 
-/// These tune PostgreSQL's own planner, executor, log or locks. A trailing `_` makes a prefix.
-const NO_BEARING: [&str; 24] = [
+/// Settings that cannot change an answer: they tune PostgreSQL's own planner, executor, log or locks. A name that ends
+/// in `_` is a prefix.
+const HARMLESS: [&str; 24] = [
     "application_name",
     "check_function_bodies",
     "client_min_messages",
@@ -54,7 +55,7 @@ pub(crate) fn check(name: &str, value: &str) -> Result<()> {
         "standard_conforming_strings" | "array_nulls" => (["on", "true", "yes", "1"].contains(&asked), "on"),
         "transform_null_equals" => (["off", "false", "no", "0"].contains(&asked), "off"),
         // As in PostgreSQL, an application may keep values of its own under names with a dot.
-        _ if name.contains('.') || has_no_bearing(name) => return Ok(()),
+        _ if name.contains('.') || is_harmless(name) => return Ok(()),
         _ => return Err(Error::new(code::FEATURE_NOT_SUPPORTED, format!("the setting {name} is not supported"))),
     };
     if is_met {
@@ -68,11 +69,11 @@ pub(crate) fn check(name: &str, value: &str) -> Result<()> {
 const ZONE_ADVICE: &str = ". Convert with AT TIME ZONE. If your driver sends its own zone, as JDBC does, connect with \
     options=-cTimeZone=UTC";
 
-fn has_no_bearing(name: &str) -> bool {
-    NO_BEARING.iter().any(|&known| name == known || (known.ends_with('_') && name.starts_with(known)))
+fn is_harmless(name: &str) -> bool {
+    HARMLESS.iter().any(|&known| name == known || (known.ends_with('_') && name.starts_with(known)))
 }
 
-/// One of UTC's names, an offset of zero, or both, as in `Etc/GMT+0`.
+/// Whether `zone` is one of UTC's names, an offset of zero, or both, as in `Etc/GMT+0`.
 fn is_utc(zone: &str) -> bool {
     let zone = zone.strip_prefix("etc/").unwrap_or(zone);
     let name = zone.trim_end_matches(['+', '-', '0', ':']);

@@ -1,6 +1,7 @@
-//! PostgreSQL's types, and which of them stands for each of ours.
+//! PostgreSQL's types, and which of them stands for each of the engine's.
 //!
-//! Invariant: the PostgreSQL type holds every value of ours. What has no counterpart, such as a struct, is `json`.
+//! Invariant: the PostgreSQL type can hold every value of the engine's. A type with no counterpart is sent as `json` if
+//! it is a struct or a nested list, and otherwise as `text`.
 
 use firstlight_model::api::Column;
 
@@ -28,6 +29,7 @@ impl Format {
     }
 }
 
+/// How a type's values are encoded. Several types, such as `text` and `varchar`, share one encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Scalar {
     Bool,
@@ -50,16 +52,16 @@ pub(crate) enum Scalar {
 
 /// A row of `pg_type`.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Entry {
+pub(crate) struct TypeEntry {
     pub(crate) scalar: Scalar,
     pub(crate) oid: u32,
     pub(crate) array_oid: u32,
     pub(crate) bytes: i16,
     pub(crate) name: &'static str,
-    /// As `format_type` gives it.
+    /// The name that `format_type` gives.
     pub(crate) long_name: &'static str,
-    /// Our types that it stands for. Its own values are cast to the first.
-    pub(crate) ours: &'static [&'static str],
+    /// The engine's types that this one stands for. A parameter of this type is cast to the first.
+    pub(crate) engine_types: &'static [&'static str],
 }
 
 const fn entry(
@@ -67,12 +69,13 @@ const fn entry(
     [oid, array_oid]: [u32; 2],
     bytes: i16,
     [name, long_name]: [&'static str; 2],
-    ours: &'static [&'static str],
-) -> Entry {
-    Entry { scalar, oid, array_oid, bytes, name, long_name, ours }
+    engine_types: &'static [&'static str],
+) -> TypeEntry {
+    TypeEntry { scalar, oid, array_oid, bytes, name, long_name, engine_types }
 }
 
-pub(crate) static TYPES: [Entry; 20] = [
+/// Every type that is supported. Where several stand for one of the engine's types, results have the first.
+pub(crate) static TYPES: [TypeEntry; 20] = [
     entry(Scalar::Text, [25, 1009], -1, ["text", "text"], &["VARCHAR", "NULL"]),
     entry(Scalar::Json, [114, 199], -1, ["json", "json"], &["VARCHAR"]),
     entry(Scalar::Bool, [16, 1000], 1, ["bool", "boolean"], &["BOOLEAN"]),
@@ -97,16 +100,16 @@ pub(crate) static TYPES: [Entry; 20] = [
 
 const ZONED: &str = "TIMESTAMP WITH TIME ZONE";
 
-/// The modifier of a type that has none.
+/// The `atttypmod` of a type that has no modifier.
 const PLAIN: i32 = -1;
 
-/// PostgreSQL adds this to every modifier.
+/// PostgreSQL adds this, its `VARHDRSZ`, to every modifier.
 const MODIFIER_HEADER: i32 = 4;
 
 /// One of PostgreSQL's types.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Type {
-    pub(crate) entry: &'static Entry,
+    pub(crate) entry: &'static TypeEntry,
     pub(crate) is_array: bool,
     /// A numeric's precision and scale, packed as in `atttypmod`.
     pub(crate) modifier: i32,
@@ -117,17 +120,17 @@ impl Type {
     pub(crate) const TEXT: Type = Type::plain(&TYPES[0]);
     const JSON: Type = Type::plain(&TYPES[1]);
 
-    const fn plain(entry: &'static Entry) -> Type {
+    const fn plain(entry: &'static TypeEntry) -> Type {
         Type { entry, is_array: false, modifier: PLAIN }
     }
 
-    /// The one that stands for a type of ours, given by its SQL name.
+    /// The PostgreSQL type for one of the engine's, given by its SQL name.
     pub(crate) fn of(sql_type: &str) -> Type {
         if let Some(item) = sql_type.strip_suffix("[]").map(Type::of) {
             return if item.is_array || item == Type::JSON { Type::JSON } else { Type { is_array: true, ..item } };
         }
         let (name, size) = sql_type.split_once('(').unwrap_or((sql_type, ""));
-        let Some(entry) = TYPES.iter().find(|entry| entry.ours.contains(&name)) else {
+        let Some(entry) = TYPES.iter().find(|entry| entry.engine_types.contains(&name)) else {
             // Maps and unions are written as text, not as JSON.
             return if name == "STRUCT" { Type::JSON } else { Type::TEXT };
         };
@@ -137,13 +140,13 @@ impl Type {
         Type { modifier: modifier.unwrap_or(PLAIN), ..Type::plain(entry) }
     }
 
-    /// `None` for one that is unspecified, or that we have no use for.
+    /// The type with this OID. `None` for zero, which means unspecified, and for a type that is not supported.
     pub(crate) fn with_oid(oid: u32) -> Option<Type> {
         let entry = TYPES.iter().find(|entry| entry.oid == oid || entry.array_oid == oid)?;
         Some(Type { is_array: entry.array_oid == oid, ..Type::plain(entry) })
     }
 
-    /// Its number in `pg_type`.
+    /// The type's OID in `pg_type`.
     pub(crate) fn oid(self) -> u32 {
         if self.is_array { self.entry.array_oid } else { self.entry.oid }
     }
@@ -153,6 +156,7 @@ impl Type {
         if self.is_array { -1 } else { self.entry.bytes }
     }
 
+    /// The type of an array's elements.
     pub(crate) fn item(self) -> Type {
         Type { is_array: false, ..self }
     }
@@ -162,12 +166,12 @@ impl Type {
         Some((packed >> 16, packed & 0xffff))
     }
 
-    /// As in `pg_type`.
+    /// The type's `typname` in `pg_type`.
     pub(crate) fn name(self) -> String {
         format!("{}{}", if self.is_array { "_" } else { "" }, self.entry.name)
     }
 
-    /// As `format_type` gives it.
+    /// The name that `format_type` gives, with any precision and scale.
     pub(crate) fn long_name(self) -> String {
         let size = self.digits_and_scale().map(|(digits, scale)| format!("({digits},{scale})"));
         format!("{}{}{}", self.entry.long_name, size.unwrap_or_default(), if self.is_array { "[]" } else { "" })
@@ -177,14 +181,12 @@ impl Type {
 /// A column of an answer.
 #[derive(Clone, Debug)]
 pub(crate) struct Field {
-    /// Its name.
     pub(crate) name: String,
-    /// Its type.
-    pub(crate) of: Type,
+    pub(crate) pg_type: Type,
 }
 
 impl From<Column> for Field {
     fn from(column: Column) -> Field {
-        Field { of: Type::of(&column.sql_type), name: column.name }
+        Field { pg_type: Type::of(&column.sql_type), name: column.name }
     }
 }

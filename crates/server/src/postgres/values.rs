@@ -11,9 +11,10 @@ use chrono::{Datelike, NaiveDate, NaiveDateTime, NaiveTime, Timelike};
 use super::error::{Error, Result, code};
 use super::types::{Format, Scalar, Type};
 
-/// Binary dates and times count from here.
+/// PostgreSQL's epoch, from which binary dates and timestamps count.
 pub(crate) const EPOCH: NaiveDateTime = NaiveDate::from_ymd_opt(2000, 1, 1).expect("a date").and_time(NaiveTime::MIN);
 
+/// The sign field of a negative binary `numeric`.
 pub(crate) const NUMERIC_NEGATIVE: u16 = 0x4000;
 
 const SECOND_MICROS: i64 = 1_000_000;
@@ -29,7 +30,7 @@ pub(crate) enum Value {
     Text(String),
     Bytes(Vec<u8>),
     Date(NaiveDate),
-    /// Since midnight.
+    /// A time of day, in microseconds since midnight.
     TimeMicros(i64),
     /// In UTC, if its type has a zone.
     Timestamp(NaiveDateTime),
@@ -50,21 +51,22 @@ impl From<String> for Value {
 }
 
 /// Appends a value to a row, after its length.
-pub(crate) fn put_value(row: &mut BytesMut, value: &Value, of: Type, format: Format) -> Result<()> {
-    put_sized(row, value, of, format).ok_or_else(|| {
-        Error::new(code::DATA_EXCEPTION, format!("cannot send {value:?} as {}; cast it", of.long_name()))
+pub(crate) fn put_value(row: &mut BytesMut, value: &Value, pg_type: Type, format: Format) -> Result<()> {
+    put_sized(row, value, pg_type, format).ok_or_else(|| {
+        Error::new(code::DATA_EXCEPTION, format!("cannot send {value:?} as {}; cast it", pg_type.long_name()))
     })
 }
 
-fn put_sized(out: &mut BytesMut, value: &Value, of: Type, format: Format) -> Option<()> {
+fn put_sized(out: &mut BytesMut, value: &Value, pg_type: Type, format: Format) -> Option<()> {
     let start = out.len();
+    // The length is patched once the value is written. Left at -1, it means NULL.
     out.put_i32(-1);
     match (value, format) {
         (Value::Null, _) => return Some(()),
-        (Value::List(items), Format::Text) if of.is_array => put_text_array(out, items, of.entry.scalar),
-        (Value::List(items), Format::Binary) if of.is_array => put_binary_array(out, items, of.item()),
-        (_, Format::Text) => put_text(out, value, of.entry.scalar),
-        (_, Format::Binary) => put_binary(out, value, of.entry.scalar),
+        (Value::List(items), Format::Text) if pg_type.is_array => put_text_array(out, items, pg_type.entry.scalar),
+        (Value::List(items), Format::Binary) if pg_type.is_array => put_binary_array(out, items, pg_type.item()),
+        (_, Format::Text) => put_text(out, value, pg_type.entry.scalar),
+        (_, Format::Binary) => put_binary(out, value, pg_type.entry.scalar),
     }?;
     let length = i32::try_from(out.len() - start - size_of::<i32>()).ok()?;
     out[start..][..size_of::<i32>()].copy_from_slice(&length.to_be_bytes());
@@ -156,7 +158,7 @@ fn put_binary_array(out: &mut BytesMut, items: &[Value], item: Type) -> Option<(
     items.iter().try_for_each(|value| put_sized(out, value, item, Format::Binary))
 }
 
-/// Digits in base 10,000, with the power of the first.
+/// Writes a binary `numeric`: digits in base 10,000, after a header with the power of the first digit.
 fn put_numeric(out: &mut BytesMut, text: &str) -> Option<()> {
     let unsigned = text.trim_start_matches('-');
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
@@ -174,7 +176,7 @@ fn put_numeric(out: &mut BytesMut, text: &str) -> Option<()> {
     Some(())
 }
 
-/// The fewest digits that give the same float back.
+/// Writes the shortest text that parses back to the same float, with PostgreSQL's names for NaN and infinity.
 fn write_float<F: Display + LowerExp + Into<f64> + Copy>(mut out: impl Write, float: F) -> std::io::Result<()> {
     let size = float.into().abs();
     if size.is_nan() {
@@ -195,6 +197,7 @@ fn micros_of_day(time: NaiveTime) -> i64 {
     i64::from(time.num_seconds_from_midnight()) * SECOND_MICROS + i64::from(time.nanosecond() / 1_000)
 }
 
+/// Formats microseconds as `HH:MM:SS`, with a fraction if there is one.
 pub(crate) fn clock(micros: i64) -> String {
     let (sign, seconds) = (if micros < 0 { "-" } else { "" }, (micros / SECOND_MICROS).abs());
     let fraction = format!(".{:06}", (micros % SECOND_MICROS).abs());
@@ -202,7 +205,7 @@ pub(crate) fn clock(micros: i64) -> String {
     format!("{sign}{:02}:{:02}:{:02}{fraction}", seconds / 3600, seconds / 60 % 60, seconds % 60)
 }
 
-/// PostgreSQL's interval, whose three parts are counted apart.
+/// PostgreSQL's interval. Months and days vary in length, so the three parts are kept apart.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Interval {
     pub(crate) months: i32,
@@ -234,8 +237,8 @@ impl Interval {
                     "sec" => (0, 0, micros_in(word)?),
                     _ => return None,
                 };
-                (interval.months, interval.days) =
-                    (interval.months.checked_add(months)?, interval.days.checked_add(days)?);
+                interval.months = interval.months.checked_add(months)?;
+                interval.days = interval.days.checked_add(days)?;
                 micros
             };
             interval.micros = interval.micros.checked_add(micros)?;

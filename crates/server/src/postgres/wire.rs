@@ -1,6 +1,6 @@
-//! One client's connection, as messages. `pgwire` reads and writes them.
+//! One client's connection, as a sequence of messages. `pgwire` encodes and decodes them.
 //!
-//! Invariant: each way, at most one large message is held, and a little more.
+//! Invariant: each direction buffers at most one large message, and a little more.
 
 use std::io;
 
@@ -15,27 +15,29 @@ use tokio_util::either::Either;
 
 use super::error::{Error, Result, code};
 
-/// As for a query over HTTP.
+/// The largest message that a client may send: the same limit as for a query over HTTP.
 const MESSAGE_BYTES_MAX: usize = 2 << 20;
 
+/// Output is flushed once this much is buffered.
 const BATCH_BYTES: usize = 64 << 10;
 
-/// Errors that quote a long line of a query are cut, since clients refuse a long one.
+/// An error may quote a long line of a query. It is truncated to this, since clients reject a very long one.
 const REPORT_BYTES_MAX: usize = 8 << 10;
 
 pub(super) struct Wire {
     channel: Channel,
     inbox: BytesMut,
     outbox: BytesMut,
-    stage: DecodeContext,
-    /// Why a message could not be written. Nothing may be sent after that.
-    fault: Option<String>,
+    decoding: DecodeContext,
+    /// Why a message could not be encoded. The buffer may then end in half a message, so nothing more is sent.
+    encode_error: Option<String>,
 }
 
 impl Wire {
-    /// Settles whether the connection is encrypted.
+    /// Negotiates TLS, if the client asks for it and the node has it. GSSAPI encryption is declined.
     pub(super) async fn open(mut socket: TcpStream, tls: &Tls) -> io::Result<Wire> {
-        // No byte more is read, so nothing that was sent in plain text can pass for encrypted.
+        // Exactly one request is read before the handshake, so bytes that were injected in plain text behind it cannot
+        // pass for encrypted ones.
         let mut head = [0; 8];
         let (channel, inbox) = loop {
             socket.read_exact(&mut head).await?;
@@ -48,21 +50,21 @@ impl Wire {
                 break (Either::Left(socket), BytesMut::from(&head[..]));
             }
         };
-        let mut stage = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
-        stage.awaiting_frontend_ssl = false;
-        Ok(Wire { channel, inbox, outbox: BytesMut::new(), stage, fault: None })
+        let mut decoding = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
+        decoding.awaiting_frontend_ssl = false;
+        Ok(Wire { channel, inbox, outbox: BytesMut::new(), decoding, encode_error: None })
     }
 
     pub(super) fn is_encrypted(&self) -> bool {
         matches!(self.channel, Either::Right(_))
     }
 
-    /// `None` once the client has hung up.
+    /// The client's next message. `None` once it has hung up.
     pub(super) async fn next(&mut self) -> Result<Option<Request>> {
         loop {
-            if let Some(request) = Request::decode(&mut self.inbox, &self.stage).map_err(broken)? {
-                // Whatever follows the first message is a password, and must be short.
-                self.stage.authentication_in_progress = std::mem::take(&mut self.stage.awaiting_frontend_startup);
+            if let Some(request) = Request::decode(&mut self.inbox, &self.decoding).map_err(broken)? {
+                // The message after the startup is the password, to which `pgwire` applies a smaller size limit.
+                self.decoding.authentication_in_progress = std::mem::take(&mut self.decoding.awaiting_frontend_startup);
                 return Ok(Some(request));
             }
             if self.inbox.len() > MESSAGE_BYTES_MAX {
@@ -74,7 +76,7 @@ impl Wire {
         }
     }
 
-    /// Returns if the client hangs up. What it sends meanwhile is kept.
+    /// Completes if the client hangs up. Messages that it pipelines meanwhile are buffered, up to the size limit.
     pub(super) async fn hung_up(&mut self) {
         while self.inbox.len() <= MESSAGE_BYTES_MAX {
             if !self.read().await {
@@ -89,16 +91,17 @@ impl Wire {
         matches!(self.channel.read_buf(&mut self.inbox).await, Ok(1..))
     }
 
-    /// Holds a message until the next flush.
+    /// Buffers a message until the next flush.
     pub(super) fn put(&mut self, message: impl Message) {
         if let Err(error) = message.encode(&mut self.outbox) {
-            self.fault = Some(error.to_string());
+            self.encode_error = Some(error.to_string());
         }
     }
 
-    /// Holds an error or a notice, according to its severity.
+    /// Buffers an `ErrorResponse` or a `NoticeResponse`, according to `severity`.
     pub(super) fn report(&mut self, severity: &str, Error { code, mut message, position }: Error) {
         message.truncate(message.floor_char_boundary(REPORT_BYTES_MAX));
+        // Fields are NUL-terminated, so a NUL inside one would corrupt the message.
         let message = message.replace('\0', " ");
         let (message, hint) = message.split_once("\nHint: ").map_or((&*message, None), |(it, hint)| (it, Some(hint)));
         let fields = [(b'S', severity), (b'V', severity), (b'C', code), (b'M', message)];
@@ -115,8 +118,8 @@ impl Wire {
     }
 
     pub(super) async fn flush(&mut self) -> Result<()> {
-        if let Some(fault) = &self.fault {
-            return Err(broken(fault));
+        if let Some(encode_error) = &self.encode_error {
+            return Err(broken(encode_error));
         }
         self.channel.write_all_buf(&mut self.outbox).await.map_err(broken)?;
         self.channel.flush().await.map_err(broken)

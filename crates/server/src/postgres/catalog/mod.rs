@@ -1,8 +1,9 @@
-//! `pg_catalog` and `information_schema`: what tools ask before they ask about data.
+//! Answers queries of `pg_catalog` and `information_schema`, which tools send to discover tables and columns.
 //!
 //! Invariant: such a query sees only the list of tables and its own session.
 //!
-//! It is no job. DataFusion runs it whole, over a few [tables] made for it, once it has been [rewritten](rewrite).
+//! A catalog query is not a job. It is [rewritten](rewrite), and DataFusion runs it on this node, over a few
+//! in-memory [tables] that are built for it.
 
 mod rewrite;
 mod tables;
@@ -31,11 +32,12 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::Token;
 
 use crate::postgres::error::{Error, Result, code};
-use crate::postgres::rows::Rows;
+use crate::postgres::rows::PendingRows;
 use crate::postgres::statement::is_word;
 use crate::postgres::types::{Field, Type};
 
-/// The memory limit does not see inside a function, so there is none that makes much of little, as `repeat` does.
+/// The scalar functions that a catalog query may call. DataFusion's memory limit does not see inside a function, so
+/// none is allowed whose output can be much larger than its input, as `repeat`'s can.
 const FUNCTIONS: &str = "abs array_element array_has array_length btrim character_length coalesce concat ends_with \
     left lower ltrim make_array now nullif regexp_like right rtrim split_part starts_with string_to_array strpos \
     substr upper";
@@ -45,23 +47,23 @@ const TIME_MAX: Duration = Duration::from_secs(10);
 const ROWS_MAX: usize = 200_000;
 
 /// All that a query of the catalog can see.
-pub(crate) struct World {
+pub(crate) struct CatalogSnapshot {
     /// The cluster's tables.
     pub(crate) tables: Vec<TableSummary>,
     /// Whose token the session has.
     pub user: String,
-    /// The session's number.
+    /// The session's process id.
     pub(crate) session: i32,
-    /// Its settings.
+    /// The session's settings.
     pub(crate) settings: BTreeMap<String, String>,
 }
 
 /// Whether a statement names one of the catalog's tables or functions.
-pub(crate) fn is_asked(tokens: &[&Token]) -> bool {
-    tokens.iter().enumerate().any(|(place, token)| {
+pub(crate) fn is_catalog_query(tokens: &[&Token]) -> bool {
+    tokens.iter().enumerate().any(|(index, token)| {
         let Token::Word(word) = token else { return false };
-        let (name, next) = (word.value.to_lowercase(), tokens.get(place + 1));
-        let is_qualified = place >= 2 && is_word(tokens[place - 2], "pg_catalog");
+        let (name, next) = (word.value.to_lowercase(), tokens.get(index + 1));
+        let is_qualified = index >= 2 && is_word(tokens[index - 2], "pg_catalog");
         match next {
             Some(Token::Period) if name == "information_schema" => true,
             Some(Token::LParen) => name.starts_with("pg_") || rewrite::is_function(&name),
@@ -71,17 +73,18 @@ pub(crate) fn is_asked(tokens: &[&Token]) -> bool {
     })
 }
 
-/// The columns and rows of a query's answer. It blocks.
-pub(crate) fn answer(sql: &str, world: &World) -> Result<(Vec<Field>, Rows)> {
+/// Runs a catalog query, and returns its columns and rows. This blocks the calling thread.
+pub(crate) fn answer(sql: &str, snapshot: &CatalogSnapshot) -> Result<(Vec<Field>, PendingRows)> {
     let mut statement = ast::Statement::Query(sql::parse(&PostgreSqlDialect {}, sql)?);
-    let wanted = rewrite::rewrite(&mut statement, world)?;
+    let wanted = rewrite::rewrite(&mut statement, snapshot)?;
+    // DataFusion needs a runtime, and this is a compute thread, so the query gets a private one.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
     let runtime = runtime.map_err(|error| Error::new(code::INTERNAL_ERROR, error.to_string()))?;
-    let outcome = runtime.block_on(async { tokio::time::timeout(TIME_MAX, run(statement, &wanted, world)).await });
+    let outcome = runtime.block_on(async { tokio::time::timeout(TIME_MAX, run(statement, &wanted, snapshot)).await });
     let outcome = outcome.map_err(|_| Error::new(code::QUERY_CANCELED, "this query of the catalog takes too long"))?;
     let (fields, rows) = outcome.map_err(|error| {
         let message = format!("{}; docs/postgres.md says what the catalog has", error.find_root().message());
-        Error::from_words(message, code::FEATURE_NOT_SUPPORTED)
+        Error::from_message(message, code::FEATURE_NOT_SUPPORTED)
     })?;
     if rows.num_rows() > ROWS_MAX {
         return Err(Error::new(code::CONFIGURATION_LIMIT_EXCEEDED, "this query of the catalog has too many rows"));
@@ -91,8 +94,8 @@ pub(crate) fn answer(sql: &str, world: &World) -> Result<(Vec<Field>, Rows)> {
 
 async fn run(
     statement: ast::Statement,
-    wanted: &rewrite::Wanted,
-    world: &World,
+    wanted: &rewrite::ColumnsByTable,
+    snapshot: &CatalogSnapshot,
 ) -> Result<(Vec<Field>, RecordBatch), DataFusionError> {
     let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let limits = RuntimeEnvBuilder::new().with_memory_limit(MEMORY_BYTES_MAX, 1.0).with_disk_manager_builder(no_disk);
@@ -107,7 +110,7 @@ async fn run(
         catalog.register_schema("information_schema", Arc::new(MemorySchemaProvider::new()))?;
     }
     for (name, columns) in wanted {
-        context.register_batch(name.as_str(), tables::build(name, columns, world)?)?;
+        context.register_batch(name.as_str(), tables::build(name, columns, snapshot)?)?;
     }
     let two_integers = vec![DataType::Int64, DataType::Int64];
     context.register_udf(create_udf(
@@ -119,13 +122,15 @@ async fn run(
     ));
 
     let plan = context.state().statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
+    // The catalog is read-only, and no statement such as `COPY` may reach the node's files.
     SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(&plan)?;
     sql::check_inlining(&plan)?;
+    // One row past the limit shows that the limit was exceeded.
     let frame = context.execute_logical_plan(plan).await?.limit(0, Some(ROWS_MAX + 1))?;
     let fields = frame.schema().fields().iter().map(|field| Field {
-        // Names that repeat were padded, to be distinct.
+        // The rewrite padded repeated names with spaces, to make them distinct.
         name: field.name().trim_end().to_owned(),
-        of: Type::of(&sql_type_name(field.data_type())),
+        pg_type: Type::of(&sql_type_name(field.data_type())),
     });
     let fields = fields.collect();
     let planned = frame.schema().inner().clone();
@@ -133,9 +138,10 @@ async fn run(
     Ok((fields, concat_batches(&batches.first().map_or(planned, RecordBatch::schema), &batches)?))
 }
 
+/// PostgreSQL's `format_type(oid, modifier)`.
 fn format_type(arguments: &[ColumnarValue]) -> Result<ColumnarValue, DataFusionError> {
     let arguments = ColumnarValue::values_to_arrays(arguments)?;
-    let [oids, modifiers] = [0, 1].map(|place| arguments[place].as_primitive::<Int64Type>());
+    let [oids, modifiers] = [0, 1].map(|index| arguments[index].as_primitive::<Int64Type>());
     let names = oids.iter().zip(modifiers).map(|(oid, modifier)| {
         let plain = Type::with_oid(oid?.try_into().ok()?)?;
         Some(Type { modifier: modifier.map_or(plain.modifier, |it| it as i32), ..plain }.long_name())

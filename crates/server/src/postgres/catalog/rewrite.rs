@@ -1,8 +1,8 @@
-//! Puts a query of PostgreSQL's catalog in terms that DataFusion knows.
+//! Rewrites a query of PostgreSQL's catalog into SQL that DataFusion can plan.
 //!
 //! Most of what tools ask is about indexes, triggers, policies and their like, in SQL that only PostgreSQL can plan.
-//! Firstlight has none of those. So a `SELECT` that needs a row of such a table is known to have no rows, whatever else
-//! it says, and is replaced by one that says just that.
+//! Firstlight has none of those. So a `SELECT` that needs a row of such a table is provably empty, whatever else it
+//! says, and is replaced by a trivial one with the same column names.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::ControlFlow::{self, Continue};
@@ -14,13 +14,13 @@ use sqlparser::ast::{
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-use super::World;
+use super::CatalogSnapshot;
 use super::tables::{self, DATABASE};
 use crate::postgres::error::{Error, Result, code};
 use crate::postgres::parameters::quoted;
 use crate::postgres::types::TYPES;
 
-/// These are called without parentheses.
+/// The functions that SQL calls without parentheses.
 pub(super) const BARE_FUNCTIONS: [&str; 5] =
     ["current_catalog", "current_role", "current_schema", "current_user", "session_user"];
 
@@ -31,14 +31,15 @@ pub(super) fn is_function(name: &str) -> bool {
 }
 
 /// The tables that a query needs, each with the columns that it is seen to name.
-pub(super) type Wanted = BTreeMap<String, BTreeSet<String>>;
+pub(super) type ColumnsByTable = BTreeMap<String, BTreeSet<String>>;
 
-pub(super) fn rewrite(statement: &mut Statement, world: &World) -> Result<Wanted> {
-    let mut rewriter = Rewriter { world, tables: Vec::new(), columns: Vec::new() };
+/// Rewrites `statement` in place, and returns the catalog tables that it still reads.
+pub(super) fn rewrite(statement: &mut Statement, snapshot: &CatalogSnapshot) -> Result<ColumnsByTable> {
+    let mut rewriter = Rewriter { snapshot, tables: Vec::new(), columns: Vec::new() };
     if let ControlFlow::Break(error) = statement.visit(&mut rewriter) {
         return Err(error);
     }
-    let mut wanted = Wanted::new();
+    let mut wanted = ColumnsByTable::new();
     for (table, alias) in rewriter.tables {
         let columns = rewriter.columns.iter().filter(|(qualifier, _)| *qualifier == alias);
         wanted.entry(table).or_default().extend(columns.map(|(_, column)| column.clone()));
@@ -47,18 +48,19 @@ pub(super) fn rewrite(statement: &mut Statement, world: &World) -> Result<Wanted
 }
 
 struct Rewriter<'a> {
-    world: &'a World,
-    /// Each with what the query calls it.
+    snapshot: &'a CatalogSnapshot,
+    /// The catalog tables that the query reads, each with its alias.
     tables: Vec<(String, String)>,
-    /// Each after its qualifier.
+    /// The qualified columns that the query names, as `(qualifier, column)`.
     columns: Vec<(String, String)>,
 }
 
 impl VisitorMut for Rewriter<'_> {
     type Break = Error;
 
+    /// Replaces a provably empty query with `SELECT NULL AS ... WHERE false`.
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
-        if is_barren(&query.body) {
+        if is_provably_empty(&query.body) {
             let mut first = &*query.body;
             while let SetExpr::SetOperation { left, .. } = first {
                 first = left;
@@ -113,7 +115,7 @@ impl VisitorMut for Rewriter<'_> {
             Expr::CompoundIdentifier(path) if let [.., qualifier, column] = &path[..] => {
                 self.columns.push((qualifier.value.to_lowercase(), column.value.to_lowercase()));
             }
-            // Its conditions then need not be planned.
+            // A `CASE` whose every branch is NULL is NULL, so its conditions need not be planned.
             Expr::Case { conditions, else_result, .. }
                 if conditions.iter().map(|when| &when.result).chain(else_result.as_deref()).all(|it| *it == null) =>
             {
@@ -126,16 +128,17 @@ impl VisitorMut for Rewriter<'_> {
 }
 
 impl Rewriter<'_> {
+    /// One step of simplification: an equivalent of `expr` that DataFusion knows, or `None` if there is no such step.
     fn simpler(&self, expr: &Expr) -> Result<Option<Expr>> {
         let sql = match expr {
             Expr::Collate { expr, .. } => return Ok(Some((**expr).clone())),
-            Expr::Subquery(query) if is_barren(&query.body) => "NULL".to_owned(),
-            Expr::Exists { subquery, negated } if is_barren(&subquery.body) => negated.to_string(),
-            Expr::InSubquery { subquery, negated, .. } if is_barren(&subquery.body) => negated.to_string(),
+            Expr::Subquery(query) if is_provably_empty(&query.body) => "NULL".to_owned(),
+            Expr::Exists { subquery, negated } if is_provably_empty(&subquery.body) => negated.to_string(),
+            Expr::InSubquery { subquery, negated, .. } if is_provably_empty(&subquery.body) => negated.to_string(),
             Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(path), right } => {
                 format!("({left}) {} ({right})", path.concat())
             }
-            // DataFusion knows only the backslash.
+            // DataFusion accepts only the backslash as an escape character.
             Expr::Like { negated, expr, pattern, escape_char: Some(escape), .. } => {
                 let escaped = pattern.to_string().replace(escape.to_string().trim_matches('\''), "\\");
                 format!("({expr}) {}LIKE {escaped}", if *negated { "NOT " } else { "" })
@@ -161,7 +164,7 @@ impl Rewriter<'_> {
             Expr::Function(call) => {
                 let arguments = match &call.args {
                     FunctionArguments::List(list) => list.args.iter().filter_map(plain_argument).collect(),
-                    FunctionArguments::Subquery(query) if is_barren(&query.body) => {
+                    FunctionArguments::Subquery(query) if is_provably_empty(&query.body) => {
                         return Ok(Some(Expr::value(Value::Null)));
                     }
                     _ => Vec::new(),
@@ -175,9 +178,9 @@ impl Rewriter<'_> {
         parsed.map(Some).map_err(|error| Error::new(code::FEATURE_NOT_SUPPORTED, format!("cannot use {expr}: {error}")))
     }
 
-    /// What a call of one of PostgreSQL's functions comes to.
+    /// The SQL that replaces a call of one of PostgreSQL's functions. `None` leaves the call to DataFusion.
     fn call(&self, name: &str, arguments: &[&Expr]) -> Result<Option<String>> {
-        let World { user, session, settings, tables } = self.world;
+        let CatalogSnapshot { user, session, settings, tables } = self.snapshot;
         Ok(Some(match (name, arguments) {
             ("version", _) => quoted(&format!("PostgreSQL 16.0 (Firstlight {})", env!("CARGO_PKG_VERSION"))),
             ("current_database" | "current_catalog" | "pg_get_userbyid", _) => quoted(DATABASE),
@@ -187,7 +190,7 @@ impl Rewriter<'_> {
             ("pg_backend_pid", _) => session.to_string(),
             ("pg_encoding_to_char" | "pg_client_encoding", _) => quoted("UTF8"),
             ("pg_is_in_recovery" | "pg_is_other_temp_schema" | "pg_relation_is_publishable", _) => "false".to_owned(),
-            // JDBC names a temporary schema's companion so. There are none.
+            // JDBC derives the name of a temporary schema's TOAST schema this way. There are no such schemas.
             ("replace", [name, part, _]) if string_in(part).is_some_and(|it| it == "pg_temp_") => format!("({name})"),
             ("pg_advisory_unlock_all", _) => NO_TEXT.to_owned(),
             ("pg_my_temp_schema", _) => "0".to_owned(),
@@ -210,7 +213,7 @@ impl Rewriter<'_> {
                 format!("CASE {} WHEN 0 THEN 0 {} END", arguments[0], sizes.collect::<String>())
             }
             ("pg_size_pretty", [bytes]) => format!("CAST((({bytes}) + 1023) / 1024 AS TEXT) || ' kB'"),
-            // Names match in any case, and a table's are plain.
+            // Names match in any case, and tables' names need no quotes.
             ("quote_ident", [name]) => format!("({name})"),
             // Every array in the catalog is NULL: there are no options and no grants.
             ("array_to_string", [Expr::CompoundIdentifier(_) | Expr::BinaryOp { .. }, _]) => NO_TEXT.to_owned(),
@@ -242,6 +245,7 @@ fn string_in(expr: &Expr) -> Option<String> {
     }
 }
 
+/// The name that PostgreSQL would give this output column.
 fn name_of(item: &SelectItem) -> String {
     let folded = |name: &Ident| if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() };
     let mut expr = match item {
@@ -267,18 +271,18 @@ fn catalog_table(factor: &TableFactor) -> Option<String> {
     (name.starts_with("pg_") || name.starts_with("information_schema.")).then_some(name)
 }
 
-/// Whether it is sure to have no rows.
-fn is_barren(body: &SetExpr) -> bool {
+/// Whether a query must have no rows, because it needs a row of a table that is always empty.
+fn is_provably_empty(body: &SetExpr) -> bool {
     let select = match body {
-        SetExpr::SetOperation { left, right, .. } => return is_barren(left) && is_barren(right),
+        SetExpr::SetOperation { left, right, .. } => return is_provably_empty(left) && is_provably_empty(right),
         SetExpr::Select(select) => select,
         _ => return false,
     };
     let is_empty = |factor: &TableFactor| match factor {
-        TableFactor::Derived { subquery, .. } => is_barren(&subquery.body),
+        TableFactor::Derived { subquery, .. } => is_provably_empty(&subquery.body),
         _ => catalog_table(factor).is_some_and(|name| tables::is_empty(&name)),
     };
-    let needs_a_row_of_none = select.from.iter().any(|from| {
+    let needs_an_empty_table = select.from.iter().any(|from| {
         from.joins.iter().fold(is_empty(&from.relation), |so_far, join| match join.join_operator {
             JoinOperator::Left(_) | JoinOperator::LeftOuter(_) => so_far,
             JoinOperator::Right(_) | JoinOperator::RightOuter(_) => is_empty(&join.relation),
@@ -286,7 +290,8 @@ fn is_barren(body: &SetExpr) -> bool {
             _ => so_far || is_empty(&join.relation),
         })
     });
-    // With no groups, an aggregate of nothing is still a row. Tools use the other aggregates only in subqueries.
+    // Without `GROUP BY`, an aggregate over no rows still gives one row. Tools use aggregates other than these four
+    // only in subqueries.
     let is_grouped = !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
     let counts = visit_expressions(&select.projection, |expr| match expr {
         Expr::Function(call) if ["count", "min", "max", "sum"].contains(&&*call.name.to_string().to_lowercase()) => {
@@ -294,5 +299,5 @@ fn is_barren(body: &SetExpr) -> bool {
         }
         _ => Continue(()),
     });
-    needs_a_row_of_none && (is_grouped || counts.is_continue())
+    needs_an_empty_table && (is_grouped || counts.is_continue())
 }

@@ -1,4 +1,7 @@
-//! The catalog's tables. Each is a blank row, which gives its columns and their usual values, and the rows that differ.
+//! Builds the catalog's tables, in memory, for one query.
+//!
+//! Each table is defined by a default row, which gives its columns, their types and their usual values, and by rows
+//! that list only what differs from it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,7 +12,7 @@ use datafusion::common::Result;
 use firstlight_model::api::TableSummary;
 use serde_json::{Value, json};
 
-use super::World;
+use super::CatalogSnapshot;
 use crate::postgres::types::{TYPES, Type};
 
 pub(super) const DATABASE: &str = "firstlight";
@@ -41,21 +44,22 @@ const EMPTY: [&str; 18] = [
 ];
 
 pub(super) fn is_known(name: &str) -> bool {
-    EMPTY.contains(&name) || blank(name).is_some()
+    EMPTY.contains(&name) || default_row(name).is_some()
 }
 
 /// Whether a table of the catalog never has a row.
 pub(super) fn is_empty(name: &str) -> bool {
-    EMPTY.contains(&name) || blank(name).is_none()
+    EMPTY.contains(&name) || default_row(name).is_none()
 }
 
-/// A table keeps its number while others come and go, since tools look it up in one query and use it in the next.
+/// A table's OID, which is a hash of its name. It must not change as other tables come and go, since tools look it up
+/// in one query and use it in the next.
 pub(super) fn oid_of(table: &str) -> i64 {
     let hash = table.bytes().fold(0, |hash, byte| firstlight_model::mix(hash, byte.into()));
     (1 << 30 | hash >> 34) as i64
 }
 
-fn blank(name: &str) -> Option<Value> {
+fn default_row(name: &str) -> Option<Value> {
     Some(match name {
         "pg_namespace" => json!({"oid": 0, "nspname": "", "nspowner": OWNER, "nspacl": null}),
         "pg_class" => json!({
@@ -108,10 +112,10 @@ fn blank(name: &str) -> Option<Value> {
     })
 }
 
-fn rows(name: &str, world: &World) -> Vec<Value> {
+fn rows(name: &str, snapshot: &CatalogSnapshot) -> Vec<Value> {
     let schemas = [(PG_CATALOG, "pg_catalog"), (PUBLIC, "public"), (13_000, "information_schema")];
-    let each_table = |row: fn(&TableSummary) -> Value| world.tables.iter().map(row).collect();
-    let columns = world.tables.iter().flat_map(|table| {
+    let each_table = |row: fn(&TableSummary) -> Value| snapshot.tables.iter().map(row).collect();
+    let columns = snapshot.tables.iter().flat_map(|table| {
         table
             .columns
             .iter()
@@ -122,7 +126,9 @@ fn rows(name: &str, world: &World) -> Vec<Value> {
         "pg_namespace" => schemas.map(|(oid, name)| json!({"oid": oid, "nspname": name})).into(),
         "information_schema.schemata" => schemas.map(|(_, name)| json!({"schema_name": name})).into(),
         "pg_database" | "pg_roles" => vec![json!({})],
-        "pg_settings" => world.settings.iter().map(|(name, value)| json!({"name": name, "setting": value})).collect(),
+        "pg_settings" => {
+            snapshot.settings.iter().map(|(name, value)| json!({"name": name, "setting": value})).collect()
+        }
         "pg_tables" => each_table(|table| json!({"tablename": table.name})),
         "information_schema.tables" => each_table(|table| json!({"table_name": table.name})),
         "pg_class" => each_table(|table| {
@@ -130,18 +136,19 @@ fn rows(name: &str, world: &World) -> Vec<Value> {
             let (name, columns) = (&table.name, table.columns.len());
             json!({"oid": oid_of(name), "relname": name, "relnatts": columns, "reltuples": rows})
         }),
-        "pg_attribute" => Vec::from_iter(columns.map(|(table, name, number, of)| {
+        "pg_attribute" => Vec::from_iter(columns.map(|(table, name, number, pg_type)| {
             json!({
-                "attrelid": oid_of(table), "attname": name, "attnum": number, "atttypid": of.oid(),
-                "atttypmod": of.modifier, "attlen": of.bytes(), "attndims": u8::from(of.is_array),
+                "attrelid": oid_of(table), "attname": name, "attnum": number, "atttypid": pg_type.oid(),
+                "atttypmod": pg_type.modifier, "attlen": pg_type.bytes(), "attndims": u8::from(pg_type.is_array),
             })
         })),
-        "information_schema.columns" => Vec::from_iter(columns.map(|(table, name, number, of)| {
-            let (digits, scale) = of.digits_and_scale().unzip();
+        "information_schema.columns" => Vec::from_iter(columns.map(|(table, name, number, pg_type)| {
+            let (digits, scale) = pg_type.digits_and_scale().unzip();
             json!({
-                "table_name": table, "column_name": name, "ordinal_position": number, "udt_name": of.name(),
-                "data_type": if of.is_array { "ARRAY" } else { of.entry.long_name }, "numeric_precision": digits,
-                "numeric_scale": scale, "character_maximum_length": null, "datetime_precision": null,
+                "table_name": table, "column_name": name, "ordinal_position": number, "udt_name": pg_type.name(),
+                "data_type": if pg_type.is_array { "ARRAY" } else { pg_type.entry.long_name },
+                "numeric_precision": digits, "numeric_scale": scale, "character_maximum_length": null,
+                "datetime_precision": null,
             })
         })),
         "pg_type" => Vec::from_iter(TYPES.iter().flat_map(|it| {
@@ -155,17 +162,17 @@ fn rows(name: &str, world: &World) -> Vec<Value> {
     }
 }
 
-/// One that is not known here has no rows, and whichever columns the query has `named`.
-pub(super) fn build(name: &str, named: &BTreeSet<String>, world: &World) -> Result<RecordBatch> {
-    let Some(Value::Object(blank)) = blank(name) else {
+/// Builds the table `name`. An unknown table has no rows, and whichever columns the query has `named`.
+pub(super) fn build(name: &str, named: &BTreeSet<String>, snapshot: &CatalogSnapshot) -> Result<RecordBatch> {
+    let Some(Value::Object(default_row)) = default_row(name) else {
         let names = named.iter().map(String::as_str).chain(named.is_empty().then_some("oid"));
         let columns = names.map(|column| (column, Arc::new(NullArray::new(0)) as ArrayRef, true));
         return Ok(RecordBatch::try_from_iter_with_nullable(columns)?);
     };
-    let rows = rows(name, world);
-    let columns = blank.iter().map(|(column, usual)| {
-        let cells = rows.iter().map(|row| row.get(column).unwrap_or(usual));
-        let array: ArrayRef = match usual {
+    let rows = rows(name, snapshot);
+    let columns = default_row.iter().map(|(column, default)| {
+        let cells = rows.iter().map(|row| row.get(column).unwrap_or(default));
+        let array: ArrayRef = match default {
             Value::Bool(_) => Arc::new(cells.map(Value::as_bool).collect::<BooleanArray>()),
             Value::Number(_) => Arc::new(cells.map(Value::as_i64).collect::<Int64Array>()),
             _ => Arc::new(cells.map(Value::as_str).collect::<StringArray>()),

@@ -1,40 +1,45 @@
-//! Carries out the statements that are about the session.
+//! Executes the commands that concern only the session: transactions, settings, and closing statements and cursors.
 
-use super::command::Command;
-use super::error::{Error, Result, code};
-use super::session::Session;
-use super::settings::Standing;
-use super::statement::Kind;
-use super::types::{Field, Type};
-use super::values::Value;
+use super::Session;
+use crate::postgres::command::Command;
+use crate::postgres::error::{Error, Result, code};
+use crate::postgres::settings::TransactionState;
+use crate::postgres::statement::StatementKind;
+use crate::postgres::types::{Field, Type};
+use crate::postgres::values::Value;
 
+/// The columns of a command's reply. Only `SHOW` has any.
 pub(super) fn fields_of(command: &Command) -> Vec<Field> {
     let names = match command {
         Command::Show(Some(name)) => vec![name.as_str()],
         Command::Show(None) => vec!["name", "setting"],
         _ => Vec::new(),
     };
-    names.into_iter().map(|name| Field { name: name.to_owned(), of: Type::TEXT }).collect()
+    names.into_iter().map(|name| Field { name: name.to_owned(), pg_type: Type::TEXT }).collect()
 }
 
 impl Session<'_> {
-    /// A transaction that has failed can only be ended.
-    pub(super) fn check_standing(&self, kind: &Kind) -> Result<()> {
-        match (self.settings.standing(), kind) {
-            (_, Kind::Empty | Kind::Command(Command::Commit | Command::Rollback | Command::RollbackTo(_)))
-            | (Standing::Idle | Standing::Open, _) => Ok(()),
-            (Standing::Failed, _) => Err(Error::new(
+    /// In a failed transaction, refuses every statement except those that end it or roll back to a savepoint.
+    pub(super) fn check_transaction_state(&self, kind: &StatementKind) -> Result<()> {
+        match (self.settings.transaction_state(), kind) {
+            (
+                _,
+                StatementKind::Empty
+                | StatementKind::Command(Command::Commit | Command::Rollback | Command::RollbackTo(_)),
+            )
+            | (TransactionState::Idle | TransactionState::Open, _) => Ok(()),
+            (TransactionState::Failed, _) => Err(Error::new(
                 code::IN_FAILED_SQL_TRANSACTION,
                 "current transaction is aborted, commands ignored until end of transaction block",
             )),
         }
     }
 
-    /// Returns the tag of its reply, and its rows.
-    pub(super) fn obey(&mut self, command: &Command) -> Result<(&'static str, Vec<Vec<Value>>)> {
+    /// Executes a command, and returns its command tag and its rows.
+    pub(super) fn run_command(&mut self, command: &Command) -> Result<(&'static str, Vec<Vec<Value>>)> {
         let (settings, mut rows) = (&mut self.settings, Vec::new());
         let tag = match command {
-            Command::Idle(tag) => tag,
+            Command::NoOp(tag) => tag,
             Command::Fetch(..) => unreachable!("a portal fetches from its cursor itself"),
             Command::Begin => {
                 settings.begin();

@@ -1,68 +1,86 @@
-//! One client's messages: simple queries, and the steps of prepared ones.
+//! One client's session: the simple query protocol, and the extended one's Parse, Bind, Describe and Execute.
 //!
-//! Invariant: after an error nothing is done until the client is back in step. No portal outlives its transaction.
+//! Invariant: after an error, messages are skipped until the client's next Sync. No portal outlives its transaction.
+
+mod commands;
+mod portal;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
+use firstlight_node::api::{CatalogApi, ComputeApi};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::data::ParameterDescription;
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Parse, ParseComplete, TARGET_TYPE_BYTE_STATEMENT as STATEMENT,
 };
 use pgwire::messages::response::{ReadyForQuery, TransactionStatus};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
-use super::Server;
-use super::error::{Error, Result, code};
-use super::parameters::literal;
-use super::portal::Portal;
-use super::settings::{Settings, Standing};
-use super::statement::{Kind, Statement};
-use super::types::{Field, Format, Type};
-use super::wire::Wire;
+use self::portal::Portal;
 use crate::auth::Caller;
+use crate::postgres::answer::JobRunner;
+use crate::postgres::error::{Error, Result, code};
+use crate::postgres::parameters::literal;
+use crate::postgres::settings::{SessionSettings, TransactionState};
+use crate::postgres::statement::{Statement, StatementKind};
+use crate::postgres::types::{Field, Format, Type};
+use crate::postgres::wire::Wire;
 
-/// A longer text is split on a compute thread, so as not to hold up the network's.
+/// A longer text is tokenized on a compute thread, so as not to stall the network runtime.
 const SHORT_TEXT_BYTES: usize = 16 << 10;
 
-/// A session's prepared statements, and its portals, may each hold this much SQL.
+/// How much SQL a session may hold in prepared statements, and again in portals.
 const HELD_BYTES_MAX: usize = 4 << 20;
-/// What each counts for besides.
+/// The overhead that is counted for each statement or portal, so that empty ones are limited too.
 const ENTRY_BYTES: usize = 1 << 10;
 
-pub(super) struct Session<'a> {
-    pub(super) server: &'a Server,
-    pub(super) wire: &'a mut Wire,
-    pub(super) caller: &'a Caller,
-    pub(super) number: i32,
-    pub(super) settings: Settings,
-    pub(super) statements: HashMap<String, Prepared>,
-    pub(super) portals: HashMap<String, Portal>,
-    pub(super) cancelled: watch::Receiver<()>,
-    /// When the statement that is being executed has had its time.
-    pub(super) deadline: Option<Instant>,
+/// The parts of the node that sessions run their statements on.
+pub(super) struct Backend {
+    pub(super) runner: JobRunner,
+    pub(super) catalog: CatalogApi,
+    pub(super) compute: ComputeApi,
+    /// Catalog queries are not jobs, so `--max-jobs` does not limit them. This does.
+    pub(super) catalog_permits: Arc<Semaphore>,
 }
 
-pub(super) struct Prepared {
+/// The state of one client that has logged in.
+pub(super) struct Session<'a> {
+    backend: &'a Backend,
+    wire: &'a mut Wire,
+    caller: &'a Caller,
+    /// The session's process id, as `pg_backend_pid()` gives it.
+    number: i32,
+    settings: SessionSettings,
+    statements: HashMap<String, Prepared>,
+    portals: HashMap<String, Portal>,
+    /// Changes when a `CancelRequest` for this session arrives.
+    cancelled: watch::Receiver<()>,
+    /// When the running statement reaches its `statement_timeout`.
+    deadline: Option<Instant>,
+}
+
+/// A statement that the client has prepared with Parse.
+struct Prepared {
     statement: Statement,
     bytes: usize,
     parameters: Vec<Type>,
-    /// Its columns, once the client has been told them.
+    /// The statement's columns, once the client has been told them. Every later execution must match.
     fields: Option<Vec<Field>>,
 }
 
 impl<'a> Session<'a> {
     pub(super) fn new(
-        server: &'a Server,
+        backend: &'a Backend,
         wire: &'a mut Wire,
         caller: &'a Caller,
         number: i32,
-        settings: Settings,
+        settings: SessionSettings,
         cancelled: watch::Receiver<()>,
     ) -> Session<'a> {
         let (statements, portals) = (HashMap::new(), HashMap::new());
-        Session { server, wire, caller, number, settings, statements, portals, cancelled, deadline: None }
+        Session { backend, wire, caller, number, settings, statements, portals, cancelled, deadline: None }
     }
 
     /// Serves the client until it leaves. An error ends the connection.
@@ -70,6 +88,7 @@ impl<'a> Session<'a> {
         loop {
             self.put_ready();
             self.wire.flush().await?;
+            // One round of this loop serves a simple query, or a pipeline of extended messages up to its Sync.
             let (mut is_first, mut has_failed) = (true, false);
             loop {
                 let request = match self.wire.next().await? {
@@ -84,8 +103,8 @@ impl<'a> Session<'a> {
                 if has_failed {
                     continue;
                 }
-                let (is_simple, is_flush) =
-                    (matches!(request, Request::Query(_)), matches!(request, Request::Flush(_)));
+                let is_simple = matches!(request, Request::Query(_));
+                let is_flush = matches!(request, Request::Flush(_));
                 if let Err(error) = self.handle(request).await {
                     self.wire.report("ERROR", error);
                     self.settings.fail();
@@ -101,11 +120,12 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Buffers `ReadyForQuery`. Outside a transaction block this ends the implicit transaction, and so its portals.
     fn put_ready(&mut self) {
-        let status = match self.settings.standing() {
-            Standing::Open => TransactionStatus::Transaction,
-            Standing::Failed => TransactionStatus::Error,
-            Standing::Idle => {
+        let status = match self.settings.transaction_state() {
+            TransactionState::Open => TransactionStatus::Transaction,
+            TransactionState::Failed => TransactionStatus::Error,
+            TransactionState::Idle => {
                 self.portals.clear();
                 TransactionStatus::Idle
             }
@@ -114,7 +134,7 @@ impl<'a> Session<'a> {
     }
 
     async fn handle(&mut self, request: Request) -> Result<()> {
-        self.start_the_clock();
+        self.restart_statement_timeout();
         match request {
             Request::Query(query) => self.run_simple(query.query).await?,
             Request::Parse(parse) => self.prepare(parse).await?,
@@ -142,7 +162,7 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    fn start_the_clock(&mut self) {
+    fn restart_statement_timeout(&mut self) {
         self.deadline = self.settings.statement_timeout().and_then(|limit| Instant::now().checked_add(limit));
     }
 
@@ -150,12 +170,12 @@ impl<'a> Session<'a> {
         if text.len() <= SHORT_TEXT_BYTES {
             return Statement::split(&text);
         }
-        self.server.compute.run(move || Statement::split(&text)).await?
+        self.backend.compute.run(move || Statement::split(&text)).await?
     }
 
     async fn run_simple(&mut self, text: String) -> Result<()> {
         for statement in self.split(text).await? {
-            self.start_the_clock();
+            self.restart_statement_timeout();
             let mut portal = Portal::new(&statement, &[], Vec::new())?;
             if !self.fields_of(&mut portal).await?.is_empty() {
                 self.put_description(&mut portal).await?;
@@ -171,22 +191,23 @@ impl<'a> Session<'a> {
     async fn prepare(&mut self, parse: Parse) -> Result<()> {
         let (name, bytes) = (parse.name.unwrap_or_default(), parse.query.len());
         self.statements.remove(&name);
-        check_room("prepared statements", self.statements.values().map(|it| it.bytes).chain([bytes]))?;
+        check_capacity("prepared statements", self.statements.values().map(|it| it.bytes).chain([bytes]))?;
         let Ok([statement]) = <[_; 1]>::try_from(self.split(parse.query).await?) else {
             return Err(Error::new(code::SYNTAX_ERROR, "only one statement can be prepared at a time"));
         };
+        // A parameter has the type that the client gave, or else the one that the planner infers, or else the default.
         let given = |index: usize| parse.type_oids.get(index).and_then(|&oid| Type::with_oid(oid));
         let mut parameters = statement.default_types();
         parameters.resize(parameters.len().max(parse.type_oids.len()), Type::TEXT);
         let mut planned = HashMap::new();
-        if statement.kind != Kind::Catalog && (0..parameters.len()).any(|index| given(index).is_none()) {
-            // If the query is at fault, that is said once it has its values.
+        if statement.kind != StatementKind::Catalog && (0..parameters.len()).any(|index| given(index).is_none()) {
+            // A planning error is ignored here. It is reported later, when the query has its values.
             let sql = statement.bind(&[])?.sql;
-            planned = self.server.runner.jobs.parameter_types(&self.caller.user, sql).await.unwrap_or_default();
+            planned = self.backend.runner.jobs.parameter_types(&self.caller.user, sql).await.unwrap_or_default();
         }
-        for (index, of) in parameters.iter_mut().enumerate() {
+        for (index, pg_type) in parameters.iter_mut().enumerate() {
             let planned = planned.get(&format!("${}", index + 1)).map(|sql_type| Type::of(sql_type));
-            *of = given(index).or(planned).unwrap_or(*of);
+            *pg_type = given(index).or(planned).unwrap_or(*pg_type);
         }
         self.statements.insert(name, Prepared { statement, bytes, parameters, fields: None });
         self.wire.put(ParseComplete::new());
@@ -200,7 +221,8 @@ impl<'a> Session<'a> {
             return Err(Error::new(code::PROTOCOL_VIOLATION, why));
         }
         let values = bind.parameters.iter().zip(Format::each(&bind.parameter_format_codes, parameters.len())?);
-        let literals = values.zip(parameters).map(|((value, format), of)| literal(value.as_deref(), *of, format));
+        let literals =
+            values.zip(parameters).map(|((value, format), pg_type)| literal(value.as_deref(), *pg_type, format));
         let mut portal =
             Portal::new(statement, &literals.collect::<Result<Vec<_>>>()?, bind.result_column_format_codes)?;
         portal.fields = fields.clone();
@@ -209,12 +231,13 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// A statement's columns are those that it has when every parameter is NULL.
+    /// Describes a prepared statement. Its columns are found by planning it with NULL for every parameter.
     async fn describe(&mut self, name: String) -> Result<()> {
         let Prepared { statement, parameters, .. } = self.prepared(&name)?;
-        let nulls = parameters.iter().map(|&of| literal(None, of, Format::Text)).collect::<Result<Vec<_>>>()?;
-        let (mut portal, oids) =
-            (Portal::new(statement, &nulls, Vec::new())?, parameters.iter().map(|of| of.oid()).collect());
+        let nulls =
+            parameters.iter().map(|&pg_type| literal(None, pg_type, Format::Text)).collect::<Result<Vec<_>>>()?;
+        let mut portal = Portal::new(statement, &nulls, Vec::new())?;
+        let oids = parameters.iter().map(|pg_type| pg_type.oid()).collect();
         self.fields_of(&mut portal).await?;
         self.wire.put(ParameterDescription::new(oids));
         self.put_description(&mut portal).await?;
@@ -228,22 +251,23 @@ impl<'a> Session<'a> {
         self.statements.get(name).ok_or_else(unknown)
     }
 
-    pub(super) fn keep_portal(&mut self, name: String, portal: Portal) -> Result<()> {
+    fn keep_portal(&mut self, name: String, portal: Portal) -> Result<()> {
         self.portals.remove(&name);
-        check_room("portals", self.portals.values().chain([&portal]).map(|it| it.bound.sql.len()))?;
+        check_capacity("portals", self.portals.values().chain([&portal]).map(|it| it.bound.sql.len()))?;
         self.portals.insert(name, portal);
         Ok(())
     }
 
-    /// A portal that fails is not put back.
-    pub(super) fn take_portal(&mut self, name: Option<String>) -> Result<(String, Portal)> {
+    /// Removes a portal, to work on it. The caller puts it back only on success, so an error drops it and cancels its
+    /// job.
+    fn take_portal(&mut self, name: Option<String>) -> Result<(String, Portal)> {
         let name = name.unwrap_or_default();
         let unknown = || Error::new(code::INVALID_CURSOR_NAME, format!("portal {name:?} does not exist"));
         self.portals.remove_entry(&name).ok_or_else(unknown)
     }
 }
 
-fn check_room(things: &str, sizes: impl Iterator<Item = usize>) -> Result<()> {
+fn check_capacity(things: &str, sizes: impl Iterator<Item = usize>) -> Result<()> {
     let fits = sizes.map(|bytes| bytes + ENTRY_BYTES).sum::<usize>() <= HELD_BYTES_MAX;
     let full =
         || Error::new(code::CONFIGURATION_LIMIT_EXCEEDED, format!("this session has too many {things}; close some"));

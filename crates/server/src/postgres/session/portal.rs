@@ -1,0 +1,246 @@
+//! Portals: statements with their parameters bound, which a client describes and executes. Cursors are portals too.
+//!
+//! Invariant: only executing a portal starts a job, and the portal owns that job. So whatever ends the portal ends the
+//! job: a cancel, an error, or the end of the transaction or of the connection.
+
+use bytes::BytesMut;
+use firstlight_model::api::Submission;
+use pgwire::messages::data::{DataRow, FieldDescription, NoData, RowDescription};
+use pgwire::messages::extendedquery::PortalSuspended;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+use tokio::time::{Instant, sleep_until};
+
+use super::Session;
+use crate::postgres::answer::{AnswerItem, JobAnswer, check_types};
+use crate::postgres::catalog;
+use crate::postgres::command::Command;
+use crate::postgres::error::{Error, Result, code};
+use crate::postgres::rows::PendingRows;
+use crate::postgres::statement::{Bound, Statement, StatementKind};
+use crate::postgres::types::{Field, Format, Type};
+use crate::postgres::values::{Value, put_value};
+
+pub(super) struct Portal {
+    kind: StatementKind,
+    pub(super) bound: Bound,
+    /// The client's format codes for the result's columns.
+    formats: Vec<i16>,
+    pub(super) fields: Option<Vec<Field>>,
+    /// Where the rows come from, once the portal has begun to produce them.
+    source: Option<RowSource>,
+}
+
+enum RowSource {
+    Job(Box<JobAnswer>),
+    Ready(PendingRows),
+}
+
+impl Session<'_> {
+    /// Buffers the portal's `RowDescription`, or `NoData`.
+    pub(super) async fn put_description(&mut self, portal: &mut Portal) -> Result<()> {
+        let fields = self.fields_of(portal).await?;
+        if fields.is_empty() {
+            self.wire.put(NoData::new());
+            return Ok(());
+        }
+        let described = Format::each(&portal.formats, fields.len())?.into_iter().zip(fields).map(|(format, field)| {
+            let Field { name, pg_type } = field;
+            FieldDescription::new(
+                name.replace('\0', " "),
+                0,
+                0,
+                pg_type.oid(),
+                pg_type.bytes(),
+                pg_type.modifier,
+                format as i16,
+            )
+        });
+        self.wire.put(RowDescription::new(described.collect()));
+        Ok(())
+    }
+
+    /// A portal's columns, found without starting a job.
+    pub(super) async fn fields_of(&mut self, portal: &mut Portal) -> Result<Vec<Field>> {
+        self.check_transaction_state(&portal.kind)?;
+        if let Some(fields) = &portal.fields {
+            return Ok(fields.clone());
+        }
+        let fields = match &portal.kind {
+            StatementKind::Empty | StatementKind::Declare(..) => Vec::new(),
+            StatementKind::Command(Command::Fetch(name, _)) => {
+                self.portals.get(name).and_then(|cursor| cursor.fields.clone()).unwrap_or_default()
+            }
+            StatementKind::Command(command) => super::commands::fields_of(command),
+            StatementKind::Explain => vec![Field { name: "QUERY PLAN".to_owned(), pg_type: Type::TEXT }],
+            StatementKind::Catalog => {
+                // A catalog query is run to learn its columns, and its rows are kept for when the portal is executed.
+                let (fields, rows) = self.query_catalog(&portal.bound).await?;
+                portal.source = Some(RowSource::Ready(rows));
+                fields
+            }
+            StatementKind::Query => {
+                let columns = self.backend.runner.jobs.columns(&self.caller.user, portal.bound.sql.clone());
+                let columns = self.unless_cancelled(columns).await.map_err(|error| portal.bound.locate(error))?;
+                columns.into_iter().map(Field::from).collect()
+            }
+        };
+        Ok(portal.fields.insert(fields).clone())
+    }
+
+    /// Runs a portal. After `rows_max` rows it is suspended, and the next Execute resumes it.
+    pub(super) async fn execute(&mut self, portal: &mut Portal, rows_max: Option<u64>) -> Result<()> {
+        self.fields_of(portal).await?;
+        let tag = match portal.kind.clone() {
+            StatementKind::Empty => {
+                self.wire.put(EmptyQueryResponse::new());
+                return Ok(());
+            }
+            StatementKind::Declare(name, kind) => {
+                let mut cursor = Portal {
+                    kind: *kind,
+                    bound: portal.bound.clone(),
+                    formats: Vec::new(),
+                    fields: None,
+                    source: None,
+                };
+                self.fields_of(&mut cursor).await?;
+                self.keep_portal(name, cursor)?;
+                "DECLARE CURSOR".to_owned()
+            }
+            StatementKind::Command(Command::Fetch(name, rows_max)) => {
+                let (name, mut cursor) = self.take_portal(Some(name))?;
+                let described_types: Vec<Type> = portal.fields.iter().flatten().map(|field| field.pg_type).collect();
+                check_types(cursor.fields.iter().flatten().map(|field| field.pg_type), &described_types)?;
+                cursor.formats = portal.formats.clone();
+                let count = self.put_rows(&mut cursor, rows_max).await?;
+                self.portals.insert(name, cursor);
+                format!("FETCH {count}")
+            }
+            StatementKind::Command(command) => {
+                let (tag, rows) = self.run_command(&command)?;
+                portal.source = Some(RowSource::Ready(rows.into()));
+                self.put_rows(portal, None).await?;
+                tag.to_owned()
+            }
+            StatementKind::Query | StatementKind::Catalog | StatementKind::Explain => {
+                match self.put_rows(portal, rows_max).await? {
+                    count if Some(count) == rows_max => {
+                        self.wire.put(PortalSuspended::new());
+                        return Ok(());
+                    }
+                    count => format!("SELECT {count}"),
+                }
+            }
+        };
+        self.wire.put(CommandComplete::new(tag));
+        Ok(())
+    }
+
+    /// Sends up to `rows_max` of a portal's next rows, and returns how many there were.
+    async fn put_rows(&mut self, portal: &mut Portal, rows_max: Option<u64>) -> Result<u64> {
+        let types: Vec<Type> = self.fields_of(portal).await?.iter().map(|field| field.pg_type).collect();
+        let formats = Format::each(&portal.formats, types.len())?;
+        let source = match portal.source.take() {
+            Some(source) => source,
+            None => self.open(portal, &types).await.map_err(|error| portal.bound.locate(error))?,
+        };
+        let (source, mut count) = (portal.source.insert(source), 0);
+        while Some(count) != rows_max {
+            let item = match source {
+                RowSource::Ready(rows) => rows.next_row()?.map(AnswerItem::Row),
+                RowSource::Job(answer) => {
+                    self.unless_cancelled(answer.next()).await.map_err(|it| portal.bound.locate(it))?
+                }
+            };
+            match item {
+                Some(AnswerItem::Notice(notice)) => {
+                    self.wire.report("NOTICE", Error::new(code::SUCCESSFUL_COMPLETION, notice))
+                }
+                Some(AnswerItem::Row(values)) => {
+                    self.put_row(&values, &types, &formats).await?;
+                    count += 1;
+                }
+                None => break,
+            }
+        }
+        Ok(count)
+    }
+
+    /// Starts to produce a portal's rows, which must be of the `types` that were described.
+    async fn open(&mut self, portal: &Portal, types: &[Type]) -> Result<RowSource> {
+        let runner = &self.backend.runner;
+        let user = &self.caller.user;
+        let sql = portal.bound.sql.clone();
+        let rows = match portal.kind {
+            StatementKind::Query => {
+                let answer =
+                    JobAnswer::start(runner.clone(), user.clone(), sql, self.settings.until_error(), types.into());
+                return Ok(RowSource::Job(Box::new(self.unless_cancelled(answer).await?)));
+            }
+            StatementKind::Catalog => {
+                let (fields, rows) = self.query_catalog(&portal.bound).await?;
+                check_types(fields.iter().map(|field| field.pg_type), types).map(|()| rows)?
+            }
+            StatementKind::Explain => {
+                let submission = Submission { sql: Some(sql), ..Submission::default() };
+                let text = self.unless_cancelled(runner.jobs.explain(user, submission)).await?;
+                Vec::from_iter(text.lines().map(|line| vec![line.into()])).into()
+            }
+            StatementKind::Empty | StatementKind::Declare(..) | StatementKind::Command(_) => PendingRows::default(),
+        };
+        Ok(RowSource::Ready(rows))
+    }
+
+    async fn put_row(&mut self, values: &[Value], types: &[Type], formats: &[Format]) -> Result<()> {
+        let mut row = BytesMut::with_capacity(16 * values.len());
+        for ((value, pg_type), format) in values.iter().zip(types).zip(formats) {
+            put_value(&mut row, value, *pg_type, *format)?;
+        }
+        self.wire.put(DataRow::new(row, values.len() as i16));
+        if self.wire.is_full() { self.wire.flush().await } else { Ok(()) }
+    }
+
+    async fn query_catalog(&mut self, bound: &Bound) -> Result<(Vec<Field>, PendingRows)> {
+        let (backend, user, session) = (self.backend, &self.caller.user, self.number);
+        let settings = self.settings.all();
+        let asking = async {
+            let tables = backend.catalog.list_tables().await?;
+            let snapshot = catalog::CatalogSnapshot { tables, user: user.clone(), session, settings };
+            let permit = backend.catalog_permits.clone().acquire_owned().await;
+            let sql = bound.sql.clone();
+            // The query blocks, and plans with as deep a stack as any other, so it runs on a compute thread. It takes
+            // the permit along, because it goes on even if the session stops waiting for it.
+            let answer = move || {
+                let _permit = permit;
+                catalog::answer(&sql, &snapshot)
+            };
+            backend.compute.run_statement(user, &bound.sql, answer).await?
+        };
+        self.unless_cancelled(asking).await.map_err(|error| bound.locate(error))
+    }
+
+    /// Awaits `work`, unless the client cancels or hangs up, or `statement_timeout` passes.
+    async fn unless_cancelled<T>(&mut self, work: impl Future<Output = Result<T, impl Into<Error>>>) -> Result<T> {
+        let deadline = self.deadline;
+        let why = tokio::select! {
+            biased;
+            Ok(()) = self.cancelled.changed() => "user request",
+            () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => "statement timeout",
+            outcome = work => return outcome.map_err(Into::into),
+            () = self.wire.hung_up() => "a closed connection",
+        };
+        Err(Error::new(code::QUERY_CANCELED, format!("canceling statement due to {why}")))
+    }
+}
+
+impl Portal {
+    pub(super) fn new(statement: &Statement, literals: &[String], formats: Vec<i16>) -> Result<Portal> {
+        Ok(Portal {
+            kind: statement.kind.clone(),
+            bound: statement.bind(literals)?,
+            formats,
+            fields: None,
+            source: None,
+        })
+    }
+}
