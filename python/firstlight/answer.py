@@ -23,21 +23,21 @@ if TYPE_CHECKING:
 
 
 class Column(NamedTuple):
-    """A name, and a type as SQL spells it."""
+    """A column of an answer: its name, and its type as SQL spells it."""
 
     name: str
     type: str
 
 
 class Interval(NamedTuple):
-    """Where the exact value lies, 19 times in 20."""
+    """A 95% confidence interval for the exact value."""
 
     low: float
     high: float
 
 
 class Answer:
-    """A job's result over the share of its input that `coverage` gives.
+    """A job's answer over the fraction of its input that `coverage` gives.
 
     A query's sums and counts are scaled up to the whole table. A program's result is not: it is the result so far.
     """
@@ -46,7 +46,7 @@ class Answer:
         self.job: str = event["job"]
         self.seq: int = event["seq"]
         self.columns = columns
-        #: Whether this is the job's result, and no estimate.
+        #: Whether this is the exact result, rather than an estimate.
         self.exact: bool = event["type"] in ("final", "window")
         #: Whether this is the estimate at which the job was stopped.
         self.stopped: bool = event["type"] == "stopped"
@@ -63,7 +63,7 @@ class Answer:
         self.counters: dict[str, dict[str, int]] = event.get("counters", {})
         #: The event as the node sent it: see `docs/api.md`. That of a large exact answer has no rows.
         self.event = event
-        #: The rows of such an answer, which came as Arrow.
+        #: The rows of a large exact answer, which are fetched separately, as Arrow.
         self._table = table
 
     @cached_property
@@ -73,7 +73,7 @@ class Answer:
 
     @cached_property
     def intervals(self) -> list[dict[str, Interval]]:
-        """For each row, its 95% intervals by column name. A cell with no honest one is left out, as are exact cells."""
+        """For each row, its 95% intervals by column name. Exact cells, and those with no valid one, are left out."""
         sent = self.event.get("intervals") or [{}] * (
             len(self.event["rows"]) if self._table is None else len(self._table)
         )
@@ -103,7 +103,7 @@ class Answer:
         return with_intervals(table, self, intervals)
 
     def _first_rows(self, count: int) -> list[dict[str, Any]]:
-        """For display."""
+        """The first `count` rows, for display, without converting the rest."""
         return self.event["rows"][:count] if self._table is None else self._table.slice(0, count).to_pylist()
 
     def to_pandas(self, *, intervals: bool | None = None) -> pd.DataFrame:
@@ -118,7 +118,7 @@ class Answer:
         return frame
 
     def to_polars(self, *, intervals: bool | None = None) -> pl.DataFrame:
-        """As `to_arrow`."""
+        """The rows as a Polars frame, with the same columns as `to_arrow` gives."""
         import polars as pl
 
         return pl.DataFrame(self.to_arrow(intervals=intervals))

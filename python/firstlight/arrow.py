@@ -24,14 +24,14 @@ if TYPE_CHECKING:
 
 Decoder = Callable[[list[Any]], "pa.Array[Any]"]
 
-#: Blocks are the sample, so a frame is cut into about this many, within these sizes.
+#: Estimates sample whole blocks, so a frame is written as about this many row groups, within these sizes.
 BLOCKS, BLOCK_ROWS_MIN, BLOCK_ROWS_MAX = 512, 1024, 122_880
 
 _NANOS = {"day": 86_400 * 10**9, "hour": 3600 * 10**9, "min": 60 * 10**9, "sec": 10**9}
 
 
 def from_json(rows: list[dict[str, Any]], columns: list[Column]) -> pa.Table:
-    """The rows of an event."""
+    """Decodes an event's JSON rows into an Arrow table."""
     # A map or a union is sent as text.
     return pa.table({name: (_decoder(type_) or pa.array)([row[name] for row in rows]) for name, type_ in columns})
 
@@ -43,7 +43,7 @@ def read_result(stream: bytes, columns: list[Column]) -> pa.Table:
 
 
 def _in_usual_type(values: pa.ChunkedArray[Any], sql_type: str) -> pa.Array[Any] | pa.ChunkedArray[Any]:
-    """A column keeps the engine's own type if it has no usual one, or would lose a digit in that."""
+    """Casts a column to the type that `from_json` gives it, unless there is none or the cast would lose a digit."""
     if pa.types.is_interval(values.type):
         lengths = [it and (it.months, it.days * _NANOS["day"] + it.nanoseconds) for it in values.to_pylist()]
         return _from_months_and_nanos(lengths)
@@ -54,7 +54,7 @@ def _in_usual_type(values: pa.ChunkedArray[Any], sql_type: str) -> pa.Array[Any]
 
 
 def with_intervals(table: pa.Table, answer: Answer, intervals: bool | None) -> pa.Table:
-    """See `Answer.to_arrow`."""
+    """Adds the `_low` and `_high` columns and the metadata that `Answer.to_arrow` describes."""
     taken = set(table.column_names)
     columns: dict[str, pa.Array[Any] | pa.ChunkedArray[Any]] = {}
     for name in table.column_names:
@@ -89,7 +89,7 @@ def write_parquet(frame: Frame, place: str) -> None:
 
 
 def _decoder(sql_type: str) -> Decoder | None:
-    """What makes an array of a column's JSON values, if this is the name of a type."""
+    """The function that turns a column's JSON values into an array, or `None` if the type is not known."""
     if sql_type.endswith("[]"):
         items = _decoder(sql_type[:-2])
         return partial(_lists, items) if items else None
@@ -103,7 +103,7 @@ def _decoder(sql_type: str) -> Decoder | None:
 
 
 def _fields(text: str) -> dict[str, Decoder] | None:
-    """Of `name TYPE, ...`. Names are not quoted, so each ends at the first space that a whole type follows."""
+    """Parses `name TYPE, ...`. Names are not quoted, so each ends at the first space that a whole type follows."""
     fields: dict[str, Decoder] = {}
     pending = ""
     for piece in text.split(", "):
@@ -138,18 +138,18 @@ def _nulls(values: list[Any]) -> pa.BooleanArray:
 
 
 def _timestamps(zone: str | None, values: list[Any]) -> pa.Array[Any]:
-    """In microseconds, unless a value is finer."""
+    """Decodes timestamps, in microseconds unless some value needs nanoseconds."""
     is_fine = any(value and len(value) > len("2026-12-01T08:30:00.123456Z") for value in values)
     in_utc = pa.array(values, pa.string()).cast(pa.timestamp("ns" if is_fine else "us", "UTC"))
     return in_utc.cast(pa.timestamp(in_utc.type.unit, zone))
 
 
-def _lengths_of_time(values: list[Any]) -> pa.Array[Any]:
+def _intervals(values: list[Any]) -> pa.Array[Any]:
     return _from_months_and_nanos([None if value is None else _months_and_nanos(value) for value in values])
 
 
 def _from_months_and_nanos(lengths: list[tuple[int, int] | None]) -> pa.Array[Any]:
-    """Durations, unless there are months or nanoseconds among them."""
+    """An array of durations, or of calendar intervals if any value has months or nanoseconds."""
     if any(length and (length[0] or length[1] % 1000) for length in lengths):
         calendar = [length and (length[0], *_days_and_rest(length[1])) for length in lengths]
         return pa.array(calendar, pa.month_day_nano_interval())
@@ -162,7 +162,7 @@ def _days_and_rest(nanos: int) -> tuple[int, int]:
 
 
 def _months_and_nanos(text: str) -> tuple[int, int]:
-    """Of `-2 days -03:04:05.6`, or of `1 years 2 mons 3 days 4 hours 5 mins 6.7 secs`."""
+    """Parses `-2 days -03:04:05.6`, or `1 years 2 mons 3 days 4 hours 5 mins 6.7 secs`."""
     text = re.sub(r"(-?)(\d+):(\d+):([\d.]+)", r"\1\2 hours \1\3 mins \1\4 secs", text)
     amounts = {unit: Decimal(amount) for amount, unit in re.findall(r"(-?[\d.]+) (year|mon|day|hour|min|sec)", text)}
     months = 12 * amounts.pop("year", 0) + amounts.pop("mon", 0)
@@ -188,5 +188,5 @@ _PLAIN: dict[str, Decoder] = {
     "TIME": _each(time.fromisoformat, pa.time64("us")),
     "TIMESTAMP": partial(_timestamps, None),
     "TIMESTAMP WITH TIME ZONE": partial(_timestamps, "UTC"),
-    "INTERVAL": _lengths_of_time,
+    "INTERVAL": _intervals,
 }

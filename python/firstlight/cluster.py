@@ -1,4 +1,4 @@
-"""The way in: to a cluster, through whichever of its nodes answers, or to an engine of one's own."""
+"""The entry point: a connection to a cluster, through whichever node answers, or to a local engine."""
 
 import json
 import os
@@ -12,21 +12,21 @@ from firstlight import program
 from firstlight.answer import Answer, Column, Window
 from firstlight.engine import Engine
 from firstlight.job import Job
-from firstlight.nodes import BRIEF, INDEXING, PLANNING, FirstlightError, Json, Nodes, Place, Request, route
+from firstlight.nodes import BRIEF, INDEXING, PLANNING, FirstlightError, Json, Location, Nodes, Request, route
 from firstlight.program import Table, Windows, absolute
 from firstlight.query import Query, cancel
 from firstlight.records import Frame, Record, Sent, send
 
 
 class Options(TypedDict, total=False):
-    """What a job may be told. `docs/api.md` explains each."""
+    """The options of a job. `docs/api.md` explains each."""
 
     #: The refresh period, such as "500ms".
     every: str
     #: Stop once the intervals are this tight: "2%", or 0.02.
     until_error: str | float
     #: A new folder for the exact answer.
-    output: Place
+    output: Location
     output_format: Literal["parquet", "csv", "jsonl"]
     #: What to call a continuous job, and where in the past to start it.
     name: str
@@ -51,14 +51,16 @@ class TableSummary:
 
 
 class Cluster:
-    """`address` is any node's URL, or several with commas between, or the folder that was given to `cluster up`.
+    """A connection to a cluster.
+
+    `address` is any node's URL, or several with commas between, or the folder that was given to `cluster up`.
 
     The other nodes are learned from it. `ca` is the file of an authority to trust in place of the system's: the
     cluster's `secrets/ca.pem`. The defaults are `FIRSTLIGHT_CLUSTER`, `FIRSTLIGHT_TOKEN` and `FIRSTLIGHT_CA`.
-    Threads may share one.
+    Threads may share a connection.
     """
 
-    def __init__(self, address: Place | None = None, token: str | None = None, ca: Place | None = None) -> None:
+    def __init__(self, address: Location | None = None, token: str | None = None, ca: Location | None = None) -> None:
         named = os.fspath(address or os.environ.get("FIRSTLIGHT_CLUSTER", ""))
         if not named:
             raise FirstlightError("which cluster? Give its URL, or set FIRSTLIGHT_CLUSTER")
@@ -69,7 +71,7 @@ class Cluster:
             ca = ca or described.get("ca")
         urls = [url.strip().rstrip("/") for url in named.split(",") if url.strip()]
         self._nodes = Nodes(urls, token, ca or os.environ.get("FIRSTLIGHT_CA"))
-        self._nodes.learn()
+        self._nodes.refresh_members()
 
     def __repr__(self) -> str:
         return f"<Firstlight{', local,' if self._nodes.engine else ''} at {self._nodes}>"
@@ -87,11 +89,11 @@ class Cluster:
 
     def sql(self, sql: str, **options: Unpack[Options]) -> Query:
         """Starts a query. Iterate over it for its estimates, or call its `exact`, `wait` or `windows`."""
-        return Query.submit(self._nodes, {"sql": sql} | _spelled(options))
+        return Query.submit(self._nodes, {"sql": sql} | _api_options(options))
 
     def explain(self, sql: str, **options: Unpack[Options]) -> str:
         """How a query would run."""
-        body = json.dumps({"sql": sql} | _spelled(options)).encode()
+        body = json.dumps({"sql": sql} | _api_options(options)).encode()
         return str(self._nodes.fetch(Request("POST", route("explain"), body), PLANNING)["text"])
 
     def watch(self, job: str, *, after: int = 0) -> Query:
@@ -105,11 +107,11 @@ class Cluster:
     def add_table(
         self,
         name: str,
-        source: Place | Frame,
+        source: Location | Frame,
         *,
         schema: str | None = None,
         skip_bad_records: bool = False,
-        folder: Place | None = None,
+        folder: Location | None = None,
     ) -> TableSummary:
         """Gives a name to a file, a folder or a data frame, in place of any table that had it.
 
@@ -118,8 +120,8 @@ class Cluster:
         """
         path = absolute(source) if isinstance(source, str | os.PathLike) else self._store(source, folder)
         body = json.dumps({"path": path, "schema": schema, "skip_bad_records": skip_bad_records}).encode()
-        # Slow work cannot be told from a frozen node, so first find one that is awake.
-        self._nodes.learn()
+        # Indexing is slow and is not hedged, so it would hang on a frozen node. First find one that responds.
+        self._nodes.refresh_members()
         return _summary(self._nodes.fetch(Request("PUT", route("tables", name), body), INDEXING))
 
     def tables(self) -> dict[str, TableSummary]:
@@ -129,7 +131,10 @@ class Cluster:
     def create_stream(
         self, name: str, schema: str, *, time: str, lateness: str, partitions: int | None = None, **more: str
     ) -> None:
-        """Unless the same one exists. `docs/streams.md` explains these, and `topic`, `ahead`, `idle` and `history`."""
+        """Creates a stream, unless the same one exists.
+
+        `docs/streams.md` explains these arguments, and `topic`, `ahead`, `idle` and `history`.
+        """
         body = json.dumps({"schema": schema, "time": time, "lateness": lateness, "partitions": partitions} | more)
         self._nodes.send(Request("PUT", route("streams", name), body.encode()), PLANNING)
 
@@ -144,23 +149,23 @@ class Cluster:
     def run(
         self,
         job: Job,
-        input: Place | Table,
+        input: Location | Table,
         *,
-        files: Iterable[Place] = (),
+        files: Iterable[Location] = (),
         python: str | None = None,
         timeout: str = "2m",
         **options: Unpack[Options],
     ) -> Answer:
         """A Python job's exact answer, with no time spent on early ones. The arguments are those of `answers`."""
-        submission = program.submission(job, input, files, python, timeout) | _spelled(options)
+        submission = program.submission(job, input, files, python, timeout) | _api_options(options)
         return Query.submit(self._nodes, submission | {"blocking": True}).exact()
 
     def answers(
         self,
         job: Job,
-        input: Place | Table,
+        input: Location | Table,
         *,
-        files: Iterable[Place] = (),
+        files: Iterable[Location] = (),
         python: str | None = None,
         timeout: str = "2m",
         **options: Unpack[Options],
@@ -171,27 +176,29 @@ class Cluster:
         which they can be imported too. `python` is the nodes' interpreter: by default this one, if they have it, and
         else `python3`.
         """
-        yield from Query.submit(self._nodes, program.submission(job, input, files, python, timeout) | _spelled(options))
+        yield from Query.submit(
+            self._nodes, program.submission(job, input, files, python, timeout) | _api_options(options)
+        )
 
     def windows(
         self,
         job: Job,
         input: Windows,
         *,
-        files: Iterable[Place] = (),
+        files: Iterable[Location] = (),
         python: str | None = None,
         timeout: str = "2m",
         **options: Unpack[Options],
     ) -> Iterator[Window]:
         """Runs a Python job over each window until it is cancelled, whether or not anyone reads these."""
-        submission = program.submission(job, input, files, python, timeout) | _spelled(options)
+        submission = program.submission(job, input, files, python, timeout) | _api_options(options)
         return Query.submit(self._nodes, submission).windows()
 
     def log(self, job: str) -> str:
         """What a job's functions have printed."""
         return self._nodes.send(Request("GET", route("jobs", job, "log")), PLANNING).text
 
-    def _store(self, frame: Frame, folder: Place | None) -> str:
+    def _store(self, frame: Frame, folder: Location | None) -> str:
         from firstlight.arrow import write_parquet
 
         if not isinstance(frame, Frame):
@@ -212,7 +219,7 @@ class _Local(Cluster):
         self._nodes = Nodes([engine.url], engine.token, None, engine)
 
 
-def connect(address: Place | None = None, token: str | None = None, ca: Place | None = None) -> Cluster:
+def connect(address: Location | None = None, token: str | None = None, ca: Location | None = None) -> Cluster:
     """Connects to a `Cluster`. With no address, starts an engine on this machine, which ends when this Python does.
 
     As for the command, `FIRSTLIGHT_CLUSTER` counts as an address.
@@ -220,16 +227,16 @@ def connect(address: Place | None = None, token: str | None = None, ca: Place | 
     return Cluster(address, token, ca) if address or os.environ.get("FIRSTLIGHT_CLUSTER") else _Local()
 
 
-def _spelled(options: Options) -> Json:
-    """As the HTTP API takes them."""
+def _api_options(options: Options) -> Json:
+    """Checks the options' names, and converts their values to what the HTTP API takes."""
     if unknown := options.keys() - Options.__annotations__.keys():
         raise TypeError(f"there is no option {min(unknown)!r}. There are: {', '.join(Options.__annotations__)}")
-    spelled: Json = {name: value for name, value in options.items() if value is not None}
-    if "output" in spelled:
-        spelled["output"] = absolute(spelled["output"])
-    if isinstance(spelled.get("until_error"), int | float):
-        spelled["until_error"] = f"{100 * spelled['until_error']}%"
-    return spelled
+    converted: Json = {name: value for name, value in options.items() if value is not None}
+    if "output" in converted:
+        converted["output"] = absolute(converted["output"])
+    if isinstance(converted.get("until_error"), int | float):
+        converted["until_error"] = f"{100 * converted['until_error']}%"
+    return converted
 
 
 def _summary(table: Json) -> TableSummary:

@@ -2,7 +2,7 @@
 
 Invariant: nobody could take an estimate for an exact answer, even with no colour or with one cell copied out. It is
 headed ESTIMATE, each estimated value carries its margin or a question mark, and none has a digit finer than its margin.
-Only the whole is ever 100%.
+Coverage is shown as 100% only for an exact answer.
 """
 
 from __future__ import annotations
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 ROWS_SHOWN = 20
 
-# White on either is legible, and so is each on a light or a dark page.
+# White text is legible on both colours, and both are legible on a light or a dark page.
 AMBER, GREEN = "#b45309", "#15803d"
 
 
@@ -32,10 +32,10 @@ class Cell:
         self._handle: Any = DisplayHandle()  # type: ignore[no-untyped-call]
         self._is_shown = False
 
-    def show(self, answer: Answer | None, news: str) -> None:
+    def show(self, answer: Answer | None, status: str) -> None:
         text, html = (as_text(answer), as_html(answer)) if answer else ("", "")
-        if news:
-            text, html = f"{text}\n{news}".lstrip(), f"{html}<div><b>{escape(news)}</b></div>"
+        if status:
+            text, html = f"{text}\n{status}".lstrip(), f"{html}<div><b>{escape(status)}</b></div>"
         publish = self._handle.update if self._is_shown else self._handle.display
         publish({"text/plain": text, "text/html": html}, raw=True)
         self._is_shown = True
@@ -119,7 +119,10 @@ def _cells(answer: Answer) -> list[list[str]]:
 
 
 def with_margin(value: int | float | str, interval: Interval | None) -> str:
-    """Both rounded to the margin's second digit, as the command shows them. It reaches the interval's far end."""
+    """Formats `value ± margin`, both rounded to the margin's second digit, as the command line does.
+
+    The margin is the distance to the interval's farther end.
+    """
     number = Decimal(str(value))
     margin = max(float(number) - interval.low, interval.high - float(number)) if interval else math.inf
     if not 0 < margin < math.inf:
@@ -139,6 +142,6 @@ def _is_number(sql_type: str) -> bool:
 
 
 def _percent(share: float) -> str:
-    """Rounded down."""
+    """Formats a fraction as a percentage, rounded down so that an estimate never shows 100%."""
     decimals = 0 if share >= 0.1 else 1 if share >= 0.01 else 2
     return f"{min(math.floor(share * 100 * 10**decimals + 1e-11) / 10**decimals, 99):.{decimals}f}%"

@@ -1,6 +1,6 @@
 """A local engine: one node, in a child process.
 
-Invariant: it does not outlive this Python, however that ends. It serves until its standard input is closed, which the
+Invariant: the engine never outlives this Python. It serves until its standard input is closed, which the
 kernel does even after a SIGKILL, and then deletes its folder.
 """
 
@@ -15,7 +15,7 @@ from typing import IO
 
 from firstlight.nodes import FirstlightError
 
-#: How long it may take to end, before it is killed.
+#: How long the engine may take to exit, before it is killed.
 GRACE_S = 10
 
 _engines: "weakref.WeakSet[Engine]" = weakref.WeakSet()
@@ -24,7 +24,7 @@ _engines: "weakref.WeakSet[Engine]" = weakref.WeakSet()
 class Engine:
     def __init__(self) -> None:
         with tempfile.TemporaryFile() as errors:
-            # In a session of its own, because Ctrl-C is meant for a query, and would reach the engine too.
+            # The engine gets a session of its own, or a Ctrl-C that is meant for a query would reach it too.
             process = subprocess.Popen(
                 [binary(), "embedded"],
                 stdin=subprocess.PIPE,
@@ -34,15 +34,15 @@ class Engine:
             )
             assert process.stdin is not None
             assert process.stdout is not None
-            self._process, self._lifeline = process, process.stdin
+            self._process, self._stdin = process, process.stdin
             self.close = weakref.finalize(self, _end, process, process.stdin)
             with process.stdout:
-                greeting = process.stdout.readline()
-            if not greeting:
+                first_line = process.stdout.readline()
+            if not first_line:
                 self.close()
                 errors.seek(0)
                 raise FirstlightError(f"the local engine did not start: {errors.read().decode(errors='replace')}")
-        described = json.loads(greeting)
+        described = json.loads(first_line)
         self.url: str = described["url"]
         self.token: str = described["token"]
         self.folder: str = described["folder"]
@@ -56,7 +56,7 @@ class Engine:
         """A forked Python may use the engine, but must neither keep it alive nor end it."""
         self._is_disowned = True
         self.close.detach()
-        self._lifeline.close()
+        self._stdin.close()
 
 
 def binary() -> Path:
@@ -73,8 +73,8 @@ def binary() -> Path:
     raise FirstlightError("there is no engine to start: run `pip install ./python` in the clone, or give an address")
 
 
-def _end(process: "subprocess.Popen[bytes]", lifeline: IO[bytes]) -> None:
-    lifeline.close()
+def _end(process: "subprocess.Popen[bytes]", stdin: IO[bytes]) -> None:
+    stdin.close()
     try:
         process.wait(GRACE_S)
     except subprocess.TimeoutExpired:

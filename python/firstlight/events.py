@@ -12,7 +12,10 @@ from firstlight.nodes import PLANNING, RESTART, SILENCE_S, Json, Nodes, Reply, R
 
 
 class Events:
-    """`opening` is a submit, or a request for a job's events. `after` is the last window that is not wanted."""
+    """The events of one job, with failover between nodes.
+
+    `opening` is a submit, or a request for a job's events. Windows up to number `after` are skipped.
+    """
 
     def __init__(self, nodes: Nodes, opening: Request, after: int = 0) -> None:
         self._nodes, self._opening = nodes, opening
@@ -46,19 +49,17 @@ class Events:
             case "status" | "error":
                 return True
             case "window":
-                is_news = event["seq"] > self._seq
+                is_new = event["seq"] > self._seq
             case "estimate":
-                is_news = event["seq"] > self._seq and event["coverage"] > self._coverage
+                is_new = event["seq"] > self._seq and event["coverage"] > self._coverage
             case "final" | "stopped":
-                # A continuous job's last event counts cuts, and not windows.
-                is_news = "stream" in self.started or (
-                    event["seq"] >= self._seq and event["coverage"] >= self._coverage
-                )
+                # The `seq` of a continuous job's last event counts cuts, which is not comparable to a window's.
+                is_new = "stream" in self.started or (event["seq"] >= self._seq and event["coverage"] >= self._coverage)
             case _:
                 return False
-        if is_news:
+        if is_new:
             self._seq, self._coverage = event["seq"], event.get("coverage", self._coverage)
-        return bool(is_news)
+        return bool(is_new)
 
     def _next(self) -> Json:
         while True:
@@ -70,7 +71,7 @@ class Events:
             self._note_loss(reply.url)
 
     def _note_loss(self, url: str) -> None:
-        """Nodes that accept a connection, only to drop it, are not tried for ever."""
+        """Records a lost connection, and gives up if nodes keep accepting connections only to drop them."""
         now = time.monotonic()
         if self._failing_since is None or now - self._connected_at > 2 * SILENCE_S:
             self._failing_since = now
@@ -81,7 +82,7 @@ class Events:
             time.sleep(0.1)
 
     def _connect(self) -> Reply:
-        self._nodes.learn_aside()
+        self._nodes.refresh_members_in_background()
         if self._job:
             self._reply = self._nodes.send(events_of(self._job, self._seq), RESTART)
         else:

@@ -50,7 +50,7 @@ def unwrapped(function: Function) -> Function:
 
 
 def decode_key(text: str | bytes) -> Any:
-    """Keys are hashable, as they were when they were yielded."""
+    """Decodes a key from JSON. Lists become tuples, so that the key is hashable, as it was when it was yielded."""
 
     def frozen(key: Any) -> Any:
         return tuple(map(frozen, key)) if isinstance(key, list) else key
@@ -80,7 +80,7 @@ class Job:
         return [*(self.before.steps() if self.before else []), self]
 
     def files(self) -> dict[str, bytes]:
-        """All that a node's Python needs to run it, but for installed packages."""
+        """The files that a node's Python needs to run this job, apart from installed packages."""
         steps = [{"map": step.map, "combine": step.combine, "reduce": step.reduce} for step in self.steps()]
         try:
             files = {STEPS: pickle.dumps(steps), PACKAGE: _package()}
@@ -106,7 +106,7 @@ def _is_installed(path: Path) -> bool:
 
 
 def _package() -> bytes:
-    """This package, so that nodes need no copy of it. It has no dates, so the same job has the same files."""
+    """This package as a zip file, so that nodes need not install it. It has no timestamps, so its bytes repeat."""
     archive = io.BytesIO()
     with zipfile.ZipFile(archive, "w") as zipped:
         for path in sorted(Path(__file__).parent.glob("*.py")):

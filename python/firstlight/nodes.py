@@ -1,7 +1,7 @@
 """The nodes that a client knows of, and the loop that gets one of them to answer.
 
-Invariant: every request can be repeated, so any failure short of a refusal means asking another node. A slow request
-is not abandoned: another node is asked as well, and the first reply wins. So a frozen node costs little, and a busy one
+Invariant: every request is idempotent, so any failure short of a refusal is retried at another node. A slow request
+is hedged: another node is asked as well, and the first reply wins. So a frozen node costs little, and a busy one
 is not made to start again.
 """
 
@@ -23,10 +23,10 @@ from urllib.parse import quote, urlsplit
 if TYPE_CHECKING:
     from firstlight.engine import Engine
 
-Place = str | os.PathLike[str]
+Location = str | os.PathLike[str]
 Json = dict[str, Any]
 
-#: A node with nothing to say still sends a space twice a second. After this long, it is frozen or cut off.
+#: An idle stream carries a keepalive twice a second. After this much silence, its node is frozen or cut off.
 SILENCE_S = 2.0
 
 #: How old the list of nodes may be when a job or a batch is sent.
@@ -42,27 +42,27 @@ class UnavailableError(FirstlightError):
 
 
 @dataclass(frozen=True)
-class Patience:
-    """How long to wait before another node is asked as well; while none accepts a connection; and in all."""
+class Timeouts:
+    """How long to wait: before hedging at another node, while no node accepts a connection, and in all."""
 
     hedge_s: float
     unreachable_s: float
     total_s: float
 
 
-#: For what a node answers at once.
-BRIEF = Patience(1, 3, 15)
-#: For what it answers once it has planned a job.
-PLANNING = Patience(2, 30, 120)
+#: For requests that a node answers at once.
+BRIEF = Timeouts(1, 3, 15)
+#: For requests that a node answers once it has planned a job.
+PLANNING = Timeouts(2, 30, 120)
 #: For work that is too heavy to start twice.
-INDEXING = Patience(3600, 3, 3600)
-#: For a job that exists, or records with nowhere else to go: long enough for every node to restart.
-RESTART = Patience(1, 150, 150)
+INDEXING = Timeouts(3600, 3, 3600)
+#: For following a running job, and for sending records: long enough for every node to restart.
+RESTART = Timeouts(1, 150, 150)
 
 
 @dataclass(frozen=True)
 class Request:
-    """What can be sent to any node, any number of times. If it `follows`, the reply is read as it comes."""
+    """An idempotent request, which any node can serve. If it `follows`, the reply is streamed."""
 
     method: str
     path: str
@@ -97,13 +97,13 @@ class Reply:
             self.close()
 
     def events(self) -> Iterator[Json]:
-        """Until the connection ends, breaks or falls silent. What a dying node left half written is left out."""
+        """Yields events until the connection ends, breaks or falls silent. A half-written last line is dropped."""
         with suppress(OSError, HTTPException, ValueError):
             while (line := self._response.readline()).endswith(b"\n"):
                 yield json.loads(line)
 
     def body(self) -> bytes | None:
-        """All of it, or `None` if the connection breaks or falls silent first."""
+        """The whole body, or `None` if the connection breaks or falls silent first."""
         with suppress(OSError, HTTPException):
             return self._response.read()
         return None
@@ -119,69 +119,75 @@ class Reply:
 
 
 class _UnreachableError(Exception):
-    """The request never left."""
+    """No connection could be made, so the request was never sent."""
 
 
 class Nodes:
-    """Threads may share it. It holds a local `engine`, so that a query keeps that alive when its `Cluster` is gone."""
+    """The known nodes, in the order in which they are tried. Threads may share one instance.
 
-    def __init__(self, urls: list[str], token: str, ca: Place | None, engine: "Engine | None" = None) -> None:
+    It holds the local `engine`, if any, so that a query keeps the engine alive after its `Cluster` is gone.
+    """
+
+    def __init__(self, urls: list[str], token: str, ca: Location | None, engine: "Engine | None" = None) -> None:
         for url in urls:
             if urlsplit(url).scheme not in ("http", "https") or not urlsplit(url).hostname:
                 raise FirstlightError(f"{url!r} is neither a cluster's folder nor a URL like http://127.0.0.1:7401")
-        self._queue, self._token, self._ca, self.engine = urls, token.strip(), ca, engine
+        self._queue = urls
+        self._token = token.strip()
+        self._ca = ca
+        self.engine = engine
         self._lock = threading.Lock()
-        self._learned_at = -MEMBERS_FRESH_S
+        self._refreshed_at = -MEMBERS_FRESH_S
 
     def __repr__(self) -> str:
         return ",".join(self._queue)
 
     def has_ended(self) -> bool:
-        """A cluster may always come back. A local engine does not."""
+        """Whether a local engine has exited. Retrying is then pointless, whereas a cluster may come back."""
         return self.engine is not None and self.engine.has_ended()
 
-    def learn(self) -> None:
+    def refresh_members(self) -> None:
         """Asks who the members are, so as to fail over to them."""
         members = [member["url"].rstrip("/") for member in self.fetch(Request("GET", route("nodes")), BRIEF)]
         # The clients of a dead node should not all turn to the same one.
         random.shuffle(members)
         with self._lock:
-            # A token that was entrusted to TLS never travels without it.
+            # Members with another scheme are ignored, so a token that was sent over TLS never travels without it.
             schemes = {urlsplit(url).scheme for url in self._queue}
             self._queue += [url for url in members if url not in self._queue and urlsplit(url).scheme in schemes]
-            self._learned_at = time.monotonic()
+            self._refreshed_at = time.monotonic()
 
-    def learn_aside(self) -> None:
-        """The same if it is due, without making anyone wait. If it fails, the nodes known so far will have to do."""
+    def refresh_members_in_background(self) -> None:
+        """Refreshes the members if the list is old, without blocking. On failure, the known nodes stay in use."""
 
-        def learn() -> None:
+        def refresh_members() -> None:
             with suppress(FirstlightError):
-                self.learn()
+                self.refresh_members()
 
-        if time.monotonic() - self._learned_at > MEMBERS_FRESH_S:
-            self._learned_at = time.monotonic()
-            threading.Thread(target=learn, daemon=True).start()
+        if time.monotonic() - self._refreshed_at > MEMBERS_FRESH_S:
+            self._refreshed_at = time.monotonic()
+            threading.Thread(target=refresh_members, daemon=True).start()
 
     def demote(self, url: str) -> None:
         """Sends a node to the back of the queue."""
         with self._lock:
             self._queue = sorted(self._queue, key=lambda queued: queued == url)
 
-    def fetch(self, request: Request, patience: Patience) -> Any:
-        return json.loads(self.send(request, patience).text)
+    def fetch(self, request: Request, timeouts: Timeouts) -> Any:
+        return json.loads(self.send(request, timeouts).text)
 
-    def send(self, request: Request, patience: Patience) -> Reply:
-        """The first reply that is a success."""
+    def send(self, request: Request, timeouts: Timeouts) -> Reply:
+        """Sends a request, with hedging and failover, and returns the first successful reply."""
         began = reached_at = time.monotonic()
         tries: dict[Future[Reply], str] = {}
-        trouble, failures = "none replied", 0
+        last_error, failures = "none replied", 0
         try:
-            while time.monotonic() - began < patience.total_s:
+            while time.monotonic() - began < timeouts.total_s:
                 if self.has_ended():
                     raise FirstlightError("the local engine has ended. `connect()` starts another")
                 if url := next((url for url in self._queue if url not in tries.values()), None):
-                    tries[self._start_try(url, request, patience)] = url
-                done, _ = wait(tries, patience.hedge_s, FIRST_COMPLETED)
+                    tries[self._start_try(url, request, timeouts)] = url
+                done, _ = wait(tries, timeouts.hedge_s, FIRST_COMPLETED)
                 if url and not done:
                     self.demote(url)
                 for finished in done:
@@ -192,39 +198,40 @@ class Nodes:
                             return reply
                         if reply.status < 500 and reply.status != 429:
                             raise FirstlightError(reply.refusal())
-                        trouble, reached_at = f"{url}: {reply.refusal()}", time.monotonic()
+                        last_error, reached_at = f"{url}: {reply.refusal()}", time.monotonic()
                     except (OSError, HTTPException) as error:
-                        trouble, reached_at = f"{url}: {error!r}", time.monotonic()
+                        last_error, reached_at = f"{url}: {error!r}", time.monotonic()
                     except _UnreachableError as error:
-                        trouble = f"{url}: {error}"
+                        last_error = f"{url}: {error}"
                     self.demote(url)
                     failures += 1
+                    # Back off, with jitter, each time that every node has failed once.
                     if failures % len(self._queue) == 0:
-                        if not tries and time.monotonic() - reached_at > patience.unreachable_s:
-                            raise _unavailable(trouble)
+                        if not tries and time.monotonic() - reached_at > timeouts.unreachable_s:
+                            raise _unavailable(last_error)
                         time.sleep(random.uniform(0.1, 0.3))
-            raise _unavailable(trouble)
+            raise _unavailable(last_error)
         finally:
             for loser in tries:
                 loser.add_done_callback(_discard)
 
-    def _start_try(self, url: str, request: Request, patience: Patience) -> Future[Reply]:
-        """On a daemon thread, and not a pool's: Python must be able to exit while a frozen node holds it."""
+    def _start_try(self, url: str, request: Request, timeouts: Timeouts) -> Future[Reply]:
+        """Starts one attempt on a daemon thread. A pool's thread, held by a frozen node, would block exit."""
         outcome: Future[Reply] = Future()
 
         def run() -> None:
             try:
-                outcome.set_result(self._try(url, request, patience))
+                outcome.set_result(self._try(url, request, timeouts))
             except Exception as error:
                 outcome.set_exception(error)
 
         threading.Thread(target=run, daemon=True).start()
         return outcome
 
-    def _try(self, url: str, request: Request, patience: Patience) -> Reply:
+    def _try(self, url: str, request: Request, timeouts: Timeouts) -> Reply:
         scheme, host = urlsplit(url)[:2]
-        # These go straight to the node: the token is not for any proxy that the environment names.
-        connection = HTTPSConnection(host, context=self._trust) if scheme == "https" else HTTPConnection(host)
+        # `http.client` ignores proxies that the environment names, so the token goes only to the node.
+        connection = HTTPSConnection(host, context=self._tls_context) if scheme == "https" else HTTPConnection(host)
         connection.timeout = 5 * SILENCE_S
         try:
             connection.connect()
@@ -233,13 +240,13 @@ class Nodes:
         except OSError as error:
             raise _UnreachableError(error) from None
         try:
-            return Reply(url, connection, request, self._token, patience.total_s)
+            return Reply(url, connection, request, self._token, timeouts.total_s)
         except Exception:
             connection.close()
             raise
 
     @cached_property
-    def _trust(self) -> ssl.SSLContext:
+    def _tls_context(self) -> ssl.SSLContext:
         try:
             return ssl.create_default_context(cafile=self._ca)
         except OSError as error:
@@ -251,5 +258,7 @@ def _discard(late: Future[Reply]) -> None:
         late.result().close()
 
 
-def _unavailable(trouble: str) -> UnavailableError:
-    return UnavailableError(f"no node could serve the request ({trouble}). Check that the cluster is up, and its URL")
+def _unavailable(last_error: str) -> UnavailableError:
+    return UnavailableError(
+        f"no node could serve the request ({last_error}). Check that the cluster is up, and its URL"
+    )

@@ -9,7 +9,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from firstlight.job import PACKAGE, Job
-from firstlight.nodes import Json, Place
+from firstlight.nodes import Json, Location
 
 
 @dataclass(frozen=True)
@@ -30,20 +30,20 @@ class Windows:
     columns: Sequence[str] | None = None
 
 
-def absolute(place: Place) -> str:
-    """A URL as it is, or a path from here: nodes have their own working folders."""
+def absolute(place: Location) -> str:
+    """Makes a path absolute, since nodes have their own working folders. A URL is left as it is."""
     return os.fspath(place) if "://" in os.fspath(place) else os.path.abspath(os.path.expanduser(place))
 
 
 def submission(
-    job: Job, input: Place | Table | Windows, files: Iterable[Place], python: str | None, timeout: str
+    job: Job, input: Location | Table | Windows, files: Iterable[Location], python: str | None, timeout: str
 ) -> Json:
     sent = job.files() | {Path(path).name: Path(path).read_bytes() for path in files}
     encoded = {name: base64.b64encode(content).decode() for name, content in sent.items()}
     return {"program": _program(job, input, python, timeout), "files": encoded}
 
 
-def _program(job: Job, input: Place | Table | Windows, python: str | None, timeout: str) -> Json:
+def _program(job: Job, input: Location | Table | Windows, python: str | None, timeout: str) -> Json:
     source: Json
     if isinstance(input, Table):
         source, kind = {"table": {"name": input.name, "columns": input.columns}}, "table"

@@ -31,15 +31,17 @@ class Query:
     def __init__(self, nodes: Nodes, events: Events, *, is_ours: bool, may_stop: bool) -> None:
         if events.started["type"] == "error":
             raise FirstlightError(events.started["message"])
-        #: Its id, by which anyone can watch or cancel it.
+        #: The job's id, by which anyone can watch or cancel it.
         self.job: str = events.started["job"]
         self.columns = [Column(column["name"], column["type"]) for column in events.started["columns"]]
-        #: Whether it reads a stream's windows, and so never ends by itself.
+        #: Whether the job reads a stream's windows, and so never ends by itself.
         self.is_continuous = "stream" in events.started
         #: The newest answer that has been read.
         self.latest: Answer | None = None
         self._nodes, self._events = nodes, events
-        self._is_ours, self._may_stop = is_ours and not self.is_continuous, may_stop or self.is_continuous
+        # Whether leaving the job cancels it, and whether its stopping short of the exact answer is expected.
+        self._is_ours = is_ours and not self.is_continuous
+        self._may_stop = may_stop or self.is_continuous
         self._end: Json | None = None
 
     @classmethod
@@ -49,7 +51,8 @@ class Query:
         try:
             events = Events(nodes, replace(request, path=f"{request.path}?follow=true&omit_large=true", follows=True))
         except KeyboardInterrupt:
-            # The job may exist, unknown to us. Its key names it. One with a name may be someone else's.
+            # The job may have started. Repeating the submit with the same key gives its id, so it can be cancelled.
+            # A named job is left alone, since it may be one that someone else started.
             with suppress(FirstlightError):
                 if "name" not in submission:
                     cancel(nodes, nodes.fetch(request, BRIEF)["job"])
@@ -65,8 +68,8 @@ class Query:
 
     def __iter__(self) -> Generator[Answer, None, None]:
         """Estimates, each over more of the data, and last the answer that ends the job. Leaving early stops the job."""
-        with closing(self._news()) as news:
-            yield from (each for each in news if isinstance(each, Answer))
+        with closing(self._updates()) as updates:
+            yield from (each for each in updates if isinstance(each, Answer))
 
     def windows(self) -> Iterator[Window]:
         """Every window of a continuous job, once and in order, until it is cancelled. Leaving does not cancel it."""
@@ -110,9 +113,9 @@ class Query:
         """In a notebook, shows each answer in place of the last. So does a cell that ends with this query."""
         cell = display.Cell()
         try:
-            with closing(self._news()) as news:
+            with closing(self._updates()) as updates:
                 cell.show(self.latest, "" if self.latest else "Waiting for the first answer…")
-                for each in news:
+                for each in updates:
                     cell.show(self.latest, each if isinstance(each, str) else "")
         except KeyboardInterrupt:
             if self._is_ours:
@@ -126,8 +129,8 @@ class Query:
 
     _ipython_display_ = show
 
-    def _news(self) -> Generator[Answer | str, None, None]:
-        """Answers, and between them what the cluster has to say of a delay."""
+    def _updates(self) -> Generator[Answer | str, None, None]:
+        """Yields answers, and between them status messages, such as that the job is recovering."""
         try:
             while self._end is None:
                 event = self._events.next()

@@ -47,7 +47,7 @@ def send(nodes: Nodes, stream: str, records: Iterable[Record] | Frame, key: str)
     accepted, before = 0, 0
     rejected: list[Rejection] = []
     for number, lines in enumerate(_batches(_each_of(records))):
-        nodes.learn_aside()
+        nodes.refresh_members_in_background()
         request = Request("POST", route("streams", stream, "records"), b"\n".join(lines), f"{quote(key)}/{number}")
         try:
             reply = nodes.fetch(request, RESTART)
@@ -94,7 +94,7 @@ def _plain(value: object) -> object:
     if isinstance(value, Decimal | UUID):
         return format(value, "f" if isinstance(value, Decimal) else "")
     if hasattr(value, "tolist"):
-        # One of NumPy's.
+        # A NumPy scalar or array.
         return _finite(value.tolist())
     raise TypeError(f"a record cannot hold {value!r}, which is a {type(value).__name__}")
 

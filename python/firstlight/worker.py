@@ -28,7 +28,7 @@ _decode_any = json.JSONDecoder().decode
 
 
 def main(step: str, role: str, kind: str) -> None:
-    # The pipes are moved out of reach of the user's code.
+    # The node's pipes move to new descriptors, so that a `print` or `input` in user code cannot corrupt them.
     stdin, stdout = os.fdopen(os.dup(0), "rb"), os.fdopen(os.dup(1), "w")
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     os.dup2(2, 1)

@@ -16,7 +16,7 @@ import type { Column } from "./api/types";
 
 export type Catalog = { name: string; columns: Column[] }[];
 
-/** The stock dialects have hundreds of words that mean nothing here, and would bury the columns. */
+/** Our own keywords only: CodeMirror's dialects have hundreds that mean nothing here, and would bury the columns. */
 const dialect = SQLDialect.define({
   keywords:
     "select distinct from where group by having order limit offset as on using join left right full inner outer cross " +
@@ -53,7 +53,7 @@ const theme = EditorView.theme({
   ".cm-completionDetail": { float: "right", marginLeft: "2em", fontStyle: "normal", color: "var(--quiet)" },
 });
 
-/** Tables, `table.column`, and the bare columns of whichever tables the text names; of all, until it names one. */
+/** Completes tables, `table.column`, and the columns of the tables that the text names, or of all if it names none. */
 function completions(catalog: Catalog) {
   const options = (columns: Column[]) =>
     columns.map(({ name, type }) => ({
@@ -71,7 +71,7 @@ function completions(catalog: Catalog) {
   };
 }
 
-/** Left to type over a coloured word, Chromium keeps the colour with an inline style, which the policy forbids. */
+/** Handles typing over a highlighted word, for which Chromium would add an inline style that the CSP forbids. */
 const typingOver = EditorView.domEventHandlers({
   beforeinput({ inputType, data }, view) {
     if (inputType !== "insertText" || !data || view.state.selection.main.empty) return false;
@@ -82,7 +82,7 @@ const typingOver = EditorView.domEventHandlers({
 
 type Hooks = { catalog(): Catalog; onChange(sql: string): void };
 
-/** It lives in a shadow root, where CodeMirror styles it by a means that the content security policy allows. */
+/** Creates the editor in a shadow root, where CodeMirror can style it without breaking the content security policy. */
 export function createEditor(host: HTMLElement, doc: string, { catalog, onChange }: Hooks) {
   const root = host.attachShadow({ mode: "open" });
   const sources = [

@@ -23,7 +23,7 @@ export function withMargin(value: number, [low, high]: [number, number], isInteg
   return [inUnits(Math.round(value / 10 ** place), place), inUnits(Math.ceil(margin / 10 ** place - 1e-6) || 1, place)];
 }
 
-/** An estimate that has no margin, to four digits or to its units. */
+/** Formats an estimate that has no margin: to four significant digits, or to whole units if it has more. */
 export function roughly(value: number) {
   if (Number.isInteger(value) || !Number.isFinite(value)) return grouped(value);
   const place = Math.min(Math.floor(Math.log10(Math.abs(value))) - 3, 0);
@@ -35,7 +35,7 @@ function inUnits(units: number, place: number) {
   return grouped(place < 0 ? (units * 10 ** place).toFixed(-place) : units === 0 ? 0 : units + "0".repeat(place));
 }
 
-/** A share, rounded down. */
+/** Formats a fraction as a percentage, rounded down. */
 export function percent(share: number) {
   if (share > 0 && share < 0.0001) return "<0.01%";
   const decimals = share <= 0 || share >= 0.1 ? 0 : share >= 0.01 ? 1 : 2;

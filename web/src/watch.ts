@@ -10,7 +10,7 @@ import type { Answer, JobEvent, Progress, Started, Submission, TimeWindow } from
 const HISTORY_MAX = 48;
 const WINDOWS_MAX = 90;
 const KEPT_ROWS_MAX = 200_000;
-/** Long enough to even out the refreshes, and short enough to notice other jobs coming and going. */
+/** How far back a job's speed is measured: enough to smooth out refreshes, yet follow changes in load. */
 const PACE_MEMORY_MS = 20_000;
 
 export class Watch {
@@ -23,13 +23,13 @@ export class Watch {
   readonly windows = signal<TimeWindow[]>([]);
   readonly openWindows = signal<TimeWindow[]>([]);
   /** How far a continuous job has read: the stream's on-time records, and the moment up to which it has them all. */
-  readonly reach = signal<{ records: number; watermark: string | null } | null>(null);
+  readonly frontier = signal<{ records: number; watermark: string | null } | null>(null);
   readonly recovery = signal("");
   readonly error = signal("");
   readonly isStopping = signal(false);
-  /** Whether nobody else is likely to want it: it was asked for here, and its link was not copied. */
+  /** Whether only this page is likely to want the job: it was submitted here, and its link was not copied. */
   isPrivate = false;
-  /** How long it took, if it was asked for here. */
+  /** How long the job took, if it was submitted from this page. */
   tookMs?: number;
   private readonly began = performance.now();
   private isSuperseded = false;
@@ -51,7 +51,7 @@ export class Watch {
     return holder.value?.role === "administrator" || holder.value?.user === this.owner.value;
   }
 
-  /** Nothing until two estimates have been seen, nor once the job is overdue. */
+  /** The estimated time left. Unknown until two estimates have been seen, and once the job is overdue. */
   get msLeft() {
     const [first, last] = [this.pace[0], this.pace.at(-1)];
     if (!first || !last || first === last) return undefined;
@@ -75,7 +75,7 @@ export class Watch {
     this.following.abort();
   }
 
-  /** Another query has taken its place. If nobody else would want it, it is stopped as soon as it has an id. */
+  /** Called when another query replaces this one. A private job is stopped as soon as its id is known. */
   supersede() {
     this.isSuperseded = true;
     if (this.isPrivate && !this.started.value) return;
@@ -113,7 +113,7 @@ export class Watch {
       );
       this.recovery.value = "";
     } else if (event.type === "provisional") {
-      [this.openWindows.value, this.reach.value] = [event.windows, event];
+      [this.openWindows.value, this.frontier.value] = [event.windows, event];
     } else if (event.type !== "error") {
       this.takeAnswer(event);
     }
@@ -124,7 +124,7 @@ export class Watch {
     this.pace = this.pace.filter((sample, place) => at - sample.at < PACE_MEMORY_MS || place === this.pace.length - 1);
     this.pace.push({ at, coverage: answer.coverage });
     const history = [...this.history.value.filter((earlier) => earlier.coverage < answer.coverage), answer];
-    // The answer that goes is the one whose neighbours are closest, by ratio: the early ones differ most.
+    // Drop the answer whose neighbours are closest by ratio, which keeps the early ones, where most changes.
     while (history.length > 8 && isTooMany(history.slice(0, -1), HISTORY_MAX)) {
       const gaps = history.slice(2).map((next, place) => next.coverage / history[place]!.coverage);
       history.splice(gaps.indexOf(Math.min(...gaps)) + 1, 1);

@@ -1,4 +1,4 @@
-// A job's insides: its maps and reducers advancing together, what it has spilled, and what it has recovered from.
+// A job's execution: the progress of its maps and reducers, its spills, and its recoveries.
 
 import * as Plot from "@observablehq/plot";
 import { useMemo, useRef } from "preact/hooks";
@@ -85,7 +85,7 @@ export function Execution({ watch, job }: { watch: Watch; job: string }) {
               <h3>{counted(reducers.length, "reducer")}</h3>
               <span class="legend">{percent(reduced)} folded into an answer</span>
             </figcaption>
-            <div class="homes reducers">
+            <div class="placement reducers">
               {reducers.map(({ node, moves }) => (
                 <div>
                   <Meter share={reduced} label={`Reducer on ${node}`} />
@@ -134,7 +134,7 @@ export function Execution({ watch, job }: { watch: Watch; job: string }) {
   );
 }
 
-/** Both shares against time, for as long as this has been on screen. A rule marks each recovery. */
+/** Plots the mapped and reduced fractions against time, since the view opened. A vertical line marks each recovery. */
 function Advance({ progress, reduced }: { progress: Progress; reduced: number }) {
   const kept = useRef<{ seconds: number; mapped: number; reduced: number; repairs: number }[]>([]);
   const samples = useMemo(() => {

@@ -8,22 +8,22 @@ import { counted, grouped, roughly, withMargin } from "../figures";
 import { isInteger, isNumeric, label, type Line, type Sheet, type Sort } from "./sheet";
 
 const ROW_PX = 30;
-/** The box is as tall as the window has room for, up to this. */
+/** The most rows that are in view at once, however tall the window is. */
 const ROWS_IN_VIEW = 28;
 const SPARE_ROWS = 8;
-/** Browsers cannot lay out a taller box. */
+/** The most rows that can be scrolled through, since browsers cannot lay out a taller element. */
 const ROWS_MAX = 500_000;
 
 interface Props {
   sheet: Sheet;
   sort: Sort;
   onSort(sort: Sort): void;
-  /** The place of the row that the charts follow. */
+  /** The index of the row that the charts follow. */
   chosen?: number;
   onChoose?(place: number): void;
 }
 
-export function Grid({ sheet: { columns, lines, unsettled }, sort, onSort, chosen, onChoose }: Props) {
+export function Grid({ sheet: { columns, lines, inexact }, sort, onSort, chosen, onChoose }: Props) {
   const [scrolledPx, setScrolledPx] = useState(0);
   const box = useRef<HTMLDivElement>(null);
   const count = Math.min(lines.length, ROWS_MAX);
@@ -49,14 +49,14 @@ export function Grid({ sheet: { columns, lines, unsettled }, sort, onSort, chose
     onChoose(place);
   }
 
-  /** Up, then down, then as the query had it. */
+  /** A column's heading. Clicks sort ascending, then descending, then in the query's own order. */
   function heading(column: Column) {
     const order = sort?.column !== column.name ? "none" : sort.isDescending ? "descending" : "ascending";
     const next = order === "descending" ? null : { column: column.name, isDescending: order === "ascending" };
     return (
       <th
         aria-sort={order}
-        class={`${isNumeric(column) ? "number" : ""} ${unsettled.has(column.name) ? "with-margin" : ""}`}
+        class={`${isNumeric(column) ? "number" : ""} ${inexact.has(column.name) ? "with-margin" : ""}`}
       >
         <button title={column.type} onClick={() => onSort(next)}>
           {column.name}
@@ -91,7 +91,7 @@ export function Grid({ sheet: { columns, lines, unsettled }, sort, onSort, chose
                 onClick={() => onChoose?.(first + offset)}
               >
                 {columns.map((column) => (
-                  <Cell line={line} column={column} isUnsettled={unsettled.has(column.name)} />
+                  <Cell line={line} column={column} isInexact={inexact.has(column.name)} />
                 ))}
               </tr>
             ))}
@@ -106,13 +106,13 @@ export function Grid({ sheet: { columns, lines, unsettled }, sort, onSort, chose
   );
 }
 
-function Cell({ line, column, isUnsettled }: { line: Line; column: Column; isUnsettled: boolean }) {
+function Cell({ line, column, isInexact }: { line: Line; column: Column; isInexact: boolean }) {
   const value = line.row[column.name] ?? null;
   const kind = isNumeric(column) ? "number" : "";
   // Integers are as often years or ids as amounts, and those read badly with commas.
   const isAmount = kind && !/(^|_)(id|year)$/i.test(column.name);
   const plain = value !== null && isAmount ? grouped(value as string) : label(value);
-  if (!isUnsettled)
+  if (!isInexact)
     return (
       <td class={`${kind} ${value === null ? "null" : ""}`} title={plain}>
         {plain}
@@ -120,7 +120,7 @@ function Cell({ line, column, isUnsettled }: { line: Line; column: Column; isUns
     );
   if (!line.intervals)
     return (
-      <td class={`${kind} unsettled`}>
+      <td class={`${kind} inexact`}>
         {plain} <span class="margin">so far</span>
       </td>
     );
@@ -132,7 +132,7 @@ function Cell({ line, column, isUnsettled }: { line: Line; column: Column; isUns
     ? `95% interval: ${interval.map((end) => roughly(Number(end))).join(" to ")}`
     : "No interval: see below";
   return (
-    <td class={`${kind} unsettled`} title={title}>
+    <td class={`${kind} inexact`} title={title}>
       {figure} <span class="margin">± {margin}</span>
     </td>
   );

@@ -25,7 +25,7 @@ export function Job({ watch, showsExecution }: { watch: Watch; showsExecution: b
   );
   if (!started) return <section class="card">{failure || <Empty title="Starting…" />}</section>;
   const { job, columns, stream } = started;
-  const { kind } = standing(watch);
+  const { kind } = headline(watch);
   return (
     <section class={`card job ${kind}`} aria-label="Answer">
       <Head watch={watch} job={job} />
@@ -63,8 +63,8 @@ export function Job({ watch, showsExecution }: { watch: Watch; showsExecution: b
   );
 }
 
-/** `kind` sets the card's colours. Nothing but a final answer is ever `exact`. */
-function standing(watch: Watch) {
+/** The card's headline. `kind` sets its colours, and is `exact` only for a final answer. */
+function headline(watch: Watch) {
   const [answer, stream] = [watch.answer.value, watch.started.value!.stream];
   const read = `${percent(answer?.coverage ?? 0)} read`;
   if (stream) {
@@ -94,7 +94,7 @@ function standing(watch: Watch) {
 function Head({ watch, job }: { watch: Watch; job: string }) {
   const [, setNow] = useState(0);
   const [link, setLink] = useState<{ url: string; isCopied: boolean } | null>(null);
-  const { kind, word, figure, detail } = standing(watch);
+  const { kind, word, figure, detail } = headline(watch);
   const isContinuous = kind === "continuous";
   useEffect(() => {
     document.title = `${word} · ${figure} · Firstlight`;

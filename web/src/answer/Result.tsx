@@ -16,7 +16,7 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
   const [history, isExact] = [watch.history.value, answer.type === "final"];
   const sheet = useMemo(() => {
     const lines = answer.rows.map((row, place) => ({ row, intervals: answer.intervals?.[place] ?? {} }));
-    return { columns, lines: sorted(lines, columns, sort), unsettled: estimatedIn(answer) };
+    return { columns, lines: sorted(lines, columns, sort), inexact: estimatedIn(answer) };
   }, [answer, sort]);
   const { keys, measures } = useMemo(
     () => roles(columns, estimatedIn(history.findLast(({ type }) => type !== "final") ?? answer)),

@@ -36,7 +36,7 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
       ),
     [shown, sort],
   );
-  const unsettled = new Set(shown?.seq ? [] : measures.map(({ name }) => name));
+  const inexact = new Set(shown?.seq ? [] : measures.map(({ name }) => name));
 
   function save() {
     const bounds = ["window_start", "window_end"].filter((name) => !columns.some((column) => column.name === name));
@@ -44,7 +44,7 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
       rows.map((row) => ({ row: { window_start: start, window_end: end, ...row } })),
     );
     const all = [...bounds.map((name) => ({ name, type: "TIMESTAMP" })), ...columns];
-    download(`${watch.started.value!.job}-windows.csv`, toCsv({ columns: all, lines, unsettled: new Set() }));
+    download(`${watch.started.value!.job}-windows.csv`, toCsv({ columns: all, lines, inexact: new Set() }));
   }
 
   return (
@@ -74,7 +74,7 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
               {label(shown.start)} to {label(shown.end)} UTC
             </span>
           </div>
-          <Grid sheet={{ columns, lines, unsettled }} sort={sort} onSort={setSort} />
+          <Grid sheet={{ columns, lines, inexact }} sort={sort} onSort={setSort} />
           <footer>
             <p class="notes">
               {counted(shown.row_count, "row")}. The CSV file has the last {counted(published.length, "final window")}.
@@ -90,11 +90,16 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
 function Intake({ watch, name }: { watch: Watch; name: string }) {
   const { data: stream, error } = usePolled<Stream>(`streams/${encodeURIComponent(name)}`, 1_000);
   // An idle stream's watermark stands still once nothing waits for it, and that is no lag.
-  const reach = watch.reach.value;
+  const frontier = watch.frontier.value;
   const backlog = stream?.partitions.reduce((sum, { lag_messages }) => sum + (lag_messages ?? NaN), 0);
   const isIdle =
-    stream && backlog === 0 && (reach?.records ?? 0) >= stream.records.on_time && watch.openWindows.value.length === 0;
-  const lag = isIdle ? "None" : reach?.watermark && duration(Math.max(0, Date.now() - Date.parse(reach.watermark)));
+    stream &&
+    backlog === 0 &&
+    (frontier?.records ?? 0) >= stream.records.on_time &&
+    watch.openWindows.value.length === 0;
+  const lag = isIdle
+    ? "None"
+    : frontier?.watermark && duration(Math.max(0, Date.now() - Date.parse(frontier.watermark)));
   const count = (records?: number) => (records === undefined || Number.isNaN(records) ? "–" : grouped(records));
   return (
     <>

@@ -1,4 +1,4 @@
-// The two pictures of an answer: every row now, and one row so far.
+// An answer's two charts: bars of every row's latest value, and the convergence of one row over time.
 
 import * as Plot from "@observablehq/plot";
 import type { Answer, Column, Row } from "../api/types";
@@ -11,13 +11,13 @@ const BAR_PX = 36;
 const NARROW_BAR_PX = 16;
 const LABEL_CHARACTERS_MAX = 16;
 
-/** A cell, to be drawn. What it lacks is NaN, which is not drawn. */
+/** A cell as a point to plot. A missing value or bound is NaN, which Plot skips. */
 function point(line: Partial<Line> | undefined, measure: string) {
   const [low, high] = line?.intervals?.[measure] ?? [];
   return { value: Number(line?.row?.[measure] ?? NaN), low: Number(low), high: Number(high) };
 }
 
-/** The line of `answer` that is for the same group as `row`. A query that leaves out its keys may give no way to tell. */
+/** The line of `answer` for the same group as `row`. There may be no telling if the query omits its keys. */
 export function lineLike(row: Row, keys: Column[], answer: Answer): Partial<Line> {
   const isSame = (other: Row) =>
     keys.every(
@@ -38,7 +38,7 @@ interface Props {
   isExact: boolean;
 }
 
-/** As many rows as fit, around the chosen one. Each one's first interval stays behind it, to show how far it has come. */
+/** Bars for as many rows as fit around the chosen one. Each has its first interval behind it, for comparison. */
 export function Bars({ lines, chosen, keys, measure, history, isExact }: Props) {
   function options(width: number): Plot.PlotOptions {
     const fitting =
@@ -107,7 +107,7 @@ export function Bars({ lines, chosen, keys, measure, history, isExact }: Props) 
 const shortened = (name: string) =>
   name.length > LABEL_CHARACTERS_MAX ? `${name.slice(0, LABEL_CHARACTERS_MAX - 1)}…` : name;
 
-/** One cell and its interval against coverage. That is on a log scale, since error falls as the root of what is read. */
+/** One cell and its interval against coverage, on a log scale, since error falls as the square root of the sample. */
 export function Convergence({ lines, chosen, keys, measure, history, isExact }: Props) {
   const points = history
     .filter(({ coverage }) => coverage > 0)

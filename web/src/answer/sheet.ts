@@ -1,6 +1,6 @@
 // An answer's rows as the table, the charts and the CSV file all see them.
 //
-// Invariant: a value becomes a float only to be drawn or rounded. What is shown as exact, sorted or saved has every digit.
+// Invariant: a value becomes a float only to be drawn or rounded. What is exact, sorted or saved keeps every digit.
 
 import type { Answer, Column, Intervals, Row, Value } from "../api/types";
 
@@ -11,7 +11,7 @@ export interface Sheet {
   columns: Column[];
   lines: Line[];
   /** The columns whose values are still to change. It is empty for an exact answer. */
-  unsettled: Set<string>;
+  inexact: Set<string>;
 }
 
 export const isInteger = (column: Column) => /^U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?( UNSIGNED)?$/i.test(column.type);
@@ -21,7 +21,7 @@ export const isNumeric = (column: Column) =>
 export const text = (value: Value | undefined) =>
   typeof value === "object" && value ? JSON.stringify(value) : String(value ?? "");
 
-/** Timestamps, which are all in UTC, lose the letters that only a parser wants. */
+/** A value as a label. Timestamps, which are all in UTC, are shown without their `T` and `Z`. */
 export const label = (value: Value | undefined) =>
   text(value ?? "NULL").replace(/^(\d{4}-\d\d-\d\d)T([\d:.]+)Z$/, "$1 $2");
 
@@ -32,7 +32,7 @@ export function estimatedIn({ type, intervals, no_interval }: Answer) {
   return type === "final" ? new Set<string>() : names;
 }
 
-/** Which columns name a row, and which can be drawn. With no estimate to go by, the types must do. */
+/** Splits columns into keys and measures. With no estimate to tell them apart, their types decide. */
 export function roles(columns: Column[], estimated: Set<string>) {
   const numeric = columns.filter(isNumeric);
   const guessed = numeric.length === columns.length && columns.length > 1 ? numeric.slice(1) : numeric;
@@ -42,7 +42,7 @@ export function roles(columns: Column[], estimated: Set<string>) {
 
 export const nameOf = (row: Row, keys: Column[]) => keys.map(({ name }) => label(row[name])).join(" · ");
 
-/** NULLs come last either way. */
+/** Sorts rows by one column. NULLs come last in both directions. */
 export function sorted(lines: Line[], columns: Column[], sort: Sort) {
   const column = columns.find(({ name }) => name === sort?.column);
   if (!column) return lines;
@@ -57,7 +57,7 @@ function compareNumbers(a: Value, b: Value) {
   const difference = Number(a) - Number(b);
   if (Number.isNaN(difference)) return Number(a === "NaN") - Number(b === "NaN");
   if (difference !== 0 || typeof a !== "string" || typeof b !== "string") return difference;
-  // Floats cannot tell these apart. One column's decimals all have the same scale.
+  // These are equal as floats, so compare their digits. One column's decimals all have the same scale.
   return Number(BigInt(a.replace(".", "")) - BigInt(b.replace(".", "")));
 }
 
@@ -67,9 +67,9 @@ function compareTexts(a: Value, b: Value) {
 }
 
 /** An estimate says so in the file too: it gains the ends of each interval, and its `coverage` in every row. */
-export function toCsv({ columns, lines, unsettled }: Sheet, coverage?: number) {
+export function toCsv({ columns, lines, inexact }: Sheet, coverage?: number) {
   const fields = columns.flatMap(({ name }): [string, (line: Line) => Value | undefined][] => {
-    if (coverage === undefined || !unsettled.has(name)) return [[name, ({ row }) => row[name]]];
+    if (coverage === undefined || !inexact.has(name)) return [[name, ({ row }) => row[name]]];
     return [
       [`${name}_estimate`, ({ row }) => row[name]],
       [`${name}_low`, ({ intervals }) => intervals?.[name]?.[0]],

@@ -6,9 +6,9 @@
 import { signal } from "@preact/signals";
 import type { Holder, Member } from "./types";
 
-const FIRST_PATIENCE_MS = 3_000;
+const FIRST_TIMEOUT_MS = 3_000;
 /** Planning a query can take a while, so each try waits longer than the last. */
-const LONGEST_PATIENCE_MS = 60_000;
+const LONGEST_TIMEOUT_MS = 60_000;
 const RETRY_PAUSE_MS = 400;
 const MEMBERS_PERIOD_MS = 10_000;
 
@@ -29,7 +29,7 @@ const origins = new Set([location.origin]);
 
 export const storedToken = () => sessionStorage.getItem("token") ?? localStorage.getItem("token");
 
-/** If the token is no good, `signedOutBecause` says why. Unless it is to be remembered, it lasts as long as the tab. */
+/** Signs in, or sets `signedOutBecause`. Unless `remember` is set, the token is kept only as long as the tab. */
 export async function signIn(candidate: string, remember = false) {
   session.abort();
   session = new AbortController();
@@ -62,19 +62,19 @@ async function learnMembers(signal: AbortSignal) {
   const listed = (members.value = await get<Member[]>("nodes", signal));
   if (listed.length === 0) return;
   origins.clear();
-  // Each page starts the list somewhere else, so that a dead node's visitors spread over the others.
+  // Each page rotates the list by a random amount, so that the clients of a dead node spread over the others.
   const start = Math.floor(Math.random() * listed.length);
   const urls = [...listed.slice(start), ...listed.slice(0, start)].map((member) => member.url);
   for (const url of [location.origin, node.value, ...urls]) origins.add(new URL(url).origin);
 }
 
-/** Sends later requests elsewhere, unless another request has already seen to that. */
+/** Fails over from a node, unless another request has already done so. */
 export function moveOnFrom(failed: string) {
   const ring = [...origins];
   if (node.value === failed) node.value = ring[(ring.indexOf(failed) + 1) % ring.length]!;
 }
 
-/** Asks until some node gives a success, and `read` has taken from it what must come in good time. */
+/** Retries at one node after another until a request succeeds. `read` runs within each attempt's timeout. */
 export async function send<T>(
   path: string,
   request: RequestInit & { signal: AbortSignal },
@@ -84,7 +84,7 @@ export async function send<T>(
   const headers = { ...request.headers, Authorization: `Bearer ${token}` };
   for (let tries = 0; ; tries++) {
     const [origin, overdue] = [node.value, new AbortController()];
-    const timer = setTimeout(() => overdue.abort(), Math.min(FIRST_PATIENCE_MS * 1.5 ** tries, LONGEST_PATIENCE_MS));
+    const timer = setTimeout(() => overdue.abort(), Math.min(FIRST_TIMEOUT_MS * 1.5 ** tries, LONGEST_TIMEOUT_MS));
     let trouble = "No node answers";
     try {
       const signal = AbortSignal.any([wanted, overdue.signal]);
@@ -115,7 +115,7 @@ export const get = <T>(path: string, signal: AbortSignal) => send<T>(path, { sig
 
 export const pause = (ms = RETRY_PAUSE_MS) => new Promise((wake) => setTimeout(wake, ms));
 
-/** Does `step` now and after each pause, until it returns false. A tab that nobody is looking at asks for nothing. */
+/** Polls: runs `step` now and after each pause, until it returns false. A hidden tab does not poll. */
 export async function repeat(periodMs: number, signal: AbortSignal, step: () => Promise<boolean | void>) {
   try {
     for (let isFirst = true; !signal.aborted; isFirst = false) {

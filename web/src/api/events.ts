@@ -6,9 +6,9 @@
 import { moveOnFrom, pause, Refusal, send } from "./cluster";
 import type { JobEvent, Submission } from "./types";
 
-/** A node with nothing to say sends a space twice a second. After this long, it is frozen or cut off. */
+/** An idle stream carries a keepalive twice a second. After this much silence, its node is frozen or cut off. */
 const LONGEST_SILENCE_MS = 2_000;
-/** A longer answer would bring the tab down. */
+/** The longest event that is read. A longer one would exhaust the tab's memory. */
 const LINE_CHARACTERS_MAX = 100e6;
 
 export type Target = { submission: Submission } | { job: string; after: number };

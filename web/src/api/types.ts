@@ -18,7 +18,7 @@ export interface Answer {
   output?: string;
 }
 
-/** One that is still open has no `seq`. */
+/** A window of a continuous job. It has no `seq` while it is still open. */
 export type TimeWindow = { seq?: number; start: string; end: string; row_count: number; rows: Row[] };
 export type Started = { type: "started"; job: string; columns: Column[]; stream?: string };
 

@@ -1,9 +1,9 @@
-// A reply that is kept fresh for as long as a component shows it.
+// A hook that polls an API path for as long as its component is mounted.
 
 import { useEffect, useState } from "preact/hooks";
 import { get, repeat } from "./cluster";
 
-/** Neither `data` nor `error` is there until the first reply. It asks no more once `isLast` says so. */
+/** Both `data` and `error` are undefined until the first reply. Polling stops once `isLast` returns true. */
 export function usePolled<T>(path: string, periodMs: number, isLast?: (data: T) => boolean) {
   const [state, setState] = useState<{ data?: T; error?: string }>({});
   useEffect(() => {

@@ -7,7 +7,7 @@ import { usePolled } from "../api/usePolled";
 import { byName, bytes, counted, grouped } from "../figures";
 import { Empty, Meter, Stat } from "../parts";
 
-/** A node's recent shares of busy threads, oldest first. */
+/** A node, with the recent fractions of its threads that were busy, oldest first. */
 type Seen = { member: Member; busy: number[]; isGone: boolean };
 
 const SAMPLES_MAX = 40;

@@ -12,11 +12,11 @@ import { bytes, compact } from "../figures";
 import { Empty } from "../parts";
 import { Watch } from "../watch";
 
-/** Often enough to look like motion. Nodes slow down by themselves for an answer that is costly to make. */
+/** The refresh period: short enough to look like motion. Nodes slow down by themselves if an answer is costly. */
 const REFRESH = "250ms";
 const CATALOG_PERIOD_MS = 15_000;
 
-/** It outlives this page, so that a look at the cluster loses none of a job's history. */
+/** The job being watched. It outlives this component, so visiting another page loses none of the job's history. */
 export const watched = signal<Watch | null>(null);
 
 export function watch(asked: string | Submission | null) {
@@ -64,7 +64,7 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
     addEventListener("keydown", onKeyDown);
     return () => removeEventListener("keydown", onKeyDown);
   });
-  // The address names the job that is watched, and the other way round.
+  // Keep the page's URL and the watched job in step, whichever of them changes.
   useEffect(() => {
     if (job && job !== startedJob && job !== current?.asked) watch(job);
   }, [job]);
@@ -148,7 +148,7 @@ function Entry({
   );
 }
 
-/** First queries, made from the catalog so that they run. */
+/** Example queries for a new user, made from the catalog so that they run. */
 function Welcome({ tables, streams, onPick }: { tables: Table[]; streams: Stream[]; onPick(sql: string): void }) {
   const quoted = (name: string) => (/^[a-z_][a-z\d_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`);
   const largest = tables.toSorted((a, b) => b.bytes - a.bytes)[0];
