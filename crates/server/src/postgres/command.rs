@@ -81,6 +81,11 @@ pub(crate) fn word_of(token: &Token) -> String {
     }
 }
 
+/// Whether `token` is this keyword or name, in any case.
+pub(crate) fn is_word(token: &Token, wanted: &str) -> bool {
+    matches!(token, Token::Word(word) if word.value.eq_ignore_ascii_case(wanted))
+}
+
 /// A setting's name, of which SQL spells a few as several words.
 fn name_of(words: &[&str]) -> String {
     match words {

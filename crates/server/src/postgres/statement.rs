@@ -11,7 +11,7 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 
 use super::catalog;
-use super::command::{Command, word_of};
+use super::command::{Command, is_word, word_of};
 use super::error::{Error, Result, code};
 use super::parameters::quoted;
 use super::types::Type;
@@ -188,10 +188,6 @@ impl Bound {
         };
         located().unwrap_or(error)
     }
-}
-
-pub(crate) fn is_word(token: &Token, wanted: &str) -> bool {
-    matches!(token, Token::Word(word) if word.value.eq_ignore_ascii_case(wanted))
 }
 
 /// The engine's name for the type at `index`, if the same name would be narrower in the engine than in PostgreSQL: a

@@ -31,9 +31,9 @@ use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::Token;
 
+use crate::postgres::command::is_word;
 use crate::postgres::error::{Error, Result, code};
 use crate::postgres::rows::PendingRows;
-use crate::postgres::statement::is_word;
 use crate::postgres::types::{Field, Type};
 
 /// The scalar functions that a catalog query may call. DataFusion's memory limit does not see inside a function, so
