@@ -12,11 +12,13 @@ use axum::response::{IntoResponse, Response};
 use firstlight_model::access::Role;
 use futures::StreamExt;
 
-use super::result::ARROW_STREAM;
 use crate::admission::Quotas;
 use crate::admission::connections::Connection;
 use crate::auth::Tokens;
 use crate::refusal::Refused;
+
+/// The media type of an Arrow IPC stream, which [`until_revoked`] must abort rather than end.
+pub(super) const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
 
 /// The least role that may use a route, or `None` if any token may. Checks that depend on the body or on the job are
 /// left to the handlers.

@@ -22,11 +22,10 @@ use firstlight_model::api::Event;
 use firstlight_node::api::{Delivery, JobHandle, JobOutcome, JobsApi, MoreRows};
 use futures::{StreamExt, stream};
 
+use super::guard::ARROW_STREAM;
 use super::jobs::find_to_read;
 use crate::auth::Caller;
 use crate::refusal::Refused;
-
-pub(super) const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
 
 /// An ended job's rows, as an Arrow IPC stream. Its schema's metadata has `exact`, `coverage` and `row_count`.
 #[utoipa::path(
