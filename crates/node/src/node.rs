@@ -13,7 +13,6 @@ use firstlight_compute::budget::Budget;
 use firstlight_compute::runs::RunStore;
 use firstlight_model::{Failure, NodeId};
 use firstlight_programs::Registry;
-use firstlight_protocol::Time;
 use firstlight_storage::meta::{Lease, MetaStore};
 use firstlight_storage::objects::DiskCache;
 use firstlight_storage::output::AllowedOutputs;
@@ -50,7 +49,7 @@ use crate::scheduler::Pool;
 use crate::streams::continuous::ContinuousPlanner;
 use crate::streams::ingest::Ingest;
 use crate::streams::sequencing::Sequencing;
-use crate::worker::{Inflow, Workers};
+use crate::worker::{WorkerServices, Workers};
 
 /// A running node.
 pub struct Node {
@@ -73,11 +72,9 @@ pub(crate) struct Context {
     pub(crate) streams: Arc<Streams>,
     pub(crate) ingest: Arc<Ingest>,
     pub(crate) takeover: Arc<Takeover>,
-    pub(crate) clock: MonotonicClock,
     pub(crate) records: Arc<Records>,
     pub(crate) exchange: Exchange,
     pub(crate) pool: Pool,
-    pub(crate) inflow: Arc<Inflow>,
     pub(crate) space: RunStore,
     pub(crate) loader: ProgramLoader,
     pub(crate) jobs: Arc<Jobs>,
@@ -211,7 +208,20 @@ impl Node {
             lifecycle: lifecycle.clone(),
         });
 
-        let workers = Arc::new(Workers::default());
+        let workers = Arc::new(Workers::new(WorkerServices {
+            clock,
+            lifecycle: lifecycle.clone(),
+            metrics: metrics.clone(),
+            exchange: exchange.clone(),
+            membership: membership.clone(),
+            suspicion: suspicion.clone(),
+            records: records.clone(),
+            catalog: catalog.clone(),
+            jobs: jobs.clone(),
+            loader: loader.clone(),
+            pool: pool.clone(),
+            run_store: space.clone(),
+        }));
         let outputs = Outputs::new(records.clone(), places);
         let submits = SubmitCounter::default();
         let is_busy = {
@@ -252,11 +262,9 @@ impl Node {
             streams,
             ingest,
             takeover,
-            clock,
             records,
             exchange,
             pool,
-            inflow: Arc::new(Inflow::new(limits.threads)),
             space,
             loader,
             jobs,
@@ -387,11 +395,6 @@ impl Node {
 }
 
 impl Context {
-    /// The protocol's clock. Setting the date does not move it.
-    pub(crate) fn now(&self) -> Time {
-        self.clock.now()
-    }
-
     /// Runs `task` on the network runtime, until it ends or the node stops.
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.lifecycle.spawn(task);

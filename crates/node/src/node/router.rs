@@ -14,7 +14,6 @@ use crate::coordinator::{self, CoordinatorInput};
 use crate::node::Context;
 use crate::operations::follow;
 use crate::streams::key_conflicts;
-use crate::worker;
 
 pub(crate) async fn route(context: Arc<Context>, mut incoming: mpsc::Receiver<Incoming>) {
     while let Some(arrival) = incoming.recv().await {
@@ -30,13 +29,13 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
         Incoming::Call { from, job, header, call } => (from, job, header, call),
     };
     match decode(&header)? {
-        Request::Slice(slice) => context.spawn(worker::receive_slice(context.clone(), job, slice, call)),
+        Request::Slice(slice) => context.spawn(context.workers.clone().receive_slice(job, slice, call)),
         Request::Kept { partition, wanted } => {
             if let Some(working) = context.workers.get(job) {
                 context.spawn(working.serve_retained_runs(from, partition, wanted, call));
             }
         }
-        Request::Pull(pull) => context.spawn(worker::serve_pull(context.clone(), job, from, pull, call)),
+        Request::Pull(pull) => context.spawn(context.workers.clone().serve_pull(job, from, pull, call)),
         Request::PartialResult { reduce_task, seq } => context.spawn(coordinator::receive_partial_result(
             context.coordinators.clone(),
             job,
@@ -64,7 +63,7 @@ fn dispatch(context: &Arc<Context>, arrival: Incoming) -> Result<(), Failure> {
 
 fn on_message(context: &Arc<Context>, from: NodeId, message: Message) {
     match message {
-        Message::Assignment(job, assignment, plan) => worker::on_assignment(context, job, *assignment, plan),
+        Message::Assignment(job, assignment, plan) => context.workers.on_assignment(job, *assignment, plan),
         Message::Collect(job, map_task) => {
             if let Some(working) = context.workers.get(job) {
                 working.step(|worker, _| worker.on_collect(map_task));

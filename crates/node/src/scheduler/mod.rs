@@ -1,12 +1,13 @@
-//! The compute threads.
+//! The node's compute threads, which all jobs share.
 //!
-//! A map holds no thread. Whenever a thread is free it asks [`turns`] what matters most, and runs one chunk of that
-//! job, or one step of an *task*: any other computation, as a future, so that it can wait for the network between
-//! steps without holding a thread either. A turn that goes on for too long is [preempted](preemption).
+//! No job holds a thread. Whenever a thread is free, it asks the [run queue](run_queue) for the most important work
+//! item, and runs it. An item is one chunk of a job, or one step of a *task*. A task is any other computation, written
+//! as a future, so that it holds no thread while it waits for the network between steps. An item that runs for too long
+//! is [preempted](preemption).
 
 mod preemption;
+mod run_queue;
 mod shuffle_thread;
-mod turns;
 
 use std::any::Any;
 use std::cell::Cell;
@@ -25,63 +26,66 @@ use futures::FutureExt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 
-use self::preemption::{TENURE, Tenure, UNLISTED};
-pub(crate) use self::turns::{Demand, Priority};
-use self::turns::{Turn, Turns};
+use self::preemption::{THREAD_ROLE, ThreadRole, UNREGISTERED};
+pub(crate) use self::run_queue::{Demand, Priority};
+use self::run_queue::{RunQueue, WorkItem};
 
 /// The stack that a node's threads need, since planning recurses as deeply as the query nests.
 pub const STACK_BYTES: usize = 16 << 20;
 
 thread_local! {
-    /// Whether this thread is in the middle of background work, which should give way to anything more urgent.
+    /// Whether this thread is running background work, which should yield to anything more urgent.
     static IN_BACKGROUND: Cell<bool> = const { Cell::new(false) };
 
-    /// The time that this thread's background work has given to others, and is not to be charged for.
-    static GIVEN_AWAY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// The total time that this thread's background work has yielded to other work, for which it is not charged.
+    static YIELDED_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-/// A job's chunks on this node.
-pub(crate) trait Backlog: Send + Sync {
-    /// Runs the next chunk, if there still is one.
+/// A job's supply of chunks on this node. The pool asks for one only while the job's [`Demand`] says that it has one.
+pub(crate) trait ChunkSource: Send + Sync {
+    /// Runs the next chunk on the calling thread, unless another thread has taken the last.
     fn run_chunk(self: Arc<Self>);
 }
 
+/// A handle on a fixed number of compute threads, and their run queue.
 #[derive(Clone)]
-pub(crate) struct Pool(Arc<Shared>);
+pub(crate) struct Pool(Arc<PoolShared>);
 
-struct Shared {
+struct PoolShared {
     threads: usize,
     budget: Budget,
     runtime: Handle,
-    state: Mutex<State>,
+    state: Mutex<PoolState>,
+    /// Wakes idle compute threads.
     work_arrived: Condvar,
+    /// Wakes the shuffle thread.
     task_arrived: Condvar,
 }
 
-struct State {
-    turns: Turns<Runnable>,
-    backlogs: HashMap<JobId, Arc<dyn Backlog>>,
+struct PoolState {
+    queue: RunQueue<Runnable>,
+    chunk_sources: HashMap<JobId, Arc<dyn ChunkSource>>,
     idle_threads: usize,
-    /// When a thread last began a turn.
-    last_turn: Instant,
+    /// When a compute thread last looked for a work item. A long gap means that all of them are in long items.
+    last_dispatch: Instant,
     wants_shuffle_thread: bool,
     stopped: bool,
 }
 
 impl Pool {
     pub(crate) fn start(threads: usize, budget: Budget) -> std::io::Result<Pool> {
-        let mut turns = Turns::new(threads as u32);
-        turns.enrol(UNLISTED, String::new(), DateTime::UNIX_EPOCH);
-        turns.set_demand(UNLISTED, Demand { urgency: MapPriority::Usable, ..Demand::NOTHING_YET });
-        let state = State {
-            turns,
-            backlogs: HashMap::new(),
+        let mut queue = RunQueue::new(threads as u32);
+        queue.register(UNREGISTERED, String::new(), DateTime::UNIX_EPOCH);
+        queue.set_demand(UNREGISTERED, Demand { priority: MapPriority::Usable, ..Demand::NOTHING_YET });
+        let state = PoolState {
+            queue,
+            chunk_sources: HashMap::new(),
             idle_threads: 0,
-            last_turn: Instant::now(),
+            last_dispatch: Instant::now(),
             wants_shuffle_thread: false,
             stopped: false,
         };
-        let pool = Pool(Arc::new(Shared {
+        let pool = Pool(Arc::new(PoolShared {
             threads,
             budget,
             runtime: Handle::current(),
@@ -111,26 +115,30 @@ impl Pool {
         self.0.threads - self.0.state.lock().idle_threads
     }
 
+    /// Makes each thread exit after its current work item.
     pub(crate) fn stop(&self) {
         self.0.state.lock().stopped = true;
         self.0.work_arrived.notify_all();
     }
 
-    /// Runs a task. Dropping the future abandons it.
+    /// Runs a task, and turns a panic in it into a failure. Dropping the future cancels the task.
     pub(crate) async fn run<T: Send + 'static>(
         &self,
         priority: Priority,
         task: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
-        self.spawn(priority, AssertUnwindSafe(task).catch_unwind()).await.unwrap_or_else(|panic| Err(crashed(&*panic)))
+        self.spawn(priority, AssertUnwindSafe(task).catch_unwind())
+            .await
+            .unwrap_or_else(|panic| Err(failure_of_panic(&*panic)))
     }
 
     fn spawn<T: Send + 'static>(&self, priority: Priority, task: impl Future<Output = T> + Send + 'static) -> Task<T> {
         let shared = self.0.clone();
+        // This is called whenever the task is woken, and queues its next step.
         let schedule = move |step| {
             let wants_shuffle_thread = {
                 let mut state = shared.state.lock();
-                state.turns.push(priority, step);
+                state.queue.push(priority, step);
                 state.wants_shuffle_thread
             };
             if !shared.work_arrived.notify_one() && wants_shuffle_thread {
@@ -142,46 +150,51 @@ impl Pool {
         outcome
     }
 
-    pub(crate) fn enrol(&self, job: JobId, plan: &Plan, backlog: Arc<dyn Backlog>) {
+    /// Adds a job to the run queue. It is given no thread for chunks until [`Pool::set_demand`] says that it has one.
+    pub(crate) fn register(&self, job: JobId, plan: &Plan, chunk_source: Arc<dyn ChunkSource>) {
         let mut state = self.0.state.lock();
-        state.turns.enrol(job, plan.user.clone(), plan.submitted);
-        state.backlogs.insert(job, backlog);
+        state.queue.register(job, plan.user.clone(), plan.submitted);
+        state.chunk_sources.insert(job, chunk_source);
     }
 
-    pub(crate) fn dismiss(&self, job: JobId) {
+    pub(crate) fn unregister(&self, job: JobId) {
         let mut state = self.0.state.lock();
-        state.turns.dismiss(job);
-        state.backlogs.remove(&job);
+        state.queue.unregister(job);
+        state.chunk_sources.remove(&job);
     }
 
     pub(crate) fn set_demand(&self, job: JobId, demand: Demand) {
-        self.0.state.lock().turns.set_demand(job, demand);
+        self.0.state.lock().queue.set_demand(job, demand);
         if demand.has_chunk {
             self.0.work_arrived.notify_all();
         }
     }
 
-    /// Called now and then by long computations that cannot be split into steps. If this is background work, the
+    /// A yield point for long computations that cannot be split into steps. If the caller is background work, its
     /// thread first runs whatever is more urgent, so a large merge never keeps a new query waiting.
     pub(crate) fn yield_to_foreground(&self) {
         if !IN_BACKGROUND.get() {
             return;
         }
-        let (began, mut state) = (Instant::now(), self.0.state.lock());
-        while let Some(turn) = state.turns.next_urgent() {
-            budget::suspended(|| take(turn, &mut state));
+        let began = Instant::now();
+        let mut state = self.0.state.lock();
+        while let Some(item) = state.queue.next_urgent() {
+            // The other work's memory must not be charged to the account that this thread is running under.
+            budget::suspended(|| run_item(item, &mut state));
         }
-        GIVEN_AWAY.set(GIVEN_AWAY.get() + began.elapsed());
+        YIELDED_TIME.set(YIELDED_TIME.get() + began.elapsed());
         IN_BACKGROUND.set(true);
     }
 
+    /// The loop of a compute thread.
     fn work(&self) {
-        TENURE.set(Tenure::Member);
+        THREAD_ROLE.set(ThreadRole::Pooled);
         let mut state = self.0.state.lock();
-        while !state.stopped && !preemption::is_borrower() {
-            state.last_turn = Instant::now();
-            match state.turns.next() {
-                Some(turn) => take(turn, &mut state),
+        // A thread that was preempted has been replaced, so it exits once its item has ended.
+        while !state.stopped && !preemption::is_preempted() {
+            state.last_dispatch = Instant::now();
+            match state.queue.next() {
+                Some(item) => run_item(item, &mut state),
                 None => {
                     state.idle_threads += 1;
                     self.0.work_arrived.wait(&mut state);
@@ -189,32 +202,38 @@ impl Pool {
                 }
             }
         }
-        TENURE.set(Tenure::Outsider);
+        THREAD_ROLE.set(ThreadRole::External);
     }
 }
 
-fn take(turn: Turn<Runnable>, state: &mut MutexGuard<'_, State>) {
-    IN_BACKGROUND.set(matches!(turn, Turn::Job { background: true, .. }));
+/// Runs one work item with the pool's lock released, and charges its time to its job.
+fn run_item(item: WorkItem<Runnable>, state: &mut MutexGuard<'_, PoolState>) {
+    IN_BACKGROUND.set(matches!(item, WorkItem::Job { background: true, .. }));
     let began = Instant::now();
-    preemption::begin_turn(began);
-    match turn {
-        Turn::Quick(step) => _ = MutexGuard::unlocked(state, || step.run()),
-        Turn::Job { job, task, background } => {
-            let (backlog, given_before) = (state.backlogs.get(&job).cloned(), GIVEN_AWAY.get());
+    preemption::begin_quantum(began);
+    match item {
+        WorkItem::Quick(step) => _ = MutexGuard::unlocked(state, || step.run()),
+        WorkItem::Job { job, task, background } => {
+            let chunk_source = state.chunk_sources.get(&job).cloned();
+            let yielded_before = YIELDED_TIME.get();
             MutexGuard::unlocked(state, || match task {
                 Some(step) => _ = step.run(),
-                None => backlog.expect("only an enrolled job has chunks").run_chunk(),
+                None => chunk_source.expect("only a registered job has chunks").run_chunk(),
             });
-            // A borrower's time is charged by the threads that lent it.
-            if !preemption::is_borrower() {
-                state.turns.charge(job, background, began.elapsed().saturating_sub(GIVEN_AWAY.get() - given_before));
+            // A preempted item's time is charged by the threads that were blocked for it.
+            if !preemption::is_preempted() {
+                state.queue.charge(
+                    job,
+                    background,
+                    began.elapsed().saturating_sub(YIELDED_TIME.get() - yielded_before),
+                );
             }
         }
     }
 }
 
-/// Ends a task's step, and queues the next behind whatever else is waiting.
-pub(crate) async fn next_turn() {
+/// Ends the current step of a task, and queues its next step behind whatever else is waiting.
+pub(crate) async fn yield_now() {
     let mut waited = false;
     std::future::poll_fn(|context| {
         if std::mem::replace(&mut waited, true) {
@@ -226,8 +245,8 @@ pub(crate) async fn next_turn() {
     .await;
 }
 
-/// A panic in a job's code fails that job, and no other.
-pub(crate) fn crashed(panic: &(dyn Any + Send)) -> Failure {
+/// Turns a panic in a job's code into a failure of that job alone.
+pub(crate) fn failure_of_panic(panic: &(dyn Any + Send)) -> Failure {
     let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
     Failure::Permanent(format!(
         "the query crashed: {}; this is a bug, please report it",

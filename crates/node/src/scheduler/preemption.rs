@@ -1,12 +1,13 @@
-//! Runs queries' code as tasks of their [`Account`], and takes the thread back from a task that outstays its turn.
+//! Runs queries' code under their memory [`Account`], and preempts a task that exceeds its quantum.
 //!
 //! A task is deep in some operator when its time is up, so it cannot return. Instead its thread leaves the pool, and a
-//! new thread takes that place. From then on the task computes only while one of the pool's threads stands still for
-//! it, a time slice at a go. To the scheduler each such loan is a task of the task's job: ranked and charged as one.
-//! So a node computes on no more threads than it was given.
+//! new thread takes that place. From then on the task computes only while it holds a *permit*: one of the pool's
+//! threads blocks for it, for one quantum at a time. To the run queue, granting a permit is a task of the same job, and
+//! is prioritised and charged as one.
 //!
-//! The exception is a pool that has stalled. Its threads may all be blocked on a lock that a preempted task holds, and
-//! then none would ever lend a turn. So while no thread begins a turn, preempted tasks run without a loan.
+//! Invariant: a node computes on no more threads than it was given, unless the pool has stalled. That exception
+//! resolves a priority inversion: the pool's threads may all be blocked on a lock that a preempted task holds, and then
+//! none would ever grant it a permit. So while no thread starts a work item, preempted tasks run without permits.
 
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,44 +19,47 @@ use firstlight_compute::budget::{Account, Pause};
 use firstlight_model::{Failure, JobId};
 use tokio_util::sync::CancellationToken;
 
-use super::{Pool, Priority, STACK_BYTES, crashed};
+use super::{Pool, Priority, STACK_BYTES, failure_of_panic};
 
-/// Far longer than an ordinary chunk, since a task that is preempted keeps its memory while others start.
-const FIRST_SLICE: Duration = Duration::from_millis(250);
+/// How long a work item runs before it is first preempted. This is far longer than an ordinary chunk, since a preempted
+/// task keeps its memory while others start.
+const FIRST_QUANTUM: Duration = Duration::from_millis(250);
 
-const SLICE: Duration = Duration::from_millis(20);
+/// How long a preempted task runs on each permit.
+const QUANTUM: Duration = Duration::from_millis(20);
 
-/// The pool has stalled once none of its threads has begun a turn for this long.
-const STALL: Duration = Duration::from_secs(1);
+/// The pool has stalled once none of its threads has started a work item for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Long tasks of no enrolled job, such as planning, take their turns in the background as if they were this job.
-pub(super) const UNLISTED: JobId = JobId(u64::MAX);
+/// Long tasks that belong to no registered job, such as planning, are scheduled in the background as this job.
+pub(super) const UNREGISTERED: JobId = JobId(u64::MAX);
 
-/// On what terms a thread computes.
-pub(super) enum Tenure {
-    /// It is not the pool's, or it is the shuffle thread.
-    Outsider,
-    Member,
-    /// It has been replaced, and ends with the turn that it is in.
-    Borrower {
-        /// Dropping this lets the lender go on.
-        loan: Option<Sender<()>>,
+/// A thread's relation to the pool, which decides whether it can be preempted.
+pub(super) enum ThreadRole {
+    /// The shuffle thread, or a thread that is not the pool's. These are never preempted.
+    External,
+    /// One of the pool's compute threads.
+    Pooled,
+    /// A thread that has been replaced in the pool, and exits when its work item ends.
+    Preempted {
+        /// Dropping this unblocks the pool's thread that granted it.
+        permit: Option<Sender<()>>,
     },
 }
 
 thread_local! {
-    pub(super) static TENURE: RefCell<Tenure> = const { RefCell::new(Tenure::Outsider) };
+    pub(super) static THREAD_ROLE: RefCell<ThreadRole> = const { RefCell::new(ThreadRole::External) };
 
-    /// When the turn that this thread is in must next yield.
+    /// When this thread's quantum ends.
     static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
-pub(super) fn begin_turn(now: Instant) {
-    DEADLINE.set(Some(now + FIRST_SLICE));
+pub(super) fn begin_quantum(now: Instant) {
+    DEADLINE.set(Some(now + FIRST_QUANTUM));
 }
 
-pub(super) fn is_borrower() -> bool {
-    TENURE.with_borrow(|tenure| matches!(tenure, Tenure::Borrower { .. }))
+pub(super) fn is_preempted() -> bool {
+    THREAD_ROLE.with_borrow(|role| matches!(role, ThreadRole::Preempted { .. }))
 }
 
 impl Pool {
@@ -64,7 +68,8 @@ impl Pool {
         self.0.budget.account()
     }
 
-    /// What a task of `priority` does at each check: it yields if its time is up, and fails once `unwanted` is cancelled.
+    /// The check that a task of `priority` makes now and then. It yields if the task's quantum has ended, and fails
+    /// once `unwanted` is cancelled.
     pub(crate) fn pause(&self, priority: Priority, unwanted: CancellationToken) -> Pause {
         let pool = self.clone();
         Arc::new(move || {
@@ -75,7 +80,7 @@ impl Pool {
         })
     }
 
-    /// Runs a task of `account`. Dropping the future stops it at its next check.
+    /// Runs a task whose memory is charged to `account`. Dropping the future stops the task at its next check.
     pub(crate) async fn run_task<T: Send + 'static>(
         &self,
         priority: Priority,
@@ -85,8 +90,8 @@ impl Pool {
         self.run_stoppable(priority, false, move |pause| account.run(pause, task)).await
     }
 
-    /// Runs a task that reads tables, and whose result stays charged to `account`. Dropping the future stops it at its
-    /// next check. If it may wait for an object store, it gets a thread of its own.
+    /// Like [`Pool::run_task`], for a task that reads tables and whose result stays charged to `account`. A task that
+    /// `may_wait` for an object store gets a thread of its own, so that it blocks no compute thread.
     pub(crate) async fn run_reading<T: Send + 'static>(
         &self,
         priority: Priority,
@@ -104,7 +109,8 @@ impl Pool {
         task: impl FnOnce(Pause) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
         let dropped = CancellationToken::new();
-        let (pause, _cancel_on_drop) = (self.pause(priority, dropped.clone()), dropped.drop_guard());
+        let pause = self.pause(priority, dropped.clone());
+        let _cancel_on_drop = dropped.drop_guard();
         if !own_thread {
             return self.run(priority, async move { task(pause) }).await;
         }
@@ -116,46 +122,51 @@ impl Pool {
         };
         let thread = std::thread::Builder::new().name("reading".to_owned()).stack_size(STACK_BYTES).spawn(work);
         thread.map_err(|error| Failure::Transient(format!("cannot start a thread: {error}")))?;
-        receiver.await.expect("the thread always answers").unwrap_or_else(|panic| Err(crashed(&*panic)))
+        receiver.await.expect("the thread always answers").unwrap_or_else(|panic| Err(failure_of_panic(&*panic)))
     }
 
-    /// Queues the calling thread behind whatever matters more, and returns when its turn has come again.
+    /// Queues the calling thread behind whatever is more important, and returns once it may compute again.
     fn preempt(&self, priority: Priority) {
-        DEADLINE.set(Some(Instant::now() + SLICE));
-        let is_member = TENURE.with_borrow(|tenure| matches!(tenure, Tenure::Member));
-        // On a node that is nearly full, to finish is the best that a task can do for the others.
-        if !(is_borrower() || is_member && self.0.budget.has_room()) {
+        DEADLINE.set(Some(Instant::now() + QUANTUM));
+        let is_pooled = THREAD_ROLE.with_borrow(|role| matches!(role, ThreadRole::Pooled));
+        // When memory is short, no further task is preempted: its replacement would start more work, whereas finishing
+        // frees memory.
+        if !(is_preempted() || is_pooled && self.0.budget.has_room()) {
             return;
         }
-        if TENURE.with_borrow(|tenure| matches!(tenure, Tenure::Borrower { loan: None })) && self.has_stalled() {
+        // This task is already running without a permit, and the pool is still stalled.
+        if THREAD_ROLE.with_borrow(|role| matches!(role, ThreadRole::Preempted { permit: None })) && self.has_stalled()
+        {
             return;
         }
         let job = match priority {
-            Priority::Of(job) if self.0.state.lock().backlogs.contains_key(&job) => job,
-            _ => UNLISTED,
+            Priority::Of(job) if self.0.state.lock().chunk_sources.contains_key(&job) => job,
+            _ => UNREGISTERED,
         };
-        let (lender, loan) = channel();
+        let (lender, permit) = channel();
         let lend = async move {
-            let (loan, repaid) = channel::<()>();
-            if lender.send(loan).is_ok() {
-                _ = repaid.recv();
+            let (permit, released) = channel::<()>();
+            if lender.send(permit).is_ok() {
+                _ = released.recv();
             }
         };
-        // It queues before it lets go, or the thread that comes free would start another of the same job's chunks.
+        // The request is queued before a thread comes free, or that thread would start another of the same job's
+        // chunks.
         let queued = self.spawn(Priority::Of(job), lend);
-        if is_member && self.start_thread().is_err() {
+        if is_pooled && self.start_thread().is_err() {
             return;
         }
-        TENURE.set(Tenure::Borrower { loan: None });
-        TENURE.set(Tenure::Borrower { loan: self.wait_for_loan(loan) });
+        // The old permit must be released before the wait for the next, which may need the very thread that it blocks.
+        THREAD_ROLE.set(ThreadRole::Preempted { permit: None });
+        THREAD_ROLE.set(ThreadRole::Preempted { permit: self.wait_for_permit(permit) });
         queued.detach();
-        DEADLINE.set(Some(Instant::now() + SLICE));
+        DEADLINE.set(Some(Instant::now() + QUANTUM));
     }
 
-    /// Gives up if the pool stalls.
-    fn wait_for_loan(&self, offers: Receiver<Sender<()>>) -> Option<Sender<()>> {
+    /// Waits for a permit, or returns `None` if the pool stalls meanwhile.
+    fn wait_for_permit(&self, offers: Receiver<Sender<()>>) -> Option<Sender<()>> {
         loop {
-            match offers.recv_timeout(STALL) {
+            match offers.recv_timeout(STALL_TIMEOUT) {
                 Err(RecvTimeoutError::Timeout) if !self.has_stalled() => {}
                 offer => return offer.ok(),
             }
@@ -164,7 +175,7 @@ impl Pool {
 
     fn has_stalled(&self) -> bool {
         let state = self.0.state.lock();
-        state.idle_threads == 0 && state.last_turn.elapsed() >= STALL
+        state.idle_threads == 0 && state.last_dispatch.elapsed() >= STALL_TIMEOUT
     }
 }
 

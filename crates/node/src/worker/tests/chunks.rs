@@ -1,4 +1,4 @@
-//! A rerun must give the identical chunk, wherever it happens.
+//! Mapping is deterministic: a rerun of a chunk gives identical bytes, on whichever node it happens.
 
 use std::fs::File;
 

@@ -1,4 +1,4 @@
-//! A Rust program that really ends its node's process.
+//! A Rust program that really aborts its node's process must fail its job, and not abort the next node too.
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
@@ -7,11 +7,12 @@ use std::process::{Command, Stdio};
 use firstlight_model::api::Submission;
 use firstlight_model::{Code, Source, UserProgram};
 
-use super::hangs::Troublemaker;
+use super::hangs::FaultyProgram;
 use super::*;
 use crate::Registry;
 
-/// Set in the process that is to die: the cluster's folder, and the method that crashes.
+/// The test runs itself in a child process, which is to crash. These give it the cluster's folder, and the method to
+/// crash in.
 const FOLDER_VARIABLE: &str = "FIRSTLIGHT_TEST_FOLDER";
 const METHOD_VARIABLE: &str = "FIRSTLIGHT_TEST_METHOD";
 
@@ -26,10 +27,11 @@ async fn run_job(folder: &Path, method: &str) -> Ending {
         "reduce" => || drop(std::hint::black_box(vec![1_u8; 1 << 60])),
         _ => || _ = overflow_the_stack(0),
     };
-    let make = move |method: &str, setup| Ok(Troublemaker { method: method.to_owned(), act: Arc::new(crash), setup });
+    let make = move |method: &str, setup| Ok(FaultyProgram { method: method.to_owned(), act: Arc::new(crash), setup });
     let settings = Settings::new("a".into(), folder.join("a"), folder.into(), "token".into());
     let node = Node::start_with(Settings { threads: Some(1), ..settings }, Registry::default().with("crasher", make));
-    let cluster = Cluster { nodes: vec![node.await.unwrap()], jobs: Vec::new(), _folder: tempfile::tempdir().unwrap() };
+    let cluster =
+        TestCluster { nodes: vec![node.await.unwrap()], jobs: Vec::new(), _folder: tempfile::tempdir().unwrap() };
 
     let code = Code::Registered { name: "crasher".into(), argument: method.into(), timeout: FOREVER };
     let program = Some(UserProgram { input: Source::Lines(folder.join("text").to_str().unwrap().into()), code });

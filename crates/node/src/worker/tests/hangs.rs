@@ -1,4 +1,4 @@
-//! A Rust program that hangs, on a real node with one thread.
+//! Rust programs that hang or allocate too much, on a real node.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -14,14 +14,14 @@ use crate::Registry;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Its argument names the method that makes trouble, by calling `act`.
-pub(super) struct Troublemaker {
+/// A program that calls `act` on entering the method that is named by `method`.
+pub(super) struct FaultyProgram {
     pub method: String,
     pub act: Arc<dyn Fn() + Send + Sync>,
     pub setup: Setup,
 }
 
-impl Troublemaker {
+impl FaultyProgram {
     fn enter(&self, method: &str) {
         if method == self.method {
             (self.act)();
@@ -29,7 +29,7 @@ impl Troublemaker {
     }
 }
 
-impl Program for Troublemaker {
+impl Program for FaultyProgram {
     fn schema(&self) -> arrow::datatypes::SchemaRef {
         arrow::datatypes::Schema::empty().into()
     }
@@ -70,10 +70,10 @@ async fn a_call_that_hangs_is_tried_three_times_and_costs_the_node_no_thread() {
             std::thread::sleep(Duration::MAX);
         }
     });
-    let make = move |method: &str, setup| Ok(Troublemaker { method: method.to_owned(), act: hang.clone(), setup });
+    let make = move |method: &str, setup| Ok(FaultyProgram { method: method.to_owned(), act: hang.clone(), setup });
     let settings = Settings::new("a".into(), folder.path().join("a"), folder.path().into(), "token".into());
     let node = Node::start_with(Settings { threads: Some(1), ..settings }, Registry::default().with("sleeper", make));
-    let cluster = Cluster { nodes: vec![node.await.unwrap()], jobs: Vec::new(), _folder: folder };
+    let cluster = TestCluster { nodes: vec![node.await.unwrap()], jobs: Vec::new(), _folder: folder };
 
     for (method, times) in [("map", 9), ("reduce", 9), ("finish", 9), ("map", 2), ("slow", 0)] {
         hangs.store(times, Relaxed);
@@ -98,11 +98,11 @@ async fn loading_a_program_is_charged_to_its_job() {
     let make = |method: &str, setup| {
         // Outside an account this would succeed.
         firstlight_compute::budget::reserve(usize::MAX)?;
-        Ok(Troublemaker { method: method.to_owned(), act: Arc::new(|| ()), setup })
+        Ok(FaultyProgram { method: method.to_owned(), act: Arc::new(|| ()), setup })
     };
     let settings = Settings::new("a".into(), folder.path().join("a"), folder.path().into(), "token".into());
     let node = Node::start_with(settings, Registry::default().with("hog", make));
-    let cluster = Cluster { nodes: vec![node.await.unwrap()], jobs: Vec::new(), _folder: folder };
+    let cluster = TestCluster { nodes: vec![node.await.unwrap()], jobs: Vec::new(), _folder: folder };
 
     let code = Code::Registered { name: "hog".into(), argument: String::new(), timeout: 60 * TIMEOUT };
     let program = Some(UserProgram { input: Source::Lines(input.to_str().unwrap().into()), code });

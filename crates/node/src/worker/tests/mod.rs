@@ -1,4 +1,4 @@
-//! Jobs of several stages, on real nodes in one process. Every answer is checked by the program that makes it.
+//! Jobs of several stages, on real nodes in one process. The test's program checks every answer that it gives.
 
 mod chunks;
 mod crashes;
@@ -30,15 +30,15 @@ const PARTITIONS: u32 = 8;
 /// Only a test that has hung waits this long.
 const FOREVER: Duration = Duration::from_secs(120);
 
-struct Cluster {
+struct TestCluster {
     nodes: Vec<Node>,
     /// Each node's copy of each job, with the test's program in it.
     jobs: Vec<Arc<Job>>,
     _folder: TempDir,
 }
 
-impl Cluster {
-    async fn start(nodes: usize, memory: ByteSize) -> Cluster {
+impl TestCluster {
+    async fn start(nodes: usize, memory: ByteSize) -> TestCluster {
         let folder = tempfile::tempdir().unwrap();
         let mut started = Vec::new();
         for name in (0..nodes).map(|node| format!("node{node}")) {
@@ -46,14 +46,14 @@ impl Cluster {
             started.push(Node::start(Settings { threads: Some(1), memory, ..settings }).await.unwrap());
         }
         until(|| started.iter().all(|node| node.context.membership.members().iter().count() == nodes)).await;
-        Cluster { nodes: started, jobs: Vec::new(), _folder: folder }
+        TestCluster { nodes: started, jobs: Vec::new(), _folder: folder }
     }
 
     fn first(&self) -> &Arc<Context> {
         &self.nodes[0].context
     }
 
-    /// Starts a job on the first node. The hook is also told which node it is called on.
+    /// Starts a job, coordinated by the first node. `hook` is called as each stage starts, with the index of the node.
     async fn submit(&mut self, hook: impl Fn(usize, StageId, &Task) -> Result<()> + Send + Sync + 'static) -> JobId {
         let (id, plan, hook) = (JobId(self.jobs.len() as u64), Arc::new(plan()), Arc::new(hook));
         for (at, node) in self.nodes.iter().enumerate() {
@@ -118,7 +118,7 @@ fn is_exact(task: &Task) -> bool {
     task.coverage.as_ref().is_some_and(|coverage| coverage.complete)
 }
 
-/// Works, with pauses, until it is stopped.
+/// Keeps a stage busy, with regular pauses, until it is stopped.
 fn run_for_ever(task: &Task, began: &Notify) -> Result<()> {
     began.notify_one();
     loop {
@@ -129,7 +129,7 @@ fn run_for_ever(task: &Task, began: &Notify) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stages_spill_and_a_constant_one_runs_once() {
-    let mut cluster = Cluster::start(3, ByteSize::mib(48)).await;
+    let mut cluster = TestCluster::start(3, ByteSize::mib(48)).await;
     let runs = Arc::new(Mutex::new(Vec::new()));
     let seen = runs.clone();
     let hook = move |_, stage, task: &Task| {
@@ -151,7 +151,7 @@ async fn stages_spill_and_a_constant_one_runs_once() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_may_die_in_any_stage_and_only_its_part_is_redone() {
     for (victim, fatal) in [(2, PRICES), (2, REVENUE), (1, SHARES), (0, REVENUE)] {
-        let mut cluster = Cluster::start(3, ByteSize::mib(512)).await;
+        let mut cluster = TestCluster::start(3, ByteSize::mib(512)).await;
         let (reached, prices) = (Arc::new(Notify::new()), Arc::new(Mutex::new(Vec::new())));
         let (began, seen) = (reached.clone(), prices.clone());
         let hook = move |node, stage, task: &Task| {
@@ -172,7 +172,7 @@ async fn a_node_may_die_in_any_stage_and_only_its_part_is_redone() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_endless_stage_shares_its_thread_and_stops_on_cancel() {
-    let mut cluster = Cluster::start(1, ByteSize::mib(512)).await;
+    let mut cluster = TestCluster::start(1, ByteSize::mib(512)).await;
     let reached = Arc::new(Notify::new());
     let began = reached.clone();
     let endless = cluster.submit(move |_, _, task| run_for_ever(task, &began)).await;
@@ -187,7 +187,7 @@ async fn an_endless_stage_shares_its_thread_and_stops_on_cancel() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_endless_estimate_does_not_keep_the_exact_answer_waiting() {
-    let mut cluster = Cluster::start(2, ByteSize::mib(512)).await;
+    let mut cluster = TestCluster::start(2, ByteSize::mib(512)).await;
     let hook = |_, stage, task: &Task| match stage == REVENUE && !is_exact(task) {
         true => run_for_ever(task, &Notify::new()),
         false => Ok(()),
@@ -198,7 +198,7 @@ async fn an_endless_estimate_does_not_keep_the_exact_answer_waiting() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stage_that_fails_for_good_fails_its_job_only_at_the_last_cut() {
-    let mut cluster = Cluster::start(2, ByteSize::mib(512)).await;
+    let mut cluster = TestCluster::start(2, ByteSize::mib(512)).await;
     for (fails_when_exact, ending) in [(false, Ending::Finished), (true, Ending::Failed("overflow".to_owned()))] {
         let hook = move |_, stage, task: &Task| match (stage, task.partition) {
             (REVENUE, 3) if is_exact(task) == fails_when_exact => Err(Failure::Permanent("overflow".to_owned())),

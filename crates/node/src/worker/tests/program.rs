@@ -44,16 +44,17 @@ pub(super) fn stage_graph() -> StageGraph {
 
 pub(super) struct Sales {
     stages: Vec<Arc<dyn Stage>>,
-    /// A failure at an early cut would only be passed over, so it is kept for the last.
+    /// A failure at an early cut only skips that estimate, so a wrong one is remembered, and fails the last cut too.
     was_ever_wrong: AtomicBool,
-    /// The exact answer is made only at the second try, as if a disk had hiccupped.
-    has_hiccupped: AtomicBool,
+    /// The first attempt at the exact answer fails, as after a transient disk error, to test that it is retried.
+    has_failed_once: AtomicBool,
 }
 
 impl Sales {
     pub(super) fn new(hook: &Hook) -> Sales {
-        let stages = stage_graph().stages().map(|stage| Arc::new(Step { stage, hook: hook.clone() }) as _).collect();
-        Sales { stages, was_ever_wrong: AtomicBool::new(false), has_hiccupped: AtomicBool::new(false) }
+        let stages =
+            stage_graph().stages().map(|stage| Arc::new(SalesStage { stage, hook: hook.clone() }) as _).collect();
+        Sales { stages, was_ever_wrong: AtomicBool::new(false), has_failed_once: AtomicBool::new(false) }
     }
 }
 
@@ -79,7 +80,7 @@ impl Program for Sales {
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
-        if coverage.complete && !self.has_hiccupped.swap(true, Relaxed) {
+        if coverage.complete && !self.has_failed_once.swap(true, Relaxed) {
             return Err(Failure::Transient("the disk is busy".to_owned()));
         }
         let mut found: Vec<(u64, u64)> = partitions.iter().flat_map(|bytes| decode::<Vec<_>>(bytes).unwrap()).collect();
@@ -95,12 +96,12 @@ impl Program for Sales {
     }
 }
 
-struct Step {
+struct SalesStage {
     stage: StageId,
     hook: Hook,
 }
 
-impl Stage for Step {
+impl Stage for SalesStage {
     fn run(&self, task: Task) -> Result<Pages<'_>> {
         (self.hook)(self.stage, &task)?;
         let read = |input: usize| read_all(&*task.inputs[input]);

@@ -1,4 +1,6 @@
-//! Makes long merges and evaluations interruptible, though the code that runs them knows nothing of it.
+//! Adds cooperative yielding to a job's code, so that a long merge or evaluation can be interrupted between two pages.
+//!
+//! The code that merges runs knows nothing of scheduling. It is handed one of these wrappers in place of the program.
 
 use std::sync::Arc;
 
@@ -9,35 +11,39 @@ use firstlight_compute::runs::Combine;
 use firstlight_compute::{Coverage, MapOutput, Page, Pages, Program, ProgramAnswer, Result, Stage};
 use firstlight_model::{Chunk, Failure, StageId};
 
-use super::Working;
+use super::scope::JobScope;
 
-/// A job's program that, between any two pages, gives way to more urgent work and stops if the job has ended.
-pub(super) struct Courteous {
-    pub(super) program: Arc<dyn Program>,
-    pub(super) working: Arc<Working>,
+/// A job's program that, between any two pages, yields to more urgent work, and fails if the job has ended.
+pub(super) struct YieldingProgram {
+    program: Arc<dyn Program>,
+    scope: Arc<JobScope>,
 }
 
-impl Working {
-    pub(super) async fn program(self: &Arc<Self>) -> Result<Courteous> {
-        Ok(Courteous { program: self.context.loader.program(&self.job).await?, working: self.clone() })
+impl YieldingProgram {
+    pub(super) fn new(program: Arc<dyn Program>, scope: Arc<JobScope>) -> YieldingProgram {
+        YieldingProgram { program, scope }
     }
-}
 
-impl Courteous {
-    pub(super) fn merger(self, stage: Option<StageId>) -> Merger {
+    /// Wraps the job's program, loading it first if need be.
+    pub(super) async fn load(scope: &Arc<JobScope>) -> Result<YieldingProgram> {
+        Ok(YieldingProgram::new(scope.program().await?, scope.clone()))
+    }
+
+    /// A merger that yields as this program does, for the output of `stage`, or for state if that is `None`.
+    pub(super) fn into_merger(self, stage: Option<StageId>) -> Merger {
         Merger { program: self.program.clone(), stage, pause: Arc::new(move || self.pause()) }
     }
 
     fn pause(&self) -> Result<()> {
-        self.working.pool().yield_to_foreground();
-        match self.working.ended.is_cancelled() {
+        self.scope.pool().yield_to_foreground();
+        match self.scope.ended.is_cancelled() {
             true => Err(Failure::Transient("the job has ended".to_owned())),
             false => Ok(()),
         }
     }
 }
 
-impl Program for Courteous {
+impl Program for YieldingProgram {
     fn schema(&self) -> SchemaRef {
         self.program.schema()
     }
@@ -47,8 +53,8 @@ impl Program for Courteous {
     }
 
     fn digest(&self, page: &Page) -> Result<u64> {
-        // SQL is deterministic, and has no time to spare for showing it.
-        if self.working.job.plan.work.is_user_code() { self.program.digest(page) } else { Ok(0) }
+        // Digests detect a rerun whose output differs. SQL is deterministic, so it is spared their cost.
+        if self.scope.is_user_code() { self.program.digest(page) } else { Ok(0) }
     }
 
     fn combine(&self, pages: &[Page]) -> Result<Page> {
@@ -69,10 +75,11 @@ impl Program for Courteous {
     }
 }
 
-/// Merges a job's state, or the output of one of its stages, with a pause before each step.
+/// Merges pages of a job's state, or of one stage's output, and calls `pause` before each merge.
 #[derive(Clone)]
 pub(super) struct Merger {
     pub(super) program: Arc<dyn Program>,
+    /// The stage whose output the pages are, or `None` if they are state.
     pub(super) stage: Option<StageId>,
     pub(super) pause: Pause,
 }
@@ -87,7 +94,8 @@ impl Combine for Merger {
     }
 }
 
+/// The code of one of the program's stages.
 pub(super) fn stage_of(program: &dyn Program, stage: StageId) -> Result<&dyn Stage> {
-    let missing = || Failure::Permanent(format!("the plan wires a stage {stage}, but its program has no code for one"));
+    let missing = || Failure::Permanent(format!("the plan has a stage {stage}, but its program has no code for one"));
     program.stages().get(stage as usize).map(Arc::as_ref).ok_or_else(missing)
 }

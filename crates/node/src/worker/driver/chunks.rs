@@ -1,0 +1,118 @@
+//! The driver's side of scheduling: tells the scheduler what the job wants, and runs a chunk when it is given a thread.
+//!
+//! Invariant: a job offers a chunk only if it can start at once. While its program is loading, its next block is being
+//! fetched or the node is short of space, it offers none, and the compute threads work for other jobs.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use firstlight_compute::Program;
+use firstlight_compute::runs::{Purpose, RunSet};
+use firstlight_protocol::{ChunkWork, JobSpec, MapPriority, Worker};
+
+use super::WorkerDriver;
+use crate::scheduler::{ChunkSource, Demand};
+use crate::worker::data::Data;
+use crate::worker::mapper::map_chunk;
+
+/// A refresh is overdue once it is this much later than the job asked for.
+const OVERDUE_AFTER: Duration = Duration::from_secs(2);
+
+/// A job that holds less than this is not why the node is short of space, so it is exempt from backpressure.
+const BACKPRESSURE_MIN_BYTES: u64 = 1 << 20;
+
+impl ChunkSource for WorkerDriver {
+    fn run_chunk(self: Arc<Self>) {
+        let Some(program) = self.scope.job.loaded_program().cloned() else { return };
+        let choose = |worker: &mut Worker<Data>, _| {
+            // A user's chunk may take a hundred times a stage's quantum, so alternating would starve the stage.
+            let stage_goes_first = match self.scope.is_user_code() {
+                true => self.stage_runner.has_waiting(),
+                false => self.stage_runner.claim_precedence(),
+            };
+            let maps = !stage_goes_first && worker.map_priority().is_some_and(|next| self.may_map(worker, next));
+            maps.then(|| self.next_chunk(worker)).flatten()
+        };
+        let Some(work) = self.step(choose).flatten() else { return self.stage_runner.lend_thread() };
+
+        let fetched = self.prefetcher.take(work.chunk.block);
+        let began = Instant::now();
+        let outcome = fetched.and_then(|()| map_chunk(&self.scope, program, &work));
+        self.stage_runner.on_chunk(began.elapsed());
+        self.services.metrics.chunks_mapped.inc();
+        self.step(|worker, _| worker.on_mapped(work.parcel, outcome));
+    }
+}
+
+impl WorkerDriver {
+    /// What the job now wants of the scheduler.
+    pub(super) fn demand(self: &Arc<Self>, worker: &mut Worker<Data>, since_cut: Duration) -> Demand {
+        let next = worker.map_priority();
+        let has_chunk = next.is_some_and(|next| self.may_map(worker, next)) || self.stage_runner.has_waiting();
+        // With no chunk to map, the job's tasks still need a place in the queue.
+        let when_idle = if worker.assignment().usable { MapPriority::Usable } else { Demand::NOTHING_YET.priority };
+        // A user's code may block for minutes, and only background work yields its thread meanwhile.
+        let priority = if self.scope.is_user_code() { MapPriority::Usable } else { next.unwrap_or(when_idle) };
+        let JobSpec { blocking, every, .. } = *self.scope.job.spec;
+        // A continuous job that keeps up has little to do, and its windows cannot wait, so it always counts as overdue.
+        // With a backlog it is scheduled like any other job.
+        let is_overdue = worker.assignment().is_live || !blocking && since_cut > every + OVERDUE_AFTER;
+        Demand { priority, has_chunk, is_overdue }
+    }
+
+    /// Whether the worker's next chunk could start now. If not, this starts whatever the chunk is waiting for.
+    fn may_map(self: &Arc<Self>, worker: &mut Worker<Data>, priority: MapPriority) -> bool {
+        let is_rerun = priority == MapPriority::Rerun;
+        // A cancelled job still owes its last estimate, for which a lost partition may have to be rebuilt.
+        if !is_rerun && self.is_cancelled.load(Relaxed) {
+            return false;
+        }
+        let Some(program) = self.scope.job.loaded_program() else {
+            if !self.is_loading_program.swap(true, Relaxed) {
+                self.spawn(self.clone().load_program());
+            }
+            return false;
+        };
+        let held_bytes = || worker.uncommitted().map(|run_set| run_set.snapshot().bytes()).sum::<u64>();
+        if !is_rerun && !self.scope.run_store.has_room_to_map() && held_bytes() > BACKPRESSURE_MIN_BYTES {
+            worker.on_no_room();
+            return false;
+        }
+        self.prefetch(worker, &**program, priority)
+    }
+
+    /// Starts fetching the blocks that the worker will soon want, and says whether the first of them is here.
+    fn prefetch(self: &Arc<Self>, worker: &mut Worker<Data>, program: &dyn Program, priority: MapPriority) -> bool {
+        let plan = self.prefetcher.plan(|count| worker.upcoming(count), |chunk| program.fetch(chunk));
+        if !plan.fetches.is_empty() {
+            worker.on_remote_reads();
+            let this = self.clone();
+            self.spawn(async move { this.prefetcher.fetch(plan.fetches, priority, || this.poll()).await });
+        }
+        plan.next_is_ready
+    }
+
+    /// Loads the job's code. A failure is reported as that of the chunk that was waiting for the code.
+    async fn load_program(self: Arc<Self>) {
+        let loaded = self.scope.program().await;
+        self.step(|worker, _| {
+            self.is_loading_program.store(false, Relaxed);
+            if let Err(failure) = loaded
+                && let Some(work) = self.next_chunk(worker)
+            {
+                worker.on_mapped(work.parcel, Err(failure));
+            }
+        });
+    }
+
+    fn next_chunk(&self, worker: &mut Worker<Data>) -> Option<ChunkWork<Data>> {
+        // Reruns use the space that is reserved for reducers. Otherwise a recovery could wait for space that is held by
+        // parcels, which are themselves waiting for the recovery.
+        let new_parcel = |is_rerun| {
+            let purpose = if is_rerun { Purpose::Reducing } else { Purpose::Mapping };
+            Arc::new(RunSet::new(&self.scope.run_store, purpose))
+        };
+        worker.next_chunk(new_parcel)
+    }
+}

@@ -1,0 +1,220 @@
+//! Runs the protocol's [`Worker`] for one job: feeds it events, and has its actions carried out.
+//!
+//! The driver has no thread or task of its own. Whichever thread has an event delivers it under the worker's lock, and
+//! starts the actions that follow: see [`WorkerDriver::step`]. So a compute thread goes from one chunk to the next
+//! without waking any other.
+//!
+//! Invariant: once the job has ended, no event reaches the worker, and all its tasks and data are dropped.
+
+mod actions;
+mod chunks;
+mod drain;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use firstlight_compute::runs::{Purpose, Usage};
+use firstlight_protocol::{Assignment, Time, Worker};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
+use tokio::time::{Instant, sleep};
+
+use super::checkpointer::Checkpointer;
+use super::data::Data;
+use super::prefetcher::{FetchLimits, Prefetcher};
+use super::scope::JobScope;
+use super::services::WorkerServices;
+use super::shuffle::{ShuffleClient, ShuffleSender};
+use super::stage_runner::StageRunner;
+use super::table::WorkerTable;
+use super::transfer::PageTransfer;
+use crate::cluster::records::Halt;
+use crate::jobs::job::Job;
+use crate::scheduler::Demand;
+
+/// The protocol's timers need the worker to be polled at least this often.
+const TICK: Duration = Duration::from_millis(100);
+
+/// How often a worker may read its job's stored state, in case the assignment that ended the job was lost.
+const END_CHECK_PERIOD: Duration = Duration::from_secs(2);
+
+/// How long an ended job is remembered, so that a late assignment does not start it again.
+const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(10);
+
+/// One job's state machine on this node, and the components that carry out its actions.
+pub(crate) struct WorkerDriver {
+    services: Arc<WorkerServices>,
+    table: Arc<WorkerTable<WorkerDriver>>,
+    scope: Arc<JobScope>,
+    state: Mutex<DriverState>,
+    prefetcher: Prefetcher,
+    sender: ShuffleSender,
+    client: ShuffleClient,
+    checkpointer: Checkpointer,
+    stage_runner: StageRunner,
+    /// Wakes the pulls that are waiting for a stage's output.
+    stage_ended: Notify,
+    is_loading_program: AtomicBool,
+    /// Whether a user has cancelled the job. It then maps no new chunks, though it has not ended yet.
+    is_cancelled: AtomicBool,
+}
+
+struct DriverState {
+    /// `None` once the job has ended. The worker holds all the job's data.
+    worker: Option<Worker<Data>>,
+    /// What the scheduler was last told.
+    demand: Demand,
+    /// The number of the latest cut, and when this node heard of it.
+    cut_seq: u64,
+    cut_at: Time,
+}
+
+impl WorkerDriver {
+    /// Starts a worker with its first assignment, and adds it to `table`.
+    pub(super) fn start(
+        services: &Arc<WorkerServices>,
+        table: &Arc<WorkerTable<WorkerDriver>>,
+        fetch_limits: &Arc<FetchLimits>,
+        job: Arc<Job>,
+        assignment: Assignment,
+    ) {
+        let now = services.clock.now();
+        let threads = services.pool.threads();
+        let nodes = services.membership.members().iter().count();
+        let worker = Worker::new(services.membership.id(), job.spec.clone(), assignment);
+        let scope = Arc::new(JobScope::new(job.clone(), services.loader.clone(), services.run_store.clone()));
+        let transfer = Arc::new(PageTransfer::new(scope.clone(), services.pool.clone()));
+        let client = ShuffleClient::new(job.id, services.exchange.clone(), transfer.clone());
+        let store = services.records.store().clone();
+
+        let driver = Arc::new(WorkerDriver {
+            services: services.clone(),
+            table: table.clone(),
+            state: Mutex::new(DriverState {
+                worker: Some(worker),
+                demand: Demand::NOTHING_YET,
+                cut_seq: 0,
+                cut_at: now,
+            }),
+            prefetcher: Prefetcher::new(fetch_limits.clone()),
+            sender: ShuffleSender::new(scope.clone(), transfer.clone(), client.clone(), threads, nodes),
+            client,
+            checkpointer: Checkpointer::new(scope.clone(), transfer, store, services.metrics.clone(), services.clock),
+            stage_runner: StageRunner::new(threads),
+            scope,
+            stage_ended: Notify::new(),
+            is_loading_program: AtomicBool::new(false),
+            is_cancelled: AtomicBool::new(false),
+        });
+        table.insert(job.id, driver.clone());
+        driver.scope.pool().register(job.id, &job.plan, driver.clone());
+        // A job that has crashed another node must be stopped before it is given its first chunk here.
+        driver.obey_halts();
+        driver.poll();
+        driver.spawn(driver.clone().tick());
+    }
+
+    /// Gives the worker an event, and starts the actions that follow. Returns `None` if the job has ended.
+    pub(crate) fn step<T>(self: &Arc<Self>, event: impl FnOnce(&mut Worker<Data>, Time) -> T) -> Option<T> {
+        let (outcome, actions) = {
+            let mut guard = self.state.lock();
+            let state = &mut *guard;
+            let worker = state.worker.as_mut()?;
+            let now = self.services.clock.now();
+            let outcome = event(worker, now);
+            if state.cut_seq != worker.assignment().seq {
+                state.cut_seq = worker.assignment().seq;
+                state.cut_at = now;
+            }
+            // The scheduler is told under the lock, so that an older demand never overwrites a newer one.
+            let demand = self.demand(worker, now - state.cut_at);
+            if state.demand != demand {
+                state.demand = demand;
+                self.scope.pool().set_demand(self.scope.job.id, demand);
+            }
+            (outcome, worker.poll(now))
+        };
+        actions.into_iter().for_each(|action| self.perform(action));
+        Some(outcome)
+    }
+
+    /// The memory and disk that the job's uncommitted parcels and its reducers take.
+    pub(crate) fn usage(self: &Arc<Self>) -> Vec<Usage> {
+        let held = self.step(|worker, _| worker.held().cloned().collect::<Vec<_>>()).unwrap_or_default();
+        held.iter().flat_map(|run_set| run_set.snapshot().usage()).collect()
+    }
+
+    /// Completes when a stage next ends on this node, successfully or not.
+    pub(super) fn next_stage_end(&self) -> Notified<'_> {
+        self.stage_ended.notified()
+    }
+
+    /// Stops all the job's work on this node, and frees its data.
+    pub(super) fn end(&self) {
+        let id = self.scope.job.id;
+        let worker = self.state.lock().worker.take();
+        self.scope.ended.cancel();
+        self.scope.job.ended.cancel();
+        self.stage_runner.fail_waiting();
+        self.scope.pool().unregister(id);
+        self.table.mark_ended(id);
+        let table = self.table.clone();
+        self.services.lifecycle.spawn(async move {
+            // Freeing gigabytes, and deleting spill files, takes too long for a network thread.
+            tokio::task::spawn_blocking(move || drop(worker));
+            sleep(TOMBSTONE_LIFETIME).await;
+            table.forget(id);
+        });
+    }
+
+    /// Takes a step with no event, after a change outside the worker that may give it something to do.
+    fn poll(self: &Arc<Self>) {
+        self.step(|_, _| ());
+    }
+
+    /// Runs `task` until it ends or the job does.
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let task = self.scope.ended.clone().run_until_cancelled_owned(task);
+        self.services.lifecycle.spawn(async { task.await.unwrap_or_default() });
+    }
+
+    /// Does the periodic work, for as long as the job runs.
+    async fn tick(self: Arc<Self>) {
+        let WorkerServices { run_store, catalog, suspicion, records, .. } = &*self.services;
+        let mut last_end_check = Instant::now();
+        loop {
+            sleep(TICK).await;
+            self.obey_halts();
+            // Jobs' state matters more than the cache of decoded blocks, which makes room for it.
+            let state_bytes = Purpose::ALL.iter().map(|&purpose| run_store.usage(purpose).memory_bytes).sum();
+            catalog.decoded().resize_for_job_state(state_bytes);
+            self.step(|worker, _| worker.on_slowdown(suspicion.slowdown()));
+            if last_end_check.elapsed() > END_CHECK_PERIOD && !records.seems_running(self.scope.job.id) {
+                last_end_check = Instant::now();
+                self.spawn(self.clone().end_if_over());
+            }
+        }
+    }
+
+    /// Stops work on a halted job without waiting for an assignment, since the job may have no coordinator to send one.
+    fn obey_halts(&self) {
+        let id = self.scope.job.id;
+        let is_stored = |halt| self.services.records.halt_reason(halt).is_some();
+        self.is_cancelled.fetch_or(is_stored(Halt::Cancelled(id)), Relaxed);
+        if is_stored(Halt::Fatal(id)) {
+            self.end();
+        }
+    }
+
+    async fn end_if_over(self: Arc<Self>) {
+        // Assignments are sent only after a job's state is stored, so a job without one has been garbage-collected.
+        if let Ok(job_state) = self.services.records.job_state(self.scope.job.id).await
+            && job_state.is_none_or(|job_state| job_state.value.ending.is_some())
+        {
+            self.end();
+        }
+    }
+}

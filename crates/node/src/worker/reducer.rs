@@ -1,0 +1,75 @@
+//! Evaluates one partition at a cut: merges the cut's new slices into the state, and computes the partial result.
+//!
+//! Invariant: the state that is evaluated holds exactly the chunks of the cut. The data's own labels must show it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use firstlight_compute::runs::{Purpose, Run, RunSet, RunStore};
+use firstlight_compute::windows::forget_before;
+use firstlight_compute::{HashRange, Program, Result};
+use firstlight_protocol::Commit;
+
+use super::data::{Data, snapshot_of};
+use super::program::YieldingProgram;
+use super::scope::JobScope;
+use crate::jobs::job::coverage_of;
+use crate::scheduler::Priority;
+
+/// Returns the partition's new state and its partial result, which is empty if the job does not answer here.
+///
+/// `pieces` are the state at the previous cut, and then the slices that `commit` adds to it.
+pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<Data>) -> Result<(Data, Bytes)> {
+    let job = &scope.job;
+    let state = gather(&scope.run_store, &commit, pieces)?;
+    let state_bytes = snapshot_of(&state, &commit.cut.label())?.bytes();
+    // The stages read the state themselves, and the last of them gives the partial result.
+    if job.spec.runs_stages_at(&commit) {
+        return Ok((state, Bytes::new()));
+    }
+    // However small the state is, a user's code may take any time over it.
+    let priority = if scope.is_user_code() { Priority::Of(job.id) } else { scope.priority_for(state_bytes) };
+    let program = YieldingProgram::load(scope).await?;
+    let answers = job.answers_at(&commit);
+    let run_store = scope.run_store.clone();
+    let windows = job.plan.continuous.as_ref().zip(commit.window_close.as_ref());
+    let first_pane = windows.map(|(continuous, close)| continuous.windowing.panes_of(close.closed.start).start);
+
+    let task = move || {
+        if let Some(first_pane) = first_pane {
+            // Earlier panes belong only to windows that have been emitted, so the state is rewritten without them.
+            let pages = state.snapshot().read(HashRange::ALL, &program);
+            let run = Run::write(&run_store, Purpose::Reducing, pages.map(|page| forget_before(first_pane, page?)))?;
+            let partial_result = program.reduce(run.read(HashRange::ALL), &coverage_of(&commit))?;
+            let remaining = RunSet::new(&run_store, Purpose::Reducing);
+            remaining.add(&state.label(), run)?;
+            return Ok((Arc::new(remaining), partial_result));
+        }
+        if !answers {
+            state.compact(&program)?;
+            return Ok((state, Bytes::new()));
+        }
+        // Keeping the merged pages makes the next cut cheaper, but after the last cut there is none.
+        let pages = match commit.complete {
+            true => state.snapshot().read(HashRange::ALL, &program),
+            false => state.read_and_compact(&program).1,
+        };
+        let partial_result = program.reduce(pages, &coverage_of(&commit))?;
+        Ok((state.clone(), partial_result))
+    };
+    scope.pool().run_task(priority, scope.account(), task).await
+}
+
+/// Puts all of `pieces` under one label, without merging their runs.
+fn gather(run_store: &RunStore, commit: &Commit, pieces: Vec<Data>) -> Result<Data> {
+    let state = RunSet::new(run_store, Purpose::Reducing);
+    // The old state has by far the longest label, which each later piece would have to rewrite. So it is added last.
+    pieces.into_iter().rev().try_for_each(|piece| state.absorb(&piece.snapshot()))?;
+    if let Some(close) = &commit.window_close {
+        // The chunks of the base add nothing to the windows that are still open, so a rebuilt partition is not given
+        // them. An empty run stands for them, which makes its label the cut's.
+        let empty = Run::write(run_store, Purpose::Reducing, [])?;
+        state.add(&close.base.cut.label().minus(&state.label()), empty)?;
+    }
+    Ok(Arc::new(state))
+}

@@ -1,0 +1,37 @@
+//! The handles that workers are given on the rest of their node. They can reach nothing else.
+
+use std::sync::Arc;
+
+use firstlight_compute::runs::RunStore;
+use firstlight_transport::Exchange;
+
+use crate::cluster::catalog::Catalog;
+use crate::cluster::clock::MonotonicClock;
+use crate::cluster::lifecycle::Lifecycle;
+use crate::cluster::membership::Membership;
+use crate::cluster::records::Records;
+use crate::cluster::suspicion::Suspicion;
+use crate::jobs::job::Jobs;
+use crate::jobs::loader::ProgramLoader;
+use crate::metrics::Metrics;
+use crate::scheduler::Pool;
+
+/// The node's services that its workers use.
+pub(crate) struct WorkerServices {
+    pub(crate) clock: MonotonicClock,
+    pub(crate) lifecycle: Lifecycle,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) exchange: Exchange,
+    pub(crate) membership: Membership,
+    /// Measures this node's slowdown, which workers report to their coordinators.
+    pub(crate) suspicion: Arc<Suspicion>,
+    /// Says whether a job has been halted or has ended, and holds checkpoints.
+    pub(crate) records: Arc<Records>,
+    /// Owns the cache of decoded blocks, which must shrink as jobs' state grows.
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) jobs: Arc<Jobs>,
+    pub(crate) loader: ProgramLoader,
+    /// The compute threads for queries. Users' programs run on a separate pool, which the loader has.
+    pub(crate) pool: Pool,
+    pub(crate) run_store: RunStore,
+}

@@ -1,0 +1,81 @@
+//! Opens a job's calls to other nodes, and stores the runs that they send.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use firstlight_model::{Failure, JobId, Label, NodeId, Partition};
+use firstlight_protocol::{Piece, Pull, Pulled, ReduceTask, Slice};
+use firstlight_transport::{Call, Exchange};
+
+use crate::cluster::wire::{ACKNOWLEDGEMENT, Request, decode, encode};
+use crate::worker::data::Data;
+use crate::worker::transfer::{PageTransfer, TransferError};
+
+/// Makes one job's requests of other nodes.
+#[derive(Clone)]
+pub(in crate::worker) struct ShuffleClient {
+    job: JobId,
+    exchange: Exchange,
+    transfer: Arc<PageTransfer>,
+}
+
+impl ShuffleClient {
+    pub(in crate::worker) fn new(job: JobId, exchange: Exchange, transfer: Arc<PageTransfer>) -> ShuffleClient {
+        ShuffleClient { job, exchange, transfer }
+    }
+
+    /// Stores the pages of a slice that a mapper is pushing on `call`.
+    pub(in crate::worker) async fn receive_slice(&self, slice: &Slice, call: &mut Call) -> Result<Data, TransferError> {
+        self.transfer.receive(&slice.label, call).await
+    }
+
+    /// Asks for a stage's output by long polling: the other node holds the call until it has the output, or times out.
+    /// So nothing needs to announce that a stage is done, and a node is never sent what it does not yet want.
+    pub(in crate::worker) async fn pull_stage_output(
+        &self,
+        from: NodeId,
+        pull: Pull,
+    ) -> Result<Pulled<Data>, TransferError> {
+        let mut call = self.call(from, &Request::Pull(pull));
+        let Some(label) = call.recv().await.map_err(TransferError::Remote)? else { return Ok(Pulled::NotYet) };
+        let label: Label = decode(&label).map_err(TransferError::Remote)?;
+        let data = self.transfer.receive(&label, &mut call).await?;
+        Ok(Pulled::Held { bytes: data.snapshot().bytes(), label, data })
+    }
+
+    /// Fetches one partition of the parcels that `from` has retained, as far as they lie within `wanted`.
+    pub(in crate::worker) async fn fetch_retained_runs(
+        &self,
+        from: NodeId,
+        partition: Partition,
+        wanted: &Label,
+    ) -> Result<Option<Piece<Data>>, Failure> {
+        let mut call = self.call(from, &Request::Kept { partition, wanted: wanted.clone() });
+        self.transfer.receive_piece(&mut call, wanted).await
+    }
+
+    /// Sends the coordinator a partition's partial result at cut `seq`, and waits for it to be acknowledged.
+    pub(in crate::worker) async fn send_partial_result(
+        &self,
+        coordinator: NodeId,
+        reduce_task: ReduceTask,
+        seq: u64,
+        partial_result: Bytes,
+    ) -> Result<(), Failure> {
+        let mut call = self.call(coordinator, &Request::PartialResult { reduce_task, seq });
+        call.send(partial_result).await?;
+        acknowledgement(call).await
+    }
+
+    pub(super) fn call(&self, to: NodeId, request: &Request) -> Call {
+        self.exchange.call(to, self.job, encode(request))
+    }
+}
+
+/// Waits for the other node to say that it holds what was sent on `call`.
+pub(super) async fn acknowledgement(mut call: Call) -> Result<(), Failure> {
+    match call.recv().await? {
+        Some(reply) if reply == ACKNOWLEDGEMENT => Ok(()),
+        _ => Err(Failure::Transient("the other node did not take what it was sent".to_owned())),
+    }
+}

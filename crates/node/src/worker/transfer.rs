@@ -1,0 +1,206 @@
+//! Streams a run out of this node or into it: over the transport, or through the shared store.
+//!
+//! Merging, encoding and decoding run on the compute threads, and I/O on the network runtime. A compute thread that
+//! would have to wait for I/O goes on to a chunk, which makes some twenty pages. So each step of a transfer handles a
+//! *group* of pages, or maps would fill parcels far faster than those could be sent.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use firstlight_compute::HashRange;
+use firstlight_compute::runs::{self, Purpose, Run, RunSet, RunWriter, Snapshot};
+use firstlight_model::{Failure, Label, StageId};
+use firstlight_protocol::{Digest, Piece};
+use firstlight_storage::shared::FrameReader;
+use firstlight_transport::Call;
+use futures::TryFutureExt;
+use futures::future::try_join;
+use tokio::sync::{Semaphore, mpsc};
+
+use super::data::Data;
+use super::program::YieldingProgram;
+use super::scope::JobScope;
+use crate::cluster::wire::decode;
+use crate::scheduler::{Pool, Priority, yield_now};
+
+/// An encoded group is the size of this many full pages. Making one takes about as long as mapping a chunk.
+const GROUP_PAGES: usize = 8;
+
+/// How many incoming groups a job may be buffering at once, for each compute thread.
+const RECEIVE_BUFFERS_PER_THREAD: usize = 4;
+
+/// A destination of encoded pages.
+pub(super) trait PageSink: Send {
+    /// Whether an answer may be waiting for the pages. If not, they never go ahead of other jobs, however few they are.
+    const DELAYS_ANSWERS: bool = true;
+
+    fn put(&mut self, page: Bytes, rows: u64) -> impl Future<Output = Result<(), Failure>> + Send;
+}
+
+/// A source of encoded pages.
+pub(super) trait PageSource: Send + 'static {
+    /// The next record. `None` means the true end of the run: a source that is cut short must give an error.
+    fn next_record(&mut self) -> impl Future<Output = Result<Option<Bytes>, Failure>> + Send;
+}
+
+/// Which part of a snapshot to send, and how its runs are merged.
+#[derive(Clone, Copy)]
+pub(super) struct Selection {
+    pub(super) range: HashRange,
+    /// The stage whose output the snapshot is, or `None` if it is state.
+    pub(super) stage: Option<StageId>,
+}
+
+impl Selection {
+    pub(super) fn of_state(range: HashRange) -> Selection {
+        Selection { range, stage: None }
+    }
+}
+
+/// A failed transfer. Which end failed decides whether the protocol retries it, or fails a task on this node.
+pub(super) enum TransferError {
+    /// This node could not read or store the data.
+    Local(Failure),
+    /// The other end failed, or the way there did.
+    Remote(Failure),
+}
+
+impl TransferError {
+    pub(super) fn into_failure(self) -> Failure {
+        let (TransferError::Local(failure) | TransferError::Remote(failure)) = self;
+        failure
+    }
+}
+
+/// Moves one job's runs, and bounds the memory that the incoming ones take.
+pub(super) struct PageTransfer {
+    scope: Arc<JobScope>,
+    /// The threads that decode. Decoding runs none of the job's code, so these are the node's main pool for any job.
+    decoders: Pool,
+    receive_buffers: Semaphore,
+}
+
+impl PageTransfer {
+    pub(super) fn new(scope: Arc<JobScope>, decoders: Pool) -> PageTransfer {
+        let receive_buffers = Semaphore::new(RECEIVE_BUFFERS_PER_THREAD * decoders.threads());
+        PageTransfer { scope, decoders, receive_buffers }
+    }
+
+    /// Merges the selected part of `snapshot` into one run, and writes that to `sink`.
+    ///
+    /// The run is also written to `copy` and returned, unless there turns out to be no space for it.
+    pub(super) async fn send<S: PageSink>(
+        &self,
+        snapshot: Snapshot,
+        Selection { range, stage }: Selection,
+        sink: &mut S,
+        mut copy: Option<RunWriter>,
+    ) -> Result<Option<Run>, TransferError> {
+        let scope = &self.scope;
+        let merger = YieldingProgram::load(scope).await.map_err(TransferError::Local)?.into_merger(stage);
+        let priority =
+            if S::DELAYS_ANSWERS { scope.priority_for(snapshot.bytes()) } else { Priority::Of(scope.job.id) };
+        let group_bytes = self.group_bytes();
+        // A channel of one group is the backpressure: the next is encoded while the last is being sent, and no more.
+        let (groups, mut encoded) = mpsc::channel(1);
+        let encode = async move {
+            let mut pages = snapshot.read(range, merger).peekable();
+            while pages.peek().is_some()
+                && let Ok(slot) = groups.reserve().await
+            {
+                let mut group = Vec::new();
+                let mut bytes = 0;
+                while bytes < group_bytes
+                    && let Some(page) = pages.next().transpose()?
+                {
+                    let record = runs::encode(&page)?;
+                    bytes += record.len();
+                    group.push((record.clone(), page.rows() as u64));
+                    // The copy only saves time later, so it is abandoned if it cannot be stored.
+                    copy.take_if(|copy| copy.push_encoded(page, &record).is_err());
+                }
+                slot.send(group);
+                if priority != Priority::Quick {
+                    yield_now().await;
+                }
+            }
+            Ok(copy.and_then(|copy| copy.finish().ok()))
+        };
+        let write = async {
+            while let Some(group) = encoded.recv().await {
+                for (record, rows) in group {
+                    sink.put(record, rows).await.map_err(TransferError::Remote)?;
+                }
+            }
+            Ok(())
+        };
+        let (copy, ()) = try_join(scope.pool().run(priority, encode).map_err(TransferError::Local), write).await?;
+        Ok(copy)
+    }
+
+    /// Stores all the pages of `source` as one run, which holds the chunks in `label`.
+    pub(super) async fn receive(&self, label: &Label, source: &mut impl PageSource) -> Result<Data, TransferError> {
+        let run_store = &self.scope.run_store;
+        let mut writer = RunWriter::new(run_store, Purpose::Reducing);
+        let mut has_ended = false;
+        while !has_ended && let Some(first) = source.next_record().await.map_err(TransferError::Remote)? {
+            // Hundreds of nodes may be sending at once, and there is not the memory for a whole group from each. A
+            // transfer that gets no buffer does not wait for one, but goes on a page at a time.
+            let buffer = self.receive_buffers.try_acquire();
+            let mut bytes = first.len();
+            let mut group = vec![first];
+            while buffer.is_ok() && !has_ended && bytes < self.group_bytes() {
+                let record = source.next_record().await.map_err(TransferError::Remote)?;
+                bytes += record.as_ref().map_or(0, Bytes::len);
+                has_ended = record.is_none();
+                group.extend(record);
+            }
+            // Storing one group is a short step, however long the run is.
+            let task = async move { Ok(store_group(group, &mut writer).map(|()| writer)) };
+            writer = self.decoders.run(Priority::Quick, task).await.map_err(TransferError::Local)??;
+        }
+        // The label is attached only now, so data that was cut short can never pass for the whole.
+        let run_set = RunSet::new(run_store, Purpose::Reducing);
+        writer.finish().and_then(|run| run_set.add(label, run)).map_err(TransferError::Local)?;
+        Ok(Arc::new(run_set))
+    }
+
+    /// Reads a header with a label and a digest, and then the pages, but only if the label lies within `wanted`.
+    pub(super) async fn receive_piece(
+        &self,
+        source: &mut impl PageSource,
+        wanted: &Label,
+    ) -> Result<Option<Piece<Data>>, Failure> {
+        let Some(header) = source.next_record().await? else { return Ok(None) };
+        let (label, digest): (Label, Digest) = decode(&header)?;
+        // Merged state cannot be taken apart, so one unwanted chunk makes the whole piece useless.
+        if label.is_empty() || !wanted.covers(&label) {
+            return Ok(None);
+        }
+        let data = self.receive(&label, source).await.map_err(TransferError::into_failure)?;
+        Ok(Some(Piece { label, digest, data }))
+    }
+
+    fn group_bytes(&self) -> usize {
+        GROUP_PAGES * self.scope.run_store.page_bytes() as usize
+    }
+}
+
+fn store_group(group: Vec<Bytes>, writer: &mut RunWriter) -> Result<(), TransferError> {
+    group.into_iter().try_for_each(|record| {
+        let page = runs::decode(record.clone()).map_err(TransferError::Remote)?;
+        writer.push_encoded(page, &record).map_err(TransferError::Local)
+    })
+}
+
+impl PageSource for Call {
+    async fn next_record(&mut self) -> Result<Option<Bytes>, Failure> {
+        self.recv().await
+    }
+}
+
+impl PageSource for FrameReader {
+    async fn next_record(&mut self) -> Result<Option<Bytes>, Failure> {
+        self.next().await
+    }
+}

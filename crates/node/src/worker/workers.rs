@@ -1,0 +1,124 @@
+//! The entry point to this node's workers: starts one for each job, and finds the one that a message or call is for.
+//!
+//! A call from another worker can overtake the coordinator's assignment that prepares this node for it. So such calls
+//! wait briefly for their worker. Dropping a call is always safe, since its sender tries again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use firstlight_model::{JobId, NodeId, Plan};
+use firstlight_protocol::{Assignment, Gathered, Pull, Slice};
+use firstlight_transport::Call;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::data::Data;
+use super::driver::WorkerDriver;
+use super::prefetcher::FetchLimits;
+use super::services::WorkerServices;
+use super::table::{Lookup, WorkerTable};
+
+/// How long a slice may wait for the assignment that makes this node its reducer. That is usually a millisecond behind.
+const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How long a pull may wait for its stage output. The reader then asks again, going by its newest assignment.
+const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How often a pull looks for a worker whose first assignment has not yet arrived.
+const WORKER_POLL_PERIOD: Duration = Duration::from_millis(5);
+
+/// This node's workers, one for each job that it takes part in.
+pub(crate) struct Workers {
+    services: Arc<WorkerServices>,
+    table: Arc<WorkerTable<WorkerDriver>>,
+    fetch_limits: Arc<FetchLimits>,
+}
+
+impl Workers {
+    pub(crate) fn new(services: WorkerServices) -> Workers {
+        let fetch_limits = Arc::new(FetchLimits::new(services.pool.threads()));
+        Workers { services: Arc::new(services), table: Arc::new(WorkerTable::new()), fetch_limits }
+    }
+
+    pub(crate) fn get(&self, job: JobId) -> Option<Arc<WorkerDriver>> {
+        match self.table.look_up(job) {
+            Lookup::Running(driver) => Some(driver),
+            Lookup::Ended | Lookup::Unknown => None,
+        }
+    }
+
+    pub(crate) fn all(&self) -> Vec<Arc<WorkerDriver>> {
+        self.table.running()
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.table.running_count()
+    }
+
+    /// Gives an assignment to its job's worker, or starts a worker with it. Only one task may call this, or a job could
+    /// be started twice.
+    pub(crate) fn on_assignment(&self, id: JobId, assignment: Assignment, plan: Option<Arc<Plan>>) {
+        match (self.table.look_up(id), plan) {
+            (Lookup::Running(driver), _) if assignment.ended => driver.end(),
+            (Lookup::Running(driver), _) => drop(driver.step(|worker, _| worker.on_assignment(assignment))),
+            (Lookup::Unknown, Some(plan)) if !assignment.ended => {
+                let job = self.services.jobs.share(id, plan);
+                WorkerDriver::start(&self.services, &self.table, &self.fetch_limits, job, assignment);
+            }
+            _ => {}
+        }
+    }
+
+    /// Receives a slice for one of this node's reducers.
+    pub(crate) async fn receive_slice(self: Arc<Self>, job: JobId, slice: Slice, call: Call) {
+        if let Some(driver) = self.wait_for_reducer(job, &slice).await {
+            driver.receive_slice(slice, call).await;
+        }
+    }
+
+    /// Sends `reader` a stage's output as soon as it exists, or an empty reply if it does not yet.
+    pub(crate) async fn serve_pull(self: Arc<Self>, job: JobId, reader: NodeId, pull: Pull, mut call: Call) {
+        match timeout(LONG_POLL_TIMEOUT, self.wait_for_stage_output(job, &pull)).await {
+            Ok((driver, output)) => driver.serve_stage_output(reader, pull, output, call).await,
+            Err(_) => call.finish(),
+        }
+    }
+
+    /// The job's worker, once its assignment includes the slice's reduce task.
+    async fn wait_for_reducer(&self, job: JobId, slice: &Slice) -> Option<Arc<WorkerDriver>> {
+        let deadline = Instant::now() + ASSIGNMENT_TIMEOUT;
+        let mut pause = Duration::from_millis(1);
+        while Instant::now() < deadline {
+            if let Some(driver) = self.get(job) {
+                let (is_reducer, revision) = driver.step(|worker, _| {
+                    let assignment = worker.assignment();
+                    (assignment.reduce_tasks.contains(&slice.reduce_task), assignment.revision)
+                })?;
+                if is_reducer {
+                    return Some(driver);
+                }
+                // Our assignment is as new as the sender's, so the reduce task has moved and waiting would not help.
+                if revision >= slice.revision {
+                    return None;
+                }
+            }
+            sleep(pause).await;
+            pause = (pause * 2).min(ASSIGNMENT_TIMEOUT / 16);
+        }
+        None
+    }
+
+    async fn wait_for_stage_output(&self, job: JobId, pull: &Pull) -> (Arc<WorkerDriver>, Gathered<Data>) {
+        loop {
+            let Some(driver) = self.get(job) else {
+                sleep(WORKER_POLL_PERIOD).await;
+                continue;
+            };
+            // Subscribing before looking means that a stage that ends in between is not missed.
+            let stage_ended = driver.next_stage_end();
+            if let Some(output) = driver.step(|worker, _| worker.output(pull)).flatten() {
+                return (driver.clone(), output);
+            }
+            stage_ended.await;
+        }
+    }
+}
