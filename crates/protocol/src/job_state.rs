@@ -96,6 +96,27 @@ impl JobState {
         self.reduce_tasks.get(reduce_task.partition as usize) == Some(&reduce_task)
     }
 
+    /// The map tasks that extend the cut, as opposed to recomputes.
+    pub(crate) fn advancing(&self) -> impl Iterator<Item = &MapTask> {
+        self.map_tasks.iter().filter(|task| !task.is_recompute())
+    }
+
+    /// The advancing map tasks, less the stragglers whose chunks others have too. These never overlap each other.
+    pub(crate) fn unspeculated(&self) -> impl Iterator<Item = &MapTask> {
+        self.advancing().filter(|task| !task.is_speculated())
+    }
+
+    /// How many chunks are still to be committed before the cut reaches `end`.
+    pub(crate) fn chunks_before(&self, end: &Cut) -> u64 {
+        let lengths = end.prefixes().iter().zip(self.commit.cut.prefixes());
+        lengths.map(|(end, committed)| u64::from(end - committed)).sum()
+    }
+
+    pub(crate) fn add_map_task(&mut self, node: NodeId, todo: Label, purpose: MapPurpose) {
+        self.map_tasks.push(MapTask { id: self.next_map_task, node, todo, committed_parcels: 0, purpose });
+        self.next_map_task += 1;
+    }
+
     /// What the job has cost so far.
     pub fn stats(&self) -> Stats {
         let sum = |cost: fn(&Costs) -> u64| self.costs.values().chain([&self.departed_costs]).map(cost).sum();
@@ -157,7 +178,7 @@ pub struct ReduceTask {
     pub node: NodeId,
     /// How many reducers the partition had before this one.
     pub moves: u32,
-    /// How many of those moves still earn it patience.
+    /// How many of those moves still earn it straggler_timeout.
     pub recent_moves: u32,
     /// How many of these were from a node that held the job up, though it was heard from.
     pub slow_moves: u32,
@@ -180,7 +201,7 @@ impl ReduceTask {
 
     /// How many reasons there are to be patient with it. A new reducer has a rebuild to do, and a partition that was slow
     /// at its last one too is more likely large than unlucky.
-    pub(crate) fn excuses(&self) -> u32 {
+    pub(crate) fn backoff_exponent(&self) -> u32 {
         self.recent_moves + self.slow_moves
     }
 }
@@ -204,6 +225,16 @@ pub struct MapTask {
     pub committed_parcels: u32,
     /// What it is for.
     pub purpose: MapPurpose,
+}
+
+impl MapTask {
+    pub(crate) fn is_recompute(&self) -> bool {
+        matches!(self.purpose, MapPurpose::Recompute(_))
+    }
+
+    pub(crate) fn is_speculated(&self) -> bool {
+        matches!(self.purpose, MapPurpose::Advance { speculated: true, .. })
+    }
 }
 
 /// What a map task is for.

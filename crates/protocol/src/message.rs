@@ -99,6 +99,15 @@ pub struct Report {
     pub costs: Costs,
 }
 
+impl Report {
+    /// The stage runs that still matter: those of a current reduce task, at the current cut or constant.
+    pub(crate) fn current_stage_runs<'a>(&'a self, state: &'a JobState) -> impl Iterator<Item = &'a StageReport> {
+        self.stage_runs.iter().filter(|StageReport { run, .. }| {
+            state.has_reduce_task(run.reduce_task) && run.stage_output.seq.is_none_or(|seq| seq == state.commit.seq)
+        })
+    }
+}
+
 /// How one map task is getting on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MapTaskReport {

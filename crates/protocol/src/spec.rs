@@ -22,26 +22,26 @@ pub(crate) const SILENCE: Duration = Duration::from_secs(2);
 pub(crate) const SENDERS_MAX: usize = 48;
 
 /// Nothing counts as slow before this.
-const LEAST_PATIENCE: Duration = Duration::from_secs(3);
+const STRAGGLER_TIMEOUT_MIN: Duration = Duration::from_secs(3);
 
 /// How long to wait for one of several like things, when half of them took only `usual`.
 ///
 /// Slowness is judged only against peers, so an overloaded cluster does not add to its load by moving things. And
 /// each excuse, such as having been as slow elsewhere, makes the wait four times as long.
-pub(crate) fn patience(usual: Duration, excuses: u32) -> Duration {
-    LEAST_PATIENCE.max(usual * 5) * backoff(excuses)
+pub(crate) fn straggler_timeout(usual: Duration, backoff_exponent: u32) -> Duration {
+    STRAGGLER_TIMEOUT_MIN.max(usual * 5) * backoff(backoff_exponent)
 }
 
 /// How long a run of a stage may stall, when half of the runs with as much to read took only `usual`.
 ///
-/// It is shorter than [`patience`], which must allow for queueing and for partitions of unequal size. A stage is timed
+/// It is shorter than [`straggler_timeout`], which must allow for queueing and for partitions of unequal size. A stage is timed
 /// without either, and its job has already rested for twice the length of an answer before the wait begins.
-pub(crate) fn stage_timeout(usual: Duration, excuses: u32) -> Duration {
-    SILENCE.max(usual * 3) * backoff(excuses)
+pub(crate) fn stage_timeout(usual: Duration, backoff_exponent: u32) -> Duration {
+    SILENCE.max(usual * 3) * backoff(backoff_exponent)
 }
 
-fn backoff(excuses: u32) -> u32 {
-    4u32.pow(excuses.min(6))
+fn backoff(backoff_exponent: u32) -> u32 {
+    4u32.pow(backoff_exponent.min(6))
 }
 
 /// The part of a plan that the protocol acts on.

@@ -75,7 +75,7 @@ pub struct StageReport {
 /// How far a run has got. Time spent waiting for its inputs is never counted.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StageProgress {
-    /// It is under way, and for this long its node has finished no run. Runs share threads, so that excuses a queue.
+    /// It is under way, and for this long its node has finished no run. Runs share threads, so that backoff_exponent a queue.
     Stalled(Duration),
     /// It was done in this time.
     Took(Duration),

@@ -1,117 +1,121 @@
-//! Mapping committed chunks again, for reducers that could find them nowhere else.
+//! Mapping committed chunks again, for rebuilding reducers that could find them nowhere else.
 //!
-//! A recompute is one parcel, so a reducer takes it whole or not at all. It is wanted for as long as some reducer lacks
-//! all of it. A chunk that several reducers lack, as when they died together, is mapped once for all of them.
+//! A recompute is a single parcel, so a reducer takes all of it or none. It stays in the job state for as long as some
+//! reducer lacks all of it. A chunk that several reducers lack, as when they died together, is mapped once for all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use firstlight_model::{Label, NodeId};
 
-use super::Coordinator;
-use super::dealing::deal_evenly;
-use crate::spec::patience;
+use super::peers::Peers;
+use super::placement::assign_evenly;
+use super::recovery::Recovery;
+use super::writer::StateWriter;
+use crate::spec::straggler_timeout;
 use crate::{MapPurpose, MapTask, ReduceTask, Time};
 
-/// The nodes that were too slow with a recompute since the last answer.
+/// Gives out recomputes, and remembers which nodes were too slow with one since the last answer.
 #[derive(Default)]
-pub(super) struct Dawdlers {
-    nodes: BTreeSet<NodeId>,
-    /// How many times recomputes were taken back. Each makes the next less likely, for the cause may be a large block.
-    rounds: u32,
+pub(super) struct Recomputes {
+    stragglers: BTreeSet<NodeId>,
+    /// How many times recomputes were taken back. Each time lengthens the timeout, since the cause may be a large block.
+    backoff_exponent: u32,
 }
 
-impl Dawdlers {
-    /// The nodes to give a recompute to. There is always at least one.
-    fn others_among(&self, trusted: &[NodeId]) -> Vec<NodeId> {
-        let brisk: Vec<NodeId> = trusted.iter().copied().filter(|node| !self.nodes.contains(node)).collect();
-        if brisk.is_empty() { trusted.to_vec() } else { brisk }
-    }
-}
-
-impl Coordinator {
-    pub(super) fn recompute(&mut self, now: Time, trusted: &[NodeId]) {
-        self.withdraw_late_recomputes(now, trusted);
-        let rebuilds = self.peers.reports().flat_map(|(_, report)| &report.rebuilds);
-        let current: Vec<_> = rebuilds.filter(|rebuild| self.job_state.has_reduce_task(rebuild.reduce_task)).collect();
-        if !current.is_empty() {
-            (self.recovering, self.last_rebuilding) = (true, now);
+impl Recomputes {
+    /// Makes the job state's recomputes match what the reducers report that they lack.
+    pub(super) fn poll(
+        &mut self,
+        now: Time,
+        writer: &mut StateWriter,
+        peers: &Peers,
+        recovery: &mut Recovery,
+        trusted: &[NodeId],
+    ) {
+        self.withdraw_late(now, writer, peers, trusted);
+        let state = writer.state();
+        let reported = peers.reports().flat_map(|(_, report)| &report.rebuilds);
+        let rebuilds: Vec<_> = reported.filter(|rebuild| state.has_reduce_task(rebuild.reduce_task)).collect();
+        if !rebuilds.is_empty() {
+            recovery.on_rebuilding(now);
         }
-        let still_searching =
-            current.iter().any(|rebuild| rebuild.lacking.is_none()) || self.awaits_a_new_reduce_task();
-        // A report may be older than the base.
-        let base = self
-            .job_state
-            .commit
-            .window_close
-            .as_ref()
-            .map(|window_close| window_close.base.cut.label())
-            .unwrap_or_default();
-        let mut lacking: BTreeMap<ReduceTask, Label> = current
+        // A reducer that has yet to say what it lacks will lack much the same as the others. A recompute that began
+        // without it would be mapped twice.
+        let is_anyone_searching =
+            rebuilds.iter().any(|rebuild| rebuild.lacking.is_none()) || recovery.awaits_a_new_reducer(state, peers);
+        // A report may be older than the base, whose chunks the log may no longer have.
+        let base = state.commit.window_close.as_ref().map(|close| close.base.cut.label()).unwrap_or_default();
+        let mut lacking: BTreeMap<ReduceTask, Label> = rebuilds
             .iter()
             .filter_map(|rebuild| Some((rebuild.reduce_task, rebuild.lacking.as_ref()?.minus(&base))))
             .collect();
 
-        let reduce_tasks = &self.job_state.reduce_tasks;
-        let unwanted = self.job_state.map_tasks.extract_if(.., |map_task| {
-            let MapPurpose::Recompute(targets) = &map_task.purpose else { return false };
-            let mut wanted = false;
-            for target in targets.iter().filter(|&target| reduce_tasks[target.partition as usize] == *target) {
-                match lacking.get_mut(target) {
-                    Some(lacks) if lacks.covers(&map_task.todo) => {
-                        (*lacks, wanted) = (lacks.minus(&map_task.todo), true)
-                    }
-                    // After a change of coordinator, a reducer that has yet to report may still be waiting for it.
-                    _ => wanted |= self.peers.report(target.node).is_none(),
-                }
-            }
-            !wanted
-        });
-        self.changed |= unwanted.count() > 0;
-        if still_searching {
+        withdraw_unwanted(writer, peers, &mut lacking);
+        if is_anyone_searching {
             return;
         }
-
-        while let Some((shared, targets)) = take_shared(&mut lacking) {
-            for (node, todo) in deal_evenly(&shared, &self.dawdlers.others_among(trusted)) {
-                self.job_state.add_map_task(node, todo, MapPurpose::Recompute(targets.clone()));
+        while let Some((chunks, targets)) = take_shared(&mut lacking) {
+            for (node, todo) in assign_evenly(&chunks, &self.candidates(trusted)) {
+                writer.edit().add_map_task(node, todo, MapPurpose::Recompute(targets.clone()));
             }
-            self.changed = true;
         }
     }
 
-    /// Whether some node has yet to confirm the orders that moved a partition to it. That reducer will lack much the same
-    /// chunks as the others, so a recompute that began without it would be mapped twice.
-    fn awaits_a_new_reduce_task(&self) -> bool {
-        let is_behind = |node| self.peers.report(node).is_none_or(|report| report.revision < self.rehomed_in_revision);
-        self.job_state.reduce_tasks.iter().any(|reduce_task| reduce_task.moves > 0 && is_behind(reduce_task.node))
+    /// The nodes to give a recompute to. There is always at least one.
+    fn candidates(&self, trusted: &[NodeId]) -> Vec<NodeId> {
+        let others: Vec<NodeId> = trusted.iter().copied().filter(|node| !self.stragglers.contains(node)).collect();
+        if others.is_empty() { trusted.to_vec() } else { others }
     }
 
-    /// Every answer waits for the slowest part of a recompute, and no node is idle to race it. So it is dealt again.
-    fn withdraw_late_recomputes(&mut self, now: Time, trusted: &[NodeId]) {
-        let is_recompute = |map_task: &MapTask| matches!(map_task.purpose, MapPurpose::Recompute(_));
-        let chunks: u64 =
-            self.job_state.map_tasks.iter().filter(|it| is_recompute(it)).map(|map_task| map_task.todo.len()).sum();
+    /// Every answer waits for the slowest part of a recompute, and no node is idle to run it speculatively. So a late
+    /// part is withdrawn, to be spread over the other nodes.
+    fn withdraw_late(&mut self, now: Time, writer: &mut StateWriter, peers: &Peers, trusted: &[NodeId]) {
+        let recomputes = || writer.state().map_tasks.iter().filter(|task| task.is_recompute());
+        let chunks: u64 = recomputes().map(|task| task.todo.len()).sum();
         if chunks == 0 {
             return;
         }
-        let Some(usual) = self.usual_pace(now) else { return };
-        let afresh = usual * chunks.div_ceil(self.dawdlers.others_among(trusted).len() as u64) as u32;
-        let allowed = 2 * afresh + patience(usual, self.dawdlers.rounds);
-        let is_late = |map_task: &&MapTask| {
-            let unmapped = self.peers.map_task_report(map_task).map_or(0, |report| report.unmapped);
-            is_recompute(map_task) && unmapped > 0 && self.peers.time_for(map_task.node, unmapped) > allowed
+        let Some(per_chunk) = peers.median_chunk_time(now) else { return };
+        let afresh = per_chunk * chunks.div_ceil(self.candidates(trusted).len() as u64) as u32;
+        let allowed = 2 * afresh + straggler_timeout(per_chunk, self.backoff_exponent);
+        let is_late = |task: &&MapTask| {
+            let unmapped = peers.map_task_report(task).map_or(0, |report| report.unmapped);
+            unmapped > 0 && peers.time_for(task.node, unmapped) > allowed
         };
-        let late: BTreeSet<NodeId> =
-            self.job_state.map_tasks.iter().filter(is_late).map(|map_task| map_task.node).collect();
+        let late: BTreeSet<NodeId> = recomputes().filter(is_late).map(|task| task.node).collect();
         if !late.is_empty() {
-            self.job_state.map_tasks.retain(|map_task| !(is_recompute(map_task) && late.contains(&map_task.node)));
-            self.dawdlers.nodes.extend(late);
-            (self.dawdlers.rounds, self.changed) = (self.dawdlers.rounds + 1, true);
+            writer.edit().map_tasks.retain(|task| !(task.is_recompute() && late.contains(&task.node)));
+            self.stragglers.extend(late);
+            self.backoff_exponent += 1;
         }
     }
 }
 
-/// Removes some chunks from everyone that lacks them, and says which chunks and who.
+/// Withdraws the recomputes that no reducer can use, and takes the chunks of the others out of `lacking`.
+fn withdraw_unwanted(writer: &mut StateWriter, peers: &Peers, lacking: &mut BTreeMap<ReduceTask, Label>) {
+    let state = writer.edit_deferred();
+    let unwanted = state.map_tasks.extract_if(.., |task| {
+        let MapPurpose::Recompute(targets) = &task.purpose else { return false };
+        let mut is_wanted = false;
+        for target in targets.iter().filter(|&target| state.reduce_tasks[target.partition as usize] == *target) {
+            match lacking.get_mut(target) {
+                Some(lacks) if lacks.covers(&task.todo) => {
+                    *lacks = lacks.minus(&task.todo);
+                    is_wanted = true;
+                }
+                // After a takeover, a reducer that has yet to report may still be waiting for it.
+                _ => is_wanted |= peers.report(target.node).is_none(),
+            }
+        }
+        !is_wanted
+    });
+    if unwanted.count() > 0 {
+        writer.mark_dirty();
+    }
+}
+
+/// Picks, greedily, chunks that many reducers lack in common. Removes them from `lacking`, and returns them with those
+/// reducers.
 fn take_shared(lacking: &mut BTreeMap<ReduceTask, Label>) -> Option<(Label, Vec<ReduceTask>)> {
     let mut shared = lacking.values().find(|lacks| !lacks.is_empty())?.clone();
     for lacks in lacking.values() {
@@ -126,4 +130,30 @@ fn take_shared(lacking: &mut BTreeMap<ReduceTask, Label>) -> Option<(Label, Vec<
         targets.push(reduce_task);
     }
     Some((shared, targets))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::fixtures::{at, batch_spec, chunks, node, peers, stored_writer};
+    use crate::{RebuildReport, Report};
+
+    #[test]
+    fn chunks_that_two_reducers_lack_are_mapped_once_for_both() {
+        let mut writer = stored_writer(&batch_spec());
+        let mut peers = peers();
+        let reducers = writer.state().reduce_tasks.clone();
+        for (&reduce_task, lacks) in reducers.iter().zip([0..6, 0..4]) {
+            let rebuilds = vec![RebuildReport { reduce_task, lacking: Some(chunks(lacks)) }];
+            peers.on_report(at(1), reduce_task.node, Report { rebuilds, ..Report::default() });
+        }
+        let mut recomputes = Recomputes::default();
+        for now in [at(2), at(3)] {
+            recomputes.poll(now, &mut writer, &peers, &mut Recovery::new(at(0), false), &[node(2)]);
+        }
+        let tasks =
+            Vec::from_iter(writer.state().map_tasks.iter().map(|task| (task.todo.clone(), task.purpose.clone())));
+        let for_first = |count: usize| MapPurpose::Recompute(reducers[..count].to_vec());
+        assert_eq!(tasks, [(chunks(0..4), for_first(2)), (chunks(4..6), for_first(1))]);
+    }
 }

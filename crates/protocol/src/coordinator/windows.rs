@@ -1,132 +1,154 @@
-//! What a coordinator adds for a continuous job: it moves the target frontier, closes and publishes windows, and moves the base.
+//! What a coordinator adds for a continuous job: it advances the target frontier, closes and publishes windows, and
+//! advances the base.
 //!
-//! The cut moves only once the last one has been answered, and that answer's windows are published in the same job state
-//! as the next cut or an earlier one. So no reducer forgets a window before its rows are stored.
+//! Invariant: no reducer drops a window before its rows are stored. The cut advances only once the last one has been
+//! answered, and that answer's windows are published in the same job state as the next cut, or in an earlier one.
 
 use std::time::Duration;
 
-use firstlight_model::{Failure, TargetFrontier, WindowId};
+use firstlight_model::{Cut, TargetFrontier, WindowId};
 
-use super::{Answer, Coordinator, CoordinatorAction, Verdict};
-use crate::{Base, Commit, EmittedWindows, Ending, Time};
+use super::action::CoordinatorAction;
+use super::answer::AnswerState;
+use super::writer::StateWriter;
+use crate::{Base, Commit, EmittedWindows, JobState, Time};
 
-/// Open windows that are costly to show are shown less often: this many times their cost passes before the next cut.
-const REST_PER_EFFORT: u32 = 4;
-const REST_MAX: Duration = Duration::from_secs(5);
+/// Open windows that are costly to show are shown less often: cuts are spaced by this many times the last effort,
+const SPACING_PER_EFFORT: u32 = 4;
+/// up to this.
+const SPACING_MAX: Duration = Duration::from_secs(5);
 
-/// So many nodes that are gone stay in the job state by name. Some were only frozen, and will report all their costs again.
-const GONE_MAX: usize = 16;
+/// Publishes the windows that the node has saved, and keeps the cut supplied with a target frontier.
+#[derive(Default)]
+pub(super) struct WindowPublisher {
+    search: FrontierSearch,
+    /// Windows that are saved, and not yet published.
+    emitted: Option<EmittedWindows>,
+    /// How long the last cut's windows took to make.
+    last_effort: Duration,
+}
 
-/// The search for the next target frontier.
-pub(super) enum Scouting {
+#[derive(Default)]
+enum FrontierSearch {
+    #[default]
     Idle,
     Asked,
     Found(TargetFrontier),
 }
 
-impl Coordinator {
-    /// The reply to [`CoordinatorAction::FindFrontier`].
-    pub fn on_frontier_found(&mut self, outcome: Result<TargetFrontier, Failure>) {
-        match outcome {
-            Ok(target_frontier) => self.scouting = Scouting::Found(target_frontier),
-            Err(failure) => self.end_with(Ending::Failed(failure.to_string())),
+impl WindowPublisher {
+    pub(super) fn on_frontier_found(&mut self, frontier: TargetFrontier) {
+        self.search = FrontierSearch::Found(frontier);
+    }
+
+    pub(super) fn on_emitted(&mut self, emitted: EmittedWindows) {
+        self.emitted = Some(emitted);
+    }
+
+    /// Publishes the windows that were just saved, which completes the answer. Returns how long the answer took.
+    pub(super) fn publish(
+        &mut self,
+        now: Time,
+        writer: &mut StateWriter,
+        answer: &mut AnswerState,
+    ) -> Option<Duration> {
+        let EmittedWindows { saved, last_held } = self.emitted.take()?;
+        let effort = answer.on_finished(now)?;
+        // If no window was saved, a successor would only repeat this step, so no write is needed for it.
+        let JobState { commit, window_progress, epoch, .. } =
+            if saved > 0 { writer.edit() } else { writer.edit_deferred() };
+        let progress = window_progress.as_mut()?;
+        progress.published.add(saved, *epoch);
+        progress.first_unpublished = commit.window_close.as_ref()?.closed.end;
+
+        // This cut's chunks stop mattering once every window that has state now is published. It is a better next base
+        // than an earlier cut, unless it would have to wait longer.
+        let needed_until = last_held.map_or(WindowId::MIN, |last| last + 1).max(progress.first_unpublished);
+        let ready_at = |(_, until): &(Base, WindowId)| progress.first_unpublished.max(*until);
+        if progress.next_base.as_ref().is_none_or(|next| needed_until <= ready_at(next)) {
+            progress.next_base = Some((Base { cut: commit.cut.clone(), digest: commit.totals.digest }, needed_until));
         }
+        self.last_effort = effort;
+        Some(effort)
     }
 
-    /// The reply to [`CoordinatorAction::EmitWindows`].
-    pub fn on_windows_emitted(&mut self, outcome: Result<EmittedWindows, Failure>) {
-        match outcome {
-            Ok(harvest) => self.harvest = Some(harvest),
-            Err(failure) => self.end_with(Ending::Failed(failure.to_string())),
+    /// Once the cut has reached the target frontier, looks for the next. Returns its end when it has been set.
+    pub(super) fn advance_frontier(
+        &mut self,
+        period: Duration,
+        writer: &mut StateWriter,
+        actions: &mut Vec<CoordinatorAction>,
+    ) -> Option<Cut> {
+        let state = writer.state();
+        let reached = &state.window_progress.as_ref()?.target_frontier;
+        if reached.end != state.commit.cut {
+            return None;
         }
-    }
-
-    /// The cut to make windows of, and the number of the first. A predecessor may have published them already.
-    pub(super) fn unharvested(&self) -> Option<(Commit, u64)> {
-        let (window_progress, mut commit) = (self.job_state.window_progress.as_ref()?, self.job_state.commit.clone());
-        commit.window_close.as_mut()?.closed.start = window_progress.first_unpublished;
-        Some((commit, window_progress.published.count() + 1))
-    }
-
-    /// Commits the windows that were just saved. They are shown at the next poll, by when this has been stored.
-    pub(super) fn publish(&mut self, now: Time) {
-        let Some(EmittedWindows { saved, last_held }) = self.harvest.take() else { return };
-        let Answer::Finishing { since } = std::mem::replace(&mut self.answer, Answer::StageResult) else { return };
-        let commit = &self.job_state.commit;
-        let (Some(window_progress), Some(window_close)) = (&mut self.job_state.window_progress, &commit.window_close)
-        else {
-            return;
-        };
-        window_progress.published.add(saved, self.job_state.epoch);
-        window_progress.first_unpublished = window_close.closed.end;
-        self.changed |= saved > 0;
-
-        // This cut is a better next base than an earlier one, unless it would have to wait longer.
-        let needed_until = last_held.map_or(WindowId::MIN, |last| last + 1).max(window_progress.first_unpublished);
-        let ready_at = |(_, until): &(Base, WindowId)| window_progress.first_unpublished.max(*until);
-        if window_progress.next_base.as_ref().is_none_or(|next| needed_until <= ready_at(next)) {
-            window_progress.next_base =
-                Some((Base { cut: commit.cut.clone(), digest: commit.totals.digest }, needed_until));
-        }
-        self.harvest_effort = now - since;
-        self.on_answered(now, now - since, Verdict::Usable);
-    }
-
-    /// Says what the cut that has just been made means for windows.
-    pub(super) fn close_windows(&mut self) {
-        let commit = &mut self.job_state.commit;
-        let (Some(window_progress), Some(window_close)) =
-            (&mut self.job_state.window_progress, &mut commit.window_close)
-        else {
-            return;
-        };
-        let first = window_progress.first_unpublished;
-        let is_at_target_frontier = commit.cut == window_progress.target_frontier.end;
-        window_close.closed =
-            first..if is_at_target_frontier { window_progress.target_frontier.first_open.max(first) } else { first };
-
-        if let Some((base, _)) = window_progress.next_base.take_if(|(_, until)| *until <= first) {
-            // The log may now lose these chunks, and a recompute that then missed one would fail the job.
-            let forgotten = base.cut.label();
-            self.job_state.map_tasks.retain(|map_task| forgotten.intersection(&map_task.todo).is_empty());
-            window_close.base = base;
-        }
-    }
-
-    /// A job that never ends outlives any number of nodes.
-    pub(super) fn forget_the_gone(&mut self, now: Time) {
-        let Coordinator { job_state, peers, .. } = self;
-        if job_state.window_progress.is_some()
-            && job_state.costs.keys().filter(|&&node| peers.is_gone(now, node)).count() > GONE_MAX
-        {
-            for (_, costs) in job_state.costs.extract_if(.., |&node, _| peers.is_gone(now, node)) {
-                job_state.departed_costs += costs;
+        match std::mem::replace(&mut self.search, FrontierSearch::Asked) {
+            FrontierSearch::Idle => {
+                let rest = (self.last_effort * SPACING_PER_EFFORT).min(SPACING_MAX).max(period);
+                actions.push(CoordinatorAction::FindFrontier { from: reached.clone(), rest });
+                None
             }
-            peers.forget_the_gone(now);
-        }
-    }
-
-    /// Once the cut is at the target frontier, looks for the next. Its chunks are then dealt as any that nobody has.
-    pub(super) fn set_target_frontier(&mut self, actions: &mut Vec<CoordinatorAction>) {
-        let cut = &self.job_state.commit.cut;
-        let Some(window_progress) = self
-            .job_state
-            .window_progress
-            .as_mut()
-            .filter(|window_progress| window_progress.target_frontier.end == *cut)
-        else {
-            return;
-        };
-        match std::mem::replace(&mut self.scouting, Scouting::Asked) {
-            Scouting::Idle => {
-                let rest = (self.harvest_effort * REST_PER_EFFORT).min(REST_MAX).max(self.spec.every);
-                actions.push(CoordinatorAction::FindFrontier { from: window_progress.target_frontier.clone(), rest });
-            }
-            Scouting::Asked => {}
-            Scouting::Found(target_frontier) => {
-                (self.end, self.scouting, self.changed) = (target_frontier.end.clone(), Scouting::Idle, true);
-                window_progress.target_frontier = target_frontier;
+            FrontierSearch::Asked => None,
+            FrontierSearch::Found(frontier) => {
+                self.search = FrontierSearch::Idle;
+                let end = frontier.end.clone();
+                writer.edit().window_progress.as_mut()?.target_frontier = frontier;
+                Some(end)
             }
         }
+    }
+}
+
+/// The cut whose windows are to be emitted, and the number of the first. `None` for a batch job.
+pub(super) fn unpublished(state: &JobState) -> Option<(Commit, u64)> {
+    let progress = state.window_progress.as_ref()?;
+    let mut commit = state.commit.clone();
+    // A predecessor may have published this cut's windows already.
+    commit.window_close.as_mut()?.closed.start = progress.first_unpublished;
+    Some((commit, progress.published.count() + 1))
+}
+
+/// Records which windows the cut that has just been made closes, and advances the base if that is now safe.
+pub(super) fn close_windows(state: &mut JobState) {
+    let (Some(progress), Some(close)) = (&mut state.window_progress, &mut state.commit.window_close) else { return };
+    let first = progress.first_unpublished;
+    // Rule 2 for windows: the watermark that closes them is known to hold only at the target frontier.
+    let is_at_frontier = state.commit.cut == progress.target_frontier.end;
+    let end = if is_at_frontier { progress.target_frontier.first_open.max(first) } else { first };
+    close.closed = first..end;
+
+    if let Some((base, _)) = progress.next_base.take_if(|(_, until)| *until <= first) {
+        // The log may now be trimmed of these chunks, and a recompute that then missed one would fail the job.
+        let trimmable = base.cut.label();
+        state.map_tasks.retain(|task| trimmable.intersection(&task.todo).is_empty());
+        close.base = base;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::fixtures::{at, continuous_spec, stored_writer};
+
+    #[test]
+    fn windows_close_at_the_target_frontier_and_are_published_once() {
+        let mut writer = stored_writer(&continuous_spec());
+        let mut publisher = WindowPublisher::default();
+        publisher.on_frontier_found(TargetFrontier { end: vec![4].into(), first_open: 2, is_behind: false });
+        assert_eq!(publisher.advance_frontier(at(1000), &mut writer, &mut Vec::new()), Some(vec![4].into()));
+        let to_emit = |writer: &StateWriter| {
+            let (commit, first_seq) = unpublished(writer.state()).unwrap();
+            (commit.window_close.unwrap().closed, first_seq)
+        };
+        for (chunks, closed) in [(3, 0..0), (4, 0..2)] {
+            writer.edit().commit.cut = vec![chunks].into();
+            close_windows(writer.edit());
+            assert_eq!(to_emit(&writer), (closed, 1));
+        }
+        publisher.on_emitted(EmittedWindows { saved: 2, last_held: Some(2) });
+        publisher.publish(at(5), &mut writer, &mut AnswerState::Finishing { since: at(0) });
+        assert_eq!(to_emit(&writer), (2..2, 3));
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use firstlight_model::{Failure, Label, NodeId, Partition};
 
 use super::WorkerAction;
-use crate::spec::{SILENCE, patience};
+use crate::spec::{SILENCE, straggler_timeout};
 use crate::{Pull, ReduceTask, StageSlice, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -109,7 +109,7 @@ impl<D: Clone> Intake<D> {
     }
 
     /// The reducers that cannot be reached, or whose output comes far more slowly than most did. One that only has nothing
-    /// to give yet is not among them. The rest get extra patience, since some sources simply give more.
+    /// to give yet is not among them. The rest get extra straggler_timeout, since some sources simply give more.
     pub(super) fn stuck_on<'a>(
         &'a self,
         now: Time,
@@ -118,8 +118,10 @@ impl<D: Clone> Intake<D> {
         let usual = self.times.get((self.times.len() + self.asks.len()) / 2);
         self.awaited(reduce_tasks).filter(move |reduce_task| {
             self.asks.get(&reduce_task.node).is_some_and(|ask| {
-                let lags =
-                    ask.flying && usual.is_some_and(|&usual| now - ask.at > patience(usual, reduce_task.excuses() + 1));
+                let lags = ask.flying
+                    && usual.is_some_and(|&usual| {
+                        now - ask.at > straggler_timeout(usual, reduce_task.backoff_exponent() + 1)
+                    });
                 lags || ask.failing_since.is_some_and(|since| now - since > 2 * SILENCE)
             })
         })

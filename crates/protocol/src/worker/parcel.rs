@@ -10,7 +10,7 @@ use firstlight_model::{ChunkId, Label, Partition};
 
 use super::{BlockedOn, ChunkOutcome, Piece, WorkerAction};
 use crate::message::placement;
-use crate::spec::{SILENCE, patience};
+use crate::spec::{SILENCE, straggler_timeout};
 use crate::{ChunkTotals, ParcelId, ReduceTask, Slice, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -190,7 +190,7 @@ impl<D: Clone> Parcel<D> {
         let is_stuck = |send: &&Send| {
             let waited = now - send.since;
             let lags = send.blocked_on == BlockedOn::Reducer
-                && usual.is_some_and(|&usual| waited > patience(usual, send.reduce_task.excuses()));
+                && usual.is_some_and(|&usual| waited > straggler_timeout(usual, send.reduce_task.backoff_exponent()));
             took(send).is_none() && (lags || send.lost_before && waited > 2 * SILENCE)
         };
         self.sends.values().filter(is_stuck).map(|send| send.reduce_task).collect()

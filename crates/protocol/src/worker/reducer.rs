@@ -21,7 +21,7 @@ use firstlight_model::{Label, Span};
 
 use super::saving::Saving;
 use super::{FetchSource, Piece, WorkerAction};
-use crate::spec::{HEARTBEAT, patience};
+use crate::spec::{HEARTBEAT, straggler_timeout};
 use crate::{Assignment, Base, Commit, Digest, JobSpec, ParcelId, RebuildReport, ReduceTask, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -344,7 +344,7 @@ impl Search {
         let median = self.replies.get((self.replies.len() + self.awaited.len()) / 2);
         let is_futile = is_most_missing && self.replies.len() >= 3 * self.awaited.len();
         !self.awaited.iter().any(is_present)
-            || median.is_some_and(|&median| waited > patience(median, 0))
+            || median.is_some_and(|&median| waited > straggler_timeout(median, 0))
             || is_futile && self.replies.last().is_some_and(|&slowest| waited > HEARTBEAT.max(slowest * 5))
     }
 }

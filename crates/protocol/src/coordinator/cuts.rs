@@ -1,0 +1,316 @@
+//! When the cut advances, and by which parcels.
+//!
+//! Invariant: a parcel is committed only if every current reducer holds its slice, it is the next of its map task, and
+//! it starts exactly where the cut ends. So no chunk is committed twice, even if two map tasks have it.
+//!
+//! The cut advances only once the last one has been answered, because a reducer cannot undo a merge. While the estimate
+//! is imprecise, the cut advances whenever the map tasks finish a round; the last few are waited for briefly, then left
+//! out. Once the estimate is usable, the cut advances once a period, and if the state or the cluster is large only some
+//! of the map tasks send each time.
+//!
+//! Stages can take many seconds at each cut, however little is in it. So a job that has them pauses after every
+//! estimate, and abandons an estimate rather than keep the exact answer waiting.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use firstlight_model::Cut;
+
+use super::action::{CoordinatorAction, Verdict};
+use super::answer::AnswerState;
+use super::map_tasks::{self, offers_of};
+use super::peers::Peers;
+use super::ramp_up::RampUp;
+use super::refresh::RefreshTimer;
+use super::writer::StateWriter;
+use crate::spec::{HEARTBEAT, SENDERS_MAX};
+use crate::{Commit, JobSpec, JobState, MapTask, MapTaskId, Offer, ParcelId, ReduceTask, Time};
+
+/// When map output is large, one map task in this many sends for each refresh.
+const LARGE_OUTPUT_SENDS_ONE_IN: usize = 8;
+
+/// A round leaves out at most one map task in this many. On a large cluster a map task's part of a round is a single
+/// block, so taking only the first to offer would bias the sample toward blocks that are quick to read.
+const LEFT_OUT_ONE_IN: usize = 16;
+
+/// This many map tasks may be left out of a round, however few there are.
+const LEFT_OUT_ALLOWED: usize = 3;
+
+/// An estimate whose stages have run for this long is abandoned, once the final cut could be made.
+const STAGED_ESTIMATE_GRACE: Duration = Duration::from_secs(1);
+
+/// Decides when to make the next cut, and makes it.
+pub(super) struct CutAdvancer {
+    spec: Arc<JobSpec>,
+    /// The cut to reach: all of a batch job's chunks, or a continuous job's target frontier.
+    end: Cut,
+    started: Time,
+    refresh: RefreshTimer,
+    waiting: OfferWait,
+    /// The last answer's verdict, until it is recorded in the job state.
+    unrecorded: Option<Verdict>,
+}
+
+/// The wait for the offers that will make the next cut.
+#[derive(Default)]
+struct OfferWait {
+    /// When map tasks were last asked to send, and all that have been asked.
+    asked: Option<(Time, BTreeSet<MapTaskId>)>,
+    /// When to check that the workers still hear the coordinator, if none has offered by then.
+    probe_at: Option<Time>,
+    /// When to stop waiting for the map tasks that have not offered.
+    timeout_at: Option<Time>,
+}
+
+/// How many of each map task's offered parcels to commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Parcels {
+    First,
+    All,
+}
+
+impl CutAdvancer {
+    pub(super) fn new(now: Time, spec: Arc<JobSpec>, state: &JobState) -> CutAdvancer {
+        let frontier = state.window_progress.as_ref().map(|progress| progress.target_frontier.end.clone());
+        CutAdvancer {
+            end: frontier.unwrap_or_else(|| spec.scan.end()),
+            started: now,
+            refresh: RefreshTimer::new(now, spec.every),
+            waiting: OfferWait::default(),
+            unrecorded: None,
+            spec,
+        }
+    }
+
+    pub(super) fn end(&self) -> &Cut {
+        &self.end
+    }
+
+    pub(super) fn set_end(&mut self, end: Cut) {
+        self.end = end;
+    }
+
+    /// The times at which a poll may decide something new without any event.
+    pub(super) fn deadlines(&self) -> impl Iterator<Item = Time> {
+        self.refresh.deadlines().into_iter().chain(self.waiting.probe_at).chain(self.waiting.timeout_at)
+    }
+
+    pub(super) fn on_answered(
+        &mut self,
+        now: Time,
+        effort: Duration,
+        verdict: Verdict,
+        commit: &Commit,
+        after_recovery: bool,
+    ) {
+        self.unrecorded = Some(verdict);
+        self.refresh.on_answered(now, effort, after_recovery);
+        // The first answer also waited for the constant stages, which are not run again.
+        if self.spec.runs_stages_at(commit) && commit.seq > 1 && !after_recovery {
+            self.refresh.pause_after_stages(now, effort);
+        }
+    }
+
+    /// Records the last answer in the job state. Returns whether there was a new one.
+    pub(super) fn record_answer(&mut self, writer: &mut StateWriter) -> bool {
+        let Some(verdict) = self.unrecorded.take() else { return false };
+        // This goes both ways: more data can show that an estimate was not as good as it seemed.
+        let usable = verdict != Verdict::Imprecise;
+        if writer.state().usable != usable {
+            writer.edit().usable = usable;
+        }
+        // An answer is progress, so the limits on retries and handovers start again.
+        let state = writer.edit_deferred();
+        state.task_failures = 0;
+        state.resigned.clear();
+        true
+    }
+
+    /// Returns the parcels to commit, if it is time for a cut. May ask map tasks to send.
+    pub(super) fn poll(
+        &mut self,
+        now: Time,
+        writer: &mut StateWriter,
+        peers: &Peers,
+        answer: &AnswerState,
+        ramp_up: &RampUp,
+        actions: &mut Vec<CoordinatorAction>,
+    ) -> Option<Parcels> {
+        let state = writer.state();
+        let is_answered = matches!(answer, AnswerState::Made);
+        if !(is_answered || self.may_abandon_estimate(now, state, answer)) || state.commit.complete {
+            return None;
+        }
+        let due_tasks = state.advancing().filter(|task| ramp_up.is_due(task));
+        let offers: BTreeMap<MapTaskId, &[Offer]> =
+            due_tasks.map(|task| (task.id, offers_of(task, state, peers))).collect();
+        let offered: u64 = offers.values().copied().flatten().map(|offer| offer.label.len()).sum();
+        let awaited: BTreeSet<MapTaskId> =
+            offers.iter().filter(|(_, offers)| offers.is_empty()).map(|(&id, _)| id).collect();
+        let reaches_end = offered >= state.chunks_before(&self.end);
+        // The pause after stages is for the sake of mapping, so it ends when mapping waits for a commit.
+        let is_paused = || self.refresh.is_paused(now) && !mapping_lacks_room(state, peers);
+        if !reaches_end && (!is_answered || is_paused()) {
+            return None;
+        }
+        if state.window_progress.is_some() {
+            // Short of its target frontier a cut closes no window, so it is made only to free room.
+            return (reaches_end || mapping_lacks_room(state, peers)).then_some(Parcels::All);
+        }
+
+        let has_large_output = peers.reports().any(|(_, report)| report.has_large_output);
+        let is_due = self.refresh.is_due(now);
+        if is_due && !reaches_end && !self.spec.blocking && (offered == 0 || !has_large_output) {
+            self.collect(now, state, peers, &awaited, has_large_output, actions);
+        }
+        if offered == 0 {
+            // Perhaps a worker no longer hears. Every worker must confirm a new revision, which will show which.
+            if self.waiting.probe_at.take_if(|at| *at <= now).is_some() {
+                writer.mark_dirty();
+            }
+            self.waiting.timeout_at = None;
+            return None;
+        }
+        let few_are_awaited = awaited.len() <= (offers.len() / LEFT_OUT_ONE_IN).max(LEFT_OUT_ALLOWED);
+        let is_ready = match &self.waiting.asked {
+            _ if reaches_end => true,
+            Some((_, asked)) => asked.is_disjoint(&awaited) || self.has_timed_out(now),
+            None if is_due => true,
+            None if state.usable => awaited.is_empty() && !has_large_output && !self.spec.blocking,
+            None => awaited.is_empty() || few_are_awaited && self.has_timed_out(now),
+        };
+        // A reducer that has missed a heartbeat may be dead, and what is not yet committed need not be recovered. But a
+        // job in its ramp-up has little to lose, and among hundreds of reducers one is always a little late.
+        let is_quiet = |task: &ReduceTask| task.node != peers.me() && peers.is_overdue(now, task.node);
+        if !is_ready || !ramp_up.is_under_way() && state.reduce_tasks.iter().any(is_quiet) {
+            return None;
+        }
+        // However quick the job, its first answer is an estimate.
+        let would_skip_estimates = reaches_end && state.commit.seq == 0 && !self.spec.blocking;
+        Some(if would_skip_estimates { Parcels::First } else { Parcels::All })
+    }
+
+    /// Extends the cut by the offered parcels that continue it. Returns whether there were any.
+    pub(super) fn commit(&mut self, now: Time, which: Parcels, writer: &mut StateWriter, peers: &mut Peers) -> bool {
+        let state = writer.edit_deferred();
+        let limit = if which == Parcels::First { 1 } else { usize::MAX };
+        let mut offers: BTreeMap<MapTaskId, &[Offer]> =
+            state.advancing().map(|task| (task.id, offers_of(task, state, peers))).collect();
+        let mut parcels = Vec::new();
+        for task in &mut state.map_tasks {
+            for offer in offers.remove(&task.id).unwrap_or_default().iter().take(limit) {
+                // `Cut::extend` refuses a parcel whose chunks another map task has just committed.
+                if offer.index != task.committed_parcels || !state.commit.cut.extend(&offer.label) {
+                    break;
+                }
+                state.commit.totals += offer.totals;
+                parcels.push(ParcelId { map_task: task.id, index: offer.index });
+                task.committed_parcels += 1;
+                task.todo = task.todo.minus(&offer.label);
+            }
+        }
+        if parcels.is_empty() {
+            return false;
+        }
+        let commit = &mut writer.edit().commit;
+        commit.seq += 1;
+        commit.parcels = parcels;
+        commit.complete = commit.cut == self.end && commit.window_close.is_none();
+
+        self.withdraw_spent_map_tasks(now, writer, peers);
+        self.refresh.on_cut();
+        self.waiting = OfferWait::default();
+        true
+    }
+
+    /// Withdraws the map tasks that are done, and those that overlap the cut because another run of their chunks won.
+    fn withdraw_spent_map_tasks(&self, now: Time, writer: &mut StateWriter, peers: &mut Peers) {
+        let cut = writer.state().commit.cut.clone();
+        let has_lost = |task: &MapTask| task.todo.spans().iter().any(|span| span.start != cut.prefix(span.map));
+        if self.spec.continuous.is_some() {
+            // Otherwise the next target frontier's chunks would go to the same straggler, and be late again.
+            for task in writer.state().map_tasks.iter().filter(|task| task.is_speculated() && has_lost(task)) {
+                peers.exclude(now, task.node);
+            }
+        }
+        map_tasks::withdraw(writer, peers, |task| !task.is_recompute() && (task.todo.is_empty() || has_lost(task)));
+    }
+
+    /// Abandoning is safe: a reducer reaches the newest cut from any earlier one, and drops what it made for those.
+    fn may_abandon_estimate(&self, now: Time, state: &JobState, answer: &AnswerState) -> bool {
+        self.spec.runs_stages_at(&state.commit)
+            && matches!(*answer, AnswerState::Gathering { since, .. } if now - since > STAGED_ESTIMATE_GRACE)
+    }
+
+    /// Asks the `awaited` map tasks to send what they have: all of them, or when the output or the cluster is large,
+    /// those that hold the most.
+    fn collect(
+        &mut self,
+        now: Time,
+        state: &JobState,
+        peers: &Peers,
+        awaited: &BTreeSet<MapTaskId>,
+        has_large_output: bool,
+        actions: &mut Vec<CoordinatorAction>,
+    ) {
+        let ask_again_after = self.spec.every.clamp(Duration::from_millis(500), Duration::from_secs(2));
+        if self.waiting.asked.as_ref().is_some_and(|(at, _)| now - *at < ask_again_after) {
+            return;
+        }
+        let mut asked = self.waiting.asked.take().map(|(_, asked)| asked).unwrap_or_default();
+        let mut tasks: Vec<&MapTask> = state.unspeculated().filter(|task| awaited.contains(&task.id)).collect();
+        let unsent = |task: &MapTask| peers.map_task_report(task).map_or(0, |report| report.unsent);
+        // Those that were asked before and did not offer go last.
+        tasks.sort_by_cached_key(|task| (asked.contains(&task.id), Reverse(unsent(task))));
+        let senders = if has_large_output { tasks.len().div_ceil(LARGE_OUTPUT_SENDS_ONE_IN) } else { tasks.len() };
+        tasks.truncate(senders.min(SENDERS_MAX));
+        asked.extend(tasks.iter().map(|task| task.id));
+        actions.extend(tasks.iter().map(|task| CoordinatorAction::Collect { to: task.node, map_task: task.id }));
+        self.waiting.asked = Some((now, asked));
+        self.waiting.probe_at = Some(now + HEARTBEAT);
+    }
+
+    /// Whether the remaining offers have been awaited long enough. The first call starts the wait, which adds at most a
+    /// quarter to the job's age or its period.
+    fn has_timed_out(&mut self, now: Time) -> bool {
+        let timeout = (now - self.started).min(self.spec.every) / 4;
+        now >= *self.waiting.timeout_at.get_or_insert(now + timeout)
+    }
+}
+
+fn mapping_lacks_room(state: &JobState, peers: &Peers) -> bool {
+    state.advancing().any(|task| peers.report(task.node).is_some_and(|report| report.lacks_room))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::fixtures::{at, batch_spec, chunks, node, peers, report_of, stored_writer};
+    use crate::{ChunkTotals, MapPurpose};
+
+    #[test]
+    fn chunks_that_two_map_tasks_offer_are_committed_once() {
+        let spec = Arc::new(batch_spec());
+        let mut writer = stored_writer(&spec);
+        let mut peers = peers();
+        for seat in 0..2 {
+            writer.edit().add_map_task(
+                node(seat),
+                chunks(0..10),
+                MapPurpose::Advance { attempt: 0, speculated: false },
+            );
+            let totals = ChunkTotals { weight: 4, ..ChunkTotals::default() };
+            let offer = Offer { index: 0, label: chunks(0..4), totals, placement: 0 };
+            peers.on_report(at(1), node(seat), report_of(1, seat.into(), 6, vec![offer]));
+        }
+        let mut cuts = CutAdvancer::new(at(0), spec, writer.state());
+        assert!(cuts.commit(at(2), Parcels::All, &mut writer, &mut peers));
+
+        let JobState { commit, map_tasks, .. } = writer.state();
+        assert_eq!((commit.cut.label(), commit.totals.weight), (chunks(0..4), 4));
+        assert_eq!(Vec::from_iter(map_tasks.iter().map(|task| &task.todo)), [&chunks(4..10)]);
+        assert!(!cuts.commit(at(3), Parcels::All, &mut writer, &mut peers), "the same reports add nothing more");
+    }
+}

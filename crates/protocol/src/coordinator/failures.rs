@@ -1,0 +1,103 @@
+//! Retrying the tasks that workers report as failed, within a bound.
+//!
+//! A permanent failure ends the job. A transient one excludes its node for a while, and the task is given to another.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use firstlight_model::Failure;
+
+use super::map_tasks;
+use super::peers::Peers;
+use super::recovery::Recovery;
+use super::writer::StateWriter;
+use crate::{Task, TaskFailure, Time};
+
+/// A batch job fails after this many transient failures with no answer between them. A continuous job retries for ever.
+const TASK_FAILURES_MAX: u32 = 8;
+
+/// Failures this close together count as one, as when a short outage of a store strikes every node.
+const TASK_FAILURE_SPACING: Duration = Duration::from_secs(1);
+
+/// The job's retry budget. The count itself is in the job state, so that it survives a takeover.
+#[derive(Default)]
+pub(super) struct TaskFailures {
+    last_counted: Option<Time>,
+    has_retried_answer: bool,
+}
+
+impl TaskFailures {
+    /// Takes back the tasks that workers have given up. Returns the job's error if retrying is no use.
+    pub(super) fn retry(
+        &mut self,
+        now: Time,
+        writer: &mut StateWriter,
+        peers: &mut Peers,
+        recovery: &mut Recovery,
+    ) -> Result<(), String> {
+        let reported =
+            peers.reports().flat_map(|(node, report)| report.task_failures.iter().map(move |it| (node, it.clone())));
+        for (node, TaskFailure { task, failure }) in reported.collect::<Vec<_>>() {
+            let state = writer.edit_deferred();
+            // A worker repeats a failure in every report, until it hears that the task has been taken back.
+            let is_current = match task {
+                Task::MapTask(id) => state.map_tasks.iter().any(|map_task| map_task.id == id),
+                Task::ReduceTask(reduce_task) => state.has_reduce_task(reduce_task),
+            };
+            if !is_current {
+                continue;
+            }
+            if self.last_counted.is_none_or(|last| now - last >= TASK_FAILURE_SPACING) {
+                self.last_counted = Some(now);
+                state.task_failures += 1;
+            }
+            let is_out_of_tries = state.task_failures >= TASK_FAILURES_MAX && state.window_progress.is_none();
+            match failure {
+                Failure::Permanent(why) => return Err(why),
+                Failure::Transient(why) if is_out_of_tries => {
+                    return Err(format!("gave up after {TASK_FAILURES_MAX} tries: {why}"));
+                }
+                Failure::Transient(_) => peers.exclude(now, node),
+            }
+            match task {
+                Task::MapTask(id) => map_tasks::withdraw(writer, peers, |map_task| map_task.id == id),
+                Task::ReduceTask(failed) => {
+                    let trusted = peers.trusted(now);
+                    recovery
+                        .move_reduce_tasks(now, writer, peers, &trusted, &BTreeSet::new(), |other| *other == failed);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether an answer that failed may be made again from fresh partial results. That is allowed once: if the next
+    /// are no better, the cause is elsewhere.
+    pub(super) fn take_answer_retry(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_retried_answer, true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Report;
+    use crate::coordinator::fixtures::{at, batch_spec, node, peers, stored_writer};
+
+    #[test]
+    fn a_failed_task_is_retried_elsewhere_and_counted_once() {
+        let mut writer = stored_writer(&batch_spec());
+        let mut peers = peers();
+        let mut recovery = Recovery::new(at(0), false);
+        let task = Task::ReduceTask(writer.state().reduce_tasks[1]);
+        let task_failures = vec![TaskFailure { task, failure: Failure::Transient("disk full".to_owned()) }];
+        peers.on_report(at(1), node(1), Report { task_failures, ..Report::default() });
+
+        let mut failures = TaskFailures::default();
+        for now in [at(1), at(1500)] {
+            assert_eq!(failures.retry(now, &mut writer, &mut peers, &mut recovery), Ok(()));
+        }
+        assert_ne!(writer.state().reduce_tasks[1].node, node(1));
+        assert_eq!(writer.state().task_failures, 1);
+    }
+}

@@ -1,0 +1,46 @@
+//! When a coordinator gives its job to another node: because it seems to be cut off, or because its node is draining.
+//!
+//! It names its successor in the job state, and retires once that is stored.
+
+use super::peers::Peers;
+use super::placement::affinity;
+use super::writer::StateWriter;
+use crate::Time;
+use crate::spec::{HEARTBEAT, SILENCE};
+
+/// If this many coordinators in a row could not reach a majority, nobody can, and the job goes on with whoever is left.
+const HANDOVERS_MAX: usize = 2;
+
+/// Whether the coordinator keeps its job.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Handover {
+    Stay,
+    /// It hears from so few nodes that it is probably the one cut off, so it must not take their tasks away.
+    Undecided,
+    Done,
+}
+
+pub(super) fn hand_over_if_needed(now: Time, writer: &mut StateWriter, peers: &Peers) -> Handover {
+    let revision = writer.state().revision;
+    // The doubt starts a heartbeat early, because nodes that fell silent together time out up to a heartbeat apart.
+    if writer.state().resigned.len() < HANDOVERS_MAX && peers.silent_majority(now, SILENCE - HEARTBEAT).is_some() {
+        // If the silent nodes are in fact dead, the job is taken over again when the successor's lease lapses.
+        let silent = peers.silent_majority(now, SILENCE).unwrap_or_default();
+        let Some(successor) = silent.into_iter().max_by_key(|&node| affinity(revision, node)) else {
+            return Handover::Undecided;
+        };
+        let state = writer.edit();
+        state.coordinator = successor;
+        state.resigned.push(peers.me());
+        return Handover::Done;
+    }
+    if peers.is_leaving(peers.me()) {
+        let staying =
+            peers.trusted(now).into_iter().filter(|&node| !peers.is_leaving(node) && !peers.is_overdue(now, node));
+        if let Some(successor) = staying.max_by_key(|&node| affinity(revision, node)) {
+            writer.edit().coordinator = successor;
+            return Handover::Done;
+        }
+    }
+    Handover::Stay
+}

@@ -1,0 +1,109 @@
+//! Speculative execution: running a straggling map task's chunks on idle nodes too. The first run to be committed wins.
+//!
+//! The straggler keeps its task. From outside, a slow node looks the same as one very large block, and taking that
+//! block away from node after node would never finish it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use firstlight_model::NodeId;
+
+use super::map_tasks::{self, offers_of};
+use super::peers::Peers;
+use super::placement::assign_by_affinity;
+use super::writer::StateWriter;
+use crate::spec::{HEARTBEAT, straggler_timeout};
+use crate::{JobSpec, MapPurpose, MapTask, MapTaskId, Time};
+
+/// Map rates are measured with warm caches, and a speculative run starts cold. Ignoring that floods the object store.
+const COLD_CACHE_SLOWDOWN: u32 = 16;
+
+/// A rate is measured over a few quick chunks, so one stall can spoil it for a report or two. A straggler lags longer.
+const LAG_MIN: Duration = HEARTBEAT.saturating_mul(3);
+
+/// Watches for map tasks that lag long enough to be worth a speculative run.
+#[derive(Default)]
+pub(super) struct Speculation {
+    lagging_since: BTreeMap<MapTaskId, Time>,
+}
+
+impl Speculation {
+    /// Starts speculative runs for at most one map task, since they take up all the idle nodes.
+    pub(super) fn poll(
+        &mut self,
+        now: Time,
+        spec: &JobSpec,
+        writer: &mut StateWriter,
+        peers: &Peers,
+        trusted: &[NodeId],
+    ) {
+        let state = writer.state();
+        let offered = |task| offers_of(task, state, peers).iter().map(|offer| offer.label.len()).sum::<u64>();
+        let unfinished: Vec<&MapTask> = state.advancing().filter(|&task| offered(task) != task.todo.len()).collect();
+        let busy: BTreeSet<NodeId> = unfinished.iter().map(|task| task.node).collect();
+        let mut idle: Vec<NodeId> = trusted.iter().copied().filter(|node| !busy.contains(node)).collect();
+        if idle.is_empty() {
+            return;
+        }
+        let Some(per_chunk) = peers.median_chunk_time(now) else { return };
+        // A slow node is idle because a speculative run has overtaken it. Given new work, it would only straggle again.
+        idle.retain(|&node| !peers.maps_slowly(node, per_chunk));
+        if idle.is_empty() {
+            return;
+        }
+        let lagging = unfinished.into_iter().filter(|task| is_worth_speculating(task, peers, idle.len(), per_chunk));
+        let since = |id| self.lagging_since.get(&id).copied().unwrap_or(now);
+        self.lagging_since = lagging.map(|task| (task.id, since(task.id))).collect();
+        let Some((&id, _)) = self.lagging_since.iter().find(|&(_, &since)| now - since >= LAG_MIN) else { return };
+
+        let straggler = writer.edit().map_tasks.iter_mut().find(|task| task.id == id);
+        if let Some(MapTask { todo, purpose: MapPurpose::Advance { attempt, speculated }, .. }) = straggler {
+            *speculated = true;
+            let by_node = assign_by_affinity(todo, &idle);
+            let next_attempt = *attempt + 1;
+            map_tasks::add(spec, writer, by_node, next_attempt);
+        }
+    }
+}
+
+/// Whether `idle` nodes, starting afresh, would finish in well under the time that the task's own node still needs.
+fn is_worth_speculating(task: &MapTask, peers: &Peers, idle: usize, per_chunk: Duration) -> bool {
+    let MapPurpose::Advance { attempt, speculated: false } = task.purpose else { return false };
+    let Some(report) = peers.map_task_report(task).and(peers.report(task.node)) else { return false };
+    // A map is never split between nodes, so there is no use for more nodes than maps.
+    let nodes = idle.min(task.todo.spans().len());
+    let slowdown = if report.reads_remotely { COLD_CACHE_SLOWDOWN } else { 1 };
+    let afresh = per_chunk * slowdown * task.todo.len().div_ceil(nodes as u64) as u32;
+
+    // The node's older map tasks are taken to be queued ahead of this one.
+    let unmapped = report.map_tasks.iter().take_while(|other| other.id <= task.id).map(|other| other.unmapped).sum();
+    peers.time_for(task.node, unmapped) > 2 * afresh + straggler_timeout(per_chunk, attempt)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Report;
+    use crate::coordinator::fixtures::{at, batch_spec, chunks, node, peers, report_of, stored_writer};
+
+    #[test]
+    fn a_map_task_that_keeps_lagging_is_run_on_an_idle_node_too() {
+        let spec = batch_spec();
+        let mut writer = stored_writer(&spec);
+        writer.edit().add_map_task(node(1), chunks(0..10), MapPurpose::Advance { attempt: 0, speculated: false });
+        // Node 0 maps ten chunks in 100 ms. Node 1 maps none in five seconds.
+        let mut peers = peers();
+        peers.on_report(at(0), node(0), report_of(1, 9, 10, Vec::new()));
+        peers.on_report(at(100), node(0), Report { number: 2, chunks_mapped: 10, ..Report::default() });
+        peers.on_report(at(0), node(1), report_of(1, 0, 10, Vec::new()));
+        peers.on_report(at(5000), node(1), report_of(2, 0, 10, Vec::new()));
+
+        let mut speculation = Speculation::default();
+        let mut tasks_at = |now| {
+            speculation.poll(now, &spec, &mut writer, &peers, &[node(0), node(1)]);
+            Vec::from_iter(writer.state().map_tasks.iter().map(|task| (task.node, task.is_speculated())))
+        };
+        assert_eq!(tasks_at(at(5000)), [(node(1), false)]);
+        assert_eq!(tasks_at(at(5000) + LAG_MIN), [(node(1), true), (node(0), false)]);
+    }
+}

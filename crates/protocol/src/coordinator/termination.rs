@@ -1,0 +1,63 @@
+//! How and when a job ends.
+//!
+//! Invariant: a job stops only with an answer that is no older than any that a client has seen, so that a cancel
+//! cannot make coverage go backward.
+
+use super::action::Verdict;
+use crate::{Ending, JobSpec, JobState};
+
+/// The requests to end a job that are not yet in its job state.
+pub(super) struct Termination {
+    /// Whether this coordinator has a fresh enough answer to stop with, or needs none.
+    can_stop: bool,
+    is_stop_requested: bool,
+    ending: Option<Ending>,
+}
+
+impl Termination {
+    pub(super) fn new(spec: &JobSpec, state: &JobState) -> Termination {
+        // A complete cut is shown only as the job ends. If it is also the first, as when there are no chunks, no client
+        // has seen an estimate.
+        let may_have_shown = state.commit.seq > u64::from(state.commit.complete);
+        // Blocking and continuous jobs do not end with an estimate.
+        let can_stop = !may_have_shown || spec.blocking || state.window_progress.is_some();
+        Termination { can_stop, is_stop_requested: false, ending: None }
+    }
+
+    pub(super) fn on_answered(&mut self, verdict: Verdict) {
+        self.can_stop |= verdict != Verdict::NoAnswer;
+        self.is_stop_requested |= verdict == Verdict::Sufficient;
+    }
+
+    pub(super) fn request_stop(&mut self) {
+        self.is_stop_requested = true;
+    }
+
+    /// The first ending wins.
+    pub(super) fn end_with(&mut self, ending: Ending) {
+        self.ending.get_or_insert(ending);
+    }
+
+    /// The ending to store, if the job should end now.
+    pub(super) fn take_ending(&mut self) -> Option<Ending> {
+        self.ending.take().or((self.is_stop_requested && self.can_stop).then_some(Ending::Stopped))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::fixtures::{batch_spec, node};
+
+    #[test]
+    fn a_successor_stops_only_once_it_has_an_estimate_of_its_own() {
+        let mut state = JobState::blank(&batch_spec(), node(0));
+        state.commit.seq = 3;
+        let mut termination = Termination::new(&batch_spec(), &state);
+        termination.request_stop();
+        termination.on_answered(Verdict::NoAnswer);
+        assert_eq!(termination.take_ending(), None);
+        termination.on_answered(Verdict::Imprecise);
+        assert_eq!(termination.take_ending(), Some(Ending::Stopped));
+    }
+}
