@@ -1,4 +1,4 @@
-//! A new name survives a power cut only once the folder that holds it has been synced.
+//! Syncs folders. A new file or folder survives a power cut only once the folder that holds it has been synced.
 
 use std::fs::{self, File};
 use std::io;

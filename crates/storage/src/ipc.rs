@@ -1,4 +1,5 @@
-//! Checks an Arrow IPC stream before Arrow reads it, since Arrow takes room for whatever length a stream claims.
+//! Validates the lengths in an Arrow IPC stream before Arrow reads it, because Arrow allocates whatever length a stream
+//! claims.
 
 use arrow::ipc::{CompressionType, RecordBatch, root_as_message};
 use bytes::Buf;
@@ -8,7 +9,7 @@ pub const LZ4_MAX_RATIO: usize = 255;
 
 const CONTINUATION: [u8; 4] = [0xff; 4];
 
-/// Whether every length in `stream` is one that its bytes could stand for.
+/// Whether every length in `stream` fits its bytes, allowing for the most that compression could save.
 pub fn lengths_are_possible(stream: &[u8]) -> bool {
     check_messages(stream).is_some()
 }
@@ -33,7 +34,8 @@ fn check_compression(batch: RecordBatch, body: &[u8]) -> Option<()> {
     let Some(compression) = batch.compression() else { return Some(()) };
     let mut spare_bytes = (compression.codec() == CompressionType::LZ4_FRAME).then(|| LZ4_MAX_RATIO * body.len())?;
     for buffer in batch.buffers()?.iter().filter(|buffer| buffer.length() != 0) {
-        // A negative length marks a buffer that was left as it was.
+        // A compressed buffer starts with its uncompressed length. A negative one marks a buffer that is not
+        // compressed.
         let claimed_bytes = body.get(usize::try_from(buffer.offset()).ok()?..)?.try_get_i64_le().ok()?;
         spare_bytes = spare_bytes.checked_sub(usize::try_from(claimed_bytes).unwrap_or(0))?;
     }

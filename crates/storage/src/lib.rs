@@ -1,4 +1,12 @@
-//! Tables, streams, spills, jobs' output, the metadata store, the shared store, and the way to S3 and HDFS.
+//! Everything that Firstlight reads from or writes to durable storage.
+//!
+//! - [`tables`]: users' files, indexed once and read a block at a time.
+//! - [`streams`]: logs of ingested records, their sequencers' decisions, and their tables.
+//! - [`meta`]: the metadata store, in a folder or in etcd.
+//! - [`shared`]: the shared store, for indexes, results and checkpoints.
+//! - [`output`]: the files that a job writes for its user.
+//! - [`spill`]: a node's temporary files.
+//! - [`objects`]: access to S3 and HDFS, for all of the above.
 
 mod durable;
 pub mod ipc;

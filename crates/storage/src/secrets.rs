@@ -1,9 +1,9 @@
-//! The places on this machine that hold the cluster's secrets. No job may read or write there.
+//! The paths on this machine that hold the cluster's secrets, which no job may read or write.
 //!
-//! Invariant: what is checked is where a file *is*, as the kernel reports it once the file is open. So no link, `..` or
-//! swap of one for the other after a check can lead a job there.
+//! Invariant: the check uses the path that the kernel reports for a file that is already open. So no symbolic link,
+//! `..`, or swap between check and use can lead a job there.
 //!
-//! The list belongs to the process, as the secrets do, so that there is no way to open a table without it.
+//! The list is global to the process, as the secrets are, so that no table can be opened without it.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -12,21 +12,21 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::RwLock;
 
-/// It shows every process's environment and memory.
+/// Always protected, because it exposes every process's environment and memory.
 const PROCESSES: &str = "/proc";
 
-static PLACES: RwLock<Vec<PathBuf>> = RwLock::new(Vec::new());
+static PROTECTED: RwLock<Vec<PathBuf>> = RwLock::new(Vec::new());
 
-/// Keeps jobs away from a file, or from all that is below a folder, for as long as this process runs.
-pub fn protect(place: &Path) -> io::Result<()> {
-    let place = place.canonicalize()?;
-    PLACES.write().push(place);
+/// Denies jobs access to a file, or to everything below a folder, for as long as this process runs.
+pub fn protect(protected: &Path) -> io::Result<()> {
+    let protected = protected.canonicalize()?;
+    PROTECTED.write().push(protected);
     Ok(())
 }
 
-/// The places that are protected.
+/// The protected paths.
 pub fn protected_paths() -> Vec<PathBuf> {
-    PLACES.read().clone()
+    PROTECTED.read().clone()
 }
 
 /// Opens a file for a job to read.
@@ -36,9 +36,9 @@ pub(crate) fn open(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-/// `path` must have no links in it.
+/// Fails if `path`, which must be canonical, is protected.
 pub(crate) fn check(path: &Path) -> io::Result<()> {
-    if path.starts_with(PROCESSES) || PLACES.read().iter().any(|place| path.starts_with(place)) {
+    if path.starts_with(PROCESSES) || PROTECTED.read().iter().any(|protected| path.starts_with(protected)) {
         return Err(io::Error::new(
             ErrorKind::PermissionDenied,
             "it leads to the cluster's secrets, which no job may touch",

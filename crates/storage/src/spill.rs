@@ -1,7 +1,7 @@
-//! Spill files: records that a process parks on its own disk, and reads back in any order.
+//! Spill files: records that a process writes to its own disk to free memory, and reads back in any order.
 //!
-//! Invariant: [`SpillFile::read`] gives exactly the bytes that were appended, or an error. Each record's checksum is
-//! in its [`Extent`], in memory, so a flipped bit, a truncated file and a write that went astray are all caught.
+//! Invariant: [`SpillFile::read`] returns exactly the bytes that were appended, or an error. Each record's checksum is
+//! kept in memory, in its [`Extent`], so a flipped bit, a truncated file and a misdirected write are all detected.
 //!
 //! Nothing is synced, since no spill outlives its process. No file is held open either: a node may have more spills
 //! than it may have descriptors, and opening one costs little beside a record's worth of I/O.
@@ -29,15 +29,15 @@ impl SpillFolder {
     pub fn open(path: &Path) -> io::Result<SpillFolder> {
         fs::create_dir_all(path)?;
         for entry in fs::read_dir(path)? {
-            let leftover = entry?.path();
-            if leftover.extension().is_some_and(|extension| extension == EXTENSION) {
-                fs::remove_file(leftover)?;
+            let file = entry?.path();
+            if file.extension().is_some_and(|extension| extension == EXTENSION) {
+                fs::remove_file(file)?;
             }
         }
         Ok(SpillFolder { path: path.to_owned(), next_file: AtomicU64::new(0) })
     }
 
-    /// Where it is.
+    /// The folder's path.
     pub fn path(&self) -> &Path {
         &self.path
     }
@@ -56,7 +56,7 @@ pub struct SpillFile {
     end: AtomicU64,
 }
 
-/// Where a record is in its file, and what it must hash to.
+/// A record's position in its file, and its checksum.
 #[derive(Clone, Copy, Debug)]
 pub struct Extent {
     offset: u64,
@@ -65,13 +65,14 @@ pub struct Extent {
 }
 
 impl SpillFile {
-    /// Where it is.
+    /// The file's path.
     pub fn path(&self) -> &Path {
         &self.path
     }
 
     /// Writes a record. A failure leaves the other records as they were.
     pub fn append(&self, record: &[u8]) -> io::Result<Extent> {
+        // Reserving the range first lets threads write concurrently without a lock.
         let offset = self.end.fetch_add(record.len() as u64, Relaxed);
         File::options().write(true).create(true).truncate(false).open(&self.path)?.write_all_at(record, offset)?;
         Ok(Extent { offset, bytes: record.len(), checksum: xxh3_64(record) })

@@ -1,5 +1,7 @@
-//! Remembers that the metadata store has been caught going back in time. The finding is never withdrawn: a restored
-//! store soon reaches its old revisions again, with other contents.
+//! Records that the metadata store has been rolled back, as by a restore from backup.
+//!
+//! Invariant: the finding is never withdrawn. A restored store soon reaches its old revisions again, with other
+//! contents.
 
 use firstlight_model::Failure;
 use tokio::sync::SetOnce;
@@ -8,17 +10,18 @@ use tokio::sync::SetOnce;
 pub(super) struct Rollback(SetOnce<Failure>);
 
 impl Rollback {
-    /// Records the finding, and gives what to tell the operator.
+    /// Records the rollback, and returns the error to show the operator.
     pub fn report(&self, evidence: &str) -> Failure {
         let failure = Failure::Permanent(format!(
             "the metadata store has gone back in time, as it does when restored from a backup ({evidence}). \
              Answers and windows could be wrong, so no node runs on it. Start a new cluster on an empty metadata \
              store: see \"If etcd is lost or restored\" in docs/operations.md"
         ));
-        let _the_first_finding_stands = self.0.set(failure.clone());
+        let _first_report_wins = self.0.set(failure.clone());
         failure
     }
 
+    /// Fails if a rollback has been reported.
     pub fn check(&self) -> Result<(), Failure> {
         self.0.get().cloned().map_or(Ok(()), Err)
     }

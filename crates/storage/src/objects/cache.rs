@@ -1,8 +1,8 @@
-//! A node's cache of ranges of objects, on its own disk.
+//! A node's cache of byte ranges of objects, on its own disk.
 //!
-//! Invariant: a read gives the very bytes that were kept under its key, or nothing. Each range is one file, named by its
-//! key and ended by a checksum that is seeded with that key. So nothing is ever synced, locked or repaired: a file that
-//! is torn, rotten, misplaced or missing is a miss. The list of files in memory only decides which to evict.
+//! Invariant: a read returns exactly the bytes that were stored under its key, or nothing. Each range is one file,
+//! named by its key and ending in a checksum seeded with that key. So nothing is ever synced, locked or repaired: a
+//! file that is torn, corrupt, misplaced or missing is a miss. The in-memory index only decides what to evict.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -17,66 +17,70 @@ use walkdir::WalkDir;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The digest of an object's address, its version, and a range of it.
-pub(super) type Key = u128;
+pub(super) type RangeKey = u128;
 
 const CHECKSUM_BYTES: usize = 8;
-/// What a file takes on disk is rounded up to this, which also bounds the memory that the list takes.
-const GRAIN_BYTES: u64 = 4 << 10;
+/// File sizes are rounded up to this, as the disk does. That also bounds the number of entries in the index.
+const DISK_BLOCK_BYTES: u64 = 4 << 10;
 const USUAL_FILE_BYTES: u64 = 1 << 20;
 
-/// For ranges that more than one scan has wanted. The rest must hold what was fetched ahead until it is read.
-const PROVEN_SHARE: f64 = 0.8;
+/// The share of the cache for ranges that were used more than once. The rest must hold prefetched ranges until they are
+/// read.
+const HOT_SHARE: f64 = 0.8;
 
-/// A bounded, checksummed cache, which a restart does not empty.
+/// A bounded, checksummed cache that survives restarts.
 pub struct DiskCache {
     folder: Arc<Path>,
-    sizes: Cache<Key, u64, OnDisk, DefaultHashBuilder, Deleting>,
+    sizes: Cache<RangeKey, u64, OnDisk, DefaultHashBuilder, DeleteOnEviction>,
     read_bytes: AtomicU64,
     fetched_bytes: AtomicU64,
 }
 
-/// The right to fill one key. Others who want it wait until this is used or dropped.
+/// The exclusive right to fill one key. Others who want the key wait until this is used or dropped (single flight).
 pub(super) struct Claim<'a> {
-    key: Key,
-    guard: quick_cache::sync::PlaceholderGuard<'a, Key, u64, OnDisk, DefaultHashBuilder, Deleting>,
+    key: RangeKey,
+    guard: quick_cache::sync::PlaceholderGuard<'a, RangeKey, u64, OnDisk, DefaultHashBuilder, DeleteOnEviction>,
 }
 
 impl DiskCache {
-    /// A cache of at most this size in `folder`. What is already there is taken in on another thread.
-    pub fn open(folder: &Path, most_bytes: u64) -> Arc<DiskCache> {
-        let cache = DiskCache::unaware(folder, most_bytes);
-        let adopter = cache.clone();
-        std::thread::spawn(move || adopter.adopt());
+    /// Opens a cache of at most `capacity_bytes` in `folder`. Existing files are indexed on another thread.
+    pub fn open(folder: &Path, capacity_bytes: u64) -> Arc<DiskCache> {
+        let cache = DiskCache::with_empty_index(folder, capacity_bytes);
+        let indexer = cache.clone();
+        std::thread::spawn(move || indexer.index_existing_files());
         cache
     }
 
-    fn unaware(folder: &Path, most_bytes: u64) -> Arc<DiskCache> {
+    fn with_empty_index(folder: &Path, capacity_bytes: u64) -> Arc<DiskCache> {
         let mut options = OptionsBuilder::new();
-        options.shards(1).hot_allocation(PROVEN_SHARE).weight_capacity(most_bytes);
-        options.estimated_items_capacity((most_bytes / USUAL_FILE_BYTES) as usize + 1);
+        options.shards(1).hot_allocation(HOT_SHARE).weight_capacity(capacity_bytes);
+        options.estimated_items_capacity((capacity_bytes / USUAL_FILE_BYTES) as usize + 1);
         let (folder, options) = (Arc::<Path>::from(folder), options.build().expect("the options are complete"));
-        let sizes = Cache::with_options(options, OnDisk, DefaultHashBuilder::default(), Deleting(folder.clone()));
+        let sizes =
+            Cache::with_options(options, OnDisk, DefaultHashBuilder::default(), DeleteOnEviction(folder.clone()));
         Arc::new(DiskCache { folder, sizes, read_bytes: 0.into(), fetched_bytes: 0.into() })
     }
 
-    /// How much of the disk it takes.
+    /// The disk space that the cache uses.
     pub fn bytes(&self) -> u64 {
         self.sizes.weight()
     }
 
-    /// How much has been read from it.
+    /// The total bytes read from the cache.
     pub fn read_bytes(&self) -> u64 {
         self.read_bytes.load(Relaxed)
     }
 
-    /// How much has been brought from stores for it.
+    /// The total bytes fetched from object stores to fill the cache.
     pub fn fetched_bytes(&self) -> u64 {
         self.fetched_bytes.load(Relaxed)
     }
 
-    /// This does not count as a use. Nearly every read follows a [`DiskCache::claim`], and were both to count, one scan
-    /// of a large table would push out all that is used often.
-    pub(super) fn read(&self, key: Key) -> Option<Bytes> {
+    /// Reads a range, and evicts it if it is damaged.
+    ///
+    /// This does not count as a use for eviction. Nearly every read follows a [`DiskCache::claim`], and if both
+    /// counted, one scan of a large table would look like reuse and evict the hot ranges.
+    pub(super) fn read(&self, key: RangeKey) -> Option<Bytes> {
         let mut bytes = fs::read(path_of(&self.folder, key)).unwrap_or_default();
         match bytes.split_last_chunk() {
             Some((body, &found)) if found == checksum(key, body) => bytes.truncate(bytes.len() - CHECKSUM_BYTES),
@@ -92,12 +96,14 @@ impl DiskCache {
         Some(bytes.into())
     }
 
-    /// `None` if the key is held, if need be once another's claim has filled it. Claim several in a fixed order.
-    pub(super) async fn claim(&self, key: Key) -> Option<Claim<'_>> {
+    /// Claims a missing key. Returns `None` if it is cached, after waiting for any other claim on it. To avoid
+    /// deadlock, claim several keys in a fixed order.
+    pub(super) async fn claim(&self, key: RangeKey) -> Option<Claim<'_>> {
         self.sizes.get_value_or_guard_async(&key).await.err().map(|guard| Claim { key, guard })
     }
 
-    /// Keeps what was claimed, unless the disk will not take it. The reader then asks the store itself.
+    /// Stores the bytes of a claimed key. If the disk write fails, the key stays missing and readers go to the object
+    /// store.
     pub(super) async fn fill(self: &Arc<Self>, claim: Claim<'_>, bytes: Bytes) {
         let (this, key, size_bytes) = (self.clone(), claim.key, (bytes.len() + CHECKSUM_BYTES) as u64);
         self.fetched_bytes.fetch_add(bytes.len() as u64, Relaxed);
@@ -109,7 +115,7 @@ impl DiskCache {
         }
     }
 
-    fn write(&self, key: Key, bytes: &[u8]) -> bool {
+    fn write(&self, key: RangeKey, bytes: &[u8]) -> bool {
         let path = path_of(&self.folder, key);
         let write = || -> io::Result<()> {
             let create = || File::create(&path);
@@ -121,16 +127,17 @@ impl DiskCache {
         tracing::debug!(%error, path = %path.display(), "cannot cache a range");
         delete(&self.folder, key);
         if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) && self.bytes() > 0 {
-            // Spills need the room more.
+            // Give a quarter of the space back. Spills need it more, because they cannot be fetched again.
             self.sizes.set_capacity(self.bytes() / 4 * 3);
             tracing::warn!(bytes = self.sizes.capacity(), "the disk is full, so the cache has shrunk; lower --cache");
         }
         false
     }
 
-    fn adopt(&self) {
+    /// Adds the files that an earlier process left to the index.
+    fn index_existing_files(&self) {
         for file in WalkDir::new(&self.folder).min_depth(2).into_iter().flatten() {
-            let key = file.file_name().to_str().and_then(|name| Key::from_str_radix(name, 16).ok());
+            let key = file.file_name().to_str().and_then(|name| RangeKey::from_str_radix(name, 16).ok());
             if let (Some(key), Ok(metadata)) = (key, file.metadata())
                 && let GuardResult::Guard(guard) = self.sizes.get_value_or_guard(&key, None)
             {
@@ -140,43 +147,43 @@ impl DiskCache {
     }
 }
 
-fn path_of(folder: &Path, key: Key) -> PathBuf {
+fn path_of(folder: &Path, key: RangeKey) -> PathBuf {
     folder.join(format!("{:02x}/{key:032x}", key as u8))
 }
 
-fn checksum(key: Key, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+fn checksum(key: RangeKey, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
     xxh3_64_with_seed(bytes, (key >> 64) as u64).to_le_bytes()
 }
 
-fn delete(folder: &Path, key: Key) {
+fn delete(folder: &Path, key: RangeKey) {
     fs::remove_file(path_of(folder, key)).ok();
 }
 
 #[derive(Clone)]
 struct OnDisk;
 
-impl Weighter<Key, u64> for OnDisk {
-    fn weight(&self, _: &Key, size_bytes: &u64) -> u64 {
-        size_bytes.max(&1).next_multiple_of(GRAIN_BYTES)
+impl Weighter<RangeKey, u64> for OnDisk {
+    fn weight(&self, _: &RangeKey, size_bytes: &u64) -> u64 {
+        size_bytes.max(&1).next_multiple_of(DISK_BLOCK_BYTES)
     }
 }
 
-/// Deletes the files of evicted keys, once the list is unlocked.
+/// Deletes the files of evicted keys, after the index's lock has been released.
 #[derive(Clone)]
-struct Deleting(Arc<Path>);
+struct DeleteOnEviction(Arc<Path>);
 
-impl Lifecycle<Key, u64> for Deleting {
-    type RequestState = Vec<Key>;
+impl Lifecycle<RangeKey, u64> for DeleteOnEviction {
+    type RequestState = Vec<RangeKey>;
 
-    fn begin_request(&self) -> Vec<Key> {
+    fn begin_request(&self) -> Vec<RangeKey> {
         Vec::new()
     }
 
-    fn on_evict(&self, evicted: &mut Vec<Key>, key: Key, _: u64) {
+    fn on_evict(&self, evicted: &mut Vec<RangeKey>, key: RangeKey, _: u64) {
         evicted.push(key);
     }
 
-    fn end_request(&self, evicted: Vec<Key>) {
+    fn end_request(&self, evicted: Vec<RangeKey>) {
         evicted.into_iter().for_each(|key| delete(&self.0, key));
     }
 }
@@ -185,7 +192,7 @@ impl Lifecycle<Key, u64> for Deleting {
 mod tests {
     use super::*;
 
-    async fn keep(cache: &Arc<DiskCache>, key: Key, bytes: Vec<u8>) {
+    async fn keep(cache: &Arc<DiskCache>, key: RangeKey, bytes: Vec<u8>) {
         cache.fill(cache.claim(key).await.unwrap(), bytes.into()).await;
     }
 
@@ -195,9 +202,9 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_file_that_is_torn_rotten_or_misplaced_is_a_miss_and_can_be_filled_again() {
+    async fn a_file_that_is_torn_corrupt_or_misplaced_is_a_miss_and_can_be_filled_again() {
         let folder = tempfile::tempdir().unwrap();
-        let (cache, key, other) = (DiskCache::unaware(folder.path(), 1 << 20), 7 << 64, 8 << 64);
+        let (cache, key, other) = (DiskCache::with_empty_index(folder.path(), 1 << 20), 7 << 64, 8 << 64);
         keep(&cache, other, vec![2; 100]).await;
         let path = path_of(folder.path(), key);
         let misplaced = fs::read(path_of(folder.path(), other)).unwrap();
@@ -214,15 +221,15 @@ mod tests {
     #[tokio::test]
     async fn it_stays_within_its_bound_even_if_that_is_lowered_across_a_restart() {
         let folder = tempfile::tempdir().unwrap();
-        let cache = DiskCache::unaware(folder.path(), 1 << 20);
+        let cache = DiskCache::with_empty_index(folder.path(), 1 << 20);
         for key in 0..200 {
             keep(&cache, key << 64 | key, vec![key as u8; 30_000]).await;
             assert!(bytes_on_disk(folder.path()) <= 1 << 20);
         }
         assert!(bytes_on_disk(folder.path()) > 1 << 19);
 
-        let cache = DiskCache::unaware(folder.path(), 1 << 18);
-        cache.adopt();
+        let cache = DiskCache::with_empty_index(folder.path(), 1 << 18);
+        cache.index_existing_files();
         assert!(bytes_on_disk(folder.path()) <= 1 << 18);
         assert!((0..200).any(|key| cache.read(key << 64 | key).is_some_and(|bytes| bytes == vec![key as u8; 30_000])));
     }

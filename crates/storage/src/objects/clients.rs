@@ -1,5 +1,7 @@
-//! The process's client for each store. Each is set up as that store's own tools are, so no secret is ever in a URL, a
-//! plan or the catalog: S3 by the `AWS_*` variables or the machine's role, and HDFS by `HADOOP_CONF_DIR`.
+//! One client for each object store, shared by the whole process.
+//!
+//! Each is configured as that store's own tools are: S3 by the `AWS_*` variables or the machine's role, and HDFS by
+//! `HADOOP_CONF_DIR`. So no secret ever appears in a URL, a plan or the catalog.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -13,10 +15,10 @@ use object_store::{BackoffConfig, Certificate, ClientOptions, ObjectStore, Retry
 use parking_lot::Mutex;
 
 use super::RUNTIME;
-use super::hedging::Pace;
+use super::hedging::Hedger;
 
-/// A transfer may take any time, but may not stand still for this long.
-const SILENCE: Duration = Duration::from_secs(20);
+/// A transfer may take any time in all, but fails if it makes no progress for this long.
+const READ_TIMEOUT: Duration = Duration::from_secs(20);
 
 static CLIENTS: Mutex<BTreeMap<String, Arc<Client>>> = Mutex::new(BTreeMap::new());
 
@@ -25,11 +27,11 @@ pub(super) struct Client {
     pub url: String,
     pub store: Arc<dyn ObjectStore>,
     pub has_folders: bool,
-    pub pace: Pace,
+    pub hedger: Hedger,
 }
 
 impl Client {
-    /// It sends nothing yet.
+    /// The client for a store, created on first use. No request is sent.
     pub fn of(scheme: &str, authority: &str) -> Result<Arc<Client>, Box<dyn Error>> {
         let url = format!("{}://{authority}", if scheme == "s3a" { "s3" } else { scheme });
         let mut clients = CLIENTS.lock();
@@ -49,22 +51,24 @@ impl Client {
             }
             _ => return Err("give a full path, s3://BUCKET/PATH or hdfs://NAMENODE/PATH".into()),
         };
-        let client = Arc::new(Client { url: url.clone(), store, has_folders: scheme == "hdfs", pace: Pace::default() });
+        let client =
+            Arc::new(Client { url: url.clone(), store, has_folders: scheme == "hdfs", hedger: Hedger::default() });
         clients.insert(url, client.clone());
         Ok(client)
     }
 }
 
 fn s3(bucket: &str) -> Result<AmazonS3Builder, Box<dyn Error>> {
-    let mut options = ClientOptions::new().with_timeout_disabled().with_read_timeout(SILENCE);
+    let mut options = ClientOptions::new().with_timeout_disabled().with_read_timeout(READ_TIMEOUT);
     if let Ok(path) = env::var("AWS_CA_BUNDLE") {
         let pem = fs::read(&path).map_err(|error| format!("cannot read AWS_CA_BUNDLE, {path}: {error}"))?;
         options = Certificate::from_pem_bundle(&pem)?.into_iter().fold(options, ClientOptions::with_root_certificate);
     }
     let backoff =
         BackoffConfig { init_backoff: Duration::from_millis(20), max_backoff: Duration::from_secs(2), base: 2.0 };
-    let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: 3 * SILENCE };
-    // `from_env` would come first, and the options above would then replace those that it had found.
+    let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: 3 * READ_TIMEOUT };
+    // This does what `from_env` does, but after our options, which would otherwise overwrite those from the
+    // environment.
     let mut builder = AmazonS3Builder::new().with_client_options(options).with_retry(retry);
     for (name, value) in env::vars_os() {
         let key = name.to_str().filter(|name| name.starts_with("AWS_")).map(str::to_ascii_lowercase);

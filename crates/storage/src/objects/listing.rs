@@ -1,5 +1,5 @@
-//! Lists the objects below an address. A store gives a thousand names a request, one request after another, so folders
-//! are listed side by side.
+//! Lists the objects below an address. A store returns a thousand names for each request, and pages must be requested
+//! one after another, so folders are listed concurrently.
 
 use firstlight_model::Failure;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -13,13 +13,13 @@ const FOLDERS_AT_ONCE: usize = 32;
 const LISTING_ATTEMPTS: usize = 5;
 
 impl Address {
-    /// The paths of all the objects below this address, from there on and in no order. It blocks.
+    /// The relative paths of all objects below this address, in no order. Blocks the calling thread.
     pub fn names(&self) -> Result<Vec<String>, Failure> {
         let this = self.clone();
         wait(async move { Ok(this.list().await?.iter().map(|object| this.path_to(object).to_owned()).collect()) })
     }
 
-    /// The path from here to an object that [`Address::list`] gave.
+    /// The path, relative to this address, of an object that [`Address::list`] returned.
     pub(crate) fn path_to<'a>(&self, object: &'a ObjectMeta) -> &'a str {
         object.location.as_ref()[self.key.as_ref().len()..].trim_start_matches('/')
     }
@@ -27,6 +27,7 @@ impl Address {
     /// The objects at any depth below this address, in no order.
     pub(crate) async fn list(&self) -> Result<Vec<ObjectMeta>, Failure> {
         let (mut objects, mut folders) = (Vec::new(), vec![self.clone()]);
+        // Descend level by level until there are enough folders to list concurrently, and then list each recursively.
         while (1..FOLDERS_AT_ONCE).contains(&folders.len()) {
             let levels = stream::iter(std::mem::take(&mut folders)).map(|folder| async move {
                 let level = || folder.store().list_with_delimiter(Some(&folder.key));

@@ -1,9 +1,9 @@
 //! Object stores: S3 and HDFS, as `s3://BUCKET/PATH` and `hdfs://NAMENODE/PATH`.
 //!
-//! Invariant: whatever a store does, a call here ends. It gives the answer, or [`Failure::Permanent`] if asking again
-//! cannot help, or [`Failure::Transient`] once the store has been tried for a long while.
+//! Invariant: whatever a store does, every call here returns. It succeeds, or fails with [`Failure::Permanent`] if a
+//! retry cannot help, or with [`Failure::Transient`] once retries have gone on for a long time.
 //!
-//! A process has one client for each store, and one runtime that serves them all. Neither exists until it is needed.
+//! A process has one client for each store, and one runtime that serves them all. Both are created on first use.
 
 mod cache;
 mod clients;
@@ -23,9 +23,9 @@ use tokio::runtime::{Builder, Runtime};
 pub use self::cache::DiskCache;
 use self::clients::Client;
 pub use self::upload::Upload;
-pub(crate) use self::version::{Version, fingerprint_of};
+pub(crate) use self::version::{ObjectVersion, fingerprint_of};
 
-/// Its threads sign, decrypt and copy, which is far less work than decoding what they bring.
+/// The runtime for all requests. It needs few threads: signing, decrypting and copying cost far less than decoding.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4).clamp(2, 8);
     let mut builder = Builder::new_multi_thread();
@@ -33,7 +33,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     builder.build().expect("the process can start threads")
 });
 
-/// An object, or the prefix of some, in a store.
+/// The location of an object, or a prefix of objects, in a store.
 #[derive(Clone)]
 pub struct Address {
     client: Arc<Client>,
@@ -41,7 +41,7 @@ pub struct Address {
 }
 
 impl Address {
-    /// The address that `place` names, or `None` if it is no URL. Keys are taken as written, with no `%` escapes.
+    /// Parses `place`, or returns `None` if it is not a URL. Keys are taken literally, with no `%` escapes.
     pub fn parse(place: &str) -> Result<Option<Address>, Failure> {
         let Some((scheme, rest)) = place.split_once("://").filter(|(scheme, _)| !scheme.contains('/')) else {
             return Ok(None);
@@ -85,27 +85,28 @@ impl Address {
         self.client.has_folders
     }
 
-    /// What the store knows of the object, if there is one.
+    /// The object's metadata, or `None` if it does not exist.
     pub(crate) async fn head(&self) -> Result<Option<ObjectMeta>, Failure> {
         self.hedged(0, || async { found(self.store().head(&self.key).await).map_err(|it| self.failure("read", it)) })
             .await
     }
 
-    /// Makes an idempotent request for about so many bytes, again and again if it fails or lags.
+    /// Makes an idempotent request for about `bytes` bytes, repeating it if it fails or is slow.
     pub(crate) async fn hedged<T, Attempt: Future<Output = Result<T, Failure>>>(
         &self,
         bytes: u64,
         attempt: impl Fn() -> Attempt,
     ) -> Result<T, Failure> {
         let silent = || Failure::Transient(format!("cannot read {self}: the store does not answer"));
-        self.client.pace.hedged(bytes, attempt).await.unwrap_or_else(|last| Err(last.unwrap_or_else(silent)))
+        self.client.hedger.hedged(bytes, attempt).await.unwrap_or_else(|last| Err(last.unwrap_or_else(silent)))
     }
 
-    /// Sorts the store's errors into those that would recur and those that might not.
+    /// Classifies a store's error as permanent or transient, and adds advice.
     pub(crate) fn failure(&self, verb: &str, error: Error) -> Failure {
         let message = format!("cannot {verb} {self}: {error}");
         let says = |signs: &[&str]| signs.iter().any(|sign| format!("{error:?}").contains(sign));
-        // The library gives a type only to the errors of some requests.
+        // `object_store` has typed errors for only some requests, so the text is searched too. The IP address is the
+        // instance metadata service, which is tried when there are no credentials.
         if matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
             || says(&["status: 401", "status: 403", "AccessControlException", "169.254.169.254"])
         {
@@ -142,7 +143,7 @@ pub(crate) fn found<T>(outcome: object_store::Result<T>) -> object_store::Result
     }
 }
 
-/// Starts `work` on the stores' runtime. It goes on to its end even if the result is dropped.
+/// Starts `work` on the stores' runtime. It runs to completion even if the returned future is dropped.
 pub(crate) fn start<T: Send + 'static, Work: Future<Output = Result<T, Failure>> + Send + 'static>(
     work: Work,
 ) -> impl Future<Output = Result<T, Failure>> + use<T, Work> {
@@ -150,7 +151,7 @@ pub(crate) fn start<T: Send + 'static, Work: Future<Output = Result<T, Failure>>
     async { task.await.unwrap_or_else(|_| Err(crashed())) }
 }
 
-/// Does `work` on the stores' runtime, and blocks until it ends. Not for a thread of any async runtime.
+/// Runs `work` on the stores' runtime, and blocks until it ends. Do not call this from an async task.
 pub(crate) fn wait<T: Send + 'static>(
     work: impl Future<Output = Result<T, Failure>> + Send + 'static,
 ) -> Result<T, Failure> {
@@ -159,7 +160,7 @@ pub(crate) fn wait<T: Send + 'static>(
     receiver.recv().unwrap_or_else(|_| Err(crashed()))
 }
 
-/// Runs `work`, which may block, on a thread that is meant for that.
+/// Runs `work`, which may block, on the runtime's blocking pool.
 pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
 ) -> Result<T, Failure> {

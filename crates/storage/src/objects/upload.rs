@@ -1,4 +1,4 @@
-//! Writes an object from a thread that may block. It appears whole, once it is finished, or not at all.
+//! Writes an object through blocking calls, as a multipart upload. It appears whole when it is finished, or not at all.
 
 use std::io::{self, Write};
 
@@ -9,14 +9,14 @@ use tokio::io::AsyncWriteExt;
 
 use super::{Address, start, wait};
 
-/// S3 takes no parts under 5 MiB, and at most 10,000. A writer holds a part, and those being uploaded.
+/// S3 requires parts of at least 5 MiB, and at most 10,000 of them. A writer buffers one part, plus those in flight.
 const PART_BYTES: usize = 8 << 20;
 const PARTS_AT_ONCE: usize = 2;
 
-/// One object on its way. If it is dropped unfinished, its address keeps what it had.
+/// An upload in progress. If it is dropped unfinished, the object at its address is unchanged.
 pub struct Upload {
     address: Address,
-    /// Gone after a failure.
+    /// `None` after a failure.
     sink: Option<BufWriter>,
     part: Vec<u8>,
 }
@@ -78,7 +78,7 @@ impl Write for Upload {
 impl Drop for Upload {
     fn drop(&mut self) {
         if let Some(mut sink) = self.sink.take() {
-            // Parts that are never joined cannot be seen, but are paid for.
+            // The parts of an abandoned upload are invisible, but still billed.
             drop(start(async move { Ok(sink.abort().await.is_ok()) }));
         }
     }

@@ -1,7 +1,7 @@
 //! Reads one version of an object, through a node's cache.
 //!
-//! Invariant: bytes are given, or cached, only if the store said that they were of that version. The cache's keys name
-//! the version, so what it holds is never stale: it is at worst a faithful copy of what has since been replaced.
+//! Invariant: bytes are returned or cached only if the store said that they belong to that version. Cache keys include
+//! the version, so an entry is never wrong: at worst it is a faithful copy of a version that has since been replaced.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,38 +13,39 @@ use object_store::{GetOptions, ObjectMeta};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::cache::{DiskCache, Key};
+use super::cache::{DiskCache, RangeKey};
 use super::{Address, wait};
 
-/// Ranges that are this close cost less in one request than in two.
+/// Ranges that are this close are coalesced, because the gap costs less than a second request.
 const GAP_BYTES: u64 = 32 << 10;
-/// One connection is slow, so a longer range is asked for in pieces, side by side.
+/// One connection is slow, so a longer range is fetched in concurrent pieces.
 const REQUEST_BYTES: u64 = 8 << 20;
 
-/// Bounds the memory of all the requests under way, in KiB. A request counts for enough to bound their number too.
-static UNDER_WAY: Semaphore = Semaphore::const_new(64 << 10);
+/// Bounds the memory of all requests in flight, in KiB. Each counts for a minimum size, which bounds their number too.
+static IN_FLIGHT_KIB: Semaphore = Semaphore::const_new(64 << 10);
 const LEAST_REQUEST_KIB: u64 = 128;
 
 /// An object as it was listed.
 #[derive(Clone)]
-pub(crate) struct Version {
+pub(crate) struct ObjectVersion {
     address: Address,
     size_bytes: u64,
     fingerprint: i128,
-    key: Key,
+    key: RangeKey,
     cache: Option<Arc<DiskCache>>,
 }
 
-/// Differs between any two contents that an object has had. Listings and headers quote tags differently.
+/// A value that changes whenever the object's contents do. Quotes are stripped from the ETag because listings and
+/// headers differ in them.
 pub(crate) fn fingerprint_of(object: &ObjectMeta) -> i128 {
     let by_tag = object.e_tag.as_ref().map(|tag| xxh3_64(tag.trim_matches('"').as_bytes()).into());
     by_tag.unwrap_or(object.last_modified.timestamp().into())
 }
 
-impl Version {
-    pub fn new(address: Address, size_bytes: u64, fingerprint: i128, cache: Option<Arc<DiskCache>>) -> Version {
+impl ObjectVersion {
+    pub fn new(address: Address, size_bytes: u64, fingerprint: i128, cache: Option<Arc<DiskCache>>) -> ObjectVersion {
         let key = xxh3_128(format!("{size_bytes} {fingerprint} {address}").as_bytes());
-        Version { address, size_bytes, fingerprint, key, cache }
+        ObjectVersion { address, size_bytes, fingerprint, key, cache }
     }
 
     /// The bytes of these ranges, which must be in order. It blocks if some are not in the cache.
@@ -58,14 +59,14 @@ impl Version {
             found.iter_mut().filter(|found| found.is_none()).zip(fetched).for_each(|(slot, bytes)| *slot = bytes);
         }
         let get = |(range, found): (&Range<u64>, Option<Bytes>)| {
-            // Another reader has cached it meanwhile, though it may be gone again.
+            // `fetch` skipped this range because another reader had cached it, but it may have been evicted since.
             let (this, range) = (self.clone(), range.clone());
             found.or_else(|| cached(&range)).map_or_else(|| wait(async move { this.get(range).await }), Ok)
         };
         ranges.iter().zip(found).map(get).collect()
     }
 
-    /// Sees that the cache holds these ranges, which must be in order. Gives those that it had to ask the store for.
+    /// Brings these ranges, which must be in order, into the cache. Returns the bytes of those that it had to fetch.
     pub async fn fetch(&self, ranges: &[Range<u64>]) -> Result<Vec<Option<Bytes>>, Failure> {
         let mut requests: Vec<(Range<u64>, Vec<_>)> = Vec::new();
         for (place, range) in ranges.iter().enumerate() {
@@ -76,6 +77,7 @@ impl Version {
                 },
                 None => None,
             };
+            // Coalesce nearby ranges into one request.
             match requests.last_mut() {
                 Some((span, wanted)) if range.start <= span.end + GAP_BYTES => {
                     span.end = span.end.max(range.end);
@@ -112,7 +114,7 @@ impl Version {
 
     async fn request(&self, range: Range<u64>) -> Result<Bytes, Failure> {
         let length = range.end - range.start;
-        let _room = UNDER_WAY.acquire_many((length >> 10).max(LEAST_REQUEST_KIB) as u32).await;
+        let _room = IN_FLIGHT_KIB.acquire_many((length >> 10).max(LEAST_REQUEST_KIB) as u32).await;
         self.address.hedged(length, || self.attempt(range.clone())).await
     }
 
@@ -121,14 +123,15 @@ impl Version {
         let failure = |error| address.failure("read", error);
         let reply = match address.store().get_opts(address.key(), GetOptions::new().with_range(Some(range))).await {
             Ok(reply) => reply,
-            // The object may be gone, or have become too short.
-            Err(error) => return self.compare(self.look().await?.as_ref()).and(Err(failure(error))),
+            // Report a deleted or truncated object as such, in preference to the store's own error.
+            Err(error) => return self.compare(self.current_metadata().await?.as_ref()).and(Err(failure(error))),
         };
         self.compare(Some(&reply.meta))?;
         let bytes = reply.bytes().await.map_err(failure);
         if address.has_folders() {
-            // HDFS is asked what the file is, and then for its bytes. It may have been replaced in between.
-            self.compare(self.look().await?.as_ref())?;
+            // HDFS returns the metadata and the bytes in separate calls, and the file may have been replaced in
+            // between.
+            self.compare(self.current_metadata().await?.as_ref())?;
         }
         match bytes? {
             bytes if bytes.len() as u64 == length => Ok(bytes),
@@ -136,13 +139,13 @@ impl Version {
         }
     }
 
-    async fn look(&self) -> Result<Option<ObjectMeta>, Failure> {
+    async fn current_metadata(&self) -> Result<Option<ObjectMeta>, Failure> {
         let (address, options) = (&self.address, GetOptions::new().with_head(true));
         let reply = super::found(address.store().get_opts(address.key(), options).await);
         Ok(reply.map_err(|error| address.failure("read", error))?.map(|reply| reply.meta))
     }
 
-    /// Fails unless what the store has `now` is this version.
+    /// Fails unless `now`, the object's current metadata, matches this version.
     pub fn compare(&self, now: Option<&ObjectMeta>) -> Result<(), Failure> {
         let (address, again) = (&self.address, "run `firstlight table add` again");
         Err(Failure::Permanent(match now {
@@ -152,7 +155,7 @@ impl Version {
         }))
     }
 
-    fn key_of(&self, range: &Range<u64>) -> Key {
+    fn key_of(&self, range: &Range<u64>) -> RangeKey {
         xxh3_128([self.key, range.start.into(), range.end.into()].map(u128::to_le_bytes).as_flattened())
     }
 }

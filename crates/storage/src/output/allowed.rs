@@ -1,7 +1,8 @@
-//! Where jobs may write.
+//! Restricts where jobs may write their output.
 //!
-//! Invariant: an admitted path is absolute, has no `..` and no link in it, and lies strictly below an allowed place.
-//! Nothing is there yet, and no folder above it is a finished output, whose readers would take in the new files too.
+//! Invariant: an admitted path is absolute, has no `..` or symbolic link, and lies strictly below an allowed folder.
+//! Nothing exists there yet, and no folder above it is a finished output, whose readers would pick up the new files
+//! too.
 
 use std::io::{self, ErrorKind};
 use std::path::{Component, Path, PathBuf};
@@ -17,7 +18,7 @@ use crate::objects::Address;
 pub struct AllowedOutputs(Vec<PathBuf>);
 
 impl AllowedOutputs {
-    /// Creates those that are missing.
+    /// Resolves the allowed folders, creating local ones that are missing.
     pub fn open(folders: &[PathBuf]) -> Result<AllowedOutputs, Failure> {
         let open = |folder: &PathBuf| {
             if Address::parse(&folder.to_string_lossy())?.is_some() {
@@ -30,7 +31,7 @@ impl AllowedOutputs {
         folders.iter().map(open).collect::<Result<_, _>>().map(AllowedOutputs)
     }
 
-    /// The true path of `target`, if a job may create it. It blocks while it asks a store.
+    /// The canonical path of `target`, if a job may create it. Blocks while it queries an object store.
     pub fn admit(&self, target: &str) -> Result<String, Failure> {
         let refusal = |why: &str| Failure::Permanent(format!("cannot write to {target}: {why}"));
         let elsewhere = || {
@@ -40,7 +41,8 @@ impl AllowedOutputs {
                 false => format!("--allow-output lets jobs write only below {}", places.join(" and ")),
             })
         };
-        // Parsing an address makes a client for its store, which is kept. A request must not cause that at will.
+        // Parsing an address creates a client for its store, which is never freed. So unknown stores are rejected
+        // first.
         let store_of = |place: &str| Some(place.split_once("://")?.1.split('/').next()?.to_owned());
         let is_known =
             |store: String| self.0.iter().any(|place| store_of(&place.to_string_lossy()).as_ref() == Some(&store));
@@ -74,7 +76,7 @@ impl AllowedOutputs {
     }
 }
 
-/// Follows the links in as much of `path` as exists. A link to nothing is an error.
+/// Resolves the symbolic links in as much of `path` as exists. A dangling link is an error.
 pub(super) fn resolve(path: &Path) -> io::Result<PathBuf> {
     match (path.symlink_metadata(), path.parent(), path.file_name()) {
         (Err(error), Some(parent), Some(name)) if error.kind() == ErrorKind::NotFound => {

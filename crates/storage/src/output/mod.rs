@@ -1,19 +1,19 @@
-//! A job's output folder, which appears whole or not at all.
+//! Commits a job's output folder atomically, in the manner of Hadoop's output committers.
 //!
-//! Invariant: the only thing that ever touches the target is one rename, of a folder that was complete and durable
-//! before the job state that chose it was stored. Everything else happens in a hidden folder beside the target.
+//! Invariant: the target is touched only by one rename, of a folder that was complete and durable before the job state
+//! that chose it was stored. Everything else happens in a hidden staging folder beside the target.
 //!
 //! | Step | Who | In `.TARGET.TAG/` |
 //! | --- | --- | --- |
 //! | [`Output::prepare`] | the node that takes the submit | creates it, empty |
-//! | [`Output::draft`] | any attempt at any partition | writes `draft-RANDOM` |
-//! | [`Output::assemble`] | the coordinator of an epoch | links its chosen drafts into `EPOCH/`, beside `_SUCCESS` |
+//! | [`Output::create_part`] | any attempt at any partition | writes an uncommitted file, `draft-RANDOM` |
+//! | [`Output::assemble`] | the coordinator of an epoch | links its chosen files into `EPOCH/`, beside `_SUCCESS` |
 //! | the commit | that coordinator | nothing: it stores the job state that ends the job in that epoch |
 //! | [`Output::publish`] | whoever learns of that job state | renames `EPOCH/` to the target |
 //! | [`Output::discard`] | whoever learns of any ending | removes it |
 //!
-//! A retry or a zombie can only add a draft that nobody chose, or the folder of an epoch that never commits. Once the
-//! hidden folder is gone, it cannot even do that. An object store has its own way to take the same steps: see `objects`.
+//! A retry or a zombie can only add a file that nobody chose, or the folder of an epoch that never commits. Once the
+//! staging folder is gone, it cannot even do that. `objects.rs` takes the same steps in an object store.
 
 mod allowed;
 mod objects;
@@ -29,25 +29,26 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 pub use self::allowed::AllowedOutputs;
-use self::objects::InStore;
+use self::objects::ObjectOutput;
 use crate::durable::{create_folder, sync_folder};
 use crate::objects::{Address, Upload};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
-/// The last file of an output, as in Hadoop.
+/// The marker that an output is complete, as in Hadoop.
 pub(crate) const SUCCESS: &str = "_SUCCESS";
-/// The first file of an output in an object store. It names the job's hidden folder.
+/// The first file of an output in an object store. It claims the target, and holds the name of the job's staging
+/// folder.
 pub(crate) const CLAIM: &str = "_FIRSTLIGHT";
 
-/// Where one job writes.
+/// One job's target folder and staging folder.
 #[derive(Clone, Debug)]
 pub struct Output {
     target: PathBuf,
     staging: PathBuf,
 }
 
-/// One attempt at one file. If it is dropped unfinished, it leaves nothing.
+/// A file being written in the staging folder. If it is dropped unfinished, it is deleted.
 pub struct PartFile {
     sink: Sink,
     output: Output,
@@ -59,7 +60,7 @@ enum Sink {
     Object { name: String, upload: Box<Upload> },
 }
 
-/// A finished draft. It becomes output only if the job's exact answer lists it.
+/// A finished but uncommitted file. It becomes output only if the job's final result lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     draft: String,
@@ -83,8 +84,8 @@ impl Output {
         Output { target: target.to_owned(), staging: target.with_file_name(format!(".{name}.{tag:016x}")) }
     }
 
-    /// Whether one of the two lies inside the other, or inside its hidden folder. Two with the very same target do not:
-    /// the first to finish takes it, and the other fails.
+    /// Whether either output lies inside the other's target or staging folder. Equal targets do not count: the first
+    /// job to finish takes the target, and the other fails.
     pub fn nests_with(&self, other: &Output) -> bool {
         let holds = |outer: &Output, inner: &Output| {
             inner.parent().starts_with(&outer.target) || inner.target.starts_with(&outer.staging)
@@ -92,12 +93,12 @@ impl Output {
         holds(self, other) || holds(other, self)
     }
 
-    /// Makes room for drafts. Nothing else creates the hidden folder, so a zombie cannot bring it back.
+    /// Creates the staging folder. Nothing else does, so a zombie cannot bring it back.
     pub fn prepare(&self) -> Result<(), Failure> {
         if let Some(output) = self.in_store()? {
             return output.prepare();
         }
-        self.check_way()?;
+        self.check_no_links()?;
         create_folder(&self.staging).map_err(|error| self.failure(&error))
     }
 
@@ -108,8 +109,9 @@ impl Output {
             let upload = Box::new(output.staging.join(&name)?.upload());
             return Ok(PartFile { sink: Sink::Object { name, upload }, output: self.clone(), extension });
         }
-        self.check_way()?;
-        // Made as any file is, so that others can read the output if the umask allows it.
+        self.check_no_links()?;
+        // Use `File::create_new`, not `tempfile`'s private mode, so that others can read the output if the umask
+        // allows.
         let file =
             tempfile::Builder::new().prefix("draft-").rand_bytes(16).make_in(&self.staging, |it| File::create_new(it));
         let file = BufWriter::with_capacity(BUFFER_BYTES, file.map_err(|error| self.failure(&error))?);
@@ -121,14 +123,14 @@ impl Output {
         if let Some(output) = self.in_store()? {
             return output.assemble(epoch, parts);
         }
-        self.check_way()?;
+        self.check_no_links()?;
         allowed::check_vacant(&self.target)?;
         let folder = self.folder_of(epoch);
         let build = || {
             remove(&folder)?;
             fs::create_dir(&folder)?;
             for (number, part) in parts.iter().enumerate() {
-                // The draft stays where it is, for the next coordinator if this one never commits.
+                // Link and do not move: the next coordinator needs the file if this one never commits.
                 link_or_copy(&self.staging.join(&part.draft), &folder.join(part.name(number)))?;
             }
             File::create_new(folder.join(SUCCESS))?.sync_all()?;
@@ -137,7 +139,8 @@ impl Output {
         build().map_err(|error| self.failure(&error))
     }
 
-    /// Puts in place the folder of the `epoch` that finished the job. Any number of nodes may call it, at any time.
+    /// Renames the folder of the `epoch` that finished the job to the target. Any number of nodes may call this, at any
+    /// time.
     pub fn publish(&self, epoch: u32) -> Result<(), Failure> {
         if let Some(output) = self.in_store()? {
             return output.publish(epoch);
@@ -160,7 +163,7 @@ impl Output {
         }
     }
 
-    /// Removes all that is hidden. Call it only once the job has ended, and its output, if any, is published.
+    /// Removes the staging folder. Call this only once the job has ended and its output, if any, is published.
     pub fn discard(&self) -> Result<(), Failure> {
         match self.in_store()? {
             Some(output) => output.discard(),
@@ -168,7 +171,7 @@ impl Output {
         }
     }
 
-    /// What to tell the user of an error in writing here.
+    /// Converts an error in writing this output into a failure with advice.
     pub fn failure(&self, error: &io::Error) -> Failure {
         if let Some(failure) = error.get_ref().and_then(|cause| cause.downcast_ref::<Failure>()) {
             return failure.clone();
@@ -183,13 +186,13 @@ impl Output {
         }
     }
 
-    fn in_store(&self) -> Result<Option<InStore>, Failure> {
+    fn in_store(&self) -> Result<Option<ObjectOutput>, Failure> {
         let [target, staging] = [&self.target, &self.staging].map(|path| Address::parse(&path.to_string_lossy()));
-        Ok(target?.zip(staging?).map(|(target, staging)| InStore { target, staging }))
+        Ok(target?.zip(staging?).map(|(target, staging)| ObjectOutput { target, staging }))
     }
 
-    /// The path had no link in it when it was admitted. One that has appeared since could lead anywhere.
-    fn check_way(&self) -> Result<(), Failure> {
+    /// Fails if a symbolic link has appeared in the path since it was admitted, because it could lead anywhere.
+    fn check_no_links(&self) -> Result<(), Failure> {
         if allowed::resolve(&self.staging).map_err(|error| self.failure(&error))? == self.staging {
             return Ok(());
         }
@@ -214,7 +217,7 @@ impl PartFile {
             Sink::File(file) => file,
             Sink::Object { name, upload } => {
                 upload.finish()?;
-                output.in_store()?.map_or(Ok(()), InStore::check_open)?;
+                output.in_store()?.map_or(Ok(()), ObjectOutput::check_open)?;
                 return Ok(Part { draft: name, extension: extension.to_owned() });
             }
         };

@@ -1,11 +1,11 @@
-//! Output in an object store, where there are no links, and perhaps no renames.
+//! Commits output in an object store, which has no hard links, and may have no renames.
 //!
-//! Invariant: nothing but the parts that a stored job state chose is ever put in the target, and `_SUCCESS` comes last.
-//! Every step can be repeated, by any node, at any time.
+//! Invariant: only the parts that a stored job state chose are ever put in the target, and `_SUCCESS` comes last. Every
+//! step is idempotent, and may be run by any node at any time.
 //!
-//! An epoch's folder is a list of its drafts. On HDFS they are then gathered by renames, and the folder is renamed to
-//! the target. On S3 the target is first *claimed*, which only one job can do, and the store copies the drafts into it.
-//! A folder that is claimed and has no `_SUCCESS` is refused as a table.
+//! In place of an epoch's folder there is a manifest of its parts. On HDFS, publishing renames them into one folder,
+//! and that to the target. On S3, the target is first claimed with a conditional put, which only one job can win, and
+//! the store then copies the parts into it. A folder that is claimed but has no `_SUCCESS` is refused as a table.
 
 use firstlight_model::Failure;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,24 +15,25 @@ use tokio::io::AsyncWriteExt;
 use super::{CLAIM, Part, SUCCESS};
 use crate::objects::{Address, found, wait};
 
-/// It is there from the submit until the job's drafts are discarded.
+/// A marker that exists from the submit until the staging folder is discarded.
 const OPEN: &str = "open";
 const MOVES_AT_ONCE: usize = 16;
-/// S3 copies no more in one request.
+/// The largest object that S3 copies in one request.
 const COPY_BYTES_MAX: u64 = 5 << 30;
 
 #[derive(Clone)]
-pub(super) struct InStore {
+pub(super) struct ObjectOutput {
     pub target: Address,
     pub staging: Address,
 }
 
-impl InStore {
+impl ObjectOutput {
     pub fn prepare(self) -> Result<(), Failure> {
         wait(async move { put(&self.staging.join(OPEN)?, Vec::new()).await })
     }
 
-    /// Follows the upload of a draft. A store makes up folders as it needs them, so a zombie clears up after itself.
+    /// Fails if the staging folder has been discarded. Call it after each upload: a store creates folders implicitly,
+    /// so a zombie must delete what it has just written.
     pub fn check_open(self) -> Result<(), Failure> {
         wait(async move {
             if self.staging.join(OPEN)?.head().await?.is_some() {
@@ -45,7 +46,7 @@ impl InStore {
 
     pub fn assemble(self, epoch: u32, parts: &[Part]) -> Result<(), Failure> {
         check_vacant(&self.target)?;
-        let (list, parts) = (self.list_of(epoch)?, serde_json::to_vec(parts).expect("parts are plain data"));
+        let (list, parts) = (self.manifest_of(epoch)?, serde_json::to_vec(parts).expect("parts are plain data"));
         wait(async move { put(&list, parts).await })?;
         self.check_open()
     }
@@ -53,7 +54,7 @@ impl InStore {
     pub fn publish(self, epoch: u32) -> Result<(), Failure> {
         wait(async move {
             let published = self.move_parts(epoch).await;
-            // Whoever finishes first goes on to discard the drafts, under the feet of the others.
+            // The first node to publish goes on to discard the parts, which can make the others fail.
             if published.is_err() && self.is_published().await? { Ok(()) } else { published }
         })
     }
@@ -67,7 +68,8 @@ impl InStore {
     }
 
     async fn move_parts(&self, epoch: u32) -> Result<(), Failure> {
-        let list = self.list_of(epoch)?;
+        let list = self.manifest_of(epoch)?;
+        // A missing manifest means that another node has already published and discarded.
         let Some(parts) = get(&list).await? else { return Ok(()) };
         let parts: Vec<Part> = serde_json::from_slice(&parts)
             .map_err(|error| Failure::Transient(format!("{list} is damaged: {error}")))?;
@@ -80,7 +82,7 @@ impl InStore {
         stream::iter(Vec::from_iter(moves))
             .try_for_each_concurrent(MOVES_AT_ONCE, |(draft, name): (String, String)| {
                 let folder = &folder;
-                async move { bring(&self.staging.join(&draft)?, &folder.join(&name)?).await }
+                async move { move_into_place(&self.staging.join(&draft)?, &folder.join(&name)?).await }
             })
             .await?;
         self.mark(&folder.join(SUCCESS)?, Vec::new()).await?;
@@ -96,7 +98,7 @@ impl InStore {
     async fn claim(&self, folder: &Address) -> Result<(), Failure> {
         let (claim, owner) = (folder.join(CLAIM)?, self.staging.to_string());
         if folder.has_folders() {
-            // This folder is the job's own, and it is the rename that only one job can win.
+            // On HDFS this folder is private to the job, and the final rename decides who gets the target.
             return self.mark(&claim, owner.into()).await;
         }
         match claim.store().put_opts(claim.key(), owner.into(), PutMode::Create.into()).await {
@@ -106,14 +108,15 @@ impl InStore {
         }
     }
 
-    /// HDFS's client writes a temporary file beside its object. One that raced or died would leave that in the output.
+    /// Writes a marker file. The HDFS client writes a temporary file beside its destination, which a crash or a race
+    /// would leave in the output, so there the marker is written in the staging folder and renamed.
     async fn mark(&self, marker: &Address, bytes: Vec<u8>) -> Result<(), Failure> {
         if !marker.has_folders() {
             return put(marker, bytes).await;
         }
         let draft = self.staging.join(&format!("marker-{:032x}", rand::random::<u128>()))?;
         put(&draft, bytes).await?;
-        bring(&draft, marker).await
+        move_into_place(&draft, marker).await
     }
 
     async fn is_published(&self) -> Result<bool, Failure> {
@@ -131,7 +134,7 @@ impl InStore {
         ))
     }
 
-    fn list_of(&self, epoch: u32) -> Result<Address, Failure> {
+    fn manifest_of(&self, epoch: u32) -> Result<Address, Failure> {
         self.staging.join(&format!("epoch-{epoch}"))
     }
 }
@@ -145,7 +148,7 @@ pub(super) fn check_vacant(target: &Address) -> Result<(), Failure> {
     if is_vacant? { Ok(()) } else { Err(super::allowed::occupied(target)) }
 }
 
-/// The folder above `target`, up to and including `place`, that is some job's finished output.
+/// The folder above `target`, up to and including `place`, that is some job's finished output, if there is one.
 pub(super) fn finished_output_around(target: &Address, place: &Address) -> Result<Option<Address>, Failure> {
     let folders: Vec<_> = target.folders_above().filter(|folder| !place.is_below(folder)).collect();
     wait(async move {
@@ -158,8 +161,8 @@ pub(super) fn finished_output_around(target: &Address, place: &Address) -> Resul
     })
 }
 
-/// Gives a draft its name, unless that has been done.
-async fn bring(draft: &Address, part: &Address) -> Result<(), Failure> {
+/// Moves or copies a staged file to its final name. Succeeds if that has already been done.
+async fn move_into_place(draft: &Address, part: &Address) -> Result<(), Failure> {
     let (store, failure) = (draft.store(), |error| part.failure("write", error));
     let brought = match draft.head().await? {
         _ if draft.has_folders() => store.rename(draft.key(), part.key()).await.map_err(failure),

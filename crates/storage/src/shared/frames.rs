@@ -1,7 +1,8 @@
-//! The layout of a stored object: frames, and then an end mark.
+//! The layout of a stored object: checksummed frames, and then an end mark.
 //!
 //! Each frame's header holds its length, its payload's checksum, and a checksum of those two that is seeded with the
-//! previous header's. So a length is checked before it is trusted, and frames cannot be lost, swapped or cut off unseen.
+//! previous header's. With this hash chain a length is verified before it is used, and frames cannot be lost, reordered
+//! or truncated undetected.
 
 use std::io::ErrorKind;
 use std::pin::Pin;
@@ -23,24 +24,24 @@ const LAYOUT: u64 = u64::from_le_bytes(*b"flframe1");
 /// The length in the header that ends an object.
 const END_MARK: u64 = u64::MAX;
 const HEADER_BYTES: usize = 24;
-const SEALED_HEADER_BYTES: usize = 16;
+const CHECKED_HEADER_BYTES: usize = 16;
 
-/// S3 takes no parts under 5 MiB. A writer holds a part, and those being uploaded.
+/// S3 requires parts of at least 5 MiB. A writer buffers one part, plus those in flight.
 const PART_BYTES: usize = 8 << 20;
 const PARTS_AT_ONCE: usize = 2;
 const READ_AHEAD_BYTES: u64 = 1 << 20;
 
-/// Writes one object, frame by frame. If it is dropped unfinished, the key keeps what it had.
+/// Writes one object, frame by frame. If it is dropped unfinished, the key's old value stays.
 pub struct FrameWriter {
     path: Path,
     sink: BufWriter,
-    last_seal: u64,
+    last_checksum: u64,
 }
 
 impl FrameWriter {
     pub(super) fn new(objects: Arc<dyn ObjectStore>, path: Path) -> Self {
         let sink = BufWriter::with_capacity(objects, path.clone(), PART_BYTES).with_max_concurrency(PARTS_AT_ONCE);
-        Self { path, sink, last_seal: LAYOUT }
+        Self { path, sink, last_checksum: LAYOUT }
     }
 
     /// Adds a frame. After an error, drop the writer.
@@ -59,8 +60,8 @@ impl FrameWriter {
         let mut header = Vec::with_capacity(HEADER_BYTES);
         header.put_u64_le(length);
         header.put_u64_le(checksum);
-        self.last_seal = xxh3_64_with_seed(&header, self.last_seal);
-        header.put_u64_le(self.last_seal);
+        self.last_checksum = xxh3_64_with_seed(&header, self.last_checksum);
+        header.put_u64_le(self.last_checksum);
         self.sink.put(header.into()).await.map_err(|error| failed("write", &self.path, error))
     }
 }
@@ -70,7 +71,7 @@ pub struct FrameReader {
     path: Path,
     source: Pin<Box<dyn AsyncRead + Send>>,
     object_bytes: u64,
-    last_seal: u64,
+    last_checksum: u64,
     ended: bool,
 }
 
@@ -83,7 +84,7 @@ impl FrameReader {
             }
             GetResultPayload::Stream(stream) => Box::pin(StreamReader::new(stream)),
         };
-        Self { path: object.meta.location, source, object_bytes: object.meta.size, last_seal: LAYOUT, ended: false }
+        Self { path: object.meta.location, source, object_bytes: object.meta.size, last_checksum: LAYOUT, ended: false }
     }
 
     /// The next frame, exactly as it was written, or `None` once all have been read.
@@ -94,11 +95,11 @@ impl FrameReader {
         let mut header = [0; HEADER_BYTES];
         self.fill(&mut header).await?;
         let mut fields = &header[..];
-        let (length, checksum, seal) = (fields.get_u64_le(), fields.get_u64_le(), fields.get_u64_le());
-        if seal != xxh3_64_with_seed(&header[..SEALED_HEADER_BYTES], self.last_seal) {
+        let (length, checksum, header_checksum) = (fields.get_u64_le(), fields.get_u64_le(), fields.get_u64_le());
+        if header_checksum != xxh3_64_with_seed(&header[..CHECKED_HEADER_BYTES], self.last_checksum) {
             return Err(self.damaged("a frame's header fails its checksum"));
         }
-        self.last_seal = seal;
+        self.last_checksum = header_checksum;
         if length == END_MARK {
             self.ended = true;
             return Ok(None);

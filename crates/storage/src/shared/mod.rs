@@ -33,11 +33,11 @@ use crate::objects::{Address, found};
 #[derive(Clone, Debug)]
 pub struct SharedStore {
     objects: Arc<dyn ObjectStore>,
-    home: Home,
+    root: Location,
 }
 
 #[derive(Clone, Debug)]
-enum Home {
+enum Location {
     Folder(PathBuf),
     Store(Address),
 }
@@ -52,28 +52,29 @@ impl SharedStore {
             folder.ok_or_else(|| unusable(&"give a folder's full path"))?
         } else if let Some(address) = Address::parse(location)? {
             let objects = Arc::new(PrefixStore::new(address.store().clone(), address.key().clone()));
-            return Ok(Self { objects, home: Home::Store(address) });
+            return Ok(Self { objects, root: Location::Store(address) });
         } else {
             location.into()
         };
         crate::durable::create_folder(&folder).map_err(|error| unusable(&error))?;
         let files = LocalFileSystem::new_with_prefix(&folder).map_err(|error| unusable(&error))?;
-        Ok(Self { objects: Arc::new(files.with_fsync(true)), home: Home::Folder(folder) })
+        Ok(Self { objects: Arc::new(files.with_fsync(true)), root: Location::Folder(folder) })
     }
 
     /// The part of this store that is below `prefix`, as a store of its own.
     pub fn below(&self, prefix: &str) -> Result<Self, Failure> {
-        let home = match &self.home {
-            Home::Folder(folder) => Home::Folder(folder.join(prefix)),
-            Home::Store(address) => Home::Store(address.join(prefix)?),
+        let root = match &self.root {
+            Location::Folder(folder) => Location::Folder(folder.join(prefix)),
+            Location::Store(address) => Location::Store(address.join(prefix)?),
         };
-        Ok(Self { objects: Arc::new(PrefixStore::new(self.objects.clone(), path_of(prefix)?)), home })
+        Ok(Self { objects: Arc::new(PrefixStore::new(self.objects.clone(), path_of(prefix)?)), root })
     }
 
-    /// Fails if an object store refuses this node, or has no such bucket. One that is only away for now passes.
+    /// Fails if an object store denies this node access, or has no such bucket. A store that is only unreachable
+    /// passes.
     pub async fn check_access(&self) -> Result<(), Failure> {
         const WAIT: Duration = Duration::from_secs(5);
-        let Home::Store(address) = &self.home else { return Ok(()) };
+        let Location::Store(address) = &self.root else { return Ok(()) };
         match tokio::time::timeout(WAIT, address.join("nothing")?.list()).await {
             Ok(Err(refusal @ Failure::Permanent(_))) => Err(refusal),
             _ => Ok(()),
@@ -87,18 +88,18 @@ impl SharedStore {
         writer.finish().await
     }
 
-    /// Stores just these bytes, for a format that has readers of its own. They find it at [`SharedStore::location_of`].
+    /// Stores `bytes` without frames, for a format such as Parquet that is read from [`SharedStore::location_of`].
     pub async fn put_file(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
         self.objects.put(&path_of(key)?, bytes.into()).await.map(drop).map_err(|error| failed("write", key, error))
     }
 
     /// Where an object is, as a table's path would name it.
     pub fn location_of(&self, key: &str) -> String {
-        match &self.home {
-            Home::Folder(folder) => {
+        match &self.root {
+            Location::Folder(folder) => {
                 std::path::absolute(folder).unwrap_or(folder.clone()).join(key).display().to_string()
             }
-            Home::Store(address) => format!("{}/{key}", address.to_string().trim_end_matches('/')),
+            Location::Store(address) => format!("{}/{key}", address.to_string().trim_end_matches('/')),
         }
     }
 
@@ -121,14 +122,14 @@ impl SharedStore {
     pub async fn reader(&self, key: &str) -> Result<Option<FrameReader>, Failure> {
         let path = path_of(key)?;
         let open = || async { found(self.objects.get(&path).await).map_err(|error| failed("read", key, error)) };
-        let object = match &self.home {
-            Home::Folder(_) => open().await,
-            Home::Store(address) => address.hedged(0, open).await,
+        let object = match &self.root {
+            Location::Folder(_) => open().await,
+            Location::Store(address) => address.hedged(0, open).await,
         };
         Ok(object?.map(FrameReader::new))
     }
 
-    /// The whole keys of the objects at any depth below `prefix`, in order.
+    /// The full keys of the objects at any depth below `prefix`, in order.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Failure> {
         let keys = self.objects.list(Some(&path_of(prefix)?)).map_ok(|object| object.location.to_string());
         let mut keys: Vec<String> = keys.try_collect().await.map_err(|error| failed("list", prefix, error))?;
@@ -136,11 +137,11 @@ impl SharedStore {
         Ok(keys)
     }
 
-    /// The segments that come next after `prefix` in longer keys. Some may have only unfinished objects below them.
+    /// The names of the folders directly below `prefix`. Some may hold only unfinished objects.
     pub async fn list_prefixes(&self, prefix: &str) -> Result<Vec<String>, Failure> {
         let listed = self.objects.list_with_delimiter(Some(&path_of(prefix)?)).await;
-        let branches = listed.map_err(|error| failed("list", prefix, error))?.common_prefixes;
-        Ok(branches.iter().filter_map(|branch| branch.filename().map(str::to_owned)).collect())
+        let folders = listed.map_err(|error| failed("list", prefix, error))?.common_prefixes;
+        Ok(folders.iter().filter_map(|folder| folder.filename().map(str::to_owned)).collect())
     }
 
     /// Deletes an object, if it exists. A power cut may bring it back.
@@ -153,7 +154,7 @@ impl SharedStore {
 
     /// Removes the folder that a file system keeps for `prefix`, if it is empty. A write there at that moment may fail.
     pub async fn prune(&self, prefix: &str) {
-        if let (Home::Folder(folder), Ok(path)) = (&self.home, path_of(prefix)) {
+        if let (Location::Folder(folder), Ok(path)) = (&self.root, path_of(prefix)) {
             let _ = tokio::fs::remove_dir(folder.join(path.as_ref())).await;
         }
     }
@@ -161,9 +162,9 @@ impl SharedStore {
     /// Deletes every object below `prefix`.
     pub async fn delete_prefix(&self, prefix: &str) -> Result<(), Failure> {
         const DELETES_AT_ONCE: usize = 16;
-        let folder = match &self.home {
-            Home::Folder(folder) => folder,
-            Home::Store(address) => {
+        let folder = match &self.root {
+            Location::Folder(folder) => folder,
+            Location::Store(address) => {
                 return address.join(prefix)?.clear().await.map_err(|it| failed("delete", prefix, it));
             }
         };
@@ -171,7 +172,7 @@ impl SharedStore {
             .map(Ok)
             .try_for_each_concurrent(DELETES_AT_ONCE, |key| async move { self.delete(&key).await })
             .await?;
-        // A file system also has folders, and the pieces that killed writers left. Neither is an object, so failing to
+        // A file system also has folders, and temporary files from killed writers. Neither is an object, so failing to
         // remove them only wastes space.
         let _ = tokio::fs::remove_dir_all(folder.join(path_of(prefix)?.as_ref())).await;
         Ok(())

@@ -1,7 +1,9 @@
-//! Finds out whether an appended batch conflicts with an earlier one: the same idempotency key, and another body.
+//! Finds out whether an appended batch conflicts with an earlier one, by having the same idempotency key and another
+//! body.
 //!
-//! The order of the log decides that, so every sequencer comes to the same answer, a deposed one included, and none
-//! has to store it first. The node that reads the batch knows at once. Any other learns it from the stored decision.
+//! The order of the log decides that, so every sequencer reaches the same verdict, even a deposed one, and it need not
+//! be stored before it is reported. The node that reads the batch knows at once; any other learns from the stored
+//! decision.
 
 use std::sync::Arc;
 
@@ -10,14 +12,14 @@ use firstlight_model::stream::Admission;
 
 use super::Stream;
 
-/// Senders ask within moments. One that asks about an older batch is answered from the decisions.
+/// Senders ask within moments of appending. One that asks about an older batch is answered from the decisions.
 const REMEMBERED_MAX: usize = 1024;
 
-/// The latest batches that this node's sequencer has read of a partition: by offset, whether each is a conflict.
+/// For a partition's latest batches that this node's sequencer has read: by offset, whether each is a conflict.
 pub(super) type Admissions = std::collections::BTreeMap<u64, bool>;
 
 impl Stream {
-    /// Keeps what the sequencer on this node has made of a batch, for its sender.
+    /// Records the local sequencer's verdict on a batch, for the request that appended it.
     pub fn note_admission(&self, partition: u32, offset: u64, admission: Admission) {
         self.admissions[partition as usize].send_modify(|admissions| {
             admissions.insert(offset, admission == Admission::Conflict);
@@ -27,23 +29,26 @@ impl Stream {
         });
     }
 
-    /// Whether the batch at `offset` is a conflict, once this node has read it. It may never, so give up in time.
+    /// Whether the batch at `offset` is a conflict, once this node has read it. That may never happen, so use a
+    /// timeout.
     pub async fn is_conflict_as_read(&self, partition: u32, offset: u64) -> Option<bool> {
         let mut admissions = self.admissions[partition as usize].subscribe();
         self.log(partition).wake_readers(offset);
         admissions.wait_for(|admissions| admissions.contains_key(&offset)).await.ok()?.get(&offset).copied()
     }
 
-    /// The same, once a sequencer on any node has stored its decision. It fails for good if the partition halts first.
+    /// Whether the batch at `offset` is a conflict, once a sequencer on any node has stored its decision. Fails
+    /// permanently if the partition halts first.
     pub async fn is_conflict_as_decided(self: &Arc<Self>, partition: u32, offset: u64) -> Result<bool, Failure> {
         let unseen = || Failure::Transient(format!("cannot find what became of a batch of the stream {}", self.name()));
-        let mut following = self.watch(partition);
-        let decided = following.wait_for(|progress| progress.position.offset > offset || progress.halted.is_some());
+        let mut receiver = self.watch(partition);
+        let decided = receiver.wait_for(|progress| progress.position.offset > offset || progress.halted.is_some());
         let progress = decided.await.map_err(|_| unseen())?.clone();
         // A batch that was decided before the halt counts, and its sender must be told so.
         if let Some(why) = progress.halted.filter(|_| progress.position.offset <= offset) {
             return Err(Failure::Permanent(why));
         }
+        // The batch is cache, so search backwards for the decision that covers it.
         for seq in (0..progress.position.seq).rev() {
             let decision = self.decisions(partition, seq..seq + 1).await?.pop().ok_or_else(unseen)?;
             if decision.from.offset <= offset {

@@ -1,5 +1,5 @@
-//! A batch as we log it: one message with its key, its arrival and all its lines, so that they are durable together or
-//! not at all. The lines are parsed once, by the node that takes them in.
+//! The log format of an ingested batch: one message with its key, its arrival time and all its lines, so that they are
+//! durable together or not at all. The lines are parsed once, by the node that receives them.
 //!
 //! ```text
 //! version (1 byte) | key (16) | body's digest (8) | arrival (8) | rejected lines (postcard) | the others (Arrow IPC, LZ4)
@@ -22,28 +22,28 @@ use crate::tables::JsonColumns;
 
 const VERSION: u8 = 2;
 
-/// Every line that is rejected is answered, and logged, with a sentence. So a body's size alone bounds neither.
+/// Each rejected line is reported and logged with an explanation, so a limit on the body's size would not bound either.
 const REJECTED_LINES_MAX: usize = 100_000;
 
-/// Lines that have been parsed, and are ready to be appended.
+/// A batch that has been parsed, and is ready to be appended.
 pub struct Batch {
-    /// The partition that its key picks.
+    /// The partition that the batch's key hashes to.
     pub partition: u32,
-    /// What to append there.
+    /// The message to append to that partition.
     pub message: Bytes,
-    /// What to tell the sender once that is done.
+    /// The reply to send once the append is durable.
     pub reply: Ingested,
 }
 
-/// A logged batch, taken apart.
-pub(super) struct Logged {
+/// A batch decoded from the log.
+pub(super) struct LoggedBatch {
     pub(super) arrival: Micros,
     pub(super) rejected: Vec<(Rejection, String)>,
     pub(super) rows: RecordBatch,
 }
 
 impl Stream {
-    /// Parses JSON lines that arrived at this time. Blank lines are not records.
+    /// Parses JSON lines that arrived at `arrival` under the idempotency key `key`. Blank lines are not records.
     pub fn parse(&self, key: &[u8], arrival: Micros, lines: &[u8]) -> Result<Batch, Failure> {
         if let Some(topic) = &self.definition().topic {
             return Err(Failure::Permanent(format!(
@@ -81,10 +81,11 @@ impl Stream {
             return Err(too_large());
         }
         let reply = Ingested { accepted, rejected: rejected.into_iter().map(|(rejection, _)| rejection).collect() };
+        // A retry has the same key, so it goes to the same partition, whose sequencer drops it as a duplicate.
         Ok(Batch { partition: (key % u128::from(self.partitions())) as u32, message: message.into(), reply })
     }
 
-    /// A message's identity and its arrival, if it is a batch.
+    /// Reads a batch's identity and arrival time from its header. `None` if the message is not one of our batches.
     pub fn key_of(&self, message: &Message) -> Option<(BatchId, Micros)> {
         let mut header = message.payload.get(1..).filter(|_| self.definition().topic.is_none())?;
         let batch = BatchId { key: header.try_get_u128_le().ok()?, body: header.try_get_u64_le().ok()? };
@@ -92,8 +93,8 @@ impl Stream {
     }
 }
 
-impl Logged {
-    pub(super) fn read(mut message: &[u8]) -> Result<Logged, ArrowError> {
+impl LoggedBatch {
+    pub(super) fn read(mut message: &[u8]) -> Result<LoggedBatch, ArrowError> {
         let unknown = || ArrowError::ParseError("it is no batch that this release wrote".to_owned());
         let (Ok(VERSION), Ok(_key), Ok(_body), Ok(arrival)) =
             (message.try_get_u8(), message.try_get_u128_le(), message.try_get_u64_le(), message.try_get_i64_le())
@@ -104,6 +105,6 @@ impl Logged {
         if !lengths_are_possible(rest) {
             return Err(unknown());
         }
-        Ok(Logged { arrival, rejected, rows: StreamReader::try_new(rest, None)?.next().ok_or_else(unknown)?? })
+        Ok(LoggedBatch { arrival, rejected, rows: StreamReader::try_new(rest, None)?.next().ok_or_else(unknown)?? })
     }
 }

@@ -1,5 +1,7 @@
-//! Turns messages into a chunk's rows. The sequencer and every replay use this, so the result depends on nothing but
-//! the messages, the position before them, and the decision's clock.
+//! Turns log messages into a chunk's rows.
+//!
+//! Invariant: the result depends only on the messages, the position before them, and the decision's clock. The
+//! sequencer and every replay use this code, so they produce the same rows.
 
 use std::sync::{Arc, LazyLock};
 
@@ -12,12 +14,12 @@ use arrow::error::ArrowError;
 use firstlight_model::Failure;
 use firstlight_model::stream::{Arrival, MIN_TIME, Micros, Position, TIMING_COLUMN, Timing};
 
-use super::batch::Logged;
+use super::batch::LoggedBatch;
 use super::log::Stamp;
 use super::{Message, Stream};
 use crate::tables::{BATCH_ROWS, JsonColumns};
 
-/// A chunk ends at the first message that takes it past either.
+/// A chunk ends with the message that takes it to this many rows, or to [`CHUNK_BYTES`].
 const CHUNK_ROWS: usize = 128 << 10;
 const CHUNK_BYTES: usize = 16 << 20;
 
@@ -33,16 +35,16 @@ pub(super) static REJECTED: LazyLock<SchemaRef> = LazyLock::new(|| {
     Arc::new(Schema::new(columns.map(|(name, data_type)| Field::new(name, data_type, true)).to_vec()))
 });
 
-/// All that a chunk holds.
+/// The decoded contents of a chunk.
 pub struct ChunkRows {
-    /// In the stream's schema, with `_timing` as a dictionary.
+    /// The records, in the stream's schema, with `_timing` dictionary-encoded.
     pub(super) batches: Vec<RecordBatch>,
     pub(super) rejected: RecordBatch,
     /// The least and the greatest event time of the records that are on time.
     pub times: Option<(Micros, Micros)>,
-    /// The memory that it takes.
+    /// The memory that the rows take.
     pub bytes: usize,
-    /// Whether it is as large as chunks get, which shows that more is waiting.
+    /// Whether the chunk reached its size limit, which is a sign of a backlog.
     pub is_full: bool,
 }
 
@@ -61,15 +63,15 @@ struct Rejected {
     why: String,
 }
 
-/// Gathers one chunk.
+/// Builds one chunk from consecutive messages.
 pub struct ChunkBuilder<'a> {
     stream: &'a Stream,
-    /// For a topic that ordinary producers fill, the records that are not yet a batch.
-    loose: JsonColumns,
-    /// For our own, the logged batches that are not yet joined into one of a good size.
+    /// For an external topic, which has one record in each message: the records that are not yet in a batch.
+    records: JsonColumns,
+    /// For our own topics: the logged batches that are waiting to be concatenated into one of a useful size.
     small: Vec<RecordBatch>,
     batches: Vec<RecordBatch>,
-    /// For each message with rows, its arrival and how many.
+    /// For each message with rows, its arrival time and its row count.
     messages: Vec<(Arrival, usize)>,
     rejected: Vec<Rejected>,
     batched_rows: usize,
@@ -78,11 +80,11 @@ pub struct ChunkBuilder<'a> {
 }
 
 impl ChunkBuilder<'_> {
-    /// An empty one.
+    /// Starts an empty chunk.
     pub fn new(stream: &Stream) -> ChunkBuilder<'_> {
         ChunkBuilder {
             stream,
-            loose: JsonColumns::new(&stream.declared, stream.time_column()),
+            records: JsonColumns::new(&stream.declared, stream.time_column()),
             small: Vec::new(),
             batches: Vec::new(),
             messages: Vec::new(),
@@ -113,9 +115,9 @@ impl ChunkBuilder<'_> {
         })
     }
 
-    /// The rows, and `position` moved on by their timings. No message is taken to have arrived after `clock`.
+    /// Returns the rows, and `position` advanced over them. Arrival times are capped at `clock`.
     pub fn finish(mut self, mut position: Position, clock: Micros) -> Result<(ChunkRows, Position), Failure> {
-        let rows = self.end_batch().and_then(|()| self.judge(&mut position, clock));
+        let rows = self.end_batch().and_then(|()| self.classify(&mut position, clock));
         let failure = |error| format!("cannot build a chunk of the stream {}: {error}", self.stream.name());
         Ok((rows.map_err(|error| Failure::Permanent(failure(error)))?, position))
     }
@@ -123,7 +125,7 @@ impl ChunkBuilder<'_> {
     fn push_record(&mut self, &Message { offset, stamp, payload }: &Message) {
         let arrival = self.arrival_of(stamp);
         self.bytes += payload.len();
-        match self.loose.push(payload) {
+        match self.records.push(payload) {
             Ok(()) => self.count(arrival, 1),
             Err(why) => {
                 let record = String::from_utf8_lossy(payload).into_owned();
@@ -132,9 +134,11 @@ impl ChunkBuilder<'_> {
         }
     }
 
-    /// A producer's clock may be wrong by any amount, so its stamp never takes the watermark past the stream's creation.
-    /// From there on only the sequencer's probes do. Before it, the stamp is believed to within `ahead`: otherwise
-    /// every window of a long history would stay open until all of it had been read.
+    /// The bounds on a message's arrival time that its Kafka timestamp gives.
+    ///
+    /// A producer's clock may be wrong by any amount, so its timestamp never advances the watermark past the stream's
+    /// creation; from there on, only the sequencer's probes do. Before that, the timestamp is trusted to within
+    /// `ahead`, because otherwise every window of a long history would stay open until all of it had been read.
     fn arrival_of(&self, stamp: Option<Stamp>) -> Arrival {
         let earliest = match stamp {
             Some(Stamp::Broker(time)) => return Arrival::at(time),
@@ -147,11 +151,11 @@ impl ChunkBuilder<'_> {
     }
 
     fn push_batch(&mut self, &Message { offset, payload, .. }: &Message) -> Result<(), ArrowError> {
-        // An empty message only marks where the log once ended.
+        // An empty message is a probe that `confirm_end` appended, and holds no records.
         if payload.is_empty() {
             return Ok(());
         }
-        let Logged { arrival, rejected, rows } = Logged::read(payload)?;
+        let LoggedBatch { arrival, rejected, rows } = LoggedBatch::read(payload)?;
         if rows.schema_ref() != &self.stream.declared {
             return Err(ArrowError::SchemaError("its columns are not the stream's".to_owned()));
         }
@@ -175,8 +179,8 @@ impl ChunkBuilder<'_> {
 
     fn end_batch(&mut self) -> Result<(), ArrowError> {
         let declared = &self.stream.declared;
-        if self.loose.rows() > 0 {
-            self.batches.push(RecordBatch::try_new(declared.clone(), self.loose.finish()?)?);
+        if self.records.rows() > 0 {
+            self.batches.push(RecordBatch::try_new(declared.clone(), self.records.finish()?)?);
         } else if !self.small.is_empty() {
             self.batches.push(concat_batches(declared, &std::mem::take(&mut self.small))?);
         }
@@ -184,13 +188,17 @@ impl ChunkBuilder<'_> {
         Ok(())
     }
 
-    fn judge(&self, position: &mut Position, clock: Micros) -> Result<ChunkRows, ArrowError> {
+    /// Classifies each record's timing, adds the `_timing` column, and advances `position`.
+    fn classify(&self, position: &mut Position, clock: Micros) -> Result<ChunkRows, ArrowError> {
         let (rules, mut messages) = (self.stream.rules(), self.messages.iter());
         let names: ArrayRef = Arc::new(StringArray::from(Timing::NAMES.to_vec()));
-        let (mut batches, mut least, mut greatest) = (Vec::new(), Micros::MAX, Micros::MIN);
+        let mut batches = Vec::new();
+        let mut least = Micros::MAX;
+        let mut greatest = Micros::MIN;
         for batch in &self.batches {
             let times = batch.column(self.stream.time_column()).as_primitive::<TimestampMicrosecondType>().values();
             let mut timings: Vec<i32> = Vec::with_capacity(times.len());
+            // A message never spans two batches, so this ends exactly at the batch's last row.
             while timings.len() < times.len()
                 && let Some(&(arrival, rows)) = messages.next()
             {
@@ -198,7 +206,8 @@ impl ChunkBuilder<'_> {
                 position.classify(rules, arrival.no_later_than(clock), times, |timing| timings.push(timing as i32));
             }
             for (&time, _) in times.iter().zip(&timings).filter(|&(_, &timing)| timing == Timing::OnTime as i32) {
-                (least, greatest) = (least.min(time), greatest.max(time));
+                least = least.min(time);
+                greatest = greatest.max(time);
             }
             let timings: ArrayRef = Arc::new(Int32DictionaryArray::try_new(timings.into(), names.clone())?);
             let timing = Arc::new(Field::new(TIMING_COLUMN, timings.data_type().clone(), true));

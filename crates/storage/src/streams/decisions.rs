@@ -1,8 +1,8 @@
-//! Storing, finding and following a partition's decisions.
+//! Stores, finds and watches a partition's decisions: the sequencer's records of which offsets make each chunk.
 //!
-//! The latest are in its [`Head`], in the metadata store, where one conditional write both stores a decision and fences
-//! every other sequencer. A full page moves to the shared store before a head leaves it out. It holds only decisions
-//! that have taken effect, so whoever writes it writes the same bytes.
+//! The latest decisions are in the partition's [`Head`], in the metadata store, where one conditional write both stores
+//! a decision and fences every other sequencer. A full page of decisions is copied to the shared store before the head
+//! drops it. A page holds only decisions that have taken effect, so any node that writes it writes the same bytes.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,35 +18,36 @@ use super::shared_read::SharedRead;
 use super::{ChunkRows, LEASE, Replay, Stream, decode, encode, fenced_put};
 use crate::meta::Version;
 
-/// How often a node asks after a partition that it maps but does not sequence.
+/// How often a node polls the head of a partition that it maps but does not sequence.
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 
-/// A sequencer that has stored nothing for this long may have been replaced.
-const LOCAL_SILENCE: Duration = Duration::from_millis(750);
+/// If the local sequencer has stored nothing for this long it may have been replaced, so polling resumes.
+const LOCAL_SEQUENCER_TIMEOUT: Duration = Duration::from_millis(750);
 
-/// How far a partition's decisions have got.
+/// How far a partition has been sequenced.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Progress {
-    /// Where the last one ended.
+    /// The position after the last decision.
     pub position: Position,
-    /// Why there will never be another.
+    /// Why the partition has halted for good, if it has.
     pub halted: Option<String>,
 }
 
-/// What this node last learnt of a partition's head.
-pub(super) struct Following {
+/// This node's cached view of a partition's head.
+pub(super) struct PartitionView {
     progress: watch::Sender<Progress>,
     page: Mutex<Vec<Decision>>,
+    /// When the local sequencer last stored the head.
     stored_here: Mutex<Option<Instant>>,
     is_polled: AtomicBool,
     halt_check: SharedRead<()>,
-    /// For the queries that map the partition here while it is sequenced elsewhere.
+    /// The log reader for queries that map the partition on this node while another sequences it.
     pub(super) replay: Mutex<Replay>,
 }
 
-impl Default for Following {
-    fn default() -> Following {
-        Following {
+impl Default for PartitionView {
+    fn default() -> PartitionView {
+        PartitionView {
             progress: watch::Sender::new(Progress { position: Position::start(0), halted: None }),
             page: Mutex::default(),
             stored_here: Mutex::default(),
@@ -57,7 +58,8 @@ impl Default for Following {
     }
 }
 
-impl Following {
+impl PartitionView {
+    /// Updates the view from `head`, unless that is older than what is known. Reads can finish out of order.
     fn learn(&self, head: &Head) {
         self.progress.send_if_modified(|known| {
             let is_news = (head.position.seq, head.halted.is_some()) > (known.position.seq, known.halted.is_some());
@@ -72,41 +74,44 @@ impl Following {
 }
 
 impl Stream {
-    /// Follows a partition. The sequencer's own node hears at once, and any other polls while it has a receiver.
+    /// Watches a partition's progress. The sequencer's node is notified at once; any other polls while it has a
+    /// receiver.
     ///
-    /// The first value may be long out of date, but none is ever ahead of what is stored.
+    /// The first value may be long out of date, but no value is ever ahead of what is stored.
     pub fn watch(self: &Arc<Self>, partition: u32) -> watch::Receiver<Progress> {
-        let following = &self.following[partition as usize];
-        let receiver = following.progress.subscribe();
-        if !following.is_polled.swap(true, SeqCst) {
+        let view = &self.views[partition as usize];
+        let receiver = view.progress.subscribe();
+        if !view.is_polled.swap(true, SeqCst) {
             self.stores.runtime.spawn(self.clone().poll(partition));
         }
         receiver
     }
 
-    /// Why a partition has stopped, if it has. Callers share their reads, so a stop elsewhere may take a lease to show.
+    /// Why a partition has halted, if it has. Callers share reads, so a halt on another node may take half a second to
+    /// show.
     pub async fn halted(&self, partition: u32) -> Result<Option<String>, Failure> {
-        let following = &self.following[partition as usize];
-        following.halt_check.get(LEASE, async { self.head(partition).await.map(drop) }).await?;
-        Ok(following.progress.borrow().halted.clone())
+        let view = &self.views[partition as usize];
+        view.halt_check.get(LEASE, async { self.head(partition).await.map(drop) }).await?;
+        Ok(view.progress.borrow().halted.clone())
     }
 
-    /// Where each partition stands now.
+    /// Each partition's current position.
     pub async fn positions(&self) -> Result<Vec<Position>, Failure> {
         Ok(self.heads().await?.into_iter().map(|head| head.map_or(Position::start(0), |head| head.position)).collect())
     }
 
-    /// The first few of these decisions. There is at least one, unless the first has not been made.
+    /// The decisions in `seqs`, up to the end of the first one's page. Empty only if the first has not been made yet.
     pub async fn decisions(&self, partition: u32, seqs: Range<u64>) -> Result<Vec<Decision>, Failure> {
         let wanted = |page: &[Decision]| -> Vec<Decision> {
             page.iter().filter(|decision| seqs.contains(&decision.from.seq)).cloned().collect()
         };
-        let following = &self.following[partition as usize];
-        if following.progress.borrow().position.seq <= seqs.start {
+        let view = &self.views[partition as usize];
+        // The cached head may be too old to hold the first decision.
+        if view.progress.borrow().position.seq <= seqs.start {
             self.head(partition).await?;
         }
         {
-            let page = following.page.lock();
+            let page = view.page.lock();
             if page.first().is_none_or(|first| first.from.seq <= seqs.start) {
                 return Ok(wanted(&page));
             }
@@ -125,12 +130,12 @@ impl Stream {
     pub async fn head(&self, partition: u32) -> Result<Option<(Head, Version)>, Failure> {
         let Some(stored) = self.stores.meta.get(&self.head_key(partition)).await? else { return Ok(None) };
         let head = decode(&stored.value)?;
-        self.following[partition as usize].learn(&head);
+        self.views[partition as usize].learn(&head);
         Ok(Some((head, stored.version)))
     }
 
-    /// Stores a head in place of the `expected` one, and keeps the `rows` of its last decision for this node's readers.
-    /// After a failure, the sequencer must start again from what is stored.
+    /// Stores a head in place of the `expected` version, and caches the `rows` of its last decision for this node's
+    /// readers. After a failure, the sequencer must start again from what is stored.
     pub async fn store_head(
         &self,
         partition: u32,
@@ -140,11 +145,12 @@ impl Stream {
     ) -> Result<Version, Failure> {
         let version = fenced_put(&self.stores.meta, &self.head_key(partition), expected, encode(head)).await?;
         if let Some(rows) = rows {
-            self.stores.recent.keep_chunk(self.id(), partition, head.position.seq - 1, Arc::new(rows));
+            self.stores.cache.keep_chunk(self.id(), partition, head.position.seq - 1, Arc::new(rows));
         }
-        let following = &self.following[partition as usize];
-        *following.stored_here.lock() = Some(Instant::now());
-        following.learn(head);
+        let view = &self.views[partition as usize];
+        *view.stored_here.lock() = Some(Instant::now());
+        view.learn(head);
+        // The next head will drop this page, so it must be in the shared store first.
         if head.page.len() as u64 == PAGE_DECISIONS {
             let key = self.page_key(partition, head.page[0].from.seq / PAGE_DECISIONS);
             self.stores.store.put(&key, encode(&head.page)).await?;
@@ -152,7 +158,7 @@ impl Stream {
         Ok(version)
     }
 
-    /// A page that is no longer in the head.
+    /// Reads a page of decisions that is no longer in the head.
     pub async fn page(&self, partition: u32, page: u64) -> Result<Arc<[Decision]>, Failure> {
         let key = self.page_key(partition, page);
         let fetch = async {
@@ -162,17 +168,17 @@ impl Stream {
             })?;
             decode::<Vec<Decision>>(&bytes).map(Arc::from)
         };
-        self.stores.recent.pages.get_or_insert_async(&key, fetch).await
+        self.stores.cache.pages.get_or_insert_async(&key, fetch).await
     }
 
     pub(super) fn page_key(&self, partition: u32, page: u64) -> String {
         format!("streams/{}/decisions/{partition}/{page:012}", self.id())
     }
 
-    /// Tells those who follow the stream on this node that it has ended.
+    /// Tells this node's watchers that the stream has ended.
     pub(super) fn halt(&self, why: &Failure) {
-        for following in &self.following {
-            following.progress.send_modify(|known| known.halted = Some(why.to_string()));
+        for view in &self.views {
+            view.progress.send_modify(|known| known.halted = Some(why.to_string()));
         }
     }
 
@@ -181,19 +187,20 @@ impl Stream {
     }
 
     async fn poll(self: Arc<Self>, partition: u32) {
-        let following = &self.following[partition as usize];
+        let view = &self.views[partition as usize];
         loop {
-            if following.stored_here.lock().is_none_or(|stored| stored.elapsed() > LOCAL_SILENCE) {
-                // While the store is away, the last value stays.
+            if view.stored_here.lock().is_none_or(|stored| stored.elapsed() > LOCAL_SEQUENCER_TIMEOUT) {
+                // While the store is unreachable, the last value stays.
                 let _ = self.head(partition).await;
             }
             tokio::time::sleep(POLL_PERIOD).await;
-            if following.progress.is_closed() {
-                following.is_polled.store(false, SeqCst);
-                // A receiver that was made just now may have seen the flag still set.
-                if following.progress.is_closed() || following.is_polled.swap(true, SeqCst) {
+            if view.progress.is_closed() {
+                view.is_polled.store(false, SeqCst);
+                // A receiver that was created just now may have seen the flag still set, and started no poller. So
+                // check again.
+                if view.progress.is_closed() || view.is_polled.swap(true, SeqCst) {
                     // Closing a reader blocks.
-                    let replay = following.replay.try_lock().map(|mut replay| std::mem::take(&mut *replay));
+                    let replay = view.replay.try_lock().map(|mut replay| std::mem::take(&mut *replay));
                     tokio::task::spawn_blocking(move || drop(replay));
                     return;
                 }

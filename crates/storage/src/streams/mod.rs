@@ -10,23 +10,23 @@
 //! ```
 //!
 //! **A decided chunk yields the same rows in the same order wherever and whenever it is read.** They come from memory
-//! on the node that sequenced it, from the table once they are there, and from the log in between. So the log is
+//! on the node that sequenced it, from the table once they are there, and from the log in between. So the log can be
 //! trimmed right behind the table, however far behind a query is.
 //!
-//! **Only a stream that can never have a name is cleared away.** A creation reserves the name before it leaves any
-//! trace, and takes it only if that reservation stands. Clearing away first revokes the reservation.
+//! **A stream is purged only if it can never get a name.** A creation reserves the name before it writes anything else,
+//! and takes the name only if that reservation still stands. A purge first revokes the reservation.
 //!
-//! **No batch goes to a stream that was dropped or replaced before it was sent.** So that a batch need not cost a read of
-//! the metadata store, a node's last listing of the streams is a *lease*: it may be used for [`LEASE`] from when the read
-//! began. A drop does not return, and no new stream takes a name, until all leases from before have run out.
+//! **No batch goes to a stream that was dropped or replaced before the batch was sent.** To save a read of the metadata
+//! store for each batch, a node's last listing of the streams is a *lease*: it may be used for [`LEASE`] from when the
+//! read began. A drop does not return, and no new stream takes a name, until all earlier leases have expired.
 
 mod admissions;
 mod batch;
+mod cache;
 mod chunk;
 mod decisions;
 mod log;
 mod pins;
-mod recent;
 mod shared_read;
 mod stream;
 mod table;
@@ -47,12 +47,12 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 pub use self::batch::Batch;
+use self::cache::StreamCache;
 pub use self::chunk::{ChunkBuilder, ChunkRows};
 pub use self::decisions::Progress;
 use self::log::{Description, Topic};
 pub use self::log::{Log, Logs, Message, Reader, Stamp};
 pub use self::pins::Start;
-use self::recent::Recent;
 use self::shared_read::SharedRead;
 pub use self::stream::{Replay, Stream};
 pub use self::table::{StreamTable, TableSnapshot, TableWriter};
@@ -61,10 +61,10 @@ use crate::shared::SharedStore;
 
 const STREAMS_PREFIX: &str = "streams/";
 
-/// Holds the streams that are being cleared away, by id.
+/// Tombstones, by id, for streams that are to be purged unless they have a name.
 const DROPPED_PREFIX: &str = "dropped-streams/";
 
-/// For how long batches may be taken in on the strength of one read of the metadata store.
+/// How long one listing of the streams may be used to accept batches.
 const LEASE: Duration = Duration::from_millis(500);
 
 /// Outlasts a lease even if its holder's monotonic clock runs a fifth slower than ours.
@@ -73,34 +73,34 @@ const LEASE_EXPIRY: Duration = Duration::from_millis(625);
 const USUAL_PARTITIONS: u32 = 4;
 const PARTITIONS_MAX: u32 = 256;
 
-/// What is stored of a stream when it is created.
+/// A stream's entry in the metadata store, written when it is created.
 #[derive(Clone, Serialize, Deserialize)]
-struct Entry {
+struct StreamEntry {
     id: StreamId,
     name: String,
     definition: StreamDefinition,
     created: Micros,
-    /// Of its topic, which another of the same name would not have.
+    /// Kafka's id for the topic, which a recreated topic of the same name would not share.
     topic_id: Option<u128>,
     partitions: u32,
     warnings: Vec<String>,
 }
 
-impl Entry {
+impl StreamEntry {
     fn topic(&self) -> Topic {
-        let foreign = self.definition.topic.clone();
+        let external = self.definition.topic.clone();
         Topic {
-            is_user_code: foreign.is_some(),
-            name: foreign.unwrap_or(format!("firstlight.{}.{}", self.name, self.id)),
+            is_user_code: external.is_some(),
+            name: external.unwrap_or(format!("firstlight.{}.{}", self.name, self.id)),
         }
     }
 }
 
-/// What all of a node's streams use.
+/// The stores and caches that all of a node's streams share.
 struct Stores {
     meta: MetaStore,
     store: SharedStore,
-    recent: Recent,
+    cache: StreamCache,
     runtime: Handle,
 }
 
@@ -113,9 +113,9 @@ pub struct Streams {
 }
 
 impl Streams {
-    /// Holds up to `memory_bytes` of decoded chunks. With no `logs`, no stream can be created.
+    /// Creates a handle that caches up to `memory_bytes` of decoded chunks. With no `logs`, no stream can be created.
     pub fn new(meta: MetaStore, store: SharedStore, logs: Option<Logs>, memory_bytes: u64) -> Streams {
-        let stores = Stores { meta, store, recent: Recent::new(memory_bytes), runtime: Handle::current() };
+        let stores = Stores { meta, store, cache: StreamCache::new(memory_bytes), runtime: Handle::current() };
         Streams { stores: Arc::new(stores), logs, open: Mutex::default(), leased: SharedRead::default() }
     }
 
@@ -130,7 +130,7 @@ impl Streams {
                 }
                 None => {
                     if let Some((entry, reservation)) = self.prepare(name, definition.clone()).await? {
-                        // Some node may still take the name for that of a stream which was just dropped.
+                        // Wait out the leases, in which the name may still refer to a stream that was just dropped.
                         tokio::time::sleep(LEASE_EXPIRY).await;
                         self.give_name(&entry, reservation).await?;
                     }
@@ -141,14 +141,14 @@ impl Streams {
 
     /// The stream that has this name now.
     pub async fn named(&self, name: &str) -> Result<Option<Arc<Stream>>, Failure> {
-        let stored = self.stores.meta.get(&key_of(name)).await?.filter(is_whole);
+        let stored = self.stores.meta.get(&key_of(name)).await?.filter(is_stream);
         stored.map(|stored| self.open(decode(&stored.value)?)).transpose()
     }
 
-    /// The stream to which a batch for `name` goes. Its callers share their reads of the metadata store, so it should be
-    /// run to its end: a read that is abandoned has to be begun again by the next.
+    /// The stream to which a batch for `name` goes. Callers share reads of the metadata store, so avoid cancelling
+    /// this: the next caller would have to start the read again.
     pub async fn for_ingest(&self, name: &str) -> Result<Option<Arc<Stream>>, Failure> {
-        // A stream that the lease does not list may have been created since.
+        // If the leased listing lacks the stream, it may have been created since, so read afresh.
         for age_max in [LEASE, Duration::ZERO] {
             let streams = self.leased.get(age_max, async { Ok(self.list().await?.into()) }).await?;
             if let Some(stream) = streams.iter().find(|stream| stream.name() == name) {
@@ -171,43 +171,44 @@ impl Streams {
         self.in_listing(&self.stores.meta.list(STREAMS_PREFIX).await?)
     }
 
-    /// Follows which streams there are.
+    /// Watches the list of streams.
     pub async fn watch(&self) -> Result<watch::Receiver<Snapshot>, Failure> {
         self.stores.meta.watch(STREAMS_PREFIX).await
     }
 
-    /// The streams in what [`Streams::watch`] saw.
+    /// Opens the streams in a snapshot from [`Streams::watch`].
     pub fn in_listing(&self, listing: &Listing) -> Result<Vec<Arc<Stream>>, Failure> {
-        listing.values().filter(|stored| is_whole(stored)).map(|stored| self.open(decode(&stored.value)?)).collect()
+        listing.values().filter(|stored| is_stream(stored)).map(|stored| self.open(decode(&stored.value)?)).collect()
     }
 
-    /// Lets go of the streams that are open here and have been dropped, and tells those who follow them.
+    /// Closes the streams that are open on this node but have been dropped, and tells their watchers.
     pub async fn close_dropped(&self) -> Result<(), Failure> {
         let open: Vec<StreamId> = self.open.lock().keys().copied().collect();
         let existing = self.list().await?;
         for id in open.into_iter().filter(|&id| existing.iter().all(|stream| stream.id() != id)) {
-            self.stores.recent.forget(id);
+            self.stores.cache.forget(id);
             self.open.lock().remove(&id).inspect(|stream| stream.halt(&dropped(stream.name())));
         }
         Ok(())
     }
 
-    /// Takes away a stream's name, and says whether there was one. Given an `id`, it spares any other stream of the
-    /// name. [`Streams::clear_away`] deletes the rest.
+    /// Removes a stream's name, and says whether it existed. Given an `id`, it leaves any other stream of that name
+    /// alone. [`Streams::purge`] deletes the data later.
     pub async fn drop_stream(&self, name: &str, id: Option<&str>) -> Result<bool, Failure> {
-        let existed = self.take_name(name, id).await?;
-        // Even if there was none, since an earlier try of this drop may have taken the name a moment ago.
+        let existed = self.remove_name(name, id).await?;
+        // Wait out the leases even if there was no stream, since an earlier try may have removed the name a moment ago.
         tokio::time::sleep(LEASE_EXPIRY).await;
         Ok(existed)
     }
 
-    async fn take_name(&self, name: &str, id: Option<&str>) -> Result<bool, Failure> {
-        while let Some(stored) = self.stores.meta.get(&key_of(name)).await?.filter(is_whole) {
-            let entry: Entry = decode(&stored.value)?;
+    async fn remove_name(&self, name: &str, id: Option<&str>) -> Result<bool, Failure> {
+        while let Some(stored) = self.stores.meta.get(&key_of(name)).await?.filter(is_stream) {
+            let entry: StreamEntry = decode(&stored.value)?;
             if id.is_some_and(|id| id != entry.id.to_string()) {
                 break;
             }
-            self.condemn(&entry).await?;
+            // The tombstone comes first, so that a crash in between cannot leak the stream's data.
+            self.write_tombstone(&entry).await?;
             if self.stores.meta.delete_if(&key_of(name), stored.version).await? {
                 return Ok(true);
             }
@@ -215,19 +216,20 @@ impl Streams {
         Ok(false)
     }
 
-    /// The streams that were dropped, or whose creation has not got as far as a name.
+    /// The streams that have a tombstone: those that were dropped, and those whose creation may not have finished.
     pub async fn unnamed(&self) -> Result<Vec<StreamId>, Failure> {
         let listing = self.stores.meta.list(DROPPED_PREFIX).await?;
-        listing.values().map(|stored| Ok(decode::<Entry>(&stored.value)?.id)).collect()
+        listing.values().map(|stored| Ok(decode::<StreamEntry>(&stored.value)?.id)).collect()
     }
 
-    /// Deletes all that is left of a condemned stream, unless it has a name after all. Called too soon, it makes a
-    /// creation start again, or misses what a dropped stream's writers add later.
+    /// Deletes a tombstone and, unless its stream has a name after all, the stream's data. If this is called too soon,
+    /// it makes a creation start again, or misses what a dropped stream's writers add later.
     pub async fn purge(&self, id: StreamId) -> Result<(), Failure> {
-        let (Stores { meta, store, .. }, key) = (&*self.stores, format!("{DROPPED_PREFIX}{id}"));
+        let Stores { meta, store, .. } = &*self.stores;
+        let key = format!("{DROPPED_PREFIX}{id}");
         let Some(stored) = meta.get(&key).await? else { return Ok(()) };
-        let entry: Entry = decode(&stored.value)?;
-        if self.settle(&entry.name).await? != Some(id) {
+        let entry: StreamEntry = decode(&stored.value)?;
+        if self.revoke_reservation(&entry.name).await? != Some(id) {
             if !entry.topic().is_user_code {
                 self.logs()?.backend().remove(&entry.topic().name).await?;
             }
@@ -241,11 +243,12 @@ impl Streams {
         meta.delete_if(&key, stored.version).await.map(drop)
     }
 
-    /// Says which stream has the name, once no creation that has begun can take it any more.
-    async fn settle(&self, name: &str) -> Result<Option<StreamId>, Failure> {
+    /// Revokes any reservation of `name`, so that no creation in progress can take it, and returns the stream that has
+    /// it.
+    async fn revoke_reservation(&self, name: &str) -> Result<Option<StreamId>, Failure> {
         while let Some(stored) = self.stores.meta.get(&key_of(name)).await? {
-            if is_whole(&stored) {
-                return Ok(Some(decode::<Entry>(&stored.value)?.id));
+            if is_stream(&stored) {
+                return Ok(Some(decode::<StreamEntry>(&stored.value)?.id));
             }
             if self.stores.meta.delete_if(&key_of(name), stored.version).await? {
                 break;
@@ -254,12 +257,12 @@ impl Streams {
         Ok(None)
     }
 
-    /// Gives the version of the name's reservation, unless a stream has the name. Rivals share one reservation, so
-    /// they cannot hold each other up, and the first to finish wins.
+    /// Reserves `name`, and returns the reservation's version, unless a stream has the name. Concurrent creations share
+    /// one reservation, so they cannot block each other, and the first to finish wins.
     async fn reserve(&self, name: &str) -> Result<Option<Version>, Failure> {
         loop {
             if let Some(stored) = self.stores.meta.get(&key_of(name)).await? {
-                return Ok((!is_whole(&stored)).then_some(stored.version));
+                return Ok((!is_stream(&stored)).then_some(stored.version));
             }
             if let Put::Written(version) = self.stores.meta.put_if(&key_of(name), None, Bytes::new()).await? {
                 return Ok(Some(version));
@@ -267,8 +270,12 @@ impl Streams {
         }
     }
 
-    /// Makes all of a stream but its name, unless the name is taken. Also gives the reservation.
-    async fn prepare(&self, name: &str, definition: StreamDefinition) -> Result<Option<(Entry, Version)>, Failure> {
+    /// Creates everything of a stream but its name, and returns it with the reservation. `None` if the name is taken.
+    async fn prepare(
+        &self,
+        name: &str,
+        definition: StreamDefinition,
+    ) -> Result<Option<(StreamEntry, Version)>, Failure> {
         let logs = self.logs()?.backend();
         let (Description { id: topic_id, partitions }, warnings) = match &definition.topic {
             Some(topic) => logs.inspect(topic).await.map(|found| (found.description, found.warnings))?,
@@ -280,34 +287,39 @@ impl Streams {
             return Err(Failure::Permanent(format!("a stream has 1 to {PARTITIONS_MAX} partitions, not {partitions}")));
         }
         let (id, created) = (StreamId(rand::random()), chrono::Utc::now().timestamp_micros());
-        let mut entry = Entry { id, name: name.to_owned(), definition, created, topic_id, partitions, warnings };
+        let mut entry = StreamEntry { id, name: name.to_owned(), definition, created, topic_id, partitions, warnings };
+        // Opening validates the definition, before anything is stored.
         let stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
         let Some(reservation) = self.reserve(name).await? else { return Ok(None) };
-        self.condemn(&entry).await?;
+        // If this creation dies from here on, the tombstone gets its topic and files purged.
+        self.write_tombstone(&entry).await?;
         if !entry.topic().is_user_code {
             let made = logs.create(&entry.topic().name, partitions).await?;
-            (entry.topic_id, entry.warnings) = (made.description.id, made.warnings);
+            entry.topic_id = made.description.id;
+            entry.warnings = made.warnings;
         }
         stream.create_tables().await?;
         Ok(Some((entry, reservation)))
     }
 
-    /// The name is written last, so a stream that has one is whole.
-    async fn give_name(&self, entry: &Entry, reservation: Version) -> Result<(), Failure> {
+    /// Commits a creation. The name is written last, so a stream that has one is complete.
+    async fn give_name(&self, entry: &StreamEntry, reservation: Version) -> Result<(), Failure> {
         match self.stores.meta.put_if(&key_of(&entry.name), Some(reservation), encode(entry)).await? {
             Put::Written(_) => Ok(()),
-            // Parts of it may have been made after it was cleared away.
-            Put::Conflict => self.condemn(entry).await,
+            // A purge may have run already, and missed what was created after it. Ask for another.
+            Put::Conflict => self.write_tombstone(entry).await,
         }
     }
 
-    /// Notes that a stream is to be cleared away if it turns out to have no name.
-    async fn condemn(&self, entry: &Entry) -> Result<(), Failure> {
+    /// Marks a stream to be purged if it turns out to have no name.
+    async fn write_tombstone(&self, entry: &StreamEntry) -> Result<(), Failure> {
         let key = format!("{DROPPED_PREFIX}{}", entry.id);
-        update(&self.stores.meta, &key, |note: &mut Option<Entry>| Ok(note.replace(entry.clone()))).await.map(drop)
+        update(&self.stores.meta, &key, |note: &mut Option<StreamEntry>| Ok(note.replace(entry.clone())))
+            .await
+            .map(drop)
     }
 
-    fn open(&self, entry: Entry) -> Result<Arc<Stream>, Failure> {
+    fn open(&self, entry: StreamEntry) -> Result<Arc<Stream>, Failure> {
         let mut open = self.open.lock();
         if let Some(stream) = open.get(&entry.id) {
             return Ok(stream.clone());
@@ -327,8 +339,8 @@ fn key_of(name: &str) -> String {
     format!("{STREAMS_PREFIX}{name}")
 }
 
-/// Whether what a name holds is a stream, and not just a reservation.
-fn is_whole(stored: &meta::Entry) -> bool {
+/// Whether a name's value is a stream's entry, as opposed to an empty reservation.
+fn is_stream(stored: &meta::Entry) -> bool {
     !stored.value.is_empty()
 }
 
@@ -347,7 +359,7 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
     })
 }
 
-/// Changes what `key` holds, whoever else is doing so. `change` may be called again, on their value.
+/// Read-modify-write with optimistic concurrency. After a conflict, `change` is called again on the new value.
 async fn update<Value: Serialize + DeserializeOwned, Outcome>(
     meta: &MetaStore,
     key: &str,
@@ -364,8 +376,8 @@ async fn update<Value: Serialize + DeserializeOwned, Outcome>(
     }
 }
 
-/// Writes a key that has one rightful writer. If it has been written by another, or the outcome is unknown, the writer
-/// must start again from what is stored.
+/// Writes a key that should have only one writer. After a conflict or an unknown outcome, the writer must start again
+/// from what is stored.
 async fn fenced_put(meta: &MetaStore, key: &str, expected: Option<Version>, value: Bytes) -> Result<Version, Failure> {
     match meta.put_if(key, expected, value).await? {
         Put::Written(version) => Ok(version),

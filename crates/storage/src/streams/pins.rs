@@ -1,7 +1,8 @@
-//! Pins: how a query keeps the decisions that it may have to replay.
+//! Pins keep the decisions that a query may have to replay from being garbage collected.
 //!
-//! A stream's pins and floors are one key. A floor is raised only as far as the pins allow, and before any page below
-//! it is deleted; a pin is accepted only at or above the floor. So the two cannot race.
+//! A stream's pins and its floors (the first decision kept in each partition) are stored under one key, so they change
+//! atomically. A floor is raised only as far as the pins allow, and before any page below it is deleted. A pin is
+//! accepted only at or above the floor.
 
 use std::collections::BTreeMap;
 
@@ -12,30 +13,32 @@ use serde::{Deserialize, Serialize};
 
 use super::{Stream, decode, update};
 
-/// The most pages that one call forgets.
+/// The most pages that one call deletes.
 const PAGES_AT_ONCE: u64 = 1024;
 
 #[derive(Serialize, Deserialize)]
 struct Pins {
-    /// By partition, the first decision that is kept. It starts a page.
+    /// By partition, the first decision that is kept. It is always the first of a page.
     floors: Vec<u64>,
+    /// By job and partition, the first decision that the job needs.
     held: BTreeMap<JobId, Vec<u64>>,
 }
 
-/// Where a query starts.
+/// Where a continuous query starts to read.
 #[derive(Clone, Debug)]
 pub struct Start {
     /// By partition, the position before its first chunk.
     pub positions: Vec<Position>,
-    /// Every record that is on time, and not before this time, is in those chunks or later ones. It is later than was
-    /// asked for only if the stream's history does not go back so far.
+    /// Every on-time record from this event time on is in those chunks or later ones. It is later than the requested
+    /// time only if the stream's history does not go back that far.
     pub complete_from: Micros,
 }
 
 impl Stream {
     /// Pins the latest start from which a query sees every record that is on time and not before `time`.
     pub async fn pin_from(&self, holder: JobId, time: Micros) -> Result<Start, Failure> {
-        // A holder's pin never falls: a query that has been submitted twice may be running already.
+        // Pin all that is left while searching, but never lower an existing pin: a query that was submitted twice may
+        // be running already.
         let floors =
             self.change_pins(|pins| Ok(pins.held.entry(holder).or_insert(pins.floors.clone()).clone())).await?;
         let searches = (0..).zip(floors).map(|(partition, floor)| {
@@ -46,7 +49,7 @@ impl Stream {
         Ok(Start { complete_from: passed.map_or(time, |passed| time.max(passed + 1)), positions })
     }
 
-    /// Keeps each partition's decisions from these on, in place of what the holder had pinned.
+    /// Pins each partition's decisions from `seqs` on, replacing the holder's earlier pins.
     pub async fn pin(&self, holder: JobId, seqs: &[u64]) -> Result<(), Failure> {
         self.change_pins(|pins| {
             if seqs.iter().zip(&pins.floors).any(|(seq, floor)| seq < floor) {
@@ -59,7 +62,7 @@ impl Stream {
         .await
     }
 
-    /// Lets go of whatever the holder had pinned.
+    /// Releases the holder's pins.
     pub async fn unpin(&self, holder: JobId) -> Result<(), Failure> {
         self.change_pins(|pins| Ok(pins.held.remove(&holder))).await.map(drop)
     }
@@ -69,10 +72,10 @@ impl Stream {
         Ok(self.pins().await?.held.into_keys().collect())
     }
 
-    /// Deletes the decisions before `tabled` that are older than the stream's history, hold no key that is still
-    /// remembered, and are not pinned.
-    pub async fn forget(&self, partition: u32, tabled: u64, now: Micros) -> Result<(), Failure> {
-        let needed = self.head(partition).await?.map_or(0, |(head, _)| head.keys_from.min(tabled));
+    /// Deletes the decisions before `table_seq`, which are in the table, if they are older than the stream's history,
+    /// hold no idempotency key that is still remembered, and are not pinned.
+    pub async fn forget(&self, partition: u32, table_seq: u64, now: Micros) -> Result<(), Failure> {
+        let needed = self.head(partition).await?.map_or(0, |(head, _)| head.keys_from.min(table_seq));
         let (at, horizon) = (partition as usize, now.saturating_sub(micros(self.definition().history)));
         let floor = self.pins().await?.floors[at];
         let first = self.decisions(partition, floor..floor + 1).await?.pop();
@@ -96,7 +99,7 @@ impl Stream {
         Ok(())
     }
 
-    /// The position before the first decision from `floor` on that `is_past`, or else after the last.
+    /// Binary search for the position before the first decision from `floor` on that `is_past`, or else after the last.
     async fn search(
         &self,
         partition: u32,

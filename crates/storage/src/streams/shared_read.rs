@@ -1,7 +1,8 @@
-//! A read of the metadata store that many callers share, so that their number does not decide the load on the store.
+//! Coalesces concurrent reads of the metadata store (single flight), so that the load on it does not grow with the
+//! callers.
 //!
-//! At most one read is under way, and its outcome serves every caller for whom it began late enough. A read is dated by
-//! its start, so a slow reply or a pause of this process can only make it seem older than it is.
+//! At most one read is in flight, and its outcome serves every caller for which it began recently enough. A read's age
+//! is measured from its start, so a slow reply or a pause of this process can only make it seem older than it is.
 
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,8 @@ impl<T> Default for SharedRead<T> {
 }
 
 impl<T: Clone> SharedRead<T> {
-    /// The value as it was at most `age_max` before this call. `read` is run only if no other caller's read will do.
+    /// The value as it was at most `age_max` before this call. `read` is run only if no other caller's read is recent
+    /// enough.
     pub(super) async fn get(
         &self,
         age_max: Duration,
@@ -27,7 +29,8 @@ impl<T: Clone> SharedRead<T> {
         let mut last = self.0.lock().await;
         match &*last {
             Some((began, Ok(value))) if *began + age_max > called => return Ok(value.clone()),
-            // Those who queued behind a failure share it, or each in turn would wait for a store that is away.
+            // Callers that queued behind a failed read share its failure. Otherwise each in turn would wait for the
+            // timeout.
             Some((began, Err(failure))) if *began > called => return Err(failure.clone()),
             _ => {}
         }

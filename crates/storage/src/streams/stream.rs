@@ -1,4 +1,4 @@
-//! One stream, and the reading of its chunks.
+//! One stream's definition, and the reading of its chunks from memory, the table or the log.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,37 +10,37 @@ use firstlight_model::stream::{Decision, Rules, StreamDefinition, StreamId, TIMI
 use tokio::sync::watch;
 
 use super::admissions::Admissions;
-use super::decisions::Following;
+use super::decisions::PartitionView;
 use super::log::Description;
-use super::{ChunkBuilder, ChunkRows, Entry, Log, Logs, Reader, Stores};
+use super::{ChunkBuilder, ChunkRows, Log, Logs, Reader, Stores, StreamEntry};
 use crate::objects;
 use crate::tables::parse_schema;
 
-/// How long the log may show nothing of a chunk that was decided, before the read is left to be tried again.
-const PATIENCE: Duration = Duration::from_secs(3);
+/// How long to wait for the log to return any of a decided chunk, before failing the read as transient.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(3);
 
-const INSPECTION_PATIENCE: Duration = Duration::from_millis(700);
+const INSPECTION_TIMEOUT: Duration = Duration::from_millis(700);
 
-/// A reader of the log and its offset, kept from one chunk to the next.
+/// An open log reader and its offset, reused from one chunk to the next.
 #[derive(Default)]
 pub struct Replay(Option<(Box<dyn Reader>, u64)>);
 
-/// A stream. Methods that take a partition or a column panic if it has no such one.
+/// An open stream. Methods that take a partition or a column panic if it is out of range.
 pub struct Stream {
-    pub(super) entry: Entry,
+    pub(super) entry: StreamEntry,
     pub(super) stores: Arc<Stores>,
-    /// The columns that records have.
+    /// The declared columns, without `_timing`.
     pub(super) declared: SchemaRef,
     schema: SchemaRef,
     time_column: usize,
-    keeper: Logs,
+    log_store: Logs,
     logs: Vec<Arc<dyn Log>>,
-    pub(super) following: Vec<Following>,
+    pub(super) views: Vec<PartitionView>,
     pub(super) admissions: Vec<watch::Sender<Admissions>>,
 }
 
 impl Stream {
-    pub(super) fn open(entry: Entry, stores: Arc<Stores>, logs: &Logs) -> Result<Stream, Failure> {
+    pub(super) fn open(entry: StreamEntry, stores: Arc<Stores>, logs: &Logs) -> Result<Stream, Failure> {
         let declared = parse_schema(&entry.definition.schema)?;
         let position = |name: &str| declared.fields().iter().position(|field| field.name().eq_ignore_ascii_case(name));
         if position(TIMING_COLUMN).is_some() {
@@ -57,39 +57,40 @@ impl Stream {
             declared: Arc::new(declared),
             schema: Arc::new(schema),
             time_column,
-            keeper: logs.clone(),
+            log_store: logs.clone(),
             logs: partitions.clone().map(|partition| logs.backend().partition(&entry.topic(), partition)).collect(),
             admissions: partitions.clone().map(|_| watch::Sender::default()).collect(),
-            following: partitions.map(|_| Following::default()).collect(),
+            views: partitions.map(|_| PartitionView::default()).collect(),
             entry,
             stores,
         })
     }
 
-    /// What names this life of it.
+    /// The stream's id. A stream that is dropped and created again gets a new one.
     pub fn id(&self) -> StreamId {
         self.entry.id
     }
 
-    /// Its name, which is also that of its table.
+    /// The stream's name, which is also that of its table.
     pub fn name(&self) -> &str {
         &self.entry.name
     }
 
-    /// What it was created with.
+    /// The definition that the stream was created with.
     pub fn definition(&self) -> &StreamDefinition {
         &self.entry.definition
     }
 
-    /// What decides its timings and watermarks.
+    /// The rules that decide records' timings and the watermark.
     pub fn rules(&self) -> Rules {
         self.definition().into()
     }
 
-    /// The ways in which its log could lose records. Another's topic may change, so Kafka is asked if it answers soon.
+    /// The ways in which the log's settings could lose records. An external topic's settings may change, so Kafka is
+    /// asked again, with a short timeout.
     pub async fn warnings(&self) -> Vec<String> {
         let Some(topic) = &self.definition().topic else { return self.entry.warnings.clone() };
-        match tokio::time::timeout(INSPECTION_PATIENCE, self.keeper.backend().inspect(topic)).await {
+        match tokio::time::timeout(INSPECTION_TIMEOUT, self.log_store.backend().inspect(topic)).await {
             Ok(Ok(found)) => found.warnings.into_iter().chain(self.mismatch(found.description)).collect(),
             Ok(Err(Failure::Permanent(missing))) => vec![missing],
             _ => self.entry.warnings.clone(),
@@ -101,7 +102,7 @@ impl Stream {
         if self.entry.topic_id.is_none() && self.definition().topic.is_none() {
             return Ok(None);
         }
-        Ok(self.mismatch(self.keeper.backend().describe(&self.entry.topic().name).await?))
+        Ok(self.mismatch(self.log_store.backend().describe(&self.entry.topic().name).await?))
     }
 
     fn mismatch(&self, now: Description) -> Option<String> {
@@ -129,7 +130,7 @@ impl Stream {
         })
     }
 
-    /// Partitions are numbered from zero up to this.
+    /// The number of partitions. Their ids count up from zero.
     pub fn partitions(&self) -> u32 {
         self.entry.partitions
     }
@@ -144,56 +145,60 @@ impl Stream {
         self.time_column
     }
 
-    /// One partition of its log.
+    /// One partition of the stream's log.
     pub fn log(&self, partition: u32) -> &Arc<dyn Log> {
         &self.logs[partition as usize]
     }
 
-    /// These columns of a chunk's records, of all timings. It blocks, so it must not be called on the runtime.
+    /// Reads these columns of a chunk's records, of all timings. It blocks, so do not call it from an async task.
     ///
-    /// As in a table, **a `Utf8` column may come as `Dictionary(Int32, Utf8)`**. Where one batch ends and the next
-    /// begins may differ from one read to another.
+    /// As in a table, **a `Utf8` column may come as `Dictionary(Int32, Utf8)`**. Batch boundaries may differ from one
+    /// read to another.
     pub fn read(&self, partition: u32, decision: &Decision, columns: &[usize]) -> Result<Vec<RecordBatch>, Failure> {
         let rows = decision.from.counts.rows()..decision.to.counts.rows();
         if rows.is_empty() {
             return Ok(Vec::new());
         }
-        if let Some(held) = self.stores.recent.chunk(self.id(), partition, decision.from.seq) {
+        if let Some(held) = self.stores.cache.chunk(self.id(), partition, decision.from.seq) {
             return held.project(columns);
         }
         if let Some(batches) = self.read_from_table(partition, rows.clone(), columns)? {
             return Ok(batches);
         }
-        let replayed = self.rows(partition, decision, &mut self.following[partition as usize].replay.lock());
+        let replayed = self.rows(partition, decision, &mut self.views[partition as usize].replay.lock());
         match replayed {
             Ok(replayed) => replayed.project(columns),
-            // The chunk may have reached the table, and been trimmed, just now.
+            // The chunk may have just reached the table, and been trimmed from the log.
             Err(failure) => self.read_from_table(partition, rows, columns)?.ok_or(failure),
         }
     }
 
-    /// All of a chunk that is not yet in the table, from memory or else from the log. It blocks.
+    /// Reads all of a chunk that is not yet in the table, from memory or else from the log. It blocks.
     pub fn rows(&self, partition: u32, decision: &Decision, replay: &mut Replay) -> Result<Arc<ChunkRows>, Failure> {
-        let (Decision { from, to, clock, .. }, open) = (decision, replay.0.take());
-        if let Some(held) = self.stores.recent.chunk(self.id(), partition, from.seq) {
+        let Decision { from, to, clock, .. } = decision;
+        let open = replay.0.take();
+        if let Some(held) = self.stores.cache.chunk(self.id(), partition, from.seq) {
             return Ok(held);
         }
         let open = open.filter(|(_, offset)| *offset == from.offset).map(|(reader, _)| reader);
+        // An empty chunk is not worth opening a reader for. An open reader is advanced anyway, so that it can be
+        // reused.
         if from.counts == to.counts && open.is_none() {
             return Ok(Arc::new(ChunkBuilder::new(self).finish(*from, *clock)?.0));
         }
         let mut reader = open.map_or_else(|| self.log(partition).reader(from.offset), Ok)?;
         let rows = Arc::new(self.rebuild(&mut *reader, decision)?);
-        self.stores.recent.keep_chunk(self.id(), partition, from.seq, rows.clone());
+        self.stores.cache.keep_chunk(self.id(), partition, from.seq, rows.clone());
         replay.0 = Some((reader, to.offset));
         Ok(rows)
     }
 
+    /// Replays a decision's range of the log, and checks that it yields what the sequencer recorded.
     fn rebuild(&self, reader: &mut dyn Reader, decision: &Decision) -> Result<ChunkRows, Failure> {
         let Decision { from, to, clock, duplicates, .. } = decision;
         let (mut builder, mut offset) = (ChunkBuilder::new(self), from.offset);
         while offset < to.offset {
-            let reached = reader.read(Instant::now() + PATIENCE, to.offset, &mut |message| {
+            let reached = reader.read(Instant::now() + REPLAY_TIMEOUT, to.offset, &mut |message| {
                 if duplicates.binary_search(&message.offset).is_err() {
                     builder.push(&message)?;
                 }
@@ -203,9 +208,9 @@ impl Stream {
                 return Err(Failure::Transient(format!("the log of the stream {} does not answer", self.name())));
             }
         }
-        // Another topic of the same name has the same offsets.
+        // A recreated topic of the same name has the same offsets, so check that this is still the original.
         if self.definition().topic.is_some() {
-            let (logs, topic) = (self.keeper.clone(), self.entry.topic().name);
+            let (logs, topic) = (self.log_store.clone(), self.entry.topic().name);
             let now = objects::wait(async move { logs.backend().describe(&topic).await })?;
             self.replaced(now).map_or(Ok(()), |why| Err(Failure::Permanent(why)))?;
         }

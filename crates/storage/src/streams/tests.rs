@@ -1,4 +1,4 @@
-//! One partition, driven by hand, so that the time can be whatever a test needs.
+//! Tests of one partition, sequenced by hand so that a test controls the clock.
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
@@ -16,7 +16,7 @@ const SECOND: Micros = 1_000_000;
 const YEAR: Micros = 365 * 86_400 * SECOND;
 const COLUMNS: [usize; 4] = [3, 0, 2, 1];
 
-struct Rig {
+struct Fixture {
     dir: TempDir,
     runtime: Runtime,
     streams: Streams,
@@ -26,22 +26,22 @@ struct Rig {
     decisions: Vec<Decision>,
 }
 
-/// As another node would see them, with nothing in memory.
+/// Opens the streams as another node would, with nothing cached.
 async fn open(dir: &TempDir) -> Streams {
     let meta = MetaStore::embedded(dir.path().join("meta")).unwrap();
     let store = SharedStore::open(&dir.path().join("store").to_string_lossy()).unwrap();
     Streams::new(meta, store, Some(Logs::embedded(&dir.path().join("log"))), 64 << 20)
 }
 
-impl Rig {
-    fn new() -> Rig {
+impl Fixture {
+    fn new() -> Fixture {
         let (dir, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
         let streams = runtime.block_on(open(&dir));
         let definition = r#"{"schema": "at TIMESTAMP, depot VARCHAR, charge DECIMAL(12,2)", "time": "at",
                              "lateness": "1s", "partitions": 1}"#;
         let stream = runtime.block_on(streams.create("s", serde_json::from_str(definition).unwrap())).unwrap();
         let head = Head::start(NodeId { seat: 0, incarnation: 0 }, 0);
-        Rig { dir, runtime, streams, stream, head, version: None, decisions: Vec::new() }
+        Fixture { dir, runtime, streams, stream, head, version: None, decisions: Vec::new() }
     }
 
     /// Chunk `seq` has a record at that second, one from the start of time, and a line that is no record.
@@ -93,8 +93,8 @@ impl Rig {
         self.runtime.block_on(self.stream.table_snapshot(StreamTable::Records)).unwrap()
     }
 
-    fn count_rows(&self, recipe: &TableSnapshot) -> Result<usize, Failure> {
-        let table: Table = self.runtime.block_on(self.streams.table(recipe))?;
+    fn count_rows(&self, snapshot: &TableSnapshot) -> Result<usize, Failure> {
+        let table: Table = self.runtime.block_on(self.streams.table(snapshot))?;
         let rows = |block| Ok(table.read(block, &[0])?.batches.iter().map(|batch| batch.num_rows()).sum::<usize>());
         (0..table.block_count()).map(rows).sum()
     }
@@ -106,71 +106,71 @@ fn shown(stream: &Stream, decision: &Decision) -> String {
 
 #[test]
 fn a_chunk_reads_the_same_from_memory_from_the_log_and_from_the_table() {
-    let mut rig = Rig::new();
-    let mut writer = TableWriter::claim(rig.stream.clone(), 0, 0).unwrap();
+    let mut fixture = Fixture::new();
+    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
     let mut first_reads = Vec::new();
     for _ in 0..40 {
-        let decision = rig.decide();
-        first_reads.push(shown(&rig.stream, &decision));
-        assert_eq!(first_reads.last(), Some(&shown(&rig.elsewhere(), &decision)));
-        rig.add(&mut writer, &decision);
+        let decision = fixture.decide();
+        first_reads.push(shown(&fixture.stream, &decision));
+        assert_eq!(first_reads.last(), Some(&shown(&fixture.elsewhere(), &decision)));
+        fixture.add(&mut writer, &decision);
         if !decision.from.seq.is_multiple_of(3) || decision.to.seq == 40 {
             writer.commit(0).unwrap();
         }
     }
     assert!(first_reads[39].contains("late") && first_reads[39].contains("on_time"));
     writer.collect_garbage(YEAR, &HashSet::new()).unwrap();
-    rig.runtime.block_on(rig.stream.log(0).trim(writer.committed().offset)).unwrap();
+    fixture.runtime.block_on(fixture.stream.log(0).trim(writer.committed().offset)).unwrap();
 
-    let elsewhere = rig.elsewhere();
+    let elsewhere = fixture.elsewhere();
     for (seq, first_read) in (0..).zip(first_reads) {
-        let decision = rig.runtime.block_on(elsewhere.decisions(0, seq..u64::MAX)).unwrap().remove(0);
+        let decision = fixture.runtime.block_on(elsewhere.decisions(0, seq..u64::MAX)).unwrap().remove(0);
         assert_eq!(shown(&elsewhere, &decision), first_read);
     }
 }
 
 #[test]
 fn a_deposed_writer_adds_nothing() {
-    let mut rig = Rig::new();
-    let decision = rig.decide();
-    let mut writers = [(); 2].map(|()| TableWriter::claim(rig.stream.clone(), 0, 0).unwrap());
-    writers.iter_mut().for_each(|writer| rig.add(writer, &decision));
+    let mut fixture = Fixture::new();
+    let decision = fixture.decide();
+    let mut writers = [(); 2].map(|()| TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap());
+    writers.iter_mut().for_each(|writer| fixture.add(writer, &decision));
     assert!(writers[1].commit(0).is_ok() && writers[0].commit(0).is_err());
     writers[1].collect_garbage(YEAR, &HashSet::new()).unwrap();
-    assert_eq!(rig.count_rows(&rig.table_snapshot()), Ok(2));
-    let folder = rig.dir.path().join(format!("store/streams/{}/table", rig.stream.id()));
+    assert_eq!(fixture.count_rows(&fixture.table_snapshot()), Ok(2));
+    let folder = fixture.dir.path().join(format!("store/streams/{}/table", fixture.stream.id()));
     assert_eq!(std::fs::read_dir(folder).unwrap().count(), 2, "the deposed writer's file was left");
 }
 
 #[test]
 fn a_file_that_was_merged_away_stays_while_it_is_fresh_or_pinned() {
-    let mut rig = Rig::new();
-    let mut writer = TableWriter::claim(rig.stream.clone(), 0, 0).unwrap();
+    let mut fixture = Fixture::new();
+    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
     let mut versions = Vec::new();
     for _ in 0..8 {
-        let decision = rig.decide();
-        rig.add(&mut writer, &decision);
+        let decision = fixture.decide();
+        fixture.add(&mut writer, &decision);
         writer.commit(0).unwrap();
-        versions.push(rig.table_snapshot());
+        versions.push(fixture.table_snapshot());
     }
     writer.collect_garbage(SECOND, &HashSet::new()).unwrap();
-    assert_eq!(rig.count_rows(&versions[6]), Ok(14));
+    assert_eq!(fixture.count_rows(&versions[6]), Ok(14));
     writer.collect_garbage(YEAR, &versions[2].keys().collect()).unwrap();
-    assert_eq!((rig.count_rows(&versions[2]), rig.count_rows(&versions[7])), (Ok(6), Ok(16)));
-    assert!(rig.count_rows(&versions[3]).is_err());
+    assert_eq!((fixture.count_rows(&versions[2]), fixture.count_rows(&versions[7])), (Ok(6), Ok(16)));
+    assert!(fixture.count_rows(&versions[3]).is_err());
 }
 
 #[test]
 fn old_decisions_are_forgotten_only_behind_every_pin() {
-    let mut rig = Rig::new();
-    (0..100).for_each(|_| drop(rig.decide()));
-    let (stream, job) = (&rig.stream, JobId(1));
-    rig.runtime.block_on(async {
+    let mut fixture = Fixture::new();
+    (0..100).for_each(|_| drop(fixture.decide()));
+    let (stream, job) = (&fixture.stream, JobId(1));
+    fixture.runtime.block_on(async {
         let start = stream.pin_from(job, 40 * SECOND).await.unwrap();
         assert_eq!((start.positions[0].seq, start.complete_from), (40, 40 * SECOND));
         stream.pin(job, &[40]).await.unwrap();
         stream.forget(0, 100, YEAR).await.unwrap();
-        let elsewhere = open(&rig.dir).await.get(stream.id()).await.unwrap();
+        let elsewhere = open(&fixture.dir).await.get(stream.id()).await.unwrap();
         assert!(elsewhere.decisions(0, 0..1).await.is_err() && elsewhere.decisions(0, 40..41).await.is_ok());
 
         stream.unpin(job).await.unwrap();
@@ -181,15 +181,15 @@ fn old_decisions_are_forgotten_only_behind_every_pin() {
 }
 
 #[test]
-fn a_slow_creation_gets_no_name_once_it_has_been_cleared_away() {
-    let rig = Rig::new();
-    let (streams, definition) = (&rig.streams, rig.stream.definition());
-    rig.runtime.block_on(async {
+fn a_slow_creation_gets_no_name_once_it_has_been_purged() {
+    let fixture = Fixture::new();
+    let (streams, definition) = (&fixture.streams, fixture.stream.definition());
+    fixture.runtime.block_on(async {
         let (slow, reservation) = streams.prepare("t", definition.clone()).await.unwrap().unwrap();
         assert!(streams.named("t").await.unwrap().is_none() && !streams.drop_stream("t", None).await.unwrap());
         assert_eq!(streams.list().await.unwrap().len(), 1);
 
-        open(&rig.dir).await.purge(slow.id).await.unwrap();
+        open(&fixture.dir).await.purge(slow.id).await.unwrap();
         let (next, next_reservation) = streams.prepare("t", definition.clone()).await.unwrap().unwrap();
         streams.give_name(&slow, reservation).await.unwrap();
         assert!(streams.named("t").await.unwrap().is_none(), "a stream that was deleted has a name");
@@ -200,15 +200,15 @@ fn a_slow_creation_gets_no_name_once_it_has_been_cleared_away() {
             streams.purge(id).await.unwrap();
         }
         assert_eq!(streams.named("t").await.unwrap().unwrap().id(), next.id);
-        assert!(rig.dir.path().join(format!("store/streams/{}/table", next.id)).exists());
+        assert!(fixture.dir.path().join(format!("store/streams/{}/table", next.id)).exists());
     });
 }
 
 #[test]
 fn a_creation_that_died_neither_holds_the_name_nor_takes_it_back() {
-    let rig = Rig::new();
-    let (streams, definition) = (&rig.streams, rig.stream.definition());
-    rig.runtime.block_on(async {
+    let fixture = Fixture::new();
+    let (streams, definition) = (&fixture.streams, fixture.stream.definition());
+    fixture.runtime.block_on(async {
         let (late, reservation) = streams.prepare("t", definition.clone()).await.unwrap().unwrap();
         let created = streams.create("t", definition.clone()).await.unwrap();
         streams.give_name(&late, reservation).await.unwrap();
@@ -218,10 +218,10 @@ fn a_creation_that_died_neither_holds_the_name_nor_takes_it_back() {
 
 #[test]
 fn a_halt_fails_only_the_batches_that_were_not_decided_before_it() {
-    let mut rig = Rig::new();
-    let Decision { from, to, .. } = rig.decide();
-    rig.stream.halt(&firstlight_model::Failure::Permanent("halted".to_owned()));
-    let is_conflict = |offset| rig.runtime.block_on(rig.stream.is_conflict_as_decided(0, offset));
+    let mut fixture = Fixture::new();
+    let Decision { from, to, .. } = fixture.decide();
+    fixture.stream.halt(&firstlight_model::Failure::Permanent("halted".to_owned()));
+    let is_conflict = |offset| fixture.runtime.block_on(fixture.stream.is_conflict_as_decided(0, offset));
     assert!(!is_conflict(from.offset).unwrap());
     assert!(is_conflict(to.offset).unwrap_err().to_string().contains("halted"));
 }

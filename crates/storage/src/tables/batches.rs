@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Int32Type, Schema, UInt16Type}
 use arrow::error::ArrowError;
 use firstlight_model::{BlockId, Failure};
 
-use super::decoded::{DecodedColumns, Key, Lookup};
+use super::decoded::{ColumnKey, DecodedColumns, Lookup};
 use super::files::OpenFile;
 use super::{Format, Table, fetching, parquet, partitions, text};
 
@@ -60,7 +60,7 @@ pub struct Batches {
 
 /// A column that is being collected for the cache of decoded columns.
 struct CacheFill {
-    key: Key,
+    key: ColumnKey,
     /// The column's position among the requested ones.
     place: usize,
     /// The batches decoded so far. Empty if the column was read in one piece.

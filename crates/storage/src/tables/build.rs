@@ -30,7 +30,7 @@ impl BlockSizes {
     pub const USUAL: BlockSizes = BlockSizes { parquet_rows: 128 << 10, text_bytes: 4 << 20 };
 }
 
-/// The files that a format is asked to inspected, and what is already known about them.
+/// The files that a format is asked to inspect, and what is already known about them.
 pub struct TableFiles<'a> {
     pub folder: &'a Folder,
     pub files: &'a [FileEntry],

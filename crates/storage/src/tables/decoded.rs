@@ -21,12 +21,12 @@ const USUAL_COLUMN_BYTES: u64 = 1 << 18;
 const STEPS: u64 = 16;
 
 /// One column of one block of one table.
-pub(super) type Key = (TableVersion, BlockId, usize);
+pub(super) type ColumnKey = (TableVersion, BlockId, usize);
 
 /// A bounded cache of decoded Parquet columns. It holds tables' data, and never anything computed from them.
 pub struct DecodedColumns {
     /// A `None` is a ghost entry: it records a first miss.
-    columns: Cache<Key, Option<ArrayRef>, Size>,
+    columns: Cache<ColumnKey, Option<ArrayRef>, Size>,
     capacity_bytes: u64,
     /// How far below `capacity_bytes` the cache is currently limited.
     released_bytes: AtomicU64,
@@ -64,7 +64,7 @@ impl DecodedColumns {
         self.columns.weight()
     }
 
-    pub(super) fn look_up(&self, key: Key) -> Lookup {
+    pub(super) fn look_up(&self, key: ColumnKey) -> Lookup {
         match self.columns.get(&key) {
             Some(Some(column)) => Lookup::Hit(column),
             Some(None) => Lookup::RepeatedMiss,
@@ -75,7 +75,7 @@ impl DecodedColumns {
         }
     }
 
-    pub(super) fn insert(&self, key: Key, column: ArrayRef) {
+    pub(super) fn insert(&self, key: ColumnKey, column: ArrayRef) {
         self.columns.insert(key, Some(column));
     }
 }
@@ -83,8 +83,8 @@ impl DecodedColumns {
 #[derive(Clone)]
 struct Size;
 
-impl Weighter<Key, Option<ArrayRef>> for Size {
-    fn weight(&self, _: &Key, column: &Option<ArrayRef>) -> u64 {
+impl Weighter<ColumnKey, Option<ArrayRef>> for Size {
+    fn weight(&self, _: &ColumnKey, column: &Option<ArrayRef>) -> u64 {
         ENTRY_BYTES + column.as_ref().map_or(0, |column| column.get_array_memory_size() as u64)
     }
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::remote::RemoteFile;
-use crate::objects::{Address, DiskCache, Version};
+use crate::objects::{Address, DiskCache, ObjectVersion};
 
 /// A file as it was listed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,7 +76,7 @@ impl Folder {
         let FileEntry { size_bytes, fingerprint, .. } = *entry;
         let source = match Address::parse(&path.to_string_lossy())? {
             Some(address) => FileSource::Store(RemoteFile::new(
-                Version::new(address, size_bytes, fingerprint, cache.cloned()),
+                ObjectVersion::new(address, size_bytes, fingerprint, cache.cloned()),
                 size_bytes,
             )),
             None => {

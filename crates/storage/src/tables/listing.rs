@@ -14,7 +14,7 @@ use walkdir::WalkDir;
 use super::files::{FileEntry, Folder, changed, unlistable, unreadable};
 use super::names::{is_hidden, natural_order};
 use super::transactional;
-use crate::objects::{self, Address, Version, fingerprint_of};
+use crate::objects::{self, Address, ObjectVersion, fingerprint_of};
 use crate::output::{CLAIM, SUCCESS};
 
 /// The coarsest resolution of file timestamps on Linux.
@@ -63,7 +63,7 @@ impl Folder {
         })?;
         let by_path: HashMap<_, _> = objects.iter().map(|object| (root.path_to(object), object)).collect();
         files.iter().try_for_each(|file| {
-            let version = Version::new(root.join(&file.path)?, file.size_bytes, file.fingerprint, None);
+            let version = ObjectVersion::new(root.join(&file.path)?, file.size_bytes, file.fingerprint, None);
             version.compare(by_path.get(file.path.as_str()).copied())
         })
     }

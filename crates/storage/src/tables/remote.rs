@@ -10,7 +10,7 @@ use bytes::Bytes;
 use firstlight_model::Failure;
 use parking_lot::Mutex;
 
-use crate::objects::Version;
+use crate::objects::ObjectVersion;
 
 /// A tail of this size holds most Parquet footers, and all of a very small file.
 const TAIL_BYTES: u64 = 64 << 10;
@@ -19,7 +19,7 @@ const TAIL_BYTES: u64 = 64 << 10;
 const WINDOW_BYTES: Range<u64> = 64 << 10..8 << 20;
 
 pub struct RemoteFile {
-    pub version: Version,
+    pub version: ObjectVersion,
     size_bytes: u64,
     held: Mutex<Buffers>,
 }
@@ -39,7 +39,7 @@ struct BufferedRange {
 }
 
 impl RemoteFile {
-    pub fn new(version: Version, size_bytes: u64) -> RemoteFile {
+    pub fn new(version: ObjectVersion, size_bytes: u64) -> RemoteFile {
         RemoteFile { version, size_bytes, held: Mutex::default() }
     }
 

@@ -1,5 +1,5 @@
-//! A linearizable key-value store in a folder, without locks: a process can freeze or die between any two system calls
-//! and hold up no one.
+//! A lock-free, linearizable key-value store in a folder: a process can freeze or die between any two system calls
+//! without blocking any other.
 //!
 //! ```text
 //! keys/GROUP/KEY/VERSION    the key's head: an empty file, and the only one in its folder
@@ -14,8 +14,9 @@
 //!
 //! Versions are random, so a head's name never comes back, and a writer that wakes from a long freeze simply fails.
 //!
-//! A change is visible a moment before it is durable. So a writer *stamps* its value, or removes the emptied folder,
-//! only after syncing; and a reader that finds this undone does it for the writer before reporting anything.
+//! A change is visible a moment before it is durable. So a writer marks its value as durable with a timestamp (*stamps*
+//! it), or removes the emptied folder, only after syncing. A reader that finds this step undone completes it for the
+//! writer before reporting anything, as in the "helping" of lock-free algorithms.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -31,7 +32,7 @@ use crate::meta::{Entry, Listing, Put, Version};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 
-/// Holds the keys that have no slash. It cannot clash with an escaped segment.
+/// The group of keys that have no slash. Its name cannot clash with an escaped segment.
 const TOP_GROUP: &str = "@top";
 
 pub(super) struct Files {
@@ -56,17 +57,20 @@ impl Files {
         let folder = self.key_folder(key);
         loop {
             let Some(version) = head_of(&folder)? else {
-                if settle_deletion(&folder)? {
+                if sync_deletion(&folder)? {
                     return Ok(None);
                 }
                 continue;
             };
             let Some(file) = if_found(ValueFile::read(&self.value_path(version), version))? else {
+                // If the head still names the version, its file is really lost. Otherwise a writer has just replaced
+                // it.
                 if head_path(&folder, version).try_exists()? {
                     return Err(io::Error::new(ErrorKind::InvalidData, "its value's file is missing"));
                 }
                 continue;
             };
+            // The writer has not synced yet, so do that for it. Only a stamped value has a lease time to check.
             if !file.is_stamped() {
                 sync_whole_path(&folder)?;
                 self.stamp(version)?;
@@ -78,7 +82,7 @@ impl Files {
         }
     }
 
-    /// A key written with a `ttl` is deleted by the first reader to find that it was not renewed in time.
+    /// Compare-and-swap. A key written with a `ttl` is deleted by the first reader to find that it has expired.
     pub(super) fn put_if(
         &self,
         key: &str,
@@ -88,6 +92,8 @@ impl Files {
     ) -> io::Result<Put> {
         let version = Version(rand::random());
         let path = self.value_path(version);
+        // The value must be durable before a head can name it. The guard protects it from garbage collection until
+        // then.
         let _in_progress = ValueFile::create(&path, version, value, ttl)
             .and_then(|file| sync_folder(&self.root.join("values")).map(|()| file))
             .inspect_err(|_| discard(&path))?;
@@ -106,7 +112,7 @@ impl Files {
     pub(super) fn delete_if(&self, key: &str, expected: Version) -> io::Result<bool> {
         let deleted = self.remove(&self.key_folder(key), expected)?;
         if !deleted {
-            self.settle_conflict(key)?;
+            self.sync_conflict(key)?;
         }
         Ok(deleted)
     }
@@ -134,8 +140,8 @@ impl Files {
         Ok(listing)
     }
 
-    /// Removes the values that dead writers left. A writer that is only frozen still has its value locked.
-    pub(super) fn sweep(&self) -> io::Result<()> {
+    /// Deletes the unreferenced values that dead writers left. A writer that is only frozen still has its value locked.
+    pub(super) fn collect_garbage(&self) -> io::Result<()> {
         let mut unnamed: HashSet<String> = names_in(&self.root.join("values"))?.into_iter().collect();
         for group in names_in(&self.root.join("keys"))?.iter().map(|group| self.root.join("keys").join(group)) {
             for key in names_in(&group)? {
@@ -143,27 +149,30 @@ impl Files {
             }
         }
         let versions = unnamed.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).map(Version);
-        let seized: Vec<_> = versions.filter_map(|it| Some((it, ValueFile::seize(&self.value_path(it))?))).collect();
-        if seized.is_empty() {
+        let locked: Vec<_> =
+            versions.filter_map(|it| Some((it, ValueFile::lock_if_abandoned(&self.value_path(it))?))).collect();
+        if locked.is_empty() {
             return Ok(());
         }
-        // No head can come to name these now, but one may have since the first look. This also makes the heads durable.
+        // With the files locked, no head can start to refer to them. But one may have since the first scan, so list
+        // again. Listing also makes the heads durable.
         let named: HashSet<Version> = self.list("")?.values().map(|entry| entry.version).collect();
-        seized.iter().filter(|(it, _)| !named.contains(it)).for_each(|(it, _)| discard(&self.value_path(*it)));
+        locked.iter().filter(|(it, _)| !named.contains(it)).for_each(|(it, _)| discard(&self.value_path(*it)));
         Ok(())
     }
 
-    /// Where the watchers of `prefix` tell each other what they saw.
-    pub(super) fn notice_path(&self, prefix: &str) -> PathBuf {
+    /// The file through which the watchers of `prefix` share what they saw.
+    pub(super) fn digest_path(&self, prefix: &str) -> PathBuf {
         self.root.join("watches").join(format!("{}.notice", escape(prefix)))
     }
 
     fn update(&self, key: &str, expected: Version, version: Version) -> io::Result<bool> {
         let folder = self.key_folder(key);
         if if_found(fs::rename(head_path(&folder, expected), head_path(&folder, version)))?.is_none() {
-            self.settle_conflict(key)?;
+            self.sync_conflict(key)?;
             return Ok(false);
         }
+        // The folder is gone if the key has already been deleted again.
         if_found(sync_folder(&folder))?;
         discard(&self.value_path(expected));
         Ok(true)
@@ -192,20 +201,20 @@ impl Files {
         if if_found(fs::remove_file(head_path(folder, version)))?.is_none() {
             return Ok(false);
         }
-        if !settle_deletion(folder)? {
-            // The key has been created again, in a new folder: it is that which must be durable now.
+        if !sync_deletion(folder)? {
+            // The key has been created again, in a new folder, so it is that folder which must be durable.
             sync_whole_path(folder)?;
         }
         discard(&self.value_path(version));
         Ok(true)
     }
 
-    /// A conflict tells of another's write, so that write must be durable first.
-    fn settle_conflict(&self, key: &str) -> io::Result<()> {
+    /// Reporting a conflict reveals another's write, so that write must be made durable first. Reading the key does so.
+    fn sync_conflict(&self, key: &str) -> io::Result<()> {
         self.get(key).map(drop)
     }
 
-    /// A value that has been replaced in the meantime needs no stamp.
+    /// Marks a version as durable, and restarts its ttl. A value that has been replaced meanwhile is ignored.
     fn stamp(&self, version: Version) -> io::Result<()> {
         if_found(ValueFile::stamp(&self.value_path(version))).map(drop)
     }
@@ -220,7 +229,7 @@ impl Files {
 }
 
 /// Makes a key's absence durable. Returns false if the key turns out to exist.
-fn settle_deletion(folder: &Path) -> io::Result<bool> {
+fn sync_deletion(folder: &Path) -> io::Result<bool> {
     if if_found(sync_folder(folder))?.is_none() {
         return Ok(true);
     }
@@ -266,7 +275,7 @@ fn names_in(folder: &Path) -> io::Result<Vec<String>> {
     entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
 }
 
-/// Removes a value that no head names. Failing to do so only wastes its space.
+/// Deletes a value that no head refers to. A failure only wastes space.
 fn discard(path: &Path) {
     let _ = fs::remove_file(path);
 }

@@ -1,8 +1,9 @@
-//! Keeps a listing up to date by polling, since inotify allows a user only 128 watchers and knows nothing of expiry.
+//! Implements watches by polling, because inotify allows a user only 128 instances and cannot see a lease expire.
 //!
-//! So that the cost does not grow with the square of the nodes, the watchers of a prefix share the work. Whoever finds
-//! their *notice* stale lists the prefix and posts a digest of it; the others list only when that is not their own digest.
-//! A notice is only a hint: one that is torn, lost or posted late costs a listing, or one period's delay.
+//! The watchers of a prefix share the work, so that the cost is not quadratic in the number of nodes. Whichever finds
+//! their shared digest file stale lists the prefix and writes the time and a digest there. The others list only if that
+//! digest differs from their own. The file is only a hint: if it is torn, lost or late, the cost is one listing or one
+//! period's delay.
 
 use std::fs::{self, File};
 use std::hash::{Hash, Hasher};
@@ -18,10 +19,10 @@ use super::files::Files;
 use super::value_file::uptime_ms;
 use crate::meta::{Listing, Snapshot, publish};
 
-/// How often a watcher reads the notice, and how old a notice may be.
+/// How often a watcher reads the digest file, and the age at which that is stale.
 const POLL_PERIOD_MS: u64 = 250;
 
-/// Needs a thread of its own. Going through the runtime would wake three threads for each poll.
+/// Polls until no one is watching. Run it on its own thread: through the runtime, each poll would wake three threads.
 pub(super) fn follow(files: &Files, prefix: &str, snapshots: &watch::Sender<Snapshot>) {
     let mut known = digest_of(&snapshots.borrow());
     while !snapshots.is_closed() {
@@ -37,14 +38,14 @@ pub(super) fn follow(files: &Files, prefix: &str, snapshots: &watch::Sender<Snap
     }
 }
 
-/// Lists `prefix`, unless a fresh notice says that its digest is still `known`.
+/// Lists `prefix`, unless a fresh digest file says that its digest is still `known`.
 fn list_unless_known(files: &Files, prefix: &str, known: u64) -> io::Result<Option<Listing>> {
-    let (path, now_ms) = (files.notice_path(prefix), uptime_ms()?);
-    let notice = fs::read(&path).unwrap_or_default();
-    let mut notice = notice.as_slice();
-    let (posted_ms, digest) = (notice.try_get_u64_le().unwrap_or(0), notice.try_get_u64_le().ok());
+    let (path, now_ms) = (files.digest_path(prefix), uptime_ms()?);
+    let shared = fs::read(&path).unwrap_or_default();
+    let mut shared = shared.as_slice();
+    let (posted_ms, digest) = (shared.try_get_u64_le().unwrap_or(0), shared.try_get_u64_le().ok());
     if now_ms.abs_diff(posted_ms) >= POLL_PERIOD_MS {
-        // The time alone tells the others that someone is already listing.
+        // Refresh the time first, so that the other watchers do not all start to list too.
         post(&path, &now_ms.to_le_bytes());
     } else if digest == Some(known) {
         return Ok(None);
@@ -54,7 +55,7 @@ fn list_unless_known(files: &Files, prefix: &str, known: u64) -> io::Result<Opti
     Ok(Some(listing))
 }
 
-/// Overwrites the start of a notice. If that fails, as on a full disk, every watcher lists for itself.
+/// Overwrites the start of the digest file. If that fails, as on a full disk, every watcher lists for itself.
 fn post(path: &Path, bytes: &[u8]) {
     let _ = File::options().write(true).create(true).truncate(false).open(path).and_then(|mut to| to.write_all(bytes));
 }

@@ -1,4 +1,4 @@
-//! The metadata store of one machine: a folder that its nodes share. `files` explains why it is right.
+//! The metadata store for one machine: a folder that its nodes share. `files.rs` explains why it is linearizable.
 
 mod files;
 mod follow;
@@ -16,14 +16,14 @@ use bytes::Bytes;
 use firstlight_model::Failure;
 use tokio::sync::watch;
 
-use super::{Backend, Entry, LeaseId, Listing, Put, Snapshot, Version};
+use super::{Entry, LeaseId, Listing, MetaBackend, Put, Snapshot, Version};
 use files::Files;
 
-pub(super) struct Embedded {
+pub(super) struct EmbeddedStore {
     files: Arc<Files>,
 }
 
-impl Embedded {
+impl EmbeddedStore {
     pub(super) fn open(dir: &Path) -> Result<Self, Failure> {
         let files = Files::open(dir).map_err(|error| {
             Failure::Permanent(format!("cannot keep the metadata store in {}: {error}", dir.display()))
@@ -53,7 +53,7 @@ impl Embedded {
 }
 
 #[async_trait]
-impl Backend for Embedded {
+impl MetaBackend for EmbeddedStore {
     async fn get(&self, key: &str) -> Result<Option<Entry>, Failure> {
         self.run(key, Files::get).await
     }
@@ -71,7 +71,7 @@ impl Backend for Embedded {
     }
 
     async fn compact(&self) -> Result<(), Failure> {
-        self.run("values", |files, _| files.sweep()).await
+        self.run("values", |files, _| files.collect_garbage()).await
     }
 
     fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure> {
@@ -82,6 +82,7 @@ impl Backend for Embedded {
 
     async fn lease(&self, key: &str, value: Bytes, ttl: Duration) -> Result<LeaseId, Failure> {
         self.run(key, move |files, key| {
+            // The write is unconditional, so repeat the compare-and-swap until it wins. The version is the lease's id.
             loop {
                 let current = files.get(key)?.map(|entry| entry.version);
                 if let Put::Written(version) = files.put_if(key, current, &value, Some(ttl))? {

@@ -1,4 +1,4 @@
-//! What only the embedded store can suffer: a writer that stops half way, and damage to its files.
+//! Faults specific to the embedded store: a writer that stops half way, and damage to its files.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -86,7 +86,7 @@ async fn a_damaged_or_missing_value_is_an_error_and_not_an_absence() {
 }
 
 #[test]
-fn a_sweep_removes_a_dead_writers_value_and_spares_a_frozen_ones() -> std::io::Result<()> {
+fn garbage_collection_removes_a_dead_writers_value_and_spares_a_frozen_ones() -> std::io::Result<()> {
     let folder = tempfile::tempdir()?;
     let files = Files::open(folder.path())?;
     assert_ne!(files.put_if("jobs/1", None, b"kept", None)?, Put::Conflict);
@@ -94,7 +94,7 @@ fn a_sweep_removes_a_dead_writers_value_and_spares_a_frozen_ones() -> std::io::R
     drop(super::value_file::ValueFile::create(&dead, Version(1), b"", None)?);
     let _writer = super::value_file::ValueFile::create(&frozen, Version(2), b"", None)?;
 
-    files.sweep()?;
+    files.collect_garbage()?;
     assert_eq!((dead.exists(), frozen.exists()), (false, true));
     assert_eq!(files.get("jobs/1")?.map(|entry| entry.value), Some("kept".into()));
     Ok(())

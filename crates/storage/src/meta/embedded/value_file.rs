@@ -1,7 +1,7 @@
-//! One version's file: a stamp, a checksum, a ttl and the value. Only the stamp ever changes.
+//! The file that holds one version of a key: a timestamp, a checksum, a ttl and the value. Only the timestamp changes.
 //!
-//! The stamp is zero until the version is known to be durable. From then on it is the time of the last renewal, on the
-//! clock of [`uptime_ms`]. A wrong stamp can cost a lease or a needless sync, so it needs no checksum and no sync.
+//! The timestamp is zero until the version is known to be durable. From then on it is the time of the last renewal, by
+//! [`uptime_ms`]. A wrong one can cost only a lease or a needless sync, so it is neither checksummed nor synced.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -23,19 +23,20 @@ pub(super) struct ValueFile {
     pub(super) value: Bytes,
 }
 
-/// A writer's lock on its file.
-pub(super) struct Writing(File);
+/// A writer's shared lock on its value file.
+pub(super) struct WriterLock(File);
 
-impl Drop for Writing {
+impl Drop for WriterLock {
     fn drop(&mut self) {
-        // Closing is not enough: a process that another thread is starting holds a copy of the file for a moment.
+        // Closing is not enough to unlock: a child that another thread is forking briefly holds a copy of the
+        // descriptor.
         let _ = self.0.unlock();
     }
 }
 
 impl ValueFile {
-    /// Writes and syncs a new, unstamped file. It is locked against [`ValueFile::seize`] until it is dropped.
-    pub(super) fn create(path: &Path, version: Version, value: &[u8], ttl: Option<Duration>) -> io::Result<Writing> {
+    /// Writes and syncs a new, unstamped file. It is locked against [`ValueFile::lock_if_abandoned`] until it is dropped.
+    pub(super) fn create(path: &Path, version: Version, value: &[u8], ttl: Option<Duration>) -> io::Result<WriterLock> {
         let ttl_ms = ttl.map_or(NO_TTL, |ttl| ttl.as_millis() as u64);
         let checked = [&ttl_ms.to_le_bytes(), value].concat();
         let mut contents = Vec::with_capacity(HEADER_BYTES + value.len());
@@ -45,11 +46,12 @@ impl ValueFile {
         let mut file = File::create_new(path)?;
         file.lock_shared()?;
         file.write_all(&contents)?;
-        file.sync_data().map(|()| Writing(file))
+        file.sync_data().map(|()| WriterLock(file))
     }
 
-    /// Locks a file whose writer has finished or died. An empty one may be about to be locked, so it is left alone.
-    pub(super) fn seize(path: &Path) -> Option<File> {
+    /// Locks a file if its writer has finished or died. An empty file is skipped, since its writer may be about to lock
+    /// it.
+    pub(super) fn lock_if_abandoned(path: &Path) -> Option<File> {
         File::open(path).ok().filter(|file| file.metadata().is_ok_and(|it| it.len() > 0) && file.try_lock().is_ok())
     }
 
@@ -74,13 +76,13 @@ impl ValueFile {
         self.stamp_ms != UNSTAMPED
     }
 
-    /// A stamp far in the future was made before the machine last started.
+    /// Whether the ttl has passed. A timestamp far in the future is from before the last reboot, and has expired too.
     pub(super) fn has_expired(&self) -> io::Result<bool> {
         Ok(self.ttl_ms != NO_TTL && uptime_ms()?.abs_diff(self.stamp_ms) > self.ttl_ms)
     }
 }
 
-/// The time since the machine started: the same for all its processes, and untouched when someone sets the date.
+/// The time since boot. It is the same for all of the machine's processes, and unaffected when the date is set.
 pub(super) fn uptime_ms() -> io::Result<u64> {
     let text = fs::read_to_string("/proc/uptime").ok();
     let seconds: Option<f64> = text.and_then(|text| text.split(' ').next()?.parse().ok());

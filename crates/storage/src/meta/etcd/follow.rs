@@ -1,7 +1,7 @@
-//! Keeps a listing up to date from etcd's stream of changes.
+//! Implements watches on etcd's stream of changes.
 //!
-//! The listing is always exactly the prefix at some revision. A broken stream resumes from that revision, on whichever
-//! member now answers, so a failover does not make a thousand nodes list a thousand keys.
+//! Invariant: the listing is always exactly the prefix at some revision. A broken stream resumes from that revision, on
+//! whichever member now answers, so a failover does not make a thousand nodes each list a thousand keys.
 
 use std::convert::Infallible;
 use std::io;
@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::io::StreamReader;
 
 use super::{Etcd, wire};
-use crate::meta::{Backend, DEADLINE, Listing, Snapshot, publish};
+use crate::meta::{DEADLINE, Listing, MetaBackend, Snapshot, publish};
 
 const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -28,8 +28,9 @@ pub(super) async fn follow(etcd: &Etcd, prefix: &str, snapshots: &watch::Sender<
     }
 }
 
-/// A frozen member's stream looks just like a quiet one. Any hedged request finds it out, and the stream then moves.
-/// A node's renewals are such requests, so a probe is seldom needed.
+/// Sends a read whenever etcd has been quiet, because a frozen member's watch looks just like an idle one. Any hedged
+/// request detects the freeze and changes the preferred member, and the watch follows. Lease renewals are such
+/// requests, so a probe is seldom needed.
 async fn keep_probing(etcd: &Etcd, prefix: &str) -> Infallible {
     loop {
         sleep(PROBE_PERIOD).await;
@@ -39,20 +40,21 @@ async fn keep_probing(etcd: &Etcd, prefix: &str) -> Infallible {
     }
 }
 
+/// Lists the prefix and applies changes to it, starting over whenever the needed history has been compacted.
 async fn keep_listing(etcd: &Etcd, prefix: &str, snapshots: &watch::Sender<Snapshot>) -> Infallible {
     loop {
         match etcd.list_with_revision(prefix).await {
             Ok((listing, revision)) => {
                 publish(snapshots, listing.clone());
-                Follower { etcd, prefix, snapshots, listing, revision }.run_until_compacted().await;
+                Watcher { etcd, prefix, snapshots, listing, revision }.run_until_compacted().await;
             }
-            Err(trouble) => tracing::debug!(prefix, %trouble, "a watch keeps its last snapshot"),
+            Err(error) => tracing::debug!(prefix, %error, "a watch keeps its last snapshot"),
         }
         sleep(RETRY_PAUSE).await;
     }
 }
 
-struct Follower<'a> {
+struct Watcher<'a> {
     etcd: &'a Etcd,
     prefix: &'a str,
     snapshots: &'a watch::Sender<Snapshot>,
@@ -60,8 +62,8 @@ struct Follower<'a> {
     revision: i64,
 }
 
-impl Follower<'_> {
-    /// Returns when etcd no longer has the changes since our revision.
+impl Watcher<'_> {
+    /// Applies changes, failing over between members, until etcd has compacted those since our revision.
     async fn run_until_compacted(mut self) {
         let mut preferred = self.etcd.members.preferred();
         loop {
@@ -76,7 +78,7 @@ impl Follower<'_> {
         }
     }
 
-    /// Returns without an error if etcd cancels the watch.
+    /// Streams changes from one member. Returns `Ok` if etcd cancels the watch, as it does after a compaction.
     async fn apply_changes_from(&mut self, member: usize) -> io::Result<()> {
         let mut watch = self.etcd.range_below(self.prefix);
         watch["start_revision"] = (self.revision + 1).to_string().into();

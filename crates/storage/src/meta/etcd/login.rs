@@ -1,4 +1,4 @@
-//! Proving who we are to etcd, and checking who it is.
+//! Credentials for etcd: TLS certificates, and a user and password.
 
 use std::io::ErrorKind;
 use std::path::Path;
@@ -23,7 +23,7 @@ pub(super) struct Login {
 }
 
 impl EtcdCredentials {
-    /// Reads whichever of these are in `folder`. No error quotes any of them.
+    /// Reads whichever of these files are in `folder`. Errors never quote their contents.
     ///
     /// | File | Holds |
     /// | --- | --- |
@@ -46,6 +46,7 @@ impl EtcdCredentials {
         })
     }
 
+    /// Adds the certificates to an HTTP client.
     pub(super) fn secure(&self, mut client: ClientBuilder) -> ClientBuilder {
         if let Some(authorities) = &self.authorities {
             client = client.tls_certs_only(authorities.clone());

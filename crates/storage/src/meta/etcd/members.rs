@@ -1,7 +1,7 @@
-//! Finds a member of the etcd cluster that answers.
+//! Sends requests to the members of an etcd cluster, with failover.
 //!
-//! A frozen or cut-off member gives no error, only silence. So a request that is safe to repeat is *hedged*: each time
-//! that it has waited a little, it also goes to the next member, and whichever answers is preferred from then on.
+//! A frozen or partitioned member gives no error; it just never replies. So a request that is safe to repeat is
+//! *hedged*: after each short wait it is also sent to the next member, and whichever replies is preferred from then on.
 
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ use crate::meta::DEADLINE;
 /// How long a request waits before it also goes to the next member.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 
-/// How long it waits after a refusal, so that an election is not met with a storm.
+/// The pause after an error, so that a leader election is not met with a storm of retries.
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// A little less than the caller's deadline, so that the error can say what etcd last answered.
@@ -36,57 +36,58 @@ pub(super) struct Members {
     client: Client,
     urls: Vec<Url>,
     login: Option<Login>,
-    /// By member, the token from our last login there. Each has its own, so that a frozen one holds up no other.
+    /// Each member's token from our last login. Each has its own lock, so that a frozen member blocks no other.
     sessions: Vec<tokio::sync::Mutex<Option<String>>>,
     preferred: watch::Sender<usize>,
     answered_at: Mutex<Instant>,
 }
 
-/// The reply that settled a hedged request.
-pub(super) struct Answer<T> {
+/// The reply that ended a hedged request.
+pub(super) struct HedgedReply<T> {
     pub reply: T,
-    /// Whether another copy of the request may have taken effect, unseen.
+    /// Whether another copy of the request may have taken effect without our seeing its reply.
     pub in_doubt: bool,
 }
 
-/// Why a request got no reply.
+/// Why a request failed, classified by whether it may have taken effect.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Trouble {
-    /// It never reached a member.
+pub(super) enum RequestError {
+    /// The request never reached a member, so it had no effect.
     #[error("{0}")]
     Unsent(String),
-    /// It may have taken effect.
+    /// The request may have taken effect.
     #[error("{0}")]
     Unknown(String),
-    /// No member would take it.
+    /// The request is wrong or forbidden, and every member would reject it.
     #[error("{0}")]
     Invalid(String),
     #[error("its lease has run out")]
     NoSuchLease,
-    /// It had no effect.
+    /// The token was rejected, so the request had no effect.
     #[error("our login has expired")]
     LoggedOut,
 }
 
-impl From<reqwest::Error> for Trouble {
+impl From<reqwest::Error> for RequestError {
     fn from(error: reqwest::Error) -> Self {
         let mut cause: &dyn std::error::Error = &error;
         while let Some(deeper) = cause.source() {
             cause = deeper;
         }
+        // Only a failure to connect proves that nothing was sent.
         if error.is_connect() { Self::Unsent(cause.to_string()) } else { Self::Unknown(cause.to_string()) }
     }
 }
 
 impl Members {
     /// There must be at least one URL.
-    pub(super) fn new(urls: Vec<Url>, credentials: EtcdCredentials) -> Result<Self, Trouble> {
+    pub(super) fn new(urls: Vec<Url>, credentials: EtcdCredentials) -> Result<Self, RequestError> {
         let client =
             Client::builder().no_proxy().tcp_keepalive(KEEPALIVE_PERIOD).tcp_keepalive_interval(KEEPALIVE_PERIOD);
         // Nodes start at different members, to share the load.
         let preferred = watch::Sender::new(rand::random_range(0..urls.len()));
-        let (client, sessions) =
-            (credentials.secure(client).build()?, urls.iter().map(|_| Default::default()).collect());
+        let sessions = urls.iter().map(|_| Default::default()).collect();
+        let client = credentials.secure(client).build()?;
         Ok(Self {
             client,
             login: credentials.login,
@@ -97,7 +98,7 @@ impl Members {
         })
     }
 
-    /// Follows which member answered last.
+    /// Watches which member replied last.
     pub(super) fn preferred(&self) -> watch::Receiver<usize> {
         self.preferred.subscribe()
     }
@@ -107,28 +108,31 @@ impl Members {
     }
 
     /// Sends a request to the preferred member, exactly once.
-    pub(super) async fn once<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T, Trouble> {
+    pub(super) async fn once<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T, RequestError> {
         let member = *self.preferred.borrow();
         self.ask(member, method, request).await
     }
 
     /// Hedges a request for which any member's reply will do.
-    pub(super) async fn any<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T, Trouble> {
+    pub(super) async fn any<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T, RequestError> {
         Ok(self.hedge(method, request, |_| true).await?.reply)
     }
 
-    /// Hedges a request until a reply is `conclusive`. After any other reply, only waits a little for the other copies.
+    /// Hedges a request until a reply is `conclusive`. After an inconclusive reply no more copies are sent, and those
+    /// in flight get one more hedging delay to finish.
     pub(super) async fn hedge<T: DeserializeOwned>(
         &self,
         method: &str,
         request: &Value,
         conclusive: fn(&T) -> bool,
-    ) -> Result<Answer<T>, Trouble> {
+    ) -> Result<HedgedReply<T>, RequestError> {
         let mut turn = *self.preferred.borrow();
         let mut copies = FuturesUnordered::new();
-        let (mut next_copy_at, give_up_at) = (Instant::now(), Instant::now() + GIVE_UP_AFTER);
-        let (mut answer, mut in_doubt) = (None, false);
-        let mut last_trouble = Trouble::Unknown("no member answered".to_owned());
+        let mut next_copy_at = Instant::now();
+        let give_up_at = next_copy_at + GIVE_UP_AFTER;
+        let mut answer = None;
+        let mut in_doubt = false;
+        let mut last_error = RequestError::Unknown("no member answered".to_owned());
         while answer.is_none() || !copies.is_empty() {
             if Instant::now() >= next_copy_at {
                 if answer.is_some() || Instant::now() >= give_up_at {
@@ -149,42 +153,43 @@ impl Members {
                     *self.answered_at.lock() = Instant::now();
                     self.preferred.send_if_modified(|preferred| std::mem::replace(preferred, member) != member);
                     if conclusive(&reply) {
-                        return Ok(Answer { reply, in_doubt: false });
+                        return Ok(HedgedReply { reply, in_doubt: false });
                     }
                     answer = Some(reply);
                 }
-                Err(trouble @ (Trouble::Invalid(_) | Trouble::NoSuchLease)) => return Err(trouble),
-                Err(trouble) => {
-                    in_doubt |= matches!(trouble, Trouble::Unknown(_));
-                    last_trouble = trouble;
+                Err(error @ (RequestError::Invalid(_) | RequestError::NoSuchLease)) => return Err(error),
+                Err(error) => {
+                    in_doubt |= matches!(error, RequestError::Unknown(_));
+                    last_error = error;
                     next_copy_at = next_copy_at.min(Instant::now() + RETRY_AFTER);
                 }
             }
         }
-        answer.map(|reply| Answer { reply, in_doubt: in_doubt || !copies.is_empty() }).ok_or(last_trouble)
+        answer.map(|reply| HedgedReply { reply, in_doubt: in_doubt || !copies.is_empty() }).ok_or(last_error)
     }
 
-    /// Sends a request to one member, and returns once the reply starts.
-    pub(super) async fn post(&self, member: usize, method: &str, request: &Value) -> Result<Response, Trouble> {
+    /// Sends a request to one member, logging in again once if the token has expired. Returns when the response starts.
+    pub(super) async fn post(&self, member: usize, method: &str, request: &Value) -> Result<Response, RequestError> {
         let Some(login) = &self.login else { return self.send(member, method, request, None).await };
         let token = self.session(member, login, None).await?;
         match self.send(member, method, request, Some(&token)).await {
-            Err(Trouble::LoggedOut) => {
+            Err(RequestError::LoggedOut) => {
                 self.send(member, method, request, Some(&self.session(member, login, Some(&token)).await?)).await
             }
             outcome => outcome,
         }
     }
 
-    /// A token for a member, other than `stale`. A login costs etcd a tenth of a second, so requests share one.
-    async fn session(&self, member: usize, login: &Login, stale: Option<&str>) -> Result<String, Trouble> {
+    /// A token for a member that is not the `stale` one. A login costs etcd a tenth of a second, so requests share it.
+    async fn session(&self, member: usize, login: &Login, stale: Option<&str>) -> Result<String, RequestError> {
         let mut session = self.sessions[member].lock().await;
         if let Some(token) = session.as_deref().filter(|&token| Some(token) != stale) {
             return Ok(token.to_owned());
         }
         let reply = async { Ok(self.send(member, "auth/authenticate", login, None).await?.json::<Value>().await?) };
-        let reply = reply.await.map_err(|trouble| match trouble {
-            Trouble::Unknown(why) => Trouble::Unsent(why),
+        // Whatever became of the login, the caller's own request has not been sent.
+        let reply = reply.await.map_err(|error| match error {
+            RequestError::Unknown(why) => RequestError::Unsent(why),
             other => other,
         })?;
         Ok(session.insert(reply["token"].as_str().unwrap_or_default().to_owned()).clone())
@@ -196,10 +201,10 @@ impl Members {
         method: &str,
         request: &impl Serialize,
         token: Option<&str>,
-    ) -> Result<Response, Trouble> {
+    ) -> Result<Response, RequestError> {
         let post = self.client.post(format!("{}v3/{method}", self.urls[member])).json(request);
         let post = token.iter().fold(post, |post, token| post.header(AUTHORIZATION, *token));
-        // This asks a member without a leader to refuse at once, and to end its watches, rather than wait.
+        // This header asks a member that has no leader to fail at once, and to end its watches, instead of waiting.
         let response = post.header("Grpc-Metadata-hasleader", "true").send().await?;
         let status = response.status();
         if status.is_success() {
@@ -207,20 +212,20 @@ impl Members {
         }
         let body: Value = response.json().await.unwrap_or_default();
         Err(match (status, body["message"].as_str()) {
-            (StatusCode::UNAUTHORIZED, _) => Trouble::LoggedOut,
-            (_, Some(message)) if message.contains("revision of auth store is old") => Trouble::LoggedOut,
+            (StatusCode::UNAUTHORIZED, _) => RequestError::LoggedOut,
+            (_, Some(message)) if message.contains("revision of auth store is old") => RequestError::LoggedOut,
             (_, Some(message))
                 if ["user name is empty", "authentication", "permission"].iter().any(|it| message.contains(it)) =>
             {
-                Trouble::Invalid(format!("{message}; check `etcd-login`, in the --secrets folder"))
+                RequestError::Invalid(format!("{message}; check `etcd-login`, in the --secrets folder"))
             }
-            (StatusCode::BAD_REQUEST, Some(message)) => Trouble::Invalid(message.to_owned()),
-            (StatusCode::NOT_FOUND, Some(_)) => Trouble::NoSuchLease,
-            (_, message) => Trouble::Unknown(message.map_or_else(|| status.to_string(), str::to_owned)),
+            (StatusCode::BAD_REQUEST, Some(message)) => RequestError::Invalid(message.to_owned()),
+            (StatusCode::NOT_FOUND, Some(_)) => RequestError::NoSuchLease,
+            (_, message) => RequestError::Unknown(message.map_or_else(|| status.to_string(), str::to_owned)),
         })
     }
 
-    async fn ask<T: DeserializeOwned>(&self, member: usize, method: &str, request: &Value) -> Result<T, Trouble> {
+    async fn ask<T: DeserializeOwned>(&self, member: usize, method: &str, request: &Value) -> Result<T, RequestError> {
         Ok(self.post(member, method, request).await?.json().await?)
     }
 }

@@ -1,11 +1,13 @@
-//! The metadata store of many machines: an etcd cluster. A version is etcd's revision of the key's last change.
+//! The metadata store for many machines: an etcd cluster, reached through its JSON gateway. A version is etcd's
+//! revision of the key's last change. `journal/72-libraries-for-retries-and-etcd.md` says why this is not
+//! `etcd-client`.
 //!
-//! A write is sent more than once only if it cannot take effect twice. An update or a deletion cannot, since the version
-//! that it expects never comes back. A creation can, since absence does come back; so it is sent just once, to a member
-//! that has answered a moment before.
+//! A write is sent more than once only if it cannot take effect twice. An update or a deletion cannot, since the
+//! version that it expects never recurs. A creation can, since the key may be absent again; so it is sent just once, to
+//! a member that replied a moment before.
 //!
-//! Reads and writes are linearizable, so a reply never has a lower revision than one that came before its request. One
-//! that does is not believed, and if the next is no better, etcd has been restored from a backup under this process.
+//! Reads and writes are linearizable, so a reply never has a lower revision than one received before its request was
+//! sent. A reply that does is rejected, and if a second read agrees with it, etcd has been restored from a backup.
 
 mod follow;
 mod login;
@@ -24,17 +26,17 @@ use serde_json::{Value, json};
 use tokio::sync::watch;
 use url::Url;
 
-use super::{Backend, Entry, LeaseId, Listing, Put, Rollback, Snapshot, Version};
+use super::{Entry, LeaseId, Listing, MetaBackend, Put, Rollback, Snapshot, Version};
 pub use login::EtcdCredentials;
-use members::{Members, Trouble};
+use members::{Members, RequestError};
 
 pub(super) struct Etcd {
     members: Members,
     /// The endpoints, for error messages.
     place: String,
-    /// What every key starts with. It ends in a slash.
+    /// The prefix of every key. It ends in a slash.
     namespace: String,
-    /// etcd's revision when it was last compacted from here, or zero.
+    /// etcd's revision at the last call to `compact`, up to which the next call will compact. Zero before the first.
     compactable: AtomicI64,
     /// The highest revision in any reply so far.
     newest: AtomicI64,
@@ -69,7 +71,7 @@ impl Etcd {
     }
 
     fn range_below(&self, prefix: &str) -> Value {
-        // No text has the byte 0xff, so every key with the prefix sorts before this.
+        // UTF-8 never contains the byte 0xff, so every key with the prefix sorts before this.
         let end = [self.namespace.as_bytes(), prefix.as_bytes(), &[0xff]].concat();
         json!({"key": self.stored_key(prefix), "range_end": wire::encode(&end)})
     }
@@ -79,17 +81,17 @@ impl Etcd {
         (key, Entry { value: stored.value.into(), version: Version(stored.mod_revision as u64) })
     }
 
-    async fn read(&self, request: &Value) -> Result<wire::Range, Trouble> {
+    async fn read(&self, request: &Value) -> Result<wire::Range, RequestError> {
         self.in_order(self.members.any(wire::RANGE, request), |range: &wire::Range| range.header.revision).await
     }
 
-    /// Sends a request, and refuses a reply that is from before what this process had already seen.
+    /// Sends a request, and rejects a reply whose revision is lower than one that this process had already seen.
     async fn in_order<Reply>(
         &self,
-        request: impl Future<Output = Result<Reply, Trouble>>,
+        request: impl Future<Output = Result<Reply, RequestError>>,
         revision_of: fn(&Reply) -> i64,
-    ) -> Result<Reply, Trouble> {
-        self.rollback.check().map_err(|failure| Trouble::Unsent(failure.to_string()))?;
+    ) -> Result<Reply, RequestError> {
+        self.rollback.check().map_err(|failure| RequestError::Unsent(failure.to_string()))?;
         let floor = self.newest.load(Relaxed);
         let reply = request.await?;
         let revision = revision_of(&reply);
@@ -97,17 +99,18 @@ impl Etcd {
             self.newest.fetch_max(revision, Relaxed);
             return Ok(reply);
         }
-        // One stale reply, from a member that has just woken from a pause, must not stop the node.
+        // Confirm with a second read: one stale reply, from a member that has just woken from a pause, must not stop
+        // the node.
         let second: wire::Range = self.members.any(wire::RANGE, &self.range_below("nothing/")).await?;
         let evidence = format!("etcd is at revision {revision}, and had been at revision {floor}");
         if second.header.revision < floor {
             self.rollback.report(&evidence);
         }
-        Err(Trouble::Unknown(evidence))
+        Err(RequestError::Unknown(evidence))
     }
 
     /// A listing, and the revision at which it was true.
-    async fn list_with_revision(&self, prefix: &str) -> Result<(Listing, i64), Trouble> {
+    async fn list_with_revision(&self, prefix: &str) -> Result<(Listing, i64), RequestError> {
         let range = self.read(&self.range_below(prefix)).await?;
         Ok((range.kvs.into_iter().map(|stored| self.entry_of(stored)).collect(), range.header.revision))
     }
@@ -121,6 +124,7 @@ impl Etcd {
         let revision_of = |txn: &wire::Txn| txn.header.revision;
         let outcome = match expected {
             Some(_) => self.in_order(self.update(&request), revision_of).await,
+            // This hedged read also finds a live member for the creation, which can be sent only once.
             None if self.get(key).await?.is_some() => return Ok(Put::Conflict),
             None => self.in_order(self.members.once(wire::TXN, &request), revision_of).await,
         };
@@ -128,19 +132,20 @@ impl Etcd {
         Ok(if txn.succeeded { Put::Written(Version(txn.header.revision as u64)) } else { Put::Conflict })
     }
 
-    async fn update(&self, request: &Value) -> Result<wire::Txn, Trouble> {
+    /// Sends a compare-and-swap with hedging. A failed comparison is a conflict only if no other copy could have won.
+    async fn update(&self, request: &Value) -> Result<wire::Txn, RequestError> {
         let answer = self.members.hedge(wire::TXN, request, |txn: &wire::Txn| txn.succeeded).await?;
         if answer.in_doubt {
-            return Err(Trouble::Unknown("the key has changed, perhaps by this very write".to_owned()));
+            return Err(RequestError::Unknown("the key has changed, perhaps by this very write".to_owned()));
         }
         Ok(answer.reply)
     }
 
-    fn failed(&self, verb: &str, key: &str) -> impl FnOnce(Trouble) -> Failure {
-        move |trouble| {
-            let what = format!("cannot {verb} {key:?} in etcd at {}: {trouble}", self.place);
-            match trouble {
-                Trouble::Invalid(_) => Failure::Permanent(what),
+    fn failed(&self, verb: &str, key: &str) -> impl FnOnce(RequestError) -> Failure {
+        move |error| {
+            let what = format!("cannot {verb} {key:?} in etcd at {}: {error}", self.place);
+            match error {
+                RequestError::Invalid(_) => Failure::Permanent(what),
                 _ => Failure::Transient(format!("{what}; if this lasts, check that most of its members are healthy")),
             }
         }
@@ -148,7 +153,7 @@ impl Etcd {
 }
 
 #[async_trait]
-impl Backend for Etcd {
+impl MetaBackend for Etcd {
     async fn get(&self, key: &str) -> Result<Option<Entry>, Failure> {
         let request = json!({"key": self.stored_key(key)});
         let mut range = self.read(&request).await.map_err(self.failed("read", key))?;
@@ -169,7 +174,7 @@ impl Backend for Etcd {
         Ok(self.list_with_revision(prefix).await.map_err(self.failed("list", prefix))?.0)
     }
 
-    /// A period's history stays, so that a watch that was broken off can resume.
+    /// Compacts up to the revision of the previous call. One period's history stays, so that a broken watch can resume.
     async fn compact(&self) -> Result<(), Failure> {
         let (_, now) = self.list_with_revision("nothing/").await.map_err(self.failed("compact", "history"))?;
         let before = self.compactable.swap(now, Relaxed);
@@ -177,8 +182,8 @@ impl Backend for Etcd {
             return Ok(());
         }
         match self.members.once::<IgnoredAny>(wire::COMPACTION, &json!({"revision": before.to_string()})).await {
-            Err(trouble) if !trouble.to_string().contains("has been compacted") => {
-                Err(self.failed("compact", "history")(trouble))
+            Err(error) if !error.to_string().contains("has been compacted") => {
+                Err(self.failed("compact", "history")(error))
             }
             _ => Ok(()),
         }
@@ -189,10 +194,10 @@ impl Backend for Etcd {
         Ok(())
     }
 
-    /// Repeats do no harm here: a spare lease holds no key, and a late put fails once its lease has gone.
+    /// Hedging is harmless here: a spare lease holds no key, and a late put fails once its lease has expired.
     async fn lease(&self, key: &str, value: Bytes, ttl: Duration) -> Result<LeaseId, Failure> {
         let grant = json!({"TTL": ttl.as_secs_f64().ceil() as i64});
-        let lease: wire::Lease =
+        let lease: wire::LeaseReply =
             self.members.any(wire::LEASE_GRANT, &grant).await.map_err(self.failed("announce", key))?;
         let put = json!({"key": self.stored_key(key), "value": wire::encode(&value), "lease": lease.id.to_string()});
         self.members.any::<IgnoredAny>(wire::PUT, &put).await.map_err(self.failed("announce", key))?;
@@ -201,14 +206,14 @@ impl Backend for Etcd {
 
     async fn renew(&self, key: &str, lease: LeaseId) -> Result<bool, Failure> {
         let request = json!({"ID": lease.0.to_string()});
-        let renewal = self.members.any::<wire::Streamed<wire::Lease>>(wire::LEASE_KEEP_ALIVE, &request).await;
+        let renewal = self.members.any::<wire::Streamed<wire::LeaseReply>>(wire::LEASE_KEEP_ALIVE, &request).await;
         Ok(renewal.map_err(self.failed("renew", key))?.result.ttl_seconds > 0)
     }
 
     async fn release(&self, key: &str, lease: LeaseId) -> Result<(), Failure> {
         match self.members.any(wire::LEASE_REVOKE, &json!({"ID": lease.0.to_string()})).await {
-            Ok(IgnoredAny) | Err(Trouble::NoSuchLease) => Ok(()),
-            Err(trouble) => Err(self.failed("withdraw", key)(trouble)),
+            Ok(IgnoredAny) | Err(RequestError::NoSuchLease) => Ok(()),
+            Err(error) => Err(self.failed("withdraw", key)(error)),
         }
     }
 }

@@ -46,10 +46,10 @@ pub(super) struct Txn {
 }
 
 #[derive(Deserialize)]
-pub(super) struct Lease {
+pub(super) struct LeaseReply {
     #[serde(rename = "ID", deserialize_with = "number")]
     pub id: i64,
-    /// Not positive if the lease has run out.
+    /// Zero or negative if the lease has expired.
     #[serde(rename = "TTL", default, deserialize_with = "number")]
     pub ttl_seconds: i64,
 }

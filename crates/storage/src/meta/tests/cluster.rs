@@ -37,7 +37,7 @@ impl EtcdCluster {
         let cluster = Self { endpoints: endpoints.to_vec(), members: (0..size).map(member).collect(), dir };
         for member in 0..size {
             let store = cluster.store_at(member);
-            patiently(|| store.get("ready")).await;
+            until_ok(|| store.get("ready")).await;
         }
         cluster
     }

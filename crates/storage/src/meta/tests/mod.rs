@@ -1,7 +1,9 @@
-//! One suite, run against both stores; and then etcd with failing members.
+//! One suite that runs against both stores, and tests of etcd with failing members.
+//!
+//! Every test that starts an etcd has `etcd` in its path, by which `make check` skips it.
 
 mod cluster;
-mod failover;
+mod etcd_failover;
 mod suite;
 
 use super::*;
@@ -13,7 +15,7 @@ async fn eventually<T>(future: impl Future<Output = T>) -> T {
 }
 
 /// Repeats a call until it succeeds.
-async fn patiently<T, F: Future<Output = Result<T, Failure>>>(call: impl Fn() -> F) -> T {
+async fn until_ok<T, F: Future<Output = Result<T, Failure>>>(call: impl Fn() -> F) -> T {
     eventually(async {
         loop {
             match call().await {

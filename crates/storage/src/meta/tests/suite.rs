@@ -49,7 +49,7 @@ pub(super) async fn contending_updates_lose_nothing(open: impl Fn() -> MetaStore
     let append = |writer: u8, store: MetaStore| async move {
         let (mut reported, mut refused) = (Vec::new(), Vec::new());
         for attempt in 0..40 {
-            let entry = patiently(|| store.get("log")).await.unwrap();
+            let entry = until_ok(|| store.get("log")).await.unwrap();
             match store.put_if("log", Some(entry.version), [&entry.value[..], &[writer, attempt]].concat().into()).await
             {
                 Ok(Put::Written(_)) => reported.push([writer, attempt]),
@@ -70,7 +70,7 @@ pub(super) async fn contending_updates_lose_nothing(open: impl Fn() -> MetaStore
     }
 }
 
-/// Uses a key as a lock, which races creations against deletions and against readers' tidying.
+/// Uses a key as a lock, which races creations against deletions and against readers that complete a deletion.
 pub(super) async fn a_key_has_one_creator_at_a_time(open: impl Fn() -> MetaStore) {
     let held = Arc::new(AtomicBool::new(false));
     let contend = |store: MetaStore, held: Arc<AtomicBool>| async move {
@@ -113,7 +113,7 @@ pub(super) async fn watchers_see_every_kind_of_change(open: impl Fn() -> MetaSto
 
 pub(super) async fn an_announced_key_outlives_its_ttl_until_withdrawn(open: impl Fn() -> MetaStore) {
     let (store, other) = (open(), open());
-    let announcement = store.announce("nodes/kept", "here".into(), DEFAULT_TTL).await.unwrap();
+    let lease = store.announce("nodes/kept", "here".into(), DEFAULT_TTL).await.unwrap();
     let announced = other.get("nodes/kept").await.unwrap().unwrap();
     assert_eq!(announced.value, "here");
 
@@ -122,7 +122,7 @@ pub(super) async fn an_announced_key_outlives_its_ttl_until_withdrawn(open: impl
     until_seen(&mut other.watch("nodes/").await.unwrap(), |seen| !seen.contains_key("nodes/abandoned")).await;
     assert_eq!(other.get("nodes/kept").await.unwrap(), Some(announced));
 
-    announcement.withdraw().await;
+    lease.withdraw().await;
     assert_eq!(other.list("nodes/").await.unwrap(), Listing::new());
 }
 
@@ -134,7 +134,7 @@ pub(super) async fn a_frozen_announcer_vanishes_and_comes_back(open: impl Fn() -
     let (_keep_running, stop) = tokio::sync::oneshot::channel::<()>();
     std::thread::spawn(move || {
         runtime.block_on(async {
-            let _announcement = announcer.announce("nodes/1", "here".into(), Duration::from_secs(2)).await.unwrap();
+            let _lease = announcer.announce("nodes/1", "here".into(), Duration::from_secs(2)).await.unwrap();
             say_frozen.send(()).unwrap();
             let _ = thawed.recv();
             let _ = stop.await;

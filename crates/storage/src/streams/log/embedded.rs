@@ -1,5 +1,5 @@
-//! The log of one machine: a folder, without locks. A process can freeze or die between any two system calls and hold
-//! up no one.
+//! The log for one machine: a folder, without locks. A process can freeze or die between any two system calls without
+//! blocking any other.
 //!
 //! ```text
 //! TOPIC/PARTITION/messages/OFFSET   one message and its checksum, durable before it has this name
@@ -7,9 +7,10 @@
 //! TOPIC/PARTITION/drafts/           messages that have no offset yet
 //! ```
 //!
-//! An append links its draft to the first free offset, which fails if another got there first. A writer that wakes from
-//! a long freeze may find an offset free because it was trimmed. So the floor is raised before anything is deleted,
-//! and both writers and readers look at it *afterwards*: nothing counts that was linked or read below it.
+//! An append hard-links its temporary file to the first free offset, which fails if another writer got there first. A
+//! writer that wakes from a long freeze may find an offset free only because it was trimmed. So the floor is raised
+//! before anything is deleted, and both writers and readers check it *afterwards*: a message that was linked or read
+//! below the floor does not count.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -24,16 +25,16 @@ use firstlight_model::Failure;
 use parking_lot::{Condvar, Mutex};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Backend, Description, Inspection, Log, Message, Reader, Topic, Visitor, lost};
+use super::{Description, Inspection, Log, LogBackend, Message, Reader, Topic, Visitor, lost};
 use crate::durable::{create_folder, sync_folder};
 
-/// A draft this old was left by a writer that died. If it only froze, its append fails.
-const DRAFT_LIFE: Duration = Duration::from_secs(600);
+/// A temporary file this old is presumed to be a dead writer's. If the writer was only frozen, its append fails.
+const TEMPORARY_FILE_TTL: Duration = Duration::from_secs(600);
 
-pub(super) struct Embedded(pub(super) PathBuf);
+pub(super) struct EmbeddedLogs(pub(super) PathBuf);
 
 #[async_trait]
-impl Backend for Embedded {
+impl LogBackend for EmbeddedLogs {
     async fn create(&self, name: &str, partitions: u32) -> Result<Inspection, Failure> {
         off_the_runtime(self.0.join(name), move |topic| {
             for partition in 0..partitions {
@@ -56,7 +57,7 @@ impl Backend for Embedded {
     }
 
     fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log> {
-        Arc::new(Folder {
+        Arc::new(FolderLog {
             path: self.0.join(&topic.name).join(partition.to_string()),
             taken: Arc::default(),
             awaited: Arc::default(),
@@ -65,15 +66,15 @@ impl Backend for Embedded {
 }
 
 #[derive(Clone)]
-struct Folder {
+struct FolderLog {
     path: PathBuf,
     /// Every offset before this is known to have been taken.
     taken: Arc<AtomicU64>,
-    /// Someone waits for the messages before this offset to be read.
+    /// The offset up to which some sender is waiting for messages to be read, and the signal that it has risen.
     awaited: Arc<(Mutex<u64>, Condvar)>,
 }
 
-impl Folder {
+impl FolderLog {
     fn message(&self, offset: u64) -> PathBuf {
         self.path.join("messages").join(offset.to_string())
     }
@@ -88,12 +89,13 @@ impl Folder {
         Ok(self.numbers_in("floors")?.into_iter().max().unwrap_or(0))
     }
 
-    /// Lists the messages, so it sees past any that are missing.
+    /// The offset after the last message. This lists the folder, so it sees past any message that is missing.
     fn end(&self) -> io::Result<u64> {
         let last = self.numbers_in("messages")?.into_iter().max();
         Ok(last.map_or(0, |last| last + 1).max(self.floor()?))
     }
 
+    /// Appends a message, and returns its offset.
     fn link(&self, message: &[u8]) -> io::Result<u64> {
         let mut draft = tempfile::NamedTempFile::new_in(self.path.join("drafts"))?;
         draft.write_all(message)?;
@@ -111,6 +113,7 @@ impl Folder {
                 offset += 1;
             }
             self.taken.fetch_max(offset + 1, Relaxed);
+            // Below the floor, the offset was free only because it had been trimmed. Try again further on.
             if offset >= self.floor()? {
                 return sync_folder(&self.path.join("messages")).map(|()| offset);
             }
@@ -123,13 +126,13 @@ impl Folder {
         sync_folder(&floors)?;
         for part in ["messages", "floors"] {
             for old in self.numbers_in(part)?.into_iter().filter(|&old| old < floor) {
-                // Another may be trimming too.
+                // Another process may be trimming too.
                 let _ = fs::remove_file(self.path.join(part).join(old.to_string()));
             }
         }
         for draft in fs::read_dir(self.path.join("drafts"))?.flatten() {
             let age = draft.metadata().and_then(|draft| draft.modified()).map(|written| written.elapsed());
-            if matches!(age, Ok(Ok(age)) if age > DRAFT_LIFE) {
+            if matches!(age, Ok(Ok(age)) if age > TEMPORARY_FILE_TTL) {
                 let _ = fs::remove_file(draft.path());
             }
         }
@@ -138,7 +141,7 @@ impl Folder {
 
     async fn run<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&FolderLog) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {
         let folder = self.clone();
         off_the_runtime(self.path.clone(), move |_| work(&folder)).await
@@ -146,7 +149,7 @@ impl Folder {
 }
 
 #[async_trait]
-impl Log for Folder {
+impl Log for FolderLog {
     async fn append(&self, message: Bytes) -> Result<u64, Failure> {
         self.run(move |folder| folder.link(&message)).await
     }
@@ -163,7 +166,7 @@ impl Log for Folder {
     }
 
     async fn confirm_end(&self) -> Result<u64, Failure> {
-        self.run(Folder::end).await
+        self.run(FolderLog::end).await
     }
 
     async fn trim(&self, offset: u64) -> Result<(), Failure> {
@@ -176,13 +179,14 @@ impl Log for Folder {
 }
 
 struct FolderReader {
-    folder: Folder,
+    folder: FolderLog,
     next: u64,
-    /// The names before this have been synced, whatever became of their writers.
+    /// The messages before this offset have been synced, even if their writers died before doing so.
     durable: u64,
 }
 
 impl FolderReader {
+    /// Reads the next message, if there is one. The inner error says how the log has lost it.
     fn fetch(&mut self) -> io::Result<Result<Option<Vec<u8>>, &'static str>> {
         if self.next >= self.durable {
             self.durable = self.folder.end()?;
@@ -217,7 +221,8 @@ impl Reader for FolderReader {
                         return Ok(self.next);
                     }
                 }
-                // What comes meanwhile is read in one go, with one sync, unless a sender is waiting for it.
+                // Sleep until the deadline, so that new messages are read together with one sync, unless a sender is
+                // waiting.
                 None => {
                     let (awaited, moved) = &*self.folder.awaited;
                     moved.wait_while_for(&mut awaited.lock(), |awaited| *awaited <= self.next, left);
@@ -256,7 +261,7 @@ mod tests {
     }
 
     async fn two_handles(dir: &Path) -> [Arc<dyn Log>; 2] {
-        let (logs, topic) = (Embedded(dir.to_owned()), Topic { name: "t".to_owned(), is_user_code: false });
+        let (logs, topic) = (EmbeddedLogs(dir.to_owned()), Topic { name: "t".to_owned(), is_user_code: false });
         logs.create("t", 1).await.unwrap();
         [logs.partition(&topic, 0), logs.partition(&topic, 0)]
     }

@@ -1,10 +1,10 @@
-//! The log of many machines: a Kafka topic for each stream.
+//! The log for many machines: a Kafka topic for each stream.
 //!
 //! Our own topics have three replicas, and acknowledge only what two have synced to disk. They never elect a leader
 //! that is behind, and delete nothing until we trim them.
 //!
-//! A broker that is cut off from the others goes on saying that it leads, and a client of the library goes on asking
-//! the broker that it used last. Only a new client asks another, so clients that fail are replaced.
+//! A partitioned broker goes on claiming to be the leader, and a librdkafka client goes on asking the broker that it
+//! used last. Only a new client asks another, so clients are replaced when they fail.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 
 use super::kafka_describe::describe_topic;
 use super::kafka_reader::KafkaReader;
-use super::{Backend, Description, Inspection, Log, MESSAGE_BYTES_MAX, Reader, Topic};
+use super::{Description, Inspection, Log, LogBackend, MESSAGE_BYTES_MAX, Reader, Topic};
 use crate::objects;
 use crate::retry;
 
@@ -35,7 +35,7 @@ const CREATION_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 const REPLICAS: usize = 3;
 
-/// Leaves room for Kafka's own framing.
+/// The largest message, with room for Kafka's own framing.
 const FRAMED_BYTES_MAX: usize = MESSAGE_BYTES_MAX + (1 << 20);
 
 const DURABLE: [(&str, &str); 7] = [
@@ -52,14 +52,15 @@ const DURABLE: [(&str, &str); 7] = [
 type Admin = AdminClient<DefaultClientContext>;
 type Clients = (FutureProducer, Arc<Admin>);
 
-/// A setting, whether a value of it can lose records, and how.
+/// A topic setting's name, a test for values that can lose records, and how they can.
 type Risk = (&'static str, fn(&str) -> bool, &'static str);
 
 #[derive(Clone)]
 pub(super) struct Kafka {
     config: ClientConfig,
     brokers: String,
-    /// Made when they are first needed: each has threads, and most nodes of a large cluster never use them.
+    /// The clients, and when they were created. That is on first use, because each has threads and most nodes of a
+    /// large cluster never need them.
     clients: Arc<Mutex<Option<(Clients, Instant)>>>,
 }
 
@@ -68,7 +69,7 @@ impl Kafka {
         let (mut config, brokers) = (ClientConfig::new(), brokers.join(","));
         config.set("client.id", "firstlight").set("reconnect.backoff.max.ms", "1000");
         config.set("socket.timeout.ms", "6000").set("socket.connection.setup.timeout.ms", "3000");
-        // A frozen leader gives no error, so only asking the others shows that it has been replaced.
+        // A frozen leader gives no error, so only a periodic refresh shows that it has been replaced.
         config.set("topic.metadata.refresh.interval.ms", "2000").set("metadata.max.age.ms", "900000");
         for (line, number) in properties.lines().map(str::trim).zip(1..) {
             match line.split_once('=') {
@@ -97,16 +98,17 @@ impl Kafka {
         producing.set("acks", "all").set("linger.ms", "2").set("message.max.bytes", FRAMED_BYTES_MAX.to_string());
         producing.set("message.timeout.ms", DEADLINE.as_millis().to_string());
         let unusable = |error| Failure::Permanent(format!("cannot use Kafka at {}: {error}", self.brokers));
-        // The end of a partition is to include open transactions: while there is one, the partition is not idle.
+        // The end offset must include open transactions: while there is one, the partition is not idle.
         let admin = self.config.clone().set("isolation.level", "read_uncommitted").create();
         let made = (producing.create().map_err(unusable)?, Arc::new(admin.map_err(unusable)?));
         Ok(clients.insert((made, Instant::now())).0.clone())
     }
 
-    /// Says so, and has the next call made by new clients, unless these are new.
+    /// Builds a transient failure, and replaces the clients unless they were created only recently.
     fn failed(&self, verb: &str, topic: &str, why: impl Display) -> Failure {
         if let Some(retired) = self.clients.lock().take_if(|(_, made)| made.elapsed() > DEADLINE) {
-            // Closing them blocks, so it must not fall to one of the calls that are still under way.
+            // Dropping the last handle blocks, so hold this one until the calls in flight have ended, and drop it off
+            // the runtime.
             drop(objects::start(async {
                 tokio::time::sleep(DEADLINE * 3).await;
                 tokio::task::spawn_blocking(|| drop(retired));
@@ -119,7 +121,7 @@ impl Kafka {
         ))
     }
 
-    /// Runs one of the library's blocking questions.
+    /// Runs one of librdkafka's blocking queries.
     async fn ask<T: Send + 'static>(
         &self,
         topic: &str,
@@ -135,7 +137,7 @@ impl Kafka {
     }
 
     async fn warnings_of(&self, name: &str, replicas: usize) -> Result<Vec<String>, Failure> {
-        let described = self.clients()?.1.describe_configs(&[ResourceSpecifier::Topic(name)], &in_time()).await;
+        let described = self.clients()?.1.describe_configs(&[ResourceSpecifier::Topic(name)], &admin_timeouts()).await;
         let Some(Ok(settings)) = described.map_err(|error| self.failed("describe", name, error))?.pop() else {
             return Ok(vec![format!("the settings of the topic {name} cannot be read, and may lose records")]);
         };
@@ -159,15 +161,16 @@ impl Kafka {
 }
 
 #[async_trait]
-impl Backend for Kafka {
+impl LogBackend for Kafka {
     async fn create(&self, name: &str, partitions: u32) -> Result<Inspection, Failure> {
-        // A lone broker is someone trying us out. Two are three with one away, which is no reason to settle for less.
+        // A single broker is a trial setup. Two are probably three with one down, which is no reason to lower
+        // replication.
         let replicas = if self.metadata(name).await?.brokers().len() == 1 { 1 } else { REPLICAS };
         let (in_sync, message_bytes) = (replicas.min(2).to_string(), FRAMED_BYTES_MAX.to_string());
         let mut topic = NewTopic::new(name, partitions as i32, TopicReplication::Fixed(replicas as i32));
         topic.config.extend(DURABLE);
         topic.config.extend([("min.insync.replicas", &*in_sync), ("max.message.bytes", &*message_bytes)]);
-        let created = self.clients()?.1.create_topics([&topic], &in_time()).await;
+        let created = self.clients()?.1.create_topics([&topic], &admin_timeouts()).await;
         if let Some(Err((_, code))) = created.map_err(|error| self.failed("create", name, error))?.pop() {
             return Err(self.failed("create", name, code));
         }
@@ -199,7 +202,7 @@ impl Backend for Kafka {
     }
 
     async fn remove(&self, name: &str) -> Result<(), Failure> {
-        let deleted = self.clients()?.1.delete_topics(&[name], &in_time()).await;
+        let deleted = self.clients()?.1.delete_topics(&[name], &admin_timeouts()).await;
         match deleted.map_err(|error| self.failed("delete", name, error))?.pop() {
             Some(Err((_, code))) if code != RDKafkaErrorCode::UnknownTopicOrPartition => {
                 Err(self.failed("delete", name, code))
@@ -241,8 +244,8 @@ impl Log for Partition {
         self.kafka.ask(&self.topic.name, asking).await.map(|(first, end)| (first as u64, end as u64))
     }
 
-    /// A leader that has been replaced, and does not know it, would name an end that is too early. It cannot get an
-    /// append acknowledged, so in our own topics the end is found by appending an empty message.
+    /// A deposed leader that does not know it would report too early an end. But it cannot get an append acknowledged,
+    /// so in our own topics the end is found by appending an empty message.
     async fn confirm_end(&self) -> Result<u64, Failure> {
         if self.topic.is_user_code { Ok(self.bounds().await?.1) } else { Ok(self.produce(&[]).await? + 1) }
     }
@@ -254,7 +257,7 @@ impl Log for Partition {
         let failed = |error| self.kafka.failed("trim", &self.topic.name, error);
         let mut floors = TopicPartitionList::new();
         floors.add_partition_offset(&self.topic.name, self.number, Offset::Offset(offset as i64)).map_err(failed)?;
-        let deleting = self.kafka.clients()?.1.delete_records(&floors, &in_time());
+        let deleting = self.kafka.clients()?.1.delete_records(&floors, &admin_timeouts());
         deleting.await.map_err(failed)?.elements().iter().try_for_each(|floor| floor.error()).map_err(failed)
     }
 
@@ -265,6 +268,6 @@ impl Log for Partition {
     }
 }
 
-fn in_time() -> AdminOptions {
+fn admin_timeouts() -> AdminOptions {
     AdminOptions::new().request_timeout(Some(DEADLINE * 2)).operation_timeout(Some(DEADLINE))
 }

@@ -10,17 +10,22 @@ use rdkafka::types::{RDKafkaAdminOp, RDKafkaRespErr};
 
 use super::Description;
 
-/// Blocks for `timeout` at most.
+/// Fetches a topic's id and partition count. Blocks for at most `timeout`.
 #[expect(unsafe_code, reason = "the wrapper has no safe call for a topic's id")]
 pub(super) fn describe_topic(client: &Client, topic: &str, timeout: Duration) -> Result<Description, KafkaError> {
     let (topic, client, timeout_ms) = (CString::new(topic)?, client.native_ptr(), timeout.as_millis() as c_int);
-    let mut complaint = [0; 128];
+    let mut error_text = [0; 128];
     // SAFETY: the client is borrowed throughout. The request copies the names and the options, and holds its own
     // reference to the queue. Each object is destroyed once, after its last use, and nothing returns in between.
     let described = unsafe {
         let topics = native::rd_kafka_TopicCollection_of_topic_names([topic.as_ptr()].as_mut_ptr(), 1);
         let options = native::rd_kafka_AdminOptions_new(client, RDKafkaAdminOp::RD_KAFKA_ADMIN_OP_DESCRIBETOPICS);
-        native::rd_kafka_AdminOptions_set_request_timeout(options, timeout_ms, complaint.as_mut_ptr(), complaint.len());
+        native::rd_kafka_AdminOptions_set_request_timeout(
+            options,
+            timeout_ms,
+            error_text.as_mut_ptr(),
+            error_text.len(),
+        );
         let queue = native::rd_kafka_queue_new(client);
         native::rd_kafka_DescribeTopics(client, topics, options, queue);
         let reply = native::rd_kafka_queue_poll(queue, timeout_ms);

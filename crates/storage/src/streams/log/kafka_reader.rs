@@ -1,5 +1,5 @@
-//! Reads one partition of a Kafka topic. It shows only committed transactions, and stores no offsets in Kafka: the
-//! decisions are the only record of how far a stream has got.
+//! Reads one partition of a Kafka topic. It returns only committed transactions, and commits no offsets to Kafka: the
+//! decisions are the only record of how far a stream has been read.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,13 +14,13 @@ use super::{Log, Message, Reader, Stamp, Visitor, lost};
 use crate::objects;
 
 /// Reading the clock for every message would cost a twentieth of the time.
-const MESSAGES_PER_LOOK_AT_THE_CLOCK: u32 = 64;
+const MESSAGES_PER_CLOCK_READ: u32 = 64;
 
 const SETTINGS: [(&str, &str); 12] = [
     ("isolation.level", "read_committed"),
     ("auto.offset.reset", "error"),
     ("check.crcs", "true"),
-    // The library assigns partitions only to a member of a group, but never joins it or commits to it.
+    // librdkafka requires a consumer group, but with manual assignment it never joins it, and we commit nothing to it.
     ("enable.auto.commit", "false"),
     ("enable.auto.offset.store", "false"),
     ("fetch.wait.max.ms", "100"),
@@ -37,7 +37,7 @@ pub(super) struct KafkaReader {
     log: Arc<dyn Log>,
     place: String,
     next: u64,
-    /// A message that came before it was wanted.
+    /// A message that was polled beyond the requested end, kept for the next read.
     ahead: Option<OwnedMessage>,
 }
 
@@ -66,8 +66,8 @@ impl KafkaReader {
         })
     }
 
-    /// Transactions' markers, and the messages of aborted ones, take up offsets but are not shown.
-    fn pass_what_is_hidden(&mut self, end: u64) {
+    /// Advances past transaction markers and aborted messages, which take up offsets but are never delivered.
+    fn skip_undelivered_offsets(&mut self, end: u64) {
         let position = self.consumer.position().ok().and_then(|list| Some(list.elements().first()?.offset()));
         if let Some(Offset::Offset(position)) = position {
             self.next = self.next.max(end.min(position as u64));
@@ -79,32 +79,32 @@ impl Reader for KafkaReader {
     fn read(&mut self, deadline: Instant, end: u64, visit: &mut Visitor) -> Result<u64, Failure> {
         if let Some(message) = self.ahead.take_if(|message| (message.offset() as u64) < end) {
             self.next = message.offset() as u64 + 1;
-            if !visit(shown(&message))? {
+            if !visit(to_message(&message))? {
                 return Ok(self.next);
             }
         }
         let mut left = Duration::MAX;
         while !left.is_zero() && self.next < end && self.ahead.is_none() {
             left = deadline.saturating_duration_since(Instant::now());
-            for turn in 0..MESSAGES_PER_LOOK_AT_THE_CLOCK {
+            for turn in 0..MESSAGES_PER_CLOCK_READ {
                 let polled = self.consumer.poll(if turn == 0 { left } else { Duration::ZERO });
-                let Some(message) = sort_out(polled, &self.log, &self.place, self.next)? else { break };
+                let Some(message) = classify_poll(polled, &self.log, &self.place, self.next)? else { break };
                 if message.offset() as u64 >= end {
                     self.ahead = Some(message.detach());
                     break;
                 }
                 self.next = message.offset() as u64 + 1;
-                if !visit(shown(&message))? || self.next == end {
+                if !visit(to_message(&message))? || self.next == end {
                     return Ok(self.next);
                 }
             }
         }
-        self.pass_what_is_hidden(end);
+        self.skip_undelivered_offsets(end);
         Ok(self.next)
     }
 }
 
-fn shown(message: &impl rdkafka::Message) -> Message<'_> {
+fn to_message(message: &impl rdkafka::Message) -> Message<'_> {
     let stamp = match message.timestamp() {
         Timestamp::LogAppendTime(ms) if ms > 0 => Some(Stamp::Broker(ms.saturating_mul(1000))),
         Timestamp::CreateTime(ms) if ms > 0 => Some(Stamp::Producer(ms.saturating_mul(1000))),
@@ -113,7 +113,8 @@ fn shown(message: &impl rdkafka::Message) -> Message<'_> {
     Message { offset: message.offset() as u64, stamp, payload: message.payload().unwrap_or_default() }
 }
 
-fn sort_out<'a>(
+/// Classifies the result of a poll as a message, nothing yet, a transient error or lost data.
+fn classify_poll<'a>(
     polled: Option<Result<BorrowedMessage<'a>, KafkaError>>,
     log: &Arc<dyn Log>,
     place: &str,
@@ -127,14 +128,14 @@ fn sort_out<'a>(
             objects::wait(confirm_loss(log.clone(), place.to_owned(), next))
                 .and(Err(Failure::Transient(format!("a broker that no longer leads {place} was asked for it"))))
         }
-        // The library dials again by itself, and the partition may be on another broker anyway.
+        // librdkafka reconnects by itself, and the partition may be on another broker anyway.
         Err(KafkaError::MessageConsumption(BrokerTransportFailure | OperationTimedOut)) => Ok(None),
         Err(error) => Err(Failure::Transient(format!("cannot read {place}: {error}"))),
     }
 }
 
-/// Fails for good if the log has indeed lost `offset`. A leader that has been replaced, and does not know it, also
-/// says that it has no such offset. It is never wrong about what has expired.
+/// Fails permanently if the log has really lost `offset`. A deposed leader that does not know it also reports an offset
+/// as out of range, so the end is confirmed. The start needs no confirming, since it only ever rises.
 async fn confirm_loss(log: Arc<dyn Log>, place: String, offset: u64) -> Result<(), Failure> {
     let (first, end) = log.bounds().await?;
     if first > offset {

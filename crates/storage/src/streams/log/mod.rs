@@ -1,8 +1,8 @@
 //! Logs: partitions of numbered messages, in a folder or in Kafka.
 //!
-//! An append is atomic, and durable before it returns. A reader is shown only what is durable, in the order of the
-//! offsets, and is told if any that it has not read are gone. An append that fails may have happened, and one that
-//! succeeds may have happened twice: a message carries a key, by which the sequencer tells.
+//! An append is atomic, and durable before it returns. A reader sees only durable messages, in offset order, and is
+//! told if any that it has not read are gone. Delivery is at least once: an append that fails may have happened, and
+//! one that succeeds may have happened twice. Each message carries a key, by which the sequencer drops duplicates.
 
 mod embedded;
 mod kafka;
@@ -23,54 +23,56 @@ pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
 
 /// Where a cluster keeps its streams' logs.
 #[derive(Clone)]
-pub struct Logs(Arc<dyn Backend>);
+pub struct Logs(Arc<dyn LogBackend>);
 
 impl Logs {
-    /// In a folder that the processes of one machine share. None of them can block another.
+    /// Keeps logs in a folder that the processes of one machine share. None of them can block another.
     pub fn embedded(dir: &Path) -> Logs {
-        Logs(Arc::new(embedded::Embedded(dir.to_owned())))
+        Logs(Arc::new(embedded::EmbeddedLogs(dir.to_owned())))
     }
 
-    /// In Kafka. `properties` has lines of `name=value` for librdkafka, such as those for TLS and SASL.
+    /// Keeps logs in Kafka. `properties` has lines of `name=value` for librdkafka, such as those for TLS and SASL.
     ///
-    /// Nothing is dialled until it is needed.
+    /// No connection is made until one is needed.
     pub fn kafka(brokers: &[String], properties: &str) -> Result<Logs, Failure> {
         Ok(Logs(Arc::new(kafka::Kafka::open(brokers, properties)?)))
     }
 
-    pub(super) fn backend(&self) -> &dyn Backend {
+    pub(super) fn backend(&self) -> &dyn LogBackend {
         self.0.as_ref()
     }
 }
 
-/// Names a log.
+/// The name of a log, and who owns it.
 #[derive(Clone)]
 pub(super) struct Topic {
     pub(super) name: String,
-    /// Whether ordinary producers fill it. If so, we never change it.
+    /// Whether the topic is filled by the user's own producers. If so, we never change it.
     pub(super) is_user_code: bool,
 }
 
-/// What a topic is now.
+/// A topic's current identity and size.
 #[derive(Clone, Copy)]
 pub(super) struct Description {
-    /// Tells it from an earlier topic of the same name. The embedded log has none, nor has Kafka before 2.8.
+    /// Distinguishes the topic from an earlier one of the same name. The embedded log has none, nor has Kafka before
+    /// 2.8.
     pub(super) id: Option<u128>,
     pub(super) partitions: u32,
 }
 
-/// What was found of a topic.
+/// A topic's description, with a review of its settings.
 pub(super) struct Inspection {
     pub(super) description: Description,
     /// The ways in which its settings can lose records.
     pub(super) warnings: Vec<String>,
 }
 
+/// The management of topics, which the embedded log and Kafka implement differently.
 #[async_trait]
-pub(super) trait Backend: Send + Sync {
+pub(super) trait LogBackend: Send + Sync {
     async fn create(&self, name: &str, partitions: u32) -> Result<Inspection, Failure>;
     async fn inspect(&self, name: &str) -> Result<Inspection, Failure>;
-    /// Cheaper than an inspection.
+    /// Like `inspect`, but cheaper, because it does not review the settings.
     async fn describe(&self, name: &str) -> Result<Description, Failure> {
         Ok(self.inspect(name).await?.description)
     }
@@ -87,30 +89,30 @@ pub trait Log: Send + Sync {
     /// Says that `offset` has been appended, perhaps by another node, so that a reader which polls need not wait.
     fn wake_readers(&self, _offset: u64) {}
 
-    /// The first offset that the log holds, and one past the last. Good for showing, not for deciding.
+    /// The first offset that the log holds, and one past the last. These may be stale, so use them only for display.
     async fn bounds(&self) -> Result<(u64, u64), Failure>;
 
     /// An offset that is past every message which was acknowledged before this call.
     async fn confirm_end(&self) -> Result<u64, Failure>;
 
-    /// Lets go of the messages before `offset`.
+    /// Allows the log to delete the messages before `offset`.
     async fn trim(&self, offset: u64) -> Result<(), Failure>;
 
     /// Starts to read at `offset`.
     fn reader(&self, offset: u64) -> Result<Box<dyn Reader>, Failure>;
 }
 
-/// A message, for as long as it is being shown.
+/// A message, borrowed from its reader.
 pub struct Message<'a> {
-    /// Its place in the partition. Offsets rise, but not always by one.
+    /// The message's position in the partition. Offsets rise, but not always by one.
     pub offset: u64,
-    /// The time that Kafka holds for it.
+    /// The message's Kafka timestamp.
     pub stamp: Option<Stamp>,
     /// What was appended.
     pub payload: &'a [u8],
 }
 
-/// A message's timestamp, by whose clock it was taken.
+/// A message's timestamp, and whose clock it came from.
 #[derive(Clone, Copy)]
 pub enum Stamp {
     /// `LogAppendTime`.
@@ -119,15 +121,15 @@ pub enum Stamp {
     Producer(Micros),
 }
 
-/// What a reader shows its messages to. It returns whether it wants another.
+/// The callback that receives a reader's messages. It returns whether it wants another.
 pub type Visitor<'a> = dyn FnMut(Message) -> Result<bool, Failure> + 'a;
 
 /// Reads one partition in order. Its calls block.
 pub trait Reader: Send {
-    /// Shows `visit` the next messages before the offset `end`, until it wants no more or the `deadline` has passed.
-    /// Returns the offset before which all have now been shown.
+    /// Passes `visit` the next messages before the offset `end`, until it wants no more or the `deadline` has passed.
+    /// Returns the offset before which every message has now been delivered.
     ///
-    /// The failure is permanent if the log has lost what comes next.
+    /// The failure is permanent if the log has lost the next message.
     fn read(&mut self, deadline: Instant, end: u64, visit: &mut Visitor) -> Result<u64, Failure>;
 }
 

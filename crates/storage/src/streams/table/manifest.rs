@@ -1,4 +1,4 @@
-//! What one partition has put in a stream's tables, and which of its parts are due to be merged.
+//! A partition's manifest, which lists its parts of a stream's tables, and the size-tiered policy for merging them.
 
 use std::ops::Range;
 
@@ -7,23 +7,23 @@ use serde::{Deserialize, Serialize};
 
 use super::StreamTable;
 
-/// A file of this size is never written again.
+/// A file of this size is full, and is never rewritten.
 pub const FULL_BYTES: u64 = 32 << 20;
 
-/// So many parts of one level become one part of the next.
+/// This many parts of one level are merged into one part of the next.
 const FAN_IN: usize = 8;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest {
-    /// Rises with each writer. It is in the names of that writer's files, so no two writers make the same one.
+    /// Rises with each new writer. It is in that writer's file names, so two writers never create the same file.
     pub epoch: u64,
-    /// Rises with each write of this. A writer makes at most one part for each side in between.
+    /// Rises with each write of the manifest. Between two writes, a writer creates at most one part for each table.
     pub serial: u64,
-    /// The chunks before this are in the parts, and no others.
+    /// The parts hold exactly the chunks before this position.
     pub position: Position,
-    /// By side, in the order of their rows. The full ones come first.
-    pub parts: [Vec<Part>; 2],
-    /// What no later version of the table has, and since when.
+    /// Each table's parts, in row order. The full ones come first.
+    pub parts: [Vec<TablePart>; 2],
+    /// Parts that have been replaced, and when. They are deleted after a grace period.
     pub retired: Vec<(StreamTable, String, Micros)>,
 }
 
@@ -33,26 +33,28 @@ impl Default for Manifest {
     }
 }
 
+/// One Parquet file, or one index over several full files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Part {
+pub struct TablePart {
     pub name: String,
     pub rows: u64,
     pub bytes: u64,
     pub is_full: bool,
-    /// How many times it has been merged: as a file until it was full, and as an index since.
+    /// How many merges produced the part: of files until it was full, and of indexes since.
     pub level: u8,
 }
 
-/// Parts that are to become one.
+/// A range of parts to merge into one.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Merge {
-    /// Their rows are written again.
+    /// Rewrite the parts' rows as one file.
     Files(Range<usize>),
-    /// Their files stay as they are.
+    /// Combine only the parts' indexes, and leave their files as they are.
     Indexes(Range<usize>),
 }
 
-pub fn next_merge(parts: &[Part]) -> Option<Merge> {
+/// The merge that is due, if any. Only adjacent parts are merged, so rows keep their order.
+pub fn next_merge(parts: &[TablePart]) -> Option<Merge> {
     let full = parts.partition_point(|part| part.is_full);
     let last_of_a_level = |among: Range<usize>| {
         let last = among.end.checked_sub(FAN_IN).filter(|&first| first >= among.start)?..among.end;
@@ -67,12 +69,12 @@ pub fn next_merge(parts: &[Part]) -> Option<Merge> {
     }
 }
 
-/// The part that takes the place of `parts`, with their size until its own is known.
-pub fn merged(parts: &[Part], name: String) -> Part {
+/// The part that replaces `parts`. Its size is the sum of theirs, until the real one is known.
+pub fn merged(parts: &[TablePart], name: String) -> TablePart {
     let (rows, bytes) = (parts.iter().map(|part| part.rows).sum(), parts.iter().map(|part| part.bytes).sum());
     let is_newly_full = !parts[0].is_full && bytes >= FULL_BYTES;
     let level = if is_newly_full { 0 } else { parts[0].level + 1 };
-    Part { name, rows, bytes, is_full: parts[0].is_full || is_newly_full, level }
+    TablePart { name, rows, bytes, is_full: parts[0].is_full || is_newly_full, level }
 }
 
 #[cfg(test)]
@@ -84,7 +86,7 @@ mod tests {
         for bytes in [2_000, 100_000, 1 << 20, 20 << 20] {
             let (mut parts, mut rewritten_bytes, commits) = (Vec::new(), 0, 200_000);
             for _ in 0..commits {
-                parts.push(Part { name: String::new(), rows: 1, bytes, is_full: false, level: 0 });
+                parts.push(TablePart { name: String::new(), rows: 1, bytes, is_full: false, level: 0 });
                 while let Some(merge) = next_merge(&parts) {
                     let (Merge::Files(range) | Merge::Indexes(range)) = &merge;
                     let part = merged(&parts[range.clone()], String::new());

@@ -1,11 +1,12 @@
 //! A stream's two tables: its records, and the lines that were rejected.
 //!
-//! Each partition has a *manifest*, which lists the parts that hold the rows of its chunks so far, in order. One
-//! conditional write of it adds files and moves past their chunks together, so **every record is in the table once**.
+//! Each partition has a *manifest*, which lists in order the parts that hold its chunks so far. One conditional write
+//! of the manifest both adds files and advances past their chunks, so **every record is in the table exactly once**.
 //!
-//! A part is a Parquet file, or the index of many. Small files are merged into larger ones, and the indexes of full
-//! files into larger indexes, so a manifest stays a few dozen entries long. A version of the table is a [`TableSnapshot`]:
-//! a list of parts, which each node joins for itself. So neither a commit nor a version costs more as the table grows.
+//! A part is a Parquet file, or an index over many. Small files are merged into larger ones, and the indexes of full
+//! files into larger indexes, so a manifest stays a few dozen entries long. A version of the table is a
+//! [`TableSnapshot`]: a list of parts, which each node concatenates for itself. So neither a commit nor a snapshot
+//! costs more as the table grows.
 
 mod manifest;
 mod writer;
@@ -21,24 +22,24 @@ use firstlight_model::stream::{Position, StreamId};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
-use self::manifest::{Manifest, Part};
+use self::manifest::{Manifest, TablePart};
 pub use self::writer::TableWriter;
 use super::chunk::REJECTED;
 use super::{Stores, Stream, Streams, decode, encode};
 use crate::tables::Table;
 
-/// Each table starts with this file, which has no rows. So it has its columns before it has any records.
+/// Each table starts with this empty file, so that it has a schema before it has any records.
 const FIRST_FILE: &str = "empty.parquet";
 
-const RECIPE_MAGIC: &[u8] = b"FLRECIPE";
+const SNAPSHOT_MAGIC: &[u8] = b"FLRECIPE";
 const PARTS_AT_ONCE: usize = 16;
 
 /// One of a stream's two tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StreamTable {
-    /// `NAME`
+    /// The accepted records, in the table `NAME`.
     Records,
-    /// `NAME_rejected`
+    /// The rejected lines, in the table `NAME_rejected`.
     Rejected,
 }
 
@@ -54,7 +55,7 @@ impl StreamTable {
 #[derive(Serialize, Deserialize)]
 pub struct TableSnapshot {
     stream: StreamId,
-    side: StreamTable,
+    kind: StreamTable,
     /// The parts that are indexes.
     indexes: Vec<String>,
     /// The parts that are files, and one index of them all.
@@ -63,28 +64,29 @@ pub struct TableSnapshot {
 }
 
 impl TableSnapshot {
-    /// The recipe that [`Table::to_bytes`] gave, unless those bytes are a whole index.
+    /// Decodes what [`Table::to_bytes`] returned for a stream's table. `None` if the bytes are an ordinary index.
     pub fn from_bytes(bytes: &[u8]) -> Option<TableSnapshot> {
-        decode(bytes.strip_prefix(RECIPE_MAGIC)?).ok()
+        decode(bytes.strip_prefix(SNAPSHOT_MAGIC)?).ok()
     }
 
-    /// Whose table it is.
+    /// The stream that the table belongs to.
     pub fn stream(&self) -> StreamId {
         self.stream
     }
 
     /// The keys of the files that could be merged away, and must not be deleted while a job pins this version.
     pub fn keys(&self) -> impl Iterator<Item = String> {
-        self.files.iter().map(|name| self.side.key(self.stream, name))
+        self.files.iter().map(|name| self.kind.key(self.stream, name))
     }
 }
 
 impl Streams {
-    /// Joins a recipe's parts.
-    pub async fn table(&self, recipe: &TableSnapshot) -> Result<Table, Failure> {
-        let keys = recipe.indexes.iter().map(|name| recipe.side.key(recipe.stream, name));
-        let (mut parts, files) = (self.stores.parts(keys.collect()).await?, recipe.index_of_files.clone());
-        let bytes = [RECIPE_MAGIC, &encode(recipe)].concat().into();
+    /// Loads the table that a snapshot describes.
+    pub async fn table(&self, snapshot: &TableSnapshot) -> Result<Table, Failure> {
+        let keys = snapshot.indexes.iter().map(|name| snapshot.kind.key(snapshot.stream, name));
+        let mut parts = self.stores.parts(keys.collect()).await?;
+        let files = snapshot.index_of_files.clone();
+        let bytes = [SNAPSHOT_MAGIC, &encode(snapshot)].concat().into();
         off_the_runtime(move || {
             parts.push(Arc::new(Table::from_bytes(&files)?));
             Table::join(&parts, Some(bytes))
@@ -108,58 +110,60 @@ impl Stores {
             let bytes = self.store.get(&key).await?.ok_or_else(gone)?;
             off_the_runtime(move || Table::from_bytes(&bytes)).await.map(Arc::new)
         };
-        self.recent.parts.get_or_insert_async(&key, load).await
+        self.cache.parts.get_or_insert_async(&key, load).await
     }
 }
 
 impl Stream {
-    /// One of its tables, as it is now.
-    pub async fn table_snapshot(&self, side: StreamTable) -> Result<TableSnapshot, Failure> {
+    /// A snapshot of one of the stream's tables, as it is now.
+    pub async fn table_snapshot(&self, kind: StreamTable) -> Result<TableSnapshot, Failure> {
         let manifests = self.manifests().await?;
-        let names = manifests.iter().flat_map(|manifest| &manifest.parts[side as usize]).map(|part| part.name.clone());
+        let names = manifests.iter().flat_map(|manifest| &manifest.parts[kind as usize]).map(|part| part.name.clone());
         let (files, indexes): (Vec<_>, _) =
             [FIRST_FILE.to_owned()].into_iter().chain(names).partition(|name| is_file(name));
-        let parts = self.stores.parts(files.iter().map(|name| side.key(self.id(), name)).collect()).await?;
+        let parts = self.stores.parts(files.iter().map(|name| kind.key(self.id(), name)).collect()).await?;
         let index_of_files = off_the_runtime(move || Table::join(&parts, None)).await?.to_bytes();
-        Ok(TableSnapshot { stream: self.id(), side, indexes, files, index_of_files })
+        Ok(TableSnapshot { stream: self.id(), kind, indexes, files, index_of_files })
     }
 
-    /// By partition, how far the tables have got.
+    /// By partition, the position up to which chunks are in the tables.
     pub async fn table_positions(&self) -> Result<Vec<Position>, Failure> {
         Ok(self.manifests().await?.into_iter().map(|manifest| manifest.position).collect())
     }
 
     pub(super) async fn create_tables(&self) -> Result<(), Failure> {
-        for side in StreamTable::BOTH {
-            let bytes = writer::PartWriter::new(self.schema_of(side))?.finish()?;
-            self.stores.store.put_file(&side.key(self.id(), FIRST_FILE), bytes).await?;
+        for kind in StreamTable::BOTH {
+            let bytes = writer::ParquetBuffer::new(self.schema_of(kind))?.finish()?;
+            self.stores.store.put_file(&kind.key(self.id(), FIRST_FILE), bytes).await?;
         }
         Ok(())
     }
 
-    /// These of a partition's rows, counted from its first, unless the table does not have them all yet.
+    /// Reads `rows` of a partition, counted from its first row. `None` if the table does not have them all yet.
     pub(super) fn read_from_table(
         &self,
         partition: u32,
         rows: Range<u64>,
         columns: &[usize],
     ) -> Result<Option<Vec<RecordBatch>>, Failure> {
-        let Stores { meta, runtime, recent, .. } = &*self.stores;
+        let Stores { meta, runtime, cache, .. } = &*self.stores;
         let Some(stored) = runtime.block_on(meta.get(&self.manifest_key(partition)))? else { return Ok(None) };
         let manifest: Manifest = decode(&stored.value)?;
         if manifest.position.counts.rows() < rows.end {
             return Ok(None);
         }
         let mut found = Vec::new();
-        for (part, rows) in overlapping(&manifest.parts[StreamTable::Records as usize], rows, |part: &&Part| part.rows)
+        for (part, rows) in
+            overlapping(&manifest.parts[StreamTable::Records as usize], rows, |part: &&TablePart| part.rows)
         {
-            // A file that was merged away, and deleted, while this thread stood still will not be asked for again.
+            // The file may have been merged and deleted while this thread was paused. A retry reads the new manifest,
+            // so the failure is transient.
             let passing = |failure: Failure| Failure::Transient(failure.to_string());
             let table =
                 runtime.block_on(self.stores.part(StreamTable::Records.key(self.id(), &part.name))).map_err(passing)?;
             for (block, rows) in overlapping(0..table.block_count(), rows, |&block| table.weight(block)) {
                 let read = || table.read(block, columns).map(|block| block.batches).map_err(passing);
-                let batches = recent.block((&table, block, columns), read)?;
+                let batches = cache.block((&table, block, columns), read)?;
                 for (batch, rows) in overlapping(batches.iter(), rows, |batch| batch.num_rows() as u64) {
                     found.push(batch.slice(rows.start as usize, (rows.end - rows.start) as usize));
                 }
@@ -168,8 +172,8 @@ impl Stream {
         Ok(Some(found))
     }
 
-    fn schema_of(&self, side: StreamTable) -> &SchemaRef {
-        match side {
+    fn schema_of(&self, kind: StreamTable) -> &SchemaRef {
+        match kind {
             StreamTable::Records => self.schema(),
             StreamTable::Rejected => &REJECTED,
         }
@@ -194,7 +198,7 @@ fn is_file(part: &str) -> bool {
     part.ends_with(".parquet")
 }
 
-/// Of pieces laid end to end, those that hold some of `rows`, each with which of its own those are.
+/// Treats `pieces` as consecutive, and yields those that overlap `rows`, each with the overlap in its own row numbers.
 fn overlapping<Piece>(
     pieces: impl IntoIterator<Item = Piece>,
     rows: Range<u64>,

@@ -1,7 +1,7 @@
-//! Writes one partition's chunks into the stream's tables. Its calls block.
+//! Writes one partition's chunks into the stream's tables. All calls block.
 //!
-//! A file is durable before a manifest names it, and is deleted only well after the last manifest that did. After any
-//! failure the writer is thrown away, and the next starts from what is stored.
+//! Invariant: a file is durable before a manifest lists it, and is deleted only well after the last manifest that did.
+//! After any failure the writer must be dropped, and its successor starts from what is stored.
 
 use std::collections::HashSet;
 use std::fmt::Display;
@@ -20,57 +20,57 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 
 use super::StreamTable;
-use super::manifest::{FULL_BYTES, Manifest, Merge, Part, merged, next_merge};
+use super::manifest::{FULL_BYTES, Manifest, Merge, TablePart, merged, next_merge};
 use crate::meta::Version;
 use crate::streams::{ChunkRows, Stream, decode, encode, fenced_put};
 use crate::tables::Table;
 
-/// One block of a table.
+/// Each row group becomes one block of the table.
 const ROW_GROUP_ROWS: usize = 128 << 10;
 
-/// A column with more distinct values than fit in this is stored plain.
+/// A column whose dictionary outgrows this is stored without one.
 const DICTIONARY_BYTES: usize = 64 << 10;
 
-/// How long a retired part is kept for a job that is being planned, and so cannot yet be seen to pin it.
+/// How long a retired part is kept for a job that is still being planned, whose pin on it is not yet visible.
 const GRACE: Duration = Duration::from_secs(90);
 
-/// So many chunks stay in memory though they are in the table. A query that keeps up may rest for 5 s, which is 25.
+/// This many chunks stay in memory after they reach the table. A query that keeps up may pause for 5 s, or 25 chunks.
 const CHUNKS_HELD: u64 = 32;
 
-/// The same in a backlog, where they are large, and no query rests.
+/// The same during a backlog, when chunks are large and no query pauses.
 const FULL_CHUNKS_HELD: u64 = 4;
 
-/// The one writer of a partition's manifest.
+/// The single writer of a partition's manifest.
 pub struct TableWriter {
     stream: Arc<Stream>,
     partition: u32,
     manifest: Manifest,
     version: Option<Version>,
-    /// Where the chunks that have been added end.
+    /// The position after the chunks added so far, committed or not.
     position: Position,
-    drafts: [Option<PartWriter>; 2],
+    buffers: [Option<ParquetBuffer>; 2],
     is_in_backlog: bool,
 }
 
 impl TableWriter {
-    /// Takes over the manifest, so that no earlier writer can commit again.
+    /// Takes over the manifest, which fences every earlier writer.
     pub fn claim(stream: Arc<Stream>, partition: u32, now: Micros) -> Result<TableWriter, Failure> {
         let stored = stream.stores.runtime.block_on(stream.stores.meta.get(&stream.manifest_key(partition)))?;
         let manifest = stored.as_ref().map_or(Ok(Manifest::default()), |stored| decode(&stored.value))?;
         let (position, version) = (manifest.position, stored.map(|stored| stored.version));
         let mut writer =
-            TableWriter { stream, partition, manifest, version, position, drafts: [None, None], is_in_backlog: false };
-        // The last writer may have left these unfinished.
-        for side in StreamTable::BOTH {
+            TableWriter { stream, partition, manifest, version, position, buffers: [None, None], is_in_backlog: false };
+        // The previous writer may have stored these files without committing them, so schedule their deletion.
+        for kind in StreamTable::BOTH {
             let names = ["parquet", "index"].map(|kind| writer.next_name(kind));
-            writer.manifest.retired.extend(names.map(|name| (side, name, now)));
+            writer.manifest.retired.extend(names.map(|name| (kind, name, now)));
         }
         writer.manifest.epoch += 1;
         writer.store_manifest()?;
         Ok(writer)
     }
 
-    /// Where the chunks that are in the tables end.
+    /// The position after the last committed chunk.
     pub fn committed(&self) -> Position {
         self.manifest.position
     }
@@ -82,99 +82,103 @@ impl TableWriter {
 
     /// Whether any rows wait for a commit.
     pub fn has_rows(&self) -> bool {
-        self.drafts.iter().any(Option::is_some)
+        self.buffers.iter().any(Option::is_some)
     }
 
-    /// Whether they would make a full file.
+    /// Whether the uncommitted rows would make a full file.
     pub fn is_full(&self) -> bool {
-        self.drafts.iter().flatten().any(|draft| draft.writer.bytes_written() as u64 >= FULL_BYTES)
+        self.buffers.iter().flatten().any(|buffer| buffer.writer.bytes_written() as u64 >= FULL_BYTES)
     }
 
     /// Adds the next chunk to what the next commit will hold.
     pub fn add(&mut self, decision: &Decision, rows: &ChunkRows) -> Result<(), Failure> {
         assert_eq!(decision.from.seq, self.position.seq, "a table takes each chunk once, in order");
         let batches = rows.batches.iter().map(|batch| (StreamTable::Records, batch));
-        for (side, batch) in
+        for (kind, batch) in
             batches.chain([(StreamTable::Rejected, &rows.rejected)]).filter(|(_, batch)| batch.num_rows() > 0)
         {
-            match &mut self.drafts[side as usize] {
-                Some(draft) => draft.write(batch)?,
-                none => none.insert(PartWriter::new(self.stream.schema_of(side))?).write(batch)?,
+            match &mut self.buffers[kind as usize] {
+                Some(buffer) => buffer.write(batch)?,
+                none => none.insert(ParquetBuffer::new(self.stream.schema_of(kind))?).write(batch)?,
             }
         }
-        (self.position, self.is_in_backlog) = (decision.to, rows.is_full);
+        self.position = decision.to;
+        self.is_in_backlog = rows.is_full;
         Ok(())
     }
 
-    /// Puts all that was added in the tables, and then merges what is due.
+    /// Commits all added chunks to the tables, and then runs the merges that are due.
     pub fn commit(&mut self, now: Micros) -> Result<(), Failure> {
-        for side in StreamTable::BOTH {
-            let Some(draft) = self.drafts[side as usize].take() else { continue };
-            let (name, rows) = (self.next_name("parquet"), draft.rows);
-            let bytes = self.store_file(side, &name, draft)?;
-            let parts = &mut self.manifest.parts[side as usize];
+        for kind in StreamTable::BOTH {
+            let Some(buffer) = self.buffers[kind as usize].take() else { continue };
+            let (name, rows) = (self.next_name("parquet"), buffer.rows);
+            let bytes = self.store_file(kind, &name, buffer)?;
+            let parts = &mut self.manifest.parts[kind as usize];
+            // Full parts must stay a prefix of the list, so a large file after small ones waits to be merged with them.
             let is_full = bytes >= FULL_BYTES && parts.iter().all(|part| part.is_full);
-            parts.push(Part { name, rows, bytes, is_full, level: 0 });
+            parts.push(TablePart { name, rows, bytes, is_full, level: 0 });
         }
         self.manifest.position = self.position;
         self.store_manifest()?;
         let held_from =
             self.position.seq.saturating_sub(if self.is_in_backlog { FULL_CHUNKS_HELD } else { CHUNKS_HELD });
-        self.stream.stores.recent.forget_before(self.stream.id(), self.partition, held_from);
-        for side in StreamTable::BOTH {
-            while let Some(merge) = next_merge(&self.manifest.parts[side as usize]) {
-                self.merge(side, merge, now)?;
+        self.stream.stores.cache.forget_before(self.stream.id(), self.partition, held_from);
+        for kind in StreamTable::BOTH {
+            while let Some(merge) = next_merge(&self.manifest.parts[kind as usize]) {
+                self.merge(kind, merge, now)?;
             }
         }
         Ok(())
     }
 
-    /// Whether [`TableWriter::collect`] might find something to delete.
+    /// Whether [`TableWriter::collect_garbage`] might find something to delete.
     pub fn has_garbage(&self, now: Micros) -> bool {
         self.manifest.retired.iter().any(|&(_, _, since)| since + micros(GRACE) < now)
     }
 
-    /// Deletes the parts that were retired long enough before `now`, unless their keys have since been found `pinned`.
+    /// Deletes the retired parts whose grace period ended before `now`, except those whose keys are `pinned`.
     pub fn collect_garbage(&mut self, now: Micros, pinned: &HashSet<String>) -> Result<(), Failure> {
         let stores = &self.stream.stores;
-        for (side, name, since) in std::mem::take(&mut self.manifest.retired) {
-            let key = side.key(self.stream.id(), &name);
+        for (kind, name, since) in std::mem::take(&mut self.manifest.retired) {
+            let key = kind.key(self.stream.id(), &name);
             if since + micros(GRACE) < now && !pinned.contains(&key) {
                 stores.runtime.block_on(stores.store.delete(&key))?;
-                stores.recent.parts.remove(&key);
+                stores.cache.parts.remove(&key);
             } else {
-                self.manifest.retired.push((side, name, since));
+                self.manifest.retired.push((kind, name, since));
             }
         }
         self.store_manifest()
     }
 
-    fn merge(&mut self, side: StreamTable, merge: Merge, now: Micros) -> Result<(), Failure> {
-        let (stream, Merge::Files(range) | Merge::Indexes(range)) = (self.stream.clone(), &merge);
-        let old = &self.manifest.parts[side as usize][range.clone()];
-        let keys = old.iter().map(|part| side.key(stream.id(), &part.name)).collect();
+    fn merge(&mut self, kind: StreamTable, merge: Merge, now: Micros) -> Result<(), Failure> {
+        let stream = self.stream.clone();
+        let (Merge::Files(range) | Merge::Indexes(range)) = &merge;
+        let old = &self.manifest.parts[kind as usize][range.clone()];
+        let keys = old.iter().map(|part| kind.key(stream.id(), &part.name)).collect();
         let tables = stream.stores.runtime.block_on(stream.stores.parts(keys))?;
         let new = if let Merge::Files(_) = merge {
-            let mut draft = PartWriter::new(stream.schema_of(side))?;
-            let columns = Vec::from_iter(0..stream.schema_of(side).fields().len());
+            let mut buffer = ParquetBuffer::new(stream.schema_of(kind))?;
+            let columns = Vec::from_iter(0..stream.schema_of(kind).fields().len());
             for table in &tables {
                 for block in 0..table.block_count() {
-                    table.batches(block, &columns)?.try_for_each(|batch| draft.write(&batch?))?;
+                    table.batches(block, &columns)?.try_for_each(|batch| buffer.write(&batch?))?;
                 }
             }
             let part = merged(old, self.next_name("parquet"));
-            assert_eq!(draft.rows, part.rows, "a merged file holds all the rows of its parts");
-            Part { bytes: self.store_file(side, &part.name, draft)?, ..part }
+            assert_eq!(buffer.rows, part.rows, "a merged file holds all the rows of its parts");
+            TablePart { bytes: self.store_file(kind, &part.name, buffer)?, ..part }
         } else {
             let part = merged(old, self.next_name("index"));
-            let (key, index) = (side.key(stream.id(), &part.name), Table::join(&tables, None)?.to_bytes());
+            let (key, index) = (kind.key(stream.id(), &part.name), Table::join(&tables, None)?.to_bytes());
             stream.stores.runtime.block_on(stream.stores.store.put(&key, index))?;
             part
         };
-        // A full file lives on in the index that takes its place. Indexes are tiny, and stay for old recipes' sake.
-        let old = self.manifest.parts[side as usize].splice(range.clone(), [new]);
+        // A full file is still referenced by the index that replaces it. Old indexes are tiny, and are kept for old
+        // snapshots.
+        let old = self.manifest.parts[kind as usize].splice(range.clone(), [new]);
         let unused = old.filter(|part| !part.is_full);
-        self.manifest.retired.extend(unused.map(|part| (side, part.name, now)));
+        self.manifest.retired.extend(unused.map(|part| (kind, part.name, now)));
         self.store_manifest()
     }
 
@@ -182,9 +186,9 @@ impl TableWriter {
         format!("{}-{}-{}.{kind}", self.partition, self.manifest.serial, self.manifest.epoch)
     }
 
-    fn store_file(&self, side: StreamTable, name: &str, draft: PartWriter) -> Result<u64, Failure> {
-        let (stores, bytes) = (&self.stream.stores, draft.finish()?);
-        stores.runtime.block_on(stores.store.put_file(&side.key(self.stream.id(), name), bytes.clone()))?;
+    fn store_file(&self, kind: StreamTable, name: &str, buffer: ParquetBuffer) -> Result<u64, Failure> {
+        let (stores, bytes) = (&self.stream.stores, buffer.finish()?);
+        stores.runtime.block_on(stores.store.put_file(&kind.key(self.stream.id(), name), bytes.clone()))?;
         Ok(bytes.len() as u64)
     }
 
@@ -198,19 +202,20 @@ impl TableWriter {
 }
 
 /// A Parquet file that is being written, in memory.
-pub(super) struct PartWriter {
+pub(super) struct ParquetBuffer {
     writer: ArrowWriter<Vec<u8>>,
     rows: u64,
 }
 
-impl PartWriter {
-    pub(super) fn new(schema: &SchemaRef) -> Result<PartWriter, Failure> {
+impl ParquetBuffer {
+    pub(super) fn new(schema: &SchemaRef) -> Result<ParquetBuffer, Failure> {
         let mut properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
             .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
             .set_dictionary_page_size_limit(DICTIONARY_BYTES)
             .set_statistics_enabled(EnabledStatistics::Chunk);
-        // Times in a log are nearly in order and seldom repeat, so differences are smaller and quicker than a dictionary.
+        // Times in a log are nearly sorted and seldom repeat, so delta encoding is smaller and faster than a
+        // dictionary.
         for time in schema.fields().iter().filter(|field| matches!(field.data_type(), DataType::Timestamp(..))) {
             let column = ColumnPath::new(vec![time.name().clone()]);
             properties = properties
@@ -219,7 +224,7 @@ impl PartWriter {
         }
         let options = ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
         let writer = ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options).map_err(unwritable)?;
-        Ok(PartWriter { writer, rows: 0 })
+        Ok(ParquetBuffer { writer, rows: 0 })
     }
 
     fn write(&mut self, batch: &RecordBatch) -> Result<(), Failure> {

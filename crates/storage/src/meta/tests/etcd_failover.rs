@@ -2,12 +2,12 @@
 
 use super::*;
 
-/// Enough clients that, whichever member is struck, it is all but certain to be the one that some were using.
+/// Enough clients that, whichever member fails, some are almost certain to have been using it.
 const CLIENTS: usize = 16;
 
 /// Writes a new value, whatever the key held, through any number of unknown outcomes.
 async fn overwrite(store: &MetaStore, key: &str, value: &'static str) {
-    while let current = patiently(|| store.get(key)).await
+    while let current = until_ok(|| store.get(key)).await
         && current.as_ref().is_none_or(|entry| entry.value != value)
     {
         let _ = store.put_if(key, current.map(|entry| entry.version), value.into()).await;
@@ -19,8 +19,8 @@ async fn leases_watches_and_writes_survive_the_leader_getting(signal: &str) {
     let mut clients = Vec::new();
     for index in 0..CLIENTS {
         let store = cluster.store();
-        let announcement = store.announce(&format!("nodes/{index}"), Bytes::new(), DEFAULT_TTL).await.unwrap();
-        clients.push((store.watch("news/").await.unwrap(), store, announcement));
+        let lease = store.announce(&format!("nodes/{index}"), Bytes::new(), DEFAULT_TTL).await.unwrap();
+        clients.push((store.watch("news/").await.unwrap(), store, lease));
     }
     let observer = cluster.store();
     let announced = observer.list("nodes/").await.unwrap();
