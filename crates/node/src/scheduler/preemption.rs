@@ -9,58 +9,24 @@
 //! resolves a priority inversion: the pool's threads may all be blocked on a lock that a preempted task holds, and then
 //! none would ever grant it a permit. So while no thread starts a work item, preempted tasks run without permits.
 
-use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 use firstlight_compute::budget::{Account, Pause};
-use firstlight_model::{Failure, JobId};
+use firstlight_model::Failure;
 use tokio_util::sync::CancellationToken;
 
-use super::{Pool, Priority, STACK_BYTES, failure_of_panic};
-
-/// How long a work item runs before it is first preempted. This is far longer than an ordinary chunk, since a preempted
-/// task keeps its memory while others start.
-const FIRST_QUANTUM: Duration = Duration::from_millis(250);
+use super::pool::{Pool, STACK_BYTES, UNREGISTERED, failure_of_panic};
+use super::run_queue::Priority;
+use super::thread_role::{DEADLINE, THREAD_ROLE, ThreadRole, is_preempted};
 
 /// How long a preempted task runs on each permit.
 const QUANTUM: Duration = Duration::from_millis(20);
 
 /// The pool has stalled once none of its threads has started a work item for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Long tasks that belong to no registered job, such as planning, are scheduled in the background as this job.
-pub(super) const UNREGISTERED: JobId = JobId(u64::MAX);
-
-/// A thread's relation to the pool, which decides whether it can be preempted.
-pub(super) enum ThreadRole {
-    /// The shuffle thread, or a thread that is not the pool's. These are never preempted.
-    External,
-    /// One of the pool's compute threads.
-    Pooled,
-    /// A thread that has been replaced in the pool, and exits when its work item ends.
-    Preempted {
-        /// Dropping this unblocks the pool's thread that granted it.
-        permit: Option<Sender<()>>,
-    },
-}
-
-thread_local! {
-    pub(super) static THREAD_ROLE: RefCell<ThreadRole> = const { RefCell::new(ThreadRole::External) };
-
-    /// When this thread's quantum ends.
-    static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
-}
-
-pub(super) fn begin_quantum(now: Instant) {
-    DEADLINE.set(Some(now + FIRST_QUANTUM));
-}
-
-pub(super) fn is_preempted() -> bool {
-    THREAD_ROLE.with_borrow(|role| matches!(role, ThreadRole::Preempted { .. }))
-}
 
 impl Pool {
     /// A new account on this node's memory budget.

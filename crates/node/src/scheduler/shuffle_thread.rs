@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::{Pool, STACK_BYTES, run_item};
+use super::pool::{Pool, STACK_BYTES, run_item};
 
 /// The shuffle thread steps in once no compute thread has started a work item for this long.
 const DISPATCH_GAP: Duration = Duration::from_millis(50);

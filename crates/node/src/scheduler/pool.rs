@@ -1,0 +1,253 @@
+//! The pool of compute threads. Each thread repeatedly takes a work item from the run queue, runs it without the pool's
+//! lock, and charges the time to the item's job.
+
+use std::any::Any;
+use std::cell::Cell;
+use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use async_task::{Runnable, Task};
+use chrono::DateTime;
+use firstlight_compute::budget::{self, Budget};
+use firstlight_model::{Failure, JobId, Plan};
+use firstlight_protocol::MapPriority;
+use futures::FutureExt;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::runtime::Handle;
+
+use super::run_queue::{Demand, Priority, RunQueue, WorkItem};
+use super::thread_role::{self, THREAD_ROLE, ThreadRole};
+
+/// Long tasks that belong to no registered job, such as planning, are scheduled in the background as this job.
+pub(super) const UNREGISTERED: JobId = JobId(u64::MAX);
+
+/// The stack that a node's threads need, since planning recurses as deeply as the query nests.
+pub const STACK_BYTES: usize = 16 << 20;
+
+thread_local! {
+    /// Whether this thread is running background work, which should yield to anything more urgent.
+    static IN_BACKGROUND: Cell<bool> = const { Cell::new(false) };
+
+    /// The total time that this thread's background work has yielded to other work, for which it is not charged.
+    static YIELDED_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// A job's supply of chunks on this node. The pool asks for one only while the job's [`Demand`] says that it has one.
+pub(crate) trait ChunkSource: Send + Sync {
+    /// Runs the next chunk on the calling thread, unless another thread has taken the last.
+    fn run_chunk(self: Arc<Self>);
+}
+
+/// A handle on a fixed number of compute threads, and their run queue.
+#[derive(Clone)]
+pub(crate) struct Pool(pub(super) Arc<PoolShared>);
+
+pub(super) struct PoolShared {
+    threads: usize,
+    pub(super) budget: Budget,
+    pub(super) runtime: Handle,
+    pub(super) state: Mutex<PoolState>,
+    /// Wakes idle compute threads.
+    work_arrived: Condvar,
+    /// Wakes the shuffle thread.
+    pub(super) task_arrived: Condvar,
+}
+
+pub(super) struct PoolState {
+    pub(super) queue: RunQueue<Runnable>,
+    pub(super) chunk_sources: HashMap<JobId, Arc<dyn ChunkSource>>,
+    pub(super) idle_threads: usize,
+    /// When a compute thread last looked for a work item. A long gap means that all of them are in long items.
+    pub(super) last_dispatch: Instant,
+    pub(super) wants_shuffle_thread: bool,
+    pub(super) stopped: bool,
+}
+
+impl Pool {
+    pub(crate) fn start(threads: usize, budget: Budget) -> std::io::Result<Pool> {
+        let mut queue = RunQueue::new(threads as u32);
+        queue.register(UNREGISTERED, String::new(), DateTime::UNIX_EPOCH);
+        queue.set_demand(UNREGISTERED, Demand { priority: MapPriority::Usable, ..Demand::NOTHING_YET });
+        let state = PoolState {
+            queue,
+            chunk_sources: HashMap::new(),
+            idle_threads: 0,
+            last_dispatch: Instant::now(),
+            wants_shuffle_thread: false,
+            stopped: false,
+        };
+        let pool = Pool(Arc::new(PoolShared {
+            threads,
+            budget,
+            runtime: Handle::current(),
+            state: Mutex::new(state),
+            work_arrived: Condvar::new(),
+            task_arrived: Condvar::new(),
+        }));
+        (0..threads).try_for_each(|_| pool.start_thread())?;
+        Ok(pool)
+    }
+
+    pub(super) fn start_thread(&self) -> std::io::Result<()> {
+        let pool = self.clone();
+        let work = move || {
+            // Tasks use the runtime's timers and files.
+            let _entered = pool.0.runtime.enter();
+            pool.work();
+        };
+        std::thread::Builder::new().name("compute".to_owned()).stack_size(STACK_BYTES).spawn(work).map(drop)
+    }
+
+    pub(crate) fn threads(&self) -> usize {
+        self.0.threads
+    }
+
+    pub(crate) fn busy_threads(&self) -> usize {
+        self.0.threads - self.0.state.lock().idle_threads
+    }
+
+    /// Makes each thread exit after its current work item.
+    pub(crate) fn stop(&self) {
+        self.0.state.lock().stopped = true;
+        self.0.work_arrived.notify_all();
+    }
+
+    /// Runs a task, and turns a panic in it into a failure. Dropping the future cancels the task.
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        task: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> Result<T, Failure> {
+        self.spawn(priority, AssertUnwindSafe(task).catch_unwind())
+            .await
+            .unwrap_or_else(|panic| Err(failure_of_panic(&*panic)))
+    }
+
+    pub(super) fn spawn<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let shared = self.0.clone();
+        // This is called whenever the task is woken, and queues its next step.
+        let schedule = move |step| {
+            let wants_shuffle_thread = {
+                let mut state = shared.state.lock();
+                state.queue.push(priority, step);
+                state.wants_shuffle_thread
+            };
+            if !shared.work_arrived.notify_one() && wants_shuffle_thread {
+                shared.task_arrived.notify_one();
+            }
+        };
+        let (first_step, outcome) = async_task::spawn(task, schedule);
+        first_step.schedule();
+        outcome
+    }
+
+    /// Adds a job to the run queue. It is given no thread for chunks until [`Pool::set_demand`] says that it has one.
+    pub(crate) fn register(&self, job: JobId, plan: &Plan, chunk_source: Arc<dyn ChunkSource>) {
+        let mut state = self.0.state.lock();
+        state.queue.register(job, plan.user.clone(), plan.submitted);
+        state.chunk_sources.insert(job, chunk_source);
+    }
+
+    pub(crate) fn unregister(&self, job: JobId) {
+        let mut state = self.0.state.lock();
+        state.queue.unregister(job);
+        state.chunk_sources.remove(&job);
+    }
+
+    pub(crate) fn set_demand(&self, job: JobId, demand: Demand) {
+        self.0.state.lock().queue.set_demand(job, demand);
+        if demand.has_chunk {
+            self.0.work_arrived.notify_all();
+        }
+    }
+
+    /// A yield point for long computations that cannot be split into steps. If the caller is background work, its
+    /// thread first runs whatever is more urgent, so a large merge never keeps a new query waiting.
+    pub(crate) fn yield_to_foreground(&self) {
+        if !IN_BACKGROUND.get() {
+            return;
+        }
+        let began = Instant::now();
+        let mut state = self.0.state.lock();
+        while let Some(item) = state.queue.next_urgent() {
+            // The other work's memory must not be charged to the account that this thread is running under.
+            budget::suspended(|| run_item(item, &mut state));
+        }
+        YIELDED_TIME.set(YIELDED_TIME.get() + began.elapsed());
+        IN_BACKGROUND.set(true);
+    }
+
+    /// The loop of a compute thread.
+    fn work(&self) {
+        THREAD_ROLE.set(ThreadRole::Pooled);
+        let mut state = self.0.state.lock();
+        // A thread that was preempted has been replaced, so it exits once its item has ended.
+        while !state.stopped && !thread_role::is_preempted() {
+            state.last_dispatch = Instant::now();
+            match state.queue.next() {
+                Some(item) => run_item(item, &mut state),
+                None => {
+                    state.idle_threads += 1;
+                    self.0.work_arrived.wait(&mut state);
+                    state.idle_threads -= 1;
+                }
+            }
+        }
+        THREAD_ROLE.set(ThreadRole::External);
+    }
+}
+
+/// Runs one work item with the pool's lock released, and charges its time to its job.
+pub(super) fn run_item(item: WorkItem<Runnable>, state: &mut MutexGuard<'_, PoolState>) {
+    IN_BACKGROUND.set(matches!(item, WorkItem::Job { background: true, .. }));
+    let began = Instant::now();
+    thread_role::begin_quantum(began);
+    match item {
+        WorkItem::Quick(step) => _ = MutexGuard::unlocked(state, || step.run()),
+        WorkItem::Job { job, task, background } => {
+            let chunk_source = state.chunk_sources.get(&job).cloned();
+            let yielded_before = YIELDED_TIME.get();
+            MutexGuard::unlocked(state, || match task {
+                Some(step) => _ = step.run(),
+                None => chunk_source.expect("only a registered job has chunks").run_chunk(),
+            });
+            // A preempted item's time is charged by the threads that were blocked for it.
+            if !thread_role::is_preempted() {
+                state.queue.charge(
+                    job,
+                    background,
+                    began.elapsed().saturating_sub(YIELDED_TIME.get() - yielded_before),
+                );
+            }
+        }
+    }
+}
+
+/// Ends the current step of a task, and queues its next step behind whatever else is waiting.
+pub(crate) async fn yield_now() {
+    let mut waited = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut waited, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+/// Turns a panic in a job's code into a failure of that job alone.
+pub(crate) fn failure_of_panic(panic: &(dyn Any + Send)) -> Failure {
+    let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    Failure::Permanent(format!(
+        "the query crashed: {}; this is a bug, please report it",
+        text.unwrap_or("no reason given")
+    ))
+}

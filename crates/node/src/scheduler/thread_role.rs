@@ -1,0 +1,37 @@
+//! What each thread knows of itself, for preemption: whether it is one of the pool's, and when its quantum ends.
+
+use std::cell::{Cell, RefCell};
+use std::sync::mpsc::Sender;
+use std::time::{Duration, Instant};
+
+/// How long a work item runs before it is first preempted. This is far longer than an ordinary chunk, since a preempted
+/// task keeps its memory while others start.
+const FIRST_QUANTUM: Duration = Duration::from_millis(250);
+
+/// A thread's relation to the pool, which decides whether it can be preempted.
+pub(super) enum ThreadRole {
+    /// The shuffle thread, or a thread that is not the pool's. These are never preempted.
+    External,
+    /// One of the pool's compute threads.
+    Pooled,
+    /// A thread that has been replaced in the pool, and exits when its work item ends.
+    Preempted {
+        /// Dropping this unblocks the pool's thread that granted it.
+        permit: Option<Sender<()>>,
+    },
+}
+
+thread_local! {
+    pub(super) static THREAD_ROLE: RefCell<ThreadRole> = const { RefCell::new(ThreadRole::External) };
+
+    /// When this thread's quantum ends.
+    pub(super) static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+pub(super) fn begin_quantum(now: Instant) {
+    DEADLINE.set(Some(now + FIRST_QUANTUM));
+}
+
+pub(super) fn is_preempted() -> bool {
+    THREAD_ROLE.with_borrow(|role| matches!(role, ThreadRole::Preempted { .. }))
+}
