@@ -90,7 +90,7 @@ pub(super) fn check_vacant(target: &Path) -> Result<(), Failure> {
     if target.symlink_metadata().is_err() {
         return Ok(());
     }
-    Err(occupied(target.display()))
+    Err(super::objects::occupied(target.display()))
 }
 
 fn inside(target: &str, finished: impl std::fmt::Display) -> Failure {
@@ -98,8 +98,4 @@ fn inside(target: &str, finished: impl std::fmt::Display) -> Failure {
         "cannot write to {target}: it is inside {finished}, which its {SUCCESS} file marks as another job's finished \
          output, and would change that job's answer; name a folder outside it"
     ))
-}
-
-pub(super) fn occupied(target: impl std::fmt::Display) -> Failure {
-    Failure::Permanent(format!("the output {target} already exists; remove it, or name another"))
 }

@@ -145,7 +145,7 @@ pub(super) fn check_vacant(target: &Address) -> Result<(), Failure> {
         let first = address.store().list(Some(address.key())).next().await.transpose();
         Ok(first.map_err(|error| address.failure("list", error))?.is_none() && address.head().await?.is_none())
     });
-    if is_vacant? { Ok(()) } else { Err(super::allowed::occupied(target)) }
+    if is_vacant? { Ok(()) } else { Err(occupied(target)) }
 }
 
 /// The folder above `target`, up to and including `place`, that is some job's finished output, if there is one.
@@ -185,4 +185,8 @@ async fn put(object: &Address, bytes: Vec<u8>) -> Result<(), Failure> {
 async fn get(object: &Address) -> Result<Option<bytes::Bytes>, Failure> {
     let read = || async { found(async { object.store().get(object.key()).await?.bytes().await }.await) };
     object.hedged(0, || async { read().await.map_err(|error| object.failure("read", error)) }).await
+}
+
+pub(super) fn occupied(target: impl std::fmt::Display) -> Failure {
+    Failure::Permanent(format!("the output {target} already exists; remove it, or name another"))
 }

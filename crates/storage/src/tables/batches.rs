@@ -10,11 +10,9 @@ use arrow::error::ArrowError;
 use firstlight_model::{BlockId, Failure};
 
 use super::decoded::{ColumnKey, DecodedColumns, Lookup};
+use super::decoder::{BATCH_ROWS, Decoder};
 use super::files::OpenFile;
 use super::{Format, Table, fetching, parquet, partitions, text};
-
-/// The rows in every batch of a block but its last. A batch of text also ends early once it is 64 MiB long.
-pub const BATCH_ROWS: usize = 8192;
 
 /// The batch size for [`Form::Dictionary`], if every column has a small fixed width. Most blocks are then one batch.
 const DICTIONARY_BATCH_ROWS: usize = 1 << 17;
@@ -26,21 +24,6 @@ pub(super) enum Form {
     Plain,
     /// Any flat column may stay dictionary-encoded. See [`Table::dictionary_batches`].
     Dictionary,
-}
-
-/// Decodes some of the columns that a file holds, from one of its blocks.
-pub trait Decoder: Send {
-    /// The position of this column among the decoded ones, or `None` if the file lacks it.
-    fn position(&self, name: &str) -> Option<usize>;
-
-    /// Decodes the next batch, and returns its row count and columns. The count is separate because there may be no
-    /// columns.
-    fn next_rows(&mut self) -> Result<Option<(usize, Vec<ArrayRef>)>, Failure>;
-
-    /// How many bad records have been skipped so far.
-    fn skipped_records(&self) -> u64 {
-        0
-    }
 }
 
 /// An iterator over the batches of one block. It keeps the block's file open.

@@ -17,9 +17,8 @@ use firstlight_model::Failure;
 use firstlight_model::api::TableDefinition;
 use serde::{Deserialize, Serialize};
 
+use super::dialect::Dialects;
 use super::files::{FileEntry, Folder};
-use super::refresh::RefreshInfo;
-use super::text::Dialects;
 use super::{ColumnStatistics, Format};
 
 const MAGIC: &[u8] = b"FLTABLE";
@@ -44,6 +43,15 @@ pub struct Layout {
     pub dialects: Dialects,
     pub blocks: Vec<Block>,
     pub refresh_info: RefreshInfo,
+}
+
+/// The parts of an index that serve only the next refresh and the placement of blocks.
+#[derive(Default, Serialize, Deserialize)]
+pub struct RefreshInfo {
+    /// For Parquet, an id for each file's schema. Files with the same id have the same columns.
+    pub schema_ids: Vec<u32>,
+    /// See [`Table::first_number`](super::Table::first_number).
+    pub first_number: i64,
 }
 
 /// A range of one file: rows within one Parquet row group, or bytes of text that hold whole records.

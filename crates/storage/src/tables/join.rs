@@ -7,9 +7,10 @@ use firstlight_model::api::TableDefinition;
 use firstlight_model::{Failure, TableVersion};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::build::{self, BlockSizes};
+use super::build;
 use super::files::Folder;
 use super::index::{Block, Index, Layout};
+use super::inspection::BlockSizes;
 use super::{ColumnStatistics, Format, Table};
 
 impl Table {

@@ -13,10 +13,13 @@
 mod batches;
 mod build;
 mod decoded;
+mod decoder;
+mod dialect;
 mod fetching;
 mod files;
 mod freshness;
 mod index;
+mod inspection;
 mod join;
 mod listing;
 mod names;
@@ -43,13 +46,14 @@ use firstlight_model::api::{BlockReceipt, Column, TableDefinition, TableSummary}
 use firstlight_model::{BlockId, Failure, TableVersion};
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use self::batches::Batches;
 use self::batches::Form;
-pub use self::batches::{BATCH_ROWS, Batches};
-use self::build::BlockSizes;
 pub use self::decoded::DecodedColumns;
+pub use self::decoder::BATCH_ROWS;
 pub use self::fetching::Fetch;
 use self::files::Folder;
 use self::index::Index;
+use self::inspection::BlockSizes;
 pub use self::names::Format;
 pub use self::statistics::ColumnStatistics;
 pub(crate) use self::text::JsonColumns;

@@ -7,19 +7,8 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 use super::files::FileEntry;
 use super::index::{Block, Index};
-
-/// The parts of an index that serve only the next refresh and the placement of blocks.
-#[derive(Default, Serialize, Deserialize)]
-pub struct RefreshInfo {
-    /// For Parquet, an id for each file's schema. Files with the same id have the same columns.
-    pub schema_ids: Vec<u32>,
-    /// See [`Table::first_number`](super::Table::first_number).
-    pub first_number: i64,
-}
 
 /// The previous index, with a lookup by file.
 pub struct PreviousIndex<'a> {

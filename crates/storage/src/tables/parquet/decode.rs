@@ -11,7 +11,7 @@ use parquet::errors::ParquetError;
 use parquet::schema::types::TypePtr;
 
 use super::{dictionary, footer, guarded, uuids};
-use crate::tables::batches::Decoder;
+use crate::tables::decoder::Decoder;
 use crate::tables::files::OpenFile;
 use crate::tables::index::Block;
 

@@ -14,9 +14,9 @@ use parquet::file::metadata::ParquetMetaData;
 
 use super::{bounds, footer, guarded, uuids};
 use crate::tables::ColumnStatistics;
-use crate::tables::build::{InspectedFile, InspectedTable, TableFiles, in_parallel};
+use crate::tables::dialect::Dialects;
 use crate::tables::files::{FileEntry, OpenFile};
-use crate::tables::text::Dialects;
+use crate::tables::inspection::{InspectedFile, InspectedTable, TableFiles, in_parallel};
 use crate::tables::types::{sql_type_name, widen};
 
 /// The most files that one task inspects before it merges their statistics, which bounds the memory in small arrays.

@@ -5,10 +5,11 @@ use firstlight_model::Failure;
 
 use super::column::ColumnBuilder;
 use super::csv::CsvParser;
+use super::flat_json;
 use super::json::for_each_member;
 use super::records::{Record, Records};
-use super::{Dialect, flat_json};
-use crate::tables::batches::{BATCH_ROWS, Decoder};
+use crate::tables::decoder::{BATCH_ROWS, Decoder};
+use crate::tables::dialect::Dialect;
 use crate::tables::files::OpenFile;
 use crate::tables::index::{Block, Index};
 use crate::tables::types::sql_type_name;

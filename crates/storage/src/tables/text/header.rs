@@ -3,12 +3,12 @@
 use arrow::datatypes::{DataType, Field, Schema};
 use firstlight_model::Failure;
 
-use super::Dialect;
 use super::column::ColumnBuilder;
 use super::csv::CsvParser;
 use super::decode::position_of;
 use super::inference::InferredType;
 use super::records::Records;
+use crate::tables::dialect::Dialect;
 use crate::tables::files::OpenFile;
 use crate::tables::names::Suffix;
 use crate::tables::partitions;

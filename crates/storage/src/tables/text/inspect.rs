@@ -5,7 +5,6 @@ use std::ops::Range;
 use arrow::datatypes::{DataType, Field};
 use firstlight_model::Failure;
 
-use super::Dialect;
 use super::csv::CsvParser;
 use super::decode::BAD_RECORD_ADVICE;
 use super::header::csv_dialect;
@@ -13,8 +12,9 @@ use super::inference::{InferredColumns, InferredType};
 use super::json::for_each_member;
 use super::records::Records;
 use super::split::split;
-use crate::tables::build::{InspectedFile, InspectedTable, TableFiles, in_parallel};
+use crate::tables::dialect::Dialect;
 use crate::tables::files::FileEntry;
+use crate::tables::inspection::{InspectedFile, InspectedTable, TableFiles, in_parallel};
 use crate::tables::names::Suffix;
 use crate::tables::{ColumnStatistics, Format, partitions};
 

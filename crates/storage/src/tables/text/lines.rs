@@ -6,13 +6,13 @@ use arrow::array::{Array, ArrayRef, BinaryBuilder};
 use arrow::datatypes::{DataType, Field};
 use firstlight_model::Failure;
 
-use super::Dialects;
 use super::records::Records;
 use super::split::split;
-use crate::tables::batches::{BATCH_ROWS, Decoder};
-use crate::tables::build::{InspectedFile, InspectedTable, TableFiles, in_parallel};
+use crate::tables::decoder::{BATCH_ROWS, Decoder};
+use crate::tables::dialect::Dialects;
 use crate::tables::files::{FileEntry, OpenFile};
 use crate::tables::index::Block;
+use crate::tables::inspection::{InspectedFile, InspectedTable, TableFiles, in_parallel};
 use crate::tables::names::{Compression, Suffix};
 use crate::tables::{ColumnStatistics, Format};
 

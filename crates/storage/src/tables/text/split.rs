@@ -6,43 +6,13 @@
 use std::io::{self, BufRead, BufReader};
 use std::ops::Range;
 
-use memchr::{memchr, memchr_iter};
+use memchr::memchr;
 
-use super::records::BYTE_ORDER_MARK;
+use super::records::{BYTE_ORDER_MARK, Quotes};
 use crate::tables::files::OpenFile;
 
 const CSV_BUFFER_BYTES: u64 = 128 << 10;
 const JSON_BUFFER_BYTES: u64 = 4 << 10;
-
-/// Tracks whether CSV input is inside a quoted field, from the start of a record. Only a field's first byte opens one.
-pub struct Quotes {
-    delimiter: u8,
-    last_byte: u8,
-    is_inside: bool,
-    last_quote_closed: bool,
-}
-
-impl Quotes {
-    pub fn new(delimiter: u8) -> Quotes {
-        Quotes { delimiter, last_byte: b'\n', is_inside: false, last_quote_closed: false }
-    }
-
-    pub fn is_inside(&self) -> bool {
-        self.is_inside
-    }
-
-    /// Advances over `bytes`.
-    pub fn pass(&mut self, bytes: &[u8]) {
-        for at in memchr_iter(b'"', bytes) {
-            let before = if at == 0 { self.last_byte } else { bytes[at - 1] };
-            // An escaped quote, `""`, closes the field and at once reopens it.
-            let is_doubled = before == b'"' && self.last_quote_closed;
-            self.last_quote_closed = self.is_inside;
-            self.is_inside = !self.is_inside && (is_doubled || before == self.delimiter || before == b'\n');
-        }
-        self.last_byte = bytes.last().copied().unwrap_or(self.last_byte);
-    }
-}
 
 /// Ranges that cover the file. All but the last are at least `block_bytes` long. JSON has no `delimiter`.
 pub fn split(file: &OpenFile, delimiter: Option<u8>, block_bytes: u64) -> io::Result<Vec<Range<u64>>> {

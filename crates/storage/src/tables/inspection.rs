@@ -1,0 +1,88 @@
+//! The interface between indexing and the file formats: what a format is given to inspect, and what it reports.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema};
+use firstlight_model::Failure;
+use rayon::prelude::*;
+
+use super::dialect::Dialects;
+use super::files::{FileEntry, Folder};
+use super::refresh::{PreviousIndex, UnchangedFile};
+use super::statistics::ColumnStatistics;
+
+/// The target size of a block, where the format leaves a choice.
+#[derive(Clone, Copy)]
+pub struct BlockSizes {
+    pub parquet_rows: u64,
+    pub text_bytes: u64,
+}
+
+impl BlockSizes {
+    /// The sizes used outside tests. `journal/03-reading-blocks.md` has the measurements behind them.
+    pub const USUAL: BlockSizes = BlockSizes { parquet_rows: 128 << 10, text_bytes: 4 << 20 };
+}
+
+/// The files that a format is asked to inspect, and what is already known about them.
+pub struct TableFiles<'a> {
+    pub folder: &'a Folder,
+    pub files: &'a [FileEntry],
+    /// The columns that the user gave, if any.
+    pub declared: Option<&'a Schema>,
+    /// The columns that Hive-style partition folders define.
+    pub partitions: &'a [Field],
+    pub sizes: BlockSizes,
+    /// The table's previous index, if this is a refresh.
+    pub previous: Option<&'a PreviousIndex<'a>>,
+}
+
+impl TableFiles<'_> {
+    /// The file's blocks in the previous index, if the file has not changed since.
+    pub fn unchanged(&self, entry: &FileEntry) -> Option<UnchangedFile<'_>> {
+        self.previous?.find(entry)
+    }
+}
+
+/// What a format finds in all of a table's files.
+pub struct InspectedTable {
+    /// The declared columns, or else those that the files hold.
+    pub fields: Vec<Field>,
+    pub files: Vec<InspectedFile>,
+    /// Empty unless the files are text.
+    pub dialects: Dialects,
+    /// See [`RefreshInfo::schema_ids`](super::index::RefreshInfo::schema_ids).
+    pub schema_ids: Vec<u32>,
+}
+
+/// What a format finds in one file.
+#[derive(Default)]
+pub struct InspectedFile {
+    /// Each block's range: rows for Parquet, bytes for text.
+    pub blocks: Vec<Range<u64>>,
+    /// Statistics of the columns that the file itself stores, by name and in their stored types. Files may share one
+    /// map, because separate arrays for every file would take gigabytes in a large table.
+    pub columns: Arc<HashMap<String, ColumnStatistics>>,
+    /// The position of this file's first block in the arrays of `columns`.
+    pub first_block: usize,
+}
+
+impl InspectedFile {
+    pub fn new(blocks: Vec<Range<u64>>, columns: HashMap<String, ColumnStatistics>) -> InspectedFile {
+        InspectedFile { blocks, columns: Arc::new(columns), first_block: 0 }
+    }
+
+    /// Whether the statistics of `next` directly follow this file's in the same shared arrays.
+    pub fn is_followed_by(&self, next: &InspectedFile) -> bool {
+        Arc::ptr_eq(&self.columns, &next.columns) && self.first_block + self.blocks.len() == next.first_block
+    }
+}
+
+/// Maps `items` in parallel. If several fail, the first in order is reported, whichever failed soonest.
+pub fn in_parallel<Item: Sync, Output: Send>(
+    items: &[Item],
+    work: impl Fn(&Item) -> Result<Output, Failure> + Send + Sync,
+) -> Result<Vec<Output>, Failure> {
+    items.par_iter().map(work).collect::<Vec<_>>().into_iter().collect()
+}
