@@ -1,14 +1,15 @@
 //! Starting and stopping a node, and what its parts share.
 
 mod drain;
+mod listeners;
 mod router;
 mod security;
+mod stores;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::Context as _;
 use firstlight_compute::budget::Budget;
 use firstlight_compute::runs::RunStore;
 use firstlight_model::{Failure, NodeId};
@@ -17,12 +18,12 @@ use firstlight_storage::meta::{Lease, MetaStore};
 use firstlight_storage::objects::DiskCache;
 use firstlight_storage::output::AllowedOutputs;
 use firstlight_storage::retry::retry_transient;
-use firstlight_storage::shared::SharedStore;
-use firstlight_storage::streams::{Logs, Streams};
+use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
-use tokio::net::{TcpListener, lookup_host};
 use tokio::sync::Semaphore;
 
+use self::listeners::Listeners;
+use self::stores::{open_logs, open_stores};
 use crate::Settings;
 use crate::api::{CatalogApi, ClientListeners, ClusterApi, ComputeApi, JobsApi, NodeApi, StreamsApi, Tasks};
 use crate::cluster::catalog::Catalog;
@@ -102,12 +103,8 @@ impl Node {
         let rollback_detector = RollbackDetector::open(&meta, &store).await?;
         let store = rollback_detector.store().clone();
         security::protect_secrets(&settings)?;
-        let (http, client_address) = listen(&settings, settings.listen, "--listen").await?;
-        let (postgres, postgres_address) = listen(&settings, settings.postgres_address(), "--postgres-listen").await?;
-        let (peers, exchange_address) = listen(&settings, settings.exchange_listen, "--exchange-listen").await?;
-        let exchange_address = resolve(&exchange_address, settings.exchange_listen).await?;
-        let tls =
-            security::tls(&settings, [settings.listen.ip(), settings.postgres_address().ip(), exchange_address.ip()])?;
+        let Listeners { http, url, postgres, postgres_address, exchange: peers, exchange_address, tls } =
+            Listeners::bind(&settings).await?;
         let limits = settings.limits();
         let space = RunStore::new(&settings.dir.join("spills"), limits)?;
         let places = AllowedOutputs::open(&settings.allow_output)?;
@@ -122,7 +119,6 @@ impl Node {
         let opened = retry_transient(|| before_joining(meta.clone())).await?;
         let id = membership::claim_id(&meta, &settings.name).await?;
         let (exchange, incoming) = Exchange::start(peers, id, &secret::nodes_secret(&meta).await?, tls.clone());
-        let url = format!("{}://{client_address}", tls.scheme());
         let me = Member {
             build: BUILD.to_owned(),
             id,
@@ -399,64 +395,4 @@ impl Context {
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.lifecycle.spawn(task);
     }
-}
-
-fn open_stores(settings: &Settings) -> anyhow::Result<(MetaStore, SharedStore)> {
-    let embedded = |part: &str| {
-        ensure!(
-            settings.exchange_listen.ip().is_loopback(),
-            "the embedded {part} serves one machine only, but --exchange-listen is not a loopback address; \
-             for a cluster that spans machines, give --etcd and --store"
-        );
-        Ok(settings.cluster_dir.as_ref().context("give --cluster-dir, or both --etcd and --store")?.join(part))
-    };
-    let meta = match settings.etcd.as_slice() {
-        [] => MetaStore::embedded(embedded("metadata")?)?,
-        _ => security::open_etcd(settings)?,
-    };
-    let store = match &settings.store {
-        Some(location) => SharedStore::open(location)?,
-        None => SharedStore::open(&embedded("store")?.to_string_lossy())?,
-    };
-    Ok((meta, store))
-}
-
-/// A cluster that spans machines has no log unless it is given Kafka.
-fn open_logs(settings: &Settings) -> anyhow::Result<Option<Logs>> {
-    if settings.kafka.is_empty() {
-        let dir = settings.cluster_dir.as_ref().filter(|_| settings.exchange_listen.ip().is_loopback());
-        return Ok(dir.map(|dir| Logs::embedded(&dir.join("log"))));
-    }
-    security::open_kafka(settings).map(Some)
-}
-
-/// A listener, and the `host:port` at which others reach it.
-async fn listen(settings: &Settings, address: SocketAddr, option: &str) -> anyhow::Result<(TcpListener, String)> {
-    let listener = TcpListener::bind(address).await;
-    let listener = listener.with_context(|| format!("cannot listen on {address}; choose another with {option}"))?;
-    let bound = listener.local_addr()?;
-    let reached_at = match &settings.advertise {
-        Some(host) => match host.parse() {
-            Ok(ip) => SocketAddr::new(ip, bound.port()).to_string(),
-            Err(_) => format!("{host}:{}", bound.port()),
-        },
-        None if address.ip().is_unspecified() => {
-            bail!("{option} {address} does not say how others reach this node; give its name with --advertise")
-        }
-        None => bound.to_string(),
-    };
-    Ok((listener, reached_at))
-}
-
-/// A node looks up its own name, once, so that a thousand peers need not each time that they dial it.
-async fn resolve(advertised: &str, listening_on: SocketAddr) -> anyhow::Result<SocketAddr> {
-    let found = lookup_host(advertised).await;
-    let mut found = found.with_context(|| format!("cannot look up {advertised}; check --advertise"))?;
-    // Many systems list a machine's own name under a loopback address, which would lead each peer to itself.
-    let is_reachable = |address: &SocketAddr| {
-        address.ip().is_loopback() == listening_on.ip().is_loopback() && (address.is_ipv4() || listening_on.is_ipv6())
-    };
-    found.find(is_reachable).with_context(|| {
-        format!("{advertised} does not lead other nodes to {listening_on}; give --advertise this machine's address")
-    })
 }

@@ -1,0 +1,41 @@
+//! Chooses and opens the stores that a node shares with its cluster: embedded ones, or etcd, an object store and Kafka.
+//!
+//! Invariant: embedded stores are used only by nodes that meet on loopback, since they serve one machine.
+
+use anyhow::{Context as _, ensure};
+use firstlight_storage::meta::MetaStore;
+use firstlight_storage::shared::SharedStore;
+use firstlight_storage::streams::Logs;
+
+use super::security;
+use crate::settings::Settings;
+
+/// The metadata store, and the root of the shared store.
+pub(super) fn open_stores(settings: &Settings) -> anyhow::Result<(MetaStore, SharedStore)> {
+    let embedded = |part: &str| {
+        ensure!(
+            settings.exchange_listen.ip().is_loopback(),
+            "the embedded {part} serves one machine only, but --exchange-listen is not a loopback address; \
+             for a cluster that spans machines, give --etcd and --store"
+        );
+        Ok(settings.cluster_dir.as_ref().context("give --cluster-dir, or both --etcd and --store")?.join(part))
+    };
+    let meta = match settings.etcd.as_slice() {
+        [] => MetaStore::embedded(embedded("metadata")?)?,
+        _ => security::open_etcd(settings)?,
+    };
+    let store = match &settings.store {
+        Some(location) => SharedStore::open(location)?,
+        None => SharedStore::open(&embedded("store")?.to_string_lossy())?,
+    };
+    Ok((meta, store))
+}
+
+/// Where streams' logs are kept. A cluster that spans machines has none unless it is given Kafka.
+pub(super) fn open_logs(settings: &Settings) -> anyhow::Result<Option<Logs>> {
+    if settings.kafka.is_empty() {
+        let dir = settings.cluster_dir.as_ref().filter(|_| settings.exchange_listen.ip().is_loopback());
+        return Ok(dir.map(|dir| Logs::embedded(&dir.join("log"))));
+    }
+    security::open_kafka(settings).map(Some)
+}
