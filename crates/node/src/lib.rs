@@ -1,27 +1,27 @@
-//! The process: sockets, disks, scheduling and the API.
+//! A Firstlight node: the process that gives the protocol its sockets, disks, clocks and threads.
 //!
 //! Every node is the same. It makes no decision about a job itself: it feeds events to the state machines of
-//! `firstlight_protocol`, and carries out the actions that they return.
+//! `firstlight_protocol`, and carries out the actions that they return. `firstlight_server` puts HTTP and PostgreSQL
+//! ports in front of it, through [`api`].
+//!
+//! Each module imports only those above it in this table, and each part holds only the handles that it uses.
 //!
 //! | Module | Role |
 //! | --- | --- |
-//! | `api`, `submit`, `follow` | serve clients, for any job on any node |
-//! | `access`, `perimeter`, `tls` | who is calling and what they may do; what is encrypted, and what is hidden |
-//! | `coordinating` | drives the coordinators of the jobs that this node has taken |
-//! | `working` | drives this node's worker in every job: maps, sends, reduces, rebuilds |
-//! | `ingest`, `sequencing`, `clock` | log streams' records, decide their chunks, and write their tables |
-//! | `continuous` | starts continuous jobs, finds their next chunks, and saves and reads their windows |
-//! | `hosting` | plans and loads users' programs, and keeps their files and logs |
-//! | `output` | commits the files that a job writes |
-//! | `pool` | the compute threads, and whose turn it is |
-//! | `quarantine` | keeps a query that brings one node down from going on to the others |
-//! | `exchange`, `wire`, `router` | the connections between nodes, what they carry, and who gets it |
-//! | `membership`, `catalog`, `records` | nodes, tables and jobs in the metadata and shared stores |
-//! | `draining`, `versions` | leave without holding jobs up; keep different builds apart |
-//! | `collection`, `copies` | delete old jobs, and what only they kept alive |
-//! | `metrics`, `load` | tell operators how it is going |
+//! | `settings` | what an operator can set, and how the memory budget is divided |
+//! | `scheduler` | the compute threads, and which job runs next |
+//! | `metrics` | the counters that the other parts add to |
+//! | `cluster` | members, failure detection, clocks, the catalog, jobs' records, and the messages between nodes |
+//! | `jobs` | a job's plan and program, its events, its result and its output files |
+//! | `streams` | logs streams' records, cuts them into chunks, writes their tables, and plans continuous jobs |
+//! | `worker` | this node's part in each job: it maps, shuffles, reduces and checkpoints |
+//! | `coordinator` | drives the jobs that this node coordinates, and takes over those of nodes that have failed |
+//! | `operations` | plans, submits, follows and cancels jobs; collects garbage; reports on the node |
+//! | `api` | the public handles to those operations |
+//! | `node` | opens the stores, wires the parts together, routes messages to them, and drains |
 //!
-//! Network I/O runs on the caller's tokio runtime. Whatever computes, or waits for a local disk, runs on the pool.
+//! Network I/O runs on the caller's tokio runtime. Whatever computes, or waits for a local disk, runs on the scheduler's
+//! threads.
 
 pub mod api;
 mod cluster;

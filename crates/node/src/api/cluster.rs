@@ -5,44 +5,48 @@ use std::time::Duration;
 
 use firstlight_model::Failure;
 use firstlight_model::api::NodeSummary;
+use firstlight_transport::Exchange;
 use futures::future::join_all;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::cluster::load::{self, NO_JOB};
-use crate::cluster::membership::Member;
+use crate::cluster::membership::{Member, Membership};
 use crate::cluster::wire::{Request, encode};
-use crate::metrics;
-use crate::node::Context;
+use crate::operations::monitor::Monitor;
 
 const DRAIN_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The status of this node and of its cluster.
 #[derive(Clone)]
 pub struct ClusterApi {
-    pub(crate) context: Arc<Context>,
+    pub(crate) membership: Membership,
+    pub(crate) exchange: Exchange,
+    pub(crate) monitor: Arc<Monitor>,
+    pub(crate) draining: CancellationToken,
 }
 
 impl ClusterApi {
     /// This node's name.
     pub fn node_name(&self) -> &str {
-        &self.context.name
+        self.membership.name()
     }
 
     /// Whether this node has been asked to leave, and so refuses new jobs.
     pub fn is_draining(&self) -> bool {
-        self.context.lifecycle.draining.is_cancelled()
+        self.draining.is_cancelled()
     }
 
     /// Asks the metadata store whether this node still holds its lease as a member.
     pub async fn holds_lease(&self) -> Result<bool, Failure> {
-        self.context.membership.is_alive(self.context.id).await
+        self.membership.is_alive(self.membership.id()).await
     }
 
     /// The members. With `with_load`, each is asked how busy it is, and one that does not reply is listed without.
     pub async fn nodes(&self, with_load: bool) -> Vec<NodeSummary> {
-        let members = self.context.membership.members();
+        let members = self.membership.members();
         let summaries = members.iter().map(async |member: &Member| {
-            let reply = if with_load { load::ask(&self.context.exchange, member.id, NO_JOB).await } else { None };
+            let reply = if with_load { load::ask(&self.exchange, member.id, NO_JOB).await } else { None };
             NodeSummary { load: reply.map(|(load, _)| load), ..member.summary() }
         });
         join_all(summaries.collect::<Vec<_>>()).await
@@ -50,9 +54,9 @@ impl ClusterApi {
 
     /// Asks a member to hand its work over and leave, and returns once it has heard. `None` if none has that name.
     pub async fn drain(&self, name: &str) -> Result<Option<NodeSummary>, Failure> {
-        let members = self.context.membership.members();
+        let members = self.membership.members();
         let Some(member) = members.iter().find(|member| member.name == name) else { return Ok(None) };
-        let mut call = self.context.exchange.call(member.id, NO_JOB, encode(&Request::Drain));
+        let mut call = self.exchange.call(member.id, NO_JOB, encode(&Request::Drain));
         let silent = |_| Failure::Transient(format!("node {name} does not answer; if it is frozen, kill it"));
         timeout(DRAIN_REPLY_TIMEOUT, call.recv()).await.map_err(silent)??;
         Ok(Some(member.summary()))
@@ -61,6 +65,6 @@ impl ClusterApi {
     /// This node's metrics in Prometheus's text format. The server holds the batches that are being ingested, so it
     /// supplies their size, `ingest_bytes`.
     pub fn metrics(&self, ingest_bytes: usize) -> String {
-        metrics::render(&self.context, ingest_bytes)
+        self.monitor.render_metrics(ingest_bytes)
     }
 }

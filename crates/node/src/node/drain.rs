@@ -1,57 +1,70 @@
-//! Leaving a cluster without holding up its jobs.
+//! Leaves a cluster gracefully, without holding up its jobs.
 //!
 //! Invariant: draining only saves time. If the node is killed at any step, or gives up waiting, it has merely crashed.
 //!
-//! It takes no more submits, checkpoints its reducers, and then says that it is leaving. Coordinators move its roles at
-//! once, and it stays to serve its kept runs until they have no more use for it.
+//! The node takes no more submits, checkpoints its reducers, and then says that it is leaving. Coordinators move its
+//! tasks at once, and it stays to serve its retained runs until they are no longer needed.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_storage::meta::Lease;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use crate::node::Context;
+use crate::cluster::membership::Membership;
+use crate::coordinator::CoordinatorRegistry;
+use crate::worker::Workers;
 
-/// These add up to less than the 90 s that systemd allows.
-const SAVING_MAX: Duration = Duration::from_secs(30);
-const RELIEF_MAX: Duration = Duration::from_secs(45);
+/// The two timeouts add up to less than the 90 s that systemd allows a service to stop.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(30);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(45);
 
-const POLL: Duration = Duration::from_millis(20);
+const POLL_PERIOD: Duration = Duration::from_millis(20);
 
-/// Returns once the node may stop, with the notice that it gave, if it did.
-pub(crate) async fn drain(context: &Context) -> Option<Lease> {
-    context.lifecycle.draining.cancel();
-    if is_deserted(context) {
-        return None;
-    }
-    tracing::info!("draining");
-    let saving = join_all(context.workers.all().into_iter().map(|working| working.checkpoint_reduce_tasks()));
-    if timeout(SAVING_MAX, saving).await.is_err() {
-        tracing::warn!("some reducers were not saved in time; they will be rebuilt");
-    }
-    let notice = context.membership.give_notice().await;
-    let notice = notice.inspect_err(|failure| tracing::warn!(%failure, "cannot hand jobs over")).ok()?;
-    let relief = async {
-        join_all(context.workers.all().into_iter().map(|working| working.wait_for_handover())).await;
-        // A job may have begun meanwhile, before its coordinator saw the notice.
-        while context.coordinators.count() > 0 || context.workers.all().iter().any(|working| working.has_roles()) {
-            sleep(POLL).await;
-        }
-    };
-    let desertion = async {
-        while !is_deserted(context) {
-            sleep(POLL).await;
-        }
-    };
-    tokio::select! {
-        () = relief => tracing::info!("drained"),
-        () = desertion => tracing::info!("no node is left to take over"),
-        () = sleep(RELIEF_MAX) => tracing::warn!("some jobs were not handed over in time; they will recover"),
-    }
-    Some(notice)
+/// Hands this node's work over to the other members.
+pub(super) struct Drainer {
+    pub(super) membership: Membership,
+    pub(super) workers: Arc<Workers>,
+    pub(super) coordinators: Arc<CoordinatorRegistry>,
 }
 
-fn is_deserted(context: &Context) -> bool {
-    context.membership.members().iter().all(|member| member.id == context.id || member.is_leaving)
+impl Drainer {
+    /// Returns once the node may stop, with the lease on its notice of leaving, if it gave one.
+    pub(super) async fn drain(&self) -> Option<Lease> {
+        if self.has_no_successor() {
+            return None;
+        }
+        tracing::info!("draining");
+        // Checkpoints come before the notice, so that the reducers' successors have little to recompute.
+        let checkpoints = join_all(self.workers.all().into_iter().map(|driver| driver.checkpoint_reduce_tasks()));
+        if timeout(CHECKPOINT_TIMEOUT, checkpoints).await.is_err() {
+            tracing::warn!("some reducers were not checkpointed in time; they will be rebuilt");
+        }
+        let notice = self.membership.give_notice().await;
+        let notice = notice.inspect_err(|failure| tracing::warn!(%failure, "cannot hand jobs over")).ok()?;
+        let handed_over = async {
+            join_all(self.workers.all().into_iter().map(|driver| driver.wait_for_handover())).await;
+            // A job may have begun meanwhile, before its coordinator saw the notice.
+            while self.coordinators.count() > 0 || self.workers.all().iter().any(|driver| driver.has_roles()) {
+                sleep(POLL_PERIOD).await;
+            }
+        };
+        let left_alone = async {
+            while !self.has_no_successor() {
+                sleep(POLL_PERIOD).await;
+            }
+        };
+        tokio::select! {
+            () = handed_over => tracing::info!("drained"),
+            () = left_alone => tracing::info!("no node is left to take over"),
+            () = sleep(HANDOVER_TIMEOUT) => tracing::warn!("some jobs were not handed over in time; they will recover"),
+        }
+        Some(notice)
+    }
+
+    /// Whether every other member is leaving too, as when a whole cluster is stopped.
+    fn has_no_successor(&self) -> bool {
+        self.membership.members().iter().all(|member| member.id == self.membership.id() || member.is_leaving)
+    }
 }

@@ -15,7 +15,7 @@ pub(super) struct Listeners {
     pub(super) url: String,
     pub(super) postgres: TcpListener,
     pub(super) postgres_address: String,
-    pub(super) exchange: TcpListener,
+    pub(super) peers: TcpListener,
     pub(super) exchange_address: SocketAddr,
     /// How connections to all three are secured.
     pub(super) tls: Tls,
@@ -25,12 +25,12 @@ impl Listeners {
     pub(super) async fn bind(settings: &Settings) -> anyhow::Result<Listeners> {
         let (http, http_address) = listen(settings, settings.listen, "--listen").await?;
         let (postgres, postgres_address) = listen(settings, settings.postgres_address(), "--postgres-listen").await?;
-        let (exchange, exchange_address) = listen(settings, settings.exchange_listen, "--exchange-listen").await?;
+        let (peers, exchange_address) = listen(settings, settings.exchange_listen, "--exchange-listen").await?;
         let exchange_address = resolve(&exchange_address, settings.exchange_listen).await?;
         let addresses = [settings.listen.ip(), settings.postgres_address().ip(), exchange_address.ip()];
         let tls = security::tls(settings, addresses)?;
         let url = format!("{}://{http_address}", tls.scheme());
-        Ok(Listeners { http, url, postgres, postgres_address, exchange, exchange_address, tls })
+        Ok(Listeners { http, url, postgres, postgres_address, peers, exchange_address, tls })
     }
 }
 

@@ -1,5 +1,5 @@
 //! What clients can do with jobs, on any node: plan, submit, follow and cancel them. Garbage collection is the last
-//! step of a job's life, and so is here too.
+//! step of a job's life, and so is here too, as is what operators can see of a node.
 //!
 //! Nothing here knows of HTTP or PostgreSQL. The server's ports are thin layers over these operations.
 //!
@@ -9,9 +9,11 @@
 //! | `submit` | stores a plan exactly once and starts its coordinator; cancels a job |
 //! | `follow` | streams a job's events to one client, across changes of coordinator |
 //! | `garbage` | deletes old jobs, and whatever only they kept alive |
+//! | `monitor` | reports this node's load and metrics |
 
 pub(crate) mod follow;
 pub(crate) mod garbage;
+pub(crate) mod monitor;
 pub(crate) mod planning;
 pub(crate) mod submit;
 

@@ -22,7 +22,7 @@ async fn a_chunk_has_the_same_bytes_on_nodes_with_different_threads_and_memory()
         let settings = Settings::new(name.into(), folder.path().join(name), folder.path().into(), "token".into());
         nodes.push(Node::start(Settings { threads: Some(threads), memory, ..settings }).await.unwrap());
     }
-    let catalog = &nodes[0].context.catalog;
+    let catalog = &nodes[0].api.jobs.loader.catalog;
     let path = write_table(&folder);
     catalog.add("t", TableDefinition { path, ..TableDefinition::default() }).await.unwrap();
     let request = Request {
@@ -38,16 +38,17 @@ async fn a_chunk_has_the_same_bytes_on_nodes_with_different_threads_and_memory()
     let chunk = plan.scan.in_order().next().unwrap();
 
     let mut outputs = Vec::new();
-    for Node { context, .. } in &nodes {
+    for node in &nodes {
+        let api = &node.api.jobs;
         // By the third time, the large node reads columns that it has kept decoded.
         for _ in 0..3 {
-            let program = context.loader.program(&context.jobs.share(JobId(1), plan.clone())).await.unwrap();
-            let page = context.pool.run(Priority::Quick, async move { program.map(&chunk) }).await.unwrap().page;
+            let program = api.loader.program(&api.jobs.share(JobId(1), plan.clone())).await.unwrap();
+            let page = api.loader.pool.run(Priority::Quick, async move { program.map(&chunk) }).await.unwrap().page;
             assert!(page.rows() > 1_000);
             outputs.push(encode(&page).unwrap());
         }
     }
-    assert!(nodes[1].context.catalog.decoded().bytes() > 8 * ROWS);
+    assert!(nodes[1].api.jobs.loader.catalog.decoded().bytes() > 8 * ROWS);
     assert!(outputs.iter().all(|output| *output == outputs[0]));
 }
 

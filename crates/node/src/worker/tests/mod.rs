@@ -20,9 +20,9 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use self::program::{Hook, PRICES, REVENUE, SHARES, Sales};
+use crate::api::JobsApi;
 use crate::coordinator::Claim;
 use crate::jobs::job::Job;
-use crate::node::Context;
 use crate::{Node, Settings};
 
 const PARTITIONS: u32 = 8;
@@ -45,27 +45,27 @@ impl TestCluster {
             let settings = Settings::new(name.clone(), folder.path().join(name), folder.path().into(), "token".into());
             started.push(Node::start(Settings { threads: Some(1), memory, ..settings }).await.unwrap());
         }
-        until(|| started.iter().all(|node| node.context.membership.members().iter().count() == nodes)).await;
+        until(|| started.iter().all(|node| node.api.jobs.membership.members().iter().count() == nodes)).await;
         TestCluster { nodes: started, jobs: Vec::new(), _folder: folder }
     }
 
-    fn first(&self) -> &Arc<Context> {
-        &self.nodes[0].context
+    fn first(&self) -> &JobsApi {
+        &self.nodes[0].api.jobs
     }
 
     /// Starts a job, coordinated by the first node. `hook` is called as each stage starts, with the index of the node.
     async fn submit(&mut self, hook: impl Fn(usize, StageId, &Task) -> Result<()> + Send + Sync + 'static) -> JobId {
         let (id, plan, hook) = (JobId(self.jobs.len() as u64), Arc::new(plan()), Arc::new(hook));
         for (at, node) in self.nodes.iter().enumerate() {
-            let (job, hook) = (node.context.jobs.share(id, plan.clone()), hook.clone());
+            let (job, hook) = (node.api.jobs.jobs.share(id, plan.clone()), hook.clone());
             job.preload(Arc::new(Sales::new(&(Arc::new(move |stage, task: &Task| hook(at, stage, task)) as Hook))));
             self.jobs.push(job);
         }
-        let context = self.first();
-        let claim = Claim::new(&context.coordinators, id).unwrap();
-        context.records.create_plan(id, &plan, Default::default()).await.unwrap();
-        context.records.hint(id, None, context.id).await.unwrap();
-        context.submitter.runner.start(claim, context.jobs.share(id, plan), None);
+        let api = self.first();
+        let claim = Claim::new(&api.submitter.coordinators, id).unwrap();
+        api.records.create_plan(id, &plan, Default::default()).await.unwrap();
+        api.records.hint(id, None, api.membership.id()).await.unwrap();
+        api.submitter.runner.start(claim, api.jobs.share(id, plan), None);
         id
     }
 
@@ -82,7 +82,8 @@ impl TestCluster {
     }
 
     async fn until_all_is_freed(&self) {
-        until(|| self.nodes.iter().all(|node| node.context.space.usage(Purpose::Reducing) == Usage::default())).await;
+        until(|| self.nodes.iter().all(|node| node.api.jobs.loader.space.usage(Purpose::Reducing) == Usage::default()))
+            .await;
     }
 }
 
@@ -143,7 +144,7 @@ async fn stages_spill_and_a_constant_one_runs_once() {
     let moves = job_state.stats().partitions_rebuilt as usize;
     let constant_runs = runs.lock().iter().filter(|(stage, _)| *stage == PRICES).count();
     assert!(job_state.commit.seq > 1 && constant_runs <= PARTITIONS as usize + moves, "{constant_runs} runs");
-    assert!(cluster.first().space.spilled_bytes() > 0);
+    assert!(cluster.first().loader.space.spilled_bytes() > 0);
     assert!(job_state.stats().shuffle_rows > 1_000_000, "the million prices are not in {:?}", job_state.stats());
     cluster.until_all_is_freed().await;
 }

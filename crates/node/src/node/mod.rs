@@ -1,0 +1,217 @@
+//! Starts and stops a node. This is the only module that knows all of a node's parts, and none of them knows it.
+//!
+//! | Module | Role |
+//! | --- | --- |
+//! | `stores`, `listeners`, `security` | open the shared stores and bind the ports, as the settings say |
+//! | `wiring` | builds each part from the services that it uses, and starts its background tasks |
+//! | `router` | hands what other nodes send to the part that it is for |
+//! | `drain` | hands the node's work over before it leaves |
+
+mod drain;
+mod listeners;
+mod router;
+mod security;
+mod stores;
+mod wiring;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use firstlight_compute::budget::Budget;
+use firstlight_compute::runs::RunStore;
+use firstlight_model::Failure;
+use firstlight_programs::Registry;
+use firstlight_storage::meta::{Lease, MetaStore};
+use firstlight_storage::objects::DiskCache;
+use firstlight_storage::output::AllowedOutputs;
+use firstlight_storage::retry::retry_transient;
+use firstlight_storage::streams::Streams;
+use firstlight_transport::Exchange;
+
+use self::drain::Drainer;
+use self::listeners::Listeners;
+use self::wiring::Wiring;
+use crate::api::{ClientListeners, NodeApi};
+use crate::cluster::catalog::Catalog;
+use crate::cluster::clock::MonotonicClock;
+use crate::cluster::lifecycle::Lifecycle;
+use crate::cluster::membership::{self, Member, Membership};
+use crate::cluster::records::Records;
+use crate::cluster::rollback::RollbackDetector;
+use crate::cluster::secret;
+use crate::cluster::suspicion::Suspicion;
+use crate::cluster::versions::{self, BUILD};
+use crate::jobs::hosting::Hosting;
+use crate::jobs::loader::ProgramLoader;
+use crate::jobs::output::Outputs;
+use crate::metrics::Metrics;
+use crate::scheduler::Pool;
+use crate::settings::Settings;
+
+/// How long a node that is asked to drain waits first. An idle one could otherwise be gone before its reply is sent.
+const DRAIN_REPLY_TIME: Duration = Duration::from_millis(100);
+
+/// A running node.
+pub struct Node {
+    pub(crate) api: NodeApi,
+    url: String,
+    lifecycle: Lifecycle,
+    /// The threads for queries, and those for users' programs.
+    pools: [Pool; 2],
+    drainer: Drainer,
+    rollback_detector: RollbackDetector,
+    /// The lease that makes this node a member.
+    lease: Lease,
+    /// The lease that says that it is leaving, once it has drained.
+    notice: Option<Lease>,
+}
+
+impl Node {
+    /// Starts a node on the current runtime for a server, which is to accept clients on the returned listeners. Returns
+    /// once the node is a member of its cluster. To run a whole node, use `firstlight_server::start`.
+    ///
+    /// `before_joining` lets the server open its own records in the metadata store before anyone can learn of this
+    /// node. It is retried on transient failures, and its result is returned.
+    pub async fn start_for<T, F: Future<Output = Result<T, Failure>>>(
+        settings: Settings,
+        programs: Registry,
+        before_joining: impl Fn(MetaStore) -> F,
+    ) -> anyhow::Result<(Node, ClientListeners, T)> {
+        // First, check that the stores are reachable, and are ones that this node may use.
+        let (meta, store_root) = stores::open_stores(&settings)?;
+        store_root.check_access().await?;
+        versions::check(&meta).await?;
+        let rollback_detector = RollbackDetector::open(&meta, &store_root).await?;
+        let store = rollback_detector.store().clone();
+
+        // Then claim this machine's ports and folders, so that a mistake in them fails before any peer sees the node.
+        security::protect_secrets(&settings)?;
+        let Listeners { http, url, postgres, postgres_address, peers, exchange_address, tls } =
+            Listeners::bind(&settings).await?;
+        let limits = settings.limits();
+        let space = RunStore::new(&settings.dir.join("spills"), limits)?;
+        let allowed_outputs = AllowedOutputs::open(&settings.allow_output)?;
+        let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
+        let budget = Budget::new(settings.memory.as_u64());
+        let lifecycle = Lifecycle::on_current_runtime();
+        let program_pool =
+            Pool::start(limits.threads, budget.clone()).context("cannot start the threads for programs")?;
+        let stopping = lifecycle.stopping.clone();
+        let hosting = Hosting::open(&settings, programs, program_pool.clone(), space.clone(), store.clone(), stopping)?;
+
+        // Join the cluster. What peers send from now on waits in `incoming` until the router runs.
+        let opened = retry_transient(|| before_joining(meta.clone())).await?;
+        let id = membership::claim_id(&meta, &settings.name).await?;
+        let (exchange, incoming) = Exchange::start(peers, id, &secret::nodes_secret(&meta).await?, tls.clone());
+        let me = Member {
+            build: BUILD.to_owned(),
+            id,
+            is_leaving: false,
+            name: settings.name.clone(),
+            url: url.clone(),
+            exchange_address,
+            threads: limits.threads as u32,
+            memory_bytes: settings.memory.as_u64(),
+        };
+        let (membership, lease) = Membership::join(&meta, &me, exchange.clone()).await?;
+
+        let logs = stores::open_logs(&settings)?;
+        let streams = Arc::new(Streams::new(meta.clone(), store.clone(), logs, settings.stream_bytes()));
+        let stream_listings = retry_transient(|| streams.watch()).await?;
+        let clock = MonotonicClock::start();
+        let catalog =
+            Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), settings.decoded_bytes(), cache));
+        let records = Arc::new(Records::open(meta, store.clone()).await?);
+        let pool = Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?;
+        if settings.has_room_for_a_shuffle_thread() {
+            pool.start_shuffle_thread().context("cannot start the compute threads")?;
+        }
+
+        // Nothing can fail from here on, so no background task outlives a start that failed.
+        let wiring = Wiring {
+            loader: ProgramLoader {
+                catalog: catalog.clone(),
+                streams: streams.clone(),
+                store,
+                space: space.clone(),
+                pool: pool.clone(),
+                hosting: Arc::new(hosting),
+            },
+            outputs: Outputs::new(records.clone(), allowed_outputs),
+            suspicion: Arc::new(Suspicion::new(membership.clone(), exchange.clone())),
+            metrics: Arc::new(Metrics::new(&settings)),
+            jobs: Arc::default(),
+            coordinators: Arc::default(),
+            lifecycle: lifecycle.clone(),
+            pool: pool.clone(),
+            clock,
+            membership,
+            exchange,
+            catalog,
+            streams,
+            records,
+            space,
+        };
+        wiring.start_upkeep(&rollback_detector, budget, settings.retention);
+        let (api, drainer) = wiring.start_parts(incoming, stream_listings, limits.threads);
+
+        tracing::info!(
+            name = settings.name, %id, url, postgres = postgres_address, build = BUILD, threads = limits.threads,
+            "the node is up"
+        );
+        let pools = [pool, program_pool];
+        let node = Node { api, url, lifecycle, pools, drainer, rollback_detector, lease, notice: None };
+        Ok((node, ClientListeners { http, postgres, tls }, opened))
+    }
+
+    /// Starts a node without a server, for tests that drive it directly.
+    #[cfg(test)]
+    pub(crate) async fn start(settings: Settings) -> anyhow::Result<Node> {
+        Node::start_with(settings, Registry::default()).await
+    }
+
+    #[cfg(test)]
+    pub(crate) async fn start_with(settings: Settings, programs: Registry) -> anyhow::Result<Node> {
+        let (node, _, ()) = Node::start_for(settings, programs, |_| async { Ok(()) }).await?;
+        Ok(node)
+    }
+
+    /// The handles through which a server uses this node.
+    pub fn api(&self) -> NodeApi {
+        self.api.clone()
+    }
+
+    /// The URL at which clients reach this node.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Completes once an operator has asked for this node to be drained.
+    pub async fn asked_to_drain(&self) {
+        self.lifecycle.draining.cancelled().await;
+        tokio::time::sleep(DRAIN_REPLY_TIME).await;
+    }
+
+    /// Completes, with the reason, if the node has stopped serving because its metadata store went back in time.
+    pub async fn failed(&self) -> anyhow::Error {
+        self.rollback_detector.detected().await.into()
+    }
+
+    /// Hands this node's part in every job to other nodes. Call [`Node::shutdown`] afterwards.
+    pub async fn drain(&mut self) {
+        self.lifecycle.draining.cancel();
+        self.notice = self.drainer.drain().await;
+    }
+
+    /// Stops at once, as a crash would, except that the other nodes need not wait for this one's lease to run out.
+    pub async fn shutdown(self) {
+        self.lifecycle.stopping.cancel();
+        self.pools.iter().for_each(Pool::stop);
+        tokio::join!(self.lease.withdraw(), self.rollback_detector.beat_before_exit());
+        // The notice goes last. Without it, the node would seem for a moment to be an ordinary member again.
+        if let Some(notice) = self.notice {
+            notice.withdraw().await;
+        }
+    }
+}

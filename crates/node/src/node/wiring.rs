@@ -1,0 +1,277 @@
+//! Builds each part of a node from just the services that it uses, and starts the parts' background tasks.
+//!
+//! Invariant: no part is given the [`Wiring`] itself, which is dropped once the node is up. So a part's fields are the
+//! whole list of what it can reach, and this file is the whole list of who uses what.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use firstlight_compute::budget::Budget;
+use firstlight_compute::runs::RunStore;
+use firstlight_storage::meta::Snapshot;
+use firstlight_storage::streams::Streams;
+use firstlight_transport::{Exchange, Incoming};
+use tokio::sync::{Semaphore, mpsc, watch};
+
+use super::drain::Drainer;
+use super::router::Router;
+use crate::api::{CatalogApi, ClusterApi, ComputeApi, JobsApi, NodeApi, StreamsApi, Tasks};
+use crate::cluster::catalog::Catalog;
+use crate::cluster::clock::{ClusterClock, MonotonicClock};
+use crate::cluster::lifecycle::Lifecycle;
+use crate::cluster::membership::Membership;
+use crate::cluster::quarantine::AlarmRecorder;
+use crate::cluster::records::Records;
+use crate::cluster::rollback::RollbackDetector;
+use crate::cluster::suspicion::Suspicion;
+use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover};
+use crate::jobs::job::Jobs;
+use crate::jobs::loader::ProgramLoader;
+use crate::jobs::output::Outputs;
+use crate::metrics::Metrics;
+use crate::operations::follow::Followers;
+use crate::operations::garbage::GarbageCollector;
+use crate::operations::monitor::Monitor;
+use crate::operations::planning::Planner;
+use crate::operations::submit::{SubmitCounter, Submitter};
+use crate::scheduler::Pool;
+use crate::streams::continuous::ContinuousPlanner;
+use crate::streams::ingest::Ingest;
+use crate::streams::sequencing::Sequencing;
+use crate::worker::{WorkerServices, Workers};
+
+/// The services from which a node's parts are built.
+pub(super) struct Wiring {
+    pub(super) lifecycle: Lifecycle,
+    pub(super) clock: MonotonicClock,
+    pub(super) metrics: Arc<Metrics>,
+    pub(super) pool: Pool,
+    pub(super) space: RunStore,
+    pub(super) exchange: Exchange,
+    pub(super) membership: Membership,
+    pub(super) suspicion: Arc<Suspicion>,
+    pub(super) catalog: Arc<Catalog>,
+    pub(super) streams: Arc<Streams>,
+    pub(super) records: Arc<Records>,
+    pub(super) jobs: Arc<Jobs>,
+    pub(super) loader: ProgramLoader,
+    pub(super) outputs: Outputs,
+    pub(super) coordinators: Arc<CoordinatorRegistry>,
+}
+
+impl Wiring {
+    /// Starts the tasks that watch over the node and its stores, whether or not it has any job.
+    pub(super) fn start_upkeep(&self, rollback_detector: &RollbackDetector, budget: Budget, retention: Duration) {
+        let Wiring { lifecycle, membership, records, .. } = self;
+        let (detector, stopping) = (rollback_detector.clone(), lifecycle.stopping.clone());
+        lifecycle.spawn(async move {
+            detector.detected().await;
+            stopping.cancel();
+        });
+        lifecycle.spawn(rollback_detector.clone().send_heartbeats(membership.clone()));
+
+        let alarms = AlarmRecorder { records: records.clone(), budget, node_name: membership.name().to_owned() };
+        lifecycle.spawn(alarms.run(lifecycle.clone()));
+        lifecycle.spawn(self.suspicion.clone().monitor(self.pool.clone()));
+
+        let collector = GarbageCollector {
+            records: records.clone(),
+            catalog: self.catalog.clone(),
+            membership: membership.clone(),
+            metrics: self.metrics.clone(),
+            retention,
+        };
+        lifecycle.spawn(collector.run());
+        lifecycle.spawn(coordinator::collect_job_garbage(membership.clone(), records.clone()));
+
+        let catalog = self.catalog.clone();
+        lifecycle.spawn(async move { catalog.preload().await });
+    }
+
+    /// Starts the parts that run jobs and streams. Returns the handles for the server, and the means to drain.
+    pub(super) fn start_parts(
+        self,
+        incoming: mpsc::Receiver<Incoming>,
+        stream_listings: watch::Receiver<Snapshot>,
+        threads: usize,
+    ) -> (NodeApi, Drainer) {
+        let workers = self.workers();
+        let runner = self.coordinator_runner();
+        let takeover = self.takeover(runner.clone());
+        let monitor = self.monitor(workers.clone());
+        let router = Router {
+            workers: workers.clone(),
+            coordinators: self.coordinators.clone(),
+            takeover: takeover.clone(),
+            monitor: monitor.clone(),
+            streams: self.streams.clone(),
+            suspicion: self.suspicion.clone(),
+            exchange: self.exchange.clone(),
+            lifecycle: self.lifecycle.clone(),
+        };
+        self.lifecycle.spawn(router.run(incoming));
+        self.lifecycle.spawn(takeover.take_over_orphans());
+
+        let api = NodeApi {
+            jobs: self.jobs_api(runner, workers.clone()),
+            streams: self.start_streams(stream_listings, threads),
+            catalog: CatalogApi(self.catalog),
+            cluster: ClusterApi {
+                membership: self.membership.clone(),
+                exchange: self.exchange,
+                monitor,
+                draining: self.lifecycle.draining.clone(),
+            },
+            compute: ComputeApi { pool: self.pool, records: self.records },
+            tasks: Tasks(self.lifecycle),
+        };
+        (api, Drainer { membership: self.membership, workers, coordinators: self.coordinators })
+    }
+
+    fn workers(&self) -> Arc<Workers> {
+        Arc::new(Workers::new(WorkerServices {
+            clock: self.clock,
+            lifecycle: self.lifecycle.clone(),
+            metrics: self.metrics.clone(),
+            exchange: self.exchange.clone(),
+            membership: self.membership.clone(),
+            suspicion: self.suspicion.clone(),
+            records: self.records.clone(),
+            catalog: self.catalog.clone(),
+            jobs: self.jobs.clone(),
+            loader: self.loader.clone(),
+            pool: self.pool.clone(),
+            run_store: self.space.clone(),
+        }))
+    }
+
+    fn coordinator_runner(&self) -> Arc<CoordinatorRunner> {
+        Arc::new(CoordinatorRunner {
+            membership: self.membership.clone(),
+            suspicion: self.suspicion.clone(),
+            records: self.records.clone(),
+            catalog: self.catalog.clone(),
+            streams: self.streams.clone(),
+            exchange: self.exchange.clone(),
+            loader: self.loader.clone(),
+            metrics: self.metrics.clone(),
+            clock: self.clock,
+            lifecycle: self.lifecycle.clone(),
+        })
+    }
+
+    fn takeover(&self, runner: Arc<CoordinatorRunner>) -> Arc<Takeover> {
+        Arc::new(Takeover {
+            membership: self.membership.clone(),
+            suspicion: self.suspicion.clone(),
+            records: self.records.clone(),
+            streams: self.streams.clone(),
+            exchange: self.exchange.clone(),
+            jobs: self.jobs.clone(),
+            registry: self.coordinators.clone(),
+            runner,
+            metrics: self.metrics.clone(),
+            lifecycle: self.lifecycle.clone(),
+        })
+    }
+
+    fn monitor(&self, workers: Arc<Workers>) -> Arc<Monitor> {
+        Arc::new(Monitor {
+            metrics: self.metrics.clone(),
+            pool: self.pool.clone(),
+            space: self.space.clone(),
+            catalog: self.catalog.clone(),
+            membership: self.membership.clone(),
+            coordinators: self.coordinators.clone(),
+            workers,
+            draining: self.lifecycle.draining.clone(),
+        })
+    }
+
+    fn start_streams(&self, listings: watch::Receiver<Snapshot>, threads: usize) -> StreamsApi {
+        let cluster_clock = ClusterClock::new(self.clock, self.membership.clone(), self.exchange.clone());
+        let sequencing = Arc::new(Sequencing {
+            membership: self.membership.clone(),
+            records: self.records.clone(),
+            catalog: self.catalog.clone(),
+            streams: self.streams.clone(),
+            cluster_clock: cluster_clock.clone(),
+            metrics: self.metrics.clone(),
+            lifecycle: self.lifecycle.clone(),
+        });
+        self.lifecycle.spawn(sequencing.clone().run(listings));
+        self.lifecycle.spawn(sequencing.collect_garbage());
+
+        let ingest = Arc::new(Ingest {
+            streams: self.streams.clone(),
+            membership: self.membership.clone(),
+            exchange: self.exchange.clone(),
+            cluster_clock,
+            metrics: self.metrics.clone(),
+            parsers: Semaphore::new(threads),
+        });
+        StreamsApi {
+            streams: self.streams.clone(),
+            catalog: self.catalog.clone(),
+            ingest,
+            membership: self.membership.clone(),
+            metrics: self.metrics.clone(),
+        }
+    }
+
+    fn jobs_api(&self, runner: Arc<CoordinatorRunner>, workers: Arc<Workers>) -> JobsApi {
+        let continuous = Arc::new(ContinuousPlanner {
+            membership: self.membership.clone(),
+            records: self.records.clone(),
+            catalog: self.catalog.clone(),
+            streams: self.streams.clone(),
+            jobs: self.jobs.clone(),
+            loader: self.loader.clone(),
+        });
+        let under_way = SubmitCounter::default();
+        let (submits, coordinators) = (under_way.clone(), self.coordinators.clone());
+        let planner = Arc::new(Planner {
+            continuous: continuous.clone(),
+            catalog: self.catalog.clone(),
+            records: self.records.clone(),
+            membership: self.membership.clone(),
+            pool: self.pool.clone(),
+            hosting: self.loader.hosting.clone(),
+            outputs: self.outputs.clone(),
+            // One of the submits is the one that is being planned.
+            is_busy: Box::new(move || submits.count() > 1 || coordinators.count() + workers.count() > 0),
+        });
+        let submitter = Arc::new(Submitter {
+            planner: planner.clone(),
+            continuous,
+            coordinators: self.coordinators.clone(),
+            runner,
+            records: self.records.clone(),
+            outputs: self.outputs.clone(),
+            jobs: self.jobs.clone(),
+            membership: self.membership.clone(),
+            exchange: self.exchange.clone(),
+            metrics: self.metrics.clone(),
+            draining: self.lifecycle.draining.clone(),
+            under_way,
+        });
+        let followers = Followers {
+            loader: self.loader.clone(),
+            records: self.records.clone(),
+            membership: self.membership.clone(),
+            suspicion: self.suspicion.clone(),
+            exchange: self.exchange.clone(),
+            lifecycle: self.lifecycle.clone(),
+        };
+        JobsApi {
+            planner,
+            submitter,
+            followers,
+            jobs: self.jobs.clone(),
+            loader: self.loader.clone(),
+            records: self.records.clone(),
+            membership: self.membership.clone(),
+            exchange: self.exchange.clone(),
+        }
+    }
+}
