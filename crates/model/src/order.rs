@@ -1,9 +1,9 @@
 //! A seeded order of `0..len` in which every prefix is spread evenly over the whole range.
 //!
 //! The range is halved again and again, and the two halves take turns. So the first `2^k` picks fall one in each of
-//! `2^k` equal stretches. Which half goes first is drawn afresh at every split, so within its stretch each pick is
+//! `2^k` equal strata. Which half goes first is drawn afresh at every split, so within its stratum each pick is
 //! uniformly random, and no rhythm in a log (days, weeks, files) can line up with the order. Halves of an odd
-//! stretch differ in length, which would favour the shorter one's members; so the whole range is first rotated, like a
+//! stratum differ in length, which would favour the shorter one's members; so the whole range is first rotated, like a
 //! wheel, by a seeded amount. Every position is then exactly as likely as any other to be in a given prefix.
 
 use std::ops::Range;
@@ -18,7 +18,7 @@ pub(crate) struct StratifiedOrder {
 }
 
 #[derive(Clone, Copy)]
-struct Stretch {
+struct Stratum {
     start: u32,
     len: u32,
 }
@@ -26,40 +26,40 @@ struct Stretch {
 impl StratifiedOrder {
     /// The position that is picked `rank`-th.
     pub(crate) fn position(self, mut rank: u32) -> u32 {
-        let mut stretch = Stretch { start: 0, len: self.len };
-        while stretch.len > 1 {
-            let halves = self.halves(stretch);
+        let mut stratum = Stratum { start: 0, len: self.len };
+        while stratum.len > 1 {
+            let halves = self.halves(stratum);
             let turn = rank % 2;
             rank /= 2;
-            // Of an odd stretch, the last pick goes to the longer half, whoever's turn it is.
-            stretch = if rank < halves[turn as usize].len { halves[turn as usize] } else { halves[1] };
+            // Of an odd stratum, the last pick goes to the longer half, whoever's turn it is.
+            stratum = if rank < halves[turn as usize].len { halves[turn as usize] } else { halves[1] };
         }
-        (stretch.start + self.rotation()) % self.len
+        (stratum.start + self.rotation()) % self.len
     }
 
     /// When `position` is picked.
     pub(crate) fn rank(self, position: u32) -> u32 {
-        self.rank_within(Stretch { start: 0, len: self.len }, (position + self.len - self.rotation()) % self.len)
+        self.rank_within(Stratum { start: 0, len: self.len }, (position + self.len - self.rotation()) % self.len)
     }
 
     /// How many of the first `picks` are wanted, given a way to count the wanted positions in any range.
     ///
-    /// Only stretches that are partly wanted are looked into, so a few long ranges cost `O(log len)` each.
+    /// Only strata that are partly wanted are looked into, so a few long ranges cost `O(log len)` each.
     pub(crate) fn wanted_among(self, picks: u32, wanted_in: &impl Fn(Range<u32>) -> u32) -> u32 {
         let rotation = self.rotation();
-        let rotated = |Stretch { start, len }| {
+        let rotated = |Stratum { start, len }| {
             let start = (start + rotation) % self.len;
             wanted_in(start..self.len.min(start + len)) + wanted_in(0..(start + len).saturating_sub(self.len))
         };
-        self.wanted_within(Stretch { start: 0, len: self.len }, picks, &rotated)
+        self.wanted_within(Stratum { start: 0, len: self.len }, picks, &rotated)
     }
 
-    fn wanted_within(self, stretch: Stretch, picks: u32, wanted_in: &impl Fn(Stretch) -> u32) -> u32 {
-        let wanted = if picks == 0 { 0 } else { wanted_in(stretch) };
-        if wanted == 0 || wanted == stretch.len || picks == stretch.len {
+    fn wanted_within(self, stratum: Stratum, picks: u32, wanted_in: &impl Fn(Stratum) -> u32) -> u32 {
+        let wanted = if picks == 0 { 0 } else { wanted_in(stratum) };
+        if wanted == 0 || wanted == stratum.len || picks == stratum.len {
             return wanted.min(picks);
         }
-        let [first, second] = self.halves(stretch);
+        let [first, second] = self.halves(stratum);
         self.wanted_within(first, picks.div_ceil(2), wanted_in) + self.wanted_within(second, picks / 2, wanted_in)
     }
 
@@ -67,21 +67,21 @@ impl StratifiedOrder {
         (mix(self.seed, 0) % u64::from(self.len)) as u32
     }
 
-    fn rank_within(self, stretch: Stretch, position: u32) -> u32 {
-        if stretch.len <= 1 {
+    fn rank_within(self, stratum: Stratum, position: u32) -> u32 {
+        if stratum.len <= 1 {
             return 0;
         }
-        let halves = self.halves(stretch);
+        let halves = self.halves(stratum);
         let turn = u32::from(!(halves[0].start..halves[0].start + halves[0].len).contains(&position));
-        (2 * self.rank_within(halves[turn as usize], position) + turn).min(stretch.len - 1)
+        (2 * self.rank_within(halves[turn as usize], position) + turn).min(stratum.len - 1)
     }
 
-    /// The halves of a stretch, in the order of their turns.
-    fn halves(self, Stretch { start, len }: Stretch) -> [Stretch; 2] {
+    /// The halves of a stratum, in the order of their turns.
+    fn halves(self, Stratum { start, len }: Stratum) -> [Stratum; 2] {
         let draw = mix(self.seed, u64::from(start) << 32 | u64::from(len));
         let left_len = (len + (draw & 1) as u32) / 2;
         let (left, right) =
-            (Stretch { start, len: left_len }, Stretch { start: start + left_len, len: len - left_len });
+            (Stratum { start, len: left_len }, Stratum { start: start + left_len, len: len - left_len });
         if draw & 2 == 0 { [left, right] } else { [right, left] }
     }
 }
@@ -102,12 +102,12 @@ mod tests {
     }
 
     #[test]
-    fn a_prefix_has_one_pick_in_each_stretch() {
+    fn a_prefix_has_one_pick_in_each_stratum() {
         let spread = StratifiedOrder { seed: 7, len: 4096 };
-        let mut stretches: Vec<u32> =
+        let mut strata: Vec<u32> =
             (0..64).map(|rank| (spread.position(rank) + 4096 - spread.rotation()) % 4096 / 64).collect();
-        stretches.sort_unstable();
-        assert_eq!(stretches, (0..64).collect::<Vec<_>>());
+        strata.sort_unstable();
+        assert_eq!(strata, (0..64).collect::<Vec<_>>());
     }
 
     #[test]

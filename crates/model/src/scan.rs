@@ -39,8 +39,8 @@ pub struct Chunk {
 pub struct Scan {
     seed: u64,
     maps: u32,
-    /// The deal that the table's first block is in, and how many blocks of that deal would come before it.
-    first_deal: u32,
+    /// The stripe that the table's first block is in, and how many blocks of that stripe would come before it.
+    first_stripe: u32,
     lead: u32,
     needed: Vec<Needed>,
     /// The size of the table, if the order is the table's. Otherwise it is an order of the needed blocks alone.
@@ -72,7 +72,7 @@ impl Scan {
         Scan {
             seed,
             maps: maps.max(1),
-            first_deal: 0,
+            first_stripe: 0,
             lead: 0,
             needed: ranges,
             table_blocks: None,
@@ -91,7 +91,7 @@ impl Scan {
     /// oldest files numbers the rest as before, and so they keep their maps.
     pub fn numbered_from(self, first_number: i64) -> Scan {
         let maps = i64::from(self.maps);
-        Scan { first_deal: first_number.div_euclid(maps) as u32, lead: first_number.rem_euclid(maps) as u32, ..self }
+        Scan { first_stripe: first_number.div_euclid(maps) as u32, lead: first_number.rem_euclid(maps) as u32, ..self }
     }
 
     /// The same scan in the order of its whole table, which has this many blocks, if that is cheap to follow.
@@ -153,8 +153,8 @@ impl Scan {
     /// Every chunk, lazily, in the planned order.
     pub fn in_order(&self) -> impl Iterator<Item = Chunk> + '_ {
         let mut next_seq = vec![0; self.maps as usize];
-        let spread = self.spread();
-        let blocks = (0..spread.len).filter_map(move |pick| self.block_at(spread.position(pick)));
+        let order = self.order();
+        let blocks = (0..order.len).filter_map(move |pick| self.block_at(order.position(pick)));
         let prioritized = self.prioritized_ranks();
         let others =
             blocks.zip(0..).filter(move |(_, usual)| prioritized.binary_search_by_key(usual, |it| it.0).is_err());
@@ -176,8 +176,8 @@ impl Scan {
         };
         let mut ranked = Vec::new();
         for Needed { blocks, .. } in &self.needed {
-            for deal in (blocks.start + self.lead) / self.maps..=(blocks.end - 1 + self.lead) / self.maps {
-                let place = deal * self.maps + (map + self.maps - self.first_served(deal)) % self.maps;
+            for stripe in (blocks.start + self.lead) / self.maps..=(blocks.end - 1 + self.lead) / self.maps {
+                let place = stripe * self.maps + (map + self.maps - self.first_map_of(stripe)) % self.maps;
                 let block = place.wrapping_sub(self.lead);
                 if blocks.contains(&block) {
                     ranked.push((actual_rank(self.rank_of(block)), block));
@@ -215,17 +215,17 @@ impl Scan {
     /// The last cut, which holds every chunk.
     pub fn end(&self) -> Cut {
         let mut lengths = vec![0; self.maps as usize];
-        let mut whole_deals = 0;
+        let mut whole_stripes = 0;
         for Needed { blocks, .. } in &self.needed {
-            // Any `maps` blocks that make up whole deals give one to each map, so only the ragged ends are walked.
+            // Any `maps` blocks that make up whole stripes give one to each map, so only the ragged ends are walked.
             let first_whole = ((blocks.start + self.lead).next_multiple_of(self.maps) - self.lead).min(blocks.end);
-            let deals = (blocks.end - first_whole) / self.maps;
-            whole_deals += deals;
-            for block in (blocks.start..first_whole).chain(first_whole + deals * self.maps..blocks.end) {
+            let stripes = (blocks.end - first_whole) / self.maps;
+            whole_stripes += stripes;
+            for block in (blocks.start..first_whole).chain(first_whole + stripes * self.maps..blocks.end) {
                 lengths[self.map_of(block) as usize] += 1;
             }
         }
-        lengths.into_iter().map(|length| length + whole_deals).collect::<Vec<_>>().into()
+        lengths.into_iter().map(|length| length + whole_stripes).collect::<Vec<_>>().into()
     }
 
     /// The usual and the actual rank of each prioritized block, sorted.
@@ -235,11 +235,11 @@ impl Scan {
         ranks
     }
 
-    fn spread(&self) -> StratifiedOrder {
+    fn order(&self) -> StratifiedOrder {
         StratifiedOrder { seed: self.seed, len: self.table_blocks.unwrap_or(self.len()) }
     }
 
-    /// The block at a position of the spread, if it is needed.
+    /// The block at a position of the order, if it is needed.
     fn block_at(&self, position: u32) -> Option<BlockId> {
         if self.table_blocks.is_some() {
             return self.needed.iter().any(|needed| needed.blocks.contains(&position)).then_some(position);
@@ -249,11 +249,11 @@ impl Scan {
     }
 
     fn rank_of(&self, block: BlockId) -> u32 {
-        let spread = self.spread();
+        let order = self.order();
         if self.table_blocks.is_none() {
-            return spread.rank(self.needed_before(block));
+            return order.rank(self.needed_before(block));
         }
-        spread.wanted_among(spread.rank(block), &|blocks| {
+        order.wanted_among(order.rank(block), &|blocks| {
             self.needed_before(blocks.end) - self.needed_before(blocks.start)
         })
     }
@@ -265,12 +265,12 @@ impl Scan {
 
     fn map_of(&self, block: BlockId) -> MapId {
         let place = block + self.lead;
-        (place % self.maps + self.first_served(place / self.maps)) % self.maps
+        (place % self.maps + self.first_map_of(place / self.maps)) % self.maps
     }
 
-    /// The map that gets the first block of a deal. It varies, or a map might always get the short last block of a file.
-    fn first_served(&self, deal: u32) -> MapId {
-        (mix(0, u64::from(deal.wrapping_add(self.first_deal))) % u64::from(self.maps)) as MapId
+    /// The map that gets the first block of a stripe. It varies, or a map might always get the short last block of a file.
+    fn first_map_of(&self, stripe: u32) -> MapId {
+        (mix(0, u64::from(stripe.wrapping_add(self.first_stripe))) % u64::from(self.maps)) as MapId
     }
 }
 

@@ -1,4 +1,4 @@
-//! The judge: one checker a promise, and then that the job ends, for a good reason, and leaves nothing behind.
+//! One check for each promise, and then that the job ends, for a good reason, and leaves nothing behind.
 //!
 //! The checkers see only what outsiders could: what is stored, what is shown, and what clients are given. Each runs in
 //! the very step that changes what it looks at, so a violation is reported at the step that commits it.
@@ -11,8 +11,8 @@ use bytes::Bytes;
 use firstlight_model::{ChunkId, Cut};
 use firstlight_protocol::{ChunkTotals, Commit, Ending, JobSpec, JobState, Published, Time};
 
-use crate::dice::millis;
-use crate::staging::clean_run;
+use crate::rng::millis;
+use crate::stages::clean_run;
 use crate::world::{World, trace};
 use crate::{Mark, Moment, Scenario, data};
 
@@ -23,7 +23,7 @@ pub(crate) const POISONED: &str = "the input is poisoned";
 const FAILURES_TO_GIVE_UP: u64 = 8;
 
 /// How long after the job's end, and after the last fault, anything of the job may remain.
-const TIDYING: Duration = millis(10_000);
+const CLEANUP_TIMEOUT: Duration = millis(10_000);
 
 /// What a run is held to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,9 +43,9 @@ pub enum Check {
     /// Once the faults are over, the job ends in good time.
     Progress,
     /// A job fails or stops only if it was given cause to.
-    JustCause,
-    /// After the end, every client is told, and every role and every pile is freed.
-    Tidiness,
+    JustifiedEnding,
+    /// After the end, every client is told, and every role and every run set is freed.
+    Cleanup,
     /// Nothing panics, as the protocol does when it finds a rule broken.
     Assertion,
 }
@@ -67,7 +67,7 @@ impl fmt::Display for Violation {
     }
 }
 
-/// What a coordinator made of its partitions' yields.
+/// What a coordinator made of its partitions' partial results.
 #[derive(Clone)]
 pub(crate) struct Answer {
     pub(crate) commit: Commit,
@@ -76,7 +76,7 @@ pub(crate) struct Answer {
     pub(crate) published: Published,
 }
 
-pub(crate) struct Judge {
+pub(crate) struct Checker {
     end: Cut,
     /// Every cut that was ever stored, by its number.
     stored_cuts: BTreeMap<u64, Vec<Cut>>,
@@ -87,9 +87,9 @@ pub(crate) struct Judge {
     pub(crate) may_stop: bool,
 }
 
-impl Judge {
-    pub(crate) fn new(scenario: &Scenario, spec: &JobSpec) -> Judge {
-        Judge {
+impl Checker {
+    pub(crate) fn new(scenario: &Scenario, spec: &JobSpec) -> Checker {
+        Checker {
             end: spec.scan.end(),
             stored_cuts: BTreeMap::new(),
             calm_from: scenario.hazards.until,
@@ -110,7 +110,7 @@ impl World {
 
     pub(crate) fn on_job_state_stored(&mut self, before: Option<&JobState>, job_state: &JobState) {
         trace!(self, "stored {job_state:?}");
-        let cuts = self.judge.stored_cuts.entry(job_state.commit.seq).or_default();
+        let cuts = self.checker.stored_cuts.entry(job_state.commit.seq).or_default();
         if !cuts.contains(&job_state.commit.cut) {
             cuts.push(job_state.commit.cut.clone());
         }
@@ -132,7 +132,7 @@ impl World {
 
     /// Promise 1.
     fn check_result(&mut self, result: Option<&Answer>) {
-        let flaw = result.map_or(Some("there is none".to_owned()), |answer| self.flaw_in(answer, &self.judge.end));
+        let flaw = result.map_or(Some("there is none".to_owned()), |answer| self.flaw_in(answer, &self.checker.end));
         if let Some(flaw) = flaw {
             self.violate(Check::ExactResult, format!("the result is wrong: {flaw}"));
         }
@@ -141,7 +141,7 @@ impl World {
     /// Promise 2.
     pub(crate) fn check_early_answer(&mut self, answer: &Answer) {
         let Commit { seq, cut, .. } = &answer.commit;
-        let is_stored = self.judge.stored_cuts.get(seq).is_some_and(|cuts| cuts.contains(cut));
+        let is_stored = self.checker.stored_cuts.get(seq).is_some_and(|cuts| cuts.contains(cut));
         let flaw = if is_stored { self.flaw_in(answer, cut) } else { Some("that cut was never stored".to_owned()) };
         if let Some(flaw) = flaw {
             self.violate(Check::WholePrefix, format!("the answer at cut {seq} is wrong: {flaw}"));
@@ -159,7 +159,7 @@ impl World {
     fn flaw_in(&self, answer: &Answer, cut: &Cut) -> Option<String> {
         let skipped = self.spec.continuous.as_ref().map(|it| it.start.end.label()).unwrap_or_default();
         let expected: Vec<ChunkId> = cut.label().minus(&skipped).chunks().collect();
-        let digest = match self.scenario.fickle {
+        let digest = match self.scenario.nondeterministic {
             true => answer.commit.totals.digest,
             false => expected.iter().map(|&chunk| data::digest(chunk, 0)).sum(),
         };
@@ -198,44 +198,46 @@ impl World {
             }
             Ending::Stopped => {
                 result.inspect(|answer| self.check_early_answer(answer));
-                (Mark::Stopped, self.judge.may_stop)
+                (Mark::Stopped, self.checker.may_stop)
             }
             Ending::Failed(why) if why == POISONED => (Mark::FailedForGood, self.scenario.poison.is_some()),
-            Ending::Failed(why) if why.contains("not deterministic") => (Mark::FailedForGood, self.scenario.fickle),
+            Ending::Failed(why) if why.contains("not deterministic") => {
+                (Mark::FailedForGood, self.scenario.nondeterministic)
+            }
             Ending::Failed(_) if self.log.is_some() => (Mark::GaveUp, false),
             Ending::Failed(_) => (Mark::GaveUp, self.outcome.count(Mark::TransientFailure) >= FAILURES_TO_GIVE_UP),
         };
         self.mark(mark);
         if !has_cause {
-            self.violate(Check::JustCause, format!("the job had no cause to end as {ending:?}"));
+            self.violate(Check::JustifiedEnding, format!("the job had no cause to end as {ending:?}"));
         }
     }
 
     pub(crate) fn check_progress(&mut self) {
-        let Judge { calm_from, time_allowed, .. } = self.judge;
+        let Checker { calm_from, time_allowed, .. } = self.checker;
         match self.outcome.ended_at {
             None if self.now > calm_from + time_allowed => {
                 self.violate(Check::Progress, format!("the job still runs, with no new fault since {calm_from:.3?}"));
             }
-            Some(ended_at) if self.now > ended_at.max(calm_from) + TIDYING => {
-                self.violate(Check::Tidiness, format!("{} remains", self.remnant().unwrap_or("nothing")));
+            Some(ended_at) if self.now > ended_at.max(calm_from) + CLEANUP_TIMEOUT => {
+                self.violate(Check::Cleanup, format!("{} remains", self.leak().unwrap_or("nothing")));
             }
             _ => {}
         }
     }
 
     pub(crate) fn is_at_rest(&self) -> bool {
-        self.outcome.ended_at.is_some() && self.remnant().is_none()
+        self.outcome.ended_at.is_some() && self.leak().is_none()
     }
 
-    fn remnant(&self) -> Option<&'static str> {
+    fn leak(&self) -> Option<&'static str> {
         let mut processes = self.nodes.iter().flat_map(|node| &node.process);
         if self.clients.iter().any(|client| !client.has_ending) {
             Some("a client that waits")
-        } else if self.heap.piles_alive() > 0 {
-            Some("a pile")
+        } else if self.heap.run_sets_alive() > 0 {
+            Some("a run set")
         } else {
-            processes.any(|process| process.working.is_some()).then_some("a worker")
+            processes.any(|process| process.worker_driver.is_some()).then_some("a worker")
         }
     }
 }

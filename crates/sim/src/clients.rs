@@ -15,22 +15,22 @@ use firstlight_protocol::{Ending, Floor, JobState, Published, Time};
 
 use crate::Mark;
 use crate::checks::Answer;
-use crate::dice::millis;
 use crate::network::CALL_SILENCE;
+use crate::rng::millis;
 use crate::world::{World, trace};
 
 /// How often a client looks at its stream.
 const LOOK: Duration = millis(500);
 
 /// A client leaves a node that has sent nothing, not even a space, for this long.
-const CLIENT_PATIENCE: Duration = millis(1500);
+const CLIENT_TIMEOUT: Duration = millis(1500);
 
 /// How often a stream looks at its feed.
 const RECONNECT_PAUSE: Duration = millis(100);
 
 /// After this long without news, a stream reads the job state again.
-const DOUBT: Duration = millis(1500);
-const SUSPECT_DOUBT: Duration = millis(250);
+const RECHECK_PERIOD: Duration = millis(1500);
+const SUSPECT_RECHECK_PERIOD: Duration = millis(250);
 
 /// A stream ends once it has reached no coordinator for this long, though the job has one.
 const UNREACHED_MAX: Duration = millis(3500);
@@ -74,7 +74,7 @@ struct Feed {
     /// When the way there was last whole.
     whole_at: Time,
     /// When there was last news, or the job state was read for lack of it.
-    doubted_at: Time,
+    checked_at: Time,
     /// When the coordinator was last asked. Asking may be lost here, so it is repeated.
     asked_at: Time,
 }
@@ -94,7 +94,7 @@ impl World {
             if client == 0 {
                 self.clients[client].floor = Some(Floor::new(0, 0));
                 self.open_feed(stream, 1, stream.node, stream.node);
-                self.tend(stream);
+                self.serve_stream(stream);
             } else {
                 self.attach_elsewhere(client);
             }
@@ -112,7 +112,7 @@ impl World {
             world.catch_up(stream, &answer.published);
             let Some(Client { floor: Some(floor), feed, seen, .. }) = world.client_of(stream) else { return };
             if floor.admit(answer.commit.seq) {
-                feed.iter_mut().for_each(|feed| feed.doubted_at = now);
+                feed.iter_mut().for_each(|feed| feed.checked_at = now);
                 world.give_answer(stream.client, Some(&answer));
             } else if answer.commit.seq < seen.0 {
                 world.mark(Mark::StaleAnswerRefused);
@@ -135,7 +135,7 @@ impl World {
         if has_ending {
             return;
         }
-        if self.now - served_at > CLIENT_PATIENCE || self.hazard(self.scenario.hazards.reattach_percent) {
+        if self.now - served_at > CLIENT_TIMEOUT || self.hazard(self.scenario.hazards.reattach_percent) {
             self.mark(Mark::ClientReattached);
             self.attach_elsewhere(client);
         }
@@ -151,7 +151,7 @@ impl World {
         let read = |world: &mut World| world.store.job_state().map(|job_state| job_state.coordinator);
         self.ask_store(node, read, move |world, owner| {
             let Some(owner) = owner.flatten() else { return };
-            world.judge.may_stop = true;
+            world.checker.may_stop = true;
             world.send(node, owner, move |world| _ = world.tell_coordinator(owner, |it, _| it.cancel()));
         });
     }
@@ -163,9 +163,9 @@ impl World {
         let stream = Stream { client, number: last.number + 1, node };
         trace!(self, "client {client} attaches to {node}");
         self.clients[client] = Client::new(stream, self.now, seen);
-        let after = if self.dice.percent(50) { seen.0 } else { 0 };
+        let after = if self.rng.percent(50) { seen.0 } else { 0 };
         self.on(node, Duration::ZERO, move |world| {
-            world.tend(stream);
+            world.serve_stream(stream);
             world.read_job_state(stream, move |world, job_state, _| {
                 world.clients[client].floor = Some(Floor::new(after, job_state.commit.seq));
                 world.open_feed(stream, job_state.epoch, job_state.coordinator, node);
@@ -175,7 +175,7 @@ impl World {
 
     fn pick_other(&mut self, nodes: &[NodeId], except: &[NodeId]) -> Option<NodeId> {
         let others: Vec<NodeId> = nodes.iter().copied().filter(|node| !except.contains(node)).collect();
-        (!others.is_empty()).then(|| self.dice.pick(&others))
+        (!others.is_empty()).then(|| self.rng.pick(&others))
     }
 
     /// Ends the stream if the store is away or the job is over. Or else `then` gets the job state, and whether its
@@ -221,22 +221,22 @@ impl World {
 
     fn open_feed(&mut self, stream: Stream, epoch: u32, owner: NodeId, via: NodeId) {
         let now = self.now;
-        let feed = Feed { epoch, owner, via, whole_at: now, doubted_at: now, asked_at: now };
+        let feed = Feed { epoch, owner, via, whole_at: now, checked_at: now, asked_at: now };
         self.clients[stream.client].feed = Some(feed);
         self.follow(stream, feed);
     }
 
     /// What the stream's node does for it, for as long as both last.
-    fn tend(&mut self, stream: Stream) {
+    fn serve_stream(&mut self, stream: Stream) {
         let now = self.now;
         let Some(client) = self.client_of(stream) else { return };
         client.served_at = now;
         let feed = client.feed.take();
-        self.on(stream.node, RECONNECT_PAUSE, move |world| world.tend(stream));
+        self.on(stream.node, RECONNECT_PAUSE, move |world| world.serve_stream(stream));
         let Some(mut feed) = feed else { return };
 
         let is_whole = self.is_linked(stream.node, feed.via) && self.is_linked(feed.via, feed.owner);
-        let is_refused = is_whole && self.process(feed.owner).coordinating.is_none();
+        let is_refused = is_whole && self.process(feed.owner).coordinator_driver.is_none();
         if is_refused || now - feed.whole_at >= CALL_SILENCE {
             return self.on_feed_lost(stream, feed.epoch);
         }
@@ -247,9 +247,10 @@ impl World {
             feed.asked_at = now;
             self.follow(stream, feed);
         }
-        let doubt = if self.suspects(stream.node, feed.owner) { SUSPECT_DOUBT } else { DOUBT };
-        if now - feed.doubted_at >= doubt {
-            feed.doubted_at = now;
+        let recheck_period =
+            if self.suspects(stream.node, feed.owner) { SUSPECT_RECHECK_PERIOD } else { RECHECK_PERIOD };
+        if now - feed.checked_at >= recheck_period {
+            feed.checked_at = now;
             self.read_job_state(stream, move |world, job_state, _| {
                 let is_deposed = |open: &mut Feed| open.epoch == feed.epoch && open.epoch != job_state.epoch;
                 if world.clients[stream.client].feed.take_if(is_deposed).is_some() {
@@ -277,15 +278,15 @@ impl World {
         self.send(stream.node, via, move |world| {
             world.send(via, owner, move |world| world.subscribe(stream, owner, via));
         });
-        if self.process(stream.node).coordinating.as_ref().is_some_and(|own| own.epoch() < epoch) {
+        if self.process(stream.node).coordinator_driver.as_ref().is_some_and(|own| own.epoch() < epoch) {
             self.subscribe(stream, stream.node, stream.node);
         }
     }
 
     fn subscribe(&mut self, stream: Stream, owner: NodeId, via: NodeId) {
-        let Some(coordinating) = &mut self.process(owner).coordinating else { return };
-        coordinating.followers.insert(stream, via);
-        if let Some(answer) = coordinating.shown.clone() {
+        let Some(coordinator_driver) = &mut self.process(owner).coordinator_driver else { return };
+        coordinator_driver.followers.insert(stream, via);
+        if let Some(answer) = coordinator_driver.shown.clone() {
             self.pass_on(owner, via, stream, answer);
         }
     }

@@ -12,11 +12,11 @@ use firstlight_model::{ChunkId, Partition, mix};
 use firstlight_protocol::Digest;
 
 /// The protocol's handle on data.
-pub(crate) type Data = Rc<Pile>;
+pub(crate) type Data = Rc<RunSet>;
 
 /// A multiset of chunks' output.
 #[derive(Debug)]
-pub(crate) struct Pile {
+pub(crate) struct RunSet {
     /// The partition that it was sliced to. A parcel has all of them.
     partition: Option<Partition>,
     chunks: RefCell<Vec<ChunkId>>,
@@ -25,7 +25,7 @@ pub(crate) struct Pile {
     _alive: Rc<()>,
 }
 
-impl Pile {
+impl RunSet {
     pub(crate) fn add(&self, chunk: ChunkId) {
         self.chunks.borrow_mut().push(chunk);
     }
@@ -39,31 +39,31 @@ impl Pile {
     }
 }
 
-/// Makes piles, and counts those that are not yet freed.
+/// Makes run sets, and counts those that are not yet freed.
 #[derive(Default)]
 pub(crate) struct Heap(Rc<()>);
 
 impl Heap {
-    pub(crate) fn pile(&self, partition: Option<Partition>, chunks: Vec<ChunkId>) -> Data {
-        Rc::new(Pile { partition, chunks: RefCell::new(chunks), folded: Cell::new(false), _alive: self.0.clone() })
+    pub(crate) fn run_set(&self, partition: Option<Partition>, chunks: Vec<ChunkId>) -> Data {
+        Rc::new(RunSet { partition, chunks: RefCell::new(chunks), folded: Cell::new(false), _alive: self.0.clone() })
     }
 
-    pub(crate) fn piles_alive(&self) -> usize {
+    pub(crate) fn run_sets_alive(&self) -> usize {
         Rc::strong_count(&self.0) - 1
     }
 }
 
-/// What `piles` hold of one partition, in order, with any repeats.
-pub(crate) fn read<'a>(piles: impl IntoIterator<Item = &'a Data>, partition: Partition) -> Vec<ChunkId> {
+/// What `run_sets` hold of one partition, in order, with any repeats.
+pub(crate) fn read<'a>(run_sets: impl IntoIterator<Item = &'a Data>, partition: Partition) -> Vec<ChunkId> {
     let mut chunks = Vec::new();
-    for pile in piles.into_iter().filter(|pile| pile.partition.is_none_or(|own| own == partition)) {
-        chunks.extend_from_slice(&pile.chunks.borrow());
+    for run_set in run_sets.into_iter().filter(|run_set| run_set.partition.is_none_or(|own| own == partition)) {
+        chunks.extend_from_slice(&run_set.chunks.borrow());
     }
     chunks.sort();
     chunks
 }
 
-/// A partition's yield: its number, and then every chunk in its state.
+/// A partition's partial result: its number, and then every chunk in its state.
 pub(crate) fn encode(partition: Partition, chunks: &[ChunkId]) -> Bytes {
     let mut bytes = partition.to_le_bytes().to_vec();
     for chunk in chunks {
@@ -84,7 +84,7 @@ pub(crate) fn weight(chunk: ChunkId) -> u64 {
     1 + u64::from(chunk.map) * 1009 + u64::from(chunk.seq).pow(2)
 }
 
-/// The digest of a chunk's output. Only a fickle job's has more than one `variant`.
+/// The digest of a chunk's output. Only a nondeterministic job's has more than one `variant`.
 pub(crate) fn digest(chunk: ChunkId, variant: u64) -> Digest {
     Wrapping(mix(mix(u64::from(chunk.map), u64::from(chunk.seq)), variant))
 }

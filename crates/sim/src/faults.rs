@@ -6,7 +6,7 @@ use std::time::Duration;
 use firstlight_model::Partition;
 use firstlight_protocol::Time;
 
-use crate::node::Ailments;
+use crate::node::ActiveFaults;
 use crate::world::{World, trace};
 
 /// A fault that lasts this long does not heal while the job runs.
@@ -87,13 +87,13 @@ pub enum Harm {
 
 impl World {
     pub(crate) fn plan_faults(&mut self) {
-        self.lurking = self.scenario.faults.clone();
+        self.pending_faults = self.scenario.faults.clone();
         self.reach(|moment| moment == Moment::Start);
     }
 
     /// Sets off the faults whose moment has come.
     pub(crate) fn reach(&mut self, has_come: impl Fn(Moment) -> bool) {
-        for fault in self.lurking.extract_if(.., |fault| has_come(fault.moment)).collect::<Vec<_>>() {
+        for fault in self.pending_faults.extract_if(.., |fault| has_come(fault.moment)).collect::<Vec<_>>() {
             self.after(fault.delay, move |world| world.strike(&fault));
         }
     }
@@ -101,7 +101,7 @@ impl World {
     /// Once the job has ended, even the nodes that were lost for good must let go of it.
     pub(crate) fn heal_everything(&mut self) {
         for seat in 0..self.scenario.nodes {
-            self.nodes[seat as usize].ailments = Ailments::default();
+            self.nodes[seat as usize].active_faults = ActiveFaults::default();
             self.wake(seat);
             self.restart(seat);
         }
@@ -115,9 +115,9 @@ impl World {
         trace!(self, "FAULT {:?} of seats {seats:?} for {:?}", fault.harm, fault.lasts);
         self.outcome.struck_at.push(self.now);
         let until = self.now + fault.lasts;
-        self.judge.calm_from = self.judge.calm_from.max(if fault.lasts == FOREVER { self.now } else { until });
+        self.checker.calm_from = self.checker.calm_from.max(if fault.lasts == FOREVER { self.now } else { until });
         for &seat in &seats {
-            self.afflict(seat, &seats, fault.harm, until);
+            self.apply_fault(seat, &seats, fault.harm, until);
             match fault.harm {
                 Harm::Crash => self.after(fault.lasts, move |world| world.restart(seat)),
                 Harm::Drain => self.after(NOTICE + fault.lasts, move |world| world.restart(seat)),
@@ -149,30 +149,32 @@ impl World {
     }
 
     /// The victims of one fault still reach each other.
-    fn afflict(&mut self, seat: u32, victims: &[u32], harm: Harm, until: Time) {
+    fn apply_fault(&mut self, seat: u32, victims: &[u32], harm: Harm, until: Time) {
         let prolong = |end: &mut Time| *end = until.max(*end);
         let node = &mut self.nodes[seat as usize];
-        let (id, ailments) = (node.id, &mut node.ailments);
+        let (id, active_faults) = (node.id, &mut node.active_faults);
         match harm {
             Harm::Crash => self.crash(id),
             Harm::Drain => {
                 self.leaving.push(id);
                 self.on(id, NOTICE, move |world| world.exit(id));
             }
-            Harm::Freeze => prolong(&mut ailments.frozen),
-            Harm::Slow => [&mut ailments.slow_mapping, &mut ailments.slow_reducing].into_iter().for_each(prolong),
-            Harm::SlowReducing => prolong(&mut ailments.slow_reducing),
-            Harm::NoRoom => prolong(&mut ailments.no_room),
-            Harm::Isolate | Harm::CutFromStore => prolong(&mut ailments.no_store),
+            Harm::Freeze => prolong(&mut active_faults.frozen),
+            Harm::Slow => {
+                [&mut active_faults.slow_mapping, &mut active_faults.slow_reducing].into_iter().for_each(prolong)
+            }
+            Harm::SlowReducing => prolong(&mut active_faults.slow_reducing),
+            Harm::NoRoom => prolong(&mut active_faults.no_room),
+            Harm::Isolate | Harm::CutFromStore => prolong(&mut active_faults.no_store),
             Harm::CutFromNodes | Harm::Mute | Harm::Deafen | Harm::CutFrom(_) => {}
         }
         for other in (0..self.scenario.nodes).filter(|other| !victims.contains(other)) {
             let both_ways = matches!(harm, Harm::Isolate | Harm::CutFromNodes) || harm == Harm::CutFrom(other);
             if both_ways || harm == Harm::Mute {
-                prolong(self.nodes[seat as usize].ailments.unheard_by.entry(other).or_default());
+                prolong(self.nodes[seat as usize].active_faults.unheard_by.entry(other).or_default());
             }
             if both_ways || harm == Harm::Deafen {
-                prolong(self.nodes[other as usize].ailments.unheard_by.entry(seat).or_default());
+                prolong(self.nodes[other as usize].active_faults.unheard_by.entry(seat).or_default());
             }
         }
     }

@@ -13,33 +13,33 @@
 //! | --- | --- |
 //! | `world`, `node` | time, and processes that crash, freeze and keep their own clocks |
 //! | `network`, `store` | the exchange; the metadata store and the shared store |
-//! | `data` | piles of state, as the chunks that are truly in them, whatever their labels say |
-//! | `working`, `coordinating`, `clients` | the node's drivers, and the people who watch |
-//! | `staging` | jobs of several stages, which seeds from [`FIRST_STAGED_SEED`] on draw |
+//! | `data` | run sets of state, as the chunks that are truly in them, whatever their labels say |
+//! | `worker_driver`, `coordinator_driver`, `clients` | the node's drivers, and the people who watch |
+//! | `stages` | jobs of several stages, which seeds from [`FIRST_STAGED_SEED`] on draw |
 //! | `windows` | continuous jobs and their streams, which seeds from [`FIRST_CONTINUOUS_SEED`] on draw |
 //! | `scenario`, `faults` | what goes wrong, and when |
-//! | `checks`, `marks` | the judge: one checker a promise, and proof that the rare branches ran |
+//! | `checks`, `marks` | one check for each promise, and proof that the rare branches ran |
 
 mod checks;
 mod clients;
-mod coordinating;
+mod coordinator_driver;
 mod data;
-mod dice;
 mod faults;
 mod marks;
 mod network;
 mod node;
 mod outcome;
+mod rng;
 mod scenario;
-mod staging;
+mod stages;
 mod store;
 mod windows;
-mod working;
+mod worker_driver;
 mod world;
 
 pub use checks::{Check, Violation};
 pub use faults::{FOREVER, Fault, Harm, Moment, Victim};
 pub use marks::Mark;
-pub use outcome::{Effort, Outcome, Survey};
+pub use outcome::{CallTimes, Outcome, SeedReport};
 pub use scenario::{FIRST_CONTINUOUS_SEED, FIRST_STAGED_SEED, Hazards, Poison, Scenario};
 pub use windows::Stream;

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use firstlight_sim::{Scenario, Survey};
+use firstlight_sim::{Scenario, SeedReport};
 
 fn main() -> ExitCode {
     let argument = std::env::args().nth(1).unwrap_or_default();
@@ -10,9 +10,9 @@ fn main() -> ExitCode {
     let passed = match numbers.as_deref() {
         Ok(&[seed]) => replay(seed),
         Ok(&[first, end]) => {
-            let survey = Survey::of(first..end);
-            print!("{survey}");
-            survey.violations.is_empty()
+            let report = SeedReport::of(first..end);
+            print!("{report}");
+            report.violations.is_empty()
         }
         _ => {
             eprintln!("give a range of seeds to run, such as 0..10000, or one seed to replay with a trace");

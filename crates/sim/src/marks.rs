@@ -50,20 +50,20 @@ marks! {
     SlowReducerMoved,
     /// A reducer was given its checkpoint.
     CheckpointRestored,
-    /// A reducer was given runs that a node had kept.
-    KeptRunFetched,
-    /// A kept run was wanted, and had been evicted.
-    KeptRunEvicted,
+    /// A reducer was given runs that a node had retained.
+    RetainedRunFetched,
+    /// A retained run was wanted, and had been evicted.
+    RetainedRunEvicted,
     /// Committed chunks were given out again.
     Recompute,
     /// One recompute served several reducers.
     SharedRecompute,
     /// A straggler's chunks were given to other nodes too.
-    Race,
+    SpeculativeRun,
     /// The straggler's work was committed.
-    RaceWonByStraggler,
+    StragglerWon,
     /// The other nodes' was.
-    RaceWonByHelpers,
+    SpeculativeRunWon,
     /// A reducer freed a slice without folding it.
     OverlapDropped,
     /// Mapping waited for room.
@@ -83,7 +83,7 @@ marks! {
     /// The last cut was stored while the stages of the one before were still running.
     EstimateGivenUp,
     /// A stage failed for good at an early cut.
-    BarrenCut,
+    CutWithoutAnswer,
     /// Two coordinators saved one window.
     WindowSavedTwice,
     /// The log was trimmed under a chunk that was being mapped.
@@ -98,7 +98,7 @@ impl Mark {
 
     /// Whether it can happen only to a job that has stages.
     pub fn needs_stages(self) -> bool {
-        matches!(self, Mark::OutputAwaited | Mark::ConstantStageRedone | Mark::EstimateGivenUp | Mark::BarrenCut)
+        matches!(self, Mark::OutputAwaited | Mark::ConstantStageRedone | Mark::EstimateGivenUp | Mark::CutWithoutAnswer)
     }
 }
 
@@ -111,7 +111,7 @@ impl World {
             .zip(&after.reduce_tasks)
             .filter(|(old, new)| old != new)
             .map(|(old, _)| old.node);
-        let is_slow = |node| self.is_alive(node) && self.now < self.node(node).ailments.slow_reducing;
+        let is_slow = |node| self.is_alive(node) && self.now < self.node(node).active_faults.slow_reducing;
         let recomputed = || {
             after
                 .map_tasks
@@ -135,7 +135,7 @@ impl World {
                 Mark::EstimateGivenUp,
                 is_new_cut
                     && !self.scenario.blocking
-                    && self.scenario.barren_percent == 0
+                    && self.scenario.no_answer_percent == 0
                     && self.last_shown < before.commit.seq,
             ),
             (Mark::ReducerMoved, moved.clone().next().is_some()),
@@ -146,10 +146,10 @@ impl World {
                 recomputed()
                     .any(|purpose| matches!(purpose, MapPurpose::Recompute(reduce_tasks) if reduce_tasks.len() > 1)),
             ),
-            (Mark::Race, after.map_tasks.iter().filter(is_speculated).count() > speculated().count()),
-            (Mark::RaceWonByStraggler, is_new_cut && speculated().any(is_committed)),
+            (Mark::SpeculativeRun, after.map_tasks.iter().filter(is_speculated).count() > speculated().count()),
+            (Mark::StragglerWon, is_new_cut && speculated().any(is_committed)),
             (
-                Mark::RaceWonByHelpers,
+                Mark::SpeculativeRunWon,
                 is_new_cut && speculated().any(|map_task| !is_committed(map_task) && is_overtaken(map_task)),
             ),
         ];

@@ -10,7 +10,7 @@ use std::time::Duration;
 use firstlight_model::NodeId;
 
 use crate::Mark;
-use crate::dice::millis;
+use crate::rng::millis;
 use crate::world::World;
 
 /// A call fails once the other end has been silent for this long.
@@ -78,9 +78,9 @@ impl World {
         if !self.is_heard(from, to) || self.hazard(self.scenario.hazards.loss_percent) {
             return false;
         }
-        let mut delay = self.dice.about(self.scenario.latency);
+        let mut delay = self.rng.about(self.scenario.latency);
         if self.hazard(self.scenario.hazards.delay_percent) {
-            delay += self.dice.up_to(DELAY_MAX);
+            delay += self.rng.up_to(DELAY_MAX);
         }
         self.on(to, delay, receive);
         true
@@ -93,12 +93,12 @@ impl World {
     }
 
     pub(crate) fn is_heard(&self, from: NodeId, to: NodeId) -> bool {
-        self.node(from).ailments.unheard_by.get(&to.seat).is_none_or(|&until| until <= self.now)
+        self.node(from).active_faults.unheard_by.get(&to.seat).is_none_or(|&until| until <= self.now)
     }
 
     /// A connection may be reset at once, or found dead only by its silence.
     fn break_off<T: 'static>(&mut self, call: Rc<Call<T>>) {
-        let delay = self.dice.pick(&[millis(1), millis(400), CALL_SILENCE]);
+        let delay = self.rng.pick(&[millis(1), millis(400), CALL_SILENCE]);
         self.on(call.caller, delay, move |world| call.end(world, None));
     }
 

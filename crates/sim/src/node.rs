@@ -11,13 +11,13 @@ use firstlight_model::NodeId;
 use firstlight_protocol::Time;
 
 use crate::Scenario;
-use crate::coordinating::Coordinating;
-use crate::dice::{Dice, millis};
-use crate::working::Working;
+use crate::coordinator_driver::CoordinatorDriver;
+use crate::rng::{Rng, millis};
+use crate::worker_driver::WorkerDriver;
 use crate::world::{Task, World, trace};
 
 /// How often a node renews its lease, and catches up with the store.
-const BEAT: Duration = millis(400);
+const HEARTBEAT: Duration = millis(400);
 
 /// After this many beats a node has noticed that its coordinator is silent, or that it is slow itself. A real one does
 /// so in 1.25 to 1.75 s, and in about 2 s.
@@ -32,7 +32,7 @@ pub(crate) struct Node {
     pub(crate) process: Option<Process>,
     /// What it would have done while it was frozen.
     pub(crate) backlog: Vec<Task>,
-    pub(crate) ailments: Ailments,
+    pub(crate) active_faults: ActiveFaults,
     clock_offset: Duration,
     /// How far its clock moves while true time moves a thousand.
     clock_rate: u32,
@@ -48,15 +48,15 @@ pub(crate) struct Process {
     unheard: Option<(NodeId, u32)>,
     /// For how many it has been slow.
     slow_beats: u32,
-    pub(crate) coordinating: Option<Coordinating>,
-    pub(crate) working: Option<Working>,
-    /// Until then, late orders do not start the job again.
-    pub(crate) mourning_until: Time,
+    pub(crate) coordinator_driver: Option<CoordinatorDriver>,
+    pub(crate) worker_driver: Option<WorkerDriver>,
+    /// Until then, late assignments do not start the job again.
+    pub(crate) tombstone_until: Time,
 }
 
 /// When each thing that is wrong with a machine ends.
 #[derive(Default)]
-pub(crate) struct Ailments {
+pub(crate) struct ActiveFaults {
     pub(crate) frozen: Time,
     pub(crate) slow_mapping: Time,
     pub(crate) slow_reducing: Time,
@@ -67,15 +67,15 @@ pub(crate) struct Ailments {
 }
 
 impl Node {
-    pub(crate) fn new(seat: u32, scenario: &Scenario, dice: &mut Dice) -> Node {
+    pub(crate) fn new(seat: u32, scenario: &Scenario, rng: &mut Rng) -> Node {
         Node {
             id: NodeId { seat, incarnation: 0 },
             process: None,
             backlog: Vec::new(),
-            ailments: Ailments::default(),
-            clock_offset: dice.up_to(millis(100_000_000)) * dice.within(0..=1),
-            clock_rate: dice.within(1000 - scenario.drift_per_mille..=1000 + scenario.drift_per_mille),
-            work_percent: dice.within(100..=100 + scenario.unevenness_percent),
+            active_faults: ActiveFaults::default(),
+            clock_offset: rng.up_to(millis(100_000_000)) * rng.within(0..=1),
+            clock_rate: rng.within(1000 - scenario.drift_per_mille..=1000 + scenario.drift_per_mille),
+            work_percent: rng.within(100..=100 + scenario.unevenness_percent),
         }
     }
 }
@@ -98,7 +98,7 @@ impl World {
     }
 
     pub(crate) fn is_frozen(&self, id: NodeId) -> bool {
-        self.now < self.node(id).ailments.frozen
+        self.now < self.node(id).active_faults.frozen
     }
 
     /// The time by the node's own clock.
@@ -113,7 +113,7 @@ impl World {
 
     /// How long the node takes over work that usually takes `usual`, if it is slow at that until `slow_until`.
     pub(crate) fn time_for(&mut self, id: NodeId, usual: Duration, slow_until: Time) -> Duration {
-        let healthy = self.dice.about(usual) * self.node(id).work_percent / 100;
+        let healthy = self.rng.about(usual) * self.node(id).work_percent / 100;
         (healthy * SLOWDOWN).min(slow_until.saturating_sub(self.now) + healthy)
     }
 
@@ -135,10 +135,10 @@ impl World {
     }
 
     fn keep_watch(&mut self, id: NodeId) {
-        let coordinator = self.process(id).working.as_ref().map(Working::coordinator);
+        let coordinator = self.process(id).worker_driver.as_ref().map(WorkerDriver::coordinator);
         let former = self.process(id).unheard.map(|(node, _)| node);
         let silent = coordinator.into_iter().chain(former).find(|&node| !self.is_linked(id, node));
-        let is_slow = self.now < self.node(id).ailments.slow_reducing;
+        let is_slow = self.now < self.node(id).active_faults.slow_reducing;
         let process = self.process(id);
         let beats = process.unheard.filter(|&(node, _)| Some(node) == silent).map_or(0, |(_, beats)| beats);
         process.unheard = silent.map(|node| (node, beats + 1));
@@ -160,27 +160,27 @@ impl World {
         let id = node.id;
         node.process = Some(Process { members: [id].into(), ..Process::default() });
         trace!(self, "{id} starts");
-        let phase = self.dice.up_to(BEAT);
+        let phase = self.rng.up_to(HEARTBEAT);
         self.on(id, phase, move |world| world.beat(id));
         id
     }
 
     pub(crate) fn crash(&mut self, id: NodeId) {
         let node = self.node_mut(id);
-        (node.process, node.backlog, node.ailments.frozen) = (None, Vec::new(), Time::ZERO);
+        (node.process, node.backlog, node.active_faults.frozen) = (None, Vec::new(), Time::ZERO);
     }
 
     /// A process that wakes finds all its timers due and all its sockets full, and sees to them in any order.
     pub(crate) fn wake(&mut self, seat: u32) {
         let id = self.nodes[seat as usize].id;
         for task in std::mem::take(&mut self.node_mut(id).backlog) {
-            let delay = self.dice.up_to(millis(2));
+            let delay = self.rng.up_to(millis(2));
             self.plan(Some(id), delay, task);
         }
     }
 
     fn beat(&mut self, id: NodeId) {
-        self.on(id, BEAT, move |world| world.beat(id));
+        self.on(id, HEARTBEAT, move |world| world.beat(id));
         self.keep_watch(id);
         let renew = move |world: &mut World| {
             world.store.renew_lease(world.now, id);

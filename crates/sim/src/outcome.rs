@@ -28,16 +28,16 @@ pub struct Outcome {
     pub mapped_at: Vec<Time>,
     /// When each window was published.
     pub published_at: Vec<Time>,
-    /// The most piles of data that there were at once.
-    pub most_piles: usize,
+    /// The most run sets of data that there were at once.
+    pub most_run_sets: usize,
     /// How often each thing happened.
     pub marks: BTreeMap<Mark, u64>,
     /// How many events ran.
     pub steps: u64,
     /// What coordinators spent on taking reports.
-    pub reports: Effort,
+    pub reports: CallTimes,
     /// What they spent on being polled.
-    pub polls: Effort,
+    pub polls: CallTimes,
 }
 
 impl Outcome {
@@ -67,19 +67,19 @@ impl Outcome {
 
 /// Real time spent on some calls. It is only reported: nothing in a run depends on it.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Effort {
+pub struct CallTimes {
     calls: u32,
     total: Duration,
     longest: Duration,
 }
 
-impl Effort {
+impl CallTimes {
     pub(crate) fn add(&mut self, took: Duration) {
-        *self = Effort { calls: self.calls + 1, total: self.total + took, longest: self.longest.max(took) };
+        *self = CallTimes { calls: self.calls + 1, total: self.total + took, longest: self.longest.max(took) };
     }
 }
 
-impl fmt::Display for Effort {
+impl fmt::Display for CallTimes {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} calls, {:.1?} each, at most {:.1?}", self.calls, self.total / self.calls.max(1), self.longest)
     }
@@ -87,7 +87,7 @@ impl fmt::Display for Effort {
 
 /// What came of a range of seeds.
 #[derive(Default)]
-pub struct Survey {
+pub struct SeedReport {
     /// The seeds that failed each check.
     pub violations: BTreeMap<Check, BTreeMap<u64, Violation>>,
     /// In how many seeds each thing happened.
@@ -99,17 +99,17 @@ pub struct Survey {
     fingerprint: u64,
 }
 
-impl Survey {
+impl SeedReport {
     /// Runs each seed's scenario, on all cores.
-    pub fn of(seeds: Range<u64>) -> Survey {
-        seeds.into_par_iter().map(Survey::of_one).reduce(Survey::default, Survey::merge)
+    pub fn of(seeds: Range<u64>) -> SeedReport {
+        seeds.into_par_iter().map(SeedReport::of_one).reduce(SeedReport::default, SeedReport::merge)
     }
 
-    fn of_one(seed: u64) -> Survey {
+    fn of_one(seed: u64) -> SeedReport {
         let outcome = Scenario::random(seed).run();
         let fingerprint = outcome.fingerprint();
         let Outcome { violation, marks, steps, struck_at, .. } = outcome;
-        Survey {
+        SeedReport {
             violations: violation.map(|violation| (violation.check, [(seed, violation)].into())).into_iter().collect(),
             marks: marks.into_keys().map(|mark| (mark, 1)).collect(),
             seeds: 1,
@@ -119,10 +119,10 @@ impl Survey {
         }
     }
 
-    fn merge(mut self, other: Survey) -> Survey {
+    fn merge(mut self, other: SeedReport) -> SeedReport {
         other.violations.into_iter().for_each(|(check, seeds)| self.violations.entry(check).or_default().extend(seeds));
         other.marks.into_iter().for_each(|(mark, seeds)| *self.marks.entry(mark).or_default() += seeds);
-        Survey {
+        SeedReport {
             seeds: self.seeds + other.seeds,
             steps: self.steps + other.steps,
             faults: self.faults + other.faults,
@@ -132,7 +132,7 @@ impl Survey {
     }
 }
 
-impl fmt::Display for Survey {
+impl fmt::Display for SeedReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{} seeds, {} steps, {} faults that struck a running job", self.seeds, self.steps, self.faults)?;
         writeln!(f, "fingerprint {:016x}", self.fingerprint)?;

@@ -8,9 +8,9 @@ use std::time::Duration;
 use firstlight_model::{BlockId, Partition, StageGraph};
 use firstlight_protocol::Time;
 
-use crate::dice::{Dice, millis};
-use crate::staging::random_stage_graph;
-use crate::working::HUGE;
+use crate::rng::{Rng, millis};
+use crate::stages::random_stage_graph;
+use crate::worker_driver::HUGE;
 use crate::{FOREVER, Fault, Harm, Moment, Stream, Victim};
 
 /// The seeds from this one on draw jobs that have stages.
@@ -51,14 +51,14 @@ pub struct Scenario {
     /// The size of each partition's state.
     pub partition_bytes: u64,
     /// The coverage at which its estimate is good.
-    pub settled_percent: u32,
+    pub usable_percent: u32,
     /// The coverage at which its estimate is all that was asked for.
     pub sufficient_percent: Option<u32>,
     /// When its clients begin to cancel it.
     pub cancel_at: Option<Time>,
     /// The usual time to map a chunk.
     pub map_time: Duration,
-    /// The usual time to evaluate a partition, finish an answer or serve kept runs. A slice takes a quarter of it.
+    /// The usual time to evaluate a partition, finish an answer or serve retained runs. A slice takes a quarter of it.
     pub reduce_time: Duration,
     /// The usual time to run a stage on one partition.
     pub stage_time: Duration,
@@ -77,19 +77,19 @@ pub struct Scenario {
     /// A partition that gets a hundred times its share of what stages give, and takes that much longer over it.
     pub hot_partition: Option<Partition>,
     /// Whether every node always lacks room, so that it maps only while it holds nothing uncommitted.
-    pub cramped: bool,
-    /// How many kept runs are evicted, and checkpoints lost.
+    pub always_lacks_room: bool,
+    /// How many retained runs are evicted, and checkpoints lost.
     pub eviction_percent: u32,
     /// At how many early cuts one partition of one stage fails, wherever it is tried.
-    pub barren_percent: u32,
+    pub no_answer_percent: u32,
     /// Whether a chunk gives other output each time that it is mapped.
-    pub fickle: bool,
+    pub nondeterministic: bool,
     /// Whether a slow node can tell that it is. It cannot if, say, each of its instructions takes longer.
     pub shows_slowdown: bool,
     /// Whether a crash leaves the machine up, to refuse connections.
     pub refuses: bool,
-    /// Whether the last cut's yields are of no use, if they come from reducers that have never moved.
-    pub spoils_partial_results: bool,
+    /// Whether the last cut's partial results are of no use, if they come from reducers that have never moved.
+    pub damages_partial_results: bool,
     /// What fails wherever it is tried.
     pub poison: Option<Poison>,
     /// What goes wrong by chance.
@@ -109,7 +109,7 @@ pub enum Poison {
     Finishing,
 }
 
-/// The chances of small mishaps.
+/// The chances of small random failures.
 #[derive(Clone, Debug, Default)]
 pub struct Hazards {
     /// When they all cease.
@@ -146,7 +146,7 @@ impl Scenario {
             has_large_output: false,
             has_unique_keys: false,
             partition_bytes: 0,
-            settled_percent: 5,
+            usable_percent: 5,
             sufficient_percent: None,
             cancel_at: None,
             map_time: millis(100),
@@ -159,13 +159,13 @@ impl Scenario {
             huge_block: None,
             huge_partition: None,
             hot_partition: None,
-            cramped: false,
+            always_lacks_room: false,
             eviction_percent: 0,
-            barren_percent: 0,
-            fickle: false,
+            no_answer_percent: 0,
+            nondeterministic: false,
             shows_slowdown: false,
             refuses: false,
-            spoils_partial_results: false,
+            damages_partial_results: false,
             poison: None,
             hazards: Hazards::default(),
             faults: Vec::new(),
@@ -174,60 +174,60 @@ impl Scenario {
 
     /// The scenario that `seed` stands for.
     pub fn random(seed: u64) -> Scenario {
-        let dice = &mut Dice::new(seed);
-        let (nodes, threads, reducers) = (dice.within(1..=12), dice.within(1..=3), dice.pick(&[1, 1, 2, 3, 4, 7]));
-        let chunks = if dice.percent(10) { dice.within(0..=3) } else { dice.within(4..=120) };
-        let length = millis(dice.pick(&[50, 1000, 3000, 6000, 10_000]));
-        let blocking = dice.percent(15);
-        let any_block = |dice: &mut Dice| dice.within(0..=chunks.saturating_sub(1));
-        let poisons = [Poison::Block(any_block(dice)), Poison::Partition(reducers - 1), Poison::Finishing];
+        let rng = &mut Rng::new(seed);
+        let (nodes, threads, reducers) = (rng.within(1..=12), rng.within(1..=3), rng.pick(&[1, 1, 2, 3, 4, 7]));
+        let chunks = if rng.percent(10) { rng.within(0..=3) } else { rng.within(4..=120) };
+        let length = millis(rng.pick(&[50, 1000, 3000, 6000, 10_000]));
+        let blocking = rng.percent(15);
+        let any_block = |rng: &mut Rng| rng.within(0..=chunks.saturating_sub(1));
+        let poisons = [Poison::Block(any_block(rng)), Poison::Partition(reducers - 1), Poison::Finishing];
         let map_time = length / chunks.div_ceil(nodes * threads).max(4);
         let mut scenario = Scenario {
             seed,
             nodes,
             threads,
-            clients: dice.within(1..=3),
-            maps: dice.within(1..=2 * nodes + 2),
+            clients: rng.within(1..=3),
+            maps: rng.within(1..=2 * nodes + 2),
             chunks,
             reducers,
             stage_graph: StageGraph::default(),
             stream: None,
-            every: millis(dice.pick(&[100, 500, 1000, 1000, 3000])),
+            every: millis(rng.pick(&[100, 500, 1000, 1000, 3000])),
             blocking,
-            has_large_output: dice.percent(30),
+            has_large_output: rng.percent(30),
             has_unique_keys: seed.is_multiple_of(5),
             partition_bytes: if seed.is_multiple_of(7) { 100 << 20 } else { 0 },
-            settled_percent: dice.pick(&[0, 10, 50, 100]),
-            sufficient_percent: (!blocking && dice.percent(4)).then(|| dice.within(1..=99)),
-            cancel_at: dice.percent(6).then(|| dice.up_to(2 * length)),
+            usable_percent: rng.pick(&[0, 10, 50, 100]),
+            sufficient_percent: (!blocking && rng.percent(4)).then(|| rng.within(1..=99)),
+            cancel_at: rng.percent(6).then(|| rng.up_to(2 * length)),
             map_time,
-            reduce_time: millis(dice.pick(&[1, 10, 50, 200])),
+            reduce_time: millis(rng.pick(&[1, 10, 50, 200])),
             stage_time: Duration::ZERO,
-            latency: Duration::from_micros(dice.pick(&[100, 1000, 20_000])),
-            store_latency: millis(dice.pick(&[1, 10, 100])),
-            unevenness_percent: dice.pick(&[0, 20, 200]),
-            drift_per_mille: dice.pick(&[0, 1, 200]),
-            huge_block: (dice.percent(10) && map_time < millis(300)).then(|| any_block(dice)),
+            latency: Duration::from_micros(rng.pick(&[100, 1000, 20_000])),
+            store_latency: millis(rng.pick(&[1, 10, 100])),
+            unevenness_percent: rng.pick(&[0, 20, 200]),
+            drift_per_mille: rng.pick(&[0, 1, 200]),
+            huge_block: (rng.percent(10) && map_time < millis(300)).then(|| any_block(rng)),
             huge_partition: None,
             hot_partition: None,
-            cramped: dice.percent(5),
-            eviction_percent: dice.pick(&[0, 0, 30, 100]),
-            barren_percent: 0,
-            fickle: false,
+            always_lacks_room: rng.percent(5),
+            eviction_percent: rng.pick(&[0, 0, 30, 100]),
+            no_answer_percent: 0,
+            nondeterministic: false,
             shows_slowdown: seed.is_multiple_of(2),
             refuses: seed.is_multiple_of(3),
-            spoils_partial_results: seed.is_multiple_of(11),
-            poison: (chunks > 0 && dice.percent(3)).then(|| dice.pick(&poisons)),
-            hazards: Hazards::random(dice, length),
+            damages_partial_results: seed.is_multiple_of(11),
+            poison: (chunks > 0 && rng.percent(3)).then(|| rng.pick(&poisons)),
+            hazards: Hazards::random(rng, length),
             faults: Vec::new(),
         };
-        scenario.huge_partition = (dice.percent(5) && scenario.reduce_time <= millis(50)).then_some(reducers - 1);
-        scenario.faults = (0..dice.pick(&[0, 1, 1, 2, 3, 5, 8])).map(|_| scenario.random_fault(dice, length)).collect();
-        if nodes >= 3 && dice.percent(20) {
-            scenario.faults.push(scenario.random_lasting_fault(dice, length));
+        scenario.huge_partition = (rng.percent(5) && scenario.reduce_time <= millis(50)).then_some(reducers - 1);
+        scenario.faults = (0..rng.pick(&[0, 1, 1, 2, 3, 5, 8])).map(|_| scenario.random_fault(rng, length)).collect();
+        if nodes >= 3 && rng.percent(20) {
+            scenario.faults.push(scenario.random_lasting_fault(rng, length));
         }
         if seed >= FIRST_CONTINUOUS_SEED {
-            let stream = Some(Stream::random(dice, length));
+            let stream = Some(Stream::random(rng, length));
             let (huge_block, huge_partition, poison, sufficient_percent) = Default::default();
             scenario = Scenario {
                 stream,
@@ -238,37 +238,37 @@ impl Scenario {
                 sufficient_percent,
                 ..scenario
             };
-            for _ in 0..dice.pick(&[0, 1, 2]) {
-                scenario.faults.push(Fault::at_a_publication(dice, &scenario));
+            for _ in 0..rng.pick(&[0, 1, 2]) {
+                scenario.faults.push(Fault::at_a_publication(rng, &scenario));
             }
         } else if seed >= FIRST_STAGED_SEED {
-            let is_long = scenario.huge_partition.is_none() && dice.percent(25);
-            scenario.stage_time = millis(if is_long { dice.pick(&[500, 4000]) } else { dice.pick(&[1, 10, 50]) });
-            scenario.stage_graph = random_stage_graph(dice);
-            scenario.barren_percent = dice.pick(&[0, 0, 0, 30, 100]);
+            let is_long = scenario.huge_partition.is_none() && rng.percent(25);
+            scenario.stage_time = millis(if is_long { rng.pick(&[500, 4000]) } else { rng.pick(&[1, 10, 50]) });
+            scenario.stage_graph = random_stage_graph(rng);
+            scenario.no_answer_percent = rng.pick(&[0, 0, 0, 30, 100]);
         }
         scenario
     }
 
-    fn random_fault(&self, dice: &mut Dice, length: Duration) -> Fault {
+    fn random_fault(&self, rng: &mut Rng, length: Duration) -> Fault {
         use Harm::*;
-        let (moment, delay_max) = match dice.within(0..=9) {
+        let (moment, delay_max) = match rng.within(0..=9) {
             0..=2 => (Moment::Start, length * 3 / 2),
-            3..=5 => (Moment::Coverage(dice.within(0..=100)), dice.pick(&[self.store_latency, millis(500)])),
+            3..=5 => (Moment::Coverage(rng.within(0..=100)), rng.pick(&[self.store_latency, millis(500)])),
             6 => (Moment::Coverage(100), self.store_latency + 2 * self.reduce_time),
-            7..=8 => (Moment::Recovery, dice.pick(&[self.store_latency, millis(300), millis(2000)])),
+            7..=8 => (Moment::Recovery, rng.pick(&[self.store_latency, millis(300), millis(2000)])),
             _ => (Moment::FinalCommit, self.store_latency / 2),
         };
-        let (seat, partition) = (dice.within(0..=self.nodes - 1), dice.within(0..=self.reducers - 1));
-        let victim = match dice.within(0..=9) {
+        let (seat, partition) = (rng.within(0..=self.nodes - 1), rng.within(0..=self.reducers - 1));
+        let victim = match rng.within(0..=9) {
             0..=2 => Victim::Coordinator,
             3..=4 => Victim::ReduceTasks(partition..partition + 1),
             5..=6 => Victim::Seats(seat..seat + 1),
-            7..=8 => Victim::Seats(seat..dice.within(seat + 1..=self.nodes)),
+            7..=8 => Victim::Seats(seat..rng.within(seat + 1..=self.nodes)),
             _ => Victim::Seats(0..self.nodes),
         };
-        let cut = CutFrom(dice.within(0..=self.nodes - 1));
-        let harm = dice.pick(&[
+        let cut = CutFrom(rng.within(0..=self.nodes - 1));
+        let harm = rng.pick(&[
             Crash,
             Crash,
             Crash,
@@ -284,19 +284,19 @@ impl Scenario {
             Deafen,
             cut,
         ]);
-        let lasts_max = millis(dice.pick(&[500, 5000, 5000, 15_000]));
-        Fault { moment, delay: dice.up_to(delay_max), victim, harm, lasts: dice.up_to(lasts_max) }
+        let lasts_max = millis(rng.pick(&[500, 5000, 5000, 15_000]));
+        Fault { moment, delay: rng.up_to(delay_max), victim, harm, lasts: rng.up_to(lasts_max) }
     }
 
     /// Harm to one node that never heals, so that waiting it out is no way to finish.
-    fn random_lasting_fault(&self, dice: &mut Dice, length: Duration) -> Fault {
+    fn random_lasting_fault(&self, rng: &mut Rng, length: Duration) -> Fault {
         use Harm::*;
-        let (seat, cut) = (dice.within(0..=self.nodes - 1), CutFrom(dice.within(0..=self.nodes - 1)));
+        let (seat, cut) = (rng.within(0..=self.nodes - 1), CutFrom(rng.within(0..=self.nodes - 1)));
         Fault {
-            victim: if dice.percent(40) { Victim::Coordinator } else { Victim::Seats(seat..seat + 1) },
-            harm: dice.pick(&[Crash, Freeze, Isolate, CutFromStore, CutFromNodes, Mute, Deafen, cut]),
+            victim: if rng.percent(40) { Victim::Coordinator } else { Victim::Seats(seat..seat + 1) },
+            harm: rng.pick(&[Crash, Freeze, Isolate, CutFromStore, CutFromNodes, Mute, Deafen, cut]),
             lasts: FOREVER,
-            ..self.random_fault(dice, length)
+            ..self.random_fault(rng, length)
         }
     }
 
@@ -312,8 +312,11 @@ impl Scenario {
             + 2 * self.latency;
         let answering = answering + 3 * stage * self.stage_graph.stages().end;
         // With no room, each chunk waits for the one before it to be committed.
-        let waiting =
-            if self.cramped { (self.map_time + answering + 4 * self.every) * self.chunks } else { Time::ZERO };
+        let waiting = if self.always_lacks_room {
+            (self.map_time + answering + 4 * self.every) * self.chunks
+        } else {
+            Time::ZERO
+        };
         // A stream is waited for, and at worst each of its chunks has a target frontier to itself.
         let round = self.map_time + answering + 6 * (self.store_latency + self.latency) + millis(200);
         let waiting =
@@ -323,18 +326,18 @@ impl Scenario {
 }
 
 impl Hazards {
-    fn random(dice: &mut Dice, length: Duration) -> Hazards {
-        if dice.percent(30) {
+    fn random(rng: &mut Rng, length: Duration) -> Hazards {
+        if rng.percent(30) {
             return Hazards::default();
         }
         Hazards {
-            until: dice.up_to(2 * length + millis(5000)),
-            loss_percent: dice.pick(&[0, 0, 2, 10, 40]),
-            repeat_percent: dice.pick(&[0, 5, 30]),
-            delay_percent: dice.pick(&[0, 2, 20]),
-            store_doubt_percent: dice.pick(&[0, 0, 5, 30]),
-            failure_percent: dice.pick(&[0, 0, 0, 1, 5, 40]),
-            reattach_percent: dice.pick(&[0, 10, 50]),
+            until: rng.up_to(2 * length + millis(5000)),
+            loss_percent: rng.pick(&[0, 0, 2, 10, 40]),
+            repeat_percent: rng.pick(&[0, 5, 30]),
+            delay_percent: rng.pick(&[0, 2, 20]),
+            store_doubt_percent: rng.pick(&[0, 0, 5, 30]),
+            failure_percent: rng.pick(&[0, 0, 0, 1, 5, 40]),
+            reattach_percent: rng.pick(&[0, 10, 50]),
         }
     }
 }

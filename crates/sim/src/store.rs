@@ -10,7 +10,7 @@ use firstlight_model::{ChunkId, Label, NodeId};
 use firstlight_protocol::{Digest, EpochStart, JobState, ReduceTask, Time};
 
 use crate::checks::Answer;
-use crate::dice::millis;
+use crate::rng::millis;
 use crate::windows::Saved;
 use crate::world::World;
 
@@ -102,11 +102,11 @@ impl World {
             return self.on(node, REQUEST_TIMEOUT, |world| on_end(world, None));
         }
         if self.hazard(self.scenario.hazards.store_doubt_percent) {
-            let delay = self.dice.up_to(2 * REQUEST_TIMEOUT);
+            let delay = self.rng.up_to(2 * REQUEST_TIMEOUT);
             self.after(delay, |world| drop(request(world)));
             return self.on(node, REQUEST_TIMEOUT, |world| on_end(world, None));
         }
-        let each_way = self.dice.about(self.scenario.store_latency / 2);
+        let each_way = self.rng.about(self.scenario.store_latency / 2);
         self.after(each_way, move |world| {
             let result = request(world);
             match world.reaches_store(node) {
@@ -117,6 +117,6 @@ impl World {
     }
 
     fn reaches_store(&self, node: NodeId) -> bool {
-        self.node(node).ailments.no_store <= self.now
+        self.node(node).active_faults.no_store <= self.now
     }
 }

@@ -1,7 +1,7 @@
 //! Continuous jobs: a stream whose chunks are decided as time passes, its windows, and the checks of promises 4 and 5.
 //!
 //! A chunk holds a few *records*, each named as a chunk is and with a time of its own. The log is trimmed the instant
-//! that a stored job state allows it, and no two coordinators write a window alike, as with a user's fickle reducer. The
+//! that a stored job state allows it, and no two coordinators write a window alike, as with a user's nondeterministic reducer. The
 //! stream ends with a chunk that closes everything, and clients cancel the job once its last window is published.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +12,7 @@ use firstlight_model::{ChunkId, Continuous, Cut, MapId, TargetFrontier, WindowId
 use firstlight_protocol::{Commit, EmittedWindows, EpochStart, JobState, Published, Time};
 
 use crate::checks::Answer;
-use crate::dice::{Dice, millis};
+use crate::rng::{Rng, millis};
 use crate::world::World;
 use crate::{Check, Fault, Harm, Mark, Moment, Scenario, Victim, data};
 
@@ -57,27 +57,27 @@ pub(crate) struct Log {
 }
 
 impl Stream {
-    pub(crate) fn random(dice: &mut Dice, length: Duration) -> Stream {
-        let slide = SPAN / dice.pick(&[2, 8, 30]);
+    pub(crate) fn random(rng: &mut Rng, length: Duration) -> Stream {
+        let slide = SPAN / rng.pick(&[2, 8, 30]);
         Stream {
-            windowing: Windowing::new(slide, slide * dice.pick(&[2, 2, 3, 8]) / 2).expect("these are sound"),
-            first: dice.pick(&[-10, -10, 1]),
-            disorder_micros: dice.pick(&[1, SPAN / 20, SPAN / 3]),
-            lasts: length * dice.pick(&[0, 1, 2]),
-            stride: dice.pick(&[1, 3, 100]),
+            windowing: Windowing::new(slide, slide * rng.pick(&[2, 2, 3, 8]) / 2).expect("these are sound"),
+            first: rng.pick(&[-10, -10, 1]),
+            disorder_micros: rng.pick(&[1, SPAN / 20, SPAN / 3]),
+            lasts: length * rng.pick(&[0, 1, 2]),
+            stride: rng.pick(&[1, 3, 100]),
         }
     }
 }
 
 impl Fault {
     /// Harm to the coordinator, or a reducer, about when a window is saved, stored and shown.
-    pub(crate) fn at_a_publication(dice: &mut Dice, scenario: &Scenario) -> Fault {
+    pub(crate) fn at_a_publication(rng: &mut Rng, scenario: &Scenario) -> Fault {
         Fault {
-            moment: Moment::Publication(dice.within(1..=4)),
-            delay: dice.up_to(3 * scenario.store_latency),
-            victim: if dice.percent(75) { Victim::Coordinator } else { Victim::ReduceTasks(0..1) },
-            harm: dice.pick(&[Harm::Crash, Harm::Freeze, Harm::Freeze, Harm::Isolate, Harm::CutFromStore]),
-            lasts: dice.up_to(millis(10_000)),
+            moment: Moment::Publication(rng.within(1..=4)),
+            delay: rng.up_to(3 * scenario.store_latency),
+            victim: if rng.percent(75) { Victim::Coordinator } else { Victim::ReduceTasks(0..1) },
+            harm: rng.pick(&[Harm::Crash, Harm::Freeze, Harm::Freeze, Harm::Isolate, Harm::CutFromStore]),
+            lasts: rng.up_to(millis(10_000)),
         }
     }
 }
@@ -187,10 +187,11 @@ impl World {
         epoch: u32,
     ) -> EmittedWindows {
         let closed = commit.window_close.as_ref().map_or(0..0, |window_close| window_close.closed.clone());
-        let shares: Vec<_> = partial_results.iter().map(|bytes| self.log().by_window(data::decode(bytes).1)).collect();
-        let held: BTreeSet<WindowId> = shares.iter().flat_map(BTreeMap::keys).copied().collect();
+        let partitions: Vec<_> =
+            partial_results.iter().map(|bytes| self.log().by_window(data::decode(bytes).1)).collect();
+        let held: BTreeSet<WindowId> = partitions.iter().flat_map(BTreeMap::keys).copied().collect();
         for (&window, seq) in held.range(closed.clone()).zip(first_seq..) {
-            let records = shares.iter().map(|share| share.get(&window).cloned().unwrap_or_default()).collect();
+            let records = partitions.iter().map(|share| share.get(&window).cloned().unwrap_or_default()).collect();
             self.store.windows.insert((seq, epoch), Saved { window, records, epoch });
         }
         let saved = held.range(closed).count() as u64;

@@ -12,11 +12,11 @@ use std::time::Duration;
 use firstlight_model::{NodeId, Scan};
 use firstlight_protocol::{JobSpec, Time};
 
-use crate::checks::Judge;
+use crate::checks::Checker;
 use crate::clients::Client;
 use crate::data::Heap;
-use crate::dice::Dice;
 use crate::node::Node;
+use crate::rng::Rng;
 use crate::store::Store;
 use crate::windows::Log;
 use crate::{Check, Fault, Mark, Outcome, Scenario};
@@ -37,7 +37,7 @@ pub(crate) struct World {
     pub(crate) scenario: Scenario,
     pub(crate) spec: Arc<JobSpec>,
     pub(crate) now: Time,
-    pub(crate) dice: Dice,
+    pub(crate) rng: Rng,
     pub(crate) heap: Heap,
     /// By seat.
     pub(crate) nodes: Vec<Node>,
@@ -46,12 +46,12 @@ pub(crate) struct World {
     pub(crate) log: Option<Log>,
     pub(crate) clients: Vec<Client>,
     /// The faults that wait for the job to reach their moment.
-    pub(crate) lurking: Vec<Fault>,
+    pub(crate) pending_faults: Vec<Fault>,
     /// The nodes that have said that they are leaving.
     pub(crate) leaving: Vec<NodeId>,
     /// The latest cut that any coordinator has shown an estimate for.
     pub(crate) last_shown: u64,
-    pub(crate) judge: Judge,
+    pub(crate) checker: Checker,
     pub(crate) outcome: Outcome,
     pub(crate) tracing: bool,
     events: BinaryHeap<Event>,
@@ -84,24 +84,24 @@ impl World {
         let log = scenario.stream.map(|stream| Log::new(stream, seed, &scan.end()));
         let spec =
             Arc::new(JobSpec { scan, reducers, stage_graph, every, blocking, continuous: log.as_ref().map(Log::plan) });
-        let mut dice = Dice::new(!seed);
+        let mut rng = Rng::new(!seed);
         World {
             now: Time::ZERO,
             heap: Heap::default(),
-            nodes: (0..scenario.nodes).map(|seat| Node::new(seat, &scenario, &mut dice)).collect(),
+            nodes: (0..scenario.nodes).map(|seat| Node::new(seat, &scenario, &mut rng)).collect(),
             store: Store::default(),
             log,
             clients: Vec::new(),
-            lurking: Vec::new(),
+            pending_faults: Vec::new(),
             leaving: Vec::new(),
             last_shown: 0,
-            judge: Judge::new(&scenario, &spec),
+            checker: Checker::new(&scenario, &spec),
             outcome: Outcome::default(),
             events: BinaryHeap::new(),
             events_planned: 0,
             scenario,
             spec,
-            dice,
+            rng,
             tracing,
         }
     }
@@ -129,7 +129,7 @@ impl World {
         let Event { at, node, task, .. } = self.events.pop().expect("leases are renewed for ever");
         self.now = at;
         self.outcome.steps += 1;
-        self.outcome.most_piles = self.outcome.most_piles.max(self.heap.piles_alive());
+        self.outcome.most_run_sets = self.outcome.most_run_sets.max(self.heap.run_sets_alive());
         match node {
             Some(id) if !self.is_alive(id) => {}
             Some(id) if self.is_frozen(id) => self.node_mut(id).backlog.push(task),
@@ -154,7 +154,7 @@ impl World {
 
     /// Whether one of the scenario's hazards strikes now.
     pub(crate) fn hazard(&mut self, percent: u32) -> bool {
-        self.now < self.scenario.hazards.until && self.dice.percent(percent)
+        self.now < self.scenario.hazards.until && self.rng.percent(percent)
     }
 
     pub(crate) fn mark(&mut self, mark: Mark) {

@@ -65,7 +65,7 @@ fn a_job_outlives_its_coordinator_and_then_a_rack() {
 #[test]
 fn slow_reducers_and_slow_mappers_are_worked_around() {
     let faults = [(10, Victim::ReduceTasks(50..60), Harm::SlowReducing), (10, Victim::Seats(900..920), Harm::Slow)];
-    assert!(finish("slow nodes", &faults).count(Mark::RaceWonByHelpers) > 0);
+    assert!(finish("slow nodes", &faults).count(Mark::SpeculativeRunWon) > 0);
 }
 
 #[test]

@@ -1,32 +1,33 @@
 //! Ten thousand random scenarios. To see why one fails: `cargo run --release -p firstlight-sim -- SEED`.
 
-use firstlight_sim::{FIRST_CONTINUOUS_SEED, FIRST_STAGED_SEED, Mark, Scenario, Survey};
+use firstlight_sim::{FIRST_CONTINUOUS_SEED, FIRST_STAGED_SEED, Mark, Scenario, SeedReport};
 
 #[test]
 fn every_seed_keeps_the_promises_and_every_rare_branch_runs() {
-    let survey = Survey::of(0..10_000);
-    assert!(survey.violations.is_empty(), "{survey}");
+    let report = SeedReport::of(0..10_000);
+    assert!(report.violations.is_empty(), "{report}");
     for mark in Mark::ALL.iter().filter(|mark| !mark.needs_stages() && !mark.needs_stream()) {
-        assert!(survey.marks.get(mark).is_some_and(|&seeds| seeds >= 20), "{mark:?} is hardly tested\n{survey}");
+        assert!(report.marks.get(mark).is_some_and(|&seeds| seeds >= 20), "{mark:?} is hardly tested\n{report}");
     }
 }
 
 #[test]
 fn so_does_every_seed_with_stages() {
-    let survey = Survey::of(FIRST_STAGED_SEED..FIRST_STAGED_SEED + 5_000);
-    assert!(survey.violations.is_empty(), "{survey}");
+    let report = SeedReport::of(FIRST_STAGED_SEED..FIRST_STAGED_SEED + 5_000);
+    assert!(report.violations.is_empty(), "{report}");
     for mark in Mark::ALL.iter().filter(|mark| !mark.needs_stream()) {
-        assert!(survey.marks.get(mark).is_some_and(|&seeds| seeds >= 10), "{mark:?} is hardly tested\n{survey}");
+        assert!(report.marks.get(mark).is_some_and(|&seeds| seeds >= 10), "{mark:?} is hardly tested\n{report}");
     }
 }
 
 #[test]
 fn so_does_every_continuous_seed() {
-    let survey = Survey::of(FIRST_CONTINUOUS_SEED..FIRST_CONTINUOUS_SEED + 3_000);
-    assert!(survey.violations.is_empty(), "{survey}");
-    let of_recovery = [Mark::Deposed, Mark::CheckpointRestored, Mark::KeptRunFetched, Mark::Recompute, Mark::Race];
+    let report = SeedReport::of(FIRST_CONTINUOUS_SEED..FIRST_CONTINUOUS_SEED + 3_000);
+    assert!(report.violations.is_empty(), "{report}");
+    let of_recovery =
+        [Mark::Deposed, Mark::CheckpointRestored, Mark::RetainedRunFetched, Mark::Recompute, Mark::SpeculativeRun];
     for mark in Mark::ALL.iter().filter(|mark| mark.needs_stream()).chain(&of_recovery) {
-        assert!(survey.marks.get(mark).is_some_and(|&seeds| seeds >= 10), "{mark:?} is hardly tested\n{survey}");
+        assert!(report.marks.get(mark).is_some_and(|&seeds| seeds >= 10), "{mark:?} is hardly tested\n{report}");
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use firstlight_model::stream::{Admission, BatchId, Decision, Micros};
 
 /// An hour is promised. The rest is for batches that reach the log in another order than that of their arrival.
-const LIFE: Micros = 65 * 60 * 1_000_000;
+const KEY_RETENTION: Micros = 65 * 60 * 1_000_000;
 
 /// More than this many, and the oldest are forgotten early.
 const REMEMBERED_MAX: usize = 500_000;
@@ -57,7 +57,7 @@ impl Keys {
 
     /// The keys that are new in this decision.
     pub fn decide(&mut self, seq: u64, clock: Micros) -> Vec<BatchId> {
-        let horizon = self.read_until.min(clock) - LIFE;
+        let horizon = self.read_until.min(clock) - KEY_RETENTION;
         while let Some((_, _, old)) =
             self.decided.pop_front_if(|(_, seen, _)| *seen < horizon || self.known.len() > REMEMBERED_MAX)
         {

@@ -89,19 +89,19 @@ impl Sequencer {
         self.keys.undecided() + self.duplicates.len() >= keys::PER_DECISION_MAX
     }
 
-    /// Ends the chunk at `offset`. `judged` is the head's position, moved on by the records that were admitted.
+    /// Ends the chunk at `offset`. `classified` is the head's position, moved on by the records that were admitted.
     ///
     /// Returns the decision, unless there is nothing to decide. It is now in the head, which must be stored. So must a
     /// head whose `caught_up` has moved.
     pub fn decide(
         &mut self,
         offset: u64,
-        judged: Position,
+        classified: Position,
         times: Option<(Micros, Micros)>,
         clock: Micros,
     ) -> Option<Decision> {
         let from = self.head.position;
-        let mut to = Position { seq: from.seq + 1, offset, ..judged };
+        let mut to = Position { seq: from.seq + 1, offset, ..classified };
         if times.is_some() {
             (self.head.heard, self.follows_clock) = (clock, false);
         }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use firstlight_model::{Chunk, Label};
 
 use super::parcel::Parcel;
-use super::rounds::{Pace, round_of};
+use super::rounds::{SendPolicy, round_of};
 use super::{BlockedOn, ChunkOutcome, ChunkWork, MapPriority, Piece, WorkerAction};
 use crate::message::placement;
 use crate::{Assignment, JobSpec, MapPurpose, MapTask, MapTaskId, MapTaskReport, Offer, ParcelId, ReduceTask, Time};
@@ -20,7 +20,7 @@ use crate::{Assignment, JobSpec, MapPurpose, MapTask, MapTaskId, MapTaskReport, 
 const PARCELS_IN_FLIGHT_MAX: usize = 2;
 
 /// Chunks that yield more than this have many keys, which later chunks would repeat.
-const BULKY_CHUNK_BYTES: u64 = 256 << 10;
+const LARGE_CHUNK_BYTES: u64 = 256 << 10;
 
 pub(super) struct Mapper<D> {
     spec: Arc<JobSpec>,
@@ -53,7 +53,7 @@ impl<D: Clone> Mapper<D> {
         Mapper { spec, cursors: BTreeMap::new(), retained: Vec::new(), evictable: 0, chunks_mapped: 0, bytes_mapped: 0 }
     }
 
-    pub(super) fn obey<'a>(&mut self, map_tasks: impl Iterator<Item = &'a MapTask>) {
+    pub(super) fn apply_assignment<'a>(&mut self, map_tasks: impl Iterator<Item = &'a MapTask>) {
         let mut former = std::mem::take(&mut self.cursors);
         for map_task in map_tasks {
             let mut cursor = former.remove(&map_task.id).unwrap_or_else(|| Cursor::new(&self.spec, map_task));
@@ -97,7 +97,7 @@ impl<D: Clone> Mapper<D> {
     }
 
     pub(super) fn map_priority(&self, assignment: &Assignment) -> Option<MapPriority> {
-        let (_, cursor) = self.foremost(assignment.horizon)?;
+        let (_, cursor) = self.next_map_task(assignment.horizon)?;
         // All that lies below a horizon is one round.
         let rank = assignment.horizon.unwrap_or(cursor.unstarted.front()?.rank);
         Some(match (&cursor.recompute, assignment.usable) {
@@ -108,19 +108,19 @@ impl<D: Clone> Mapper<D> {
     }
 
     pub(super) fn upcoming(&self, assignment: &Assignment, count: usize) -> impl Iterator<Item = Chunk> {
-        let next = self.foremost(assignment.horizon).and_then(|(_, cursor)| cursor.unstarted.front());
+        let next = self.next_map_task(assignment.horizon).and_then(|(_, cursor)| cursor.unstarted.front());
         let queues = self.cursors.values().map(|cursor| &cursor.unstarted).filter(|queue| !queue.is_empty());
-        let share = count.div_ceil(queues.clone().count().max(1));
-        next.into_iter().chain(queues.flat_map(move |queue| queue.iter().take(share))).copied()
+        let per_queue = count.div_ceil(queues.clone().count().max(1));
+        next.into_iter().chain(queues.flat_map(move |queue| queue.iter().take(per_queue))).copied()
     }
 
     pub(super) fn next_chunk(&mut self, assignment: &Assignment, open: impl FnOnce(bool) -> D) -> Option<ChunkWork<D>> {
-        let pace = match assignment.horizon {
-            _ if self.spec.blocking || self.spec.continuous.is_some() => Pace::OnRequest,
-            Some(horizon) => Pace::At(horizon),
-            None => Pace::of(assignment.usable, self.has_large_output() || assignment.has_many_senders),
+        let policy = match assignment.horizon {
+            _ if self.spec.blocking || self.spec.continuous.is_some() => SendPolicy::OnRequest,
+            Some(horizon) => SendPolicy::At(horizon),
+            None => SendPolicy::of(assignment.usable, self.has_large_output() || assignment.has_many_senders),
         };
-        let (map_task, _) = self.foremost(assignment.horizon)?;
+        let (map_task, _) = self.next_map_task(assignment.horizon)?;
         let cursor = self.cursors.get_mut(&map_task)?;
         let chunk = cursor.unstarted.pop_front()?;
         if cursor.unstarted.is_empty() {
@@ -136,12 +136,12 @@ impl<D: Clone> Mapper<D> {
         parcel.start(chunk.id);
         let chunk_work = ChunkWork { chunk, parcel: parcel.id, into: parcel.data.clone(), rerun };
         cursor.close_wanted |= parcel.open_chunks().zip(parcel.repeats).is_some_and(|(chunks, repeats)| {
-            pace.is_full(chunks, repeats, self.spec.scan.len().div_ceil(self.spec.scan.maps()))
+            policy.is_full(chunks, repeats, self.spec.scan.len().div_ceil(self.spec.scan.maps()))
         });
 
         match cursor.unstarted.front() {
             None => cursor.close(),
-            Some(next) => cursor.close_wanted |= pace.ends_round(self.spec.scan.len(), chunk.rank, next.rank),
+            Some(next) => cursor.close_wanted |= policy.ends_round(self.spec.scan.len(), chunk.rank, next.rank),
         }
         cursor.close_if_wanted();
         Some(chunk_work)
@@ -235,12 +235,12 @@ impl<D: Clone> Mapper<D> {
     }
 
     pub(super) fn has_large_output(&self) -> bool {
-        self.bytes_mapped > self.chunks_mapped * BULKY_CHUNK_BYTES
+        self.bytes_mapped > self.chunks_mapped * LARGE_CHUNK_BYTES
     }
 
     /// The map task to take a chunk from: a rerun, or else the one that is furthest behind in the planned order.
     /// A blocking job takes its maps one after another instead, as a batch engine would.
-    fn foremost(&self, horizon: Option<u32>) -> Option<(MapTaskId, &Cursor<D>)> {
+    fn next_map_task(&self, horizon: Option<u32>) -> Option<(MapTaskId, &Cursor<D>)> {
         let place = |(&id, cursor): (&MapTaskId, &Cursor<D>)| {
             let rank = cursor.unstarted.front()?.rank;
             let is_due = cursor.recompute.is_some() || horizon.is_none_or(|horizon| rank < horizon);

@@ -3,13 +3,13 @@
 //! The worker holds data only as handles, of a type `D` that it never looks into. Dropping the last handle frees the
 //! data, so nothing outlives the task that it belongs to.
 
-mod intake;
+mod checkpoints;
 mod mapper;
 mod parcel;
 mod reducer;
 mod rounds;
-mod saving;
-mod staging;
+mod stage_input;
+mod stages;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,11 +17,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use firstlight_model::{Chunk, Failure, Label, NodeId};
 
-pub use self::intake::Pulled;
 use self::mapper::Mapper;
 use self::reducer::Reducer;
-use self::staging::Staging;
-pub use self::staging::{Gathered, StageResult};
+pub use self::stage_input::Pulled;
+use self::stages::StageRunner;
+pub use self::stages::{Gathered, StageResult};
 use crate::spec::HEARTBEAT;
 use crate::{
     Assignment, ChunkTotals, Commit, Costs, Digest, JobSpec, MapTaskId, ParcelId, Pull, ReduceTask, Report, Slice,
@@ -32,7 +32,7 @@ const NOT_DETERMINISTIC: &str = "the program is not deterministic: input that wa
     delay, gave other output than the first time. Make its mapper and combiner depend on nothing but their input: no \
     clock, unseeded random numbers or state retained between blocks";
 
-/// What a worker asks its node to do. Each action that names a reply must get it, sooner or later.
+/// What a worker requests its node to do. Each action that names a reply must get it, sooner or later.
 #[derive(Debug)]
 pub enum WorkerAction<D> {
     /// Send a report. It may be lost.
@@ -194,7 +194,7 @@ pub struct Worker<D> {
     assignment: Assignment,
     mapper: Mapper<D>,
     reducers: BTreeMap<ReduceTask, Reducer<D>>,
-    staging: Staging<D>,
+    stages: StageRunner<D>,
     lacks_room: bool,
     slowdown: u32,
     reads_remotely: bool,
@@ -212,7 +212,7 @@ impl<D: Clone> Worker<D> {
             assignment,
             mapper: Mapper::new(spec.clone()),
             reducers: BTreeMap::new(),
-            staging: Staging::new(spec.clone()),
+            stages: StageRunner::new(spec.clone()),
             spec,
             lacks_room: false,
             slowdown: 1,
@@ -222,7 +222,7 @@ impl<D: Clone> Worker<D> {
             reports_sent: 0,
             report_due: Time::ZERO,
         };
-        worker.obey();
+        worker.apply_assignment();
         worker
     }
 
@@ -237,17 +237,17 @@ impl<D: Clone> Worker<D> {
             return;
         }
         if assignment.epoch != self.assignment.epoch {
-            self.reducers.values_mut().for_each(Reducer::yield_again);
+            self.reducers.values_mut().for_each(Reducer::resend_partial_result);
             self.report_at_once();
         }
         if let Some(base) = assignment.base.as_ref().filter(|_| assignment.base != self.assignment.base) {
             self.mapper.forget(&base.label());
         }
         self.assignment = assignment;
-        self.obey();
+        self.apply_assignment();
     }
 
-    /// The coordinator wants a refresh, and asks for what this map task has mapped so far.
+    /// The coordinator wants a refresh, and requests for what this map task has mapped so far.
     pub fn on_collect(&mut self, map_task: MapTaskId) {
         self.mapper.collect(map_task);
     }
@@ -335,7 +335,7 @@ impl<D: Clone> Worker<D> {
 
     /// The reply to [`WorkerAction::Evaluate`]: the merged state, and its yield.
     pub fn on_evaluated(&mut self, reduce_task: ReduceTask, outcome: Result<(D, Bytes), Failure>) {
-        self.staging.wake();
+        self.stages.wake();
         match (self.reducers.get_mut(&reduce_task), outcome) {
             (None, _) => {}
             (Some(reducer), Ok((state, bytes))) => reducer.on_evaluated(state, bytes),
@@ -346,7 +346,7 @@ impl<D: Clone> Worker<D> {
     /// The reply to [`WorkerAction::PartialResult`].
     pub fn on_partial_result_sent(&mut self, now: Time, reduce_task: ReduceTask, received: bool) {
         if let Some(reducer) = self.reducers.get_mut(&reduce_task).filter(|_| !received) {
-            reducer.yield_again_after_a_pause(now);
+            reducer.retry_partial_result(now);
         }
     }
 
@@ -389,15 +389,15 @@ impl<D: Clone> Worker<D> {
     pub fn poll(&mut self, now: Time) -> Vec<WorkerAction<D>> {
         let mut actions = Vec::new();
         self.mapper.poll(now, &self.assignment, &mut actions);
-        let mut news = false;
+        let mut has_news = false;
         for reducer in self.reducers.values_mut() {
-            news |= reducer.poll(now, &self.spec, &self.assignment, &mut actions);
+            has_news |= reducer.poll(now, &self.spec, &self.assignment, &mut actions);
         }
         while let Some((&reduce_task, _)) = self.reducers.iter().find(|(_, reducer)| reducer.holds_another_attempt()) {
             self.give_up(Task::ReduceTask(reduce_task), Failure::Permanent(NOT_DETERMINISTIC.to_owned()));
         }
-        self.staging.poll(now, &self.assignment, &self.reducers, &mut actions);
-        if news || now >= self.report_due {
+        self.stages.poll(now, &self.assignment, &self.reducers, &mut actions);
+        if has_news || now >= self.report_due {
             self.report_due = now + HEARTBEAT;
             actions.push(WorkerAction::Report { to: self.assignment.coordinator, report: self.report(now) });
         }
@@ -405,8 +405,8 @@ impl<D: Clone> Worker<D> {
     }
 
     /// Starts the tasks that the orders give, and drops those that they no longer do.
-    fn obey(&mut self) {
-        self.staging.wake();
+    fn apply_assignment(&mut self) {
+        self.stages.wake();
         let Worker { me, assignment, task_failures, .. } = self;
         task_failures.retain(|task_failure| match task_failure.task {
             Task::MapTask(id) => assignment.map_tasks.iter().any(|map_task| map_task.id == id),
@@ -414,7 +414,7 @@ impl<D: Clone> Worker<D> {
         });
         let able = |task| task_failures.iter().all(|task_failure| task_failure.task != task);
 
-        self.mapper.obey(assignment.map_tasks.iter().filter(|map_task| able(Task::MapTask(map_task.id))));
+        self.mapper.apply_assignment(assignment.map_tasks.iter().filter(|map_task| able(Task::MapTask(map_task.id))));
         self.reducers.retain(|reduce_task, _| assignment.reduce_tasks.contains(reduce_task));
         for &reduce_task in assignment
             .reduce_tasks
@@ -437,7 +437,7 @@ impl<D: Clone> Worker<D> {
         if matches!(failure, Failure::Permanent(_)) {
             self.report_at_once();
         }
-        self.staging.wake();
+        self.stages.wake();
         self.task_failures.push(TaskFailure { task, failure });
     }
 
@@ -452,8 +452,8 @@ impl<D: Clone> Worker<D> {
             revision: self.assignment.revision,
             map_tasks: self.mapper.reports(&self.assignment.reduce_tasks),
             rebuilds: self.reducers.values().filter_map(Reducer::report).collect(),
-            stage_runs: self.staging.stage_runs(now),
-            stuck_on: [self.mapper.stuck_on(now), self.staging.stuck_on(now, &self.assignment.reduce_tasks)].concat(),
+            stage_runs: self.stages.stage_runs(now),
+            stuck_on: [self.mapper.stuck_on(now), self.stages.stuck_on(now, &self.assignment.reduce_tasks)].concat(),
             unreached: self.mapper.unreached(),
             task_failures: self.task_failures.clone(),
             chunks_mapped: self.mapper.chunks_mapped(),

@@ -28,7 +28,7 @@ pub(super) struct Parcel<D> {
     /// How many of `sends` are not held.
     unheld: usize,
     /// The placement that `sends` are for, and when one is next due. A worker is polled several times for each slice.
-    looked: Option<(u32, Time)>,
+    next_check: Option<(u32, Time)>,
 }
 
 enum Contents {
@@ -48,7 +48,7 @@ struct Send {
 #[derive(Clone, Copy, PartialEq)]
 enum SendState {
     Due(Time),
-    Flying,
+    InFlight,
     Held { took: Duration },
 }
 
@@ -64,7 +64,7 @@ impl<D: Clone> Parcel<D> {
             contents,
             sends: BTreeMap::new(),
             unheld: 0,
-            looked: None,
+            next_check: None,
         }
     }
 
@@ -128,7 +128,7 @@ impl<D: Clone> Parcel<D> {
         actions: &mut Vec<WorkerAction<D>>,
     ) {
         let placement = placement(reduce_tasks);
-        if self.sealed().is_none() || self.looked.is_some_and(|(seen, due)| seen == placement && now < due) {
+        if self.sealed().is_none() || self.next_check.is_some_and(|(seen, due)| seen == placement && now < due) {
             return;
         }
         let Contents::Closed(label) = &self.contents else { return };
@@ -145,7 +145,7 @@ impl<D: Clone> Parcel<D> {
                 *send = fresh();
             }
             if matches!(send.state, SendState::Due(at) if at <= now) {
-                send.state = SendState::Flying;
+                send.state = SendState::InFlight;
                 let slice =
                     Slice { reduce_task, parcel: self.id, label: label.clone(), digest: self.totals.digest, revision };
                 actions.push(WorkerAction::Deliver { slice, parcel: self.data.clone() });
@@ -153,27 +153,27 @@ impl<D: Clone> Parcel<D> {
         }
         self.unheld = self.sends.values().filter(|send| !matches!(send.state, SendState::Held { .. })).count();
         let due = |send: &Send| if let SendState::Due(at) = send.state { at } else { Time::MAX };
-        self.looked = Some((placement, self.sends.values().map(due).fold(Time::MAX, Time::min)));
+        self.next_check = Some((placement, self.sends.values().map(due).fold(Time::MAX, Time::min)));
     }
 
     /// Says whether that was the last slice.
     pub(super) fn on_held(&mut self, now: Time, reduce_task: ReduceTask) -> bool {
-        let Some(send) = self.flying_to(reduce_task) else { return false };
+        let Some(send) = self.in_flight_to(reduce_task) else { return false };
         send.state = SendState::Held { took: now - send.since };
         self.unheld -= 1;
         self.unheld == 0
     }
 
     pub(super) fn on_lost(&mut self, now: Time, reduce_task: ReduceTask) {
-        if let Some(send) = self.flying_to(reduce_task) {
+        if let Some(send) = self.in_flight_to(reduce_task) {
             send.state = SendState::Due(now + RETRY_PAUSE);
             send.lost_before = true;
-            self.looked = self.looked.map(|(seen, due)| (seen, due.min(now + RETRY_PAUSE)));
+            self.next_check = self.next_check.map(|(seen, due)| (seen, due.min(now + RETRY_PAUSE)));
         }
     }
 
     pub(super) fn on_blocked(&mut self, reduce_task: ReduceTask, blocked_on: BlockedOn) {
-        if let Some(send) = self.flying_to(reduce_task) {
+        if let Some(send) = self.in_flight_to(reduce_task) {
             send.blocked_on = blocked_on;
         }
     }
@@ -186,11 +186,12 @@ impl<D: Clone> Parcel<D> {
         };
         let mut times: Vec<Duration> = self.sends.values().filter_map(took).collect();
         times.sort_unstable();
-        let usual = times.get(self.sends.len() / 2);
+        let median = times.get(self.sends.len() / 2);
         let is_stuck = |send: &&Send| {
             let waited = now - send.since;
             let lags = send.blocked_on == BlockedOn::Reducer
-                && usual.is_some_and(|&usual| waited > straggler_timeout(usual, send.reduce_task.backoff_exponent()));
+                && median
+                    .is_some_and(|&median| waited > straggler_timeout(median, send.reduce_task.backoff_exponent()));
             took(send).is_none() && (lags || send.lost_before && waited > 2 * SILENCE)
         };
         self.sends.values().filter(is_stuck).map(|send| send.reduce_task).collect()
@@ -202,9 +203,9 @@ impl<D: Clone> Parcel<D> {
         self.sends.values().filter(is_unreached).map(|send| send.reduce_task)
     }
 
-    fn flying_to(&mut self, reduce_task: ReduceTask) -> Option<&mut Send> {
+    fn in_flight_to(&mut self, reduce_task: ReduceTask) -> Option<&mut Send> {
         self.sends
             .get_mut(&reduce_task.partition)
-            .filter(|send| send.reduce_task == reduce_task && send.state == SendState::Flying)
+            .filter(|send| send.reduce_task == reduce_task && send.state == SendState::InFlight)
     }
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_model::{Label, Span};
 
-use super::saving::Saving;
+use super::checkpoints::CheckpointSchedule;
 use super::{FetchSource, Piece, WorkerAction};
 use crate::spec::{HEARTBEAT, straggler_timeout};
 use crate::{Assignment, Base, Commit, Digest, JobSpec, ParcelId, RebuildReport, ReduceTask, Time};
@@ -45,7 +45,7 @@ pub(super) struct Reducer<D> {
     /// What that cut has, and the state does not.
     missing: Label,
     phase: Phase,
-    saving: Saving<D>,
+    checkpoints: CheckpointSchedule<D>,
     /// The size of the state, when it was last evaluated.
     pub(super) bytes: u64,
 }
@@ -71,7 +71,7 @@ enum Phase {
 
 struct Search {
     since: Time,
-    /// Whether the checkpoint has been looked at, and these are the holders of shuffle data.
+    /// Whether the checkpoint has been next_check at, and these are the holders of shuffle data.
     among_shuffle_holders: bool,
     awaited: BTreeSet<FetchSource>,
     /// How long each reply took.
@@ -92,7 +92,7 @@ impl<D: Clone> Reducer<D> {
             staged: false,
             missing: Label::default(),
             phase: Phase::Behind,
-            saving: Saving::new(),
+            checkpoints: CheckpointSchedule::new(),
             bytes: 0,
         }
     }
@@ -139,16 +139,16 @@ impl<D: Clone> Reducer<D> {
         }
     }
 
-    pub(super) fn yield_again(&mut self) {
-        self.yield_at(Time::ZERO);
+    pub(super) fn resend_partial_result(&mut self) {
+        self.send_partial_result_at(Time::ZERO);
     }
 
-    pub(super) fn yield_again_after_a_pause(&mut self, now: Time) {
-        self.yield_at(now + RETRY_PAUSE);
+    pub(super) fn retry_partial_result(&mut self, now: Time) {
+        self.send_partial_result_at(now + RETRY_PAUSE);
     }
 
     pub(super) fn on_checkpointed(&mut self, written: bool) {
-        self.saving.on_checkpointed(written);
+        self.checkpoints.on_checkpointed(written);
     }
 
     pub(super) fn holds_another_attempt(&self) -> bool {
@@ -186,16 +186,16 @@ impl<D: Clone> Reducer<D> {
             }
         }
         self.fold_what_fits(commit);
-        if let Some(window_close) = commit.window_close.as_ref().filter(|_| !self.hopes_for_checkpoint()) {
+        if let Some(window_close) = commit.window_close.as_ref().filter(|_| !self.awaits_checkpoint()) {
             self.reach_base(&window_close.base, commit);
         }
         // Nobody waits for a blocking job's next refresh.
         if !commit.complete
             && !spec.blocking
-            && self.saving.is_due(now)
+            && self.checkpoints.is_due(now)
             && let Some(state) = self.state()
         {
-            actions.push(self.saving.begin(now, self.reduce_task, spec.reducers, state));
+            actions.push(self.checkpoints.begin(now, self.reduce_task, spec.reducers, state));
         }
 
         match &mut self.phase {
@@ -237,7 +237,7 @@ impl<D: Clone> Reducer<D> {
         }
     }
 
-    fn hopes_for_checkpoint(&self) -> bool {
+    fn awaits_checkpoint(&self) -> bool {
         match &self.phase {
             Phase::Behind => self.label.is_empty(),
             Phase::Searching(search) => search.awaited.contains(&FetchSource::Checkpoint),
@@ -261,7 +261,7 @@ impl<D: Clone> Reducer<D> {
             }
         };
         self.missing = commit.cut.label().minus(&self.label);
-        self.saving.start_over();
+        self.checkpoints.start_over();
         self.fold_what_fits(commit);
     }
 
@@ -297,7 +297,7 @@ impl<D: Clone> Reducer<D> {
             let gained: Label = taken.into_iter().collect();
             self.label = self.label.join(&gained).expect("what is missing is not in the state");
             self.missing = self.missing.minus(&gained);
-            self.saving.on_folded(&gained, self.digest - digest_before, &self.folded[folded_before..]);
+            self.checkpoints.on_folded(&gained, self.digest - digest_before, &self.folded[folded_before..]);
         }
     }
 
@@ -316,7 +316,7 @@ impl<D: Clone> Reducer<D> {
         true
     }
 
-    fn yield_at(&mut self, at: Time) {
+    fn send_partial_result_at(&mut self, at: Time) {
         if let Phase::Evaluated { send_at, .. } = &mut self.phase {
             *send_at = Some(at);
         }

@@ -15,7 +15,7 @@ const COMBINING_FORGONE: f32 = 0.2;
 
 /// How eagerly a map task sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Pace {
+pub(super) enum SendPolicy {
     /// At the job's horizon.
     At(u32),
     /// Each time the scan has grown by √2.
@@ -23,18 +23,18 @@ pub(super) enum Pace {
     /// Each time it has doubled. All the sends together then lose little combining.
     Doubling,
     /// When collected, or when a parcel is full of keys that do not recur.
-    Sparing,
+    WhenFull,
     /// Only when collected, and at the end.
     OnRequest,
 }
 
-impl Pace {
+impl SendPolicy {
     /// A send is `costly` if the state is large, or the senders many.
-    pub(super) fn of(usable: bool, costly: bool) -> Pace {
+    pub(super) fn of(usable: bool, costly: bool) -> SendPolicy {
         match (usable, costly) {
-            (false, false) => Pace::Eager,
-            (false, true) | (true, false) => Pace::Doubling,
-            (true, true) => Pace::Sparing,
+            (false, false) => SendPolicy::Eager,
+            (false, true) | (true, false) => SendPolicy::Doubling,
+            (true, true) => SendPolicy::WhenFull,
         }
     }
 
@@ -42,10 +42,10 @@ impl Pace {
     pub(super) fn ends_round(self, chunks: u32, last: u32, next: u32) -> bool {
         let (ended, begun) = (round_of(chunks, last), round_of(chunks, next));
         match self {
-            Pace::At(horizon) => next >= horizon,
-            Pace::Eager => ended != begun,
-            Pace::Doubling => ended != begun && (ended == 0 || ended / 2 != begun / 2),
-            Pace::Sparing | Pace::OnRequest => false,
+            SendPolicy::At(horizon) => next >= horizon,
+            SendPolicy::Eager => ended != begun,
+            SendPolicy::Doubling => ended != begun && (ended == 0 || ended / 2 != begun / 2),
+            SendPolicy::WhenFull | SendPolicy::OnRequest => false,
         }
     }
 
@@ -53,7 +53,7 @@ impl Pace {
     /// for the next refresh. Repeats grow at most in proportion to the chunks, which bounds those of a whole map.
     pub(super) fn is_full(self, chunks: u32, repeats: f32, chunks_in_a_map: u32) -> bool {
         let part_of_a_map = (chunks as f32 / chunks_in_a_map as f32).min(1.0);
-        self == Pace::Sparing && chunks >= FULL_PARCEL_CHUNKS && repeats <= COMBINING_FORGONE * part_of_a_map
+        self == SendPolicy::WhenFull && chunks >= FULL_PARCEL_CHUNKS && repeats <= COMBINING_FORGONE * part_of_a_map
     }
 }
 
@@ -68,26 +68,26 @@ pub(super) fn round_of(chunks: u32, rank: u32) -> u32 {
 mod tests {
     use super::*;
 
-    fn ends(pace: Pace, chunks: u32) -> Vec<u32> {
-        (1..chunks).filter(|&rank| pace.ends_round(chunks, rank - 1, rank)).collect()
+    fn ends(policy: SendPolicy, chunks: u32) -> Vec<u32> {
+        (1..chunks).filter(|&rank| policy.ends_round(chunks, rank - 1, rank)).collect()
     }
 
     #[test]
     fn rounds_grow_geometrically() {
-        assert_eq!(ends(Pace::Eager, 200), [16, 32, 46, 64, 91, 128, 182]);
-        assert_eq!(ends(Pace::Doubling, 200), [16, 32, 64, 128]);
-        assert_eq!(ends(Pace::OnRequest, 200), [0; 0]);
+        assert_eq!(ends(SendPolicy::Eager, 200), [16, 32, 46, 64, 91, 128, 182]);
+        assert_eq!(ends(SendPolicy::Doubling, 200), [16, 32, 64, 128]);
+        assert_eq!(ends(SendPolicy::OnRequest, 200), [0; 0]);
     }
 
     #[test]
     fn the_longer_the_maps_the_fewer_repeats_a_full_parcel_may_have() {
-        assert!(Pace::Sparing.is_full(64, 0.1, 40) && Pace::Sparing.is_full(64, 0.001, 4000));
-        assert!(!Pace::Sparing.is_full(64, 0.1, 4000) && !Pace::Sparing.is_full(64, 0.3, 40));
-        assert!(!Pace::Sparing.is_full(10, 0.0, 40) && !Pace::OnRequest.is_full(64, 0.0, 40));
+        assert!(SendPolicy::WhenFull.is_full(64, 0.1, 40) && SendPolicy::WhenFull.is_full(64, 0.001, 4000));
+        assert!(!SendPolicy::WhenFull.is_full(64, 0.1, 4000) && !SendPolicy::WhenFull.is_full(64, 0.3, 40));
+        assert!(!SendPolicy::WhenFull.is_full(10, 0.0, 40) && !SendPolicy::OnRequest.is_full(64, 0.0, 40));
     }
 
     #[test]
     fn a_small_scan_still_has_rounds() {
-        assert_eq!(ends(Pace::Doubling, 6), [1, 2, 4]);
+        assert_eq!(ends(SendPolicy::Doubling, 6), [1, 2, 4]);
     }
 }

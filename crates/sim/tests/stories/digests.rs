@@ -2,21 +2,21 @@
 
 use super::*;
 
-fn fickle(seed: u64, faults: Vec<Fault>) -> Scenario {
-    Scenario { fickle: true, eviction_percent: 100, faults, ..Scenario::calm(seed) }
+fn nondeterministic(seed: u64, faults: Vec<Fault>) -> Scenario {
+    Scenario { nondeterministic: true, eviction_percent: 100, faults, ..Scenario::calm(seed) }
 }
 
 #[test]
-fn a_fickle_job_finishes_if_only_uncommitted_chunks_are_mapped_again() {
-    for outcome in tell(|calm| fickle(calm.seed, vec![for_good(40, Victim::Seats(6..7), Harm::Crash)])) {
+fn a_nondeterministic_job_finishes_if_only_uncommitted_chunks_are_mapped_again() {
+    for outcome in run_story(|calm| nondeterministic(calm.seed, vec![for_good(40, Victim::Seats(6..7), Harm::Crash)])) {
         assert!(outcome.mapped_at.len() > Scenario::calm(0).chunks as usize);
     }
 }
 
 #[test]
-fn a_fickle_job_fails_rather_than_rebuild_a_reducer_from_other_output() {
-    for seed in 0..TELLINGS {
-        let outcome = fickle(seed, vec![for_good(40, Victim::ReduceTasks(1..2), Harm::Crash)]).run();
+fn a_nondeterministic_job_fails_rather_than_rebuild_a_reducer_from_other_output() {
+    for seed in 0..REPETITIONS {
+        let outcome = nondeterministic(seed, vec![for_good(40, Victim::ReduceTasks(1..2), Harm::Crash)]).run();
         assert_eq!(outcome.violation, None);
         let job_state = outcome.job_state.unwrap();
         assert!(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use firstlight_model::{Input, StageGraph};
 use firstlight_sim::{Harm, Mark, Outcome, Scenario, Victim};
 
-use super::{for_good, longest, moves, seconds, tell};
+use super::{for_good, longest, moves, run_story, seconds};
 
 /// How many of its stages run at each cut.
 const STAGES_AT_A_CUT: u32 = 3;
@@ -21,7 +21,7 @@ pub(super) fn staged(calm: Scenario, stage_time: Duration) -> Scenario {
 
 #[test]
 fn long_stages_put_nobody_under_suspicion() {
-    for outcome in tell(|calm| staged(calm, seconds(20))) {
+    for outcome in run_story(|calm| staged(calm, seconds(20))) {
         assert_eq!((moves(&outcome), outcome.count(Mark::Recovering)), (0, 0));
     }
 }
@@ -29,17 +29,17 @@ fn long_stages_put_nobody_under_suspicion() {
 /// It takes twenty seconds where the others take a fifth of one, and they all wait for it.
 #[test]
 fn a_partition_that_has_far_more_to_read_is_not_moved() {
-    let outcomes = tell(|calm| Scenario { hot_partition: Some(1), ..staged(calm, seconds(1) / 5) });
+    let outcomes = run_story(|calm| Scenario { hot_partition: Some(1), ..staged(calm, seconds(1) / 5) });
     assert!(outcomes.iter().all(|outcome| moves(outcome) == 0));
 }
 
 /// Its stage pulls nothing, so from outside it looks the same as a node that has turned slow.
 #[test]
 fn a_partition_that_takes_twenty_seconds_over_its_part_of_a_table_is_moved_at_most_once() {
-    for outcome in tell(|calm| Scenario { huge_partition: Some(1), ..staged(calm, seconds(1) / 5) }) {
+    for outcome in run_story(|calm| Scenario { huge_partition: Some(1), ..staged(calm, seconds(1) / 5) }) {
         assert!(moves(&outcome) <= 1);
         assert!(outcome.mapped_at.len() <= 3200 + 200 * moves(&outcome) as usize, "{}", outcome.mapped_at.len());
-        assert_eq!((outcome.count(Mark::Takeover), outcome.count(Mark::Race)), (0, 0));
+        assert_eq!((outcome.count(Mark::Takeover), outcome.count(Mark::SpeculativeRun)), (0, 0));
     }
 }
 
@@ -47,7 +47,7 @@ fn a_partition_that_takes_twenty_seconds_over_its_part_of_a_table_is_moved_at_mo
 #[test]
 fn a_slow_reduce_task_is_moved_and_none_of_those_that_wait_for_it() {
     let faults = vec![for_good(30, Victim::ReduceTasks(3..4), Harm::SlowReducing)];
-    let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
+    let outcomes = run_story(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
     let gap = longest(&outcomes, Outcome::longest_refresh_gap);
     println!("a slow reducer: refreshes at most {gap:.1?} apart");
     assert!(gap < seconds(10));
@@ -57,8 +57,8 @@ fn a_slow_reduce_task_is_moved_and_none_of_those_that_wait_for_it() {
 #[test]
 fn a_reduce_task_that_dies_at_the_last_cut_redoes_only_its_own_part() {
     let faults = vec![for_good(100, Victim::ReduceTasks(3..4), Harm::Crash)];
-    let clean = tell(|calm| staged(calm, seconds(1) / 2));
-    let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
+    let clean = run_story(|calm| staged(calm, seconds(1) / 2));
+    let outcomes = run_story(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
     let [clean, harmed] = [&clean, &outcomes].map(|all| longest(all, |outcome| outcome.ended_at.unwrap()));
     println!("a death at the last cut: {harmed:.1?} against {clean:.1?}");
     for outcome in &outcomes {
@@ -70,14 +70,14 @@ fn a_reduce_task_that_dies_at_the_last_cut_redoes_only_its_own_part() {
 #[test]
 fn two_reduce_tasks_that_cannot_reach_each_other_are_worked_around() {
     let faults = vec![for_good(100, Victim::Seats(3..4), Harm::CutFrom(5))];
-    let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
+    let outcomes = run_story(|calm| Scenario { faults: faults.clone(), ..staged(calm, seconds(1) / 2) });
     assert!(outcomes.iter().all(|outcome| (1..=2).contains(&moves(outcome))));
 }
 
 #[test]
 fn estimates_take_at_most_a_third_of_a_long_job() {
     let stage_time = seconds(2);
-    let outcomes = tell(|calm| Scenario { map_time: seconds(2), ..staged(calm, stage_time) });
+    let outcomes = run_story(|calm| Scenario { map_time: seconds(2), ..staged(calm, stage_time) });
     for outcome in &outcomes {
         // The first is not rested after, and the last is the exact answer.
         let estimating = stage_time * STAGES_AT_A_CUT * (outcome.refreshed_at.len() as u32 - 2);
@@ -91,7 +91,7 @@ fn estimates_take_at_most_a_third_of_a_long_job() {
 #[test]
 fn a_job_that_has_no_room_to_map_does_not_rest() {
     let stage_time = seconds(2);
-    for outcome in tell(|calm| Scenario { cramped: true, chunks: 160, ..staged(calm, stage_time) }) {
+    for outcome in run_story(|calm| Scenario { always_lacks_room: true, chunks: 160, ..staged(calm, stage_time) }) {
         let gap = outcome.longest_refresh_gap();
         assert!(gap < 2 * stage_time * STAGES_AT_A_CUT, "{gap:?}");
     }
@@ -100,7 +100,7 @@ fn a_job_that_has_no_room_to_map_does_not_rest() {
 #[test]
 fn an_estimate_does_not_keep_the_exact_answer_waiting() {
     let stage_time = seconds(10);
-    let outcomes = tell(|calm| staged(calm, stage_time));
+    let outcomes = run_story(|calm| staged(calm, stage_time));
     let wait = longest(&outcomes, |outcome| outcome.ended_at.unwrap() - *outcome.mapped_at.last().unwrap());
     println!("from the last chunk to the exact answer: {wait:.1?}");
     // A run takes up to a quarter longer than usual, on a node up to a tenth slower.

@@ -1,11 +1,11 @@
-//! Stories of a reducer on a slow node, where too few others can be compared with it, or patience has worn long.
+//! Stories of a reducer on a slow node, where too few others can be compared with it, or its timeout has backed off.
 
 use std::time::Duration;
 
 use firstlight_sim::{Fault, Harm, Moment, Outcome, Scenario, Victim};
 
 use super::stages::staged;
-use super::{for_good, longest, moves, seconds, tell};
+use super::{for_good, longest, moves, run_story, seconds};
 
 fn assert_moved_in_time(story: &str, outcomes: &[Outcome], times: u64) {
     let gap = longest(outcomes, Outcome::longest_refresh_gap);
@@ -23,7 +23,7 @@ fn a_lone_reducer_is_moved_off_a_slow_node() {
     for harm in [Harm::Slow, Harm::SlowReducing] {
         for moment in [Moment::Start, Moment::Coverage(10)] {
             let faults = vec![Fault { moment, ..for_good(0, Victim::ReduceTasks(0..1), harm) }];
-            let outcomes = tell(|calm| Scenario { reducers: 1, faults: faults.clone(), ..with_large_state(calm) });
+            let outcomes = run_story(|calm| Scenario { reducers: 1, faults: faults.clone(), ..with_large_state(calm) });
             assert_moved_in_time(&format!("a lone reducer, {harm:?} from {moment:?}"), &outcomes, 1);
         }
     }
@@ -31,21 +31,21 @@ fn a_lone_reducer_is_moved_off_a_slow_node() {
 
 #[test]
 fn a_lone_reducer_that_is_slow_on_a_healthy_node_stays_there() {
-    let outcomes = tell(|calm| Scenario { reducers: 1, huge_partition: Some(0), ..with_large_state(calm) });
+    let outcomes = run_story(|calm| Scenario { reducers: 1, huge_partition: Some(0), ..with_large_state(calm) });
     assert!(outcomes.iter().all(|outcome| moves(outcome) == 0));
 }
 
 #[test]
 fn nothing_moves_while_every_node_is_slow() {
     let faults = vec![Fault { lasts: seconds(30), ..for_good(40, Victim::Seats(0..8), Harm::Slow) }];
-    let outcomes = tell(|calm| Scenario { reducers: 1, faults: faults.clone(), ..with_large_state(calm) });
+    let outcomes = run_story(|calm| Scenario { reducers: 1, faults: faults.clone(), ..with_large_state(calm) });
     assert!(outcomes.iter().all(|outcome| moves(outcome) == 0));
 }
 
 #[test]
 fn a_partition_that_meets_a_second_slow_node_is_moved_again() {
     let faults = [20, 60].map(|percent| for_good(percent, Victim::ReduceTasks(1..2), Harm::SlowReducing)).to_vec();
-    let outcomes = tell(|calm| Scenario { faults: faults.clone(), ..with_large_state(calm) });
+    let outcomes = run_story(|calm| Scenario { faults: faults.clone(), ..with_large_state(calm) });
     assert_moved_in_time("two slow nodes", &outcomes, 2);
 }
 
@@ -54,7 +54,8 @@ fn a_reduce_task_of_stages_is_moved_off_a_slow_node_even_if_there_is_only_one_ot
     for reducers in [2, 8] {
         let faults = vec![for_good(30, Victim::ReduceTasks(1..2), Harm::SlowReducing)];
         let job = |calm| staged(calm, Duration::from_millis(500));
-        let outcomes = tell(|calm| Scenario { reducers, shows_slowdown: true, faults: faults.clone(), ..job(calm) });
+        let outcomes =
+            run_story(|calm| Scenario { reducers, shows_slowdown: true, faults: faults.clone(), ..job(calm) });
         assert_moved_in_time(&format!("stages on {reducers} partitions"), &outcomes, 1);
     }
 }

@@ -6,7 +6,7 @@ use super::*;
 fn a_node_that_drains_costs_no_recovery() {
     for victim in [Victim::Coordinator, Victim::ReduceTasks(1..2), Victim::Seats(7..8), Victim::Seats(0..4)] {
         let gap = |harm| {
-            let outcomes = tell(|calm| Scenario { faults: vec![for_good(40, victim.clone(), harm)], ..calm });
+            let outcomes = run_story(|calm| Scenario { faults: vec![for_good(40, victim.clone(), harm)], ..calm });
             let recomputes: u64 = outcomes.iter().map(|it| it.count(Mark::Recompute)).sum();
             (outcomes.iter().map(Outcome::longest_refresh_gap).max().unwrap(), recomputes)
         };
@@ -21,7 +21,7 @@ fn a_node_that_drains_costs_no_recovery() {
 fn any_fault_may_strike_during_a_drain() {
     for harm in [Harm::Crash, Harm::Freeze, Harm::Isolate, Harm::Deafen, Harm::Drain] {
         for victim in [Victim::Coordinator, Victim::ReduceTasks(0..1), Victim::Seats(0..1)] {
-            tell_often(30, |calm| {
+            run_story_often(30, |calm| {
                 let second =
                     Fault { delay: Duration::from_millis(300 + 60 * calm.seed), ..for_good(40, victim.clone(), harm) };
                 Scenario { faults: vec![for_good(40, Victim::Coordinator, Harm::Drain), second], ..calm }
@@ -41,7 +41,7 @@ fn nodes_that_join_shorten_a_running_job() {
                 harm: Harm::Crash,
                 lasts,
             };
-            let outcomes = tell(|calm| Scenario { blocking, chunks: 12_800, faults: vec![away.clone()], ..calm });
+            let outcomes = run_story(|calm| Scenario { blocking, chunks: 12_800, faults: vec![away.clone()], ..calm });
             outcomes.iter().map(|it| it.ended_at.unwrap()).max().unwrap()
         };
         let (six, eight) = (length(FOREVER), length(seconds(20)));

@@ -31,18 +31,18 @@ fn longest_delay(outcome: &Outcome) -> Duration {
 
 #[test]
 fn a_calm_stream_has_prompt_windows_and_holds_only_the_last_few() {
-    for outcome in (0..TELLINGS).map(|seed| run_out(&live(seed))) {
+    for outcome in (0..REPETITIONS).map(|seed| run_out(&live(seed))) {
         assert!(longest_delay(&outcome) < seconds(1), "{:?}", longest_delay(&outcome));
         assert_eq!(outcome.count(Mark::Recovering), 0);
         // Two thousand parcels are made in all.
-        assert!(outcome.most_piles < 200, "{} piles", outcome.most_piles);
+        assert!(outcome.most_run_sets < 200, "{} run_sets", outcome.most_run_sets);
     }
 }
 
 #[test]
 fn a_window_is_under_fifteen_seconds_late_whichever_node_is_lost() {
     for victim in [Victim::Coordinator, Victim::ReduceTasks(1..2), Victim::Seats(7..8)] {
-        for (harm, seed) in [Harm::Crash, Harm::Freeze, Harm::Isolate].into_iter().cycle().zip(0..TELLINGS) {
+        for (harm, seed) in [Harm::Crash, Harm::Freeze, Harm::Isolate].into_iter().cycle().zip(0..REPETITIONS) {
             let outcome = run_out(&Scenario { faults: vec![for_good(40, victim.clone(), harm)], ..live(seed) });
             assert!(longest_delay(&outcome) < seconds(15), "{victim:?} {harm:?}: {:?}", longest_delay(&outcome));
         }
@@ -52,7 +52,7 @@ fn a_window_is_under_fifteen_seconds_late_whichever_node_is_lost() {
 #[test]
 fn reduce_tasks_that_gathered_on_a_lone_survivor_spread_out_once_the_others_are_back() {
     let outage = Fault { lasts: seconds(10), ..for_good(20, Victim::Seats(1..8), Harm::Crash) };
-    for outcome in (0..TELLINGS).map(|seed| run_out(&Scenario { faults: vec![outage.clone()], ..live(seed) })) {
+    for outcome in (0..REPETITIONS).map(|seed| run_out(&Scenario { faults: vec![outage.clone()], ..live(seed) })) {
         let reduce_tasks = &outcome.job_state.as_ref().unwrap().reduce_tasks;
         assert_eq!(
             reduce_tasks.iter().map(|reduce_task| reduce_task.node).collect::<BTreeSet<_>>().len(),

@@ -18,7 +18,7 @@ const PAUSE_MIN: Duration = Duration::from_millis(500);
 /// Keeps a job to about 30 writes a second. One with more partitions has more nodes, which redo a loss sooner.
 const PAUSE_PER_PARTITION: Duration = Duration::from_millis(30);
 
-pub(super) struct Saving<D> {
+pub(super) struct CheckpointSchedule<D> {
     /// When the next may begin. Unknown until there is a cut.
     due: Option<Time>,
     is_writing: bool,
@@ -26,9 +26,9 @@ pub(super) struct Saving<D> {
     gain: Option<Piece<Vec<D>>>,
 }
 
-impl<D: Clone> Saving<D> {
+impl<D: Clone> CheckpointSchedule<D> {
     pub(super) fn new() -> Self {
-        Saving { due: None, is_writing: false, gain: None }
+        CheckpointSchedule { due: None, is_writing: false, gain: None }
     }
 
     pub(super) fn on_folded(&mut self, label: &Label, digest: Digest, pieces: &[D]) {

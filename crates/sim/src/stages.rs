@@ -10,9 +10,9 @@ use firstlight_model::{ChunkId, Cut, Input, Label, NodeId, Partition, StageGraph
 use firstlight_protocol::{Commit, Gathered, Pull, Pulled, StageResult, StageRun};
 
 use crate::data::{self, Data};
-use crate::dice::{Dice, millis};
 use crate::network::Call;
-use crate::working::HUGE;
+use crate::rng::{Rng, millis};
+use crate::worker_driver::HUGE;
 use crate::world::{World, trace};
 use crate::{Check, Mark, Poison};
 
@@ -27,11 +27,11 @@ const UNSLICED: Partition = Partition::MAX;
 type Served = Option<(Label, Vec<ChunkId>)>;
 
 /// Up to five stages, of up to three inputs each.
-pub(crate) fn random_stage_graph(dice: &mut Dice) -> StageGraph {
+pub(crate) fn random_stage_graph(rng: &mut Rng) -> StageGraph {
     let mut stage_graph = StageGraph::default();
-    for stage in 0..dice.within(1..=5) {
-        let mut input = || match stage.checked_sub(1).map(|latest| dice.within(0..=latest)) {
-            Some(source) => dice.pick(&[
+    for stage in 0..rng.within(1..=5) {
+        let mut input = || match stage.checked_sub(1).map(|latest| rng.within(0..=latest)) {
+            Some(source) => rng.pick(&[
                 Input::State,
                 Input::Partitioned(source),
                 Input::Partitioned(source),
@@ -40,7 +40,7 @@ pub(crate) fn random_stage_graph(dice: &mut Dice) -> StageGraph {
             None => Input::State,
         };
         let inputs = [input(), input(), input()];
-        stage_graph.add(&inputs[..dice.pick(&[0, 1, 1, 2, 2, 3])]);
+        stage_graph.add(&inputs[..rng.pick(&[0, 1, 1, 2, 2, 3])]);
     }
     stage_graph
 }
@@ -78,8 +78,8 @@ impl World {
         };
         let read: Vec<Vec<ChunkId>> = stage_graph.inputs(stage).iter().zip(&inputs).map(read).collect();
         let (made, is_last) = (record(stage, reduce_task.partition, &read), stage_graph.is_last(stage));
-        let reads_shares = stage_graph.inputs(stage).iter().any(|input| matches!(input, Input::Partitioned(_)));
-        let size = if reads_shares && self.scenario.hot_partition == Some(reduce_task.partition) { HUGE } else { 1 };
+        let is_partitioned = stage_graph.inputs(stage).iter().any(|input| matches!(input, Input::Partitioned(_)));
+        let size = if is_partitioned && self.scenario.hot_partition == Some(reduce_task.partition) { HUGE } else { 1 };
         trace!(self, "  {} runs {run:?}", reduce_task.node);
         self.check_stage(run, commit.as_ref(), made, &read);
         if reduce_task.moves > 0 && commit.is_none() {
@@ -88,29 +88,28 @@ impl World {
 
         let poisoned = commit.is_some_and(|commit| match commit.complete {
             true => is_last && self.scenario.poison == Some(Poison::Partition(reduce_task.partition)),
-            false => self.is_barren(run, commit.seq),
+            false => self.fails_at_cut(run, commit.seq),
         });
         let delay = self.time_to_reduce(reduce_task, self.scenario.stage_time * size);
         self.compute(reduce_task.node, delay, move |world| {
             drop(inputs);
             let outcome = world.try_work(poisoned).map(|()| match is_last {
                 true => StageResult::PartialResult(data::encode(reduce_task.partition, &[made])),
-                false => StageResult::Output(world.heap.pile(None, vec![made])),
+                false => StageResult::Output(world.heap.run_set(None, vec![made])),
             });
             world.tell_worker(reduce_task.node, |worker, now| worker.on_stage_run(now, run, outcome));
         });
     }
 
-    fn is_barren(&mut self, run: StageRun, seq: u64) -> bool {
-        let dice = &mut Dice::new(mix(self.scenario.seed, seq));
-        let culprit =
-            (dice.within(0..=self.spec.stage_graph.stages().end - 1), dice.within(0..=self.spec.reducers - 1));
-        let is_barren = dice.percent(self.scenario.barren_percent)
+    fn fails_at_cut(&mut self, run: StageRun, seq: u64) -> bool {
+        let rng = &mut Rng::new(mix(self.scenario.seed, seq));
+        let culprit = (rng.within(0..=self.spec.stage_graph.stages().end - 1), rng.within(0..=self.spec.reducers - 1));
+        let fails_at_cut = rng.percent(self.scenario.no_answer_percent)
             && culprit == (run.stage_output.stage, run.reduce_task.partition);
-        if is_barren {
-            self.mark(Mark::BarrenCut);
+        if fails_at_cut {
+            self.mark(Mark::CutWithoutAnswer);
         }
-        is_barren
+        fails_at_cut
     }
 
     fn check_stage(&mut self, run: StageRun, commit: Option<&Commit>, made: ChunkId, read: &[Vec<ChunkId>]) {
@@ -132,16 +131,16 @@ impl World {
                     let is_huge = slice.partition.is_some()
                         && slice.partition == world.scenario.huge_partition.or(world.scenario.hot_partition);
                     let bytes = u64::from(if is_huge { HUGE } else { 1 }) << 20;
-                    Pulled::Held { label, data: world.heap.pile(slice.partition, records), bytes }
+                    Pulled::Held { label, data: world.heap.run_set(slice.partition, records), bytes }
                 }),
             };
             world.tell_worker(id, |worker, now| worker.on_pulled(now, from, slice, pulled));
         });
     }
 
-    fn serve_pull(&mut self, id: NodeId, pull: Pull, call: Rc<Call<Served>>, patience: Duration) {
+    fn serve_pull(&mut self, id: NodeId, pull: Pull, call: Rc<Call<Served>>, timeout: Duration) {
         let Some(Gathered { label, pieces }) = self.tell_worker(id, |worker, _| worker.output(&pull)).flatten() else {
-            let Some(left) = patience.checked_sub(OUTPUT_LOOK) else {
+            let Some(left) = timeout.checked_sub(OUTPUT_LOOK) else {
                 self.mark(Mark::OutputAwaited);
                 return self.reply(call, Some(None));
             };
@@ -152,7 +151,7 @@ impl World {
             return self.reply(call, None);
         }
         let records = data::read(&pieces, UNSLICED);
-        let delay = self.time_for(id, self.scenario.reduce_time / 4, self.node(id).ailments.slow_reducing);
+        let delay = self.time_for(id, self.scenario.reduce_time / 4, self.node(id).active_faults.slow_reducing);
         self.on(id, delay, move |world| world.reply(call, Some(Some((label, records)))));
     }
 }

@@ -37,28 +37,28 @@ pub enum Pulled<D> {
     Unstorable(Failure),
 }
 
-pub(super) struct Intake<D> {
+pub(super) struct StageInput<D> {
     missing: Label,
     pieces: Vec<D>,
     bytes: u64,
     /// The nodes that missing sources are at.
-    asks: BTreeMap<NodeId, Ask>,
+    requests: BTreeMap<NodeId, Request>,
     /// How long each piece took to come, from the quickest.
     times: Vec<Duration>,
 }
 
-struct Ask {
+struct Request {
     /// When it was last made, or will be.
     at: Time,
-    flying: bool,
+    is_in_flight: bool,
     /// Since when it has failed every time.
     failing_since: Option<Time>,
 }
 
-impl<D: Clone> Intake<D> {
+impl<D: Clone> StageInput<D> {
     pub(super) fn new(slice: StageSlice, partitions: u32) -> Self {
         let missing = slice.stage_output.label(0..partitions);
-        Intake { missing, pieces: Vec::new(), bytes: 0, asks: BTreeMap::new(), times: Vec::new() }
+        StageInput { missing, pieces: Vec::new(), bytes: 0, requests: BTreeMap::new(), times: Vec::new() }
     }
 
     /// The pieces and their size, once every source is in them.
@@ -67,11 +67,11 @@ impl<D: Clone> Intake<D> {
     }
 
     pub(super) fn on_pulled(&mut self, now: Time, from: NodeId, pulled: Pulled<D>) {
-        let asked_at = self.asks.get(&from).map_or(now, |ask| ask.at);
-        if let Some(ask) = self.asks.get_mut(&from) {
+        let asked_at = self.requests.get(&from).map_or(now, |ask| ask.at);
+        if let Some(ask) = self.requests.get_mut(&from) {
             let failing_since = matches!(pulled, Pulled::Lost).then(|| ask.failing_since.unwrap_or(now));
             let at = if failing_since.is_some() { now + RETRY_PAUSE } else { now };
-            *ask = Ask { at, flying: false, failing_since };
+            *ask = Request { at, is_in_flight: false, failing_since };
         }
         if let Pulled::Held { label, data, bytes } = pulled
             && self.missing.covers(&label)
@@ -96,16 +96,17 @@ impl<D: Clone> Intake<D> {
         for reduce_task in self.awaited(reduce_tasks) {
             sources.entry(reduce_task.node).or_default().push(reduce_task.partition);
         }
-        self.asks.retain(|node, _| sources.contains_key(node));
+        self.requests.retain(|node, _| sources.contains_key(node));
         for (from, sources) in sources {
-            let ask = self.asks.entry(from).or_insert(Ask { at: now, flying: false, failing_since: None });
-            if !ask.flying && ask.at <= now {
-                (ask.at, ask.flying) = (now, true);
+            let ask =
+                self.requests.entry(from).or_insert(Request { at: now, is_in_flight: false, failing_since: None });
+            if !ask.is_in_flight && ask.at <= now {
+                (ask.at, ask.is_in_flight) = (now, true);
                 actions
                     .push(WorkerAction::Pull { from, pull: Pull { slice, wanted: slice.stage_output.label(sources) } });
             }
         }
-        self.asks.values().filter(|ask| !ask.flying).map(|ask| ask.at).min()
+        self.requests.values().filter(|ask| !ask.is_in_flight).map(|ask| ask.at).min()
     }
 
     /// The reducers that cannot be reached, or whose output comes far more slowly than most did. One that only has nothing
@@ -115,12 +116,12 @@ impl<D: Clone> Intake<D> {
         now: Time,
         reduce_tasks: &'a [ReduceTask],
     ) -> impl Iterator<Item = ReduceTask> + 'a {
-        let usual = self.times.get((self.times.len() + self.asks.len()) / 2);
+        let median = self.times.get((self.times.len() + self.requests.len()) / 2);
         self.awaited(reduce_tasks).filter(move |reduce_task| {
-            self.asks.get(&reduce_task.node).is_some_and(|ask| {
-                let lags = ask.flying
-                    && usual.is_some_and(|&usual| {
-                        now - ask.at > straggler_timeout(usual, reduce_task.backoff_exponent() + 1)
+            self.requests.get(&reduce_task.node).is_some_and(|ask| {
+                let lags = ask.is_in_flight
+                    && median.is_some_and(|&median| {
+                        now - ask.at > straggler_timeout(median, reduce_task.backoff_exponent() + 1)
                     });
                 lags || ask.failing_since.is_some_and(|since| now - since > 2 * SILENCE)
             })

@@ -13,8 +13,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use firstlight_model::{Failure, Input, Label, NodeId, StageId};
 
-use super::intake::{Intake, Pulled};
 use super::reducer::Reducer;
+use super::stage_input::{Pulled, StageInput};
 use super::{Worker, WorkerAction};
 use crate::{
     Assignment, Commit, JobSpec, Pull, ReduceTask, StageOutputId, StageProgress, StageReport, StageRun, StageSlice,
@@ -39,11 +39,11 @@ pub struct Gathered<D> {
     pub pieces: Vec<D>,
 }
 
-pub(super) struct Staging<D> {
+pub(super) struct StageRunner<D> {
     spec: Arc<JobSpec>,
     runs: BTreeMap<StageRun, Run<D>>,
     /// A slice that several reducers read, as a whole stage output is, is pulled once for all of them.
-    intakes: BTreeMap<StageSlice, Intake<D>>,
+    stage_inputs: BTreeMap<StageSlice, StageInput<D>>,
     last_finish: Time,
     /// Before this, nothing has happened that a poll would act on.
     due: Time,
@@ -60,12 +60,12 @@ struct Run<D> {
 impl<D: Clone> Worker<D> {
     /// Whether a run is still of any use. It is not once its reducer has moved, or the cut has.
     pub fn wants(&self, run: StageRun) -> bool {
-        self.staging.has_started(run)
+        self.stages.has_started(run)
     }
 
     /// The reply to [`WorkerAction::RunStage`].
     pub fn on_stage_run(&mut self, now: Time, run: StageRun, outcome: Result<StageResult<D>, Failure>) {
-        let Some(state) = self.staging.runs.get_mut(&run) else { return };
+        let Some(state) = self.stages.runs.get_mut(&run) else { return };
         let is_early =
             self.assignment.commit.as_ref().is_some_and(|commit| !commit.complete) && run.stage_output.seq.is_some();
         state.ended = Some(StageProgress::Took(now - state.since));
@@ -83,31 +83,31 @@ impl<D: Clone> Worker<D> {
             }
             (Err(failure), _) => self.give_up(Task::ReduceTask(run.reduce_task), failure),
         }
-        self.staging.last_finish = now;
-        self.staging.wake();
+        self.stages.last_finish = now;
+        self.stages.wake();
     }
 
     /// The reply to [`WorkerAction::Pull`].
     pub fn on_pulled(&mut self, now: Time, from: NodeId, slice: StageSlice, pulled: Pulled<D>) {
-        let Some(intake) = self.staging.intakes.get_mut(&slice) else { return };
+        let Some(stage_input) = self.stages.stage_inputs.get_mut(&slice) else { return };
         if let Pulled::Unstorable(failure) = pulled {
             let is_reader =
                 |reduce_task: &ReduceTask| slice.partition.is_none_or(|partition| partition == reduce_task.partition);
             return self.give_up_reduce_tasks(self.reducers.keys().copied().filter(is_reader).collect(), &failure);
         }
-        intake.on_pulled(now, from, pulled);
-        self.staging.wake();
+        stage_input.on_pulled(now, from, pulled);
+        self.stages.wake();
     }
 
-    /// What a pull asks for, once all of it has been made here.
+    /// What a pull requests for, once all of it has been made here.
     pub fn output(&self, pull: &Pull) -> Option<Gathered<D>> {
-        let pieces: Vec<D> = self.staging.outputs(pull).map(|(_, data)| data.clone()).collect();
+        let pieces: Vec<D> = self.stages.outputs(pull).map(|(_, data)| data.clone()).collect();
         (pieces.len() as u64 == pull.wanted.len()).then(|| Gathered { label: pull.wanted.clone(), pieces })
     }
 
     /// What [`Worker::output`] gave could not be read. Its reducers must move, so that it is made again.
     pub fn on_unreadable(&mut self, pull: &Pull, failure: &Failure) {
-        self.give_up_reduce_tasks(self.staging.outputs(pull).map(|(run, _)| run.reduce_task).collect(), failure);
+        self.give_up_reduce_tasks(self.stages.outputs(pull).map(|(run, _)| run.reduce_task).collect(), failure);
     }
 
     fn give_up_reduce_tasks(&mut self, reduce_tasks: Vec<ReduceTask>, failure: &Failure) {
@@ -115,9 +115,15 @@ impl<D: Clone> Worker<D> {
     }
 }
 
-impl<D: Clone> Staging<D> {
+impl<D: Clone> StageRunner<D> {
     pub(super) fn new(spec: Arc<JobSpec>) -> Self {
-        Staging { spec, runs: BTreeMap::new(), intakes: BTreeMap::new(), last_finish: Time::ZERO, due: Time::ZERO }
+        StageRunner {
+            spec,
+            runs: BTreeMap::new(),
+            stage_inputs: BTreeMap::new(),
+            last_finish: Time::ZERO,
+            due: Time::ZERO,
+        }
     }
 
     /// The orders have changed, or a reducer has.
@@ -129,7 +135,7 @@ impl<D: Clone> Staging<D> {
         self.runs.contains_key(&run)
     }
 
-    /// The outputs here that `pull` asks for.
+    /// The outputs here that `pull` requests for.
     fn outputs<'a>(&'a self, pull: &'a Pull) -> impl Iterator<Item = (StageRun, &'a D)> {
         let asked_for =
             |(run, _): &(&StageRun, _)| run.stage_output == pull.slice.stage_output && pull.wanted.covers(&run.label());
@@ -137,16 +143,16 @@ impl<D: Clone> Staging<D> {
     }
 
     pub(super) fn stage_runs(&self, now: Time) -> Vec<StageReport> {
-        let lap = |(&run, state): (&StageRun, &Run<D>)| {
+        let report = |(&run, state): (&StageRun, &Run<D>)| {
             let stalled = || StageProgress::Stalled(now - state.since.max(self.last_finish));
             StageReport { run, input_bytes: state.input_bytes, progress: state.ended.unwrap_or_else(stalled) }
         };
-        self.runs.iter().map(lap).collect()
+        self.runs.iter().map(report).collect()
     }
 
     pub(super) fn stuck_on(&self, now: Time, reduce_tasks: &[ReduceTask]) -> Vec<ReduceTask> {
         let accused: BTreeSet<ReduceTask> =
-            self.intakes.values().flat_map(|intake| intake.stuck_on(now, reduce_tasks)).collect();
+            self.stage_inputs.values().flat_map(|stage_input| stage_input.stuck_on(now, reduce_tasks)).collect();
         accused.into_iter().collect()
     }
 
@@ -174,12 +180,13 @@ impl<D: Clone> Staging<D> {
             }
         }
 
-        self.intakes.retain(|slice, _| needed.contains(slice));
+        self.stage_inputs.retain(|slice, _| needed.contains(slice));
         self.due = Time::MAX;
         for slice in needed {
-            let intake = self.intakes.entry(slice).or_insert_with(|| Intake::new(slice, self.spec.reducers));
+            let stage_input =
+                self.stage_inputs.entry(slice).or_insert_with(|| StageInput::new(slice, self.spec.reducers));
             self.due =
-                intake.poll(now, slice, &assignment.reduce_tasks, actions).map_or(self.due, |at| at.min(self.due));
+                stage_input.poll(now, slice, &assignment.reduce_tasks, actions).map_or(self.due, |at| at.min(self.due));
         }
     }
 
@@ -207,7 +214,7 @@ impl<D: Clone> Staging<D> {
                 (commit?.cut.label(), state?)
             } else {
                 let slice = self.slice(reduce_task, input, commit)?;
-                let (pieces, bytes) = self.intakes.get(&slice)?.complete()?;
+                let (pieces, bytes) = self.stage_inputs.get(&slice)?.complete()?;
                 input_bytes += bytes;
                 (slice.stage_output.label(0..self.spec.reducers), pieces)
             };
@@ -217,7 +224,7 @@ impl<D: Clone> Staging<D> {
         Some(WorkerAction::RunStage { run, commit: commit.cloned(), inputs })
     }
 
-    /// The portions that a reducer will read for a stage, at this cut or a later one.
+    /// The slices that a reducer will read for a stage, at this cut or a later one.
     fn needs(
         &self,
         reduce_task: ReduceTask,
@@ -232,9 +239,9 @@ impl<D: Clone> Staging<D> {
         let is_made = move |stage_output| {
             self.runs.get(&StageRun { reduce_task, stage_output }).is_some_and(|run| run.output.is_some())
         };
-        let portions =
+        let slices =
             self.spec.stage_graph.inputs(stage).iter().filter_map(move |&input| self.slice(reduce_task, input, commit));
-        portions.filter(move |StageSlice { stage_output, .. }| {
+        slices.filter(move |StageSlice { stage_output, .. }| {
             is_made(*stage_output) && (!has_started || runs_again && stage_output.seq.is_none())
         })
     }

@@ -6,14 +6,14 @@ use std::time::Duration;
 use firstlight_model::mix;
 
 /// A stream of draws that depends on nothing but its seed, in any build and on any machine.
-pub(crate) struct Dice {
+pub(crate) struct Rng {
     seed: u64,
     draws: u64,
 }
 
-impl Dice {
-    pub(crate) fn new(seed: u64) -> Dice {
-        Dice { seed, draws: 0 }
+impl Rng {
+    pub(crate) fn new(seed: u64) -> Rng {
+        Rng { seed, draws: 0 }
     }
 
     fn below(&mut self, limit: u64) -> u64 {

@@ -12,7 +12,7 @@ use firstlight_protocol::{
 
 use crate::checks::{Answer, POISONED};
 use crate::clients::Stream;
-use crate::dice::millis;
+use crate::rng::millis;
 use crate::store::Version;
 use crate::world::{World, trace};
 use crate::{Mark, Moment, Poison};
@@ -22,7 +22,7 @@ const RETRY_PAUSE: Duration = millis(100);
 /// A coordinator is polled after each batch of events, and the larger the cluster, the larger the batch.
 const BATCH_PER_NODE: Duration = Duration::from_micros(10);
 
-pub(crate) struct Coordinating {
+pub(crate) struct CoordinatorDriver {
     coordinator: Coordinator,
     /// The version of the last job state that it read or wrote.
     version: Version,
@@ -36,7 +36,7 @@ pub(crate) struct Coordinating {
     life: Rc<()>,
 }
 
-impl Coordinating {
+impl CoordinatorDriver {
     pub(crate) fn epoch(&self) -> u32 {
         self.coordinator.job_state().epoch
     }
@@ -52,8 +52,8 @@ impl World {
     /// Gives the node's coordinator an event. Says whether it has one.
     pub(crate) fn tell_coordinator(&mut self, id: NodeId, event: impl FnOnce(&mut Coordinator, Time)) -> bool {
         let now = self.clock(id);
-        let Some(coordinating) = &mut self.process(id).coordinating else { return false };
-        event(&mut coordinating.coordinator, now);
+        let Some(coordinator_driver) = &mut self.process(id).coordinator_driver else { return false };
+        event(&mut coordinator_driver.coordinator, now);
         self.poll_after(id, BATCH_PER_NODE * self.scenario.nodes);
         true
     }
@@ -83,16 +83,16 @@ impl World {
     pub(crate) fn take_over_if_orphaned(&mut self, id: NodeId, named: NodeId) {
         let members = self.process(id).members.clone();
         let responds = |&node: &NodeId| !self.is_refused(id, node) && !self.suspects(id, node);
-        let guardian = match members.binary_search(&named).is_ok() && responds(&named) {
+        let responsible = match members.binary_search(&named).is_ok() && responds(&named) {
             true => Some(named),
             false => {
                 successor(JobId(self.scenario.seed), &members.iter().copied().filter(responds).collect::<Vec<_>>())
             }
         };
-        if guardian != Some(id) {
+        if responsible != Some(id) {
             return;
         }
-        if self.process(id).coordinating.is_some() {
+        if self.process(id).coordinator_driver.is_some() {
             return self.replace_hint(id, named, Some(id));
         }
         self.ask_store(
@@ -113,7 +113,9 @@ impl World {
                 let is_taken = move |world: &mut World| owner != id && !is_early && holds_lease(world);
                 world.ask_store(id, is_taken, move |world, is_taken| match is_taken {
                     Some(true) => world.replace_hint(id, named, Some(owner)),
-                    Some(false) if world.process(id).coordinating.is_none() => world.coordinate(id, version, job_state),
+                    Some(false) if world.process(id).coordinator_driver.is_none() => {
+                        world.coordinate(id, version, job_state)
+                    }
                     _ => {}
                 });
             },
@@ -148,7 +150,7 @@ impl World {
         let mut coordinator =
             Coordinator::new(now, id, spec, stored.map(Rc::unwrap_or_clone), &self.process(id).members);
         coordinator.on_leaving(&self.leaving);
-        self.process(id).coordinating = Some(Coordinating {
+        self.process(id).coordinator_driver = Some(CoordinatorDriver {
             coordinator,
             version,
             poll_at: Time::MAX,
@@ -160,18 +162,23 @@ impl World {
         self.poll_after(id, Duration::ZERO);
     }
 
-    fn coordinating(&mut self, id: NodeId) -> &mut Coordinating {
-        self.process(id).coordinating.as_mut().expect("a coordinator's work ends when it does")
+    fn coordinator_driver(&mut self, id: NodeId) -> &mut CoordinatorDriver {
+        self.process(id).coordinator_driver.as_mut().expect("a coordinator's work ends when it does")
     }
 
     fn poll_after(&mut self, id: NodeId, delay: Duration) {
         let at = self.now + delay;
-        if at >= self.coordinating(id).poll_at {
+        if at >= self.coordinator_driver(id).poll_at {
             return;
         }
-        self.coordinating(id).poll_at = at;
+        self.coordinator_driver(id).poll_at = at;
         self.on(id, delay, move |world| {
-            if world.process(id).coordinating.as_ref().is_some_and(|coordinating| coordinating.poll_at == at) {
+            if world
+                .process(id)
+                .coordinator_driver
+                .as_ref()
+                .is_some_and(|coordinator_driver| coordinator_driver.poll_at == at)
+            {
                 world.poll_coordinator(id);
             }
         });
@@ -179,7 +186,7 @@ impl World {
 
     fn poll_coordinator(&mut self, id: NodeId) {
         let (now, began) = (self.clock(id), Instant::now());
-        let Coordinating { coordinator, poll_at, .. } = self.coordinating(id);
+        let CoordinatorDriver { coordinator, poll_at, .. } = self.coordinator_driver(id);
         *poll_at = Time::MAX;
         let (actions, sleep) = (coordinator.poll(now), coordinator.next_wake(now) - now);
         self.outcome.polls.add(began.elapsed());
@@ -191,7 +198,7 @@ impl World {
         match action {
             CoordinatorAction::Store(job_state) => {
                 if job_state.ending.is_some() {
-                    let answer = self.coordinating(id).answer.take();
+                    let answer = self.coordinator_driver(id).answer.take();
                     self.store.results.insert(job_state.epoch, answer);
                     self.reach(|moment| moment == Moment::FinalCommit);
                 }
@@ -205,13 +212,13 @@ impl World {
             }
             CoordinatorAction::Finish { commit, partial_results } => self.finish(id, commit, partial_results),
             CoordinatorAction::EmitWindows { commit, partial_results, first_seq } => {
-                self.harvest(
+                self.emit_windows(
                     id,
                     Rc::new(Answer { commit, partial_results, published: Published::default() }),
                     first_seq,
                 );
             }
-            CoordinatorAction::FindFrontier { from, .. } => self.scout(id, from),
+            CoordinatorAction::FindFrontier { from, .. } => self.find_frontier(id, from),
             CoordinatorAction::Show => self.show(id),
             CoordinatorAction::Recovering(false) => {}
             CoordinatorAction::Recovering(true) => {
@@ -219,8 +226,8 @@ impl World {
                 self.reach(|moment| moment == Moment::Recovery);
             }
             CoordinatorAction::Retire => {
-                let successor = self.coordinating(id).coordinator.job_state().coordinator;
-                self.process(id).coordinating = None;
+                let successor = self.coordinator_driver(id).coordinator.job_state().coordinator;
+                self.process(id).coordinator_driver = None;
                 if successor != id {
                     self.send(id, successor, move |world| world.take_over_if_orphaned(successor, successor));
                 }
@@ -230,7 +237,7 @@ impl World {
 
     /// Tries until the store says what became of the write. A conflict may be with an earlier try of the same one.
     fn store_job_state(&mut self, id: NodeId, job_state: Rc<JobState>) {
-        let Coordinating { version: previous, life, .. } = self.coordinating(id);
+        let CoordinatorDriver { version: previous, life, .. } = self.coordinator_driver(id);
         let (previous, life, written) = (*previous, Rc::downgrade(life), job_state.clone());
         let write = move |world: &mut World| {
             let before = world.store.job_state().cloned();
@@ -247,31 +254,36 @@ impl World {
             _ if life.upgrade().is_none() => {}
             None => world.on(id, RETRY_PAUSE, move |world| world.store_job_state(id, job_state)),
             Some(Some(version)) => {
-                world.coordinating(id).version = version;
+                world.coordinator_driver(id).version = version;
                 world.tell_coordinator(id, |coordinator, _| coordinator.on_stored());
             }
             Some(None) => {
                 trace!(world, "{id} is deposed");
                 world.mark(Mark::Deposed);
-                world.process(id).coordinating = None;
+                world.process(id).coordinator_driver = None;
             }
         });
     }
 
     fn finish(&mut self, id: NodeId, commit: Commit, partial_results: Vec<Bytes>) {
-        let life = Rc::downgrade(&self.coordinating(id).life);
+        let life = Rc::downgrade(&self.coordinator_driver(id).life);
         let answer = Rc::new(Answer { commit, partial_results, published: Published::default() });
-        let is_unmoved =
-            self.coordinating(id).coordinator.job_state().reduce_tasks.iter().all(|reduce_task| reduce_task.moves == 0);
-        let verdict = match self.scenario.spoils_partial_results && answer.commit.complete && is_unmoved {
+        let is_unmoved = self
+            .coordinator_driver(id)
+            .coordinator
+            .job_state()
+            .reduce_tasks
+            .iter()
+            .all(|reduce_task| reduce_task.moves == 0);
+        let verdict = match self.scenario.damages_partial_results && answer.commit.complete && is_unmoved {
             true => Err(Failure::Transient("spilled rows are damaged".to_owned())),
             false => self.verdict_on(&answer),
         };
-        let delay = self.dice.about(self.scenario.reduce_time);
+        let delay = self.rng.about(self.scenario.reduce_time);
         self.on(id, delay, move |world| {
             if life.upgrade().is_some() {
                 if verdict.as_ref().is_ok_and(|&verdict| verdict != Verdict::NoAnswer) {
-                    world.coordinating(id).answer = Some(answer);
+                    world.coordinator_driver(id).answer = Some(answer);
                 }
                 world.tell_coordinator(id, |coordinator, now| coordinator.on_finished(now, verdict));
             }
@@ -279,27 +291,27 @@ impl World {
     }
 
     /// Saves until the store says that it has. A save that was given up on may still land, at any time.
-    fn harvest(&mut self, id: NodeId, answer: Rc<Answer>, first_seq: u64) {
-        let (life, epoch) = (Rc::downgrade(&self.coordinating(id).life), self.coordinating(id).epoch());
+    fn emit_windows(&mut self, id: NodeId, answer: Rc<Answer>, first_seq: u64) {
+        let (life, epoch) = (Rc::downgrade(&self.coordinator_driver(id).life), self.coordinator_driver(id).epoch());
         let saved = answer.clone();
         let save = move |world: &mut World| world.save_windows(&saved, first_seq, epoch);
-        self.ask_store(id, save, move |world, harvest| match harvest {
+        self.ask_store(id, save, move |world, emitted| match emitted {
             _ if life.upgrade().is_none() => {}
-            None => world.harvest(id, answer, first_seq),
-            Some(harvest) => {
-                world.coordinating(id).answer = Some(answer);
-                world.tell_coordinator(id, |coordinator, _| coordinator.on_windows_emitted(Ok(harvest)));
+            None => world.emit_windows(id, answer, first_seq),
+            Some(emitted) => {
+                world.coordinator_driver(id).answer = Some(answer);
+                world.tell_coordinator(id, |coordinator, _| coordinator.on_windows_emitted(Ok(emitted)));
             }
         });
     }
 
-    fn scout(&mut self, id: NodeId, from: TargetFrontier) {
-        let (life, last) = (Rc::downgrade(&self.coordinating(id).life), from.clone());
+    fn find_frontier(&mut self, id: NodeId, from: TargetFrontier) {
+        let (life, last) = (Rc::downgrade(&self.coordinator_driver(id).life), from.clone());
         let look = move |world: &mut World| world.look_past(&last);
         self.ask_store(id, look, move |world, found| {
             world.on(id, RETRY_PAUSE / 2, move |world| match found.flatten() {
                 _ if life.upgrade().is_none() => {}
-                None => world.scout(id, from),
+                None => world.find_frontier(id, from),
                 Some(target_frontier) => {
                     _ = world.tell_coordinator(id, |coordinator, _| coordinator.on_frontier_found(Ok(target_frontier)))
                 }
@@ -319,9 +331,9 @@ impl World {
         } else if self.has_no_answer(&answer.commit) {
             Ok(Verdict::NoAnswer)
         } else if self.scenario.sufficient_percent.is_some_and(|enough| percent >= enough) {
-            self.judge.may_stop = true;
+            self.checker.may_stop = true;
             Ok(Verdict::Sufficient)
-        } else if percent >= self.scenario.settled_percent {
+        } else if percent >= self.scenario.usable_percent {
             Ok(Verdict::Usable)
         } else {
             Ok(Verdict::Imprecise)
@@ -329,13 +341,13 @@ impl World {
     }
 
     fn show(&mut self, id: NodeId) {
-        let coordinating = self.coordinating(id);
-        let Some(mut answer) = coordinating.answer.clone() else { return };
-        if let Some(window_progress) = &coordinating.coordinator.job_state().window_progress {
+        let coordinator_driver = self.coordinator_driver(id);
+        let Some(mut answer) = coordinator_driver.answer.clone() else { return };
+        if let Some(window_progress) = &coordinator_driver.coordinator.job_state().window_progress {
             Rc::make_mut(&mut answer).published = window_progress.published.clone();
         }
-        coordinating.shown = Some(answer.clone());
-        let followers = coordinating.followers.clone();
+        coordinator_driver.shown = Some(answer.clone());
+        let followers = coordinator_driver.followers.clone();
         trace!(self, "{id} shows cut {}", answer.commit.seq);
         self.check_early_answer(&answer);
         self.last_shown = self.last_shown.max(answer.commit.seq);

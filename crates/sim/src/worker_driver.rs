@@ -11,21 +11,21 @@ use firstlight_protocol::{
 };
 
 use crate::checks::POISONED;
-use crate::data::{self, Data, Pile};
-use crate::dice::millis;
+use crate::data::{self, Data, RunSet};
 use crate::network::Call;
+use crate::rng::millis;
 use crate::store::Checkpoint;
 use crate::world::{Task, World, trace};
 use crate::{Mark, Poison};
 
 const TICK: Duration = millis(100);
 
-/// How long a slice may wait for the orders that make a node its reducer, and how often it looks.
+/// How long a slice may wait for the assignment that make a node its reducer, and how often it looks.
 const ASSIGNMENT_WAIT: Duration = millis(1000);
 const ASSIGNMENT_LOOK: Duration = millis(20);
 
 /// How long an ended job is remembered.
-const MOURNING: Duration = millis(10_000);
+const TOMBSTONE_LIFE: Duration = millis(10_000);
 
 /// How often a checkpoint is of the whole state, though the gain would do.
 const WHOLE_CHECKPOINT_PERCENT: u32 = 30;
@@ -33,17 +33,17 @@ const WHOLE_CHECKPOINT_PERCENT: u32 = 30;
 /// How many times longer a huge block takes to map, or a huge partition to reduce.
 pub(crate) const HUGE: u32 = 100;
 
-pub(crate) struct Working {
+pub(crate) struct WorkerDriver {
     worker: Worker<Data>,
     busy_threads: u32,
     /// Computing that is under way. It is cancelled, and its data freed, when the job ends here.
     tasks: BTreeMap<u64, Task>,
     tasks_begun: u64,
     /// The slices that each reducer was given and has not folded, to see which it drops.
-    unfolded: BTreeMap<ReduceTask, Vec<Weak<Pile>>>,
+    unfolded: BTreeMap<ReduceTask, Vec<Weak<RunSet>>>,
 }
 
-impl Working {
+impl WorkerDriver {
     pub(crate) fn coordinator(&self) -> NodeId {
         self.worker.assignment().coordinator
     }
@@ -58,11 +58,11 @@ impl World {
         let process = self.process(id);
         if assignment.ended {
             self.end_work(id);
-        } else if process.working.is_some() {
+        } else if process.worker_driver.is_some() {
             self.tell_worker(id, |worker, _| worker.on_assignment(assignment));
-        } else if has_plan && now >= process.mourning_until {
+        } else if has_plan && now >= process.tombstone_until {
             let worker = Worker::new(id, spec, assignment);
-            process.working = Some(Working {
+            process.worker_driver = Some(WorkerDriver {
                 worker,
                 busy_threads: 0,
                 tasks: BTreeMap::new(),
@@ -74,19 +74,19 @@ impl World {
     }
 
     pub(crate) fn end_work(&mut self, id: NodeId) {
-        if self.process(id).working.take().is_some() {
-            self.process(id).mourning_until = self.now + MOURNING;
+        if self.process(id).worker_driver.take().is_some() {
+            self.process(id).tombstone_until = self.now + TOMBSTONE_LIFE;
         }
     }
 
     /// Gives the node's worker an event, and starts what follows from it. `None` if it has no worker.
     pub(crate) fn tell_worker<T>(&mut self, id: NodeId, event: impl FnOnce(&mut Worker<Data>, Time) -> T) -> Option<T> {
         let now = self.clock(id);
-        let outcome = event(&mut self.process(id).working.as_mut()?.worker, now);
+        let outcome = event(&mut self.process(id).worker_driver.as_mut()?.worker, now);
         while let Some(chunk_work) = self.next_chunk(id) {
             self.map(id, chunk_work);
         }
-        for action in self.process(id).working.as_mut()?.worker.poll(now) {
+        for action in self.process(id).worker_driver.as_mut()?.worker.poll(now) {
             self.perform_for_worker(id, action);
         }
         Some(outcome)
@@ -100,12 +100,12 @@ impl World {
     }
 
     pub(crate) fn compute(&mut self, id: NodeId, takes: Duration, then: impl FnOnce(&mut World) + 'static) {
-        let Some(working) = &mut self.process(id).working else { return };
-        working.tasks_begun += 1;
-        let number = working.tasks_begun;
-        working.tasks.insert(number, Box::new(then));
+        let Some(worker_driver) = &mut self.process(id).worker_driver else { return };
+        worker_driver.tasks_begun += 1;
+        let number = worker_driver.tasks_begun;
+        worker_driver.tasks.insert(number, Box::new(then));
         self.on(id, takes, move |world| {
-            if let Some(then) = world.process(id).working.as_mut().and_then(|it| it.tasks.remove(&number)) {
+            if let Some(then) = world.process(id).worker_driver.as_mut().and_then(|it| it.tasks.remove(&number)) {
                 then(world);
             }
         });
@@ -114,8 +114,8 @@ impl World {
     /// A node with no room maps only reruns, or while the job holds nothing there.
     fn next_chunk(&mut self, id: NodeId) -> Option<ChunkWork<Data>> {
         let node = &mut self.nodes[id.seat as usize];
-        let Working { worker, busy_threads, .. } = node.process.as_mut()?.working.as_mut()?;
-        let has_room = !self.scenario.cramped && node.ailments.no_room <= self.now;
+        let WorkerDriver { worker, busy_threads, .. } = node.process.as_mut()?.worker_driver.as_mut()?;
+        let has_room = !self.scenario.always_lacks_room && node.active_faults.no_room <= self.now;
         if !has_room && worker.map_priority()? != MapPriority::Rerun && worker.uncommitted().next().is_some() {
             worker.on_no_room();
             self.mark(Mark::PausedForRoom);
@@ -124,17 +124,17 @@ impl World {
         if *busy_threads == self.scenario.threads {
             return None;
         }
-        let chunk_work = worker.next_chunk(|_| self.heap.pile(None, Vec::new()))?;
+        let chunk_work = worker.next_chunk(|_| self.heap.run_set(None, Vec::new()))?;
         *busy_threads += 1;
         Some(chunk_work)
     }
 
     fn map(&mut self, id: NodeId, ChunkWork { chunk, parcel, into, .. }: ChunkWork<Data>) {
         let size = if self.scenario.huge_block == Some(chunk.block) { HUGE } else { 1 };
-        let delay = self.time_for(id, self.scenario.map_time * size, self.node(id).ailments.slow_mapping);
+        let delay = self.time_for(id, self.scenario.map_time * size, self.node(id).active_faults.slow_mapping);
         self.compute(id, delay, move |world| {
-            let Some(working) = &mut world.process(id).working else { return };
-            working.busy_threads -= 1;
+            let Some(worker_driver) = &mut world.process(id).worker_driver else { return };
+            worker_driver.busy_threads -= 1;
             let is_trimmed = world.is_trimmed(chunk.id);
             if is_trimmed {
                 world.mark(Mark::TrimmedChunkMissed);
@@ -143,7 +143,7 @@ impl World {
             let output = world.try_work(is_poisoned).map(|()| {
                 world.output_of([chunk.id].into_iter()).into_iter().for_each(|record| into.add(record));
                 world.outcome.mapped_at.push(world.now);
-                let variant = if world.scenario.fickle { world.outcome.mapped_at.len() as u64 } else { 0 };
+                let variant = if world.scenario.nondeterministic { world.outcome.mapped_at.len() as u64 } else { 0 };
                 let totals = ChunkTotals {
                     weight: data::weight(chunk.id),
                     skipped_records: 1,
@@ -169,7 +169,7 @@ impl World {
 
     pub(crate) fn time_to_reduce(&mut self, reduce_task: ReduceTask, usual: Duration) -> Duration {
         let size = if self.scenario.huge_partition == Some(reduce_task.partition) { HUGE } else { 1 };
-        self.time_for(reduce_task.node, usual * size, self.node(reduce_task.node).ailments.slow_reducing)
+        self.time_for(reduce_task.node, usual * size, self.node(reduce_task.node).active_faults.slow_reducing)
     }
 
     fn perform_for_worker(&mut self, id: NodeId, action: WorkerAction<Data>) {
@@ -179,7 +179,7 @@ impl World {
                 self.send(id, to, move |world| world.on_report(to, id, report));
             }
             WorkerAction::Retain(parcel) => {
-                if self.dice.percent(self.scenario.eviction_percent) {
+                if self.rng.percent(self.scenario.eviction_percent) {
                     parcel.evict();
                 }
             }
@@ -188,7 +188,7 @@ impl World {
             WorkerAction::RunStage { run, commit, inputs } => self.run_stage(run, commit, inputs),
             WorkerAction::Pull { from, pull } => self.pull(id, from, pull),
             WorkerAction::PartialResult { to, reduce_task, seq, bytes } => {
-                trace!(self, "  {id} yields partition {} at cut {seq}", reduce_task.partition);
+                trace!(self, "  {id} sends the partial result of partition {} at cut {seq}", reduce_task.partition);
                 let receive = move |world: &mut World, call| {
                     let taken = world.tell_coordinator(to, |coordinator, now| {
                         coordinator.on_partial_result(now, reduce_task, seq, bytes)
@@ -224,22 +224,22 @@ impl World {
         });
     }
 
-    fn receive_slice(&mut self, slice: Slice, chunks: Vec<ChunkId>, call: Rc<Call<()>>, patience: Duration) {
+    fn receive_slice(&mut self, slice: Slice, chunks: Vec<ChunkId>, call: Rc<Call<()>>, timeout: Duration) {
         let (reduce_task, id) = (slice.reduce_task, slice.reduce_task.node);
-        let assignment = self.process(id).working.as_ref().map(|working| working.worker.assignment());
+        let assignment = self.process(id).worker_driver.as_ref().map(|worker_driver| worker_driver.worker.assignment());
         if assignment.is_none_or(|assignment| {
             assignment.revision < slice.revision && !assignment.reduce_tasks.contains(&reduce_task)
         }) {
-            return match patience.checked_sub(ASSIGNMENT_LOOK) {
+            return match timeout.checked_sub(ASSIGNMENT_LOOK) {
                 Some(left) => self.on(id, ASSIGNMENT_LOOK, move |world| world.receive_slice(slice, chunks, call, left)),
                 None => self.reply(call, None),
             };
         }
         let delay = self.time_to_reduce(reduce_task, self.scenario.reduce_time / 4);
         self.on(id, delay, move |world| {
-            let data = world.try_work(false).map(|()| world.heap.pile(Some(reduce_task.partition), chunks));
-            if let (Ok(data), Some(working)) = (&data, &mut world.process(id).working) {
-                working.unfolded.entry(reduce_task).or_default().push(Rc::downgrade(data));
+            let data = world.try_work(false).map(|()| world.heap.run_set(Some(reduce_task.partition), chunks));
+            if let (Ok(data), Some(worker_driver)) = (&data, &mut world.process(id).worker_driver) {
+                worker_driver.unfolded.entry(reduce_task).or_default().push(Rc::downgrade(data));
             }
             let held = world.tell_worker(id, |worker, _| worker.on_slice(slice, data));
             world.reply(call, (held == Some(true)).then_some(()));
@@ -248,8 +248,10 @@ impl World {
 
     fn evaluate(&mut self, reduce_task: ReduceTask, commit: Commit, pieces: Vec<Data>) {
         self.note_dropped_slices(reduce_task, &pieces);
-        if let (bytes, Some(working)) = (self.scenario.partition_bytes, &mut self.process(reduce_task.node).working) {
-            working.worker.on_state_size(reduce_task, bytes);
+        if let (bytes, Some(worker_driver)) =
+            (self.scenario.partition_bytes, &mut self.process(reduce_task.node).worker_driver)
+        {
+            worker_driver.worker.on_state_size(reduce_task, bytes);
         }
         let reduces = !self.spec.runs_stages_at(&commit);
         let poisoned =
@@ -259,25 +261,27 @@ impl World {
             let outcome = world.try_work(poisoned).map(|()| {
                 let chunks = world.forget(&commit, data::read(&pieces, reduce_task.partition));
                 let bytes = data::encode(reduce_task.partition, &chunks);
-                (world.heap.pile(Some(reduce_task.partition), chunks), bytes)
+                (world.heap.run_set(Some(reduce_task.partition), chunks), bytes)
             });
             world.tell_worker(reduce_task.node, |worker, _| worker.on_evaluated(reduce_task, outcome));
         });
     }
 
     fn note_dropped_slices(&mut self, reduce_task: ReduceTask, folded: &[Data]) {
-        folded.iter().for_each(|pile| pile.folded.set(true));
-        let working = self.process(reduce_task.node).working.as_mut();
-        let Some(slices) = working.and_then(|working| working.unfolded.get_mut(&reduce_task)) else { return };
+        folded.iter().for_each(|run_set| run_set.folded.set(true));
+        let worker_driver = self.process(reduce_task.node).worker_driver.as_mut();
+        let Some(slices) = worker_driver.and_then(|worker_driver| worker_driver.unfolded.get_mut(&reduce_task)) else {
+            return;
+        };
         let any_dropped = slices.iter().any(|slice| slice.strong_count() == 0);
-        slices.retain(|slice| slice.upgrade().is_some_and(|pile| !pile.folded.get()));
+        slices.retain(|slice| slice.upgrade().is_some_and(|run_set| !run_set.folded.get()));
         if any_dropped {
             self.mark(Mark::OverlapDropped);
         }
     }
 
     fn checkpoint(&mut self, reduce_task: ReduceTask, state: Piece<Data>, gain: Option<Piece<Vec<Data>>>) {
-        let gain = gain.filter(|_| !self.dice.percent(WHOLE_CHECKPOINT_PERCENT));
+        let gain = gain.filter(|_| !self.rng.percent(WHOLE_CHECKPOINT_PERCENT));
         let is_whole = gain.is_none();
         let Piece { label, digest, data } =
             gain.unwrap_or(Piece { label: state.label, digest: state.digest, data: vec![state.data] });
@@ -299,7 +303,7 @@ impl World {
         let chains = self.store.checkpoints.iter().filter(|(reduce_task, _)| reduce_task.partition == partition);
         let mut found = Found::default();
         for link in chains.max_by_key(|(reduce_task, _)| reduce_task.moves).into_iter().flat_map(|(_, chain)| chain) {
-            if wanted.covers(&link.label) && !self.dice.percent(self.scenario.eviction_percent) {
+            if wanted.covers(&link.label) && !self.rng.percent(self.scenario.eviction_percent) {
                 wanted = wanted.minus(&link.label);
                 found.0 = found.0.join(&link.label).expect("it was still wanted");
                 found.1 += link.digest;
@@ -318,13 +322,13 @@ impl World {
                 world.mark(if source == FetchSource::Checkpoint {
                     Mark::CheckpointRestored
                 } else {
-                    Mark::KeptRunFetched
+                    Mark::RetainedRunFetched
                 });
             }
             let piece = found.map(|(label, digest, chunks)| Piece {
                 label,
                 digest,
-                data: world.heap.pile(Some(partition), chunks),
+                data: world.heap.run_set(Some(partition), chunks),
             });
             world.tell_worker(id, |worker, now| worker.on_fetched(now, reduce_task, source, piece));
         };
@@ -332,17 +336,18 @@ impl World {
             return self.ask_store(id, move |world| Some(world.restore(partition, wanted)), end);
         };
         let serve = move |world: &mut World, call| {
-            let mut kept = world.tell_worker(shuffle_holder, |worker, _| worker.retained(&wanted)).unwrap_or_default();
-            if kept.extract_if(.., |piece| piece.data.is_evicted()).count() > 0 {
-                world.mark(Mark::KeptRunEvicted);
+            let mut retained =
+                world.tell_worker(shuffle_holder, |worker, _| worker.retained(&wanted)).unwrap_or_default();
+            if retained.extract_if(.., |piece| piece.data.is_evicted()).count() > 0 {
+                world.mark(Mark::RetainedRunEvicted);
             }
-            let label = kept.iter().flat_map(|piece| piece.label.spans()).copied().collect();
-            let digest = kept.iter().map(|piece| piece.digest).sum();
-            let found = (label, digest, data::read(kept.iter().map(|piece| &piece.data), partition));
+            let label = retained.iter().flat_map(|piece| piece.label.spans()).copied().collect();
+            let digest = retained.iter().map(|piece| piece.digest).sum();
+            let found = (label, digest, data::read(retained.iter().map(|piece| &piece.data), partition));
             let delay = world.time_for(
                 shuffle_holder,
                 world.scenario.reduce_time,
-                world.node(shuffle_holder).ailments.slow_mapping,
+                world.node(shuffle_holder).active_faults.slow_mapping,
             );
             world.on(shuffle_holder, delay, move |world| world.reply(call, Some(Some(found))));
         };
