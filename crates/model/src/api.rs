@@ -218,7 +218,7 @@ pub struct Window<Rows> {
     pub end: DateTime<Utc>,
     /// How many rows it has.
     pub row_count: u64,
-    /// All of them.
+    /// All of the window's rows.
     pub rows: Rows,
     /// What a user's program has counted in it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -277,9 +277,9 @@ pub struct Stats {
     pub shuffle_rows: u64,
     /// Chunks that were mapped again because their output was lost.
     pub chunks_rerun: u64,
-    /// Requests for kept runs that reducers made while they were rebuilt.
+    /// Requests for retained runs that reducers made while they were rebuilt.
     pub recovery_fetches: u64,
-    /// Partitions that were given a new home and rebuilt.
+    /// Partitions that were moved to another node and rebuilt.
     pub partitions_rebuilt: u64,
 }
 
@@ -315,7 +315,7 @@ pub struct JobSummary {
     pub job: String,
     /// Who submitted it.
     pub user: String,
-    /// When.
+    /// When the job was submitted.
     pub submitted: DateTime<Utc>,
     /// `running`, `finished`, `stopped` or `failed`.
     pub state: String,

@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 /// The message is shown to the user as it is, so it says what happened, where, and what to do next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {
-    /// It would happen again anywhere: bad SQL, a corrupt input file, a sum that overflows.
+    /// The error would recur on any node: bad SQL, a corrupt input file, a sum that overflows.
     #[error("{0}")]
     Permanent(String),
-    /// It is this node's or this moment's: a full disk, a damaged spill, a store that did not answer.
+    /// A retry may succeed elsewhere or later: a full disk, a damaged spill, a store that did not answer.
     #[error("{0}")]
     Transient(String),
 }

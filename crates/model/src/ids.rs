@@ -1,4 +1,4 @@
-//! The names of things.
+//! Identifiers of blocks, maps, partitions, jobs and nodes.
 
 use std::fmt;
 use std::str::FromStr;
@@ -32,7 +32,7 @@ impl FromStr for JobId {
     }
 }
 
-/// Names one life of one node process. A node that restarts is a stranger: nothing is expected of its old disk.
+/// Names one incarnation of a node's process. A node that restarts counts as new: nothing is expected of its old disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId {
     /// A hash of the node's name. It outlives restarts, so that work returns to where its blocks are cached.

@@ -1,4 +1,5 @@
-//! A seeded order of `0..len` in which every prefix is spread evenly over the whole range.
+//! A seeded, stratified order of `0..len`: every prefix is spread evenly over the whole range, as in a scrambled van
+//! der Corput sequence.
 //!
 //! The range is halved again and again, and the two halves take turns. So the first `2^k` picks fall one in each of
 //! `2^k` equal strata. Which half goes first is drawn afresh at every split, so within its stratum each pick is

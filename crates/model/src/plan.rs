@@ -10,17 +10,17 @@ use utoipa::ToSchema;
 
 use crate::{Continuous, Scan, Since, StageGraph, UserProgram};
 
-/// Fixes what every chunk of a job yields. Membership decides only *where* a chunk runs.
+/// Determines the output of every chunk of a job. Cluster membership decides only *where* a chunk runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
-    /// Drawn at random, and part of the key of all that is stored for this plan. A job's id is not enough: it comes from
-    /// the submit's idempotency key, so another plan may have had it before.
+    /// Drawn at random, and part of the key of all that is stored for this plan. A job's id is not enough: it comes
+    /// from the submit's idempotency key, so another plan may have had it before.
     pub nonce: u64,
-    /// Who asked. Nodes share their time fairly among users.
+    /// The user who submitted the job. Nodes share their time fairly among users.
     pub user: String,
-    /// When. This is also the value of `now()`.
+    /// When the job was submitted. This is also the value of `now()`.
     pub submitted: DateTime<Utc>,
-    /// The code.
+    /// The query or the program to run.
     pub work: Work,
     /// What the user asked of the answers.
     pub options: Options,
@@ -28,13 +28,13 @@ pub struct Plan {
     pub sampled: Option<PinnedTable>,
     /// The tables that are read whole, such as the small side of a join.
     pub whole: Vec<PinnedTable>,
-    /// The chunks.
+    /// The job's chunks, and their order.
     pub scan: Scan,
     /// The rows (bytes, for text) in all the chunks: the denominator of coverage.
     pub weight: u64,
     /// How many partitions the keys are hashed into.
     pub reducers: u32,
-    /// The stages between each partition's state and its yield.
+    /// The stages between each partition's state and its partial result.
     pub stage_graph: StageGraph,
     /// Whether stages spread each group's distinct values over the nodes. It is stored so that all lay them out alike.
     pub has_long_lists: bool,

@@ -21,9 +21,9 @@ pub struct Progress {
     pub takeovers: u32,
     /// What it has cost, recoveries included.
     pub stats: Stats,
-    /// By map.
+    /// The progress of each map.
     pub maps: Vec<MapProgress>,
-    /// By partition.
+    /// The reducer of each partition.
     pub reducers: Vec<ReducerProgress>,
     /// The nodes that have worked on it.
     pub nodes: Vec<NodeProgress>,
@@ -36,16 +36,16 @@ pub struct MapProgress {
     pub chunks: u32,
     /// How many are in the cut.
     pub committed: u32,
-    /// Who maps the rest.
+    /// The node that maps the rest.
     pub node: Option<String>,
 }
 
 /// Where one partition is reduced.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ReducerProgress {
-    /// Its home.
+    /// The node that reduces the partition.
     pub node: String,
-    /// How many homes it had before.
+    /// How many times the partition has moved to another node.
     pub moves: u32,
 }
 

@@ -1,9 +1,9 @@
 //! How a table's blocks become chunks and maps.
 //!
-//! Two choices are made, and kept independent. *When* a block is read is its rank in a seeded order that is spread
-//! over the table. *Where* it is read is its map: each run of `maps` neighbouring blocks is dealt one to a map,
-//! whatever the seed. So every map is itself a thin slice of the whole table, and a slow machine delays no particular
-//! day; and a block has the same map in every job, so caches stay warm. See `journal/02-order-and-chunks.md`.
+//! Two choices are made, and kept independent. *When* a block is read is its rank in a seeded, stratified order.
+//! *Where* it is read is its map: each *stripe* of `maps` neighbouring blocks gives one block to each map, whatever the
+//! seed. So every map is a sample of the whole table, and a slow machine delays no particular day; and a block has the
+//! same map in every job, so caches stay warm. See `journal/02-order-and-chunks.md`.
 //!
 //! A scan of a few stretches of a table can follow the whole table's order, passing over what it does not need. Jobs
 //! with one seed then start with the same blocks, whatever span of time each asks for, and can share the decoding.
@@ -26,11 +26,11 @@ const SHARING_SKIPS_MAX: u32 = 256;
 /// The unit of mapping. Its output depends on nothing but the plan and its block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Chunk {
-    /// Its name.
+    /// The chunk's map, and its place in that map.
     pub id: ChunkId,
     /// Its place in the planned order of the whole scan. Within a map, ranks rise with `seq`.
     pub rank: u32,
-    /// What it reads.
+    /// The block that the chunk reads.
     pub block: BlockId,
 }
 
@@ -87,8 +87,8 @@ impl Scan {
         (MAPS_FOR_A_NODE_MIN * nodes.max(8)).next_power_of_two().min(table_blocks)
     }
 
-    /// The same scan, with the table's blocks dealt as if they were numbered from `first_number`. A table that loses its
-    /// oldest files numbers the rest as before, and so they keep their maps.
+    /// The same scan, with the table's blocks striped as if they were numbered from `first_number`. A table that loses
+    /// its oldest files numbers the rest as before, and so they keep their maps.
     pub fn numbered_from(self, first_number: i64) -> Scan {
         let maps = i64::from(self.maps);
         Scan { first_stripe: first_number.div_euclid(maps) as u32, lead: first_number.rem_euclid(maps) as u32, ..self }
@@ -100,14 +100,14 @@ impl Scan {
         Scan { table_blocks: is_cheap.then_some(table_blocks), ..self }
     }
 
-    /// The same scan with these distinct chunks moved to the front, in the order given. Only [`Scan::with_take_all`] may
-    /// follow. The first chunks are then no fair sample of the whole, and whoever estimates must know why.
+    /// The same scan with these distinct chunks moved to the front, in the order given. Only [`Scan::with_take_all`]
+    /// may follow. The first chunks are then no fair sample of the whole, and whoever estimates must know why.
     pub fn prioritizing(self, chunks: &[Chunk]) -> Scan {
         Scan { prioritized: chunks.iter().map(|chunk| (chunk.block, chunk.rank)).collect(), ..self }
     }
 
-    /// The same scan with the sorted `blocks` as its take-all stratum, read right after the first `after` of the others.
-    /// It must be the last change to a scan's order.
+    /// The same scan with the sorted `blocks` as its take-all stratum, read right after the first `after` of the
+    /// others. It must be the last change to a scan's order.
     pub fn with_take_all(self, blocks: Vec<BlockId>, after: usize) -> Scan {
         if blocks.is_empty() {
             return self;
@@ -170,6 +170,7 @@ impl Scan {
     /// One map's chunks, in order.
     pub fn chunks_of(&self, map: MapId) -> Vec<Chunk> {
         let prioritized = self.prioritized_ranks();
+        // A block that is not prioritized moves back by one for each prioritized block that came after it.
         let actual_rank = |usual: u32| match prioritized.binary_search_by_key(&usual, |it| it.0) {
             Ok(place) => prioritized[place].1,
             Err(earlier) => usual + (prioritized.len() - earlier) as u32,
@@ -202,7 +203,7 @@ impl Scan {
         chunks
     }
 
-    /// Those of them that are among the first so many `ranks`. The cost does not grow with the scan.
+    /// The chunks of `label` that are among the first `ranks`. The cost does not grow with the scan.
     pub fn first_chunks_in(&self, label: &Label, ranks: u32) -> Vec<Chunk> {
         let spans = label.spans();
         let is_named = |&Chunk { id, .. }: &Chunk| {
@@ -268,7 +269,8 @@ impl Scan {
         (place % self.maps + self.first_map_of(place / self.maps)) % self.maps
     }
 
-    /// The map that gets the first block of a stripe. It varies, or a map might always get the short last block of a file.
+    /// The map that gets the first block of a stripe. It varies, or a map might always get the short last block of a
+    /// file.
     fn first_map_of(&self, stripe: u32) -> MapId {
         (mix(0, u64::from(stripe.wrapping_add(self.first_stripe))) % u64::from(self.maps)) as MapId
     }

@@ -1,4 +1,4 @@
-//! StageGraph: which stages a job has between its committed state and its yields, and what each of them reads.
+//! The stages that a job has between its committed state and its partial results, and what each of them reads.
 //!
 //! Invariant: a stage reads only stages before it. So the stages form a DAG, and can always be run in their order.
 
@@ -73,7 +73,8 @@ impl StageGraph {
         stage + 1 == self.stages().end
     }
 
-    /// Whether `stage` gives the same at every cut, and so is run only once. The last is run at each, for its yield.
+    /// Whether `stage` gives the same output at every cut, and so is run only once. The last stage is never constant,
+    /// since it makes each cut's partial result.
     pub fn is_constant(&self, stage: StageId) -> bool {
         !self.stage(stage).follows_cut && !self.is_last(stage)
     }

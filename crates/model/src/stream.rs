@@ -26,7 +26,7 @@ pub const MIN_TIME: Micros = Micros::MIN;
 /// The column that a stream has beside those of its schema. It holds a [`Timing`]'s name.
 pub const TIMING_COLUMN: &str = "_timing";
 
-/// Names one life of a stream. One that is dropped and created again has another.
+/// Names one incarnation of a stream. A stream that is dropped and created again has another id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u64);
 
@@ -108,11 +108,11 @@ pub fn micros(span: Duration) -> Micros {
 /// What became of a record that could be parsed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Timing {
-    /// It counts in windows.
+    /// The record counts in windows.
     OnTime,
-    /// It was behind its partition's watermark.
+    /// The record was behind its partition's watermark.
     Late,
-    /// It was dated too far ahead of its arrival.
+    /// The record was dated too far ahead of its arrival.
     Future,
 }
 
@@ -132,7 +132,7 @@ pub struct RecordCounts {
 }
 
 impl RecordCounts {
-    /// Those that are rows of the stream's table.
+    /// How many of the records are rows of the stream's table.
     pub fn rows(&self) -> u64 {
         self.on_time + self.late + self.future
     }
@@ -195,9 +195,9 @@ impl Position {
 
     /// Counts the records of one message, which have these event `times`, and shows `mark` the timing of each.
     ///
-    /// They are all held against the watermark before the message. That never passes `arrival` less the lateness, and
-    /// a message is acknowledged only after all before it have arrived. So a record that is acknowledged within the
-    /// lateness of its own time is never late.
+    /// All are compared with the watermark from before the message. The watermark never passes `arrival` less the
+    /// lateness, and a message is acknowledged only after all before it have arrived. So a record that is acknowledged
+    /// within the lateness of its own time is never late.
     pub fn classify(&mut self, rules: Rules, arrival: Arrival, times: &[Micros], mut mark: impl FnMut(Timing)) {
         let mut greatest = MIN_TIME;
         for &time in times {
@@ -245,7 +245,7 @@ pub struct BatchId {
 /// What a sequencer makes of a batch. It depends only on the batches before it in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
-    /// It is the first with its key, and counts.
+    /// The batch is the first with its key, and counts.
     First,
     /// The same key and body came before. It is left out.
     Repeat,
@@ -276,7 +276,7 @@ pub struct Decision {
 /// sequencer has written it meanwhile.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
-    /// Who wrote it.
+    /// The node whose sequencer wrote this head.
     pub sequencer: NodeId,
     /// Where the last decision ended.
     pub position: Position,
@@ -297,7 +297,7 @@ pub struct Head {
 pub const PAGE_DECISIONS: u64 = 32;
 
 impl Head {
-    /// Of a partition that has no decisions, and whose log starts at `offset`.
+    /// The head of a partition that has no decisions, and whose log starts at `offset`.
     pub fn start(sequencer: NodeId, offset: u64) -> Head {
         let position = Position::start(offset);
         Head { sequencer, position, page: Vec::new(), keys_from: 0, heard: MIN_TIME, caught_up: MIN_TIME, halted: None }

@@ -1,8 +1,8 @@
 //! Windows of event time, and what a plan says of a job that never ends.
 //!
-//! Invariant: window `w` is `[w * slide, w * slide + size)`, counted from 1970, on every node and in every job. State is
-//! kept by *pane*, the longest stretch of time that no window's edge divides, so a record is mapped once however many
-//! windows hold it.
+//! Invariant: window `w` is `[w * slide, w * slide + size)`, counted from 1970, on every node and in every job. State
+//! is kept by *pane*, the longest stretch of time that no window's edge divides, so a record is mapped once however
+//! many windows hold it.
 
 use std::ops::Range;
 use std::str::FromStr;
@@ -45,6 +45,7 @@ impl Windowing {
         if size < slide {
             return Err("These windows would leave gaps; give the slide first, and then the size".to_owned());
         }
+        // A pane's length is the greatest common divisor of the slide and the size (Euclid's algorithm).
         let (mut pane, mut rest) = (slide, size % slide);
         while rest > 0 {
             (pane, rest) = (rest, pane % rest);
@@ -97,7 +98,7 @@ impl Windowing {
 pub struct Continuous {
     /// The stream's name.
     pub name: String,
-    /// Which life of it.
+    /// The stream's id, which tells it from a later stream of the same name.
     pub stream: StreamId,
     /// Its windows.
     pub windowing: Windowing,
@@ -111,7 +112,7 @@ pub struct Continuous {
 /// How far a continuous job is to read, and what that will complete.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TargetFrontier {
-    /// The chunks.
+    /// The cut to reach.
     pub end: Cut,
     /// No later chunk adds to a window before this one.
     pub first_open: WindowId,

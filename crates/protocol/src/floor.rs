@@ -10,7 +10,8 @@ impl Floor {
     /// The floor for a client that attaches now.
     ///
     /// `after` is the last answer that the client says it has. `stored_seq` must come from a linearizable read of the
-    /// job state, made after the client asked: by rule 4, nothing later can have been shown to anyone, through any node.
+    /// job state, made after the client asked: by rule 4, nothing later can have been shown to anyone, through any
+    /// node.
     pub fn new(after: u64, stored_seq: u64) -> Floor {
         Floor { least_seq: after.saturating_add(1).max(stored_seq) }
     }

@@ -1,7 +1,8 @@
 //! The job state: everything decided about a running job, in one record of the metadata store.
 //!
-//! Invariant: each stored job state replaces exactly the one before it, so revisions, epochs, map task ids and cuts each form
-//! one history, whoever wrote them. A new coordinator needs nothing else, and no worker's progress is lost with the old.
+//! Invariant: each stored job state replaces exactly the one before it, so revisions, epochs, map task ids and cuts
+//! each form one history, whoever wrote them. A new coordinator needs nothing else, and no worker's progress is lost
+//! with the old.
 
 use std::collections::BTreeMap;
 use std::num::Wrapping;
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{JobSpec, WindowClose, WindowProgress};
 
-/// A reducer that has answered for so many cuts has shown that its partition is not too large for it.
+/// A reducer that has lasted for this many cuts has shown that its partition is not too large for it.
 const LASTING_CUTS: u64 = 8;
 
 /// The stored state of a job.
@@ -27,23 +28,23 @@ pub struct JobState {
     pub coordinator: NodeId,
     /// What is committed.
     pub commit: Commit,
-    /// How far it has got, if it is continuous.
+    /// The progress of the job's windows, if it is continuous.
     pub window_progress: Option<WindowProgress>,
     /// Where each partition is reduced. Empty until first placed.
     pub reduce_tasks: Vec<ReduceTask>,
-    /// Who maps what.
+    /// The unfinished map tasks, in the order of their ids.
     pub map_tasks: Vec<MapTask>,
     /// The id of the next map task.
     pub next_map_task: MapTaskId,
-    /// Whether an estimate has been good enough that the job need no longer go first.
+    /// Whether the latest estimate is good enough that the job needs no priority over others.
     pub usable: bool,
-    /// While the job opens, only chunks of a lower rank are mapped.
+    /// During the job's ramp-up on a large cluster, only chunks of a lower rank are mapped.
     pub horizon: Option<u32>,
     /// Transient failures since the last answer.
     pub task_failures: u32,
     /// Coordinators that gave the job up since the last answer.
     pub resigned: Vec<NodeId>,
-    /// Chunks that were mapped and never committed, because their node was lost or they lost a race.
+    /// Chunks that were mapped and never committed, because their node was lost or another run of them won.
     pub chunks_discarded: u64,
     /// What each node last reported having spent.
     pub costs: BTreeMap<NodeId, Costs>,
@@ -59,7 +60,8 @@ impl JobState {
         let start = spec.continuous.as_ref().map(|continuous| &continuous.start);
         let complete = spec.scan.is_empty() && start.is_none();
         let cut = start.map_or_else(|| Cut::start(spec.scan.maps()), |start| start.end.clone());
-        let (totals, window_close) = (ChunkTotals::default(), start.map(WindowClose::starting_at));
+        let totals = ChunkTotals::default();
+        let window_close = start.map(WindowClose::starting_at);
         JobState {
             revision: 0,
             epoch: 0,
@@ -85,8 +87,8 @@ impl JobState {
         JobState { epoch: self.epoch + 1, coordinator, ..self }
     }
 
-    /// Whether the job may be taken from a coordinator that does not respond, and yet holds a lease. Two sides of a
-    /// partition would each find the other so, and this is what keeps them from taking it back and forth.
+    /// Whether the job may be taken from a coordinator that does not respond, though it holds a lease. Each side of a
+    /// network partition finds the other unresponsive, so without a limit they would take the job back and forth.
     pub fn may_be_taken_early(&self) -> bool {
         self.epoch <= 2
     }
@@ -137,13 +139,13 @@ pub struct Commit {
     pub seq: u64,
     /// The committed chunks.
     pub cut: Cut,
-    /// Their totals.
+    /// The totals of the committed chunks.
     pub totals: ChunkTotals,
     /// The parcels that were added to the last cut to make this one.
     pub parcels: Vec<ParcelId>,
     /// Whether this is the last cut.
     pub complete: bool,
-    /// What it means for windows, if the job is continuous.
+    /// The windows that this cut closes, if the job is continuous.
     pub window_close: Option<WindowClose>,
 }
 
@@ -154,7 +156,7 @@ pub struct ChunkTotals {
     pub weight: u64,
     /// Records that could not be parsed.
     pub skipped_records: u64,
-    /// The sum of their output's digests: so one number says which attempts were committed, in any order.
+    /// The sum of the digests of their output. One number thus identifies the committed attempts, in any order.
     pub digest: Digest,
 }
 
@@ -169,7 +171,7 @@ impl AddAssign for ChunkTotals {
     }
 }
 
-/// Where a partition is reduced. A partition that moves starts empty, even if it comes back to the same node.
+/// One placement of a partition's reducer. Every move makes a new task with empty state, even on the same node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReduceTask {
     /// The partition.
@@ -178,11 +180,11 @@ pub struct ReduceTask {
     pub node: NodeId,
     /// How many reducers the partition had before this one.
     pub moves: u32,
-    /// How many of those moves still earn it straggler_timeout.
+    /// How many of those moves still count toward its backoff.
     pub recent_moves: u32,
-    /// How many of these were from a node that held the job up, though it was heard from.
+    /// How many of the recent moves were away from a straggler, as opposed to a dead node.
     pub slow_moves: u32,
-    /// The number of the cut at which it came here.
+    /// The number of the cut at which the partition moved here.
     pub since: u64,
 }
 
@@ -191,16 +193,18 @@ impl ReduceTask {
         ReduceTask { partition, node, moves: 0, recent_moves: 0, slow_moves: 0, since: 0 }
     }
 
-    /// The partition's next reducer. A continuous job sees moves without end, so there a reducer that lasted wipes the slate.
+    /// The partition's next reduce task. A continuous job sees moves without end, so there the backoff is reset once a
+    /// reducer has lasted.
     pub(crate) fn moved_to(self, node: NodeId, was_slow: bool, commit: &Commit) -> ReduceTask {
         let has_lasted = commit.window_close.is_some() && commit.seq >= self.since + LASTING_CUTS;
         let (recent_moves, slow_moves) = if has_lasted { (0, 0) } else { (self.recent_moves, self.slow_moves) };
-        let (recent_moves, slow_moves) = (recent_moves + 1, slow_moves + u32::from(was_slow));
+        let recent_moves = recent_moves + 1;
+        let slow_moves = slow_moves + u32::from(was_slow);
         ReduceTask { node, moves: self.moves + 1, recent_moves, slow_moves, since: commit.seq, ..self }
     }
 
-    /// How many reasons there are to be patient with it. A new reducer has a rebuild to do, and a partition that was slow
-    /// at its last one too is more likely large than unlucky.
+    /// Each step multiplies the task's straggler timeout by four. A new reducer has a rebuild to do, and a partition
+    /// that was also slow on its last node is probably just large, and must not be moved for ever.
     pub(crate) fn backoff_exponent(&self) -> u32 {
         self.recent_moves + self.slow_moves
     }
@@ -215,15 +219,15 @@ pub type MapTaskId = u64;
 /// map task and gives out a new one, from the committed prefix.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MapTask {
-    /// Its name.
+    /// The task's id.
     pub id: MapTaskId,
-    /// Who runs it.
+    /// The node that runs the task.
     pub node: NodeId,
     /// Its chunks that are not yet committed.
     pub todo: Label,
-    /// How many of its parcels are.
+    /// How many of the task's parcels are committed, and so the index of the next.
     pub committed_parcels: u32,
-    /// What it is for.
+    /// Whether the task extends the cut or serves a rebuild.
     pub purpose: MapPurpose,
 }
 

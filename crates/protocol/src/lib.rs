@@ -5,32 +5,42 @@
 //! Each partition of a stream has a [`Sequencer`].
 //!
 //! ```text
-//!                 Job state ── stored first ──► Orders
-//!                   ▲                          │
-//!   Coordinator ────┘                          ▼
-//!     ▲      ▲                  Worker: mapper ── slices ──► Worker: reducer
+//!                 JobState ── stored first ──► Assignment
+//!                   ▲                            │
+//!   Coordinator ────┘                            ▼
+//!     ▲      ▲                    Worker: mapper ── slices ──► Worker: reducer
 //!     │      └────── Report (offers) ────┘                            │
-//!     └─────────────────────────── yield at the cut ──────────────────┘
+//!     └────────────────────── partial result at the cut ──────────────┘
 //! ```
 //!
-//! Every decision is first written to the job's [`JobState`], and [`Assignment`] are only ever a view of a stored job state.
-//! Orders and [`Report`]s state everything, never a difference. So any message may be lost, repeated or late, and a
-//! deposed coordinator can only repeat what was once true.
+//! A mapper combines chunks into a parcel and sends each reducer its slice. Once all hold theirs, the mapper *offers*
+//! the parcel, and the coordinator commits it by extending the cut. Each reducer then merges exactly the cut's chunks
+//! into its state and sends a partial result, and the coordinator combines those into an answer.
 //!
-//! # Where the six rules are retained
+//! Every decision is first written to the [`JobState`], and an [`Assignment`] is only ever a view of a stored one.
+//! Assignments and [`Report`]s carry full state, never a difference. So any message may be lost, repeated or late, and
+//! a deposed coordinator can only repeat what was once true.
 //!
-//! | Rule | Where |
-//! | --- | --- |
-//! | 1. Disjoint | `Reducer::fold`, `Intake::on_pulled`, and `Label::join` wherever data is merged |
-//! | 2. Label equals cut | `Reducer::poll`, `Staging::start` |
-//! | 3. Same cut | [`Coordinator::on_partial_result`]; between stages, the cut is part of an [`StageOutputId`]'s label |
-//! | 4. Write ahead | [`Coordinator::poll`] says nothing while a job state is being stored |
-//! | 5. Fence | [`CoordinatorAction::Store`] replaces exactly the job state before it; [`JobState::taken_over_by`] |
-//! | 6. Reader's floor | [`Floor`] |
+//! # The six rules, and where each is enforced
 //!
-//! A continuous job keeps the same rules, and its [`WindowProgress`] adds one: a window is forgotten only once it is published.
+//! 1. **Disjoint.** Two pieces of data are merged only if their labels share no chunk. See `fold` in
+//!    `worker/reducer.rs`, `on_pulled` in `worker/stage_input.rs`, and `Label::join`. The cut itself grows only by
+//!    `Cut::extend`, in `commit` in `coordinator/cuts.rs`.
+//! 2. **Label equals cut.** State is evaluated only when its label is exactly the cut. See `poll` in
+//!    `worker/reducer.rs`, `start` in `worker/stages.rs`, and `complete` in `worker/stage_input.rs`.
+//! 3. **Same cut.** An answer combines partial results of one cut only. See `on_partial_result` in
+//!    `coordinator/answer.rs`. Between stages, the cut is part of a [`StageOutputId`] and of its label.
+//! 4. **Write ahead.** Nobody hears of a decision before it is stored. See `coordinator/writer.rs`, and the start of
+//!    [`Coordinator::poll`].
+//! 5. **Fence.** A job state replaces only the one before it, so a deposed coordinator can store nothing. See
+//!    [`JobState::taken_over_by`]; the node must carry out [`CoordinatorAction::Store`] as a compare-and-swap.
+//! 6. **Reader's floor.** No client is given an answer older than one that it may have seen. See [`Floor`].
 //!
-//! Nothing else in this crate can make an answer wrong. The rest decides how soon it comes.
+//! A continuous job keeps the same rules and adds one: a window is dropped from state only once it is published. See
+//! [`WindowProgress`] and `coordinator/windows.rs`. `scripts/break-rules` breaks each rule in turn, and shows that the
+//! simulator notices.
+//!
+//! The rest of the coordinator and the worker decides how soon an answer comes, and not what is in it.
 
 mod coordinator;
 mod floor;

@@ -1,4 +1,4 @@
-//! What coordinators and workers tell each other. Each message states everything, so the newest one is enough.
+//! The messages between coordinators and workers. Each carries full state, so only the newest one matters.
 
 use firstlight_model::{Cut, Failure, Label, NodeId};
 use serde::{Deserialize, Serialize};
@@ -13,9 +13,9 @@ pub struct Assignment {
     pub revision: u64,
     /// The job state's epoch.
     pub epoch: u32,
-    /// Where reports and yields go.
+    /// The node to which reports and partial results go.
     pub coordinator: NodeId,
-    /// Where slices go.
+    /// The reduce task of each partition, to which slices go.
     pub reduce_tasks: Vec<ReduceTask>,
     /// This node's map tasks.
     pub map_tasks: Vec<MapTask>,
@@ -23,17 +23,17 @@ pub struct Assignment {
     pub seq: u64,
     /// The cut to reach, if this node is a reducer.
     pub commit: Option<Commit>,
-    /// The nodes worth asking for retained runs, if this node is a reducer.
+    /// The nodes to ask for retained parcels in a rebuild, if this node is a reducer.
     pub shuffle_holders: Vec<NodeId>,
     /// Whether the job has a good estimate.
     pub usable: bool,
-    /// Whether so many nodes map that they must take turns to send.
+    /// Whether there are so many map tasks that only some send for each refresh.
     pub has_many_senders: bool,
     /// The job state's horizon.
     pub horizon: Option<u32>,
     /// The chunks that a continuous job no longer needs.
     pub base: Option<Cut>,
-    /// Whether it is continuous and has caught up with its stream, so that its chunks are few and cannot wait.
+    /// Whether the job is continuous and has caught up with its stream, so that its chunks are few and cannot wait.
     pub is_live: bool,
     /// Whether the job is over, so that all its state can go.
     pub ended: bool,
@@ -69,33 +69,33 @@ impl Assignment {
 pub struct Report {
     /// Rises with each report, so that a late one is ignored.
     pub number: u64,
-    /// The revision of the orders that the worker follows.
+    /// The revision of the assignment that the worker follows.
     pub revision: u64,
     /// Its map tasks, by id.
     pub map_tasks: Vec<MapTaskReport>,
     /// Its reducers that are short of the cut.
     pub rebuilds: Vec<RebuildReport>,
-    /// Its runs of stages, for the current cut and constant.
+    /// The worker's stage runs: those for the current cut, and those of constant stages.
     pub stage_runs: Vec<StageReport>,
     /// Reducers that do not take its slices or give their stages' output, or do so far more slowly than the others.
     pub stuck_on: Vec<ReduceTask>,
-    /// Reducers that lost the last slice that it sent them. Alone, that may be only a hiccup.
+    /// Reducers to which the last attempt to send a slice failed. One such failure may mean nothing.
     pub unreached: Vec<ReduceTask>,
-    /// Roles that it has had to give up.
+    /// Tasks that the worker has had to give up, and that are still in its assignment.
     pub task_failures: Vec<TaskFailure>,
     /// How many chunks it has mapped in all.
     pub chunks_mapped: u64,
     /// Whether its mapping waits for room, which a commit would free.
     pub lacks_room: bool,
-    /// Whether its chunks' output is so large that each extra send loses much combining.
+    /// Whether its chunks' output is so large that each extra send loses much of the benefit of combining.
     pub has_large_output: bool,
-    /// How many times longer its node's work has lately taken than the processor time that went into it.
+    /// The ratio of elapsed time to processor time in the node's recent work. It is high on a starved node.
     pub slowdown: u32,
     /// Whether its blocks are in an object store, so that any other node would first have to fetch them.
     pub reads_remotely: bool,
     /// The size of its reducers' state, which would have to be rebuilt if they moved.
     pub state_bytes: u64,
-    /// What it has spent.
+    /// What the worker has spent on the job so far.
     pub costs: Costs,
 }
 
@@ -111,7 +111,7 @@ impl Report {
 /// How one map task is getting on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MapTaskReport {
-    /// The map task.
+    /// The map task's id.
     pub id: MapTaskId,
     /// Its chunks that are not yet mapped.
     pub unmapped: u32,
@@ -124,36 +124,36 @@ pub struct MapTaskReport {
 /// A parcel that can be committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
-    /// Its place in its map task.
+    /// The parcel's index within its map task.
     pub index: u32,
-    /// Its chunks.
+    /// The parcel's chunks.
     pub label: Label,
-    /// Their totals.
+    /// The totals of those chunks.
     pub totals: ChunkTotals,
     /// [`placement`] of the reducers that hold it. If a reducer has moved since, it must be delivered there first.
     pub placement: u32,
 }
 
-/// Identifies a set of reducers: it rises whenever one moves.
+/// A version number for the placement of reduce tasks: it rises whenever one moves.
 pub(crate) fn placement(reduce_tasks: &[ReduceTask]) -> u32 {
     reduce_tasks.iter().map(|reduce_task| reduce_task.moves).sum()
 }
 
-/// A reducer that is short of the cut.
+/// A reducer that is rebuilding its state, because it lacks some of the cut.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RebuildReport {
     /// The reducer.
     pub reduce_task: ReduceTask,
-    /// The chunks that must be run again for it. Unknown while it still looks for checkpoints and retained runs.
+    /// The chunks to recompute for the reducer. `None` while it still searches checkpoints and retained parcels.
     pub lacking: Option<Label>,
 }
 
 /// A task that a worker could not carry out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TaskFailure {
-    /// Which.
+    /// The task that failed.
     pub task: Task,
-    /// Why.
+    /// The error, which says whether a retry can help.
     pub failure: Failure,
 }
 
@@ -166,7 +166,7 @@ pub enum Task {
     ReduceTask(ReduceTask),
 }
 
-/// Says what one reducer's share of a parcel is. The data follows it.
+/// The header of one reducer's slice of a parcel. The data follows it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Slice {
     /// The reducer that it is for.
@@ -177,6 +177,6 @@ pub struct Slice {
     pub label: Label,
     /// The sum of their digests.
     pub digest: Digest,
-    /// The revision of the sender's orders. A node with older ones may not yet know that it is this reducer.
+    /// The revision of the sender's assignment. A node with an older one may not yet know that it is this reducer.
     pub revision: u64,
 }

@@ -15,7 +15,7 @@ pub type Time = Duration;
 /// A worker reports at least this often.
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(400);
 
-/// A node that has not been heard, or cannot be reached, for this long is worked around.
+/// A node that has not been heard, or cannot be reached, for this long is treated as failed.
 pub(crate) const SILENCE: Duration = Duration::from_secs(2);
 
 /// The most map tasks that are asked to send for one refresh, so that its cost does not grow with the cluster.
@@ -24,18 +24,18 @@ pub(crate) const SENDERS_MAX: usize = 48;
 /// Nothing counts as slow before this.
 const STRAGGLER_TIMEOUT_MIN: Duration = Duration::from_secs(3);
 
-/// How long to wait for one of several like things, when half of them took only `usual`.
+/// How long to wait for one of several similar operations, when the median one took `usual`.
 ///
-/// Slowness is judged only against peers, so an overloaded cluster does not add to its load by moving things. And
-/// each excuse, such as having been as slow elsewhere, makes the wait four times as long.
+/// Slowness is judged only against peers, so an overloaded cluster does not add to its load by moving tasks. Each step
+/// of `backoff_exponent`, such as having been as slow elsewhere, multiplies the timeout by four.
 pub(crate) fn straggler_timeout(usual: Duration, backoff_exponent: u32) -> Duration {
     STRAGGLER_TIMEOUT_MIN.max(usual * 5) * backoff(backoff_exponent)
 }
 
 /// How long a run of a stage may stall, when half of the runs with as much to read took only `usual`.
 ///
-/// It is shorter than [`straggler_timeout`], which must allow for queueing and for partitions of unequal size. A stage is timed
-/// without either, and its job has already rested for twice the length of an answer before the wait begins.
+/// This is shorter than [`straggler_timeout`], which must allow for queueing and for partitions of unequal size. A
+/// stage is timed without either, and its job has already paused for twice the length of an answer.
 pub(crate) fn stage_timeout(usual: Duration, backoff_exponent: u32) -> Duration {
     SILENCE.max(usual * 3) * backoff(backoff_exponent)
 }
@@ -51,13 +51,13 @@ pub struct JobSpec {
     pub scan: Scan,
     /// How many partitions there are.
     pub reducers: u32,
-    /// The stages between each partition's state and its yield.
+    /// The stages between each partition's state and its partial result.
     pub stage_graph: StageGraph,
     /// The refresh period wanted.
     pub every: Duration,
     /// Whether each map is sent whole, when it ends.
     pub blocking: bool,
-    /// Its stream, if it is continuous.
+    /// The stream and its windows, if the job is continuous.
     pub continuous: Option<Continuous>,
 }
 
@@ -70,7 +70,7 @@ impl JobSpec {
         label.chunks().map(|id| Chunk { id, rank: id.seq, block: 0 }).collect()
     }
 
-    /// The first few of those, if they are many, and the label of the rest. Putting them all in order takes time in
+    /// The first few chunks of a long `label` in order, and the label of the rest. Ordering them all takes time in
     /// proportion to the table, which a first estimate should not wait for.
     pub(crate) fn first_chunks_in(&self, label: &Label) -> (Vec<Chunk>, Label) {
         let is_long = self.continuous.is_none() && label.len() > u64::from(FIRST_RANKS);
@@ -82,7 +82,7 @@ impl JobSpec {
         (first, rest)
     }
 
-    /// Whether the yields at this cut come from stages. A blocking job runs them only at its last.
+    /// Whether the partial results at this cut come from stages. A blocking job runs them only at its last.
     pub fn runs_stages_at(&self, commit: &Commit) -> bool {
         !self.stage_graph.is_empty() && commit.seq > 0 && (commit.complete || !self.blocking)
     }

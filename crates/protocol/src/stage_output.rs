@@ -1,7 +1,7 @@
-//! The names of what stages give, and what nodes say about it.
+//! The identity of stages' output, and the messages about it.
 //!
-//! A stage's output is labelled as chunks are: each stage output counts as a map, whose chunks are the partitions that it
-//! ran on. So rule 1 refuses a source that comes twice, and rule 2 one that is missing or from another cut (rule 3).
+//! A stage's output is labelled as chunks are: each stage output counts as a map, whose chunks are the partitions that
+//! it ran on. So rule 1 refuses a source that comes twice, and rule 2 one that is missing or from another cut (rule 3).
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ReduceTask;
 
-/// What one stage gives at one cut. It is the same wherever, and however often, it is made.
+/// Names the output of one stage at one cut, which is the same wherever and however often it is computed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StageOutputId {
     /// The stage.
@@ -27,12 +27,12 @@ impl StageOutputId {
     }
 }
 
-/// The making of a stage output at one reducer. It is asked for once: if it fails, the partition moves.
+/// One reducer's computation of a stage output. It is tried once: if it fails, the partition moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StageRun {
-    /// Where.
+    /// The reducer that runs the stage.
     pub reduce_task: ReduceTask,
-    /// What.
+    /// The stage and the cut.
     pub stage_output: StageOutputId,
 }
 
@@ -43,7 +43,7 @@ impl StageRun {
     }
 }
 
-/// As much of a stage output as one reader takes.
+/// The part of a stage output that one reader takes: one partition's range of hashes, or all of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StageSlice {
     /// The stage output.
@@ -55,9 +55,9 @@ pub struct StageSlice {
 /// Asks a node for a slice of what its reducers have given.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pull {
-    /// Which slice.
+    /// The slice that is wanted.
     pub slice: StageSlice,
-    /// Whose output: all of it, or none.
+    /// The partitions whose output is wanted. The reply has all of them, or none.
     pub wanted: Label,
 }
 
@@ -75,10 +75,11 @@ pub struct StageReport {
 /// How far a run has got. Time spent waiting for its inputs is never counted.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StageProgress {
-    /// It is under way, and for this long its node has finished no run. Runs share threads, so that backoff_exponent a queue.
+    /// The run is under way, and its node has finished no run for this long. Runs share threads, so time in a queue
+    /// that is moving does not count.
     Stalled(Duration),
-    /// It was done in this time.
+    /// The run finished in this time.
     Took(Duration),
-    /// It failed as it would anywhere, but at an early cut, where a divisor may still be zero. That cut has no answer.
+    /// The run failed permanently, but at an early cut, where a divisor may still be zero. That cut has no answer.
     NoAnswer,
 }

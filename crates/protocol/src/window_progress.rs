@@ -1,15 +1,15 @@
-//! What the job state of a continuous job also holds.
+//! The part of a continuous job's state that tracks its windows.
 //!
-//! Such a job is a batch job whose end moves on. Each time the cut reaches the [`TargetFrontier`], it closes some windows, and
-//! the next target frontier is set. Two things trail behind, and keep everything bounded:
+//! A continuous job is a batch job whose end keeps moving. Each time the cut reaches the [`TargetFrontier`], it closes
+//! some windows, and the next frontier is set. Published windows and old chunks are dropped, which keeps state bounded:
 //!
 //! ```text
 //! windows   ... published | closed by this cut | open ...       state holds only the last two
 //! chunks    ... the base  | in the state       | to the target frontier | not yet looked at ...
 //! ```
 //!
-//! Invariant: every window before `closed.start` of the stored cut is published, and no chunk in its base adds to any
-//! other. So data whose label has the base stands for the same open windows, whether or not the base was truly mapped.
+//! Invariant: every window before `closed.start` of the stored cut is published, and no chunk in the cut's base adds to
+//! a later window. So a reducer may add the base to its label without mapping it: the open windows are the same.
 
 use std::ops::Range;
 
@@ -27,7 +27,7 @@ pub struct WindowProgress {
     pub published: Published,
     /// The first window that is neither published nor known to be empty.
     pub first_unpublished: WindowId,
-    /// A cut that becomes the base once every window before this one is published.
+    /// A cut that becomes the base once every window before the given one is published.
     pub next_base: Option<(Base, WindowId)>,
 }
 
@@ -40,7 +40,7 @@ pub struct WindowClose {
     pub base: Base,
 }
 
-/// An earlier cut, none of whose chunks matters any more. The log may be trimmed up to it.
+/// An earlier cut whose chunks add only to published windows. The log may be trimmed up to it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Base {
     /// The chunks.
@@ -49,29 +49,30 @@ pub struct Base {
     pub digest: Digest,
 }
 
-/// The windows that are committed. They are numbered from one, in the order of time; those with no records have none.
+/// The published windows. They are numbered from one in time order; a window with no records gets no number.
 ///
 /// A window is saved under its number *and* its coordinator's epoch, and this says whose copy counts. So a deposed
 /// coordinator, which may save whatever it likes, cannot replace a byte that anyone has seen.
 ///
-/// Only the latest author is retained here, so a job state does not grow with takeovers. Every coordinator leaves its [`EpochStart`]
-/// beside its windows, and those say who wrote the earlier ones.
+/// Only the latest author is retained here, so a job state does not grow with takeovers. Every coordinator leaves its
+/// [`EpochStart`] beside its windows, and those say who wrote the earlier ones.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Published {
     count: u64,
-    /// Of the last epoch that published any.
+    /// The start of the last epoch that published any window.
     latest: Option<EpochStart>,
 }
 
 /// Where one coordinator's windows begin. It is stored before any of them is published.
 ///
-/// It needs no fence, since it is true however late it lands: `epoch` took over when all before `seq` were published, so
-/// no earlier epoch published any from `seq` on. A window's author is thus the last epoch whose epoch start is not after it.
+/// The record needs no fence, since it is true however late it lands: `epoch` took over when all windows before `seq`
+/// were published, so no earlier epoch published any from `seq` on. A window's author is thus the last epoch that
+/// starts at or before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EpochStart {
-    /// The first window that it saved.
+    /// The number of the first window that the coordinator saved.
     pub seq: u64,
-    /// The coordinator's.
+    /// The coordinator's epoch.
     pub epoch: u32,
 }
 
@@ -86,7 +87,8 @@ pub struct EmittedWindows {
 
 impl WindowProgress {
     pub(crate) fn starting_at(start: &TargetFrontier) -> WindowProgress {
-        let (target_frontier, published) = (start.clone(), Published::default());
+        let target_frontier = start.clone();
+        let published = Published::default();
         WindowProgress { target_frontier, published, first_unpublished: start.first_open, next_base: None }
     }
 }
@@ -99,7 +101,7 @@ impl WindowClose {
 }
 
 impl Published {
-    /// The number of the last.
+    /// How many windows are published, which is also the number of the last.
     pub fn count(&self) -> u64 {
         self.count
     }
@@ -109,8 +111,8 @@ impl Published {
         self.latest.is_some_and(|latest| seq < latest.seq)
     }
 
-    /// The epoch whose copy of window `seq` is the published one, if any is. `epoch_starts` are in order, and were listed
-    /// after this was stored.
+    /// The epoch whose copy of window `seq` is the published one, if any is. `epoch_starts` are in order, and were
+    /// listed after this was stored.
     pub fn author(&self, seq: u64, epoch_starts: &[EpochStart]) -> Option<u32> {
         let epoch_starts = if self.needs_epoch_starts(seq) { epoch_starts } else { self.latest.as_slice() };
         let earlier = &epoch_starts[..epoch_starts.partition_point(|epoch_start| epoch_start.seq <= seq)];

@@ -25,7 +25,7 @@ const FAILURES_TO_GIVE_UP: u64 = 8;
 /// How long after the job's end, and after the last fault, anything of the job may remain.
 const CLEANUP_TIMEOUT: Duration = millis(10_000);
 
-/// What a run is held to.
+/// The properties that every run must have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Check {
     /// Promise 1: a finished job's output holds every chunk once, and stands.
@@ -53,9 +53,9 @@ pub enum Check {
 /// A check that failed.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Violation {
-    /// Which.
+    /// The check that failed.
     pub check: Check,
-    /// When.
+    /// The virtual time at which it failed.
     pub at: Time,
     /// What was seen.
     pub detail: String,

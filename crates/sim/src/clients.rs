@@ -1,11 +1,11 @@
-//! The people who watch the job, and the streams by which nodes serve them.
+//! Simulated clients, and the event streams by which nodes serve them.
 //!
 //! A client here has no defences of its own: it believes all that it is sent, and may forget what it last saw when it
 //! attaches again. So promise 3 rests on the nodes' [`Floor`]s alone.
 //!
-//! A stream finds, loses and gives up on coordinators by the steps and the times of `node/follow.rs`, since the waits
-//! for a refresh depend on them. It differs only for the worse: a crash is found by its silence, and a deposed
-//! coordinator on the stream's own node is heard too.
+//! A stream finds, loses and gives up on coordinators with the same steps and timeouts as a real node's follower, since
+//! the waits for a refresh depend on them. It differs only for the worse: a crash is found by its silence, and a
+//! deposed coordinator on the stream's own node is heard too.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -71,7 +71,7 @@ struct Feed {
     owner: NodeId,
     /// The node that passes the news on, which is the stream's own if the call is direct.
     via: NodeId,
-    /// When the way there was last whole.
+    /// When the route to the coordinator last worked.
     whole_at: Time,
     /// When there was last news, or the job state was read for lack of it.
     checked_at: Time,
@@ -163,6 +163,7 @@ impl World {
         let stream = Stream { client, number: last.number + 1, node };
         trace!(self, "client {client} attaches to {node}");
         self.clients[client] = Client::new(stream, self.now, seen);
+        // Half of the clients forget what they have seen, so that only the stored cut protects them.
         let after = if self.rng.percent(50) { seen.0 } else { 0 };
         self.on(node, Duration::ZERO, move |world| {
             world.serve_stream(stream);
@@ -226,7 +227,7 @@ impl World {
         self.follow(stream, feed);
     }
 
-    /// What the stream's node does for it, for as long as both last.
+    /// The node's loop for one stream: it watches the feed, and rereads the job state when the feed is lost or quiet.
     fn serve_stream(&mut self, stream: Stream) {
         let now = self.now;
         let Some(client) = self.client_of(stream) else { return };
@@ -241,7 +242,8 @@ impl World {
             return self.on_feed_lost(stream, feed.epoch);
         }
         if is_whole {
-            (feed.whole_at, self.clients[stream.client].lost_at) = (now, None);
+            feed.whole_at = now;
+            self.clients[stream.client].lost_at = None;
         }
         if now - feed.asked_at >= LOOK {
             feed.asked_at = now;

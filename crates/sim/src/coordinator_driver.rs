@@ -79,7 +79,7 @@ impl World {
         }
     }
 
-    /// The job is looked after by the node that its hint names, or once that is absent, by its successor.
+    /// Takes the job over if this node is responsible for it: the node that the hint names, or else its successor.
     pub(crate) fn take_over_if_orphaned(&mut self, id: NodeId, named: NodeId) {
         let members = self.process(id).members.clone();
         let responds = |&node: &NodeId| !self.is_refused(id, node) && !self.suspects(id, node);
@@ -122,7 +122,8 @@ impl World {
         );
     }
 
-    /// A real node asks only a few others.
+    /// Whether `coordinator` refuses connections, or seems silent both to `id` and to a witness, while `id` reaches
+    /// most other nodes. A real node asks only a few witnesses.
     fn is_absent(&mut self, id: NodeId, coordinator: NodeId) -> bool {
         let members = self.process(id).members.clone();
         let asked = members.iter().filter(|&&node| node != id && node != coordinator && !self.is_refused(id, node));

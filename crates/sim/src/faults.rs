@@ -18,11 +18,11 @@ const NOTICE: Duration = Duration::from_secs(5);
 /// One thing that goes wrong.
 #[derive(Clone, Debug)]
 pub struct Fault {
-    /// When it is set off.
+    /// The point in the job's life that triggers the fault.
     pub moment: Moment,
     /// How long after that it strikes.
     pub delay: Duration,
-    /// Whom.
+    /// The nodes that the fault strikes.
     pub victim: Victim,
     /// What happens to them.
     pub harm: Harm,
@@ -33,7 +33,7 @@ pub struct Fault {
 /// A point in a job's life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Moment {
-    /// It is submitted.
+    /// The job is submitted.
     Start,
     /// A cut is stored that has this percentage of its chunks.
     Coverage(u32),

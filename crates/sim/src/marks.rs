@@ -62,7 +62,7 @@ marks! {
     SpeculativeRun,
     /// The straggler's work was committed.
     StragglerWon,
-    /// The other nodes' was.
+    /// The speculative run's work was committed.
     SpeculativeRunWon,
     /// A reducer freed a slice without folding it.
     OverlapDropped,

@@ -1,7 +1,7 @@
 //! Messages and calls between nodes.
 //!
-//! This promises less than the real exchange does: anything may be lost, repeated or overtaken, and a call that fails
-//! may have been served, or be served later. All that holds is that every call ends, once.
+//! The model is weaker than the real transport: anything may be lost, repeated or reordered, and a call that fails may
+//! have been served, or be served later. The only guarantee is that every call ends exactly once.
 
 use std::cell::RefCell;
 use std::rc::Rc;

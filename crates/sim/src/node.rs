@@ -1,7 +1,7 @@
-//! A machine, and the process on it: its clock, its pace, its lease, and what is wrong with it.
+//! A simulated machine and the process on it: its clock, its speed, its lease, and its active faults.
 //!
-//! A crash loses everything that the process held, and the next one has a new incarnation. What ails the machine, such
-//! as a cut cable, outlasts the process.
+//! A crash loses everything that the process held, and the next process has a new incarnation. A fault of the machine,
+//! such as a cut cable, outlasts the process.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -46,7 +46,7 @@ pub(crate) struct Process {
     pub(crate) members: Rc<[NodeId]>,
     /// For how many beats the job's coordinator, or its last, has been silent, and who that is.
     unheard: Option<(NodeId, u32)>,
-    /// For how many it has been slow.
+    /// For how many heartbeats the node has been slow.
     slow_beats: u32,
     pub(crate) coordinator_driver: Option<CoordinatorDriver>,
     pub(crate) worker_driver: Option<WorkerDriver>,
@@ -167,10 +167,12 @@ impl World {
 
     pub(crate) fn crash(&mut self, id: NodeId) {
         let node = self.node_mut(id);
-        (node.process, node.backlog, node.active_faults.frozen) = (None, Vec::new(), Time::ZERO);
+        node.process = None;
+        node.backlog.clear();
+        node.active_faults.frozen = Time::ZERO;
     }
 
-    /// A process that wakes finds all its timers due and all its sockets full, and sees to them in any order.
+    /// Ends a freeze. The process finds all its timers due and its sockets full, and handles them in random order.
     pub(crate) fn wake(&mut self, seat: u32) {
         let id = self.nodes[seat as usize].id;
         for task in std::mem::take(&mut self.node_mut(id).backlog) {

@@ -19,7 +19,7 @@ pub const FIRST_STAGED_SEED: u64 = 1_000_000_000;
 /// And those from this one on draw continuous jobs instead.
 pub const FIRST_CONTINUOUS_SEED: u64 = 2_000_000_000;
 
-/// A cluster, a job, and what befalls them.
+/// A cluster, a job, and the faults that strike them.
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// Decides the order of the scan, and every draw during the run.
@@ -72,7 +72,7 @@ pub struct Scenario {
     pub drift_per_mille: u32,
     /// A block that takes a hundred times as long, on any node.
     pub huge_block: Option<BlockId>,
-    /// A partition that does.
+    /// A partition that takes a hundred times as long, on any node.
     pub huge_partition: Option<Partition>,
     /// A partition that gets a hundred times its share of what stages give, and takes that much longer over it.
     pub hot_partition: Option<Partition>,
@@ -90,7 +90,7 @@ pub struct Scenario {
     pub refuses: bool,
     /// Whether the last cut's partial results are of no use, if they come from reducers that have never moved.
     pub damages_partial_results: bool,
-    /// What fails wherever it is tried.
+    /// Work that fails on every node.
     pub poison: Option<Poison>,
     /// What goes wrong by chance.
     pub hazards: Hazards,

@@ -26,7 +26,7 @@ pub(crate) type Version = u64;
 pub(crate) struct Store {
     job_state: Option<Rc<JobState>>,
     version: Version,
-    /// Who was last known to coordinate the job, until that is known to have ended.
+    /// The node that was last known to coordinate the job, until the job is known to have ended.
     pub(crate) hint: Option<NodeId>,
     /// By seat, its latest life and when that loses its lease.
     leases: BTreeMap<u32, (NodeId, Time)>,
@@ -34,9 +34,9 @@ pub(crate) struct Store {
     members: (Rc<[NodeId]>, Time),
     /// By epoch, the answer that its coordinator meant to end the job with.
     pub(crate) results: BTreeMap<u32, Option<Rc<Answer>>>,
-    /// By number and epoch.
+    /// The saved windows, by number and epoch.
     pub(crate) windows: BTreeMap<(u64, u32), Saved>,
-    /// In order.
+    /// Where each epoch's windows start, sorted.
     pub(crate) epoch_starts: Vec<EpochStart>,
     /// For each reducer, its whole state at some cut, and then what it has gained since.
     pub(crate) checkpoints: BTreeMap<ReduceTask, Vec<Checkpoint>>,
@@ -63,7 +63,8 @@ impl Store {
         if self.version != previous {
             return false;
         }
-        (self.version, self.job_state) = (self.version + 1, Some(job_state));
+        self.version += 1;
+        self.job_state = Some(job_state);
         true
     }
 
@@ -101,6 +102,7 @@ impl World {
         if !self.reaches_store(node) {
             return self.on(node, REQUEST_TIMEOUT, |world| on_end(world, None));
         }
+        // The request times out, and yet takes effect: before the timeout, or after it.
         if self.hazard(self.scenario.hazards.store_doubt_percent) {
             let delay = self.rng.up_to(2 * REQUEST_TIMEOUT);
             self.after(delay, |world| drop(request(world)));

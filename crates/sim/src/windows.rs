@@ -1,8 +1,9 @@
 //! Continuous jobs: a stream whose chunks are decided as time passes, its windows, and the checks of promises 4 and 5.
 //!
 //! A chunk holds a few *records*, each named as a chunk is and with a time of its own. The log is trimmed the instant
-//! that a stored job state allows it, and no two coordinators write a window alike, as with a user's nondeterministic reducer. The
-//! stream ends with a chunk that closes everything, and clients cancel the job once its last window is published.
+//! that a stored job state allows it, and no two coordinators write a window alike, as with a user's nondeterministic
+//! reducer. The stream ends with a chunk that closes everything, and clients cancel the job once its last window is
+//! published.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -44,7 +45,7 @@ pub(crate) struct Saved {
     epoch: u32,
 }
 
-/// All that there is to know of the stream.
+/// The whole stream, and the windows that a correct run must publish.
 pub(crate) struct Log {
     stream: Stream,
     seed: u64,

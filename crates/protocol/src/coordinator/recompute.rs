@@ -18,7 +18,8 @@ use crate::{MapPurpose, MapTask, ReduceTask, Time};
 #[derive(Default)]
 pub(super) struct Recomputes {
     stragglers: BTreeSet<NodeId>,
-    /// How many times recomputes were taken back. Each time lengthens the timeout, since the cause may be a large block.
+    /// How many times recomputes were taken back. Each time lengthens the timeout, since the cause may be a large
+    /// block.
     backoff_exponent: u32,
 }
 

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use firstlight_model::stream::{Admission, BatchId, Decision, Micros};
 
-/// An hour is promised. The rest is for batches that reach the log in another order than that of their arrival.
+/// Keys are promised to last an hour. The margin is for batches that reach the log out of their order of arrival.
 const KEY_RETENTION: Micros = 65 * 60 * 1_000_000;
 
-/// More than this many, and the oldest are forgotten early.
+/// Beyond this many keys, the oldest are forgotten early.
 const REMEMBERED_MAX: usize = 500_000;
 
 /// A head holds a page of decisions, and must stay well below etcd's limit of 1.5 MiB for a request.
@@ -55,7 +55,7 @@ impl Keys {
         self.undecided.len()
     }
 
-    /// The keys that are new in this decision.
+    /// Expires old keys, and returns those that are new in decision `seq`.
     pub fn decide(&mut self, seq: u64, clock: Micros) -> Vec<BatchId> {
         let horizon = self.read_until.min(clock) - KEY_RETENTION;
         while let Some((_, _, old)) =

@@ -26,7 +26,7 @@ const PROBE_PERIOD: Micros = 500_000;
 /// How often the log is probed when nothing else shows that the sequencer is at work.
 const HEARTBEAT_PERIOD: Micros = 1_000_000;
 
-/// A question for the log: where does it end, as of now?
+/// A request for the log's current end, with what the sequencer knew when it asked.
 #[derive(Clone, Copy, Debug)]
 pub struct Probe {
     asked: Micros,
@@ -40,7 +40,7 @@ pub struct Sequencer {
     rules: Rules,
     head: Head,
     keys: Keys,
-    /// Of the chunk that is being read.
+    /// The offsets of the repeated batches in the chunk that is being read.
     duplicates: Vec<u64>,
     conflicts: Vec<u64>,
     /// A probe, and the end that the log gave.
@@ -71,7 +71,7 @@ impl Sequencer {
         }
     }
 
-    /// What is to be stored.
+    /// The head to store.
     pub fn head(&self) -> &Head {
         &self.head
     }
@@ -103,8 +103,10 @@ impl Sequencer {
         let from = self.head.position;
         let mut to = Position { seq: from.seq + 1, offset, ..classified };
         if times.is_some() {
-            (self.head.heard, self.follows_clock) = (clock, false);
+            self.head.heard = clock;
+            self.follows_clock = false;
         }
+        // A probe takes effect only once the log has been read up to the end that it confirmed.
         if let Some((probe, _)) = self.confirmed.take_if(|&mut (_, end)| offset >= end) {
             self.head.caught_up = probe.asked;
             let mut reached = to.greatest.min(probe.asked);
@@ -120,9 +122,11 @@ impl Sequencer {
             return None;
         }
 
-        let (duplicates, conflicts) = (std::mem::take(&mut self.duplicates), std::mem::take(&mut self.conflicts));
+        let duplicates = std::mem::take(&mut self.duplicates);
+        let conflicts = std::mem::take(&mut self.conflicts);
         let keys = self.keys.decide(from.seq, clock);
         let decision = Decision { from, to, times, clock, duplicates, conflicts, keys };
+        // A full page is in the shared store by now, so the head starts the next.
         if self.head.page.len() as u64 == PAGE_DECISIONS {
             self.head.page.clear();
         }
@@ -137,16 +141,16 @@ impl Sequencer {
         self.confirmed.is_none() && clock.saturating_sub(self.head.heard.max(self.probed)) >= PROBE_PERIOD
     }
 
-    /// Whether that needs the other partitions' heads.
+    /// Whether [`Sequencer::probe`] needs the other partitions' heads.
     pub fn needs_others(&self) -> bool {
         !self.follows_clock && !self.is_live(self.head.position.greatest, self.head.heard)
     }
 
     /// What to ask the log, if its answer could move the watermark. The clock must be read before the log is asked.
     ///
-    /// While records come in time, silence is taken at its word. While old ones are being sent, a silent partition
-    /// only keeps up with the others, or the rest of those would all be late. Once all have been silent for the
-    /// stream's `idle`, it moves on to the present.
+    /// While records arrive on time, silence means that the partition is idle. During a backfill of old records, a
+    /// silent partition only keeps up with the others, or the rest of the backfill would be late. Once all partitions
+    /// have been silent for the stream's `idle`, the watermark moves on to the present.
     pub fn probe(&mut self, clock: Micros, others: &[Head]) -> Option<Probe> {
         self.probed = clock;
         let heads = || others.iter().chain([&self.head]);
@@ -169,8 +173,8 @@ impl Sequencer {
         })
     }
 
-    /// A probe that takes nothing for idle, if a heartbeat is due. Or, if the log does not record when messages
-    /// arrive, whenever the watermark waits to learn that.
+    /// A probe that only confirms the log's end, and makes no idle advance. One is due for each heartbeat. If the log
+    /// records no arrival times, one is also due whenever the watermark waits for a bound on them.
     pub fn probe_end(&self, clock: Micros, log_lacks_arrivals: bool) -> Option<Probe> {
         let Head { position, page, caught_up, .. } = &self.head;
         let last_stored = page.last().map_or(MIN_TIME, |decision| decision.clock).max(*caught_up);

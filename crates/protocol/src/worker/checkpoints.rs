@@ -1,7 +1,8 @@
 //! When a partition's state is offered for a checkpoint, and what it has gained since the last.
 //!
 //! Whatever was committed after the last checkpoint is mapped again if its mapper is lost with the reducer, and every
-//! answer waits for that. So a checkpoint follows nearly every cut, which is affordable since it need hold only the gain.
+//! answer waits for that. So a checkpoint follows nearly every cut, which is affordable since it need hold only the
+//! gain.
 
 use std::time::Duration;
 
@@ -18,11 +19,12 @@ const PAUSE_MIN: Duration = Duration::from_millis(500);
 /// Keeps a job to about 30 writes a second. One with more partitions has more nodes, which redo a loss sooner.
 const PAUSE_PER_PARTITION: Duration = Duration::from_millis(30);
 
+/// Schedules one reducer's incremental checkpoints.
 pub(super) struct CheckpointSchedule<D> {
-    /// When the next may begin. Unknown until there is a cut.
+    /// When the next checkpoint may begin. `None` until there is a cut.
     due: Option<Time>,
     is_writing: bool,
-    /// What was folded since the last checkpoint. Nothing is held for the sake of one that was not written.
+    /// What was folded since the last checkpoint. `None` if the next must be a full one, as after a failed write.
     gain: Option<Piece<Vec<D>>>,
 }
 
@@ -61,7 +63,8 @@ impl<D: Clone> CheckpointSchedule<D> {
         partitions: u32,
         state: Piece<D>,
     ) -> WorkerAction<D> {
-        (self.is_writing, self.due) = (true, Some(now + PAUSE_MIN.max(PAUSE_PER_PARTITION * partitions)));
+        self.is_writing = true;
+        self.due = Some(now + PAUSE_MIN.max(PAUSE_PER_PARTITION * partitions));
         let gain = self.gain.replace(Piece { label: Label::default(), digest: Digest::default(), data: Vec::new() });
         WorkerAction::Checkpoint { reduce_task, state, gain }
     }

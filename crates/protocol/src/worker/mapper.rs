@@ -1,7 +1,7 @@
 //! A node's map tasks: cursors over chunks, each filling a chain of parcels.
 //!
-//! Invariant: a map task starts its chunks in the planned order, and its parcels take them in turn. So each parcel begins,
-//! in every map, where the one before it ended, and a committed chain is always a whole prefix.
+//! Invariant: a map task starts its chunks in the planned order, and its parcels take them in turn. So each parcel
+//! begins, in every map, where the one before it ended, and a committed chain is always a whole prefix.
 //!
 //! Mapping never waits for the network. While too many parcels are in flight, the open one simply stays open, and
 //! what would have been several parcels is combined into one.
@@ -19,7 +19,7 @@ use crate::{Assignment, JobSpec, MapPurpose, MapTask, MapTaskId, MapTaskReport, 
 
 const PARCELS_IN_FLIGHT_MAX: usize = 2;
 
-/// Chunks that yield more than this have many keys, which later chunks would repeat.
+/// A chunk with more output than this has many keys, which later chunks would probably repeat.
 const LARGE_CHUNK_BYTES: u64 = 256 << 10;
 
 pub(super) struct Mapper<D> {
@@ -34,7 +34,7 @@ pub(super) struct Mapper<D> {
 }
 
 struct Cursor<D> {
-    /// For a rerun, the only reducers that need it.
+    /// For a recompute, the only reducers that need it.
     recompute: Option<Vec<ReduceTask>>,
     unstarted: VecDeque<Chunk>,
     /// Unstarted chunks that come after those, and are put in order only once those have run out.
@@ -42,7 +42,7 @@ struct Cursor<D> {
     /// Uncommitted parcels, oldest first. Only the last can be open.
     parcels: VecDeque<Parcel<D>>,
     next_index: u32,
-    /// Whether the open parcel should close as soon as the window allows.
+    /// Whether the open parcel should close as soon as few enough parcels are in flight.
     close_wanted: bool,
     /// Whether other nodes have its chunks too, so that it is committed only if it finishes first.
     speculated: bool,
@@ -64,7 +64,7 @@ impl<D: Clone> Mapper<D> {
             cursor.speculated = matches!(map_task.purpose, MapPurpose::Advance { speculated: true, .. });
             self.cursors.insert(map_task.id, cursor);
         }
-        // A map task that is gone was finished or withdrawn. Its delivered parcels are true either way.
+        // A map task that is gone was finished or withdrawn. Either way, its delivered parcels match their labels.
         let delivered = former.values().flat_map(|cursor| &cursor.parcels).filter(|parcel| !parcel.is_in_flight());
         self.retained.extend(delivered.filter_map(Parcel::piece));
     }
@@ -86,11 +86,14 @@ impl<D: Clone> Mapper<D> {
         }
     }
 
-    /// Sends what is open. A straggler drops out of its race instead, for no commit would free the part that it has.
+    /// Closes the open parcels, so that a commit can free them. An unfinished straggler drops its work instead, since
+    /// it is committed only whole, and so no commit would free the part that it has.
     pub(super) fn make_room(&mut self) {
         for cursor in self.cursors.values_mut().filter(|cursor| cursor.recompute.is_none()) {
             if cursor.speculated && !cursor.unstarted.is_empty() {
-                (cursor.unstarted, cursor.deferred, cursor.parcels) = Default::default();
+                cursor.unstarted.clear();
+                cursor.deferred = Label::default();
+                cursor.parcels.clear();
             }
             cursor.close();
         }
@@ -128,6 +131,8 @@ impl<D: Clone> Mapper<D> {
         }
         let rerun = cursor.recompute.is_some();
 
+        // A chunk joins a parcel when it starts, not when it finishes, so that slow blocks are not left out of
+        // estimates.
         if cursor.open_chunks().is_none() {
             cursor.parcels.push_back(Parcel::open(ParcelId { map_task, index: cursor.next_index }, open(rerun)));
             cursor.next_index += 1;
@@ -155,7 +160,7 @@ impl<D: Clone> Mapper<D> {
         }
     }
 
-    /// Says whether every reducer now holds the parcel.
+    /// Returns whether every reducer now holds the parcel.
     pub(super) fn on_held(&mut self, now: Time, parcel: ParcelId, reduce_task: ReduceTask) -> bool {
         self.parcel(parcel).is_some_and(|parcel| parcel.on_held(now, reduce_task))
     }
@@ -188,6 +193,7 @@ impl<D: Clone> Mapper<D> {
         // The asker may know of a commit before this node does, so parcels that look uncommitted count too.
         let uncommitted = self.cursors.values().flat_map(|cursor| &cursor.parcels).filter_map(Parcel::piece);
         let mut wanted = wanted.clone();
+        // Rule 1: the pieces are sent as one, so each takes its chunks out of what the next may have.
         let fits = |piece: &Piece<D>| {
             let fits = wanted.covers(&piece.label);
             if fits {
@@ -213,6 +219,7 @@ impl<D: Clone> Mapper<D> {
                 + cursor.deferred.len() as u32
                 + cursor.parcels.iter().map(Parcel::running).sum::<u32>(),
             unsent: cursor.open_chunks().unwrap_or(0),
+            // Parcels are committed in order, so offers stop at the first that some reducer lacks.
             offers: cursor.parcels.iter().map_while(offer).collect(),
         };
         self.cursors.iter().map(report).collect()
@@ -238,7 +245,7 @@ impl<D: Clone> Mapper<D> {
         self.bytes_mapped > self.chunks_mapped * LARGE_CHUNK_BYTES
     }
 
-    /// The map task to take a chunk from: a rerun, or else the one that is furthest behind in the planned order.
+    /// The map task to take a chunk from: a recompute, or else the one that is furthest behind in the planned order.
     /// A blocking job takes its maps one after another instead, as a batch engine would.
     fn next_map_task(&self, horizon: Option<u32>) -> Option<(MapTaskId, &Cursor<D>)> {
         let place = |(&id, cursor): (&MapTaskId, &Cursor<D>)| {

@@ -44,12 +44,12 @@ pub enum WorkerAction<D> {
     },
     /// Give a reducer its slice of a parcel. Reply: [`Worker::on_delivered`].
     Deliver {
-        /// What goes where.
+        /// The slice's header, which names its reducer.
         slice: Slice,
         /// The whole parcel.
         parcel: D,
     },
-    /// This parcel is committed. It is held only to speed up a recovery, so it may be evicted.
+    /// This parcel has left its map task, and is retained only to speed up a rebuild. The node may evict it.
     Retain(D),
     /// Merge pieces that together are exactly the cut, and reduce them. Reply: [`Worker::on_evaluated`].
     ///
@@ -59,16 +59,16 @@ pub enum WorkerAction<D> {
         reduce_task: ReduceTask,
         /// The cut.
         commit: Commit,
-        /// Its state.
+        /// The pieces of the reducer's state.
         pieces: Vec<D>,
     },
     /// Run a stage, for as long as [`Worker::wants`] it. Reply: [`Worker::on_stage_run`].
     RunStage {
-        /// Which, and where.
+        /// The stage, its cut and its reducer.
         run: StageRun,
         /// The cut, unless the stage is constant.
         commit: Option<Commit>,
-        /// What it reads, as wired.
+        /// The stage's inputs, in the order of the stage graph.
         inputs: Vec<Gathered<D>>,
     },
     /// Get stages' output from a node: see [`Worker::output`]. Reply: [`Worker::on_pulled`].
@@ -78,7 +78,7 @@ pub enum WorkerAction<D> {
         /// What to ask for.
         pull: Pull,
     },
-    /// Give the coordinator a partition's yield. Reply: [`Worker::on_partial_result_sent`].
+    /// Give the coordinator a partition's partial result. Reply: [`Worker::on_partial_result_sent`].
     PartialResult {
         /// The coordinator.
         to: NodeId,
@@ -95,7 +95,8 @@ pub enum WorkerAction<D> {
         reduce_task: ReduceTask,
         /// The state.
         state: Piece<D>,
-        /// What it has gained since this reducer's last checkpoint, if that was written. It is enough to save this.
+        /// What the state has gained since this reducer's last checkpoint, if that was written. Saving only this makes
+        /// an incremental checkpoint.
         gain: Option<Piece<Vec<D>>>,
     },
     /// Look for saved state that fits within `wanted`. Reply: [`Worker::on_fetched`].
@@ -142,23 +143,23 @@ pub struct ChunkWork<D> {
     pub rerun: bool,
 }
 
-/// What mapping a chunk came to.
+/// The outcome of mapping a chunk.
 #[derive(Clone, Copy, Debug)]
 pub struct ChunkOutcome {
     /// What was read.
     pub totals: ChunkTotals,
-    /// The size of what came out.
+    /// The size of the chunk's output.
     pub bytes: u64,
-    /// How many of the rows in its parcel repeat a key, for each key, if that is large enough to matter.
+    /// The parcel's repeated rows for each distinct key, once the parcel is large enough for that to matter.
     pub repeats: Option<f32>,
 }
 
-/// What delivering a slice came to.
+/// The outcome of delivering a slice.
 #[derive(Clone, Debug)]
 pub enum Delivery {
-    /// The reducer holds it.
+    /// The reducer holds the slice.
     Held,
-    /// It may not have arrived. It will be tried again.
+    /// The slice may not have arrived, and will be sent again.
     Lost,
     /// The parcel could not be read here.
     Unreadable(Failure),
@@ -173,10 +174,10 @@ pub enum BlockedOn {
     Reducer,
 }
 
-/// How much a job's next chunk matters.
+/// The scheduling priority of a job's next chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MapPriority {
-    /// A reducer waits for it, and with it every answer.
+    /// The chunk is a recompute, for which a reducer waits, and with it every answer.
     Rerun,
     /// The job has no good estimate yet.
     Imprecise {
@@ -205,7 +206,7 @@ pub struct Worker<D> {
 }
 
 impl<D: Clone> Worker<D> {
-    /// A worker that has just had its first orders.
+    /// A worker that has just received its first assignment.
     pub fn new(me: NodeId, spec: Arc<JobSpec>, assignment: Assignment) -> Self {
         let mut worker = Worker {
             me,
@@ -226,16 +227,17 @@ impl<D: Clone> Worker<D> {
         worker
     }
 
-    /// The newest orders that it has had.
+    /// The newest assignment that the worker has received.
     pub fn assignment(&self) -> &Assignment {
         &self.assignment
     }
 
-    /// Takes orders, unless it has newer ones.
+    /// Applies an assignment, unless the worker has a newer one.
     pub fn on_assignment(&mut self, assignment: Assignment) {
         if assignment.revision <= self.assignment.revision {
             return;
         }
+        // A new coordinator has none of what was sent to the last.
         if assignment.epoch != self.assignment.epoch {
             self.reducers.values_mut().for_each(Reducer::resend_partial_result);
             self.report_at_once();
@@ -268,17 +270,17 @@ impl<D: Clone> Worker<D> {
         self.slowdown = slowdown;
     }
 
-    /// How much its next chunk matters, if it has one.
+    /// The priority of the worker's next chunk, if it has one.
     pub fn map_priority(&self) -> Option<MapPriority> {
         self.mapper.map_priority(&self.assignment)
     }
 
-    /// Its next chunk, and then about `count` that it expects to start soon.
+    /// The next chunk, followed by about `count` that will start soon, for prefetching.
     pub fn upcoming(&self, count: usize) -> impl Iterator<Item = Chunk> {
         self.mapper.upcoming(&self.assignment, count)
     }
 
-    /// Its next chunk. `open` makes the empty data of a new parcel, and is told whether that is for a rerun.
+    /// Starts the next chunk. `open` makes the empty data of a new parcel, and is told whether it is for a recompute.
     pub fn next_chunk(&mut self, open: impl FnOnce(bool) -> D) -> Option<ChunkWork<D>> {
         self.lacks_room = false;
         let chunk_work = self.mapper.next_chunk(&self.assignment, open)?;
@@ -318,7 +320,7 @@ impl<D: Clone> Worker<D> {
         }
     }
 
-    /// A slice has arrived, or could not be stored. Says whether the sender may count it as held.
+    /// A slice has arrived, or could not be stored. Returns whether the sender may count it as held.
     pub fn on_slice(&mut self, slice: Slice, data: Result<D, Failure>) -> bool {
         let Some(reducer) = self.reducers.get_mut(&slice.reduce_task) else { return false };
         match data {
@@ -333,7 +335,7 @@ impl<D: Clone> Worker<D> {
         self.reducers.entry(reduce_task).and_modify(|reducer| reducer.bytes = bytes);
     }
 
-    /// The reply to [`WorkerAction::Evaluate`]: the merged state, and its yield.
+    /// The reply to [`WorkerAction::Evaluate`]: the merged state, and its partial result.
     pub fn on_evaluated(&mut self, reduce_task: ReduceTask, outcome: Result<(D, Bytes), Failure>) {
         self.stages.wake();
         match (self.reducers.get_mut(&reduce_task), outcome) {
@@ -380,7 +382,7 @@ impl<D: Clone> Worker<D> {
         self.mapper.uncommitted()
     }
 
-    /// That, and what its reducers hold.
+    /// The data of the uncommitted parcels, and all that the reducers hold.
     pub fn held(&self) -> impl Iterator<Item = &D> {
         self.uncommitted().chain(self.reducers.values().flat_map(Reducer::held))
     }
@@ -393,6 +395,7 @@ impl<D: Clone> Worker<D> {
         for reducer in self.reducers.values_mut() {
             has_news |= reducer.poll(now, &self.spec, &self.assignment, &mut actions);
         }
+        // The digests show that a chunk gave different output when it was mapped again, so no answer can be trusted.
         while let Some((&reduce_task, _)) = self.reducers.iter().find(|(_, reducer)| reducer.holds_another_attempt()) {
             self.give_up(Task::ReduceTask(reduce_task), Failure::Permanent(NOT_DETERMINISTIC.to_owned()));
         }
@@ -404,7 +407,7 @@ impl<D: Clone> Worker<D> {
         actions
     }
 
-    /// Starts the tasks that the orders give, and drops those that they no longer do.
+    /// Starts the tasks that are new in the assignment, and drops those that have left it.
     fn apply_assignment(&mut self) {
         self.stages.wake();
         let Worker { me, assignment, task_failures, .. } = self;
@@ -412,6 +415,7 @@ impl<D: Clone> Worker<D> {
             Task::MapTask(id) => assignment.map_tasks.iter().any(|map_task| map_task.id == id),
             Task::ReduceTask(reduce_task) => assignment.reduce_tasks.contains(&reduce_task),
         });
+        // A failed task is not restarted here: the coordinator replaces it.
         let able = |task| task_failures.iter().all(|task_failure| task_failure.task != task);
 
         self.mapper.apply_assignment(assignment.map_tasks.iter().filter(|map_task| able(Task::MapTask(map_task.id))));

@@ -98,7 +98,7 @@ impl<D: Clone> Parcel<D> {
         }
     }
 
-    /// Its label, once its data holds all of that.
+    /// The parcel's label, once it is closed and all its chunks have been mapped.
     pub(super) fn sealed(&self) -> Option<&Label> {
         match &self.contents {
             Contents::Closed(label) if self.running == 0 => Some(label),
@@ -110,7 +110,7 @@ impl<D: Clone> Parcel<D> {
         self.sealed().map(|label| Piece { label: label.clone(), digest: self.totals.digest, data: self.data.clone() })
     }
 
-    /// Whether it is sealed, and some reducer has yet to take it.
+    /// Whether the parcel is sealed, and some reducer has yet to take its slice.
     pub(super) fn is_in_flight(&self) -> bool {
         self.sealed().is_some() && (self.sends.is_empty() || self.unheld > 0)
     }
@@ -141,6 +141,7 @@ impl<D: Clone> Parcel<D> {
                 state: SendState::Due(now),
             };
             let send = self.sends.entry(reduce_task.partition).or_insert_with(fresh);
+            // The partition has moved, and its new reducer needs the slice again.
             if send.reduce_task != reduce_task {
                 *send = fresh();
             }
@@ -156,7 +157,7 @@ impl<D: Clone> Parcel<D> {
         self.next_check = Some((placement, self.sends.values().map(due).fold(Time::MAX, Time::min)));
     }
 
-    /// Says whether that was the last slice.
+    /// Returns whether that was the last slice.
     pub(super) fn on_held(&mut self, now: Time, reduce_task: ReduceTask) -> bool {
         let Some(send) = self.in_flight_to(reduce_task) else { return false };
         send.state = SendState::Held { took: now - send.since };
@@ -178,7 +179,7 @@ impl<D: Clone> Parcel<D> {
         }
     }
 
-    /// The reducers that keep losing it, or that are far slower to take it than most were.
+    /// The reducers to which sends keep failing, or that are far slower to take their slice than the median one was.
     pub(super) fn stuck_on(&self, now: Time) -> Vec<ReduceTask> {
         let took = |send: &Send| match send.state {
             SendState::Held { took } => Some(took),
@@ -197,7 +198,7 @@ impl<D: Clone> Parcel<D> {
         self.sends.values().filter(is_stuck).map(|send| send.reduce_task).collect()
     }
 
-    /// The reducers that lost it, and do not have it yet.
+    /// The reducers to which a send has failed, and that do not have their slice yet.
     pub(super) fn unreached(&self) -> impl Iterator<Item = ReduceTask> {
         let is_unreached = |send: &&Send| send.lost_before && !matches!(send.state, SendState::Held { .. });
         self.sends.values().filter(is_unreached).map(|send| send.reduce_task)

@@ -8,10 +8,10 @@
 //! Rebuilding a lost partition is therefore the ordinary path, with more places to look: a checkpoint, then the
 //! parcels that nodes have retained, and last the coordinator, which has what remains mapped again.
 //!
-//! A continuous job's base is one more such place, which costs nothing: its chunks, as far as they matter, are no data.
+//! A continuous job's base is one more such source, and costs nothing: its chunks add nothing to any open window.
 //!
-//! A user's code may break that premise. So every piece carries the digests of the attempts that made it, and the state
-//! is evaluated only if they add up to those that were stored with the cut.
+//! A user's code may be nondeterministic, which breaks that premise. So every piece carries the digests of the attempts
+//! that made it, and the state is evaluated only if they add up to the digest that was stored with the cut.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,7 +34,7 @@ pub(super) struct Reducer<D> {
     folded: Vec<D>,
     /// In a continuous job, those that were folded since the last evaluation, with their labels.
     unmerged: Vec<Piece<D>>,
-    /// Slices that are past the cut.
+    /// Slices whose chunks are not yet committed.
     tentative: BTreeMap<ParcelId, Piece<D>>,
     /// Pieces that were fetched for a rebuild.
     found: Vec<Piece<D>>,
@@ -60,9 +60,9 @@ enum Phase {
     /// The state has every chunk of the cut, but some of them differ from those that were committed.
     Mismatched,
     Evaluating,
-    /// The state is at the cut, and the yield is to come from the job's stages.
+    /// The state is at the cut, and the partial result is to come from the job's stages.
     Merged,
-    /// The yield is to be sent at `send_at`, or has been.
+    /// The partial result is to be sent at `send_at`, or has been.
     Evaluated {
         bytes: Bytes,
         send_at: Option<Time>,
@@ -71,7 +71,7 @@ enum Phase {
 
 struct Search {
     since: Time,
-    /// Whether the checkpoint has been next_check at, and these are the holders of shuffle data.
+    /// Whether the search has gone past the checkpoint, to the holders of shuffle data.
     among_shuffle_holders: bool,
     awaited: BTreeSet<FetchSource>,
     /// How long each reply took.
@@ -165,7 +165,7 @@ impl<D: Clone> Reducer<D> {
         }
     }
 
-    /// Moves toward the cut in `assignment`. Says whether the coordinator should hear of it at once.
+    /// Moves toward the cut in `assignment`. Returns whether the coordinator should hear of it at once.
     pub(super) fn poll(
         &mut self,
         now: Time,
@@ -174,11 +174,13 @@ impl<D: Clone> Reducer<D> {
         actions: &mut Vec<WorkerAction<D>>,
     ) -> bool {
         let Some(commit) = assignment.commit.as_ref().filter(|commit| commit.seq > 0) else { return false };
+        // The node has the state, so nothing can be folded until it comes back.
         if matches!(self.phase, Phase::Evaluating) {
             return false;
         }
         if commit.seq > self.seq {
-            (self.seq, self.missing) = (commit.seq, commit.cut.label().minus(&self.label));
+            self.seq = commit.seq;
+            self.missing = commit.cut.label().minus(&self.label);
             self.staged = spec.runs_stages_at(commit);
             // A rebuild that is under way carries on toward the new cut.
             if matches!(self.phase, Phase::Merged | Phase::Evaluated { .. }) {
@@ -186,6 +188,7 @@ impl<D: Clone> Reducer<D> {
             }
         }
         self.fold_what_fits(commit);
+        // A checkpoint may already include the base, so the base is added only after looking for one.
         if let Some(window_close) = commit.window_close.as_ref().filter(|_| !self.awaits_checkpoint()) {
             self.reach_base(&window_close.base, commit);
         }
@@ -207,6 +210,7 @@ impl<D: Clone> Reducer<D> {
                 false
             }
             Phase::Merged => false,
+            // Rule 2: the state is evaluated only when nothing of the cut is missing, and the digests agree.
             _ if self.missing.is_empty() && self.digest != commit.totals.digest => {
                 self.phase = Phase::Mismatched;
                 true
@@ -219,6 +223,7 @@ impl<D: Clone> Reducer<D> {
                 actions.push(WorkerAction::Evaluate { reduce_task: self.reduce_task, commit: commit.clone(), pieces });
                 was_rebuilding
             }
+            // Chunks are missing. Try the checkpoint, then retained parcels, and last ask for a recompute.
             Phase::Behind if self.label.is_empty() => self.search(now, false, [FetchSource::Checkpoint], actions),
             Phase::Searching(search) if !search.is_over(now, assignment, self.missing.len() > self.label.len()) => {
                 false
@@ -274,6 +279,7 @@ impl<D: Clone> Reducer<D> {
         let mut tentative = std::mem::take(&mut self.tentative);
         let named = commit.parcels.iter().filter_map(|parcel| tentative.get(parcel));
         self.fold(found.iter().chain(named).chain(tentative.values()), commit.window_close.is_some());
+        // A slice that overlaps the state can never be folded.
         tentative.retain(|_, piece| self.label.intersection(&piece.label).is_empty());
         self.tentative = tentative;
     }
@@ -286,6 +292,7 @@ impl<D: Clone> Reducer<D> {
         let (digest_before, folded_before) = (self.digest, self.folded.len());
         let mut taken = BTreeSet::<Span>::new();
         for piece @ Piece { label, digest, data } in pieces {
+            // Rule 1: all of the piece is in the cut, and none is in the state or in a piece that was just taken.
             if self.missing.covers(label) && !label.spans().iter().any(|span| overlaps(&taken, span)) {
                 taken.extend(label.spans());
                 self.digest += digest;
@@ -332,9 +339,9 @@ fn overlaps(disjoint: &BTreeSet<Span>, span: &Span) -> bool {
 impl Search {
     /// Whether to stop waiting, and have what is still missing mapped again.
     ///
-    /// A holder that is merely late is waited for, like any other slow node: to map its chunks again would add load just
-    /// when the cluster is short of time. But if most of the cut is still missing when three quarters of the holders have
-    /// replied, the rest cannot avert a long recomputation, and it had better start.
+    /// A holder that is merely late is waited for, like any other slow node: to map its chunks again would add load
+    /// just when the cluster is short of time. But if most of the cut is still missing when three quarters of the
+    /// holders have replied, the rest cannot avert a long recomputation, and it had better start.
     fn is_over(&self, now: Time, assignment: &Assignment, is_most_missing: bool) -> bool {
         let is_present = |source: &FetchSource| match source {
             FetchSource::Checkpoint => true,

@@ -16,7 +16,7 @@ const COMBINING_FORGONE: f32 = 0.2;
 /// How eagerly a map task sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum SendPolicy {
-    /// At the job's horizon.
+    /// When the scan reaches the job's horizon.
     At(u32),
     /// Each time the scan has grown by √2.
     Eager,
@@ -49,8 +49,8 @@ impl SendPolicy {
         }
     }
 
-    /// Whether a parcel of `chunks` has so few `repeats` that holding it would only take memory, and leave more to send
-    /// for the next refresh. Repeats grow at most in proportion to the chunks, which bounds those of a whole map.
+    /// Whether a parcel of `chunks` has so few `repeats` that holding it open would only take memory, and leave more to
+    /// send for the next refresh. Repeats grow at most in proportion to the chunks, which bounds those of a whole map.
     pub(super) fn is_full(self, chunks: u32, repeats: f32, chunks_in_a_map: u32) -> bool {
         let part_of_a_map = (chunks as f32 / chunks_in_a_map as f32).min(1.0);
         self == SendPolicy::WhenFull && chunks >= FULL_PARCEL_CHUNKS && repeats <= COMBINING_FORGONE * part_of_a_map

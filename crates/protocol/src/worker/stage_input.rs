@@ -3,8 +3,8 @@
 //! Invariant: the pieces stand for exactly the sources that are not `missing`. A piece is taken only if all of it is
 //! missing (rule 1), and nothing is given out until nothing is (rule 2).
 //!
-//! Each node is asked for all the missing sources that it is now the reducer of. So a reducer that moves needs no handling of
-//! its own: its new node is asked, and has nothing to give until it has caught up.
+//! Each node is asked for all the missing sources whose reducers it now runs. So a reducer that moves needs no special
+//! handling: its new node is asked, and has nothing to give until it has caught up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,16 +17,16 @@ use crate::{Pull, ReduceTask, StageSlice, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// What a pull came to.
+/// The outcome of a pull.
 #[derive(Debug)]
 pub enum Pulled<D> {
-    /// It is here.
+    /// The output has arrived and is stored.
     Held {
         /// The label that its source gave it.
         label: Label,
         /// The data.
         data: D,
-        /// Its size.
+        /// The size of the data.
         bytes: u64,
     },
     /// The other node waited a while, and still does not have it. It is asked again at once.
@@ -48,10 +48,10 @@ pub(super) struct StageInput<D> {
 }
 
 struct Request {
-    /// When it was last made, or will be.
+    /// When the request was last sent, or will next be.
     at: Time,
     is_in_flight: bool,
-    /// Since when it has failed every time.
+    /// Since when every attempt has failed.
     failing_since: Option<Time>,
 }
 
@@ -73,6 +73,7 @@ impl<D: Clone> StageInput<D> {
             let at = if failing_since.is_some() { now + RETRY_PAUSE } else { now };
             *ask = Request { at, is_in_flight: false, failing_since };
         }
+        // Rule 1: a reply that repeats any source is dropped whole, and the rest of it is asked for again.
         if let Pulled::Held { label, data, bytes } = pulled
             && self.missing.covers(&label)
         {
@@ -84,7 +85,7 @@ impl<D: Clone> StageInput<D> {
         }
     }
 
-    /// Asks for what is missing. Says when to be polled again, if no event comes first.
+    /// Asks for what is missing. Returns when to be polled again, if no event comes first.
     pub(super) fn poll(
         &mut self,
         now: Time,
@@ -101,7 +102,8 @@ impl<D: Clone> StageInput<D> {
             let ask =
                 self.requests.entry(from).or_insert(Request { at: now, is_in_flight: false, failing_since: None });
             if !ask.is_in_flight && ask.at <= now {
-                (ask.at, ask.is_in_flight) = (now, true);
+                ask.at = now;
+                ask.is_in_flight = true;
                 actions
                     .push(WorkerAction::Pull { from, pull: Pull { slice, wanted: slice.stage_output.label(sources) } });
             }
@@ -109,8 +111,8 @@ impl<D: Clone> StageInput<D> {
         self.requests.values().filter(|ask| !ask.is_in_flight).map(|ask| ask.at).min()
     }
 
-    /// The reducers that cannot be reached, or whose output comes far more slowly than most did. One that only has nothing
-    /// to give yet is not among them. The rest get extra straggler_timeout, since some sources simply give more.
+    /// The reducers that cannot be reached, or whose output comes far more slowly than the median. One that has nothing
+    /// to give yet is not among them. The timeout has an extra step of backoff, since some sources simply give more.
     pub(super) fn stuck_on<'a>(
         &'a self,
         now: Time,

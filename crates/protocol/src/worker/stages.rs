@@ -1,11 +1,13 @@
 //! Running a job's stages at this node's reducers.
 //!
-//! Invariant: everything held here is of a constant stage output, or of the one cut in the newest orders. A stage runs only
-//! when its reducer's state is at that cut, and each input has every source exactly once, of that cut too (rules 1 to 3).
+//! Invariant: everything held here belongs to a constant stage, or to the one cut in the newest assignment. A stage
+//! runs only when its reducer's state is at that cut, and each input has every source exactly once, at that cut too
+//! (rules 1 to 3).
 //!
-//! The coordinator directs none of this. Each reducer works out from its orders what it has yet to make and to pull, so a
-//! reducer that has moved just starts from the first stage. For its sake, outputs are held until the next cut replaces
-//! them, and constant ones until the job ends. What was pulled is held only while some stage here will read it.
+//! The coordinator directs none of this. Each reducer works out from its assignment what it has yet to make and to
+//! pull, so a reducer that has moved just starts from the first stage. For its sake, outputs are held until the next
+//! cut replaces them, and constant ones until the job ends. What was pulled is held only while some stage here will
+//! read it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,12 +23,12 @@ use crate::{
     Task, Time,
 };
 
-/// What running a stage came to.
+/// The result of running a stage.
 #[derive(Debug)]
 pub enum StageResult<D> {
-    /// Its output, for later stages to pull.
+    /// The stage's output, for later stages to pull.
     Output(D),
-    /// The partition's yield, if it was the last stage.
+    /// The partition's partial result, if it was the last stage.
     PartialResult(Bytes),
 }
 
@@ -73,7 +75,7 @@ impl<D: Clone> Worker<D> {
             (Ok(StageResult::Output(data)), _) => state.output = Some(data),
             (Ok(StageResult::PartialResult(bytes)), Some(reducer)) => {
                 reducer.on_last_stage(run.stage_output.seq, bytes);
-                // Or the answer's figures would lack what the stages have shuffled since the last heartbeat.
+                // Otherwise the answer's statistics would lack what the stages have shuffled since the last heartbeat.
                 self.report_at_once();
             }
             (Ok(StageResult::PartialResult(_)), None) => {}
@@ -126,7 +128,7 @@ impl<D: Clone> StageRunner<D> {
         }
     }
 
-    /// The orders have changed, or a reducer has.
+    /// Makes the next poll look again, because the assignment or a reducer has changed.
     pub(super) fn wake(&mut self) {
         self.due = Time::ZERO;
     }
@@ -170,6 +172,7 @@ impl<D: Clone> StageRunner<D> {
         let is_current = |stage_output: StageOutputId| {
             stage_output.seq.is_none() || stage_output.seq == commit.map(|commit| commit.seq)
         };
+        // Rule 3: nothing that was made for an earlier cut survives into this one.
         self.runs.retain(|run, _| reducers.contains_key(&run.reduce_task) && is_current(run.stage_output));
 
         let mut needed = BTreeSet::new();
@@ -204,6 +207,7 @@ impl<D: Clone> StageRunner<D> {
             .map(|stage_output| StageRun { reduce_task, stage_output })
             .filter(|&run| !self.has_started(run))?;
         let commit = commit.filter(|_| run.stage_output.seq.is_some());
+        // Rule 2: a stage that depends on the cut waits until the reducer's state is exactly that cut.
         let state = match commit {
             Some(commit) => Some(reducer.merged_at(commit.seq)?),
             None => None,
@@ -235,7 +239,7 @@ impl<D: Clone> StageRunner<D> {
             .stage_output(stage, commit)
             .is_some_and(|stage_output| self.has_started(StageRun { reduce_task, stage_output }));
         let runs_again = !self.spec.stage_graph.is_constant(stage) && commit.is_none_or(|commit| !commit.complete);
-        // Reducers keep about the same pace, so asking before this one has made its own part would only be to wait.
+        // Reducers progress at about the same rate, so pulling before this one has made its own part would only wait.
         let is_made = move |stage_output| {
             self.runs.get(&StageRun { reduce_task, stage_output }).is_some_and(|run| run.output.is_some())
         };

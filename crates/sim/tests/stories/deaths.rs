@@ -32,7 +32,8 @@ fn a_reducers_death_costs_little_more_than_what_its_node_had_not_committed() {
     }
 }
 
-/// Its lease would keep the job waiting for over three seconds. The model's client finds even a crash only by its silence.
+/// Its lease would keep the job waiting for over three seconds. The model's client finds even a crash only by its
+/// silence.
 #[test]
 fn a_job_that_has_no_estimate_yet_soon_gets_past_its_coordinator() {
     for (harm, refuses, limit_ms) in
@@ -81,8 +82,8 @@ fn chunks_that_are_mapped_twice_by_a_speculative_run_are_counted() {
     }
 }
 
-/// The pause falls at each moment of the rebuild in turn. The paused node holds retained runs, and takes partitions over.
-/// With so many partitions, checkpoints are six seconds apart, so there is much to fetch.
+/// The pause falls at each moment of the rebuild in turn. The paused node holds retained runs, and takes partitions
+/// over. With so many partitions, checkpoints are six seconds apart, so there is much to fetch.
 #[test]
 fn a_survivor_that_pauses_during_a_rebuild_causes_no_more_mapping() {
     let story = |calm: Scenario, pause| {

@@ -1,5 +1,5 @@
-//! Bugs that took a million seeds to find. A seed tells another story once anything changes, so each is told here by hand.
-//! The numbers are those of `journal/11-the-simulator.md`.
+//! Bugs that took a million seeds to find. A seed tells another story once anything changes, so each is told here by
+//! hand. The numbers are those of `journal/11-the-simulator.md`.
 
 use std::time::Duration;
 
@@ -19,7 +19,8 @@ fn a_coordinator_with_nothing_to_decide_still_meets_the_fence() {
     }
 }
 
-/// Bug 4. What it has mapped of its speculated map task holds all its room, and then its speculative run's chunks come back to it.
+/// Bug 4. What it has mapped of its speculated map task holds all its room, and then its speculative run's chunks come
+/// back to it.
 #[test]
 fn a_straggler_with_no_room_outlives_its_speculative_run() {
     let outcomes = run_story_often(40, |calm| {
