@@ -174,7 +174,8 @@ trait MetaBackend: Send + Sync {
 async fn with_timeout<T>(verb: &str, key: &str, call: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
     tokio::time::timeout(DEADLINE, call).await.unwrap_or_else(|_| {
         Err(Failure::Transient(format!(
-            "the metadata store did not {verb} {key:?} within {DEADLINE:?}; if this lasts, check its disk, or etcd's quorum"
+            "the metadata store did not {verb} {key:?} within {DEADLINE:?}; if this lasts, \
+             check its disk, or etcd's quorum"
         )))
     })
 }

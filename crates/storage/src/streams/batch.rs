@@ -2,7 +2,7 @@
 //! durable together or not at all. The lines are parsed once, by the node that receives them.
 //!
 //! ```text
-//! version (1 byte) | key (16) | body's digest (8) | arrival (8) | rejected lines (postcard) | the others (Arrow IPC, LZ4)
+//! version (1 byte) | key (16) | body digest (8) | arrival (8) | rejected lines (postcard) | rows (Arrow IPC, LZ4)
 //! ```
 
 use arrow::array::RecordBatch;

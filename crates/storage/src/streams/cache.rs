@@ -101,7 +101,10 @@ impl StreamCache {
     }
 
     pub(super) fn forget_before(&self, stream: StreamId, partition: u32, seq: u64) {
-        let is_old = |key: &CacheKey| matches!(*key, CacheKey::Chunk(id, at, old) if (id, at) == (stream, partition) && old < seq);
+        let is_old = |key: &CacheKey| match *key {
+            CacheKey::Chunk(id, at, old) => (id, at) == (stream, partition) && old < seq,
+            CacheKey::Block(..) => false,
+        };
         self.queue.lock().retain(|key| !is_old(key));
     }
 

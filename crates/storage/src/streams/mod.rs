@@ -17,7 +17,7 @@
 //! and takes the name only if that reservation still stands. A purge first revokes the reservation.
 //!
 //! **No batch goes to a stream that was dropped or replaced before the batch was sent.** To save a read of the metadata
-//! store for each batch, a node's last listing of the streams is a *lease*: it may be used for [`LEASE`] from when the
+//! store for each batch, a node's last listing of the streams is a *lease*: it may be used for 500 ms from when the
 //! read began. A drop does not return, and no new stream takes a name, until all earlier leases have expired.
 
 mod admissions;

@@ -25,7 +25,8 @@ pub struct FileEntry {
     /// The path relative to the table's folder.
     pub path: String,
     pub size_bytes: u64,
-    /// Changes whenever the file's contents do: see [`Folder::fingerprint_of`]. In an object store, it is a hash of the ETag.
+    /// Changes whenever the file's contents do: see [`Folder::fingerprint_of`]. In an object store, it is a hash of the
+    /// ETag.
     pub(super) fingerprint: i128,
 }
 

@@ -35,7 +35,7 @@ impl Drop for WriterLock {
 }
 
 impl ValueFile {
-    /// Writes and syncs a new, unstamped file. It is locked against [`ValueFile::lock_if_abandoned`] until it is dropped.
+    /// Writes and syncs a new, unstamped file. The returned guard locks it against [`ValueFile::lock_if_abandoned`].
     pub(super) fn create(path: &Path, version: Version, value: &[u8], ttl: Option<Duration>) -> io::Result<WriterLock> {
         let ttl_ms = ttl.map_or(NO_TTL, |ttl| ttl.as_millis() as u64);
         let checked = [&ttl_ms.to_le_bytes(), value].concat();

@@ -62,7 +62,7 @@ impl TableWriter {
             TableWriter { stream, partition, manifest, version, position, buffers: [None, None], is_in_backlog: false };
         // The previous writer may have stored these files without committing them, so schedule their deletion.
         for kind in StreamTable::BOTH {
-            let names = ["parquet", "index"].map(|kind| writer.next_name(kind));
+            let names = ["parquet", "index"].map(|extension| writer.next_name(extension));
             writer.manifest.retired.extend(names.map(|name| (kind, name, now)));
         }
         writer.manifest.epoch += 1;
@@ -182,8 +182,8 @@ impl TableWriter {
         self.store_manifest()
     }
 
-    fn next_name(&self, kind: &str) -> String {
-        format!("{}-{}-{}.{kind}", self.partition, self.manifest.serial, self.manifest.epoch)
+    fn next_name(&self, extension: &str) -> String {
+        format!("{}-{}-{}.{extension}", self.partition, self.manifest.serial, self.manifest.epoch)
     }
 
     fn store_file(&self, kind: StreamTable, name: &str, buffer: ParquetBuffer) -> Result<u64, Failure> {
