@@ -16,12 +16,12 @@
 //! | `streams` | logs streams' records, cuts them into chunks, writes their tables, and plans continuous jobs |
 //! | `worker` | this node's part in each job: it maps, shuffles, reduces and checkpoints |
 //! | `coordinator` | drives the jobs that this node coordinates, and takes over those of nodes that have failed |
-//! | `operations` | plans, submits, follows and cancels jobs; collects garbage; reports on the node |
+//! | `operations` | plans, submits, follows and cancels jobs; collects garbage; reports load and metrics |
 //! | `api` | the public handles to those operations |
 //! | `node` | opens the stores, wires the parts together, routes messages to them, and drains |
 //!
-//! Network I/O runs on the caller's tokio runtime. Whatever computes, or waits for a local disk, runs on the scheduler's
-//! threads.
+//! Network I/O runs on the caller's tokio runtime. Whatever computes, or waits for a local disk, runs on the
+//! scheduler's threads.
 
 pub mod api;
 mod cluster;

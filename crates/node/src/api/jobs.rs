@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::progress;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 use crate::coordinator::Subscription;
 use crate::jobs::event::Delivery;
 use crate::jobs::job::{Job, Jobs, summary};
@@ -39,7 +39,7 @@ pub struct JobsApi {
     pub(crate) followers: Followers,
     pub(crate) jobs: Arc<Jobs>,
     pub(crate) loader: ProgramLoader,
-    pub(crate) records: Arc<Records>,
+    pub(crate) records: Arc<JobRecords>,
     pub(crate) membership: Membership,
     pub(crate) exchange: Exchange,
 }
@@ -148,7 +148,7 @@ impl AcceptedJob {
     /// already started the job; use [`JobHandle::follow_after`] then.
     pub fn follow_from_start(self) -> Option<mpsc::Receiver<Delivery>> {
         let JobHandle { api, job } = self.handle;
-        self.news.map(|news| api.followers.follow(job, Start::Birth(news)))
+        self.news.map(|news| api.followers.follow(job, Start::Beginning(news)))
     }
 }
 

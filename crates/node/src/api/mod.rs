@@ -21,7 +21,7 @@ pub use self::streams::StreamsApi;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::quarantine::Statement;
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 pub use crate::jobs::event::{Delivery, EncodedEvent, MoreRows};
 pub use crate::operations::submit::SubmitError;
 use crate::scheduler::{Pool, Priority};
@@ -74,7 +74,7 @@ impl CatalogApi {
 #[derive(Clone)]
 pub struct ComputeApi {
     pub(crate) pool: Pool,
-    pub(crate) records: Arc<Records>,
+    pub(crate) records: Arc<JobRecords>,
 }
 
 impl ComputeApi {

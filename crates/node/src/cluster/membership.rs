@@ -107,7 +107,7 @@ impl Membership {
 
     /// Tells every node that this one is leaving. The notice has a key of its own, so that the node never has to give
     /// up its lease to change its entry.
-    pub(crate) async fn give_notice(&self) -> Result<Lease, Failure> {
+    pub(crate) async fn announce_leaving(&self) -> Result<Lease, Failure> {
         let (key, me) =
             (format!("{}-leaving", key_of(self.me.id)), Member { is_leaving: true, ..Member::clone(&self.me) });
         self.meta.announce(&key, encode(&me), DEFAULT_TTL).await

@@ -92,7 +92,7 @@ impl Suspicion {
         others.shuffle(&mut rand::rng());
         others.truncate(PEERS_ASKED);
         let ask = async |peer| {
-            let mut call = self.exchange.call(peer, job, encode(&Request::Testify(suspect)));
+            let mut call = self.exchange.call(peer, job, encode(&Request::IsSuspected(suspect)));
             decode::<bool>(&timeout(REPLY_TIMEOUT, call.recv()).await.ok()?.ok()??).ok()
         };
         let replies: Vec<bool> = join_all(others.clone().into_iter().map(ask)).await.into_iter().flatten().collect();

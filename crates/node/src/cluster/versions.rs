@@ -57,7 +57,7 @@ pub(crate) async fn check(meta: &MetaStore) -> anyhow::Result<()> {
 }
 
 /// Why a job cannot go on here, if it was planned by another build.
-pub(crate) fn objection(planned_by: &str) -> Option<String> {
+pub(crate) fn build_mismatch(planned_by: &str) -> Option<String> {
     (planned_by != BUILD).then(|| {
         format!("the job was begun by build {planned_by}, and the cluster now runs build {BUILD}; submit it again")
     })

@@ -33,16 +33,18 @@ pub(crate) enum Request {
     Slice(Slice),
     /// The caller sends a partition's partial result at cut `seq`. The reply is an [`ACKNOWLEDGEMENT`].
     PartialResult { reduce_task: ReduceTask, seq: u64 },
-    /// The reply is a label within `wanted` and its digest, then that partition's pages of it.
-    Kept { partition: Partition, wanted: Label },
-    /// The reply is the label that was asked for, then its pages; or nothing, if they are not yet made.
+    /// Fetches retained runs for a reducer that is being rebuilt. The reply is a label within `wanted` and its digest,
+    /// then that partition's pages of it.
+    RetainedRuns { partition: Partition, wanted: Label },
+    /// Fetches a stage's output. The reply is the label that was asked for, then its pages; or nothing, if they are not
+    /// yet made.
     Pull(Pull),
-    /// The replies are the job's [`News`](crate::jobs::event::News), from the latest estimate on.
+    /// The replies are the job's `News`, from the latest estimate on.
     Follow,
-    /// The same, passed on from a coordinator that the caller cannot reach.
+    /// The replies are the job's news, forwarded from this coordinator, which the caller cannot reach.
     FollowFor(NodeId),
     /// The reply is whether the receiver suspects that node too.
-    Testify(NodeId),
+    IsSuspected(NodeId),
     /// The reply is the receiver's wall clock.
     Time,
     /// The reply is the receiver's load, and the memory and disk that this job takes there.

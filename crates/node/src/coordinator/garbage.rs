@@ -9,13 +9,13 @@ use firstlight_model::Failure;
 use tokio::time::sleep;
 
 use crate::cluster::membership::Membership;
-use crate::cluster::records::{Records, Stored};
+use crate::cluster::records::{JobRecords, Stored};
 use crate::jobs::output;
 
 const PERIOD: Duration = Duration::from_secs(5);
 
 /// Collects garbage periodically, whenever this node is the cluster's first member.
-pub(crate) async fn collect_job_garbage(membership: Membership, records: Arc<Records>) {
+pub(crate) async fn collect_job_garbage(membership: Membership, records: Arc<JobRecords>) {
     loop {
         sleep(PERIOD).await;
         if membership.is_first_member()
@@ -26,9 +26,9 @@ pub(crate) async fn collect_job_garbage(membership: Membership, records: Arc<Rec
     }
 }
 
-async fn collect_once(records: &Records) -> Result<(), Failure> {
-    records.sweep_halts().await?;
-    records.sweep().await?;
+async fn collect_once(records: &JobRecords) -> Result<(), Failure> {
+    records.delete_obsolete_halts().await?;
+    records.delete_late_checkpoints().await?;
     // A node that died during a submit left a hidden draft of the output folder. Once a retry has stored a different
     // plan, the draft can never be used, so it needs no grace period.
     for (_, Stored { value: (job, plan), .. }) in records.output_intents().await? {

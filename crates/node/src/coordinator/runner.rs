@@ -21,7 +21,7 @@ use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::MonotonicClock;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 use crate::cluster::suspicion::Suspicion;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of, state_of};
@@ -34,7 +34,7 @@ use crate::scheduler::Priority;
 pub(crate) struct CoordinatorRunner {
     pub(crate) membership: Membership,
     pub(crate) suspicion: Arc<Suspicion>,
-    pub(crate) records: Arc<Records>,
+    pub(crate) records: Arc<JobRecords>,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
     pub(crate) exchange: Exchange,

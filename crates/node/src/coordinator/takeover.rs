@@ -24,7 +24,7 @@ use super::registry::{Claim, CoordinatorInput, CoordinatorRegistry};
 use super::runner::CoordinatorRunner;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::{Hint, Records, Stored};
+use crate::cluster::records::{Hint, JobRecords, Stored};
 use crate::cluster::suspicion::Suspicion;
 use crate::cluster::versions;
 use crate::jobs::job::{Jobs, summary};
@@ -43,7 +43,7 @@ const PLAN_TIMEOUT: TimeDelta = TimeDelta::hours(1);
 pub(crate) struct Takeover {
     pub(crate) membership: Membership,
     pub(crate) suspicion: Arc<Suspicion>,
-    pub(crate) records: Arc<Records>,
+    pub(crate) records: Arc<JobRecords>,
     pub(crate) streams: Arc<Streams>,
     pub(crate) exchange: Exchange,
     pub(crate) jobs: Arc<Jobs>,
@@ -134,7 +134,7 @@ impl Takeover {
         }
         let Some((build, plan)) = records.plan_and_build(job).await? else {
             return if Utc::now() - hint.value.written > PLAN_TIMEOUT {
-                records.tidy(job, hint.version).await
+                records.clean_up_ended(job, hint.version).await
             } else {
                 Ok(())
             };
@@ -142,7 +142,7 @@ impl Takeover {
         tracing::info!(%job, from = %coordinator, "taking a job over");
         self.metrics.jobs_taken_over.inc();
         // This build cannot run the job. The coordinator still starts, in order to store the failure.
-        if let Some(why) = versions::objection(&build) {
+        if let Some(why) = versions::build_mismatch(&build) {
             self.registry.tell(job, CoordinatorInput::Fail(why));
         }
         self.runner.start(claim, self.jobs.share(job, Arc::new(plan)), job_state);
@@ -169,9 +169,9 @@ impl Takeover {
                 return Err(failure);
             }
             continuous::release(&self.streams, job, &plan).await?;
-            records.note_end(job, summary(job, &plan, ended, &membership.members())).await?;
+            records.store_ended(job, summary(job, &plan, ended, &membership.members())).await?;
         }
         // The hint goes last, so that a clean-up that is interrupted is tried again.
-        records.tidy(job, hint).await
+        records.clean_up_ended(job, hint).await
     }
 }

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of};
 use crate::jobs::loader::ProgramLoader;
@@ -87,7 +87,7 @@ impl WindowDriver {
     /// A driver for `job`, or `None` if the job is not continuous.
     pub(super) fn new(
         streams: &Arc<Streams>,
-        records: &Records,
+        records: &JobRecords,
         loader: &ProgramLoader,
         job: &Arc<Job>,
     ) -> Option<Arc<WindowDriver>> {

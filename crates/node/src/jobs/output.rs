@@ -10,18 +10,18 @@ use firstlight_protocol::{Ending, JobState};
 use firstlight_storage::output::{AllowedOutputs, Output, Part};
 use firstlight_storage::retry::retry_transient;
 
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 
 /// Decides which outputs jobs may write. It is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Outputs {
-    records: Arc<Records>,
+    records: Arc<JobRecords>,
     /// The places below which the operator allows output.
     allowed: AllowedOutputs,
 }
 
 impl Outputs {
-    pub(crate) fn new(records: Arc<Records>, allowed: AllowedOutputs) -> Outputs {
+    pub(crate) fn new(records: Arc<JobRecords>, allowed: AllowedOutputs) -> Outputs {
         Outputs { records, allowed }
     }
 
@@ -55,12 +55,13 @@ impl Outputs {
 }
 
 /// Fails if the output lies inside or around that of a job which is running, or is being submitted.
-async fn check_unfinished_outputs(records: &Records, job: JobId, plan: &Plan) -> Result<(), Failure> {
+async fn check_unfinished_outputs(records: &JobRecords, job: JobId, plan: &Plan) -> Result<(), Failure> {
     let nests = |other: &Plan| Output::of(plan).zip(Output::of(other)).is_some_and(|(own, it)| own.nests_with(&it));
     for (_, intent) in records.output_intents().await? {
         let (other, other_plan) = intent.value;
         // An intent with no plan may be a dead submit's. A tombstone makes sure that it never becomes a job.
-        if other == job || !nests(&other_plan) || records.plan_or_bury(other).await?.as_ref() != Some(&other_plan) {
+        if other == job || !nests(&other_plan) || records.plan_or_tombstone(other).await?.as_ref() != Some(&other_plan)
+        {
             continue;
         }
         match records.job_state(other).await? {

@@ -37,7 +37,7 @@ use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::MonotonicClock;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::{self, Member, Membership};
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::secret;
 use crate::cluster::suspicion::Suspicion;
@@ -122,7 +122,7 @@ impl Node {
         let clock = MonotonicClock::start();
         let catalog =
             Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), settings.decoded_bytes(), cache));
-        let records = Arc::new(Records::open(meta, store.clone()).await?);
+        let records = Arc::new(JobRecords::open(meta, store.clone()).await?);
         let pool = Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?;
         if settings.has_room_for_a_shuffle_thread() {
             pool.start_shuffle_thread().context("cannot start the compute threads")?;

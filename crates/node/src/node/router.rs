@@ -49,7 +49,7 @@ impl Router {
         };
         match decode(&header)? {
             Request::Slice(slice) => self.spawn(self.workers.clone().receive_slice(job, slice, call)),
-            Request::Kept { partition, wanted } => {
+            Request::RetainedRuns { partition, wanted } => {
                 if let Some(driver) = self.workers.get(job) {
                     self.spawn(driver.serve_retained_runs(from, partition, wanted, call));
                 }
@@ -61,7 +61,7 @@ impl Router {
             Request::FollowFor(coordinator) => {
                 self.spawn(follow::forward_news(self.exchange.clone(), job, coordinator, call))
             }
-            Request::Testify(suspect) => self.spawn(call.reply(encode(&self.suspicion.is_suspected(suspect)))),
+            Request::IsSuspected(suspect) => self.spawn(call.reply(encode(&self.suspicion.is_suspected(suspect)))),
             Request::Load => self.spawn(call.reply(encode(&self.monitor.load(job)))),
             Request::Drain => {
                 self.lifecycle.draining.cancel();

@@ -21,7 +21,7 @@ use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::AlarmRecorder;
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::suspicion::Suspicion;
 use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover};
@@ -52,7 +52,7 @@ pub(super) struct Wiring {
     pub(super) suspicion: Arc<Suspicion>,
     pub(super) catalog: Arc<Catalog>,
     pub(super) streams: Arc<Streams>,
-    pub(super) records: Arc<Records>,
+    pub(super) records: Arc<JobRecords>,
     pub(super) jobs: Arc<Jobs>,
     pub(super) loader: ProgramLoader,
     pub(super) outputs: Outputs,

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 use crate::cluster::suspicion::Suspicion;
 use crate::cluster::wire::{Request, decode, encode};
 use crate::coordinator::{Subscription, error_event, recovery_event, started_event};
@@ -47,7 +47,7 @@ const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(3500);
 /// Where a stream begins.
 pub(crate) enum Start {
     /// At the job's first event. The job was just submitted to this node, which coordinates it.
-    Birth(Subscription),
+    Beginning(Subscription),
     /// After the window or the estimate with this number. No estimate older than the job state's commit is sent either.
     After(u64, Box<JobState>),
 }
@@ -56,7 +56,7 @@ pub(crate) enum Start {
 #[derive(Clone)]
 pub(crate) struct Followers {
     pub(crate) loader: ProgramLoader,
-    pub(crate) records: Arc<Records>,
+    pub(crate) records: Arc<JobRecords>,
     pub(crate) membership: Membership,
     pub(crate) suspicion: Arc<Suspicion>,
     pub(crate) exchange: Exchange,
@@ -145,7 +145,7 @@ impl Follower {
     /// Sends every event but the last, and returns that.
     async fn run(mut self, start: Start) -> Result<Delivery, Failure> {
         let mut job_state = match start {
-            Start::Birth(news) => {
+            Start::Beginning(news) => {
                 self.send_started(self.node.membership.id()).await?;
                 if let Some(last_event) = self.relay(Feed::Local(news), self.node.membership.id(), 1).await? {
                     return Ok(last_event);

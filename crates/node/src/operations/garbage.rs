@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::blobs;
 use crate::cluster::catalog::{self, Catalog};
 use crate::cluster::membership::Membership;
-use crate::cluster::records::{Ended, PlanRecord, Records, Stored};
+use crate::cluster::records::{EndedJob, JobRecords, PlanRecord, Stored};
 use crate::jobs::{hosting, output};
 use crate::metrics::Metrics;
 use crate::streams::continuous;
@@ -37,7 +37,7 @@ const COMPACTION_PERIOD_MAX: Duration = Duration::from_secs(60);
 
 /// Deletes garbage, and compacts the metadata store's history, for the whole cluster.
 pub(crate) struct GarbageCollector {
-    pub(crate) records: Arc<Records>,
+    pub(crate) records: Arc<JobRecords>,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) membership: Membership,
     pub(crate) metrics: Arc<Metrics>,
@@ -115,7 +115,7 @@ impl Pass<'_> {
         for first_digit in 0..16 {
             for (job, record) in records.plans_starting_with(first_digit).await? {
                 match record.value {
-                    PlanRecord::Made { plan, .. } => {
+                    PlanRecord::Planned { plan, .. } => {
                         pinned.extend(pins_of(&plan));
                         // A plan with no hint is from a submit that died between its two writes. A hint gets the job
                         // run, or cleaned up after.
@@ -142,7 +142,7 @@ impl Pass<'_> {
 
     /// Removes the hidden folders of submits that never became jobs, and withdraws the intents that are no longer
     /// needed.
-    async fn remove_abandoned_outputs(&mut self, ended: &BTreeMap<JobId, Stored<Ended>>) -> Result<(), Failure> {
+    async fn remove_abandoned_outputs(&mut self, ended: &BTreeMap<JobId, Stored<EndedJob>>) -> Result<(), Failure> {
         let records = &self.collector.records;
         for (key, intent) in records.output_intents().await? {
             let (job, plan) = &intent.value;
@@ -150,7 +150,7 @@ impl Pass<'_> {
                 continue;
             }
             // The submit may only be frozen. Once the id is taken, by a tombstone if need be, it cannot begin the job.
-            if records.plan_or_bury(*job).await?.as_ref() != Some(plan) {
+            if records.plan_or_tombstone(*job).await?.as_ref() != Some(plan) {
                 output::remove_drafts(plan).await?;
             } else if !ended.contains_key(job) {
                 // The intent keeps other jobs from writing inside or around this one's output.

@@ -19,7 +19,7 @@ use super::retry_briefly;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::Statement;
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 use crate::jobs::hosting::Hosting;
 use crate::jobs::output::Outputs;
 use crate::scheduler::{Pool, Priority};
@@ -45,7 +45,7 @@ const PLANNING_TIME_MAX: Duration = Duration::from_secs(10);
 pub(crate) struct Planner {
     pub(crate) continuous: Arc<ContinuousPlanner>,
     pub(crate) catalog: Arc<Catalog>,
-    pub(crate) records: Arc<Records>,
+    pub(crate) records: Arc<JobRecords>,
     pub(crate) membership: Membership,
     pub(crate) pool: Pool,
     pub(crate) hosting: Arc<Hosting>,

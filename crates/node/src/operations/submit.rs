@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use super::planning::Planner;
 use super::retry_briefly;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::{Halt, Records, RequestDigest};
+use crate::cluster::records::{Halt, JobRecords, RequestDigest};
 use crate::cluster::wire::{Message, encode};
 use crate::coordinator::{Claim, CoordinatorRegistry, CoordinatorRunner, Subscription};
 use crate::jobs::job::{Job, Jobs};
@@ -85,7 +85,7 @@ pub(crate) struct Submitter {
     pub(crate) continuous: Arc<ContinuousPlanner>,
     pub(crate) coordinators: Arc<CoordinatorRegistry>,
     pub(crate) runner: Arc<CoordinatorRunner>,
-    pub(crate) records: Arc<Records>,
+    pub(crate) records: Arc<JobRecords>,
     pub(crate) outputs: Outputs,
     pub(crate) jobs: Arc<Jobs>,
     pub(crate) membership: Membership,

@@ -9,7 +9,7 @@ use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::MonotonicClock;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 use crate::cluster::suspicion::Suspicion;
 use crate::jobs::job::Jobs;
 use crate::jobs::loader::ProgramLoader;
@@ -26,7 +26,7 @@ pub(crate) struct WorkerServices {
     /// Measures this node's slowdown, which workers report to their coordinators.
     pub(crate) suspicion: Arc<Suspicion>,
     /// Says whether a job has been halted or has ended, and holds checkpoints.
-    pub(crate) records: Arc<Records>,
+    pub(crate) records: Arc<JobRecords>,
     /// Owns the cache of decoded blocks, which must shrink as jobs' state grows.
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) jobs: Arc<Jobs>,

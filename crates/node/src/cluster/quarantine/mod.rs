@@ -18,7 +18,7 @@ use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use crate::cluster::lifecycle::Lifecycle;
-use crate::cluster::records::{Halt, QUARANTINE, Records};
+use crate::cluster::records::{Halt, JobRecords, QUARANTINE};
 use crate::scheduler::Pool;
 
 /// Alarms are polled for, because they are raised in a signal handler or the allocator, which cannot wake a task.
@@ -49,7 +49,7 @@ impl Statement {
     /// Runs `work`, unless or until the statement is known to bring nodes down.
     pub(crate) async fn unless_quarantined<T>(
         self,
-        records: &Records,
+        records: &JobRecords,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
         tokio::select! {
@@ -66,7 +66,7 @@ impl Statement {
 /// Turns the alarms that this node's threads raise into stored halts.
 #[derive(Clone)]
 pub(crate) struct AlarmRecorder {
-    pub(crate) records: Arc<Records>,
+    pub(crate) records: Arc<JobRecords>,
     pub(crate) budget: Budget,
     pub(crate) node_name: String,
 }

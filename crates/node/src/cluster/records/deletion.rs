@@ -10,23 +10,23 @@ use firstlight_model::{Failure, JobId, Plan};
 use firstlight_storage::meta::{Put, Version};
 use serde::{Deserialize, Serialize};
 
-use super::jobs::{Holder, PlanRecord, Records, Stored, by_job, log_prefix, result_prefix};
+use super::jobs::{JobRecords, NameRecord, PlanRecord, Stored, by_job, log_prefix, result_prefix};
 use crate::cluster::wire::{decode, encode};
 
 /// The record of an ended job. It is small, so that a day's jobs can be listed without reading their states.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Ended {
+pub(crate) struct EndedJob {
     pub(crate) at: DateTime<Utc>,
     pub(crate) summary: JobSummary,
 }
 
-impl Records {
+impl JobRecords {
     /// Stores that a job has ended. If that is stored already, the first time stands.
-    pub(crate) async fn note_end(&self, job: JobId, summary: JobSummary) -> Result<(), Failure> {
-        self.meta.put_if(&format!("ended/{job}"), None, encode(&Ended { at: Utc::now(), summary })).await.map(drop)
+    pub(crate) async fn store_ended(&self, job: JobId, summary: JobSummary) -> Result<(), Failure> {
+        self.meta.put_if(&format!("ended/{job}"), None, encode(&EndedJob { at: Utc::now(), summary })).await.map(drop)
     }
 
-    pub(crate) async fn ended_jobs(&self) -> Result<BTreeMap<JobId, Stored<Ended>>, Failure> {
+    pub(crate) async fn ended_jobs(&self) -> Result<BTreeMap<JobId, Stored<EndedJob>>, Failure> {
         Ok(by_job(&self.meta.list("ended/").await?))
     }
 
@@ -43,7 +43,7 @@ impl Records {
     pub(crate) async fn collect(&self, job: JobId, ended: Version) -> Result<bool, Failure> {
         let key = format!("plans/{job}");
         // The tombstone comes first: from then on no client finds the job, so none sees it half deleted.
-        if let Some(Stored { value: PlanRecord::Made { .. }, version }) = self.get(&key).await? {
+        if let Some(Stored { value: PlanRecord::Planned { .. }, version }) = self.get(&key).await? {
             let has_ended = self.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_some());
             let tombstone = encode(&PlanRecord::Tombstone(Utc::now()));
             if !has_ended || self.meta.put_if(&key, Some(version), tombstone).await? == Put::Conflict {
@@ -81,13 +81,13 @@ impl Records {
         let Some(name) = summary.name.as_deref().map(str::to_lowercase) else { return Ok(()) };
         while let Some(Stored { value, version }) = self.name(&name).await?.filter(|it| it.value.job == Some(job)) {
             let windows_before = value.windows_before + summary.windows.unwrap_or(0);
-            self.replace_name(&name, Some(version), &Holder { job: None, windows_before, ..value }).await?;
+            self.replace_name(&name, Some(version), &NameRecord { job: None, windows_before, ..value }).await?;
         }
         Ok(())
     }
 
     /// A job's plan. If it has none, this stores a tombstone, so that a submit which is only slow can never store one.
-    pub(crate) async fn plan_or_bury(&self, job: JobId) -> Result<Option<Plan>, Failure> {
+    pub(crate) async fn plan_or_tombstone(&self, job: JobId) -> Result<Option<Plan>, Failure> {
         match self.meta.put_if(&format!("plans/{job}"), None, encode(&PlanRecord::Tombstone(Utc::now()))).await? {
             Put::Written(_) => Ok(None),
             Put::Conflict => self.plan(job).await,

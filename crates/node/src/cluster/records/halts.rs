@@ -18,7 +18,7 @@ use firstlight_storage::meta::Snapshot;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::jobs::{HALTS_PREFIX, Records};
+use super::jobs::{HALTS_PREFIX, JobRecords};
 use crate::cluster::wire::{decode, encode};
 
 /// How long a statement that brought a node down is refused. It outlasts any client's retries, but is not for ever,
@@ -53,7 +53,7 @@ impl Halt {
     }
 }
 
-impl Records {
+impl JobRecords {
     /// Stores a halt. If it is there already, the first reason stands.
     pub(crate) async fn store_halt(&self, halt: Halt, reason: &str) -> Result<(), Failure> {
         let record = HaltRecord { halt, reason: reason.to_owned(), written: Utc::now() };
@@ -92,7 +92,7 @@ impl Records {
     }
 
     /// Deletes the halts of jobs that have ended, and those of statements whose quarantine is over.
-    pub(crate) async fn sweep_halts(&self) -> Result<(), Failure> {
+    pub(crate) async fn delete_obsolete_halts(&self) -> Result<(), Failure> {
         let halts = self.halts.borrow().clone();
         for (key, entry) in halts.iter() {
             let HaltRecord { halt, written, .. } = decode(&entry.value)?;

@@ -44,7 +44,7 @@ pub(crate) struct Hint {
 /// Which continuous job has a name. The record outlives the job, so that the numbers of the windows that are published
 /// under the name never start again.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Holder {
+pub(crate) struct NameRecord {
     /// `None` once the job has been garbage collected.
     pub(crate) job: Option<JobId>,
     pub(crate) since: DateTime<Utc>,
@@ -55,23 +55,23 @@ pub(crate) struct Holder {
 /// What is stored under a job's id: its plan, or a tombstone that keeps the id from being used.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PlanRecord {
-    Made { build: String, plan: Box<Plan>, request: RequestDigest },
+    Planned { build: String, plan: Box<Plan>, request: RequestDigest },
     Tombstone(DateTime<Utc>),
 }
 
 /// This node's access to every job's records.
-pub(crate) struct Records {
+pub(crate) struct JobRecords {
     pub(super) meta: MetaStore,
     pub(super) store: SharedStore,
     running: watch::Receiver<Snapshot>,
     pub(super) halts: watch::Receiver<Snapshot>,
 }
 
-impl Records {
+impl JobRecords {
     /// Starts watching the hints and the halts, and returns once both have been read.
-    pub(crate) async fn open(meta: MetaStore, store: SharedStore) -> Result<Records, Failure> {
+    pub(crate) async fn open(meta: MetaStore, store: SharedStore) -> Result<JobRecords, Failure> {
         let halts = retry_transient(|| meta.watch(HALTS_PREFIX)).await?;
-        Ok(Records { halts, running: retry_transient(|| meta.watch(HINTS_PREFIX)).await?, meta, store })
+        Ok(JobRecords { halts, running: retry_transient(|| meta.watch(HINTS_PREFIX)).await?, meta, store })
     }
 
     pub(crate) fn store(&self) -> &SharedStore {
@@ -80,7 +80,7 @@ impl Records {
 
     /// Stores a plan unless the id is taken, and says whether this call created the job.
     pub(crate) async fn create_plan(&self, job: JobId, plan: &Plan, request: RequestDigest) -> Result<bool, Failure> {
-        let record = PlanRecord::Made { build: BUILD.to_owned(), plan: Box::new(plan.clone()), request };
+        let record = PlanRecord::Planned { build: BUILD.to_owned(), plan: Box::new(plan.clone()), request };
         Ok(self.meta.put_if(&format!("plans/{job}"), None, encode(&record)).await? != Put::Conflict)
     }
 
@@ -92,7 +92,7 @@ impl Records {
     /// A job's plan, and the build that made it.
     pub(crate) async fn plan_and_build(&self, job: JobId) -> Result<Option<(String, Plan)>, Failure> {
         Ok(match self.get(&format!("plans/{job}")).await?.map(|stored| stored.value) {
-            Some(PlanRecord::Made { build, plan, .. }) => Some((build, *plan)),
+            Some(PlanRecord::Planned { build, plan, .. }) => Some((build, *plan)),
             Some(PlanRecord::Tombstone(_)) | None => None,
         })
     }
@@ -100,7 +100,7 @@ impl Records {
     /// A job's plan, and the digest of the submit that made it. Fails if the job has been garbage collected.
     pub(crate) async fn plan_and_request(&self, job: JobId) -> Result<Option<(Plan, RequestDigest)>, Failure> {
         match self.get(&format!("plans/{job}")).await?.map(|stored| stored.value) {
-            Some(PlanRecord::Made { plan, request, .. }) => Ok(Some((*plan, request))),
+            Some(PlanRecord::Planned { plan, request, .. }) => Ok(Some((*plan, request))),
             Some(PlanRecord::Tombstone(_)) => {
                 Err(Failure::Permanent("that Idempotency-Key's job has been collected; send a new key".to_owned()))
             }
@@ -114,7 +114,7 @@ impl Records {
     }
 
     /// Who has this lower-case name, if anyone ever had it.
-    pub(crate) async fn name(&self, name: &str) -> Result<Option<Stored<Holder>>, Failure> {
+    pub(crate) async fn name(&self, name: &str) -> Result<Option<Stored<NameRecord>>, Failure> {
         self.get(&format!("names/{name}")).await
     }
 
@@ -123,7 +123,7 @@ impl Records {
         &self,
         name: &str,
         previous: Option<Version>,
-        holder: &Holder,
+        holder: &NameRecord,
     ) -> Result<bool, Failure> {
         Ok(self.meta.put_if(&format!("names/{name}"), previous, encode(holder)).await? != Put::Conflict)
     }
@@ -199,14 +199,14 @@ impl Records {
     }
 
     /// Deletes an ended job's checkpoints, and then its hint. If this fails, the hint leads another node to finish it.
-    pub(crate) async fn tidy(&self, job: JobId, hint: Version) -> Result<(), Failure> {
+    pub(crate) async fn clean_up_ended(&self, job: JobId, hint: Version) -> Result<(), Failure> {
         self.delete_checkpoints(job).await?;
         self.meta.delete_if(&hint_key(job), hint).await.map(drop)
     }
 
     /// Deletes checkpoints that were written after their job was cleaned up, by a reducer that had not heard of its
     /// end.
-    pub(crate) async fn sweep(&self) -> Result<(), Failure> {
+    pub(crate) async fn delete_late_checkpoints(&self) -> Result<(), Failure> {
         let jobs = self.store.list_prefixes("checkpoints").await?;
         for job in jobs.iter().filter_map(|name| name.parse().ok()).filter(|&job| !self.seems_running(job)) {
             if self.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_some()) {

@@ -25,8 +25,8 @@ mod deletion;
 mod halts;
 mod jobs;
 
-pub(crate) use self::deletion::Ended;
+pub(crate) use self::deletion::EndedJob;
 pub(crate) use self::halts::{Halt, QUARANTINE};
 pub(crate) use self::jobs::{
-    Hint, Holder, PlanRecord, Records, RequestDigest, Stored, checkpoints_prefix, log_prefix, result_prefix,
+    Hint, JobRecords, NameRecord, PlanRecord, RequestDigest, Stored, checkpoints_prefix, log_prefix, result_prefix,
 };

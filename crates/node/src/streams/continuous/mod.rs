@@ -23,14 +23,14 @@ pub(crate) use self::window_store::windows_after;
 pub(crate) use self::window_tables::reads_windows_of;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 use crate::jobs::job::Jobs;
 use crate::jobs::loader::ProgramLoader;
 
 /// Plans and names continuous jobs at submit, and offers their published windows to other queries as tables.
 pub(crate) struct ContinuousPlanner {
     pub(crate) membership: Membership,
-    pub(crate) records: Arc<Records>,
+    pub(crate) records: Arc<JobRecords>,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
     pub(crate) jobs: Arc<Jobs>,

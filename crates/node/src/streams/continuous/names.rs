@@ -8,13 +8,13 @@ use firstlight_model::{Failure, JobId, Plan};
 
 use super::ContinuousPlanner;
 use crate::cluster::catalog::is_plain;
-use crate::cluster::records::{Holder, Records};
+use crate::cluster::records::{JobRecords, NameRecord};
 
 /// A name is claimed just before its job's plan is stored. A claim that has had no plan for this long is abandoned.
 const CLAIM_TIMEOUT: TimeDelta = TimeDelta::minutes(1);
 
 /// The job that holds this name, or held it last.
-pub(crate) async fn job_named(records: &Records, name: &str) -> Result<Option<JobId>, Failure> {
+pub(crate) async fn job_named(records: &JobRecords, name: &str) -> Result<Option<JobId>, Failure> {
     let holder = if is_plain(name) { records.name(&name.to_lowercase()).await? } else { None };
     Ok(holder.and_then(|holder| holder.value.job))
 }
@@ -36,7 +36,7 @@ impl ContinuousPlanner {
         let stored = records.name(&name).await?;
         let mut windows_before = stored.as_ref().map_or(0, |stored| stored.value.windows_before);
         let busy = || Failure::Transient(format!("another query is being given the name {name}; try again"));
-        if let Some(Holder { job: Some(holder), since, .. }) = stored.as_ref().map(|stored| &stored.value)
+        if let Some(NameRecord { job: Some(holder), since, .. }) = stored.as_ref().map(|stored| &stored.value)
             && *holder != job
         {
             let job_state = records.job_state(*holder).await?.map(|job_state| job_state.value);
@@ -62,7 +62,7 @@ impl ContinuousPlanner {
         if let Some(continuous) = &mut plan.continuous {
             continuous.windows_before = windows_before;
         }
-        let holder = Holder { job: Some(job), since: Utc::now(), windows_before };
+        let holder = NameRecord { job: Some(job), since: Utc::now(), windows_before };
         let is_claimed = records.replace_name(&name, stored.map(|stored| stored.version), &holder).await?;
         if is_claimed { Ok(None) } else { Err(busy()) }
     }

@@ -21,7 +21,7 @@ use futures::{StreamExt, TryStreamExt};
 use super::ContinuousPlanner;
 use super::names::job_named;
 use super::window_store::windows_after;
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::Job;
 use crate::scheduler::Priority;
@@ -97,7 +97,7 @@ impl ContinuousPlanner {
 }
 
 /// The job whose windows a table of this name would hold.
-pub(super) async fn job_behind(records: &Records, table: &str) -> Result<Option<JobId>, Failure> {
+pub(super) async fn job_behind(records: &JobRecords, table: &str) -> Result<Option<JobId>, Failure> {
     match job_in(table) {
         Some(job) => Ok(Some(job)),
         None => job_named(records, table).await,

@@ -27,13 +27,13 @@ use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::Records;
+use crate::cluster::records::JobRecords;
 use crate::metrics::Metrics;
 
 /// Runs the stream partitions that are placed on this node, and stands by for those of the previous node.
 pub(crate) struct Sequencing {
     pub(crate) membership: Membership,
-    pub(crate) records: Arc<Records>,
+    pub(crate) records: Arc<JobRecords>,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
     pub(crate) cluster_clock: ClusterClock,

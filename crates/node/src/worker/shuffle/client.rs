@@ -50,7 +50,7 @@ impl ShuffleClient {
         partition: Partition,
         wanted: &Label,
     ) -> Result<Option<Piece<Data>>, Failure> {
-        let mut call = self.call(from, &Request::Kept { partition, wanted: wanted.clone() });
+        let mut call = self.call(from, &Request::RetainedRuns { partition, wanted: wanted.clone() });
         self.transfer.receive_piece(&mut call, wanted).await
     }
 
