@@ -107,7 +107,7 @@ pub async fn check_above_in_store(folder: &Address) -> Result<(), Failure> {
 fn refusal(format: &str, root: impl Display) -> Failure {
     Failure::Permanent(format!(
         "{root} is a table in the {format} format, which is not supported yet. Only its log says which of its files \
-         and rows count, so neither it, nor a folder inside or around it, can be read as plain files. Export it to a new \
-         folder of Parquet files, and add that"
+         and rows count, so neither it, nor a folder inside or around it, can be read as plain files. Export it to a \
+         new folder of Parquet files, and add that"
     ))
 }
