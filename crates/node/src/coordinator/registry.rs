@@ -114,7 +114,7 @@ impl Claim {
         self.registry.0.lock().entry(self.job).and_modify(|entry| entry.is_coordinating = true);
     }
 
-    /// JobRecords that the job's next answer is due `within` this time.
+    /// Records that the job's next answer is due `within` this time.
     pub(super) fn expect_refresh(&self, within: Duration) {
         let mut entries = self.registry.0.lock();
         entries.entry(self.job).and_modify(|entry| entry.refresh_due = Some(Instant::now() + within));

@@ -64,7 +64,7 @@ impl WorkerDriver {
         self.step(|worker, now| worker.on_delivered(now, id, reduce_task, delivery));
     }
 
-    /// JobRecords the progress of a send. The protocol tracks who is holding a send up only if it is of a `slice`.
+    /// Records the progress of a send. The protocol tracks who is holding a send up only if it is of a `slice`.
     fn on_send_event(self: &Arc<Self>, event: SendEvent, slice: Option<(ParcelId, ReduceTask)>) {
         match (event, slice) {
             (SendEvent::Page { bytes, rows }, _) => {
