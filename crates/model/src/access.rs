@@ -56,7 +56,7 @@ impl FromStr for Role {
 pub struct Grant {
     /// Whose token it is. A user may have many, and owns the jobs that any of them starts.
     pub user: String,
-    /// What it allows.
+    /// What the token allows.
     pub role: Role,
 }
 
@@ -74,12 +74,12 @@ pub struct NewToken {
 pub struct TokenSummary {
     /// The start of its digest, which is no secret.
     pub id: String,
-    /// Whose it is.
+    /// The token's user.
     pub user: String,
-    /// What it allows.
+    /// What the token allows.
     pub role: Role,
-    /// When it was made.
+    /// When the token was made.
     pub created: DateTime<Utc>,
-    /// When it was revoked, if it was.
+    /// When the token was revoked, if it was.
     pub revoked: Option<DateTime<Utc>>,
 }

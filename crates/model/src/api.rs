@@ -21,7 +21,7 @@ pub struct Submission {
     /// Files that the program's commands need, by name, in base64.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub files: BTreeMap<String, String>,
-    /// Its options, each by its own name.
+    /// The job's options, each by its own name.
     #[serde(flatten)]
     pub options: Options,
 }
@@ -61,7 +61,7 @@ pub enum Event<Rows> {
     Stopped(Answer<Rows>),
     /// A window of a continuous job, exact and final.
     Window(Window<Rows>),
-    /// Its windows that are still open, as far as they have been read.
+    /// The job's windows that are still open, as far as they have been read.
     Provisional(Provisional<Rows>),
     /// News that is not an answer.
     Status {
@@ -126,7 +126,7 @@ pub struct Started {
     /// The stream that it reads, if it is continuous.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream: Option<String>,
-    /// Its chunks, if a receipt was asked for.
+    /// The job's chunks, if a receipt was asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<PlanReceipt>,
 }
@@ -134,9 +134,9 @@ pub struct Started {
 /// A column of a table or of an answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Column {
-    /// Its name.
+    /// The column's name.
     pub name: String,
-    /// Its SQL type.
+    /// The column's SQL type.
     #[serde(rename = "type")]
     pub sql_type: String,
 }
@@ -210,13 +210,14 @@ impl<Rows> Answer<Rows> {
 pub struct Window<Rows> {
     /// The job's id.
     pub job: String,
-    /// Its number: from one, with no gaps, in the order of time. A window that holds no record is not published.
+    /// The window's number: from one, with no gaps, in the order of time. A window that holds no record is not
+    /// published.
     pub seq: u64,
     /// The first moment in it.
     pub start: DateTime<Utc>,
     /// The first moment after it.
     pub end: DateTime<Utc>,
-    /// How many rows it has.
+    /// How many rows the window has.
     pub row_count: u64,
     /// All of the window's rows.
     pub rows: Rows,
@@ -323,11 +324,11 @@ pub struct JobSummary {
     pub coverage: f64,
     /// The name of the node that coordinates it, while it runs.
     pub coordinator: Option<String>,
-    /// Its name, if it is continuous and was given one.
+    /// The job's name, if it is continuous and was given one.
     pub name: Option<String>,
-    /// How many windows it has published, if it is continuous.
+    /// How many windows the job has published, if it is continuous.
     pub windows: Option<u64>,
-    /// Its query, or a summary of its program.
+    /// The job's query, or a summary of its program.
     pub sql: String,
 }
 
@@ -347,15 +348,15 @@ pub struct TableDefinition {
 /// The reply to `PUT /v1/tables/NAME`, and one of the list that `GET /v1/tables` returns.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TableSummary {
-    /// Its name.
+    /// The table's name.
     pub name: String,
     /// Where its files are.
     pub path: String,
     /// `parquet`, `csv` or `jsonl`.
     pub format: String,
-    /// Its columns.
+    /// The table's columns.
     pub columns: Vec<Column>,
-    /// How many files it has.
+    /// How many files the table has.
     pub files: u64,
     /// How many blocks.
     pub blocks: u64,
@@ -368,20 +369,20 @@ pub struct TableSummary {
 /// One of the list that `GET /v1/nodes` returns: a node that holds its lease.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NodeSummary {
-    /// Its name.
+    /// The node's name.
     pub id: String,
     /// How many times a node of this name has started.
     pub incarnation: u32,
-    /// Where it serves clients.
+    /// Where the node serves clients.
     pub url: String,
-    /// Its compute threads.
+    /// The node's compute threads.
     pub threads: u32,
-    /// Its memory budget.
+    /// The node's memory budget.
     pub memory_bytes: u64,
-    /// Whether it is handing its work over, to leave.
+    /// Whether the node is handing its work over, to leave.
     #[serde(default)]
     pub draining: bool,
-    /// How busy it is, if that was asked for and it answered in time.
+    /// How busy the node is, if that was asked for and it answered in time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load: Option<Load>,
 }

@@ -15,7 +15,7 @@ use crate::MapId;
 pub struct ChunkId {
     /// The map that it belongs to.
     pub map: MapId,
-    /// Its place in that map, from zero.
+    /// The chunk's place in that map, from zero.
     pub seq: u32,
 }
 

@@ -72,9 +72,9 @@ impl fmt::Display for Work {
 /// A table as it was at one moment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PinnedTable {
-    /// Its name in the catalog.
+    /// The table's name in the catalog.
     pub name: String,
-    /// Its index at that moment.
+    /// The table's index at that moment.
     pub version: TableVersion,
 }
 

@@ -11,9 +11,9 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UserProgram {
-    /// What it maps.
+    /// What the program maps.
     pub input: Source,
-    /// What it runs.
+    /// What the program runs.
     pub code: Code,
 }
 
@@ -25,7 +25,7 @@ pub enum Source {
     Lines(String),
     /// A table of the catalog.
     Table {
-        /// Its name.
+        /// The table's name.
         name: String,
         /// The columns to read. None means all.
         #[serde(default)]

@@ -11,15 +11,15 @@ pub struct Progress {
     /// What the list of jobs says of it.
     #[serde(flatten)]
     pub summary: JobSummary,
-    /// Why it failed, if it did.
+    /// Why the job failed, if it did.
     pub error: Option<String>,
     /// The number of its latest cut.
     pub seq: u64,
     /// Whether its estimate is good enough that it no longer goes first.
     pub usable: bool,
-    /// How often it has changed its coordinator.
+    /// How often the job has changed its coordinator.
     pub takeovers: u32,
-    /// What it has cost, recoveries included.
+    /// What the job has cost, recoveries included.
     pub stats: Stats,
     /// The progress of each map.
     pub maps: Vec<MapProgress>,
@@ -32,7 +32,7 @@ pub struct Progress {
 /// How far one map has got.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct MapProgress {
-    /// How many chunks it has.
+    /// How many chunks the map has.
     pub chunks: u32,
     /// How many are in the cut.
     pub committed: u32,
@@ -52,13 +52,13 @@ pub struct ReducerProgress {
 /// One node's part in a job.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NodeProgress {
-    /// Its name.
+    /// The node's name.
     pub node: String,
     /// The chunks that it has been given, and that are not yet committed.
     pub chunks_left: u64,
-    /// What it has given to reducers.
+    /// What the node has given to reducers.
     pub shuffle_bytes: u64,
-    /// What it now holds for the job, if it answered in time.
+    /// What the node now holds for the job, if it answered in time.
     pub held: Option<Held>,
 }
 
@@ -74,7 +74,7 @@ pub struct Held {
 /// How busy a node is.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Load {
-    /// Its compute threads that are at work.
+    /// The node's compute threads that are at work.
     pub busy_threads: u32,
     /// The jobs that it coordinates.
     pub jobs_coordinated: u32,

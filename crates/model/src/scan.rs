@@ -28,7 +28,7 @@ const SHARING_SKIPS_MAX: u32 = 256;
 pub struct Chunk {
     /// The chunk's map, and its place in that map.
     pub id: ChunkId,
-    /// Its place in the planned order of the whole scan. Within a map, ranks rise with `seq`.
+    /// The chunk's place in the planned order of the whole scan. Within a map, ranks rise with `seq`.
     pub rank: u32,
     /// The block that the chunk reads.
     pub block: BlockId,

@@ -35,7 +35,7 @@ pub struct StageGraph(Vec<Stage>);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Stage {
     inputs: Vec<Input>,
-    /// Whether it reads the state, by way of other stages or not.
+    /// Whether the stage reads the state, by way of other stages or not.
     follows_cut: bool,
 }
 

@@ -316,7 +316,7 @@ pub struct Ingested {
 /// A line that could not be parsed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rejection {
-    /// Its number in the batch, from one.
+    /// The line's number in the batch, from one.
     pub line: u64,
     /// What is wrong with it.
     pub why: String,
@@ -327,9 +327,9 @@ pub struct Rejection {
 pub struct StreamStatus {
     /// What tells it from an earlier or a later stream of the same name.
     pub id: String,
-    /// Its name.
+    /// The stream's name.
     pub name: String,
-    /// What it was created with.
+    /// What the stream was created with.
     pub definition: StreamDefinition,
     /// The columns of its table.
     pub columns: Vec<Column>,
@@ -354,6 +354,6 @@ pub struct PartitionStatus {
     pub untabled_records: u64,
     /// How many messages in the log are not yet decided, if the log could be asked.
     pub lag_messages: Option<u64>,
-    /// Its watermark, once it has one.
+    /// The partition's watermark, once it has one.
     pub watermark: Option<DateTime<Utc>>,
 }

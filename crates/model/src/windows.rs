@@ -100,7 +100,7 @@ pub struct Continuous {
     pub name: String,
     /// The stream's id, which tells it from a later stream of the same name.
     pub stream: StreamId,
-    /// Its windows.
+    /// The job's windows.
     pub windowing: Windowing,
     /// The first window, and the chunks that it and all later ones can do without.
     pub start: TargetFrontier,

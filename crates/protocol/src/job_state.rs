@@ -223,7 +223,7 @@ pub struct MapTask {
     pub id: MapTaskId,
     /// The node that runs the task.
     pub node: NodeId,
-    /// Its chunks that are not yet committed.
+    /// The task's chunks that are not yet committed.
     pub todo: Label,
     /// How many of the task's parcels are committed, and so the index of the next.
     pub committed_parcels: u32,
@@ -258,9 +258,9 @@ pub enum MapPurpose {
 /// Names a parcel: the `index`-th of its map task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ParcelId {
-    /// Its map task.
+    /// The parcel's map task.
     pub map_task: MapTaskId,
-    /// Its place there, from zero.
+    /// The parcel's place there, from zero.
     pub index: u32,
 }
 

@@ -71,9 +71,9 @@ pub struct Report {
     pub number: u64,
     /// The revision of the assignment that the worker follows.
     pub revision: u64,
-    /// Its map tasks, by id.
+    /// The worker's map tasks, by id.
     pub map_tasks: Vec<MapTaskReport>,
-    /// Its reducers that are short of the cut.
+    /// The worker's reducers that are short of the cut.
     pub rebuilds: Vec<RebuildReport>,
     /// The worker's stage runs: those for the current cut, and those of constant stages.
     pub stage_runs: Vec<StageReport>,
@@ -83,7 +83,7 @@ pub struct Report {
     pub unreached: Vec<ReduceTask>,
     /// Tasks that the worker has had to give up, and that are still in its assignment.
     pub task_failures: Vec<TaskFailure>,
-    /// How many chunks it has mapped in all.
+    /// How many chunks the worker has mapped in all.
     pub chunks_mapped: u64,
     /// Whether its mapping waits for room, which a commit would free.
     pub lacks_room: bool,
@@ -113,11 +113,11 @@ impl Report {
 pub struct MapTaskReport {
     /// The map task's id.
     pub id: MapTaskId,
-    /// Its chunks that are not yet mapped.
+    /// The task's chunks that are not yet mapped.
     pub unmapped: u32,
-    /// Its chunks in the open parcel, which would be sent if the coordinator collected now.
+    /// The task's chunks in the open parcel, which would be sent if the coordinator collected now.
     pub unsent: u32,
-    /// Its uncommitted parcels that every reducer holds, in order.
+    /// The task's uncommitted parcels that every reducer holds, in order.
     pub offers: Vec<Offer>,
 }
 

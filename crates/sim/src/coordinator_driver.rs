@@ -239,7 +239,9 @@ impl World {
     /// Tries until the store says what became of the write. A conflict may be with an earlier try of the same one.
     fn store_job_state(&mut self, id: NodeId, job_state: Rc<JobState>) {
         let CoordinatorDriver { version: previous, life, .. } = self.coordinator_driver(id);
-        let (previous, life, written) = (*previous, Rc::downgrade(life), job_state.clone());
+        let previous = *previous;
+        let life = Rc::downgrade(life);
+        let written = job_state.clone();
         let write = move |world: &mut World| {
             let before = world.store.job_state().cloned();
             if world.store.replace(previous, written.clone()) {

@@ -59,29 +59,29 @@ pub enum Victim {
 /// What is done to a fault's victims.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Harm {
-    /// They lose all that they hold.
+    /// The victims lose all that they hold.
     Crash,
-    /// They say that they are leaving, and are gone a few seconds later.
+    /// The victims say that they are leaving, and are gone a few seconds later.
     Drain,
-    /// They stop, and later go on as if nothing had happened.
+    /// The victims stop, and later go on as if nothing had happened.
     Freeze,
     /// All their work takes a hundred times as long.
     Slow,
     /// Only their reducers' work does.
     SlowReducing,
-    /// They have no room for more output.
+    /// The victims have no room for more output.
     NoRoom,
-    /// They reach neither the store nor the other nodes.
+    /// The victims reach neither the store nor the other nodes.
     Isolate,
-    /// They reach the other nodes, but not the store.
+    /// The victims reach the other nodes, but not the store.
     CutFromStore,
-    /// They reach the store, but not the other nodes.
+    /// The victims reach the store, but not the other nodes.
     CutFromNodes,
-    /// They hear the other nodes, but are not heard.
+    /// The victims hear the other nodes, but are not heard.
     Mute,
-    /// They are heard by the other nodes, but do not hear them.
+    /// The victims are heard by the other nodes, but do not hear them.
     Deafen,
-    /// They are cut off from the node in this seat alone.
+    /// The victims are cut off from the node in this seat alone.
     CutFrom(u32),
 }
 

@@ -24,17 +24,17 @@ macro_rules! marks {
 marks! {
     /// The job ended with its exact answer.
     Finished,
-    /// It was cancelled, or its estimate sufficed.
+    /// The job was cancelled, or its estimate sufficed.
     Stopped,
-    /// It ended with a permanent failure.
+    /// The job ended with a permanent failure.
     FailedForGood,
-    /// It ended after too many transient ones.
+    /// The job ended after too many transient failures.
     GaveUp,
     /// Clients were told that it was recovering.
     Recovering,
     /// A new coordinator took it.
     Takeover,
-    /// That happened after its last cut was stored.
+    /// A takeover happened after the last cut was stored.
     TakeoverAtLastCut,
     /// A successor did not wait for the lease of a coordinator that was gone or silent.
     EarlyTakeover,
@@ -46,7 +46,7 @@ marks! {
     DoubtfulWriteFound,
     /// A partition was given a new reducer.
     ReducerMoved,
-    /// Its old reducer was alive, but slow.
+    /// A partition's old reducer was alive, but slow.
     SlowReducerMoved,
     /// A reducer was given its checkpoint.
     CheckpointRestored,

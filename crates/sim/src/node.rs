@@ -30,7 +30,7 @@ const SLOWDOWN: u32 = 100;
 pub(crate) struct Node {
     pub(crate) id: NodeId,
     pub(crate) process: Option<Process>,
-    /// What it would have done while it was frozen.
+    /// What the node would have done while it was frozen.
     pub(crate) backlog: Vec<Task>,
     pub(crate) active_faults: ActiveFaults,
     clock_offset: Duration,
@@ -62,7 +62,7 @@ pub(crate) struct ActiveFaults {
     pub(crate) slow_reducing: Time,
     pub(crate) no_room: Time,
     pub(crate) no_store: Time,
-    /// By the seat that what it sends does not reach.
+    /// By seat, until when this machine's messages do not reach that seat.
     pub(crate) unheard_by: BTreeMap<u32, Time>,
 }
 

@@ -16,7 +16,7 @@ use crate::{FOREVER, Fault, Harm, Moment, Stream, Victim};
 /// The seeds from this one on draw jobs that have stages.
 pub const FIRST_STAGED_SEED: u64 = 1_000_000_000;
 
-/// And those from this one on draw continuous jobs instead.
+/// The seeds from this one on draw continuous jobs.
 pub const FIRST_CONTINUOUS_SEED: u64 = 2_000_000_000;
 
 /// A cluster, a job, and the faults that strike them.
@@ -34,15 +34,15 @@ pub struct Scenario {
     pub maps: u32,
     /// The chunks in all of them.
     pub chunks: u32,
-    /// Its partitions.
+    /// The job's partitions.
     pub reducers: u32,
-    /// Its stages.
+    /// The job's stages.
     pub stage_graph: StageGraph,
-    /// What it reads, if it is continuous. Each map then has one more chunk, which closes every window.
+    /// What the job reads, if it is continuous. Each map then has one more chunk, which closes every window.
     pub stream: Option<Stream>,
-    /// Its refresh period.
+    /// The job's refresh period.
     pub every: Duration,
-    /// Whether it has no early answers.
+    /// Whether the job has no early answers.
     pub blocking: bool,
     /// Whether its chunks' output is large.
     pub has_large_output: bool,
@@ -114,17 +114,17 @@ pub enum Poison {
 pub struct Hazards {
     /// When they all cease.
     pub until: Time,
-    /// That a message, a call or a reply is lost.
+    /// The chance that a message, a call or a reply is lost.
     pub loss_percent: u32,
-    /// That a message or a call arrives twice.
+    /// The chance that a message or a call arrives twice.
     pub repeat_percent: u32,
-    /// That one is held up for seconds.
+    /// The chance that a message is held up for seconds.
     pub delay_percent: u32,
-    /// That a request to the store times out, and yet takes effect, before that or after.
+    /// The chance that a request to the store times out, and yet takes effect, before that or after.
     pub store_doubt_percent: u32,
-    /// That mapping a chunk, reading or storing a slice, or evaluating a partition fails.
+    /// The chance that mapping a chunk, reading or storing a slice, or evaluating a partition fails.
     pub failure_percent: u32,
-    /// That a client goes to another node for no reason, each half second.
+    /// The chance that a client goes to another node for no reason, each half second.
     pub reattach_percent: u32,
 }
 
@@ -175,7 +175,10 @@ impl Scenario {
     /// The scenario that `seed` stands for.
     pub fn random(seed: u64) -> Scenario {
         let rng = &mut Rng::new(seed);
-        let (nodes, threads, reducers) = (rng.within(1..=12), rng.within(1..=3), rng.pick(&[1, 1, 2, 3, 4, 7]));
+        // The order of the draws is part of what a seed means: changing it changes every scenario.
+        let nodes = rng.within(1..=12);
+        let threads = rng.within(1..=3);
+        let reducers = rng.pick(&[1, 1, 2, 3, 4, 7]);
         let chunks = if rng.percent(10) { rng.within(0..=3) } else { rng.within(4..=120) };
         let length = millis(rng.pick(&[50, 1000, 3000, 6000, 10_000]));
         let blocking = rng.percent(15);

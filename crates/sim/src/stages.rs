@@ -69,7 +69,9 @@ fn record(stage: StageId, partition: Partition, inputs: &[Vec<ChunkId>]) -> Chun
 
 impl World {
     pub(crate) fn run_stage(&mut self, run: StageRun, commit: Option<Commit>, inputs: Vec<Gathered<Data>>) {
-        let (reduce_task, stage, stage_graph) = (run.reduce_task, run.stage_output.stage, &self.spec.stage_graph);
+        let reduce_task = run.reduce_task;
+        let stage = run.stage_output.stage;
+        let stage_graph = &self.spec.stage_graph;
         let read = |(input, gathered): (&Input, &Gathered<Data>)| {
             data::read(
                 &gathered.pieces,

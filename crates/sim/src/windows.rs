@@ -24,7 +24,7 @@ const RECORDS_IN_A_CHUNK_MAX: u32 = 4;
 /// What a continuous job reads.
 #[derive(Clone, Copy, Debug)]
 pub struct Stream {
-    /// Its windows.
+    /// The job's windows.
     pub windowing: Windowing,
     /// The first that is wanted.
     pub first: WindowId,
@@ -40,7 +40,7 @@ pub struct Stream {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Saved {
     window: WindowId,
-    /// By partition.
+    /// The window's records, by partition.
     records: Vec<Vec<ChunkId>>,
     epoch: u32,
 }

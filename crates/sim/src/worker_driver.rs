@@ -20,7 +20,7 @@ use crate::{Mark, Poison};
 
 const TICK: Duration = millis(100);
 
-/// How long a slice may wait for the assignment that make a node its reducer, and how often it looks.
+/// How long a slice may wait for the assignment that makes a node its reducer, and how often it looks.
 const ASSIGNMENT_WAIT: Duration = millis(1000);
 const ASSIGNMENT_LOOK: Duration = millis(20);
 

@@ -39,7 +39,7 @@ pub(crate) struct World {
     pub(crate) now: Time,
     pub(crate) rng: Rng,
     pub(crate) heap: Heap,
-    /// By seat.
+    /// The machines, by seat.
     pub(crate) nodes: Vec<Node>,
     pub(crate) store: Store,
     /// The stream, if the job is continuous.

@@ -15,7 +15,8 @@ const HANDOVERS_MAX: usize = 2;
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Handover {
     Stay,
-    /// It hears from so few nodes that it is probably the one cut off, so it must not take their tasks away.
+    /// The coordinator hears from so few nodes that it is probably the one cut off, so it must not take their tasks
+    /// away.
     Undecided,
     Done,
 }

@@ -139,7 +139,7 @@ pub struct ChunkWork<D> {
     pub parcel: ParcelId,
     /// That parcel's data, to which the chunk's output must be added.
     pub into: D,
-    /// Whether it is a committed chunk that a reducer lacks.
+    /// Whether the chunk is a recompute: a committed chunk that a reducer lacks.
     pub rerun: bool,
 }
 

@@ -204,8 +204,12 @@ impl<D: Clone> Reducer<D> {
         match &mut self.phase {
             Phase::Evaluated { bytes, send_at } => {
                 if send_at.take_if(|at| *at <= now).is_some() {
-                    let (to, reduce_task, seq) = (assignment.coordinator, self.reduce_task, self.seq);
-                    actions.push(WorkerAction::PartialResult { to, reduce_task, seq, bytes: bytes.clone() });
+                    actions.push(WorkerAction::PartialResult {
+                        to: assignment.coordinator,
+                        reduce_task: self.reduce_task,
+                        seq: self.seq,
+                        bytes: bytes.clone(),
+                    });
                 }
                 false
             }
