@@ -44,5 +44,8 @@ time of every fault, mapped chunk, refresh and published window. Over the first 
 | with stages | 25,971,995 | `2b37551831c5e08b` |
 | continuous | 25,206,453 | `0cdb1857901d49b2` |
 
-These clusters have at most 12 nodes, so they never have a horizon. The ramp-up is covered only by its unit test and by
-`crates/sim/tests/scale.rs`. The fifteen patches in `crates/sim/broken-rules` were rewritten for the new code.
+These clusters have at most 12 nodes, so they never have a horizon. For the ramp-up, the first 300 seeds were also run with
+40 to 160 nodes and 1,200 chunks: their steps, last revisions, and times of mapping, refreshing and ending were the same too.
+
+The fifteen patches in `crates/sim/broken-rules` were rewritten for the new code, and each is still caught by the checks that
+it names.

@@ -130,7 +130,7 @@ pub struct Offer {
     pub label: Label,
     /// The totals of those chunks.
     pub totals: ChunkTotals,
-    /// [`placement`] of the reducers that hold it. If a reducer has moved since, it must be delivered there first.
+    /// The version of the placement whose reducers hold the parcel. If one has moved since, the offer is void.
     pub placement: u32,
 }
 
