@@ -24,7 +24,9 @@ pub fn observed_ranks(groups_per_block: u64) -> u32 {
 
 /// One job's sample design. [`Estimator::at`] applies it to a cut.
 pub struct Estimator {
+    /// The scan of the table's own blocks, without the sample that the plan's may start with.
     pub(super) scan: Scan,
+    pub(super) rows: Option<RowDesign>,
     pub(super) observed_ranks: u32,
     pub(super) until_error: Option<f64>,
     /// The rows (bytes, for text) of a block: the size measure of the ratio estimator.
@@ -32,6 +34,18 @@ pub struct Estimator {
     pub(super) statistics: BlockStatistics,
     /// Computed on first use, because most nodes only map and never need it.
     population: OnceLock<Population>,
+}
+
+/// The kept sample that a job's scan starts with.
+pub(super) struct RowDesign {
+    /// The plan's whole scan.
+    pub(super) scan: Scan,
+    /// For each level, the chance that a row is in it or a lower one.
+    pub(super) shares: Vec<f64>,
+    /// The weight of all the scan's chunks.
+    pub(super) weight: u64,
+    /// Unlike [`Population::tails`], these are of all the needed blocks: a sample of rows has no take-all stratum.
+    tails: OnceLock<BTreeMap<usize, Tails>>,
 }
 
 /// What the block statistics say about all the blocks of the scan, read or not.
@@ -54,13 +68,39 @@ impl Estimator {
         statistics: BlockStatistics,
     ) -> Estimator {
         Estimator {
-            scan: plan.scan.clone(),
+            scan: plan.scan.without_sample(),
+            rows: None,
             observed_ranks: plan.observed_ranks,
             until_error: plan.options.until_error.map(|share| share.fraction()),
             weight: Box::new(weight),
             statistics,
             population: OnceLock::new(),
         }
+    }
+
+    /// The estimator for a plan whose scan starts with a kept sample. `shares` gives, for each level, the chance that a
+    /// row is in it or a lower one.
+    pub fn with_row_sample(self, plan: &Plan, shares: Vec<f64>) -> Estimator {
+        let rows = RowDesign { scan: plan.scan.clone(), shares, weight: plan.weight, tails: OnceLock::new() };
+        Estimator { rows: Some(rows), ..self }
+    }
+
+    /// The tails of each call's argument, for a sample of rows. They are cached as the population is.
+    pub(super) fn row_tails<'a>(&self, rows: &'a RowDesign) -> Result<&'a BTreeMap<usize, Tails>> {
+        if let Some(tails) = rows.tails.get() {
+            return Ok(tails);
+        }
+        let tails = self.tails_in(&Vec::from_iter(self.scan.needed().flatten()));
+        budget::check()?;
+        Ok(rows.tails.get_or_init(|| tails))
+    }
+
+    fn tails_in(&self, blocks: &[BlockId]) -> BTreeMap<usize, Tails> {
+        let tails = self.statistics.expressions.iter().filter_map(|expression| match expression.role {
+            Role::Argument(call) => Some((call, Tails::new(expression, blocks).ok()?)),
+            Role::Key(_) | Role::Filter => None,
+        });
+        tails.collect()
     }
 
     /// The population, computed outside the `OnceLock` because that evaluates the query's expressions, and a task must
@@ -85,10 +125,6 @@ impl Estimator {
     fn describe_population(&self) -> Population {
         let all_needed: Vec<BlockId> = self.scan.needed().flatten().collect();
         let needed: Vec<BlockId> = all_needed.iter().copied().filter(|&block| self.is_sampled(block)).collect();
-        let tails = self.statistics.expressions.iter().filter_map(|expression| match expression.role {
-            Role::Argument(call) => Some((call, Tails::new(expression, &needed).ok()?)),
-            Role::Key(_) | Role::Filter => None,
-        });
         let inputs = self.statistics.inputs.iter().enumerate();
         let anomalies = inputs.filter_map(|(place, input)| {
             Some((place, Anomalies::new(input, &all_needed, self.scan.take_all(), &self.weight).ok()??))
@@ -96,6 +132,6 @@ impl Estimator {
         let mut whole = BlockTotals::default();
         needed.iter().for_each(|&block| whole.add(&StratumShare::whole((self.weight)(block))));
         let strata = Strata::new(&self.statistics.expressions, &needed, &self.weight).ok().flatten();
-        Population { whole, strata, tails: tails.collect(), anomalies: anomalies.collect() }
+        Population { whole, strata, tails: self.tails_in(&needed), anomalies: anomalies.collect() }
     }
 }

@@ -19,6 +19,13 @@ pub(super) fn from_floats(floats: &Float64Array, data_type: &DataType) -> Result
     cast(floats, data_type).map_err(failure)
 }
 
+/// The nearest double that has only this many significant `bits`.
+pub(super) fn round_to_bits(value: f64, bits: u32) -> f64 {
+    let dropped = f64::MANTISSA_DIGITS - bits;
+    let rounded = value.to_bits().saturating_add(1 << (dropped - 1)) >> dropped << dropped;
+    if value.is_finite() { f64::from_bits(rounded) } else { value }
+}
+
 /// Arrow's kernels do no I/O, so their errors would recur on any node, and are permanent.
 pub(super) fn failure(error: ArrowError) -> Failure {
     Failure::Permanent(format!("could not estimate: {error}"))

@@ -7,8 +7,8 @@ use arrow::array::{Array, ArrayRef, Float64Array, UInt64Array};
 use firstlight_compute::aggregate::{Aggregation, Observations};
 use firstlight_compute::{Page, Result};
 
-use super::block_sample::{BlockSample, MeasureTotals};
 use super::cell::{Cell, OutputColumn};
+use super::cut_sample::{CutSample, MeasureTotals};
 use super::floats::{from_floats, to_floats};
 use super::linearisation::{CallEstimate, Groups};
 use super::margin::{self, MIN_BLOCKS_FOR_INTERVALS, Margin};
@@ -47,7 +47,7 @@ struct ShownRows<'a> {
     groups: Result<Groups<'a>, Reason>,
 }
 
-impl BlockSample<'_> {
+impl CutSample<'_> {
     /// Intervals for every row of `page`, which should hold just the groups that will be shown.
     pub fn intervals(
         &self,
@@ -57,7 +57,7 @@ impl BlockSample<'_> {
         selection: &Selection,
     ) -> Result<Intervals> {
         let (keys, values) = self.evaluate(aggregation, page)?;
-        let sampled = aggregation.forget_observations(page, &self.read_take_all)?;
+        let sampled = aggregation.retain_observations(page, |number| self.is_sampled_unit(number))?;
         let groups = self.groups(aggregation, page, aggregation.observations(&sampled), &keys)?;
         let shown =
             ShownRows { aggregation, keys: keys.len(), columns: [keys, values].concat(), rows: page.rows(), groups };
@@ -80,25 +80,30 @@ impl BlockSample<'_> {
     /// What is needed to compute variances for the rows of `page`, or the reason why the sample is too small for that.
     fn groups<'a>(
         &'a self,
-        aggregation: &Aggregation,
+        aggregation: &'a Aggregation,
         page: &Page,
         sampled: Option<Observations<'a>>,
         keys: &[ArrayRef],
     ) -> Result<Result<Groups<'a>, Reason>> {
-        let observations = sampled.filter(|_| self.informative_blocks >= MIN_BLOCKS_FOR_INTERVALS);
+        let is_large_enough = self.has_whole_level() || self.informative_blocks >= MIN_BLOCKS_FOR_INTERVALS;
+        let observations = sampled.filter(|_| is_large_enough);
         let Some(observations) = observations else { return Ok(Err(Reason::FewBlocks)) };
         if self.unread_take_all_weight > 0 {
             return Ok(Err(Reason::ExtremeBlocks));
         }
         let frames = self.frames(keys, page.rows())?;
         let MeasureTotals { weighted: totals, sampled: sampled_totals } = self.totals(aggregation, page, &frames);
+        if let Some((levels, all)) = self.whole_levels.zip(aggregation.observations(page)) {
+            let moments = Some((0..page.rows()).map(|row| aggregation.moments().sum(all.of(row), levels)).collect());
+            return Ok(Ok(Groups { sample: self, frames, totals, sampled_totals, observations, moments }));
+        }
         // The stratified and unstratified estimates of the row count should roughly agree. Until they do, the strata
         // have been read too unevenly for the sample to represent the table.
         let by_strata: f64 = totals[0].iter().zip(&frames).map(|(rows, frame)| rows * frame.scale()).sum();
         if !(0.55..1.8).contains(&(by_strata / (totals[0].iter().sum::<f64>() * self.scan.scale()))) {
             return Ok(Err(Reason::FewBlocks));
         }
-        Ok(Ok(Groups { sample: self, frames, totals, sampled_totals, observations }))
+        Ok(Ok(Groups { sample: self, frames, totals, sampled_totals, observations, moments: None }))
     }
 }
 

@@ -4,10 +4,10 @@
 //! cannot reflect what the sample does not contain, so this module also gives allowances for unseen rows, tails and
 //! anomalies.
 
-use firstlight_compute::aggregate::{Formula, Observations};
+use firstlight_compute::aggregate::{Formula, Moments, Observations};
 
 use super::anomalies::UnseenAnomalies;
-use super::block_sample::BlockSample;
+use super::cut_sample::CutSample;
 use super::frame::SamplingFrame;
 use super::tails::{SAFETY_FACTOR, Tails};
 
@@ -16,22 +16,24 @@ const UNSEEN_ROWS: f64 = 3.7;
 
 /// The groups that need intervals, one for each row of a page.
 pub(super) struct Groups<'a> {
-    pub(super) sample: &'a BlockSample<'a>,
+    pub(super) sample: &'a CutSample<'a>,
     /// Each group's sampling frame.
     pub(super) frames: Vec<&'a SamplingFrame>,
-    /// [`MeasureTotals::weighted`](super::block_sample::MeasureTotals::weighted), by measure and then by row. Measure 0
+    /// [`MeasureTotals::weighted`](super::cut_sample::MeasureTotals::weighted), by measure and then by row. Measure 0
     /// counts a group's rows.
     pub(super) totals: Vec<Vec<f64>>,
     /// The same totals, over the sampled blocks only.
     pub(super) sampled_totals: Vec<Vec<f64>>,
     /// The observations of the sampled blocks, without those of the take-all stratum.
     pub(super) observations: Observations<'a>,
+    /// Each group's moments, if the sample is of rows. Variances then come from these, and `observations` are of levels.
+    pub(super) moments: Option<Vec<Moments<'a>>>,
 }
 
 /// One call's estimates for all the groups.
 pub(super) struct CallEstimate<'a> {
     groups: &'a Groups<'a>,
-    formula: Formula,
+    pub(super) formula: Formula,
     /// Each group's point estimate, with NaN for NULL.
     values: Vec<f64>,
     pub(super) tails: Option<&'a Tails>,
@@ -65,7 +67,13 @@ impl<'a> CallEstimate<'a> {
         let entries = || (0..values.len()).flat_map(|row| groups.observations.of(row)).map(|entry| entry.measures);
         let total = |measure: usize| groups.totals[measure].iter().filter(|total| total.is_finite()).sum::<f64>();
         let is_count_like = |entry: &[f64]| entry[sum] == entry[sum] as u32 as f64 && entry[sum] <= entry[count];
-        let is_indicator = count == sum || ((in_rate || total(sum) > 0.0) && entries().all(is_count_like));
+        let is_zero_or_one = || match &groups.moments {
+            Some(moments) => {
+                moments.iter().all(|it| it.product(sum, sum) == it.total(sum) && it.cube(sum) == it.total(sum))
+            }
+            None => entries().all(is_count_like),
+        };
+        let is_indicator = count == sum || ((in_rate || total(sum) > 0.0) && is_zero_or_one());
         let is_positive = is_indicator || entries().all(|entry| entry[sum] >= 0.0);
         let mean = total(sum) / total(count);
         let tails = groups.sample.tails(call);

@@ -5,10 +5,12 @@
 //! can then be evaluated at the ends of each margin in turn, and the effects added in quadrature, without
 //! differentiating it.
 
+use super::floats::round_to_bits;
 use super::frame::SamplingFrame;
 use super::linearisation::{CallEstimate, Groups};
 use super::reason::Reason;
 use super::residuals::{Residuals, SamplingError, Slots};
+use super::row_sample;
 
 /// With fewer observed blocks, the sample could well miss a tenth of the table that differs from the rest.
 pub(super) const MIN_BLOCKS_FOR_INTERVALS: usize = 16;
@@ -34,6 +36,10 @@ const MAX_UNBOUNDED_SKEW: f64 = 0.45;
 /// A job does not stop early while an argument with no known bounds typically has more skew than this.
 const MAX_UNBOUNDED_SKEW_TO_STOP: f64 = 0.2;
 
+/// Observations are added up in the order in which they arrive, so their last bits vary. Margins keep this many, so that
+/// one cut gives one answer.
+const MARGIN_BITS: u32 = 16;
+
 /// One independent source of error: for each call, how far it moves the estimate at its lower and upper 95% limits.
 #[derive(Clone, Debug)]
 pub(super) struct Margin {
@@ -45,7 +51,7 @@ pub(super) struct Margin {
 pub(super) struct ErrorComponent {
     pub(super) error: SamplingError,
     /// Each call's regression slope on this component.
-    slopes: Vec<f64>,
+    pub(super) slopes: Vec<f64>,
 }
 
 /// For each group, one error component for each estimate. `allow_rare` admits events that have hardly been seen.
@@ -54,6 +60,10 @@ pub(super) fn components(
     estimates: &[CallEstimate<'_>],
     allow_rare: bool,
 ) -> Vec<Result<Vec<ErrorComponent>, Reason>> {
+    if let Some(moments) = &groups.moments {
+        let of_row = |(row, moments)| row_sample::components(groups, moments, estimates, row, allow_rare);
+        return moments.iter().enumerate().map(of_row).collect();
+    }
     let allow_rare = allow_rare && groups.sample.scan.read.blocks >= MIN_BLOCKS_FOR_RARITY;
     let (mut slots, mut residuals) = (Slots::default(), vec![Residuals::default(); estimates.len()]);
     let of_row = |row: usize| {
@@ -134,8 +144,10 @@ pub(super) fn margins(
     let stopping_penalty: f64 = if groups.sample.until_error.is_some() { 2.0 } else { 1.0 };
     let scan = &groups.sample.scan;
     // All the blocks read may agree while an unread one differs, such as a block at the edge of a time filter.
-    let unlike_blocks =
-        0.4 * scan.unread() * scan.observed() / scan.effective_blocks() + 1.0 / f64::from(scan.whole.blocks);
+    let unlike_blocks = match groups.moments {
+        None => 0.4 * scan.unread() * scan.observed() / scan.effective_blocks() + 1.0 / f64::from(scan.whole.blocks),
+        Some(_) => 0.0,
+    };
 
     let of_row = |(row, components): (usize, &Result<Vec<ErrorComponent>, Reason>)| {
         let components = components.as_ref().map_err(|reason| *reason)?;
@@ -185,7 +197,9 @@ pub(super) fn has_unbounded_tail(
 
 impl Margin {
     fn along(slopes: impl Iterator<Item = f64>, down: f64, up: f64) -> Margin {
-        let (down, up) = slopes.map(|slope| (round_to_16_bits(-down * slope), round_to_16_bits(up * slope))).unzip();
+        let (down, up) = slopes
+            .map(|slope| (round_to_bits(-down * slope, MARGIN_BITS), round_to_bits(up * slope, MARGIN_BITS)))
+            .unzip();
         Margin { down, up }
     }
 
@@ -196,14 +210,6 @@ impl Margin {
         let length = |sign: f64| moves().map(|by| (by * sign).max(0.0).powi(2)).sum::<f64>().sqrt();
         Margin { down: vec![-length(-1.0)], up: vec![length(1.0)] }
     }
-}
-
-/// Rounds to 16 significant bits. After a shuffle, a block's observation is summed from pieces in their order of
-/// arrival, so its last bits vary. They must not give one cut two different answers.
-fn round_to_16_bits(length: f64) -> f64 {
-    const DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - 16;
-    let rounded = length.to_bits().saturating_add(1 << (DROPPED_BITS - 1)) >> DROPPED_BITS << DROPPED_BITS;
-    if length.is_finite() { f64::from_bits(rounded) } else { length }
 }
 
 /// How far below and above an estimate its 95% limits lie.

@@ -89,9 +89,11 @@ impl Grade {
     pub(super) fn new(groups: Option<&Groups<'_>>, row: usize) -> Grade {
         // A group seen in just one block suggests others that have not been seen at all (the Good-Turing argument).
         let is_group_set_stable = groups.is_some_and(|groups| {
-            groups.sample.scan.read.blocks >= MIN_BLOCKS_FOR_USABLE
-                && groups.sample.largest_unread_stratum < MIN_GROUP_SHARE
-                && (groups.observations.of(row).len() > 1 || groups.frames[row].is_complete)
+            // A sample of rows is judged by its size instead, which only the coordinator knows for all partitions.
+            groups.moments.is_some()
+                || groups.sample.scan.read.blocks >= MIN_BLOCKS_FOR_USABLE
+                    && groups.sample.largest_unread_stratum < MIN_GROUP_SHARE
+                    && (groups.observations.of(row).len() > 1 || groups.frames[row].is_complete)
         });
         let rows = groups.map_or(0.0, |groups| groups.totals[0][row] * groups.frames[row].scale()) as f32;
         Grade {
@@ -103,6 +105,11 @@ impl Grade {
             can_have_intervals: false,
             is_group_set_stable,
         }
+    }
+
+    /// The estimated rows of the group.
+    pub(super) fn rows(self) -> f64 {
+        self.rows.into()
     }
 
     /// Counts one of the row's cells.

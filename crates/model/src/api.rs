@@ -160,6 +160,12 @@ pub struct Answer<Rows> {
     /// By column name, why some or all of its cells have no interval.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub no_interval: BTreeMap<String, String>,
+    /// What an estimate is drawn from. An exact answer has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub basis: Option<Basis>,
+    /// If the basis is rows, the most that a missing group can hold of the qualifying rows, with 95% confidence.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unseen: Option<f64>,
     /// How many bad records in the cut were skipped, if the table allows that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub skipped_records: Option<u64>,
@@ -175,6 +181,16 @@ pub struct Answer<Rows> {
     pub counters: Counters,
     /// What the job has cost so far.
     pub stats: Stats,
+}
+
+/// What an estimate is drawn from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Basis {
+    /// The table's kept sample of rows, which is as good however the table is sorted.
+    Rows,
+    /// Whole blocks, which may miss whatever is confined to a few of them.
+    Blocks,
 }
 
 impl<Rows> Answer<Rows> {
@@ -196,6 +212,8 @@ impl<Rows> Answer<Rows> {
             rows,
             intervals,
             no_interval,
+            basis: self.basis,
+            unseen: self.unseen,
             skipped_records,
             receipt,
             output,
@@ -289,6 +307,10 @@ pub struct Stats {
 pub struct PlanReceipt {
     /// The sampled table.
     pub table: String,
+    /// The full paths of the files of the kept sample that the job starts with. A block of the table then stands for its
+    /// rows less those that these files name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sample: Vec<String>,
     /// Blocks that the query provably does not need.
     pub skipped: Vec<BlockReceipt>,
     /// By map, then by chunk, the blocks.
@@ -307,6 +329,8 @@ pub enum BlockReceipt {
     Rows { file: String, first_row: u64, rows: u64 },
     /// Bytes of a text file.
     Bytes { file: String, start: u64, end: u64 },
+    /// Rows of one of the sample's files, which `sample` gives by its place in the plan's list.
+    Sampled { sample: u32, first_row: u64, rows: u64 },
 }
 
 /// One of the list that `GET /v1/jobs` returns.

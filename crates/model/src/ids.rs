@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 /// A block's position in its table's index, which lists blocks in the order in which they are stored.
 pub type BlockId = u32;
 
+/// A level of a table's kept sample, from zero. Each is about as large as all the lower ones together.
+pub type Level = u8;
+
 /// One of a job's maps, counted from zero.
 pub type MapId = u32;
 

@@ -90,8 +90,9 @@ impl Reader {
 
     /// The full path of a chunk's file, and where in it the chunk starts and how long it is, in rows or bytes.
     pub(super) fn location(&self, chunk: &Chunk) -> (String, u64, u64) {
-        let (BlockReceipt::Rows { first_row: start, .. } | BlockReceipt::Bytes { start, .. }) =
-            self.table.receipt(chunk.block);
+        let (BlockReceipt::Rows { first_row: start, .. }
+        | BlockReceipt::Sampled { first_row: start, .. }
+        | BlockReceipt::Bytes { start, .. }) = self.table.receipt(chunk.block);
         (self.table.path(chunk.block).display().to_string(), start, self.table.weight(chunk.block))
     }
 

@@ -152,15 +152,21 @@ pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
 /// an answer's receipt against the files.
 pub fn plan_receipt(plan: &Plan, sampled: &Table) -> PlanReceipt {
     let mut maps = vec![Vec::new(); plan.scan.maps() as usize];
-    let mut skipped = vec![true; sampled.block_count() as usize];
+    let sample = execution::sample_reader::sample_of(sampled, &plan.scan);
+    let receipt = |block: BlockId| match sample.zip(block.checked_sub(sampled.block_count())) {
+        Some((sample, sample_block)) => sample.receipt(sample_block),
+        None => sampled.receipt(block),
+    };
+    let blocks = sampled.block_count() + sample.map_or(0, |sample| sample.files().block_count());
+    let mut skipped = vec![true; blocks as usize];
     for chunk in plan.scan.in_order() {
-        maps[chunk.id.map as usize].push(vec![sampled.receipt(chunk.block)]);
+        maps[chunk.id.map as usize].push(vec![receipt(chunk.block)]);
         skipped[chunk.block as usize] = false;
     }
-    let skipped = (0..sampled.block_count()).filter(|&block: &BlockId| skipped[block as usize]);
     PlanReceipt {
         table: plan.sampled.as_ref().map(|table| table.name.clone()).unwrap_or_default(),
-        skipped: skipped.map(|block| sampled.receipt(block)).collect(),
+        sample: sample.map(|sample| sample.locations()).unwrap_or_default(),
+        skipped: (0..blocks).filter(|&block| skipped[block as usize]).map(receipt).collect(),
         maps,
         also_whole: plan.sampled.as_ref().is_some_and(|table| plan.whole.contains(table)),
     }

@@ -10,7 +10,7 @@ use super::alignment::Alignment;
 use super::column::Column;
 use super::grouping::Groups;
 use super::state::GroupedRows;
-use super::{Aggregation, arrange_keys, hash};
+use super::{Aggregation, Observe, arrange_keys, hash};
 use crate::error::Result;
 use crate::page::Page;
 
@@ -70,6 +70,11 @@ impl<'a> Grouper<'a> {
 
     /// Makes the chunk's page. With a block to `observe`, each group also records what that block added to it.
     pub fn finish(self, observe: Option<BlockId>) -> Result<Page> {
+        self.finish_observing(observe.map(Observe::Block))
+    }
+
+    /// Makes the chunk's page, with any kind of observation.
+    pub fn finish_observing(self, observe: Option<Observe>) -> Result<Page> {
         let aggregation = self.aggregation;
         if self.rows == 0 {
             return aggregation.combine(&[]);
@@ -95,6 +100,6 @@ impl<'a> Grouper<'a> {
         for state in &aggregation.layout.states {
             columns.push(state.accumulate(&rows)?);
         }
-        aggregation.first_page(columns, observe)
+        aggregation.first_page(columns, &rows, observe)
     }
 }

@@ -8,6 +8,7 @@ use firstlight_model::Failure;
 
 use super::encoding::Encoding;
 use super::evaluation::{Evaluation, Finalizer, Moment};
+use super::moments::MomentLayout;
 use super::percentile::Percentile;
 use super::state::{Addend, ComparedArgument, Selection, State, Sum};
 use super::{Argument, Call, Formula, Function, Measure};
@@ -25,6 +26,7 @@ pub(super) struct Layout {
     pub measures: Vec<Measure>,
     /// The state behind each measure.
     measured: Vec<usize>,
+    pub moments: MomentLayout,
     /// How many arguments a batch must have.
     pub arguments: usize,
     /// How many filters a batch must have.
@@ -44,7 +46,13 @@ impl Layout {
                 call.arguments.iter().map(|argument| argument.index + 1).fold(layout.arguments, Ord::max);
             layout.filters = layout.filters.max(call.filter.map_or(0, |filter| filter + 1));
         }
+        layout.moments = MomentLayout::new(&layout.measured_states());
         Ok(layout)
+    }
+
+    /// The state behind each measure.
+    pub fn measured_states(&self) -> Vec<&State> {
+        self.measured.iter().map(|&state| &self.states[state]).collect()
     }
 
     /// Every measure of every row, given a page's states.

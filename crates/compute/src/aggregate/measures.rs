@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, ListArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Float64Type};
-use firstlight_model::BlockId;
+use firstlight_model::{BlockId, Level};
 
 use super::alignment::Alignment;
 use super::arrays::{list_field, list_of, list_rows};
@@ -60,6 +60,15 @@ impl Formula {
             }
         }
     }
+}
+
+/// What a chunk's page records for the estimator, beside its state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Observe {
+    /// Each group's totals, as those of this block.
+    Block(BlockId),
+    /// Each group's totals and moments, as part of those of this level of the table's sample.
+    Level(Level),
 }
 
 /// What one block added to one group.
@@ -117,13 +126,16 @@ pub(super) fn unobserved(groups: usize) -> ArrayRef {
     Arc::new(ListArray::new(list_field(DataType::Float64), OffsetBuffer::new_zeroed(groups), nothing, None))
 }
 
-/// The column for an observed chunk, given each measure's total for each group.
-pub(super) fn observe(block: BlockId, totals: &[Vec<f64>]) -> Result<ArrayRef> {
-    let (groups, width) = (totals[0].len(), 1 + totals.len());
+/// The column for an observed chunk. Every group gets each of the `observations`, given as `(number, amounts)` in rising
+/// order of number, with the amounts by measure and then by group.
+pub(super) fn observe(observations: &[(BlockId, Vec<Vec<f64>>)], groups: usize) -> Result<ArrayRef> {
+    let width: usize = observations.iter().map(|(_, amounts)| 1 + amounts.len()).sum();
     let mut numbers = Vec::with_capacity(groups * width);
     for group in 0..groups {
-        numbers.push(f64::from(block));
-        numbers.extend(totals.iter().map(|measure| measure[group]));
+        for (number, amounts) in observations {
+            numbers.push(f64::from(*number));
+            numbers.extend(amounts.iter().map(|measure| measure[group]));
+        }
     }
     list_of(&(1..=groups).map(|group| group * width).collect::<Vec<_>>(), Arc::new(Float64Array::from(numbers)))
 }
@@ -148,7 +160,7 @@ pub(super) fn merge_observations(columns: &[&ArrayRef], alignment: &Alignment, m
         } else {
             entries.extend(sources.iter().flat_map(|&source| rows[source as usize].chunks_exact(1 + measures)));
             entries.sort_by_key(|entry| entry[0] as BlockId);
-            // A block is in several pages only if its rows were shuffled before they were grouped.
+            // A number is in several pages if it is a level's, or if a block's rows were shuffled before grouping.
             for pieces in entries.chunk_by(|a, b| a[0] == b[0]) {
                 let start = numbers.len();
                 numbers.extend_from_slice(pieces[0]);

@@ -27,6 +27,7 @@ mod grouping;
 mod hash;
 mod layout;
 mod measures;
+mod moments;
 mod numbers;
 mod percentile;
 mod state;
@@ -46,9 +47,12 @@ use self::encoding::Encoding;
 use self::error::failure;
 pub use self::grouper::Grouper;
 use self::layout::Layout;
-pub use self::measures::{Formula, Measure, Observation, Observations};
+pub use self::measures::{Formula, Measure, Observation, Observations, Observe};
+pub use self::moments::{
+    MAX_MEASURES_FOR_MOMENTS, MomentLayout, Moments, is_level_number, is_level_totals, level_number,
+};
 pub use self::percentile::Percentile;
-use self::state::State;
+use self::state::{GroupedRows, State};
 use crate::error::Result;
 use crate::page::Page;
 
@@ -175,14 +179,17 @@ impl Aggregation {
         Some(Observations::new(column, self.measures().len()))
     }
 
-    /// The same page without the observations of the sorted `blocks`. Its states still count their rows.
-    pub fn forget_observations(&self, page: &Page, blocks: &[BlockId]) -> Result<Page> {
-        let Some(observations) = self.observations(page).filter(|_| !blocks.is_empty()) else {
-            return Ok(page.clone());
-        };
+    /// Which moments a chunk of the table's sample records, and how to add them up.
+    pub fn moments(&self) -> &MomentLayout {
+        &self.layout.moments
+    }
+
+    /// The same page with only the observations whose numbers are `wanted`. Its states are unchanged.
+    pub fn retain_observations(&self, page: &Page, wanted: impl Fn(BlockId) -> bool) -> Result<Page> {
+        let Some(observations) = self.observations(page) else { return Ok(page.clone()) };
         let mut columns = page.batch().columns().to_vec();
         columns.pop();
-        columns.push(observations.only(|block| blocks.binary_search(&block).is_err())?);
+        columns.push(observations.only(wanted)?);
         self.page(columns)
     }
 
@@ -191,11 +198,16 @@ impl Aggregation {
     }
 
     /// Completes a chunk's page, given its hashes and keys and then its states.
-    fn first_page(&self, mut columns: Vec<ArrayRef>, observe: Option<BlockId>) -> Result<Page> {
+    fn first_page(&self, mut columns: Vec<ArrayRef>, rows: &GroupedRows, observe: Option<Observe>) -> Result<Page> {
         if self.observable {
+            let totals = || self.layout.totals(&columns[1 + self.keys.len()..]);
             columns.push(match observe {
-                Some(block) => measures::observe(block, &self.layout.totals(&columns[1 + self.keys.len()..]))?,
-                None => measures::unobserved(columns[0].len()),
+                Some(Observe::Block(block)) => measures::observe(&[(block, totals())], rows.groups)?,
+                Some(Observe::Level(level)) => {
+                    let states = self.layout.measured_states();
+                    measures::observe(&self.layout.moments.observe(level, &states, rows, totals()), rows.groups)?
+                }
+                None => measures::unobserved(rows.groups),
             });
         }
         self.page(columns)

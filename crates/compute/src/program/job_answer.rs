@@ -21,6 +21,8 @@ pub struct ProgramAnswer {
     pub no_interval: BTreeMap<String, String>,
     /// An estimate's result before scaling, if the plan asks for receipts.
     pub unscaled_rows: Option<ArrowRows>,
+    /// If an estimate rests on a sample of rows, the most that a group which it lacks can hold of the qualifying rows.
+    pub unseen_share: Option<f64>,
     /// How precise an estimate is.
     pub precision: Precision,
     /// The files that hold an exact answer's rows, in order, if the plan has an output: see [`crate::output`].
@@ -43,6 +45,7 @@ impl ProgramAnswer {
             intervals: None,
             no_interval: BTreeMap::new(),
             unscaled_rows: None,
+            unseen_share: None,
             precision: Precision::Usable,
             written: None,
             spilled: None,

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use firstlight_compute::{ArrowRows, ProgramAnswer};
 use firstlight_model::Failure;
-use firstlight_model::api::{self, Column, Event, Receipt, Started, Stats};
+use firstlight_model::api::{self, Basis, Column, Event, Receipt, Started, Stats};
 use firstlight_protocol::{Commit, Ending, JobState};
 use firstlight_sql as sql;
 use firstlight_storage::tables::sql_type_name;
@@ -53,12 +53,18 @@ pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> Arr
         rows: finished.rows,
         intervals: finished.intervals,
         no_interval: finished.no_interval,
+        basis: (!commit.complete).then(|| basis_of(job)),
+        unseen: finished.unseen_share,
         skipped_records: Some(commit.totals.skipped_records).filter(|&skipped| skipped > 0),
         receipt: finished.unscaled_rows.map(receipt),
         output: job.plan.options.output.clone().filter(|_| commit.complete),
         counters: finished.counters,
         stats: Stats::default(),
     }
+}
+
+fn basis_of(job: &Job) -> Basis {
+    if job.plan.scan.has_sample() { Basis::Rows } else { Basis::Blocks }
 }
 
 /// The event that ends the job, or `None` if `job_state` does not end it. `answer` is the latest one computed.
@@ -97,6 +103,8 @@ fn no_answer(job: &Job, job_state: &JobState) -> ArrowAnswer {
         rows: ArrowRows::default(),
         intervals: None,
         no_interval: Default::default(),
+        basis: Some(basis_of(job)),
+        unseen: job.plan.scan.has_sample().then_some(1.0),
         skipped_records: None,
         receipt: None,
         output: None,

@@ -146,7 +146,7 @@ impl<D: Clone> Mapper<D> {
 
         match cursor.unstarted.front() {
             None => cursor.close(),
-            Some(next) => cursor.close_wanted |= policy.ends_round(self.spec.scan.len(), chunk.rank, next.rank),
+            Some(next) => cursor.close_wanted |= policy.ends_round(&self.spec.scan, chunk.rank, next.rank),
         }
         cursor.close_if_wanted();
         Some(chunk_work)

@@ -4,6 +4,8 @@
 //! steps are ranks that every node derives alike. So the nodes' parcels add up to a prefix of the planned order, and
 //! what is in one never depends on which chunks happened to finish first.
 
+use firstlight_model::Scan;
+
 /// The first round of a large scan. Fewer blocks than this seldom give an honest interval.
 const FIRST_ROUND_CHUNKS: u32 = 16;
 
@@ -38,11 +40,15 @@ impl SendPolicy {
         }
     }
 
-    /// Whether a round ends after rank `last`, and no later than rank `next`, in a scan of `chunks`.
-    pub(super) fn ends_round(self, chunks: u32, last: u32, next: u32) -> bool {
-        let (ended, begun) = (round_of(chunks, last), round_of(chunks, next));
+    /// Whether a round ends after rank `last` of `scan`, and no later than rank `next`.
+    pub(super) fn ends_round(self, scan: &Scan, last: u32, next: u32) -> bool {
+        let (ended, begun) = (round_of(scan.len(), last), round_of(scan.len(), next));
         match self {
             SendPolicy::At(horizon) => next >= horizon,
+            // Only a whole level of the table's sample improves an estimate, and levels already double in size.
+            SendPolicy::Eager | SendPolicy::Doubling if last < scan.sample_len() => {
+                scan.levels_before(last) != scan.levels_before(next)
+            }
             SendPolicy::Eager => ended != begun,
             SendPolicy::Doubling => ended != begun && (ended == 0 || ended / 2 != begun / 2),
             SendPolicy::WhenFull | SendPolicy::OnRequest => false,
@@ -69,7 +75,18 @@ mod tests {
     use super::*;
 
     fn ends(policy: SendPolicy, chunks: u32) -> Vec<u32> {
-        (1..chunks).filter(|&rank| policy.ends_round(chunks, rank - 1, rank)).collect()
+        ends_in(policy, &Scan::new(0, 1, 0..chunks))
+    }
+
+    fn ends_in(policy: SendPolicy, scan: &Scan) -> Vec<u32> {
+        (1..scan.len()).filter(|&rank| policy.ends_round(scan, rank - 1, rank)).collect()
+    }
+
+    #[test]
+    fn rounds_in_a_sample_are_its_levels() {
+        let levels = [1000..1005, 1005..1020, 1020..1070].map(Vec::from_iter);
+        let scan = Scan::new(0, 1, 0..200).starting_with_sample(&levels);
+        assert_eq!(ends_in(SendPolicy::Doubling, &scan), [5, 20, 70, 128, 256]);
     }
 
     #[test]

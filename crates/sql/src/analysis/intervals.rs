@@ -12,7 +12,7 @@ use datafusion::common::DFSchemaRef;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use firstlight_compute::aggregate::Aggregation;
 use firstlight_compute::{Page, Precision};
-use firstlight_estimator::{BlockSample, OutputColumn, Reason, Selection};
+use firstlight_estimator::{CutSample, OutputColumn, Reason, Selection};
 use firstlight_model::api::Column;
 
 use super::split::PlanSplit;
@@ -129,7 +129,7 @@ impl IntervalAnalysis {
     /// precision grades), and for each estimated column the reason why some of its cells have no interval.
     pub(crate) fn intervals(
         &self,
-        sample: &BlockSample<'_>,
+        sample: &CutSample<'_>,
         aggregation: &Aggregation,
         page: &Page,
         selection: &Selection,
@@ -137,6 +137,27 @@ impl IntervalAnalysis {
         if self.estimated.is_empty() {
             return Ok(Default::default());
         }
+        let intervals = sample.intervals(aggregation, page, &self.outputs()?, selection)?;
+        let reasons = intervals.columns.iter().map(|column| column.reason).collect();
+        let bounds = intervals.columns.into_iter().flat_map(|column| [column.low, column.high]);
+        let bounds = bounds.map(|bound| Arc::new(bound) as ArrayRef);
+        Ok((bounds.chain([Arc::new(intervals.grades) as ArrayRef]).collect(), reasons))
+    }
+
+    /// Whether the table's own blocks now estimate the groups of `page` better than its sample of rows does.
+    pub(crate) fn blocks_take_over(
+        &self,
+        [rows, blocks]: [&CutSample<'_>; 2],
+        aggregation: &Aggregation,
+        page: &Page,
+    ) -> Result<bool> {
+        let outputs = self.outputs()?;
+        let intervals = |sample: &CutSample<'_>| sample.intervals(aggregation, page, &outputs, &Selection::default());
+        Ok(firstlight_estimator::blocks_take_over(&intervals(rows)?, &intervals(blocks)?))
+    }
+
+    /// The estimated columns, as the estimator takes them.
+    fn outputs(&self) -> Result<Vec<OutputColumn<'_>>> {
         // In a top-k query, only the columns that set the ranking decide whether the answer is precise enough.
         let ranks = |column: &EstimatedColumn| column.calls.iter().any(|call| self.ranked_by.contains(call));
         let shows_rank = self.limited && self.estimated.iter().any(ranks);
@@ -153,11 +174,7 @@ impl IntervalAnalysis {
                 evaluate: Box::new(evaluate),
             })
         });
-        let intervals = sample.intervals(aggregation, page, &outputs.collect::<Result<Vec<_>>>()?, selection)?;
-        let reasons = intervals.columns.iter().map(|column| column.reason).collect();
-        let bounds = intervals.columns.into_iter().flat_map(|column| [column.low, column.high]);
-        let bounds = bounds.map(|bound| Arc::new(bound) as ArrayRef);
-        Ok((bounds.chain([Arc::new(intervals.grades) as ArrayRef]).collect(), reasons))
+        outputs.collect()
     }
 
     /// The low and high bounds that `rows` carry, by column name.

@@ -15,5 +15,6 @@ pub(crate) mod output;
 pub(crate) mod partial_result;
 pub(crate) mod program;
 mod reducer;
+pub(crate) mod sample_reader;
 mod scan_filter;
 pub(crate) mod top_k;

@@ -21,6 +21,10 @@ pub(crate) struct PartialResult {
     pub scaled: CandidateRows,
     /// For each estimated column, why some of its cells have no interval.
     pub reasons: Vec<Option<Reason>>,
+    /// How many qualifying rows the partition has in the whole levels of the table's kept sample.
+    pub sampled_rows: u64,
+    /// Whether `scaled` is estimated from the table's own blocks, although the job began with that sample.
+    pub blocks_took_over: bool,
     /// An error at this cut that may not recur at the final one, such as a division by a count that is still zero.
     pub failure: Option<String>,
 }

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
-use firstlight_compute::{ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill};
-use firstlight_estimator::Estimator;
+use firstlight_compute::{
+    ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Precision, Program, ProgramAnswer, ResultSpill,
+};
+use firstlight_estimator::{Estimator, MIN_ROWS_FOR_ALL_GROUPS, unseen_share};
 use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Failure, Plan};
 
@@ -16,6 +18,7 @@ use super::mapper::Mapper;
 use super::output::{Destination, destination, encoded, exact};
 use super::partial_result::{CandidateRows, PartialResult};
 use super::reducer::Reducer;
+use super::sample_reader::{sample_of, weight_in_scan};
 use crate::analysis::block_statistics::block_statistics;
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::split::PlanSplit;
@@ -90,6 +93,10 @@ pub(crate) struct AnswerBuilder {
     analysis: IntervalAnalysis,
     /// Scales early answers up. Without it, an early answer is the result over the blocks read so far.
     estimator: Option<Estimator>,
+    /// Whether the scan starts with the table's kept sample.
+    has_sample: bool,
+    /// Whether the first aggregate has keys, so that a group could be missing from an estimate.
+    has_keys: bool,
     /// Whether early answers also include their unscaled rows, which a client can verify.
     receipt: bool,
 }
@@ -101,13 +108,7 @@ impl AnswerBuilder {
         columns: Vec<Column>,
         result_spill: &ResultSpill,
     ) -> Result<AnswerBuilder> {
-        let estimator = match split.is_estimated() && !plan.options.blocking {
-            true => {
-                let table = split.path.table.clone();
-                Some(Estimator::new(plan, move |block| table.weight(block), block_statistics(split)))
-            }
-            false => None,
-        };
+        let estimator = (split.is_estimated() && !plan.options.blocking).then(|| estimator_for(split, plan));
         let large_result =
             LargeResult::before(&split.on_coordinator, split.reduced_schema(), plan.reducers, result_spill)?;
         // Under a second aggregate reducers send aggregate state, which cannot be merged as sorted rows.
@@ -123,6 +124,8 @@ impl AnswerBuilder {
             large_result: None,
             analysis: IntervalAnalysis::new(split, &columns)?,
             estimator: None,
+            has_sample: plan.scan.has_sample(),
+            has_keys: split.grouping.as_ref().is_some_and(|node| !node.group_expr.is_empty()),
             receipt: plan.options.receipt,
             columns,
             destination: destination(plan),
@@ -235,13 +238,33 @@ impl AnswerBuilder {
                 no_interval.insert(name.to_owned(), NOTHING_YET.to_owned());
             }
         }
+        let sampled_rows = self.has_sample.then(|| partials.iter().map(|partial| partial.sampled_rows).sum());
+        // Narrow intervals on the groups that are shown say nothing of a group that the sample has not met yet.
+        let may_lack_groups = self.has_keys
+            && sampled_rows.is_some_and(|rows| rows < MIN_ROWS_FOR_ALL_GROUPS)
+            && !partials.iter().any(|partial| partial.blocks_took_over);
         Ok(ProgramAnswer {
+            unseen_share: sampled_rows.map(unseen_share),
             intervals: Some(ArrowRows::intervals(&self.analysis.bounds(&shown.rows), shown.rows.count)?),
             no_interval,
             unscaled_rows: self.receipt.then(|| encoded(&self.columns, &plain()?.rows)).transpose()?,
-            precision: self.analysis.precision(&shown.rows),
+            precision: if may_lack_groups { Precision::Imprecise } else { self.analysis.precision(&shown.rows) },
             ..ProgramAnswer::plain(shown.row_count as u64, encoded(&self.columns, &shown.rows)?)
         })
+    }
+}
+
+fn estimator_for(split: &PlanSplit, plan: &Plan) -> Estimator {
+    let table = split.path.table.clone();
+    let sample = sample_of(&table, &plan.scan).cloned();
+    let design = sample.as_ref().map(|sample| sample.design());
+    let estimator =
+        Estimator::new(plan, move |block| weight_in_scan(&table, sample.as_ref(), block), block_statistics(split));
+    match design {
+        Some(design) => {
+            estimator.with_row_sample(plan, (0..design.levels).map(|level| design.share_through(level)).collect())
+        }
+        None => estimator,
     }
 }
 

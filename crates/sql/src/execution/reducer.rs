@@ -8,8 +8,9 @@ use arrow::array::{AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{sort_to_indices, take};
 use arrow::datatypes::UInt32Type;
 use arrow::error::ArrowError;
+use firstlight_compute::aggregate::Aggregation;
 use firstlight_compute::{Page, Pages};
-use firstlight_estimator::BlockSample;
+use firstlight_estimator::CutSamples;
 
 use super::partial_result::{CandidateRows, PartialResult};
 use super::top_k::{TopK, TopKBuffer};
@@ -69,35 +70,48 @@ impl Reducer {
         &self,
         grouping: &Grouping,
         state: Pages<'_>,
-        (analysis, sample): (&IntervalAnalysis, &BlockSample<'_>),
+        (analysis, samples): (&IntervalAnalysis, &CutSamples<'_>),
         receipt: bool,
     ) -> Result<PartialResult> {
-        let (mut groups, mut best, mut best_plain) = (0, self.top_k.start(false), self.top_k.start(false));
+        let aggregation = &grouping.aggregation;
+        // Which sample is the better is known only at the end, and the state can be read only once. So each ranks the
+        // groups by its own estimates.
+        let mut by_primary = self.top_k.start(false);
+        let mut by_challenger = samples.challenger.as_ref().map(|sample| (sample, self.top_k.start(false)));
+        let (mut groups, mut sampled_rows, mut best_plain) = (0, 0, self.top_k.start(false));
         for page in state {
             let page = page?;
             groups += page.rows();
-            let (keys, values) = sample.evaluate(&grouping.aggregation, &page)?;
-            self.offer_with_state(RowBatch::new([keys, values].concat(), page.rows()), &page, &mut best)?;
-            self.check_size(best.held_bytes)?;
+            sampled_rows += samples.primary.sampled_rows(aggregation, &page).unwrap_or(0);
+            let challenger = by_challenger.as_mut().map(|(sample, best)| (*sample, best));
+            for (sample, best) in [(&samples.primary, &mut by_primary)].into_iter().chain(challenger) {
+                let (keys, values) = sample.evaluate(aggregation, &page)?;
+                self.offer_with_state(RowBatch::new([keys, values].concat(), page.rows()), &page, best)?;
+                self.check_size(best.held_bytes)?;
+            }
             if receipt {
                 self.pipeline.run(grouping.evaluate(&page)?, &mut |rows| best_plain.offer(rows, Ok))?;
             }
         }
 
         // Intervals are costly, so they are computed only for the groups that survived the top-k.
-        let (offered, mut reasons) = (best.offered, Vec::new());
-        let mut survivors = best.into_rows()?;
-        if let Some(rows) = &mut survivors {
-            // Rebuild a page from the state that the survivors carry. A page must be sorted by its first column, the
-            // hash.
-            *rows = rows.take(&sort_to_indices(&rows.carried[0], None, None)?)?;
-            let state = RecordBatch::try_new(grouping.aggregation.schema().clone(), std::mem::take(&mut rows.carried))?;
-            let selection = analysis.selection(groups, offered > rows.count);
-            (rows.carried, reasons) =
-                analysis.intervals(sample, &grouping.aggregation, &Page::new(state), &selection)?;
+        let (mut sample, mut survivors) = (&samples.primary, Survivors::of(by_primary, aggregation)?);
+        let mut blocks_took_over = false;
+        if let Some(((challenger, best), shown)) = by_challenger.zip(survivors.as_ref())
+            && analysis.blocks_take_over([sample, challenger], aggregation, &shown.state)?
+        {
+            sample = challenger;
+            survivors = Survivors::of(best, aggregation)?;
+            blocks_took_over = true;
         }
         let plain = CandidateRows::new(best_plain.offered, best_plain.into_rows()?)?;
-        Ok(PartialResult { groups, plain, scaled: CandidateRows::new(offered, survivors)?, reasons, failure: None })
+        let mut partial = PartialResult { groups, plain, sampled_rows, blocks_took_over, ..PartialResult::default() };
+        if let Some(Survivors { offered, mut rows, state }) = survivors {
+            let selection = analysis.selection(groups, offered > rows.count);
+            (rows.carried, partial.reasons) = analysis.intervals(sample, aggregation, &state, &selection)?;
+            partial.scaled = CandidateRows::new(offered, Some(rows))?;
+        }
+        Ok(partial)
     }
 
     fn check_size(&self, bytes: usize) -> Result<()> {
@@ -115,5 +129,25 @@ impl Reducer {
             Ok(RowBatch { carried: state.collect::<Result<_, ArrowError>>()?, ..rows })
         };
         self.pipeline.run(groups, &mut |rows| best.offer(rows, attach_state))
+    }
+}
+
+/// The groups of one partition that may appear in an estimate.
+struct Survivors {
+    /// How many rows competed.
+    offered: usize,
+    rows: RowBatch,
+    /// The aggregate state of `rows`, in the same order.
+    state: Page,
+}
+
+impl Survivors {
+    fn of(best: TopKBuffer<'_>, aggregation: &Aggregation) -> Result<Option<Survivors>> {
+        let offered = best.offered;
+        let Some(rows) = best.into_rows()? else { return Ok(None) };
+        // The rows carry their state. A page must be sorted by its first column, the hash.
+        let mut rows = rows.take(&sort_to_indices(&rows.carried[0], None, None)?)?;
+        let state = RecordBatch::try_new(aggregation.schema().clone(), std::mem::take(&mut rows.carried))?;
+        Ok(Some(Survivors { offered, rows, state: Page::new(state) }))
     }
 }

@@ -7,10 +7,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, NullArray, RecordBatch};
+use arrow::array::{ArrayRef, BooleanArray, NullArray, RecordBatch};
+use arrow::compute::and;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use firstlight_model::{BlockId, Scan};
+use firstlight_model::BlockId;
 
 use crate::error::Result;
 use crate::operators::{Expression, Operator, RowBatch, ScanPath};
@@ -40,14 +41,18 @@ impl ScanFilter {
     }
 
     /// Builds the filter for the blocks of `scan`. `live` marks the columns that later operators read.
-    pub(crate) fn new(path: &ScanPath, scan: &Scan, live: &[bool]) -> Result<ScanFilter> {
+    pub(crate) fn new(
+        path: &ScanPath,
+        needed: impl Iterator<Item = BlockId> + Clone,
+        live: &[bool],
+    ) -> Result<ScanFilter> {
         let conditions = conditions_of(path);
         let (mut unproven, mut is_implied) = (Vec::new(), vec![true; path.table.block_count() as usize]);
         for &condition in &conditions {
             // There is only one reduced filter, so a condition is left out of it only if most blocks prove that
             // condition.
             let mostly = |met: &Vec<bool>| {
-                2 * scan.needed().flatten().filter(|&block| met[block as usize]).count() > scan.len() as usize
+                2 * needed.clone().filter(|&block| met[block as usize]).count() > needed.clone().count()
             };
             match path.always_matches(condition).filter(mostly) {
                 Some(met) => is_implied.iter_mut().zip(met).for_each(|(is_implied, met)| *is_implied &= met),
@@ -81,15 +86,21 @@ impl BlockFilter {
     }
 
     /// Filters a batch of [`BlockFilter::columns`]. The result has all the scan's columns, with NULLs for unread ones.
-    pub(crate) fn apply(&self, batch: RecordBatch) -> Result<RowBatch> {
+    ///
+    /// With `wanted`, only the rows that it marks may pass.
+    pub(crate) fn apply(&self, batch: RecordBatch, wanted: Option<BooleanArray>) -> Result<RowBatch> {
         let (_, columns, count) = batch.into_parts();
         let mut columns = columns.into_iter();
         let unread = || Arc::new(NullArray::new(count)) as ArrayRef;
         let placed =
             self.decoded.iter().map(|decoded| decoded.then(|| columns.next()).flatten().unwrap_or_else(unread));
         let rows = RowBatch::new(placed.collect(), count);
-        let Some(condition) = &self.condition else { return Ok(rows) };
-        let passed = condition.test(&rows)?;
+        // The two masks are joined first, so that the columns are copied only once.
+        let passed = match (self.condition.as_ref().map(|condition| condition.test(&rows)).transpose()?, wanted) {
+            (Some(passed), Some(wanted)) => and(&passed, &wanted)?,
+            (Some(only), None) | (None, Some(only)) => only,
+            (None, None) => return Ok(rows),
+        };
         Ok(rows.keep(&self.live).filter(&passed)?)
     }
 }

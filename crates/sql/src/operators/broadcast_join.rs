@@ -130,6 +130,11 @@ impl BroadcastJoin {
         Ok(BroadcastJoin { kind, probe_is_left, keys, build, index, residual: residual.transpose()?, output, unknown })
     }
 
+    /// Whether a probe row may come out more than once.
+    pub(super) fn may_repeat_rows(&self) -> bool {
+        matches!(self.kind, JoinKind::Inner | JoinKind::Outer) && self.index.has_repeated_keys()
+    }
+
     /// Marks the probe side's columns that the join reads or passes on.
     pub(super) fn inputs(&self) -> Vec<bool> {
         let mut live = self.output.probe.clone();

@@ -97,6 +97,11 @@ impl JoinIndex {
         UInt32Array::from_iter_values(buckets.filter_map(|bucket| self.rows_in(bucket).first().copied()))
     }
 
+    /// Whether some key has more than one row.
+    pub(super) fn has_repeated_keys(&self) -> bool {
+        self.starts.windows(2).any(|bucket| bucket[1] - bucket[0] > 1)
+    }
+
     pub(super) fn rows_in(&self, bucket: u32) -> &[u32] {
         &self.members[self.starts[bucket as usize] as usize..self.starts[bucket as usize + 1] as usize]
     }

@@ -11,6 +11,7 @@ use firstlight_compute::Request;
 use firstlight_estimator::Role;
 use firstlight_model::{BlockId, PinnedTable, Plan, Scan, StageGraph, Work};
 
+use super::kept_sample::{self, NeededSample};
 use super::sample;
 use crate::analysis::block_statistics::block_statistics;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
@@ -69,11 +70,15 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         // A corrupt block is left for the job to report. Otherwise the seed, which picks the first block, would decide
         // whether a submission is refused.
         let forecast = forecast_state(&mapper, &split, &plan).unwrap_or(StateForecast::DEFAULT);
-        Ok((forecast, !mapper.grouping.aggregation.measures().is_empty()))
+        Ok((forecast, !mapper.grouping.aggregation.measures().is_empty(), kept_sample::suits(&mapper)))
     };
     let may_sample = broadcast_rows <= MAX_BROADCAST_ROWS && !request.skip_planning_sample;
     let measured = if may_sample { sample::within_time_limit(run_sample)? } else { None };
-    let (forecast, estimable) = measured.unwrap_or((StateForecast::DEFAULT, true));
+    let (forecast, estimable, suits_kept_sample) = measured.unwrap_or_else(|| {
+        // A mapper that joins to nothing reads nothing to be built.
+        let mapper = (broadcast_rows == 0).then(|| Mapper::new(&split, &plan).ok()).flatten();
+        (StateForecast::DEFAULT, true, mapper.as_ref().is_some_and(kept_sample::suits))
+    });
     let reducers_for = |bytes: f64| (bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
     let mut wanted = reducers_for(forecast.state_bytes);
     // Extrapolation overestimates when keys recur across blocks, so cap it by the keys' ranges if those are known.
@@ -83,19 +88,21 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         wanted = wanted.min(reducers_for(forecast.group_bytes * most).max(REDUCERS_FOR_RECURRING_KEYS));
     }
     plan.reducers = options.reducers.unwrap_or(wanted.min(request.threads).min(MAX_REDUCERS)).max(1);
-    if estimable && split.is_estimated() && !options.blocking {
-        return Ok(for_estimates(plan, &split, forecast.groups_in_a_block));
+    if !estimable || !split.is_estimated() || options.blocking {
+        return Ok(plan);
     }
-    Ok(plan)
+    let Some(kept) = suits_kept_sample.then(|| NeededSample::of(&split.path, plan.weight)).flatten() else {
+        return Ok(for_estimates(plan, &split, |block| split.path.table.weight(block), forecast.groups_in_a_block));
+    };
+    // A tiny block may be wholly in the sample. A chunk for it would add nothing to an answer's coverage.
+    let own_blocks = Vec::from_iter(plan.scan.needed().flatten().filter(|&block| kept.weight(block) > 0));
+    set_scan(&mut plan, request, &split.path, own_blocks);
+    Ok(kept.start(for_estimates(plan, &split, |block| kept.weight(block), forecast.groups_in_a_block)))
 }
 
 /// Reorders the scan as the estimator prefers, and sets how many of the first chunks are observed.
-fn for_estimates(mut plan: Plan, split: &PlanSplit, groups_in_a_block: u64) -> Plan {
-    plan.scan = firstlight_estimator::prioritize_scan(
-        plan.scan,
-        |block| split.path.table.weight(block),
-        &block_statistics(split),
-    );
+fn for_estimates(mut plan: Plan, split: &PlanSplit, weight: impl Fn(BlockId) -> u64, groups_in_a_block: u64) -> Plan {
+    plan.scan = firstlight_estimator::prioritize_scan(plan.scan, weight, &block_statistics(split));
     // Take-all blocks must be observed too, since that is how the estimator separates their rows from the sampled ones.
     plan.observed_ranks = firstlight_estimator::observed_ranks(groups_in_a_block) + plan.scan.take_all().len() as u32;
     plan
@@ -103,7 +110,7 @@ fn for_estimates(mut plan: Plan, split: &PlanSplit, groups_in_a_block: u64) -> P
 
 /// Like [`for_estimates`], for plans that take no planning sample.
 pub(crate) fn for_estimates_without_sample(plan: Plan, split: &PlanSplit) -> Plan {
-    for_estimates(plan, split, StateForecast::DEFAULT.groups_in_a_block)
+    for_estimates(plan, split, |block| split.path.table.weight(block), StateForecast::DEFAULT.groups_in_a_block)
 }
 
 /// A plan with its tables pinned and an empty scan, which each planner then fills in.

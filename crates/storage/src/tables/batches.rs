@@ -70,7 +70,7 @@ impl Batches {
         // Take what the cache already has, and note which other columns it would now admit.
         let (mut wanted, mut fills) = (Vec::new(), Vec::new());
         for (place, &column) in columns.iter().enumerate() {
-            let key = (table.version, id, column);
+            let key = (table.files_version, id, column);
             let mut whole = None;
             match table.decoded.as_ref().map(|decoded| decoded.look_up(key)) {
                 Some(Lookup::Hit(held)) => whole = Some(held),

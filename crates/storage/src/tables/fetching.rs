@@ -25,7 +25,8 @@ pub type Fetch = BoxFuture<'static, Result<(), Failure>>;
 
 impl Table {
     /// Makes the table cache in `cache` what it reads from an object store.
-    pub fn cached_in(self, cache: Arc<DiskCache>) -> Table {
+    pub fn cached_in(mut self, cache: Arc<DiskCache>) -> Table {
+        self.sample = self.sample.take().map(|sample| sample.equipped(|files| files.cached_in(cache.clone())));
         Table { cache: self.is_remote().then_some(cache), ..self }
     }
 

@@ -58,9 +58,12 @@ impl Table {
         let index = Index { layout, schema: first.schema.clone(), statistics };
         let encoded = snapshot.map_or_else(|| index.encode().map(Bytes::from), Ok)?;
         let row_counts = index.layout.blocks.iter().map(|block| block.weight).collect();
+        let version = TableVersion(xxh3_128(&encoded));
         Ok(Table {
             index,
-            version: TableVersion(xxh3_128(&encoded)),
+            version,
+            files_version: version,
+            sample: None,
             encoded,
             row_counts,
             total_weight: Default::default(),

@@ -27,6 +27,7 @@ mod parquet;
 mod partitions;
 mod refresh;
 mod remote;
+mod sample;
 mod statistics;
 #[cfg(test)]
 mod tests;
@@ -55,6 +56,7 @@ use self::files::Folder;
 use self::index::Index;
 use self::inspection::BlockSizes;
 pub use self::names::Format;
+pub use self::sample::{Ranks, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, StoreFile};
 pub use self::statistics::ColumnStatistics;
 pub(crate) use self::text::JsonColumns;
 pub use self::types::{TIMESTAMP, parse_schema, sql_type_name};
@@ -70,6 +72,9 @@ pub struct Table {
     index: Index,
     encoded: Bytes,
     version: TableVersion,
+    /// The version of the index without `sample`.
+    files_version: TableVersion,
+    sample: Option<Sample>,
     row_counts: UInt64Array,
     total_weight: OnceLock<u64>,
     decoded: Option<Arc<DecodedColumns>>,
@@ -137,7 +142,11 @@ impl Table {
 
     /// The reverse of [`Table::to_bytes`]. It touches none of the table's files.
     pub fn from_bytes(bytes: &[u8]) -> Result<Table, Failure> {
+        if let Some(table) = Table::from_sampled_bytes(bytes)? {
+            return Ok(table);
+        }
         let index = Index::decode(bytes)?;
+        let version = TableVersion(xxh3_128(bytes));
         let row_counts = match index.layout.format {
             Format::Parquet => index.layout.blocks.iter().map(|block| block.weight).collect(),
             Format::Csv | Format::JsonLines | Format::Lines => UInt64Array::new_null(index.layout.blocks.len()),
@@ -145,7 +154,9 @@ impl Table {
         Ok(Table {
             index,
             encoded: Bytes::copy_from_slice(bytes),
-            version: TableVersion(xxh3_128(bytes)),
+            version,
+            files_version: version,
+            sample: None,
             row_counts,
             total_weight: OnceLock::new(),
             decoded: None,
@@ -155,7 +166,8 @@ impl Table {
     }
 
     /// Makes the table share its decoded columns through the cache `decoded`.
-    pub fn sharing(self, decoded: Arc<DecodedColumns>) -> Table {
+    pub fn sharing(mut self, decoded: Arc<DecodedColumns>) -> Table {
+        self.sample = self.sample.take().map(|sample| sample.equipped(|files| files.sharing(decoded.clone())));
         // Text is not cached: every column must be parsed to find the bad records, whichever ones are requested.
         Table { decoded: (self.format() == Format::Parquet).then_some(decoded), ..self }
     }

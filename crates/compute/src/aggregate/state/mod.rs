@@ -12,13 +12,13 @@ mod terms;
 mod union;
 pub(super) mod values;
 
-use arrow::array::ArrayRef;
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Float64Type};
 
 pub(super) use self::rows::{GroupedRows, Selection};
 pub(super) use self::sum::{Addend, Sum};
 use super::alignment::Alignment;
-use super::column::Column;
+use super::column::{Column, for_each_null};
 use super::encoding::Encoding;
 use crate::error::Result;
 
@@ -52,6 +52,34 @@ impl ComparedArgument {
 }
 
 impl State {
+    /// Whether this state counts every row that adds to `other`.
+    pub fn counts_all_rows_of(&self, other: &State) -> bool {
+        let (State::Count(own), State::Count(its) | State::Sum(Sum { selection: its, .. })) = (self, other) else {
+            return false;
+        };
+        own.filter.is_none_or(|filter| its.filter == Some(filter))
+            && own.arguments.iter().all(|argument| its.arguments.contains(argument))
+    }
+
+    /// What each row adds to this count or sum, as a double. It is NaN where the argument has no such form.
+    pub fn amounts(&self, rows: &GroupedRows) -> Vec<f64> {
+        let count = rows.group_of_row.len();
+        let doubles = |argument: usize| match rows.whole(argument, &DataType::Float64) {
+            Ok(array) => array.as_primitive::<Float64Type>().values().to_vec(),
+            Err(_) => vec![f64::NAN; count],
+        };
+        let (mut amounts, selection) = match self {
+            State::Count(selection) => (vec![1.0; count], selection),
+            State::Sum(Sum { argument, addend: Addend::Product(other), selection }) => {
+                (doubles(*argument).iter().zip(doubles(*other)).map(|(a, b)| a * b).collect(), selection)
+            }
+            State::Sum(Sum { argument, selection, .. }) => (doubles(*argument), selection),
+            _ => return vec![f64::NAN; count],
+        };
+        for_each_null(rows.mask(selection).as_ref(), |row| amounts[row] = 0.0);
+        amounts
+    }
+
     pub fn stored_type(&self) -> DataType {
         match self {
             State::Count(_) => DataType::Int64,

@@ -8,6 +8,8 @@
 //! A scan of a few stretches of a table can follow the whole table's order, passing over what it does not need. Jobs
 //! with one seed then start with the same blocks, whatever span of time each asks for, and can share the decoding.
 
+mod sample;
+
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -49,6 +51,10 @@ pub struct Scan {
     prioritized: Vec<(BlockId, u32)>,
     /// The blocks that count only for themselves in an estimate, sorted. They are among the first to be read.
     take_all: Vec<BlockId>,
+    /// The needed blocks of the table's kept sample, which are read first and in order. Their positions are their ranks.
+    sample: Vec<Needed>,
+    /// For each level of that sample, the rank after its last chunk. It is empty if the scan does without a sample.
+    level_ends: Vec<u32>,
 }
 
 /// Neighbouring blocks that the job must read.
@@ -59,9 +65,9 @@ struct Needed {
     position: u32,
 }
 
-impl Scan {
-    /// A scan of the `needed` blocks, which must be given in rising order.
-    pub fn new(seed: u64, maps: u32, needed: impl IntoIterator<Item = BlockId>) -> Scan {
+impl Needed {
+    /// Joins blocks, which must be given in rising order, into ranges.
+    fn ranges(needed: impl IntoIterator<Item = BlockId>) -> Vec<Needed> {
         let mut ranges: Vec<Needed> = Vec::new();
         for (block, position) in needed.into_iter().zip(0..) {
             match ranges.last_mut() {
@@ -69,15 +75,24 @@ impl Scan {
                 _ => ranges.push(Needed { blocks: block..block + 1, position }),
             }
         }
+        ranges
+    }
+}
+
+impl Scan {
+    /// A scan of the `needed` blocks, which must be given in rising order.
+    pub fn new(seed: u64, maps: u32, needed: impl IntoIterator<Item = BlockId>) -> Scan {
         Scan {
             seed,
             maps: maps.max(1),
             first_stripe: 0,
             lead: 0,
-            needed: ranges,
+            needed: Needed::ranges(needed),
             table_blocks: None,
             prioritized: Vec::new(),
             take_all: Vec::new(),
+            sample: Vec::new(),
+            level_ends: Vec::new(),
         }
     }
 
@@ -137,16 +152,21 @@ impl Scan {
 
     /// How many chunks there are.
     pub fn len(&self) -> u32 {
+        self.sample_len() + self.own_len()
+    }
+
+    /// How many chunks read the table's own blocks.
+    fn own_len(&self) -> u32 {
         self.needed.last().map_or(0, |last| last.position + last.blocks.len() as u32)
     }
 
     /// Whether there is nothing to read.
     pub fn is_empty(&self) -> bool {
-        self.needed.is_empty()
+        self.len() == 0
     }
 
     /// The needed blocks, in the table's order.
-    pub fn needed(&self) -> impl Iterator<Item = Range<BlockId>> + '_ {
+    pub fn needed(&self) -> impl Iterator<Item = Range<BlockId>> + Clone + '_ {
         self.needed.iter().map(|needed| needed.blocks.clone())
     }
 
@@ -159,7 +179,7 @@ impl Scan {
         let others =
             blocks.zip(0..).filter(move |(_, usual)| prioritized.binary_search_by_key(usual, |it| it.0).is_err());
         let blocks = self.prioritized.iter().copied().chain(others).map(|(block, _)| block);
-        (0..self.len()).zip(blocks).map(move |(rank, block)| {
+        (0..self.len()).zip(self.sample_blocks().chain(blocks)).map(move |(rank, block)| {
             let map = self.map_of(block);
             let seq = next_seq[map as usize];
             next_seq[map as usize] += 1;
@@ -176,12 +196,19 @@ impl Scan {
             Err(earlier) => usual + (prioritized.len() - earlier) as u32,
         };
         let mut ranked = Vec::new();
-        for Needed { blocks, .. } in &self.needed {
+        let ranges =
+            self.sample.iter().map(|range| (range, true)).chain(self.needed.iter().map(|range| (range, false)));
+        for (Needed { blocks, position }, is_sample) in ranges {
             for stripe in (blocks.start + self.lead) / self.maps..=(blocks.end - 1 + self.lead) / self.maps {
                 let place = stripe * self.maps + (map + self.maps - self.first_map_of(stripe)) % self.maps;
                 let block = place.wrapping_sub(self.lead);
                 if blocks.contains(&block) {
-                    ranked.push((actual_rank(self.rank_of(block)), block));
+                    let rank = if is_sample {
+                        position + block - blocks.start
+                    } else {
+                        self.sample_len() + actual_rank(self.rank_of(block))
+                    };
+                    ranked.push((rank, block));
                 }
             }
         }
@@ -217,7 +244,7 @@ impl Scan {
     pub fn end(&self) -> Cut {
         let mut lengths = vec![0; self.maps as usize];
         let mut whole_stripes = 0;
-        for Needed { blocks, .. } in &self.needed {
+        for Needed { blocks, .. } in self.sample.iter().chain(&self.needed) {
             // Any `maps` blocks that make up whole stripes give one to each map, so only the ragged ends are walked.
             let first_whole = ((blocks.start + self.lead).next_multiple_of(self.maps) - self.lead).min(blocks.end);
             let stripes = (blocks.end - first_whole) / self.maps;
@@ -237,7 +264,7 @@ impl Scan {
     }
 
     fn order(&self) -> StratifiedOrder {
-        StratifiedOrder { seed: self.seed, len: self.table_blocks.unwrap_or(self.len()) }
+        StratifiedOrder { seed: self.seed, len: self.table_blocks.unwrap_or(self.own_len()) }
     }
 
     /// The block at a position of the order, if it is needed.

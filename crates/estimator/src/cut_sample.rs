@@ -1,4 +1,4 @@
-//! A cut, seen as a cluster sample of the table's blocks, and the point estimates that follow from it.
+//! A cut, seen as a sample of the table's rows or as a cluster sample of its blocks, and the point estimates that follow.
 //!
 //! Invariant: each block in the cut counts either in the take-all stratum, at its own weight, or in a sampling frame,
 //! where it is scaled up. It never counts in both.
@@ -6,15 +6,15 @@
 use std::collections::BTreeMap;
 
 use arrow::array::{Array, ArrayRef, Float64Array};
-use firstlight_compute::aggregate::Aggregation;
+use firstlight_compute::aggregate::{Aggregation, Formula, is_level_number, is_level_totals, level_number};
 use firstlight_compute::{Coverage, Page, Result};
-use firstlight_model::{BlockId, Cut};
+use firstlight_model::{BlockId, Cut, Level};
 
 use super::anomalies::UnseenAnomalies;
-use super::estimator::{Estimator, Population};
-use super::floats::{from_floats, to_floats};
+use super::estimator::{Estimator, Population, RowDesign};
+use super::floats::{from_floats, round_to_bits, to_floats};
 use super::frame::SamplingFrame;
-use super::strata::{BlockTotals, StratumShare};
+use super::strata::{BlockTotals, Strata, StratumShare};
 use super::tails::Tails;
 
 /// Stratifying takes a pass over the cut for each answer. Past this many blocks, one expansion factor is as good.
@@ -22,13 +22,32 @@ const MAX_STRATIFIED_BLOCKS: u32 = 1 << 18;
 /// Any anomaly large enough to matter has been sampled within this many ranks, so later ones are not examined.
 const ANOMALY_RANKS: u32 = 1 << 13;
 
-/// The blocks in one cut, as a sample. It turns the state at that cut into estimates.
-pub struct BlockSample<'a> {
-    population: &'a Population,
+/// The table's own blocks are tried once they weigh this many times the kept sample. Fewer cannot do much better.
+const MIN_BLOCKS_WEIGHT_RATIO: f64 = 1.5;
+/// A level's totals are added up in the order in which pages arrive, so their last bits vary. Estimates keep this many,
+/// so that one cut gives one answer.
+const ESTIMATE_BITS: u32 = 24;
+
+/// The samples that one cut amounts to.
+pub struct CutSamples<'a> {
+    /// The sample of rows if the scan starts with one, and otherwise that of blocks.
+    pub primary: CutSample<'a>,
+    /// The table's own blocks, if they follow a sample of rows and may be about to [take over](crate::blocks_take_over).
+    pub challenger: Option<CutSample<'a>>,
+}
+
+/// One cut as a sample. It turns the state at that cut into estimates.
+#[derive(Default)]
+pub struct CutSample<'a> {
+    /// If this is a sample of rows, how many of its levels are wholly in the cut. Only `tails` and `scan` then matter.
+    pub(super) whole_levels: Option<Level>,
+    tails: Option<&'a BTreeMap<usize, Tails>>,
+    stratification: Option<&'a Strata>,
     pub(super) until_error: Option<f64>,
     /// The unstratified frame: all the blocks of the scan outside the take-all stratum.
     pub(super) scan: SamplingFrame,
-    /// The blocks of the take-all stratum that are in the cut, sorted.
+    /// The observations that count only for themselves, sorted: the take-all blocks in the cut, and the levels of any
+    /// kept sample that came before the blocks.
     pub(super) read_take_all: Vec<BlockId>,
     /// The weight of the take-all blocks that are not in the cut yet.
     pub(super) unread_take_all_weight: u64,
@@ -46,7 +65,7 @@ pub struct BlockSample<'a> {
 
 /// The additive measures of some groups, by measure and then by group.
 pub(super) struct MeasureTotals {
-    /// The totals over the sampled blocks in the cut.
+    /// The totals over the sampled blocks in the cut. A sample of rows has no use for them.
     pub(super) sampled: Vec<Vec<f64>>,
     /// `sampled`, plus the take-all blocks' measures divided by the group's expansion factor, so that scaling up counts
     /// those blocks exactly once.
@@ -54,14 +73,47 @@ pub(super) struct MeasureTotals {
 }
 
 impl Estimator {
-    /// The sample that an incomplete cut amounts to.
-    pub fn at(&self, coverage: &Coverage) -> Result<BlockSample<'_>> {
-        BlockSample::new(self, self.population()?, coverage)
+    /// The samples that an incomplete cut amounts to.
+    pub fn at(&self, coverage: &Coverage) -> Result<CutSamples<'_>> {
+        let Some(rows) = &self.rows else {
+            return Ok(CutSamples {
+                primary: CutSample::of_blocks(self, self.population()?, coverage)?,
+                challenger: None,
+            });
+        };
+        let whole_levels = rows.scan.whole_levels(&coverage.cut);
+        let primary = CutSample::of_rows(self, rows, whole_levels, coverage)?;
+        if usize::from(whole_levels) < rows.shares.len() {
+            return Ok(CutSamples { primary, challenger: None });
+        }
+        let sample_weight: u64 = rows.scan.sample_blocks().map(|block| (self.weight)(block)).sum();
+        let own_weight = coverage.weight - sample_weight;
+        if (own_weight as f64) < MIN_BLOCKS_WEIGHT_RATIO * sample_weight as f64 {
+            return Ok(CutSamples { primary, challenger: None });
+        }
+        let own = Coverage { cut: rows.scan.own_part_of(&coverage.cut), weight: own_weight, ..coverage.clone() };
+        let mut challenger = CutSample::of_blocks(self, self.population()?, &own)?;
+        challenger.read_take_all.extend((0..whole_levels).map(level_number));
+        Ok(CutSamples { primary, challenger: Some(challenger) })
     }
 }
 
-impl<'a> BlockSample<'a> {
-    fn new(estimator: &Estimator, population: &'a Population, coverage: &Coverage) -> Result<BlockSample<'a>> {
+impl<'a> CutSample<'a> {
+    fn of_rows(estimator: &Estimator, rows: &'a RowDesign, whole_levels: Level, coverage: &Coverage) -> Result<Self> {
+        // Until a level is whole, the cut is no random sample. It is scaled by its weight, and gets no intervals.
+        let by_levels =
+            whole_levels.checked_sub(1).map(|highest| rows.shares[usize::from(highest)] * rows.weight as f64);
+        let frame = |weight| BlockTotals { blocks: 1, weight, ..BlockTotals::default() };
+        Ok(CutSample {
+            whole_levels: Some(whole_levels),
+            tails: Some(estimator.row_tails(rows)?),
+            until_error: estimator.until_error,
+            scan: SamplingFrame::new(frame(rows.weight as f64), frame(by_levels.unwrap_or(coverage.weight as f64))),
+            ..CutSample::default()
+        })
+    }
+
+    fn of_blocks(estimator: &Estimator, population: &'a Population, coverage: &Coverage) -> Result<CutSample<'a>> {
         let chunks_read: u32 = coverage.cut.prefixes().iter().sum();
         let take_all = estimator.scan.take_all();
         let take_all_chunks =
@@ -120,8 +172,10 @@ impl<'a> BlockSample<'a> {
         let total: f64 = strata.iter().map(|frame| frame.whole.weight).sum();
         let unread = strata.iter().filter(|frame| frame.read.blocks == 0);
         let largest_unread_stratum = unread.map(|frame| frame.whole.weight / total).fold(0.0, f64::max);
-        Ok(BlockSample {
-            population,
+        Ok(CutSample {
+            whole_levels: None,
+            tails: Some(&population.tails),
+            stratification: population.strata.as_ref(),
             anomalies: unseen_anomalies(estimator, population, &coverage.cut)?,
             until_error: estimator.until_error,
             scan,
@@ -139,16 +193,25 @@ impl<'a> BlockSample<'a> {
     pub fn evaluate(&self, aggregation: &Aggregation, page: &Page) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>)> {
         let (keys, mut values) = aggregation.evaluate(page)?;
         let frames = self.frames(&keys, page.rows())?;
-        let weighted = (!self.read_take_all.is_empty()).then(|| self.totals(aggregation, page, &frames).weighted);
+        let is_reweighted = self.has_whole_level() || !self.read_take_all.is_empty();
+        let weighted = is_reweighted.then(|| self.totals(aggregation, page, &frames).weighted);
         // While some take-all blocks are unread, they are assumed to be like the sampled ones.
         let for_unread_take_all = 1.0 + self.unread_take_all_weight as f64 / self.scan.whole.weight;
         for (value, formula) in values.iter_mut().zip(aggregation.formulas()) {
             let Some(formula) = formula.filter(|formula| formula.is_total() || weighted.is_some()) else { continue };
             let so_far = to_floats(value)?;
             let estimates = frames.iter().enumerate().map(|(row, frame)| {
-                let unscaled =
-                    weighted.as_ref().map_or(so_far.value(row), |totals| formula.value(|it| totals[it][row]));
-                if formula.is_total() { unscaled * frame.scale() * for_unread_take_all } else { unscaled }
+                let scale = if formula.is_total() { frame.scale() * for_unread_take_all } else { 1.0 };
+                let (Formula::Count { count }
+                | Formula::Sum { count, .. }
+                | Formula::Mean { count, .. }
+                | Formula::Variance { count, .. }) = formula;
+                match &weighted {
+                    None => so_far.value(row) * scale,
+                    // The whole levels hold none of these rows, so nothing says how many more there are.
+                    Some(totals) if totals[count][row] == 0.0 => so_far.value(row),
+                    Some(totals) => round_to_bits(formula.value(|it| totals[it][row]) * scale, ESTIMATE_BITS),
+                }
             });
             *value = from_floats(&Float64Array::new(estimates.collect(), so_far.nulls().cloned()), value.data_type())?;
         }
@@ -157,6 +220,16 @@ impl<'a> BlockSample<'a> {
 
     /// Every group's measures, given the group's frame.
     pub(super) fn totals(&self, aggregation: &Aggregation, page: &Page, frames: &[&SamplingFrame]) -> MeasureTotals {
+        if let Some((levels, observations)) = self.whole_levels.filter(|&it| it > 0).zip(aggregation.observations(page))
+        {
+            let mut totals = vec![vec![0.0; page.rows()]; aggregation.measures().len()];
+            for row in 0..page.rows() {
+                for level in observations.of(row).filter(|it| is_level_totals(it.block, levels)) {
+                    totals.iter_mut().zip(level.measures).for_each(|(totals, amount)| totals[row] += amount);
+                }
+            }
+            return MeasureTotals { sampled: Vec::new(), weighted: totals };
+        }
         let mut sampled = aggregation.totals(page);
         let mut weighted = sampled.clone();
         if let Some(observations) = aggregation.observations(page).filter(|_| !self.read_take_all.is_empty()) {
@@ -173,9 +246,28 @@ impl<'a> BlockSample<'a> {
         MeasureTotals { sampled, weighted }
     }
 
+    /// How many of the query's rows `page` has in the whole levels, if this is a sample of rows.
+    pub fn sampled_rows(&self, aggregation: &Aggregation, page: &Page) -> Option<u64> {
+        let (levels, observations) = (self.whole_levels?, aggregation.observations(page)?);
+        let entries = (0..page.rows()).flat_map(|row| observations.of(row));
+        Some(entries.filter(|it| is_level_totals(it.block, levels)).map(|it| it.measures[0] as u64).sum())
+    }
+
+    /// Whether an observation with this number is of one of the units that this sample scales up.
+    pub(super) fn is_sampled_unit(&self, number: BlockId) -> bool {
+        match self.whole_levels {
+            Some(levels) => is_level_totals(number, levels),
+            None => !is_level_number(number) && self.read_take_all.binary_search(&number).is_err(),
+        }
+    }
+
+    pub(super) fn has_whole_level(&self) -> bool {
+        self.whole_levels.is_some_and(|levels| levels > 0)
+    }
+
     /// Each group's sampling frame: its stratum if it has one of which something has been read, or else the whole scan.
     pub(super) fn frames(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<&SamplingFrame>> {
-        let Some(strata) = self.population.strata.as_ref().filter(|_| !self.strata.is_empty()) else {
+        let Some(strata) = self.stratification.filter(|_| !self.strata.is_empty()) else {
             return Ok(vec![&self.scan; rows]);
         };
         let frame = |stratum: Option<usize>| {
@@ -185,7 +277,7 @@ impl<'a> BlockSample<'a> {
     }
 
     pub(super) fn tails(&self, call: usize) -> Option<&'a Tails> {
-        self.population.tails.get(&call).filter(|tails| !tails.is_empty())
+        self.tails?.get(&call).filter(|tails| !tails.is_empty())
     }
 
     pub(super) fn anomalies(&self, call: usize) -> UnseenAnomalies {

@@ -1,0 +1,138 @@
+//! Estimates from a table's kept sample of rows, and the handover to the table's own blocks.
+//!
+//! The sample's whole levels are a Bernoulli sample of rows, however the table is sorted. So totals are Horvitz-Thompson
+//! estimates, and their variances are the textbook's. Part of a level is one stretch of the table, and is left out.
+//!
+//! Once the table's own blocks are being read, they are a second and independent sample. It is larger, but may be badly
+//! clustered. It takes over only where its intervals are narrower and agree with the rows', so that an estimate never
+//! gets worse for having read more.
+
+use arrow::array::Array;
+use firstlight_compute::aggregate::{Formula, Moments};
+
+use super::intervals::Intervals;
+use super::linearisation::{CallEstimate, Gradient, Groups};
+use super::margin::ErrorComponent;
+use super::precision::Grade;
+use super::reason::Reason;
+use super::residuals::SamplingError;
+
+/// A group must have this many sampled rows for a normal approximation, even one widened for skew.
+const MIN_GROUP_ROWS: f64 = 10.0;
+/// A lone count of events needs this many of them. A rate has an interval even with none.
+const MIN_EVENTS: f64 = 4.0;
+/// Raw moments cancel where a mean dwarfs its spread. This share of their size is added to a variance for what is lost.
+const ROUNDING_ERROR: f64 = 1e-13;
+
+/// With this many qualifying rows sampled, the chance that any group with 0.1% of all rows is missing is under 5%, even
+/// if there are a thousand such groups: 1000 * exp(-10).
+pub const MIN_ROWS_FOR_ALL_GROUPS: u64 = 10_000;
+
+/// The blocks take over if they narrow at least this share of the cells, by count and weighted by the groups' rows...
+const MIN_NARROWED_SHARE: f64 = 0.6;
+/// ...and contradict the rows in at most this share. Two honest 95% intervals are disjoint about once in 200 times.
+const MAX_CONTRADICTED_SHARE: f64 = 0.02;
+
+/// The most, with 95% confidence, that a group can hold of the qualifying rows, if it is in none of those sampled.
+pub fn unseen_share(sampled_rows: u64) -> f64 {
+    1.0 - 0.05_f64.powf(1.0 / sampled_rows as f64)
+}
+
+/// One group's error components: the Cholesky factors of the covariance matrix of its estimates.
+pub(super) fn components(
+    groups: &Groups<'_>,
+    moments: &Moments<'_>,
+    estimates: &[CallEstimate<'_>],
+    row: usize,
+    allow_rare: bool,
+) -> Result<Vec<ErrorComponent>, Reason> {
+    if estimates.iter().any(|estimate| !estimate.value(row).is_finite()) {
+        return Err(Reason::NoValue);
+    }
+    let is_known = |estimate: &CallEstimate<'_>| match estimate.is_indicator {
+        true if allow_rare => estimate.is_total() || estimate.rows(row) >= MIN_GROUP_ROWS,
+        true => moments.total(estimate.sum) >= MIN_EVENTS,
+        false => estimate.rows(row) >= MIN_GROUP_ROWS && moments.product(estimate.sum, estimate.sum) > 0.0,
+    };
+    if moments.total(0) < MIN_GROUP_ROWS || !estimates.iter().all(is_known) {
+        return Err(Reason::RareGroup);
+    }
+
+    let unread = groups.frames[row].unread();
+    let gradients = Vec::from_iter(estimates.iter().map(|estimate| estimate.gradient(row)));
+    let mut components: Vec<ErrorComponent> = Vec::with_capacity(estimates.len());
+    for (place, estimate) in estimates.iter().enumerate() {
+        // What is left of the covariance with another call, once the earlier components have explained their part.
+        let unexplained = |other: usize| {
+            let explained = components.iter().map(|it| it.slopes[place] * it.slopes[other] * it.error.variance);
+            unread * terms(moments, &gradients[place], &gradients[other]).sum::<f64>() - explained.sum::<f64>()
+        };
+        let size: f64 = terms(moments, &gradients[place], &gradients[place]).map(f64::abs).sum();
+        let variance = unexplained(place).max(0.0) + ROUNDING_ERROR * size;
+        let slope = |other: usize| match other.cmp(&place) {
+            std::cmp::Ordering::Equal => 1.0,
+            std::cmp::Ordering::Greater if variance > 0.0 => unexplained(other) / variance,
+            _ => 0.0,
+        };
+        let slopes = (0..estimates.len()).map(slope).collect();
+        let skew = skew(moments, estimate.formula);
+        // A few large rows decide a skewed variance, so it has about as many degrees of freedom as there are of those.
+        let degrees_of_freedom = (moments.total(0) - 1.0).min(2.0 / (skew * skew)).max(2.0);
+        if !variance.is_finite() {
+            return Err(Reason::NoValue);
+        }
+        let error = SamplingError { variance, degrees_of_freedom, skew, skew_so_far: skew };
+        components.push(ErrorComponent { error, slopes });
+    }
+    Ok(components)
+}
+
+/// The terms of the sum, over a group's rows, of the product of two linearised estimates.
+fn terms<'a>(moments: &'a Moments<'_>, one: &'a Gradient, other: &'a Gradient) -> impl Iterator<Item = f64> + 'a {
+    one.iter().flat_map(move |&(a, by_a)| other.iter().map(move |&(b, by_b)| by_a * by_b * moments.product(a, b)))
+}
+
+/// The skewness of an estimate's error. For a variance, that of its sum of squares stands in.
+fn skew(moments: &Moments<'_>, formula: Formula) -> f64 {
+    let (squares, cubes) = match formula {
+        Formula::Count { count: measure }
+        | Formula::Sum { sum: measure, .. }
+        | Formula::Variance { squares: measure, .. } => (moments.product(measure, measure), moments.cube(measure)),
+        Formula::Mean { count, sum } => {
+            let (rows, raw_squares) = (moments.total(count), moments.product(sum, sum));
+            let mean = moments.total(sum) / rows;
+            let squares = (raw_squares - rows * mean * mean).max(ROUNDING_ERROR.sqrt() * raw_squares);
+            (squares, moments.cube(sum) - 3.0 * mean * raw_squares + 2.0 * rows * mean.powi(3))
+        }
+    };
+    let skew = cubes / squares.powf(1.5);
+    if skew.is_finite() { skew.clamp(-1.0, 1.0) } else { 0.0 }
+}
+
+/// Whether the estimate from the table's own blocks should be shown in place of that from the sample's rows. Both
+/// intervals must be of the same groups and columns.
+pub fn blocks_take_over(by_rows: &Intervals, by_blocks: &Intervals) -> bool {
+    let mut cells = Vec::new();
+    for (rows, blocks) in by_rows.columns.iter().zip(&by_blocks.columns) {
+        for (row, &grade) in by_rows.grades.values().iter().enumerate() {
+            let [by_rows, by_blocks] =
+                [rows, blocks].map(|it| it.low.is_valid(row).then(|| (it.low.value(row), it.high.value(row))));
+            let (is_narrowed, is_contradicted) = match (by_rows, by_blocks) {
+                (None, None) => continue,
+                (Some(rows), Some(blocks)) => {
+                    (blocks.1 - blocks.0 < rows.1 - rows.0, blocks.0 > rows.1 || blocks.1 < rows.0)
+                }
+                (_, by_blocks) => (by_blocks.is_some(), false),
+            };
+            cells.push((Grade::from(grade).rows(), is_narrowed, is_contradicted));
+        }
+    }
+    let holds_by = |weight: fn(f64) -> f64| {
+        let total = |counts: fn(&(f64, bool, bool)) -> bool| -> f64 {
+            cells.iter().filter(|cell| counts(cell)).map(|cell| weight(cell.0)).sum()
+        };
+        let (all, narrowed, contradicted) = (total(|_| true), total(|cell| cell.1), total(|cell| cell.2));
+        narrowed >= MIN_NARROWED_SHARE * all && contradicted <= MAX_CONTRADICTED_SHARE * all
+    };
+    !cells.is_empty() && holds_by(|_| 1.0) && holds_by(|rows| rows)
+}

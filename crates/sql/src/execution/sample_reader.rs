@@ -1,0 +1,83 @@
+//! Reads the blocks of a table's kept sample for a query, and accounts for the rows that they take from the table's own.
+//!
+//! Invariant: a job whose scan starts with the sample leaves the sampled rows out of every block of the table, so each
+//! record is mapped once. In a scan, the sample's blocks are numbered after the table's.
+
+use std::sync::Arc;
+
+use firstlight_compute::{Fetch, budget};
+use firstlight_model::{BlockId, Level, Scan};
+use firstlight_storage::tables::{Ranks, Sample, Table};
+use futures::FutureExt;
+
+use super::scan_filter::ScanFilter;
+use crate::error::Result;
+use crate::operators::{ScanPath, Sink};
+
+pub(crate) struct SampleReader {
+    table: Arc<Table>,
+    sample: Sample,
+    /// The sample has block statistics of its own, and so its own conditions that need no testing.
+    scan_filter: ScanFilter,
+}
+
+impl SampleReader {
+    /// The reader for a scan that starts with the sample. `live` marks the columns that are read after the filter.
+    pub(crate) fn new(path: &ScanPath, scan: &Scan, live: &[bool]) -> Result<Option<SampleReader>> {
+        let Some(sample) = sample_of(&path.table, scan) else { return Ok(None) };
+        let needed = Vec::from_iter(scan.sample_blocks().map(|block| block - path.table.block_count()));
+        let scan_filter = ScanFilter::new(&over_sample(path, sample), needed.iter().copied(), live)?;
+        Ok(Some(SampleReader { table: path.table.clone(), sample: sample.clone(), scan_filter }))
+    }
+
+    /// The number of a scan's block within the sample, if it is one of the sample's.
+    pub(crate) fn locate(&self, block: BlockId) -> Option<BlockId> {
+        block.checked_sub(self.table.block_count())
+    }
+
+    pub(crate) fn level_of(&self, sample_block: BlockId) -> Level {
+        self.sample.level_of(sample_block)
+    }
+
+    /// The ranks of one of the table's own blocks, which say which of its rows to leave out.
+    pub(crate) fn ranks(&self, own_block: BlockId) -> Ranks {
+        self.sample.design().ranks(&self.table, own_block)
+    }
+
+    /// A fetch that fails is no reason to fail the chunk: `read` makes a lost block again from the table.
+    pub(crate) fn fetch(&self, sample_block: BlockId) -> Option<Fetch> {
+        let fetch = self.sample.files().fetch(sample_block, &self.scan_filter.for_block(sample_block).columns)?;
+        Some(fetch.map(|_| Ok(())).boxed())
+    }
+
+    /// Whether the sample or the table is in an object store, so that some of the job's chunks are worth prefetching.
+    pub(crate) fn is_any_remote(&self) -> bool {
+        self.table.is_remote() || self.sample.files().is_remote()
+    }
+
+    /// Gives `sink` the rows of one of the sample's blocks that pass the scan filter.
+    pub(crate) fn read(&self, sample_block: BlockId, sink: Sink<'_>) -> Result<()> {
+        let filter = self.scan_filter.for_block(sample_block);
+        let batches = self.sample.read(&self.table, sample_block, &filter.columns, &budget::check)?;
+        batches.into_iter().try_for_each(|batch| sink(filter.apply(batch, None)?))
+    }
+}
+
+/// The table's sample, if `scan` starts with it.
+pub(crate) fn sample_of<'a>(table: &'a Table, scan: &Scan) -> Option<&'a Sample> {
+    table.sample().filter(|_| scan.has_sample())
+}
+
+/// The weight of a block of a scan, given the sample that the scan starts with, if any.
+pub(crate) fn weight_in_scan(table: &Table, sample: Option<&Sample>, block: BlockId) -> u64 {
+    match (sample, block.checked_sub(table.block_count())) {
+        (None, _) => table.weight(block),
+        (Some(sample), None) => table.weight(block) - sample.weight_taken_from(block),
+        (Some(sample), Some(sample_block)) => sample.weight(sample_block),
+    }
+}
+
+/// The same path, starting from the sample's files. Their first columns are the table's.
+pub(crate) fn over_sample(path: &ScanPath, sample: &Sample) -> ScanPath {
+    ScanPath { table: sample.files().clone(), ..path.clone() }
+}

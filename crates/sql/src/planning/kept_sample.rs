@@ -1,0 +1,53 @@
+//! Decides whether a job starts with its table's kept sample, and adds the sample's blocks to its scan.
+//!
+//! Invariant: the choice affects only how soon estimates are usable. Either way, the chunks hold every row once.
+
+use firstlight_compute::aggregate::MAX_MEASURES_FOR_MOMENTS;
+use firstlight_model::{BlockId, Plan};
+use firstlight_storage::tables::Sample;
+
+use crate::execution::mapper::Mapper;
+use crate::execution::sample_reader::{over_sample, weight_in_scan};
+use crate::operators::ScanPath;
+
+/// The part of a table's sample that a query needs.
+pub(super) struct NeededSample<'a> {
+    path: &'a ScanPath,
+    sample: &'a Sample,
+    /// By level, the blocks that statistics do not rule out, numbered as they are in a scan.
+    levels: Vec<Vec<BlockId>>,
+}
+
+/// Whether the variance formulas for a sample of rows hold for what `mapper` aggregates. They take each aggregated row
+/// to have been drawn independently, which the copies that a join makes of one row are not.
+pub(super) fn suits(mapper: &Mapper) -> bool {
+    mapper.is_at_most_one_to_one() && mapper.grouping.aggregation.measures().len() <= MAX_MEASURES_FOR_MOMENTS
+}
+
+impl<'a> NeededSample<'a> {
+    /// `None` if the table has no sound sample, or the query needs less of the table (`own_weight`) than of the sample.
+    /// That happens when a filter picks a stretch of the table that is shorter than the sample's blocks span.
+    pub(super) fn of(path: &'a ScanPath, own_weight: u64) -> Option<NeededSample<'a>> {
+        let sample = path.table.sample().filter(|sample| !sample.is_damaged())?;
+        let mut levels = vec![Vec::new(); usize::from(sample.design().levels)];
+        let mut weight = 0;
+        for block in over_sample(path, sample).needed_blocks() {
+            levels[usize::from(sample.level_of(block))].push(path.table.block_count() + block);
+            weight += sample.weight(block);
+        }
+        (weight < own_weight).then_some(NeededSample { path, sample, levels })
+    }
+
+    /// The weight of a block in a scan that starts with this sample.
+    pub(super) fn weight(&self, block: BlockId) -> u64 {
+        weight_in_scan(&self.path.table, Some(self.sample), block)
+    }
+
+    /// Puts the sample at the start of the plan's scan, whose order must otherwise be final.
+    pub(super) fn start(&self, mut plan: Plan) -> Plan {
+        plan.scan = plan.scan.starting_with_sample(&self.levels);
+        let blocks = plan.scan.sample_blocks().chain(plan.scan.needed().flatten());
+        plan.weight = blocks.map(|block| self.weight(block)).sum();
+        plan
+    }
+}

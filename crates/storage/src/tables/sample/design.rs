@@ -1,0 +1,127 @@
+//! Which rows a sample holds, and in which level.
+//!
+//! A row's *rank* is `mix(xxh3_64(file, seed), position)`, read as a fraction of 2^64. `file` is the path below the
+//! table's folder. `position` is the row's number in a Parquet file; in a text file, it is the offset of the row's block
+//! plus the row's number in that block. Ranks behave as independent uniform draws, so the rows below any limit are a
+//! Bernoulli sample of the table, however the table is sorted.
+//!
+//! Invariant: a rank depends on nothing but the seed and the row's address. A reader of the table's own blocks therefore
+//! knows which rows the sample holds without looking at the sample.
+
+use arrow::array::BooleanArray;
+use arrow::buffer::BooleanBuffer;
+use firstlight_model::{BlockId, Level, mix};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::tables::{Format, Table};
+
+/// The default share lies between one row in this many...
+const DEFAULT_ONE_IN_MIN: u32 = 8;
+/// ...and one in this many.
+const DEFAULT_ONE_IN_MAX: u32 = 32;
+/// Between those, it is the least that gives this many rows: what a rate in each of some hundred groups needs, twice over.
+const WANTED_ROWS: u64 = 16 << 20;
+/// The lowest level has from one to two times this many rows, unless the whole sample is smaller.
+const LOWEST_LEVEL_ROWS: u64 = 1 << 17;
+/// A guess at the size of a text record. It affects only how the sample is sized.
+const TEXT_BYTES_PER_ROW: u64 = 100;
+
+/// The parameters that fix a sample's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SampleDesign {
+    /// The seed of the ranks.
+    pub seed: u64,
+    /// The sample holds one row in this many, on average.
+    pub one_in: u32,
+    /// How many levels there are. Each is as large as all the lower ones together.
+    pub levels: Level,
+}
+
+impl SampleDesign {
+    /// The design for a table. Without `one_in`, a smaller table is sampled more densely.
+    pub fn for_table(table: &Table, seed: u64, one_in: Option<u32>) -> SampleDesign {
+        let rows = approximate_rows(table);
+        let by_size = 1 << (rows / WANTED_ROWS).max(1).ilog2().min(DEFAULT_ONE_IN_MAX.ilog2());
+        let one_in = one_in.unwrap_or(DEFAULT_ONE_IN_MIN.max(by_size)).max(2);
+        let halvings = (rows / u64::from(one_in) / LOWEST_LEVEL_ROWS).max(1).ilog2();
+        SampleDesign { seed, one_in, levels: 1 + halvings as Level }
+    }
+
+    /// The chance that a row is in `level` or a lower one.
+    pub fn share_through(self, level: Level) -> f64 {
+        self.rank_limit(level) as f64 / u64::MAX as f64
+    }
+
+    /// The chance that a row is in `level`.
+    pub fn share_of(self, level: Level) -> f64 {
+        self.share_through(level) - level.checked_sub(1).map_or(0.0, |lower| self.share_through(lower))
+    }
+
+    /// About how many rows of `table` are in `level`.
+    pub(super) fn expected_rows(self, table: &Table, level: Level) -> u64 {
+        (approximate_rows(table) as f64 * self.share_of(level)) as u64
+    }
+
+    /// The ranks of one block's rows, from its first.
+    pub fn ranks(self, table: &Table, block: BlockId) -> Ranks {
+        let layout = &table.index.layout;
+        let block = layout.blocks[block as usize];
+        let file_key = xxh3_64_with_seed(layout.files[block.file as usize].path.as_bytes(), self.seed);
+        Ranks { design: self, file_key, position: block.start }
+    }
+
+    /// Rows of a lower rank than this are in `level` or a lower one.
+    fn rank_limit(self, level: Level) -> u64 {
+        (u64::MAX / u64::from(self.one_in)) >> (self.levels - 1 - level)
+    }
+}
+
+/// A cursor over the ranks of one block's rows. Each call moves past the rows that it is asked about.
+pub struct Ranks {
+    design: SampleDesign,
+    file_key: u64,
+    position: u64,
+}
+
+/// A row that the sample holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SampledRow {
+    /// Its place among the rows that were asked about.
+    pub place: u32,
+    /// Its position in its file, as the module's introduction defines it.
+    pub position: u64,
+    /// Its level.
+    pub level: Level,
+}
+
+impl Ranks {
+    /// For each of the next `rows` rows, whether the sample lacks it.
+    pub fn next_unsampled(&mut self, rows: usize) -> BooleanArray {
+        let (limit, first) = (self.design.rank_limit(self.design.levels - 1), self.advance(rows));
+        BooleanBuffer::collect_bool(rows, |place| mix(self.file_key, first + place as u64) >= limit).into()
+    }
+
+    /// Those of the next `rows` rows that the sample holds, in order.
+    pub fn next_sampled(&mut self, rows: usize) -> Vec<SampledRow> {
+        let first = self.position;
+        let is_sampled = !self.next_unsampled(rows).values();
+        let describe = |place: usize| {
+            let position = first + place as u64;
+            let rank = mix(self.file_key, position);
+            let level = (0..self.design.levels).rfind(|&level| level == 0 || rank >= self.design.rank_limit(level - 1));
+            SampledRow { place: place as u32, position, level: level.unwrap_or(0) }
+        };
+        is_sampled.set_indices().map(describe).collect()
+    }
+
+    fn advance(&mut self, rows: usize) -> u64 {
+        let first = self.position;
+        self.position += rows as u64;
+        first
+    }
+}
+
+fn approximate_rows(table: &Table) -> u64 {
+    table.total_weight() / if table.format() == Format::Parquet { 1 } else { TEXT_BYTES_PER_ROW }
+}

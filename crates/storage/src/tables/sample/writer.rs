@@ -1,0 +1,178 @@
+//! Writes sampled rows as the Parquet files of a sample.
+//!
+//! Invariant: a file holds rows of one level, in the table's order, with none of that level left out between its first
+//! and its last. So any row group can be made again from the table, given only where it starts.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
+use bytes::Bytes;
+use firstlight_model::{BlockId, Failure, Level};
+use parquet::arrow::ArrowWriter;
+use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::file::properties::WriterProperties;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::SampleDesign;
+use crate::tables::Table;
+
+/// The columns that name the row which was copied.
+const FILE_COLUMN: &str = "_file";
+const ROW_COLUMN: &str = "_row";
+
+/// A level is cut into at least this many row groups, so that a filter on time can skip most of even a low level.
+const GROUPS_PER_LEVEL_MIN: u64 = 16;
+/// Smaller row groups cost more in fixed overheads than in rows, and a larger one would be split into several blocks.
+const GROUP_ROWS: Range<u64> = 8 << 10..128 << 10;
+/// A row group of wide rows ends early at this size, and a file ends with the row group that takes it past this size.
+const BUFFERED_BYTES_MAX: usize = 16 << 20;
+
+/// What the sample's index needs to know of one file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SampleFile {
+    /// Its full path or URL.
+    pub location: String,
+    pub(super) level: Level,
+    pub(super) groups: Vec<RowGroup>,
+    /// How many rows it holds of each of the table's blocks.
+    pub(super) rows_by_block: Vec<(BlockId, u64)>,
+}
+
+/// One row group of a sample's file, which is one block of the sample.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RowGroup {
+    /// The table's block that its first row is from.
+    pub(super) first_source: BlockId,
+    /// How many rows of that block and level are in earlier row groups.
+    pub(super) rows_before: u64,
+    /// Where it lies in its file.
+    pub(super) bytes: Range<u64>,
+    /// Of those bytes. Parquet's own checksums are optional, and its Rust writer leaves them out.
+    pub(super) checksum: u64,
+}
+
+/// Stores a finished file under a name that was never used before, and gives its full path or URL.
+pub type StoreFile<'a> = &'a mut dyn FnMut(Bytes) -> Result<String, Failure>;
+
+/// Writes a stretch of a sample. Its rows must come by level, and within a level in the table's order.
+pub struct SampleWriter<'a> {
+    table: &'a Table,
+    design: SampleDesign,
+    schema: SchemaRef,
+    store: StoreFile<'a>,
+    open: Option<OpenFile>,
+    /// The level and block of the last row, and how many rows of both have been written, in this file or an earlier one.
+    last_source: Option<((Level, BlockId), u64)>,
+    files: Vec<SampleFile>,
+}
+
+struct OpenFile {
+    writer: ArrowWriter<Vec<u8>>,
+    description: SampleFile,
+}
+
+impl<'a> SampleWriter<'a> {
+    /// A writer for the sample of `table` that has this design.
+    pub fn new(table: &'a Table, design: SampleDesign, store: StoreFile<'a>) -> Result<SampleWriter<'a>, Failure> {
+        let is_taken = |name: &&str| table.schema().fields().iter().any(|it| it.name().eq_ignore_ascii_case(name));
+        if let Some(name) = [FILE_COLUMN, ROW_COLUMN].into_iter().find(is_taken) {
+            return Err(Failure::Permanent(format!(
+                "a table with a column called {name} cannot be sampled; rename it"
+            )));
+        }
+        let addresses = [Field::new(FILE_COLUMN, DataType::Utf8, true), Field::new(ROW_COLUMN, DataType::Int64, true)];
+        let fields = table.schema().fields().iter().cloned().chain(addresses.map(Arc::new));
+        let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+        Ok(SampleWriter { table, design, schema, store, open: None, last_source: None, files: Vec::new() })
+    }
+
+    /// Appends rows of one level. Their columns are the source block (`UInt32`), the position in the file (`Int64`), and
+    /// then the table's own, in the table's types. All the rows of one level and block must go to one writer.
+    pub fn write(&mut self, level: Level, rows: &RecordBatch) -> Result<(), Failure> {
+        let wanted_rows = self.design.expected_rows(self.table, level) / GROUPS_PER_LEVEL_MIN;
+        let group_rows = wanted_rows.clamp(GROUP_ROWS.start, GROUP_ROWS.end) as usize;
+        if self.open.as_ref().is_some_and(|open| open.description.level != level) {
+            self.close_file()?;
+        }
+        let mut written = 0;
+        while written < rows.num_rows() {
+            let mut open = self.open.take().map_or_else(|| self.open_file(level), Ok)?;
+            let count = (group_rows - open.writer.in_progress_rows()).min(rows.num_rows() - written);
+            self.append(&mut open, &rows.slice(written, count))?;
+            written += count;
+            if open.writer.in_progress_rows() >= group_rows || open.writer.in_progress_size() >= BUFFERED_BYTES_MAX {
+                open.writer.flush().map_err(unwritable)?;
+            }
+            let is_full = open.writer.bytes_written() >= BUFFERED_BYTES_MAX;
+            self.open = Some(open);
+            if is_full {
+                self.close_file()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores the last file, and describes them all.
+    pub fn finish(mut self) -> Result<Vec<SampleFile>, Failure> {
+        self.close_file()?;
+        Ok(self.files)
+    }
+
+    fn open_file(&self, level: Level) -> Result<OpenFile, Failure> {
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::ZSTD(ZstdLevel::default()))
+            .set_max_row_group_row_count(None)
+            .set_column_dictionary_enabled(ROW_COLUMN.into(), false)
+            .set_column_encoding(ROW_COLUMN.into(), Encoding::DELTA_BINARY_PACKED);
+        let writer = ArrowWriter::try_new(Vec::new(), self.schema.clone(), Some(properties.build()));
+        let description = SampleFile { location: String::new(), level, groups: Vec::new(), rows_by_block: Vec::new() };
+        Ok(OpenFile { writer: writer.map_err(unwritable)?, description })
+    }
+
+    /// Adds rows to the open row group, and notes where they came from.
+    fn append(&mut self, open: &mut OpenFile, rows: &RecordBatch) -> Result<(), Failure> {
+        let OpenFile { writer, description } = open;
+        let sources = rows.column(0).as_primitive::<UInt32Type>().values();
+        let mut starts_group = writer.in_progress_rows() == 0;
+        for of_block in sources.chunk_by(|a, b| a == b) {
+            let (source, count) = ((description.level, of_block[0]), of_block.len() as u64);
+            let rows_before = self.last_source.filter(|&(last, _)| last == source).map_or(0, |(_, rows)| rows);
+            if std::mem::take(&mut starts_group) {
+                description.groups.push(RowGroup { first_source: of_block[0], rows_before, bytes: 0..0, checksum: 0 });
+            }
+            description.rows_by_block.push((of_block[0], count));
+            self.last_source = Some((source, rows_before + count));
+        }
+
+        let layout = &self.table.index.layout;
+        let file_of = |&block: &BlockId| &layout.files[layout.blocks[block as usize].file as usize].path;
+        let files: ArrayRef = Arc::new(StringArray::from_iter_values(sources.iter().map(file_of)));
+        let columns = [&rows.columns()[2..], &[files, rows.column(1).clone()]].concat();
+        writer.write(&RecordBatch::try_new(self.schema.clone(), columns).map_err(unwritable)?).map_err(unwritable)
+    }
+
+    fn close_file(&mut self) -> Result<(), Failure> {
+        let Some(OpenFile { mut writer, mut description }) = self.open.take() else { return Ok(()) };
+        writer.flush().map_err(unwritable)?;
+        for (group, metadata) in description.groups.iter_mut().zip(writer.flushed_row_groups()) {
+            // A row group's column chunks lie one after another.
+            let (start, _) = metadata.column(0).byte_range();
+            group.bytes = start..start + metadata.compressed_size() as u64;
+        }
+        let bytes = Bytes::from(writer.into_inner().map_err(unwritable)?);
+        for group in &mut description.groups {
+            group.checksum = xxh3_64(&bytes[group.bytes.start as usize..group.bytes.end as usize]);
+        }
+        description.location = (self.store)(bytes)?;
+        self.files.push(description);
+        Ok(())
+    }
+}
+
+/// The file is built in memory, so a failure comes from the data, and would recur.
+fn unwritable(error: impl std::fmt::Display) -> Failure {
+    Failure::Permanent(format!("cannot write the table's sample as Parquet: {error}"))
+}
