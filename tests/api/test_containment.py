@@ -22,7 +22,7 @@ def cluster(firstlight, tmp_path_factory):
     (folder / "t.csv").write_text("a,b\n1,2\n")
     with running_cluster(firstlight, folder, nodes=1, threads=2, memory="2GiB", allow_output=folder) as cluster:
         (cluster.folder / "secrets/keys.csv").write_text(f"password\n{PASSWORD}\n")
-        cluster.run("table", "add", "t", folder / "t.csv")
+        cluster.add_table("t", folder / "t.csv")
         yield cluster
 
 
@@ -76,7 +76,7 @@ def test_a_file_that_becomes_a_link_to_the_secrets_is_not_read(cluster, tmp_path
     keys, decoy = cluster.folder / "secrets/keys.csv", tmp_path / "decoy.csv"
     decoy.write_text(f"password\n{'x' * len(PASSWORD)}\n")
     os.utime(decoy, ns=(keys.stat().st_atime_ns, keys.stat().st_mtime_ns))
-    cluster.run("table", "add", "decoy", decoy)
+    cluster.add_table("decoy", decoy)
     decoy.unlink()
     decoy.symlink_to(keys)
     done = cluster.firstlight.attempt("sql", "SELECT * FROM decoy", cluster=cluster.urls)
@@ -206,7 +206,7 @@ def test_no_depth_of_schema_or_record_ends_a_node(cluster, tmp_path):
             cluster.api.json("PUT", "/v1/tables/deep", {"path": str(table), "schema": f"a {kind}"})
 
     (tmp_path / "deep.jsonl").write_text(f'{{"a": {"[" * depth}{"]" * depth}}}\n')
-    cluster.run("table", "add", "deep", tmp_path / "deep.jsonl")
+    cluster.add_table("deep", tmp_path / "deep.jsonl")
     assert final(cluster.api.run("SELECT length(a) AS n FROM deep"))["rows"] == [{"n": 2 * depth}]
 
 

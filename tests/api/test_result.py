@@ -27,7 +27,7 @@ def cluster(firstlight, endless_tables, tmp_path_factory):
     pq.write_table(pa.table({"id": range(ROWS)}), folder / "numbers.parquet")
     with running_cluster(firstlight, folder / "cluster", nodes=2, threads=2, memory="1GiB") as cluster:
         cluster.add_tables(endless_tables)
-        cluster.api.json("PUT", "/v1/tables/numbers", {"path": str(folder / "numbers.parquet")})
+        cluster.api.json("PUT", "/v1/tables/numbers", {"path": str(folder / "numbers.parquet"), "sample": "off"})
         yield cluster
 
 

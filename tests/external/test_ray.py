@@ -80,7 +80,7 @@ def test_nodes_follow_rays_machines_and_outlive_its_head(
     ):
         client, at = cluster.firstlight, {"cluster": cluster.folder}
         for name, table in (reference | endless_tables).items():
-            client.run("table", "add", name, table.path, **at)
+            client.run("table", "add", name, table.path, sample="off", **at)
         assert ready(cluster) == set(HOSTS[:2])
         assert ray.free_cores() == 0
         assert SECRET in Path(f"/proc/{pids(cluster)[HOSTS[0]]}/environ").read_text()

@@ -65,7 +65,7 @@ def add_copies(cluster: Cluster, store, home: str, tables: Tables) -> None:
     for name, table in tables.items():
         for file in table.files():
             store.write(f"{home}/{name}/{file.relative_to(table.folder)}", file.read_bytes())
-        cluster.run("table", "add", name, f"{store.url}/{home}/{name}")
+        cluster.add_table(name, f"{store.url}/{home}/{name}")
 
 
 def fetched_bytes(cluster: Cluster) -> float:
@@ -98,7 +98,7 @@ def check_formats(cluster: Cluster, store, home: str, folder: Path) -> None:
     }
     store.write(f"{home}/plain/_hidden/other.csv", b"not,these\n")
     add_copies(cluster, store, home, tables)
-    cluster.run("table", "add", "one_file", f"{store.url}/{home}/plain/plain.csv")
+    cluster.add_table("one_file", f"{store.url}/{home}/plain/plain.csv")
     expected = {"n": len(rows), "total": sum(range(len(rows))), "last": 'a, "99999"\n'}
     for name in [*tables, "one_file"]:
         sql = f"SELECT count(*) AS n, sum(n)::BIGINT AS total, max(note) AS last FROM {name}"
@@ -109,7 +109,7 @@ def check_formats(cluster: Cluster, store, home: str, folder: Path) -> None:
 def check_output(cluster: Cluster, store, home: str, text: Path) -> None:
     target = f"{store.url}/{home}/out/query"
     assert final(cluster.sql(MAIN_JOB, output=target, reducers=3))["output"] == target
-    cluster.run("table", "add", "written", target)
+    cluster.add_table("written", target)
     written, expected = (final(cluster.sql(f"{sql} ORDER BY depot")) for sql in ("SELECT * FROM written", MAIN_JOB))
     assert written["rows"] == expected["rows"]
     assert "already exists" in cluster.fail("sql", MAIN_JOB, output=target)
@@ -135,10 +135,10 @@ def check_changes_are_noticed(cluster: Cluster, store, home: str) -> None:
 
     path, url = f"{home}/changing/a.csv", f"{store.url}/{home}/changing"
     store.write(path, b"n\n1\n")
-    cluster.run("table", "add", "changing", url)
+    cluster.add_table("changing", url)
     store.write(path, b"n\n2\n")
     assert "has changed" in cluster.fail("sql", "SELECT sum(n) FROM changing")
-    cluster.run("table", "add", "changing", url)
+    cluster.add_table("changing", url)
     assert total() == 2
     # The cache has all that this query reads, and the very first query after the change must notice it all the same.
     store.write(path, b"n\n3\n")
@@ -146,10 +146,10 @@ def check_changes_are_noticed(cluster: Cluster, store, home: str) -> None:
 
     skipped = f"{home}/changing/day=1/b.csv"
     store.write(skipped, b"n\n4\n")
-    cluster.run("table", "add", "changing", url)
+    cluster.add_table("changing", url)
     store.write(skipped, b"n\n5\n")
     assert "b.csv has changed" in cluster.fail("sql", "SELECT sum(n) FROM changing WHERE day = 2")
-    cluster.run("table", "add", "changing", url)
+    cluster.add_table("changing", url)
     store.delete(path)
     assert "is gone" in cluster.fail("sql", "SELECT sum(n) FROM changing")
 
@@ -226,7 +226,7 @@ def test_the_cache_outlives_a_restart_and_a_refresh_and_its_damage_is_harmless(
         assert 0 < cold_bytes < file.stat().st_size, "only the columns that are read are fetched"
 
         s3.delete(f"{home}/scans/a.parquet")
-        cluster.run("table", "add", "scans", f"{s3.url}/{home}/scans")
+        cluster.add_table("scans", f"{s3.url}/{home}/scans")
         cluster.down()
         cluster.up()
         # A node that lags may be raced by others. Were blocks dealt anew, two thirds would be fetched again.
@@ -246,7 +246,7 @@ def test_a_store_that_fails_stalls_and_cuts_replies_costs_only_time(
         add_copies(cluster, s3, home, reference)
         target = f"{s3.url}/{home}/out"
         final(cluster.sql("SELECT service, count(*) AS n FROM scans GROUP BY 1", output=target))
-        cluster.run("table", "add", "written", target)
+        cluster.add_table("written", target)
         assert final(cluster.sql("SELECT sum(n)::BIGINT AS n FROM written"))["rows"] == [{"n": 3_000_000}]
 
         # A request that stalls is not given up for 20 s. Without hedging, this many would take hours.
@@ -271,7 +271,7 @@ def test_an_output_whose_coordinator_dies_while_copying_is_finished_by_another(
 
         weather.chances = {}
         final(list(cluster.nodes[1].api.watch(job)))
-        cluster.run("table", "add", "written", target)
+        cluster.add_table("written", target)
         assert final(cluster.sql("SELECT count(*) AS n FROM written"))["rows"] == [{"n": 500}]
 
 
@@ -282,7 +282,7 @@ def test_a_refresh_reads_only_the_new_files(s3, weather, home, firstlight, tmp_p
         for day in days:
             s3.write(f"{home}/t/day={day}/a.parquet", content)
         weather.requests.clear()
-        cluster.run("table", "add", "t", f"{s3.url}/{home}/t")
+        cluster.add_table("t", f"{s3.url}/{home}/t")
         return sum(line.startswith("GET") and ".parquet" in line for line in weather.requests)
 
     with cluster_in(f"{s3.url}/{home}", through(weather, firstlight), tmp_path / "cluster") as cluster:

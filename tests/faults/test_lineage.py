@@ -19,7 +19,7 @@ SMALL = {"threads": 1, "memory": "256MiB"}
 
 def add_number(cluster: Cluster, folder: Path, n: int) -> None:
     (folder / f"{n}.csv").write_text(f"n\n{n}\n")
-    cluster.run("table", "add", "t", folder / f"{n}.csv")
+    cluster.add_table("t", folder / f"{n}.csv")
 
 
 def total_of(cluster: Cluster, job: str) -> int:

@@ -26,7 +26,7 @@ def home(tmp_path_factory) -> Path:
 @pytest.fixture(scope="module")
 def writer(firstlight, home) -> Iterator[Cluster]:
     with running_cluster(firstlight, home, nodes=2, threads=2, allow_output=home / "allowed") as cluster:
-        cluster.run("table", "add", "t", home / "t.csv")
+        cluster.add_table("t", home / "t.csv")
         yield cluster
 
 
@@ -38,7 +38,7 @@ def test_an_output_can_become_a_table(writer, home, format):
     assert os.listdir(target.parent) == ["out"]
     assert {part.suffix or part.name for part in target.iterdir()} == {"_SUCCESS", f".{format}"}
 
-    writer.run("table", "add", "written", target)
+    writer.add_table("written", target)
     assert final(writer.sql("SELECT * FROM written ORDER BY k"))["rows"] == final(writer.sql(QUERY))["rows"]
     assert "already exists" in writer.fail("sql", QUERY, output=target)
 
@@ -84,7 +84,7 @@ def test_a_node_that_dies_in_a_submit_leaves_nothing_once_the_retry_has_won(firs
     place = tmp_path.resolve() / "allowed"
     place.mkdir()
     with running_cluster(firstlight, tmp_path, nodes=2, threads=2, allow_output=place) as cluster:
-        cluster.run("table", "add", "t", home / "t.csv")
+        cluster.add_table("t", home / "t.csv")
         (doomed, survivor), submit = cluster.nodes, {"idempotency_key": "once", "output": str(place / "out")}
         with trap(place, fcntl.DN_CREATE, doomed.pid, signal.SIGKILL), pytest.raises(ConnectionError):
             doomed.api.submit(QUERY, **submit)

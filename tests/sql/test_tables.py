@@ -141,7 +141,9 @@ def two_files(folder: Path, suffix: str) -> tuple[Table, Path]:
 
 def error_of_adding_or_reading(cluster, table: Table) -> str:
     """Some damage shows as soon as a table is indexed. That is as good, if it names the place."""
-    added = cluster.firstlight.attempt("table", "add", "t", table.path, schema=table.schema, cluster=cluster.urls)
+    added = cluster.firstlight.attempt(
+        "table", "add", "t", table.path, schema=table.schema, sample="off", cluster=cluster.urls
+    )
     return added.stderr if added.returncode else cluster.fail("sql", SQL)
 
 

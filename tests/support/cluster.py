@@ -85,9 +85,15 @@ class Cluster:
         """The events that `firstlight sql` prints."""
         return self.firstlight.events("sql", sql, cluster=self.urls, **options)
 
-    def add_tables(self, tables: Tables) -> None:
+    def add_table(self, name: str, path: Path | str, sample: str | None = "off", **options) -> None:
+        """Adds a table, by default with no sample: building one is a job in the background, which would disturb a
+        test that counts jobs, requests or files. `sample=None` leaves the choice to the cluster, as a user would."""
+        self.run("table", "add", name, path, sample=sample, **options)
+
+    def add_tables(self, tables: Tables, **options) -> None:
+        """`options` are those of `add_table`."""
         for name, table in tables.items():
-            self.run("table", "add", name, table.path, schema=table.schema, skip_bad_records=table.skip_bad_records)
+            self.add_table(name, table.path, schema=table.schema, skip_bad_records=table.skip_bad_records, **options)
 
 
 @contextmanager

@@ -70,7 +70,7 @@ class DistantRun(Run):
         for name, table in self.tables.items():
             for file in table.files():
                 copy_files(str(file), f"{url}/{name}/{file.relative_to(table.folder)}")
-            rig.cluster.run("table", "add", name, f"{url}/{name}", schema=table.schema)
+            rig.cluster.add_table(name, f"{url}/{name}", schema=table.schema)
         rig.lines = f"{url}/lines"
         threading.excepthook = lambda it: self.record.mishaps.append(f"{it.thread.name}: {it.exc_value!r}")
 

@@ -37,7 +37,7 @@ def main(folder: Path) -> None:
         assert sorted(os.listdir(secrets)) == ["ca.key", "ca.pem"]
 
         table = data.write_parquet_folder(folder / "numbers", data.select("FROM range(100000) r(i)"), block_rows=1000)
-        firstlight.run("table", "add", "numbers", table.path, cluster=home)
+        firstlight.run("table", "add", "numbers", table.path, sample="off", cluster=home)
         events = firstlight.events("sql", "SELECT count(DISTINCT i) AS n FROM numbers", reducers=2, cluster=home)
         assert final(events)["rows"] == [{"n": 100_000}]
 

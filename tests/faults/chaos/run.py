@@ -53,7 +53,7 @@ class Run:
         self.rig: Rig = RIGS[store](firstlight, folder, has_stream, threads=1, allow_output=outputs, **options)
         self.rig.lines, self.rig.outputs = tables["lines"].path, outputs
         for name, table in tables.items():
-            self.rig.firstlight.run("table", "add", name, table.path, cluster=self.rig.urls[0])
+            self.rig.firstlight.run("table", "add", name, table.path, sample="off", cluster=self.rig.urls[0])
         self.tables = load.damage(tables)
         attic = sandbox.mount_disk(folder / "attic", 2048)
         self.nemesis = Nemesis(self.rig, self.record, Random(f"{seed} nemesis"), attic)
