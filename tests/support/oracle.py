@@ -64,11 +64,14 @@ class Oracle:
             extents[table.folder / block["file"]].append(extent(block))
         narrow = self._row_ranges if table.format == "parquet" else self._text_ranges
         with narrow(table, extents) as source:
-            self.db.execute(f"CREATE TEMP VIEW {name} AS FROM {source}")
-            try:
-                return self.compute(sql)
-            finally:
-                self.db.execute(f"DROP VIEW temp.{name}")
+            return self._compute_with(sql, name, f"FROM {source}")
+
+    def run_over_rows(self, sql: str, name: str, mask: pa.BooleanArray) -> Result:
+        """The query's result if that table held only the rows that `mask` marks, in the order of its files."""
+        table = self.tables[name]
+        self.db.register("mask", pa.table({"_is_wanted": mask}))
+        rows = f"{_reader(table, table.files())} POSITIONAL JOIN mask"
+        return self._compute_with(sql, name, f"SELECT * EXCLUDE (_is_wanted) FROM {rows} WHERE _is_wanted")
 
     def file_sizes(self, name: str) -> dict[Path, int]:
         """Each file's size, in the unit of its blocks."""
@@ -76,6 +79,13 @@ class Oracle:
         if table.format == "parquet":
             return {file: pq.read_metadata(file).num_rows for file in table.files()}
         return {file: file.stat().st_size for file in table.files()}
+
+    def _compute_with(self, sql: str, name: str, view: str) -> Result:
+        self.db.execute(f"CREATE TEMP VIEW {name} AS {view}")
+        try:
+            return self.compute(sql)
+        finally:
+            self.db.execute(f"DROP VIEW temp.{name}")
 
     @contextmanager
     def _row_ranges(self, table: Table, extents: dict[Path, list]) -> Iterator[str]:

@@ -9,14 +9,18 @@ The second needs the job's receipts. Nothing in them is taken on trust: the plan
 
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 
+from support.compare import Result
 from support.events import ENDINGS, Event, answers
 from support.oracle import Block, Oracle, extent
+from support.samples import SampledPlan
 
 ESTIMATE_ROWS = 10_000
+# Text is weighed in bytes, and nothing records how many of them the sampled records took.
+SAMPLED_TEXT_COVERAGE_ERROR = 0.03
 
 
 @dataclass(frozen=True)
@@ -36,13 +40,19 @@ def check_job(events: list[Event], sql: str, oracle: Oracle, recompute_at_most: 
     if plan is None:
         return Verdict(problems, 0)
     early = [answer for answer in answers(events) if answer["type"] != "final" and answer["coverage"] > 0]
-    if unsound := [*_plan_problems(plan, oracle), *_cut_problems(early, plan)]:
+    if unsound := list(_plan_problems(plan, oracle)):
         return Verdict(problems + unsound, 0)
+    sampled = SampledPlan(plan, oracle) if plan.get("sample") else None
+    if unsound := (sampled and sampled.problems) or list(_cut_problems(early, plan, sampled)):
+        return Verdict(problems + unsound, 0)
+
+    def run_over(blocks: list[Block]) -> Result:
+        return sampled.run_over(sql, blocks) if sampled else oracle.run_over(sql, plan["table"], blocks)
 
     whole = [] if plan.get("also_whole") else [answer for answer in early if answer["row_count"] <= ESTIMATE_ROWS]
     chosen = _spread(whole, recompute_at_most)
     for answer in chosen:
-        problems += [f"answer {answer['seq']}: {problem}" for problem in _receipt_problems(answer, sql, plan, oracle)]
+        problems += [f"answer {answer['seq']}: {problem}" for problem in _receipt_problems(answer, sql, plan, run_over)]
     return Verdict(problems, len(chosen))
 
 
@@ -108,7 +118,10 @@ def _plan_problems(plan: dict, oracle: Oracle) -> Iterator[str]:
     """The blocks that are read and those that are skipped must tile the table's files."""
     extents = defaultdict(list)
     for block in blocks_in(plan) + plan["skipped"]:
-        extents[oracle.tables[plan["table"]].folder / block["file"]].append(extent(block))
+        if "file" in block:
+            extents[oracle.tables[plan["table"]].folder / block["file"]].append(extent(block))
+        elif not plan.get("sample"):
+            yield "the plan has a block of a sample, but lists no sample"
     for file, size in oracle.file_sizes(plan["table"]).items():
         tiles = [(0, 0), *sorted(extents.pop(file, [])), (size, size)]
         if any(end != start for (_, end), (start, _) in pairwise(tiles)):
@@ -116,8 +129,10 @@ def _plan_problems(plan: dict, oracle: Oracle) -> Iterator[str]:
     yield from (f"the plan names {file}, which is not in the table" for file in extents)
 
 
-def _cut_problems(early: list[Event], plan: dict) -> Iterator[str]:
-    lengths, total = [len(chunks) for chunks in plan["maps"]], weight(blocks_in(plan))
+def _cut_problems(early: list[Event], plan: dict, sampled: SampledPlan | None) -> Iterator[str]:
+    weigh = sampled.weight if sampled else weight
+    tolerance = SAMPLED_TEXT_COVERAGE_ERROR if sampled and sampled.table.format != "parquet" else 1e-9
+    lengths, total = [len(chunks) for chunks in plan["maps"]], weigh(blocks_in(plan))
     before = [0] * len(lengths)
     for answer in early:
         cut = answer.get("receipt", {}).get("cut", [])
@@ -126,15 +141,15 @@ def _cut_problems(early: list[Event], plan: dict) -> Iterator[str]:
             continue
         if any(count < earlier for count, earlier in zip(cut, before, strict=True)):
             yield f"answer {answer['seq']}: a committed chunk left the cut"
-        if abs(answer["coverage"] - weight(blocks_in(plan, cut)) / total) > 1e-9:
+        if abs(answer["coverage"] - weigh(blocks_in(plan, cut)) / total) > tolerance:
             yield f"answer {answer['seq']}: its coverage is not its cut's share of the table"
         before = cut
 
 
-def _receipt_problems(answer: Event, sql: str, plan: dict, oracle: Oracle) -> Iterator[str]:
+def _receipt_problems(answer: Event, sql: str, plan: dict, run_over: Callable[[list[Block]], Result]) -> Iterator[str]:
     plain, rows = answer["receipt"]["rows"], answer["rows"]
     covered = blocks_in(plan, answer["receipt"]["cut"])
-    if wrong := _difference(plain, sql, oracle.run_over(sql, plan["table"], covered)):
+    if wrong := _difference(plain, sql, run_over(covered)):
         yield f"it is not the result over its cut: {wrong}"
     # These two may pick other rows once values are scaled up.
     if re.search(r"\b(LIMIT|HAVING)\b", sql, re.IGNORECASE):
