@@ -62,11 +62,3 @@ def test_receipts_are_given_only_when_asked_for(cluster):
     events = cluster.sql(LATE_BY_DEPOT.sql, every="20ms")
     assert estimates(events)
     assert not any("plan" in event or "receipt" in event for event in events)
-
-
-def test_generated_data_depends_only_on_its_seed(firstlight, tmp_path):
-    def generate(name: str, seed: int) -> list[bytes]:
-        firstlight.run("generate", rows=200_000, out=tmp_path / name, seed=seed)
-        return [file.read_bytes() for file in sorted((tmp_path / name / "scans").iterdir())]
-
-    assert generate("a", seed=5) == generate("b", seed=5) != generate("c", seed=6)

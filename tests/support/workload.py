@@ -7,6 +7,9 @@ from typing import Literal
 
 from support.tables import Table, Tables
 
+LAYOUTS = ("in_order", "compacted", "by_depot", "bad_clocks", "incidents")
+"""The ways in which `firstlight generate` can store the scans."""
+
 
 @dataclass(frozen=True)
 class Query:

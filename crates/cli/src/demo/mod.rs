@@ -11,7 +11,7 @@ use firstlight_client::Client;
 use firstlight_model::Options;
 
 use crate::cluster::{self, ClusterFolder};
-use crate::generate::{Dataset, Shard};
+use crate::generate::{Dataset, Layout, Shard};
 use crate::manifest::{ClusterManifest, ClusterSettings};
 use crate::output::{self, Live, counted, seconds};
 use crate::query::{self, OnInterrupt};
@@ -69,8 +69,13 @@ async fn prepare(rows: Option<u64>, signals: &Signals) -> Result<ClusterManifest
     let scratch = signals.temporary_folder()?;
     let suited = (u64::from(machine::cores()) * ROWS_PER_CORE).clamp(*ROWS.start(), *ROWS.end());
     let affordable = (machine::memory_for_nodes()?.as_u64() / MEMORY_BYTES_PER_ROW).next_multiple_of(1_000_000);
-    let dataset =
-        Dataset { rows: rows.unwrap_or(suited.min(affordable)), out: scratch.join("data"), seed: 1, share: Shard::ALL };
+    let dataset = Dataset {
+        rows: rows.unwrap_or(suited.min(affordable)),
+        out: scratch.join("data"),
+        seed: 1,
+        layout: Layout::InOrder,
+        share: Shard::ALL,
+    };
     let began = Instant::now();
     dataset.write_with_progress(signals)?;
     let scans = counted(dataset.rows, "shipment scan");

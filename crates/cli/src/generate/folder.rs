@@ -21,7 +21,7 @@ pub enum PendingFile {
 }
 
 impl TableFolder {
-    /// Creates the folder. Fails if it holds visible files other than `names`, which would become part of the table.
+    /// Creates the folder. Fails if it holds anything visible other than `names`, which would become part of the table.
     pub fn prepare(path: PathBuf, names: &[String]) -> Result<TableFolder> {
         let address = Address::parse(&path.to_string_lossy())?;
         let found = match &address {
@@ -32,8 +32,10 @@ impl TableFolder {
                 fs::read_dir(&path)?.map(|entry| entry.map(name)).collect::<io::Result<_>>()?
             }
         };
-        let names: HashSet<_> = names.iter().collect();
-        if let Some(stray) = found.iter().find(|name| !names.contains(name) && !name.starts_with('.')) {
+        let names: HashSet<_> = names.iter().map(String::as_str).collect();
+        // An object store lists whole paths, where a disk lists only the folders in which they start.
+        let mut entries = found.iter().filter_map(|path| path.split('/').next());
+        if let Some(stray) = entries.find(|name| !names.contains(name) && !name.starts_with('.')) {
             let stray = path.join(stray);
             bail!(
                 "{} would be read as part of the new table: empty its folder, or choose another --out",

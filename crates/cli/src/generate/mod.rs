@@ -3,8 +3,10 @@
 //! Invariant: a file appears under its name only once it is whole.
 
 mod folder;
+mod layout;
 mod rows;
 
+use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::panic::resume_unwind;
 use std::path::PathBuf;
@@ -24,12 +26,12 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use rayon::prelude::*;
 
 use self::folder::TableFolder;
+pub use self::layout::Layout;
+use self::layout::{BLOCK_ROWS, FileName, ScanFile};
 use self::rows::ScanLog;
 use crate::output::{self, Screen, bar, counted, percent, seconds};
 use crate::signals::{INTERRUPTED, Signals};
 
-const FILE_ROWS: u64 = 4_000_000;
-const BLOCK_ROWS: u64 = 122_880;
 const ZSTD_LEVEL: i32 = 3;
 
 /// Rows are made this many at a time, so that they are still in the cache when they are encoded.
@@ -50,6 +52,9 @@ pub struct Dataset {
     /// The same rows and seed always give the same data
     #[arg(long, value_name = "S", default_value_t = 1)]
     pub seed: u64,
+    /// How the scans are stored
+    #[arg(long, value_enum, default_value_t = Layout::InOrder)]
+    pub layout: Layout,
     /// Write only share I of N, counting from 0, so that N machines can make one table between them
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     pub share: Shard,
@@ -112,24 +117,20 @@ impl Dataset {
 
     /// Writes both tables, on every core.
     fn write(&self, on_rows: OnRows) -> Result<()> {
-        let log = ScanLog::new(self.rows, self.seed);
-        let mut files = split(0..self.rows, FILE_ROWS);
-        if files.is_empty() {
-            // An empty table still needs a file to hold its columns.
-            files.push(0..0);
-        }
-        let names: Vec<String> = (0..files.len()).map(|file| format!("part-{file:05}.parquet")).collect();
-        let scans = TableFolder::prepare(self.out.join("scans"), &names)?;
-        // A file's blocks wait in memory until all are encoded. So only as many files are open as keep every core busy.
-        let writer_count = rayon::current_num_threads().div_ceil(16) + 1;
-        let write_files = |writer_index| {
-            let share = files.iter().zip(&names).skip(self.share.index).step_by(self.share.count);
-            let mut mine = share.skip(writer_index).step_by(writer_count);
-            mine.try_for_each(|(rows, name)| write_file(&scans, name, rows.clone(), &|rows| log.batch(rows), on_rows))
+        let log = ScanLog::new(self.rows, self.seed, self.layout);
+        let names = self.layout.file_names(&log);
+        let folders = self.prepare_scan_folders(&names)?;
+        let my_names: Vec<_> = names.into_iter().skip(self.share.index).step_by(self.share.count).collect();
+        let files = Mutex::new(self.layout.files(&log, &my_names));
+        let next_file = || files.lock().next();
+        let write_files = || -> Result<()> {
+            while let Some(file) = next_file() {
+                self.write_scans(&log, &folders[&file.name.partition()], &file, on_rows)?;
+            }
+            Ok(())
         };
         thread::scope(|scope| {
-            let writers: Vec<_> =
-                (0..writer_count).map(|writer_index| scope.spawn(move || write_files(writer_index))).collect();
+            let writers: Vec<_> = (0..self.layout.open_files()).map(|_| scope.spawn(write_files)).collect();
             writers.into_iter().try_for_each(|writer| writer.join().unwrap_or_else(|panic| resume_unwind(panic)))
         })?;
 
@@ -140,14 +141,46 @@ impl Dataset {
         let depots = rows::depots()?;
         let folder = TableFolder::prepare(self.out.join("depots"), &["depots.parquet".into()])?;
         let slice = |block: Range<u64>| Ok(depots.slice(block.start as usize, (block.end - block.start) as usize));
-        write_file(&folder, "depots.parquet", 0..depots.num_rows() as u64, &slice, &|_| ControlFlow::Continue(()))
+        let blocks = split(0..depots.num_rows() as u64, BLOCK_ROWS);
+        write_file(&folder, "depots.parquet", blocks, &slice, &|_| ControlFlow::Continue(()))
+    }
+
+    /// The folders that hold these files, by the name of their Hive partition.
+    fn prepare_scan_folders(&self, names: &[FileName]) -> Result<BTreeMap<Option<String>, TableFolder>> {
+        let scans = self.out.join("scans");
+        let mut contents: BTreeMap<Option<String>, Vec<String>> = BTreeMap::new();
+        for name in names {
+            if let Some(partition) = name.partition() {
+                contents.entry(None).or_default().push(partition);
+            }
+            contents.entry(name.partition()).or_default().push(name.base_name());
+        }
+        let prepare = |(partition, names): (Option<String>, Vec<String>)| {
+            let path = partition.as_ref().map_or_else(|| scans.clone(), |partition| scans.join(partition));
+            Ok((partition, TableFolder::prepare(path, &names)?))
+        };
+        contents.into_iter().map(prepare).collect()
+    }
+
+    fn write_scans(&self, log: &ScanLog, folder: &TableFolder, file: &ScanFile, on_rows: OnRows) -> Result<()> {
+        let batch = |rows: Range<u64>| {
+            let mut batch = log.batch(file.positions[rows.start as usize..rows.end as usize].iter().copied())?;
+            // A partition's column is in its folder's name, and not in its files.
+            if self.layout == Layout::ByDepot {
+                batch.remove_column(batch.schema_ref().index_of("depot")?);
+            }
+            Ok(batch)
+        };
+        let blocks = split(0..file.positions.len() as u64, self.layout.block_rows());
+        write_file(folder, &file.name.base_name(), blocks, &batch, on_rows)
     }
 }
 
+/// Writes one row group for each of `blocks`, which are ranges of the rows that `batch` makes.
 fn write_file(
     folder: &TableFolder,
     name: &str,
-    positions: Range<u64>,
+    blocks: Vec<Range<u64>>,
     batch: &(dyn Fn(Range<u64>) -> Result<RecordBatch, ArrowError> + Sync),
     on_rows: OnRows,
 ) -> Result<()> {
@@ -156,10 +189,10 @@ fn write_file(
         let options = ArrowWriterOptions::new().with_properties(properties()?).with_skip_arrow_metadata(true);
         let (mut writer, encoders) =
             ArrowWriter::try_new_with_options(pending, batch(0..0)?.schema(), options)?.into_serialized_writer()?;
-        let blocks = split(positions, BLOCK_ROWS).into_par_iter().enumerate().map(|(index, block)| {
+        let blocks = blocks.into_par_iter().enumerate().map(|(index, block)| {
             let mut columns = encoders.create_column_writers(index)?;
-            for positions in split(block.clone(), BATCH_ROWS) {
-                encode(&batch(positions)?, &mut columns)?;
+            for rows in split(block.clone(), BATCH_ROWS) {
+                encode(&batch(rows)?, &mut columns)?;
             }
             if on_rows(block.end - block.start).is_break() {
                 bail!("it was interrupted");
@@ -183,7 +216,7 @@ fn encode(batch: &RecordBatch, columns: &mut [ArrowColumnWriter]) -> Result<()> 
     Ok(())
 }
 
-/// One page a column in each block, with statistics for the block: what is read is always a whole block.
+/// One page a column in each block of the usual size, with statistics for the block: what is read is always a whole block.
 fn properties() -> Result<WriterProperties> {
     let common = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::try_new(ZSTD_LEVEL)?))
@@ -208,7 +241,8 @@ mod tests {
     use super::*;
 
     fn generate(out: &Path, rows: u64) -> Result<()> {
-        Dataset { rows, out: out.into(), seed: 3, share: Shard::ALL }.write(&|_| ControlFlow::Continue(()))
+        Dataset { rows, out: out.into(), seed: 3, layout: Layout::InOrder, share: Shard::ALL }
+            .write(&|_| ControlFlow::Continue(()))
     }
 
     #[test]
@@ -222,7 +256,7 @@ mod tests {
             let schema = reader.schema().clone();
             let batches: Vec<_> = reader.build().unwrap().map(Result::unwrap).collect();
             let read = arrow::compute::concat_batches(&schema, &batches).unwrap();
-            assert_eq!(read, ScanLog::new(rows, 3).batch(0..rows).unwrap());
+            assert_eq!(read, ScanLog::new(rows, 3, Layout::InOrder).batch(0..rows).unwrap());
         }
     }
 

@@ -1,7 +1,7 @@
 //! The rows of the reference tables: a month of shipment scans, and the depots that made them.
 //!
-//! Invariant: a row depends only on its position, the number of rows and the seed. So any thread can make any range,
-//! and the same arguments always give the same rows.
+//! Invariant: a row depends only on its position, the number of rows, the seed and the layout. So any thread can make
+//! any row, and the same arguments always give the same rows.
 //!
 //! The log is in time order, as real logs are, and uneven on purpose: the busiest depot has about 11% of the scans,
 //! late rates drift upward over the month, and on days 20 to 22 a storm quadruples them in one region.
@@ -15,7 +15,9 @@ use arrow::array::{
 };
 use arrow::error::ArrowError;
 
-const DEPOTS: u32 = 500;
+use super::layout::Layout;
+
+pub const DEPOTS: u32 = 500;
 const HUBS: u32 = 25;
 const CUSTOMERS: u32 = 2_000_000;
 const REGIONS: [&str; 8] = ["north", "south", "east", "west", "central", "coast", "islands", "metro"];
@@ -27,12 +29,32 @@ const SERVICES: [&str; 8] = ["ground", "ground", "ground", "ground", "ground", "
 const START_MICROS: i64 = 1_796_083_200_000_000;
 const MINUTE_MICROS: i64 = 60_000_000;
 const DAY_MICROS: f64 = 86_400e6;
+const LOG_DAYS: f64 = 30.0;
+
+/// With bad clocks, this share of the scans is dated 1970.
+const BAD_CLOCK_SHARE: f64 = 1.0 / 200_000.0;
+/// Incidents fall between these days of the log, in the week of `storm_week`, so that the reference queries meet them.
+const INCIDENT_DAYS: Range<f64> = 18.0..25.0;
 
 /// A synthetic log of scans. Each tick of its clock has six rows, one for each step of a shipment's journey.
 pub struct ScanLog {
+    rows: u64,
     seed: u64,
     ticks_per_step: u64,
     micros_per_tick: f64,
+    bad_clock_share: f64,
+    incidents: Incidents,
+}
+
+/// When each incident happens, in days from the start of the log. The ranges are empty if there are none.
+#[derive(Default)]
+struct Incidents {
+    /// Charges are 100 times too large.
+    overcharging: Range<f64>,
+    /// Half of the scans have a service that is seen at no other time.
+    new_service: Range<f64>,
+    /// Half of all deliveries are late.
+    gridlock: Range<f64>,
 }
 
 /// The separate random choices that make a row.
@@ -51,6 +73,10 @@ enum Draw {
     Weight,
     Charge,
     Scanner,
+    BadClock,
+    Delayed,
+    Delay,
+    IncidentStart,
 }
 
 struct Scan {
@@ -68,14 +94,49 @@ struct Scan {
 
 impl ScanLog {
     /// A log of `rows` rows that covers 30 days, in which a shipment takes two.
-    pub fn new(rows: u64, seed: u64) -> Self {
+    pub fn new(rows: u64, seed: u64, layout: Layout) -> Self {
         let ticks = (rows / 6).max(1);
-        ScanLog { seed, ticks_per_step: ticks / 75, micros_per_tick: 30.0 * DAY_MICROS / ticks as f64 }
+        let mut log = ScanLog {
+            rows,
+            seed,
+            ticks_per_step: ticks / 75,
+            micros_per_tick: LOG_DAYS * DAY_MICROS / ticks as f64,
+            bad_clock_share: if layout == Layout::BadClocks { BAD_CLOCK_SHARE } else { 0.0 },
+            incidents: Incidents::default(),
+        };
+        if layout == Layout::Incidents {
+            let incident = |id, days: f64| {
+                let latest = INCIDENT_DAYS.end - INCIDENT_DAYS.start - days;
+                let start = INCIDENT_DAYS.start + log.unit(id, Draw::IncidentStart) * latest;
+                start..start + days
+            };
+            log.incidents = Incidents {
+                overcharging: incident(0, 0.0015 * LOG_DAYS),
+                new_service: incident(1, 3.0 / 24.0),
+                gridlock: incident(2, 7.0 / 24.0),
+            };
+        }
+        log
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.rows
+    }
+
+    /// The depot of the row at this position, for much less than the whole row costs.
+    pub fn depot(&self, position: u64) -> u32 {
+        let (step, shipment) = self.step_and_shipment(position);
+        self.depot_at_step(step, shipment)
+    }
+
+    /// Two uniform numbers for a run of rows: which of them is stored late, and by how much.
+    pub fn delay_draws(&self, run: u64) -> (f64, f64) {
+        (self.unit(run, Draw::Delayed), self.unit(run, Draw::Delay))
     }
 
     /// The rows at these positions.
-    pub fn batch(&self, positions: Range<u64>) -> Result<RecordBatch, ArrowError> {
-        let scans: Vec<Scan> = positions.map(|position| self.scan(position)).collect();
+    pub fn batch(&self, positions: impl IntoIterator<Item = u64>) -> Result<RecordBatch, ArrowError> {
+        let scans: Vec<Scan> = positions.into_iter().map(|position| self.scan(position)).collect();
         let scans = || scans.iter();
         let depot_names: Vec<String> = (0..=DEPOTS).map(depot_name).collect();
         let depots = StringArray::from_iter_values(scans().map(|scan| &depot_names[scan.depot as usize]));
@@ -97,42 +158,64 @@ impl ScanLog {
         ])
     }
 
-    fn scan(&self, position: u64) -> Scan {
+    fn step_and_shipment(&self, position: u64) -> (u64, u64) {
         let tick = position / 6;
         let step = (position + (self.unit(tick, Draw::StepOrder) * 6.0) as u64) % 6;
         // A shipment is numbered by the tick at which it is delivered.
-        let shipment = tick + (5 - step) * self.ticks_per_step;
+        (step, tick + (5 - step) * self.ticks_per_step)
+    }
+
+    fn depot_at_step(&self, step: u64, shipment: u64) -> u32 {
+        let draw = match step {
+            0 | 1 => Draw::Origin,
+            2 | 3 => Draw::Hub,
+            _ => Draw::Destination,
+        };
+        zipf(self.unit(shipment, draw), DEPOTS)
+    }
+
+    fn scan(&self, position: u64) -> Scan {
+        let tick = position / 6;
+        let (step, shipment) = self.step_and_shipment(position);
         let unit = |draw| self.unit(shipment, draw);
         let exponential = |draw| -(1.0 - unit(draw)).ln();
 
         let destination = zipf(unit(Draw::Destination), DEPOTS);
-        let depot = match step {
-            0 | 1 => zipf(unit(Draw::Origin), DEPOTS),
-            2 | 3 => zipf(unit(Draw::Hub), DEPOTS),
-            _ => destination,
-        };
-        let delivery_day = shipment as f64 * self.micros_per_tick / DAY_MICROS;
+        let depot = self.depot_at_step(step, shipment);
+        let (day, delivery_day) = (self.day(tick), self.day(shipment));
         let late = unit(Draw::Late) < self.late_rate(destination, delivery_day);
         let slack_minutes = (2 + (240.0 * exponential(Draw::Slack)) as i64) * if late { -1 } else { 1 };
         let weighed = unit(Draw::Weighed) >= 0.01;
+        let has_bad_clock = self.bad_clock_share > 0.0 && self.unit(position, Draw::BadClock) < self.bad_clock_share;
+        let has_new_service = self.incidents.new_service.contains(&day) && unit(Draw::Service) < 0.5;
+        let charge_factor = if self.incidents.overcharging.contains(&day) { 100 } else { 1 };
         Scan {
-            time_micros: START_MICROS + self.micros(tick) / 1000 * 1000,
+            // A bad clock was reset to 1970 when the log began.
+            time_micros: if has_bad_clock { 0 } else { START_MICROS } + self.micros(tick) / 1000 * 1000,
             shipment: (shipment * 48_271 % 999_999_999_989) as i64,
             event: EVENTS[step as usize],
             depot,
             customer: zipf(unit(Draw::Customer), CUSTOMERS) as i32,
-            service: SERVICES[(unit(Draw::Service) * 8.0) as usize],
+            service: if has_new_service { "same_day" } else { SERVICES[(unit(Draw::Service) * 8.0) as usize] },
             promised_micros: START_MICROS + (self.micros(shipment) / MINUTE_MICROS + slack_minutes) * MINUTE_MICROS,
             weight_kg: weighed.then(|| ((0.1 + 4.0 * exponential(Draw::Weight)) * 100.0).round() / 100.0),
-            charge_cents: i128::from((4.0 / (1.0 - unit(Draw::Charge)).powf(0.4) * 100.0).round() as i64),
+            charge_cents: charge_factor
+                * i128::from((4.0 / (1.0 - unit(Draw::Charge)).powf(0.4) * 100.0).round() as i64),
             scanner: (depot * 100 + (self.unit(position, Draw::Scanner) * 100.0) as u32) as i32,
         }
     }
 
     fn late_rate(&self, depot: u32, day: f64) -> f64 {
+        if self.incidents.gridlock.contains(&day) {
+            return 0.5;
+        }
         let usual = (0.02 + 0.10 * self.unit(depot.into(), Draw::DepotLateRate)) * (0.7 + 0.02 * day);
         let in_storm = depot % 8 == STORM_REGION && (20.0..=23.0).contains(&day);
         if in_storm { usual * 4.0 } else { usual }
+    }
+
+    fn day(&self, tick: u64) -> f64 {
+        tick as f64 * self.micros_per_tick / DAY_MICROS
     }
 
     fn micros(&self, tick: u64) -> i64 {
@@ -160,7 +243,7 @@ fn table<const N: usize>(columns: [(&str, ArrayRef); N]) -> Result<RecordBatch, 
     RecordBatch::try_from_iter_with_nullable(columns.map(|(name, values)| (name, values, true)))
 }
 
-fn depot_name(rank: u32) -> String {
+pub fn depot_name(rank: u32) -> String {
     format!("D{rank:03}")
 }
 
@@ -182,14 +265,14 @@ mod tests {
 
     #[test]
     fn a_range_is_the_same_however_it_is_reached() {
-        let log = ScanLog::new(1000, 7);
+        let log = ScanLog::new(1000, 7, Layout::InOrder);
         assert_eq!(log.batch(0..1000).unwrap().slice(401, 99), log.batch(401..500).unwrap());
-        assert_ne!(ScanLog::new(1000, 8).batch(401..500).unwrap(), log.batch(401..500).unwrap());
+        assert_ne!(ScanLog::new(1000, 8, Layout::InOrder).batch(401..500).unwrap(), log.batch(401..500).unwrap());
     }
 
     #[test]
     fn the_log_is_in_time_order_and_skewed() {
-        let log = ScanLog::new(60_000, 1);
+        let log = ScanLog::new(60_000, 1, Layout::InOrder);
         let scans: Vec<Scan> = (0..60_000).map(|position| log.scan(position)).collect();
         assert!(scans.is_sorted_by_key(|scan| scan.time_micros));
         assert_eq!(scans.iter().filter(|scan| scan.event == "delivered").count(), 10_000);
