@@ -17,7 +17,7 @@
 //! | `worker_driver`, `coordinator_driver`, `clients` | the node's drivers, and the people who watch |
 //! | `stages` | jobs of several stages, which seeds from [`FIRST_STAGED_SEED`] on draw |
 //! | `windows` | continuous jobs and their streams, which seeds from [`FIRST_CONTINUOUS_SEED`] on draw |
-//! | `scenario`, `faults` | what goes wrong, and when |
+//! | `scenario`, `faults` | what goes wrong, and when; seeds from [`FIRST_SAMPLED_SEED`] on also draw a kept sample |
 //! | `checks`, `marks` | one check for each promise, and proof that the rare branches ran |
 
 mod checks;
@@ -41,5 +41,5 @@ pub use checks::{Check, Violation};
 pub use faults::{FOREVER, Fault, Harm, Moment, Victim};
 pub use marks::Mark;
 pub use outcome::{CallTimes, Outcome, SeedReport};
-pub use scenario::{FIRST_CONTINUOUS_SEED, FIRST_STAGED_SEED, Hazards, Poison, Scenario};
+pub use scenario::{FIRST_CONTINUOUS_SEED, FIRST_SAMPLED_SEED, FIRST_STAGED_SEED, Hazards, Poison, Scenario};
 pub use windows::Stream;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use firstlight_model::{BlockId, Partition, StageGraph};
+use firstlight_model::{BlockId, Partition, Scan, StageGraph};
 use firstlight_protocol::Time;
 
 use crate::rng::{Rng, millis};
@@ -18,6 +18,9 @@ pub const FIRST_STAGED_SEED: u64 = 1_000_000_000;
 
 /// The seeds from this one on draw continuous jobs.
 pub const FIRST_CONTINUOUS_SEED: u64 = 2_000_000_000;
+
+/// The seeds from this one on draw jobs whose scans start with the table's kept sample.
+pub const FIRST_SAMPLED_SEED: u64 = 3_000_000_000;
 
 /// A cluster, a job, and the faults that strike them.
 #[derive(Clone, Debug)]
@@ -34,6 +37,8 @@ pub struct Scenario {
     pub maps: u32,
     /// The chunks in all of them.
     pub chunks: u32,
+    /// How many of those chunks are in each level of the table's kept sample. It is empty if the job uses no sample.
+    pub sample_levels: Vec<u32>,
     /// The job's partitions.
     pub reducers: u32,
     /// The job's stages.
@@ -138,6 +143,7 @@ impl Scenario {
             clients: 1,
             maps: 64,
             chunks: 3200,
+            sample_levels: Vec::new(),
             reducers: 4,
             stage_graph: StageGraph::default(),
             stream: None,
@@ -192,6 +198,7 @@ impl Scenario {
             clients: rng.within(1..=3),
             maps: rng.within(1..=2 * nodes + 2),
             chunks,
+            sample_levels: Vec::new(),
             reducers,
             stage_graph: StageGraph::default(),
             stream: None,
@@ -229,7 +236,15 @@ impl Scenario {
         if nodes >= 3 && rng.percent(20) {
             scenario.faults.push(scenario.random_lasting_fault(rng, length));
         }
-        if seed >= FIRST_CONTINUOUS_SEED {
+        if seed >= FIRST_SAMPLED_SEED {
+            // A filter may leave a level with no block that the job needs, or the table with none of its own.
+            let mut unassigned = chunks;
+            for _ in 0..rng.within(1..=5) {
+                let level = rng.pick(&[0, 1, 2, chunks / 16, chunks / 4, chunks / 2]).min(unassigned);
+                scenario.sample_levels.push(level);
+                unassigned -= level;
+            }
+        } else if seed >= FIRST_CONTINUOUS_SEED {
             let stream = Some(Stream::random(rng, length));
             let (huge_block, huge_partition, poison, sufficient_percent) = Default::default();
             scenario = Scenario {
@@ -251,6 +266,14 @@ impl Scenario {
             scenario.no_answer_percent = rng.pick(&[0, 0, 0, 30, 100]);
         }
         scenario
+    }
+
+    /// The job's scan of the blocks `0..chunks`. As in a real table, the sample's are numbered after the table's own.
+    pub(crate) fn scan(&self) -> Scan {
+        let own = self.chunks - self.sample_levels.iter().sum::<u32>();
+        let mut sampled = own..self.chunks;
+        let levels = self.sample_levels.iter().map(|&chunks| sampled.by_ref().take(chunks as usize).collect());
+        Scan::new(self.seed, self.maps, 0..own).starting_with_sample(&Vec::from_iter(levels))
     }
 
     fn random_fault(&self, rng: &mut Rng, length: Duration) -> Fault {

@@ -9,7 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::{NodeId, Scan};
+use firstlight_model::NodeId;
 use firstlight_protocol::{JobSpec, Time};
 
 use crate::checks::Checker;
@@ -79,8 +79,8 @@ impl Scenario {
 
 impl World {
     fn new(scenario: Scenario, tracing: bool) -> World {
-        let Scenario { seed, maps, chunks, reducers, every, blocking, .. } = scenario;
-        let (scan, stage_graph) = (Scan::new(seed, maps, 0..chunks), scenario.stage_graph.clone());
+        let Scenario { seed, reducers, every, blocking, .. } = scenario;
+        let (scan, stage_graph) = (scenario.scan(), scenario.stage_graph.clone());
         let log = scenario.stream.map(|stream| Log::new(stream, seed, &scan.end()));
         let spec =
             Arc::new(JobSpec { scan, reducers, stage_graph, every, blocking, continuous: log.as_ref().map(Log::plan) });

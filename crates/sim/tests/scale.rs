@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use firstlight_protocol::Ending;
-use firstlight_sim::{FOREVER, Fault, Harm, Mark, Moment, Outcome, Scenario, Victim};
+use firstlight_sim::{FIRST_SAMPLED_SEED, FOREVER, Fault, Harm, Mark, Moment, Outcome, Scenario, Victim};
 use rayon::prelude::*;
 
 const NODES: u32 = 1000;
@@ -87,5 +87,6 @@ fn random_faults_strike_jobs_that_open_on_some_of_their_nodes() {
         let scenario = Scenario { nodes, maps: small.maps * nodes / 4, chunks: small.chunks + 5 * nodes, ..small };
         scenario.run().violation.map(|violation| format!("seed {seed}: {violation}"))
     };
-    assert_eq!((0..600).into_par_iter().filter_map(violation).collect::<Vec<_>>(), [""; 0]);
+    let seeds = (0..600).into_par_iter().chain(FIRST_SAMPLED_SEED..FIRST_SAMPLED_SEED + 200);
+    assert_eq!(seeds.filter_map(violation).collect::<Vec<_>>(), [""; 0]);
 }

@@ -1,6 +1,6 @@
 //! Ten thousand random scenarios. To see why one fails: `cargo run --release -p firstlight-sim -- SEED`.
 
-use firstlight_sim::{FIRST_CONTINUOUS_SEED, FIRST_STAGED_SEED, Mark, Scenario, SeedReport};
+use firstlight_sim::{FIRST_CONTINUOUS_SEED, FIRST_SAMPLED_SEED, FIRST_STAGED_SEED, Mark, Scenario, SeedReport};
 
 #[test]
 fn every_seed_keeps_the_promises_and_every_rare_branch_runs() {
@@ -16,6 +16,15 @@ fn so_does_every_seed_with_stages() {
     let report = SeedReport::of(FIRST_STAGED_SEED..FIRST_STAGED_SEED + 5_000);
     assert!(report.violations.is_empty(), "{report}");
     for mark in Mark::ALL.iter().filter(|mark| !mark.needs_stream()) {
+        assert!(report.marks.get(mark).is_some_and(|&seeds| seeds >= 10), "{mark:?} is hardly tested\n{report}");
+    }
+}
+
+#[test]
+fn so_does_every_seed_whose_scan_starts_with_a_sample() {
+    let report = SeedReport::of(FIRST_SAMPLED_SEED..FIRST_SAMPLED_SEED + 5_000);
+    assert!(report.violations.is_empty(), "{report}");
+    for mark in Mark::ALL.iter().filter(|mark| !mark.needs_stages() && !mark.needs_stream()) {
         assert!(report.marks.get(mark).is_some_and(|&seeds| seeds >= 10), "{mark:?} is hardly tested\n{report}");
     }
 }
@@ -40,7 +49,10 @@ fn continuous_seeds_that_once_found_a_bug_pass() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in [0, FIRST_STAGED_SEED, FIRST_CONTINUOUS_SEED].into_iter().flat_map(|first| first..first + 100) {
+    for seed in [0, FIRST_STAGED_SEED, FIRST_CONTINUOUS_SEED, FIRST_SAMPLED_SEED]
+        .into_iter()
+        .flat_map(|first| first..first + 100)
+    {
         let [first, second] = [(); 2].map(|()| {
             let outcome = Scenario::random(seed).run();
             (outcome.steps, outcome.job_state, outcome.mapped_at, outcome.refreshed_at, outcome.marks)
