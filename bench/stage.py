@@ -4,6 +4,7 @@ import argparse
 import os
 import random
 import shutil
+import sys
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -13,8 +14,8 @@ from pathlib import Path
 from bench.peer import Peer
 from support.binary import RELEASE_BUILD, Firstlight
 from support.cluster import STORES, Cluster, running_cluster
-from support.tables import Tables
-from support.workload import LATE_BY_DEPOT, reference_tables
+from support.tables import Table, Tables
+from support.workload import LATE_BY_DEPOT, LAYOUTS, reference_tables
 
 FULL_ROWS = 600_000_000
 # A row takes about 15 bytes. The rest is room for spills.
@@ -27,6 +28,7 @@ class Stage:
     cluster: Cluster
     peer: Peer
     random: random.Random
+    tables: Tables
 
     @property
     def node_pids(self) -> list[int]:
@@ -42,13 +44,31 @@ def add_data_options(parser: argparse.ArgumentParser) -> None:
 
 
 def common_options(description: str) -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(description=description)
+    """A benchmark may add one of these options again, to give it another meaning."""
+    parser = argparse.ArgumentParser(description=description, conflict_handler="resolve")
     add_data_options(parser)
     add = parser.add_argument
+    add("--layout", choices=LAYOUTS, help="how the scans are stored (default: in_order, or as they are in --data)")
+    add("--sample", default="default", metavar="default|off|1/N", help="the scans' sample (default: the build's own)")
     add("--nodes", type=int, default=4, help="how many nodes share this machine (default: 4)")
     add("--store", choices=STORES, default="embedded", help="where the metadata is kept (default: embedded)")
     add("--runs", type=int, default=3, help="how often each measurement is made (default: 3)")
     return parser
+
+
+def sample_for(options: argparse.Namespace) -> str:
+    """`--sample`, with the default of a build from before there were samples spelt out as `off`."""
+    keeps_samples = Firstlight(options.binary.resolve()).has_option("table add", "--sample")
+    return "off" if options.sample == "default" and not keeps_samples else options.sample
+
+
+def add_with_sample(cluster: Cluster, name: str, table: Table, sample: str, seed: int) -> None:
+    """Adds a table, and waits until its sample, if it has one, is whole."""
+    if sample == "off":
+        cluster.add_table(name, table.path)
+    else:
+        cluster.add_table(name, table.path, sample=None if sample == "default" else sample, sample_seed=seed)
+        cluster.run("table", "wait", name)
 
 
 @contextmanager
@@ -57,32 +77,42 @@ def set_stage(options: argparse.Namespace) -> Iterator[Stage]:
     # Not the system's temporary folder, which is often in memory.
     SCRATCH.mkdir(exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="bench-", dir=SCRATCH) as scratch:
-        tables = prepare_tables(firstlight, Path(scratch), options)
+        tables = prepare_tables(firstlight, Path(scratch), options, options.layout)
         with (
             Peer(tables) as peer,
             running_cluster(firstlight, Path(scratch), options.store, nodes=options.nodes) as cluster,
         ):
-            cluster.add_tables(tables)
+            sample = sample_for(options)
+            cluster.add_table("depots", tables["depots"].path)
+            add_with_sample(cluster, "scans", tables["scans"], sample, options.seed)
             rows = peer.run("SELECT count(*) AS n FROM scans").rows[0]["n"]
             cores = len(os.sched_getaffinity(0))
             print(f"{rows:,} rows in the page cache; {options.nodes} nodes on {cores} cores; seed {options.seed}")
-            print(f"{firstlight.path}; the machine's load before the start was {os.getloadavg()[0]:.1f}", flush=True)
+            print(f"{firstlight.path}; sample {sample}; the machine's load was {os.getloadavg()[0]:.1f}", flush=True)
             # What a process does only once, such as loading the table's index, is not what is being measured.
             cluster.api.run(LATE_BY_DEPOT.sql)
             peer.time(LATE_BY_DEPOT.sql)
-            yield Stage(cluster, peer, random.Random(options.seed))
+            yield Stage(cluster, peer, random.Random(options.seed), tables)
 
 
-def prepare_tables(firstlight: Firstlight, scratch: Path, options: argparse.Namespace) -> Tables:
+def prepare_tables(
+    firstlight: Firstlight, scratch: Path, options: argparse.Namespace, layout: str | None = None
+) -> Tables:
     """The reference tables, in the page cache."""
     folder = options.data or scratch / "data"
+    layout_note = folder / "layout.txt"
     if not (folder / "depots").exists():
         folder.mkdir(parents=True, exist_ok=True)
         rows = options.rows or min(FULL_ROWS, shutil.disk_usage(folder).free // DISK_BYTES_PER_ROW)
         print(f"Generating {rows:,} rows in {folder}", flush=True)
-        firstlight.run("generate", rows=rows, out=folder, seed=options.seed)
+        # A build from before there were layouts is measured on data that this checkout's build makes.
+        generator = firstlight if not layout or firstlight.has_option("generate", "--layout") else Firstlight()
+        generator.run("generate", rows=rows, out=folder, seed=options.seed, layout=layout)
+        layout_note.write_text(layout or LAYOUTS[0])
         # Otherwise the kernel would be writing them out during the first measurements.
         os.sync()
+    elif layout and layout_note.exists() and (found := layout_note.read_text()) != layout:
+        sys.exit(f"{folder} holds the layout {found}, not {layout}: choose another --data")
     tables = reference_tables(folder)
     _fill_page_cache(tables)
     return tables

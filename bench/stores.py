@@ -51,7 +51,7 @@ def latency(firstlight: Firstlight, scratch: Path, options: argparse.Namespace) 
                 cluster.up()
                 places = {"local files": tables["scans"].path} | dict.fromkeys(["cold", "warm"], f"{s3.url}/scans")
                 for name, place in places.items():
-                    cluster.run("table", "add", "scans", place)
+                    cluster.add_table("scans", place)
                     before_s = sum(cpu_s(node.pid) for node in cluster.nodes)
                     outcome = judge.score(cluster.api.record(LATE_BY_DEPOT.sql), truth, name)
                     used_s = sum(cpu_s(node.pid) for node in cluster.nodes) - before_s
@@ -101,7 +101,7 @@ def files(firstlight: Firstlight, scratch: Path, options: argparse.Namespace) ->
 
 def timed_add(cluster: Cluster, name: str, scratch: Path) -> float:
     began = time.monotonic()
-    cluster.run("table", "add", name, scratch / name)
+    cluster.add_table(name, scratch / name)
     return time.monotonic() - began
 
 
