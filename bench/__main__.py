@@ -20,6 +20,7 @@ class Benchmark:
 BENCHMARKS = {
     "rush": Benchmark("rush", "80 different queries sent at once: the number that matters most"),
     "reference": Benchmark("reference", "each reference query alone, beside DuckDB"),
+    "layouts": Benchmark("layouts", "the wait, the cost of a sample and the honesty gate, on each of five layouts"),
     "analysts": Benchmark("analysts", "80 analysts who think, ask, stop and rush, beside heavy jobs"),
     "tpch": Benchmark("tpch", "TPC-H at scale 10, and again with a node killed in each query"),
     "limits": Benchmark("limits", "memory, backpressure, recovery and combining"),

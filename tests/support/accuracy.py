@@ -86,6 +86,17 @@ class Truth:
                 first = answer
         return first
 
+    def has_every_scored_group(self, answer: Event) -> bool:
+        return self.scored.keys() <= self._shown(answer).keys()
+
+    def errors(self, answer: Event) -> Iterator[float]:
+        """For each scored cell, how many tolerances it is from the exact value. A missing cell is infinitely far."""
+        shown = self._shown(answer)
+        for group in self.scored:
+            for name in self.values:
+                value, exact = shown[group][0][name] if group in shown else None, float(self.exact[group][name])
+                yield math.inf if value is None else abs(float(value) - exact) / tolerance(name, exact)
+
     def misses(self, answer: Event) -> Iterator[float]:
         """For each interval, how many half-widths its middle is from the exact value."""
         for group, (_, intervals) in self._shown(answer).items():

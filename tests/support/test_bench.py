@@ -10,7 +10,12 @@ import pytest
 
 @pytest.mark.parametrize(
     "command",
-    ["reference --seeds 1", "rush --analysts 6", "analysts --analysts 6 --seconds 4 --think 2 --heavy 1"],
+    [
+        "reference --seeds 1",
+        "rush --analysts 6 --layout by_depot --sample off",
+        "layouts --layout compacted --seeds 1 --analysts 4",
+        "analysts --analysts 6 --seconds 4 --think 2 --heavy 1",
+    ],
 )
 def test_a_benchmark_runs(pytestconfig, command):
     done = subprocess.run(
