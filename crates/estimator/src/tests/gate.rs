@@ -21,10 +21,10 @@ const CUTS: [u32; 12] = [1, 8, 16, 24, 32, 48, 64, 96, 128, 200, 300, 450];
 
 /// For each of some intervals, the distance from its midpoint to the exact value, in half-widths.
 #[derive(Default)]
-struct Misses(Vec<f64>);
+pub struct Misses(pub Vec<f64>);
 
 impl Misses {
-    fn of(exact: &Evaluated, (shown, intervals): &(Evaluated, Intervals)) -> Misses {
+    pub fn of(exact: &Evaluated, (shown, intervals): &(Evaluated, Intervals)) -> Misses {
         let (places, mut misses) = (exact.places(), Vec::new());
         for (column, exact) in intervals.columns.iter().zip(&exact.values) {
             for (row, group) in shown.groups.iter().enumerate().filter(|(row, _)| column.low.is_valid(*row)) {
@@ -35,7 +35,7 @@ impl Misses {
         Misses(misses)
     }
 
-    fn covered_and_far_off(&self) -> (f64, f64) {
+    pub fn covered_and_far_off(&self) -> (f64, f64) {
         (self.share(|miss| miss <= 1.0), self.share(|miss| miss > 3.0))
     }
 
@@ -45,7 +45,7 @@ impl Misses {
 }
 
 /// Whether every group with 0.1% of the rows is shown, and 90% of their cells are known to within 5%.
-fn is_usable(outputs: &[OutputColumn<'_>], exact: &Evaluated, (shown, intervals): &(Evaluated, Intervals)) -> bool {
+pub fn is_usable(outputs: &[OutputColumn<'_>], exact: &Evaluated, (shown, intervals): &(Evaluated, Intervals)) -> bool {
     let (places, least) = (shown.places(), 0.001 * exact.rows.iter().sum::<f64>());
     let mut cells = Vec::new();
     for (place, group) in exact.groups.iter().enumerate().filter(|(place, _)| exact.rows[*place] >= least) {
@@ -121,7 +121,7 @@ fn check(name: &str, queries: &[Query], job: Job, outputs: &[OutputColumn<'_>], 
     waits[waits.len() / 2]
 }
 
-fn usual() -> Vec<OutputColumn<'static>> {
+pub fn usual() -> Vec<OutputColumn<'static>> {
     let ratio = formula("ratio", &[SUM, COUNT], |calls| calls[0] / calls[1]);
     vec![plain("n", COUNT), plain("late_rate", LATE_RATE), plain("sum", SUM), plain("spread", STDDEV), ratio]
 }

@@ -4,3 +4,4 @@ mod cases;
 mod gate;
 mod log;
 mod query;
+mod rows;

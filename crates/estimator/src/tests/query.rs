@@ -7,17 +7,17 @@ use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, TimestampSecondA
 use arrow::compute::cast;
 use arrow::compute::kernels::numeric::div;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
-use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function};
+use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function, Observe};
 use firstlight_compute::{Coverage, Page};
 use firstlight_model::{Cut, Options, Plan, Scan, StageGraph, Work};
 
-use super::log::{Block, DAY_SECONDS};
+use super::log::{Block, DAY_SECONDS, Row};
 use crate::{
     BlockStatistics, Estimator, ExpressionBounds, InputColumn, Intervals, OutputColumn, Role, Selection,
     prioritize_scan,
 };
 
-const MAPS: u32 = 16;
+pub const MAPS: u32 = 16;
 /// The positions of the calls in the aggregation.
 pub const COUNT: usize = 0;
 pub const LATE_RATE: usize = 1;
@@ -44,8 +44,8 @@ pub const JOB: Job = Job { seed: 0, observed_ranks: 256, has_statistics: true, l
 
 pub struct Query {
     pub aggregation: Aggregation,
-    blocks: Vec<Block>,
-    by_day: bool,
+    pub blocks: Vec<Block>,
+    pub by_day: bool,
     /// For each block, its page when unobserved and when observed.
     pages: Vec<[Page; 2]>,
     /// The least and the greatest amount of each block.
@@ -72,16 +72,7 @@ impl Query {
         let aggregation = Aggregation::new(&[DataType::Int64, DataType::Int64], &calls).unwrap();
 
         let map = |(block, id): (&Block, u32)| {
-            let rows = || block.rows.iter();
-            let days = rows().map(|(second, _)| if by_day { second / DAY_SECONDS } else { 0 });
-            let keys = [integers(rows().map(|(_, row)| row.key)), integers(days)];
-            let lates = rows().map(|(_, row)| f64::from(row.is_late));
-            let arguments = [floats(rows().map(|(_, row)| row.amount)), floats(lates)];
-            [None, Some(id)].map(|observe| {
-                let mut grouper = aggregation.grouper();
-                grouper.update(block.rows.len(), &keys, &arguments, &[]).unwrap();
-                grouper.finish(observe).unwrap()
-            })
+            [None, Some(Observe::Block(id))].map(|observe| page(&aggregation, &block.rows, by_day, observe))
         };
         let pages = blocks.iter().zip(0..).map(map).collect();
         let amounts = [f64::min, f64::max].map(|pick| {
@@ -129,22 +120,7 @@ impl Query {
         let scan =
             prioritize_scan(Scan::new(job.seed, MAPS, 0..self.blocks()), |block| weights[block as usize], &statistics);
         let observed_ranks = job.observed_ranks + scan.take_all().len() as u32;
-        let plan = Plan {
-            nonce: 0,
-            continuous: None,
-            user: String::new(),
-            submitted: Default::default(),
-            work: Work::Sql(String::new()),
-            options: Options { until_error: job.until_error.map(|share| share.parse().unwrap()), ..Options::default() },
-            sampled: None,
-            whole: Vec::new(),
-            scan,
-            weight: weights.iter().sum(),
-            reducers: 1,
-            stage_graph: StageGraph::default(),
-            has_long_lists: false,
-            observed_ranks,
-        };
+        let plan = plan(job, scan, weights.iter().sum(), observed_ranks);
         let mut order: Vec<_> = plan.scan.in_order().collect();
         order.sort_by_key(|chunk| chunk.rank * if chunk.id.map < MAPS / 4 { 1 } else { job.lead });
         let (mut prefixes, mut weight, mut pages) = (vec![0; MAPS as usize], 0, Vec::new());
@@ -158,7 +134,7 @@ impl Query {
         (estimator, coverage, self.aggregation.combine(&pages).unwrap())
     }
 
-    fn statistics(&self) -> BlockStatistics {
+    pub fn statistics(&self) -> BlockStatistics {
         let [min, max] = &self.amounts;
         let mut statistics = Vec::from([SUM, MEAN, STDDEV].map(|call| ExpressionBounds {
             role: Role::Argument(call),
@@ -176,8 +152,39 @@ impl Query {
     }
 }
 
+/// The plan of a job that runs `scan`.
+pub fn plan(job: Job, scan: Scan, weight: u64, observed_ranks: u32) -> Plan {
+    Plan {
+        nonce: 0,
+        continuous: None,
+        user: String::new(),
+        submitted: Default::default(),
+        work: Work::Sql(String::new()),
+        options: Options { until_error: job.until_error.map(|share| share.parse().unwrap()), ..Options::default() },
+        sampled: None,
+        whole: Vec::new(),
+        scan,
+        weight,
+        reducers: 1,
+        stage_graph: StageGraph::default(),
+        has_long_lists: false,
+        observed_ranks,
+    }
+}
+
+/// The page that a mapper would make of these rows, each of which comes with its second.
+pub fn page(aggregation: &Aggregation, rows: &[(i64, Row)], by_day: bool, observe: Option<Observe>) -> Page {
+    let days = rows.iter().map(|(second, _)| if by_day { second / DAY_SECONDS } else { 0 });
+    let keys = [integers(rows.iter().map(|(_, row)| row.key)), integers(days)];
+    let lates = rows.iter().map(|(_, row)| f64::from(row.is_late));
+    let arguments = [floats(rows.iter().map(|(_, row)| row.amount)), floats(lates)];
+    let mut grouper = aggregation.grouper();
+    grouper.update(rows.len(), &keys, &arguments, &[]).unwrap();
+    grouper.finish_observing(observe).unwrap()
+}
+
 impl Evaluated {
-    fn new((keys, values): (Vec<ArrayRef>, Vec<ArrayRef>), outputs: &[OutputColumn<'_>]) -> Evaluated {
+    pub fn new((keys, values): (Vec<ArrayRef>, Vec<ArrayRef>), outputs: &[OutputColumn<'_>]) -> Evaluated {
         let key = |place: usize| keys[place].as_primitive::<Int64Type>().values().iter().copied();
         let columns = [&keys[..], &values].concat();
         Evaluated {

@@ -8,8 +8,6 @@
 //! exactly once. The sample is derived data: a block of it that is lost or damaged is made again from the table.
 
 mod design;
-#[cfg(test)]
-mod tests;
 mod writer;
 
 use std::ops::Range;

@@ -3,6 +3,7 @@
 mod folders;
 mod parquet;
 mod refreshing;
+mod samples;
 mod splitting;
 mod text;
 

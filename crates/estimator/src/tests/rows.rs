@@ -1,0 +1,230 @@
+//! Jobs that start with a kept sample of rows, held to the honesty gate on tables that defeat a sample of blocks. Each
+//! seed draws a new sample. Run with `--nocapture` to see the figures.
+
+use arrow::array::Array;
+use firstlight_compute::aggregate::Observe;
+use firstlight_compute::{Coverage, Page, Precision};
+use firstlight_model::{BlockId, Chunk, Cut, Level, Scan, mix};
+
+use super::gate::{Misses, is_usable, usual};
+use super::log::{Rng, Row, log};
+use super::query::{self, COUNT, Evaluated, JOB, Job, LATE_RATE, MAPS, MEAN, Query, STDDEV, SUM, formula, plain};
+use crate::{BlockStatistics, CutSample, Estimator, Intervals, OutputColumn, Selection};
+use crate::{blocks_take_over, precision, prioritize_scan};
+
+const SEEDS: u64 = 60;
+const BLOCKS: [u64; 400] = [2000; 400];
+/// The chance that a row is in each level or a lower one.
+const SHARES: [f64; 5] = [1.0 / 256.0, 1.0 / 128.0, 1.0 / 64.0, 1.0 / 32.0, 1.0 / 16.0];
+const BLOCKS_PER_LEVEL: usize = 4;
+const SAMPLE_CHUNKS: usize = SHARES.len() * BLOCKS_PER_LEVEL;
+/// How many chunks are in each answer: whole levels, parts of levels, and then more and more of the table's own blocks.
+const CUTS: [usize; 14] = [2, 4, 6, 8, 12, 15, 16, 20, 30, 60, 90, 150, 250, 380];
+
+type Answer = (Evaluated, Intervals);
+
+/// One job over a table with a newly drawn sample.
+struct SampledJob<'a> {
+    query: &'a Query,
+    estimator: Estimator,
+    /// In the planned order, each chunk with its weight and its page.
+    chunks: Vec<(Chunk, u64, Page)>,
+}
+
+impl<'a> SampledJob<'a> {
+    fn new(query: &'a Query, job: Job) -> SampledJob<'a> {
+        // The rows of the table's own blocks, and then of the sample's. Every row passes the filter.
+        let mut blocks = vec![Vec::new(); query.blocks.len() + SAMPLE_CHUNKS];
+        let mut rng = Rng(mix(7, job.seed) >> 1);
+        for (number, block) in query.blocks.iter().enumerate() {
+            for &row in &block.rows {
+                let rank = rng.unit();
+                let stretch = number * BLOCKS_PER_LEVEL / query.blocks.len();
+                let level = SHARES.iter().position(|&share| rank < share);
+                blocks[level.map_or(number, |level| query.blocks.len() + level * BLOCKS_PER_LEVEL + stretch)].push(row);
+            }
+        }
+        let weights = Vec::from_iter(blocks.iter().map(|rows| rows.len() as u64));
+        let statistics = if job.has_statistics { query.statistics() } else { BlockStatistics::default() };
+        let own = Scan::new(job.seed, MAPS, 0..query.blocks());
+        let sample_blocks = Vec::from_iter(query.blocks()..blocks.len() as BlockId);
+        let levels = Vec::from_iter(sample_blocks.chunks(BLOCKS_PER_LEVEL).map(<[_]>::to_vec));
+        let scan = prioritize_scan(own, |block| weights[block as usize], &statistics).starting_with_sample(&levels);
+        let plan = query::plan(job, scan, weights.iter().sum(), query.blocks());
+
+        let chunks = plan.scan.in_order().map(|chunk| {
+            let observe = match chunk.block.checked_sub(query.blocks()) {
+                Some(in_sample) => Observe::Level((in_sample as usize / BLOCKS_PER_LEVEL) as Level),
+                None => Observe::Block(chunk.block),
+            };
+            let rows = &blocks[chunk.block as usize];
+            (chunk, rows.len() as u64, query::page(&query.aggregation, rows, query.by_day, Some(observe)))
+        });
+        let chunks = chunks.collect();
+        let estimator = Estimator::new(&plan, move |block| weights[block as usize], statistics);
+        SampledJob { query, estimator: estimator.with_row_sample(&plan, SHARES.to_vec()), chunks }
+    }
+
+    /// The answer after so many chunks, and whether the table's own blocks have taken over.
+    fn answer(&self, chunks: usize, outputs: &[OutputColumn<'_>]) -> (Answer, bool) {
+        let (aggregation, read) = (&self.query.aggregation, &self.chunks[..chunks]);
+        let mut prefixes = vec![0; MAPS as usize];
+        read.iter().for_each(|(chunk, ..)| prefixes[chunk.id.map as usize] += 1);
+        let weight = read.iter().map(|(_, weight, _)| weight).sum();
+        let coverage = Coverage { cut: Cut::from(prefixes), weight, complete: false, windows: 0..0 };
+        let state = aggregation.combine(&Vec::from_iter(read.iter().map(|(.., page)| page.clone()))).unwrap();
+        let answer_of = |sample: &CutSample<'_>| {
+            let values = Evaluated::new(sample.evaluate(aggregation, &state).unwrap(), outputs);
+            (values, sample.intervals(aggregation, &state, outputs, &Selection::default()).unwrap())
+        };
+        let samples = self.estimator.at(&coverage).unwrap();
+        let by_rows = answer_of(&samples.primary);
+        match samples.challenger.as_ref().map(answer_of) {
+            Some(by_blocks) if blocks_take_over(&by_rows.1, &by_blocks.1) => (by_blocks, true),
+            _ => (by_rows, false),
+        }
+    }
+}
+
+/// What [`check`] found, as medians over the seeds.
+struct Outcome {
+    usable_at: usize,
+    blocks_took_over: bool,
+}
+
+/// Holds the first intervals, the first usable answer, the stopped answer and all answers together to the gate. It also
+/// demands that no answer from the table's own blocks is much less precise than the whole sample's.
+fn check(name: &str, query: &Query, job: Job, outputs: &[OutputColumn<'_>]) -> Outcome {
+    let exact = query.exact(outputs);
+    let mut misses: [Misses; 4] = Default::default();
+    let (mut waits, mut handovers) = (Vec::new(), 0);
+    for seed in 0..SEEDS {
+        let job = SampledJob::new(query, Job { seed, until_error: Some("8%"), ..job });
+        let (answers, took_over): (Vec<Answer>, Vec<bool>) = CUTS.iter().map(|&cut| job.answer(cut, outputs)).unzip();
+        let usable = answers.iter().rposition(|answer| !is_usable(outputs, &exact, answer)).map_or(0, |at| at + 1);
+        waits.push(CUTS.get(usable).copied().unwrap_or(job.chunks.len()));
+        handovers += u64::from(took_over.contains(&true));
+
+        let of = |answer| Misses::of(&exact, answer).0;
+        let stopped = answers.iter().find(|(_, it)| precision(&it.grades, false) == Precision::Sufficient);
+        misses[0].0.extend(answers.iter().map(of).find(|misses| !misses.is_empty()).unwrap_or_default());
+        misses[1].0.extend(answers.get(usable).into_iter().flat_map(of));
+        misses[2].0.extend(stopped.into_iter().flat_map(of));
+        misses[3].0.extend(answers.iter().flat_map(of));
+
+        let whole_sample = CUTS.iter().position(|&cut| cut == SAMPLE_CHUNKS).unwrap();
+        for later in &answers[whole_sample + 1..] {
+            let ratio = median_width_ratio(later, &answers[whole_sample]);
+            assert!(ratio <= 1.01, "{name}, seed {seed}: intervals grew {ratio} times once the table's blocks began");
+        }
+    }
+    waits.sort_unstable();
+    let shares = misses.each_ref().map(Misses::covered_and_far_off);
+    let shown = shares.map(|(covered, far_off)| format!("{:5.1} {:3.1}", 100.0 * covered, 100.0 * far_off)).join(" | ");
+    println!("{name:28} usable at {:3} | {shown} | blocks took over in {handovers}", waits[waits.len() / 2]);
+    assert!(!misses[0].0.is_empty(), "{name} never had an interval");
+    assert!(!shares.iter().any(|&(covered, far_off)| covered < 0.9 || far_off > 0.01), "{name} fails the gate");
+    Outcome { usable_at: waits[waits.len() / 2], blocks_took_over: 2 * handovers > SEEDS }
+}
+
+/// The median, over the cells that had an interval `before`, of how many times wider it has become.
+fn median_width_ratio((after_rows, after): &Answer, (before_rows, before): &Answer) -> f64 {
+    let (places, mut ratios) = (after_rows.places(), Vec::new());
+    for (after, before) in after.columns.iter().zip(&before.columns) {
+        for (row, group) in before_rows.groups.iter().enumerate().filter(|(row, _)| before.low.is_valid(*row)) {
+            let now = places[group];
+            let width = if after.low.is_valid(now) { after.high.value(now) - after.low.value(now) } else { f64::MAX };
+            ratios.push(width / (before.high.value(row) - before.low.value(row)));
+        }
+    }
+    ratios.sort_unstable_by(f64::total_cmp);
+    ratios.get(ratios.len() / 2).copied().unwrap_or(1.0)
+}
+
+fn table(mut row: impl FnMut(&mut Rng, f64) -> Row) -> Query {
+    Query::new(log(&BLOCKS, 1, |rng, at| Some(row(rng, at))), false)
+}
+
+#[test]
+fn a_table_that_is_sorted_by_the_key_needs_no_more_rows_than_a_mixed_one() {
+    // A standard deviation of these amounts is within 5% after 3,100 rows, which each of five groups has in four levels.
+    let sorted = table(|rng, at| Row { key: (at * 5.0) as i64, ..rng.row(1) });
+    let compacted = table(|rng, at| Row { key: (at * 200.0) as i64 % 5, ..rng.row(1) });
+    for (name, query) in [("mixed", table(|rng, _| rng.row(5))), ("sorted", sorted), ("compacted", compacted)] {
+        assert!(check(name, &query, JOB, &usual()).usable_at <= SAMPLE_CHUNKS);
+    }
+}
+
+#[test]
+fn the_tables_blocks_take_over_only_where_they_are_well_mixed() {
+    let mixed = check("60 groups, mixed", &table(|rng, _| rng.row(60)), JOB, &usual());
+    assert!(mixed.blocks_took_over && mixed.usable_at <= 250);
+    let sorted = table(|rng, at| Row { key: (at * 60.0) as i64, ..rng.row(1) });
+    assert!(!check("60 groups, sorted", &sorted, JOB, &[plain("n", COUNT), plain("sum", SUM)]).blocks_took_over);
+}
+
+#[test]
+fn short_incidents_pass_with_or_without_block_statistics() {
+    let late = table(|rng, at| Row {
+        is_late: rng.unit() < if (0.64..0.65).contains(&at) { 0.5 } else { 0.01 },
+        ..rng.row(3)
+    });
+    check("1% of the log is late", &late, JOB, &[plain("late_rate", LATE_RATE)]);
+    let inflated = table(|rng, at| {
+        let row = rng.row(3);
+        Row { amount: row.amount * if (0.44..0.445).contains(&at) { 100.0 } else { 1.0 }, ..row }
+    });
+    let outputs = [plain("sum", SUM), plain("mean", MEAN)];
+    check("0.5% inflated", &inflated, JOB, &outputs);
+    check("0.5% inflated, no bounds", &inflated, Job { has_statistics: false, ..JOB }, &outputs);
+}
+
+#[test]
+fn heavy_tails_pass() {
+    type Draw = fn(&mut Rng) -> f64;
+    let tails: [(&str, Draw); 3] = [
+        ("Pareto 2.5", |rng| rng.pareto(2.5)),
+        ("Pareto 1.2", |rng| rng.pareto(1.2)),
+        ("lognormal 2", |rng| (2.0 * rng.normal()).exp()),
+    ];
+    for (name, draw) in tails {
+        let query = table(|rng, _| Row { amount: draw(rng), ..rng.row(12) });
+        check(name, &query, JOB, &[plain("sum", SUM), plain("mean", MEAN)]);
+        check(&format!("{name}, sd"), &query, JOB, &[plain("sd", STDDEV)]);
+    }
+}
+
+#[test]
+fn rare_groups_and_rare_events_pass() {
+    check("rare groups", &table(|rng, _| Row { key: rng.pareto(1.5) as i64, ..rng.row(1) }), JOB, &usual());
+    let rare_events = table(|rng, _| {
+        let row = rng.row(12);
+        Row { is_late: rng.unit() < 0.01 * 0.5f64.powi(row.key as i32), ..row }
+    });
+    check("rare events", &rare_events, JOB, &[plain("late_rate", LATE_RATE)]);
+}
+
+#[test]
+fn errors_that_cancel_in_an_expression_are_known_to() {
+    let query = table(|rng, _| Row { amount: 100.0 + rng.normal(), ..rng.row(20) });
+    let ratio = formula("ratio", &[SUM, COUNT], |calls| calls[0] / calls[1]);
+    let difference = formula("difference", &[SUM, COUNT], |calls| calls[0] - 100.0 * calls[1]);
+    // The sum and the count are each off by a sixth after one level, and their ratio by a thousandth.
+    assert!(check("ratio", &query, JOB, &[ratio]).usable_at <= 2 * BLOCKS_PER_LEVEL);
+    check("difference", &query, JOB, &[difference]);
+}
+
+#[test]
+fn a_mean_that_dwarfs_its_spread_gets_no_false_precision() {
+    let query = table(|rng, _| Row { amount: 1e9 + rng.normal(), ..rng.row(4) });
+    check("1e9 + noise", &query, JOB, &[plain("mean", MEAN), plain("sd", STDDEV)]);
+}
+
+#[test]
+fn part_of_a_level_changes_no_estimate_and_alone_gives_no_interval() {
+    let query = table(|rng, at| Row { amount: 1.0 + 9.0 * at, ..rng.row(3) });
+    let (job, outputs) = (SampledJob::new(&query, JOB), [plain("n", COUNT), plain("mean", MEAN)]);
+    assert!(job.answer(3, &outputs).0.1.columns.iter().all(|column| column.low.null_count() == column.low.len()));
+    assert_eq!(job.answer(8, &outputs).0.0.values, job.answer(11, &outputs).0.0.values);
+    assert_ne!(job.answer(8, &outputs).0.0.values, job.answer(12, &outputs).0.0.values);
+}

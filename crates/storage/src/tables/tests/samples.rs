@@ -1,0 +1,123 @@
+//! Samples: they and the rest of their table hold each row once, even when their files are lost or damaged.
+
+use arrow::array::{AsArray, UInt32Array};
+use arrow::compute::{cast, filter, take};
+use arrow::datatypes::{DataType, Int64Type};
+
+use super::*;
+use crate::tables::{SampleDesign, SampleWriter};
+
+const ROWS: i64 = 300_000;
+const DESIGN: SampleDesign = SampleDesign { seed: 5, one_in: 4, levels: 3 };
+
+/// The same ids, from zero, as three files of Parquet or of text. Both have blocks that are no multiple of the sample's.
+fn fixtures() -> [Fixture; 2] {
+    let (parquet, mut text) = (Fixture::new(), Fixture::with_schema("id BIGINT"));
+    text.sizes.text_bytes = 50_000;
+    for (file, first) in (0..ROWS).step_by(ROWS as usize / 3).enumerate() {
+        let ids = first..first + ROWS / 3;
+        let properties = WriterProperties::builder().set_max_row_group_row_count(Some(7001)).build();
+        parquet.write_parquet_with(&format!("{file}.parquet"), vec![("id", integers(ids.clone()))], properties);
+        text.write(&format!("{file}.csv"), ids.map(|id| format!("{id}\n")).collect::<String>());
+    }
+    [parquet, text]
+}
+
+/// Builds the sample in `folder`, as the job that makes it would with one reducer.
+fn sampled(table: &Table, folder: &TempDir) -> Table {
+    let mut count = 0;
+    let mut store = |bytes: bytes::Bytes| {
+        count += 1;
+        let path = folder.path().join(format!("{count}.parquet"));
+        fs::write(&path, bytes).unwrap();
+        Ok(path.to_str().unwrap().to_owned())
+    };
+    let mut writer = SampleWriter::new(table, DESIGN, &mut store).unwrap();
+    for (level, block) in (0..DESIGN.levels).flat_map(|level| (0..table.block_count()).map(move |it| (level, it))) {
+        let mut ranks = DESIGN.ranks(table, block);
+        for batch in table.read(block, &[0]).unwrap().batches {
+            let mut rows = ranks.next_sampled(batch.num_rows());
+            rows.retain(|row| row.level == level);
+            let places = UInt32Array::from_iter_values(rows.iter().map(|row| row.place));
+            let columns = [
+                ("block", Arc::new(UInt32Array::from_value(block, rows.len())) as ArrayRef),
+                ("position", integers(rows.iter().map(|row| row.position as i64))),
+                ("id", take(batch.column(0), &places, None).unwrap()),
+            ];
+            writer.write(level, &RecordBatch::try_from_iter(columns).unwrap()).unwrap();
+        }
+    }
+    let files = writer.finish().unwrap();
+    // Every node but one gets the table from its bytes.
+    Table::from_bytes(&table.with_sample(DESIGN, &files).unwrap().to_bytes()).unwrap()
+}
+
+fn ids(column: &ArrayRef) -> Vec<i64> {
+    cast(column, &DataType::Int64).unwrap().as_primitive::<Int64Type>().values().to_vec()
+}
+
+/// The ids in each of the sample's blocks.
+fn sample_ids(table: &Table) -> Vec<Vec<i64>> {
+    let sample = table.sample().unwrap();
+    let read = |block| sample.read(table, block, &[0], &|| Ok(())).unwrap();
+    (0..sample.files().block_count())
+        .map(|block| read(block).iter().flat_map(|it| ids(it.column(0))).collect())
+        .collect()
+}
+
+#[test]
+fn the_sample_and_the_rest_of_the_table_hold_each_row_once() {
+    for fixture in fixtures() {
+        let folder = TempDir::new().unwrap();
+        let plain = fixture.index();
+        let table = sampled(&plain, &folder);
+        assert_ne!(table.version(), plain.version());
+        assert_eq!([table.files_version(), table.without_sample().unwrap().version()], [plain.version(); 2]);
+
+        let (sample, in_sample) = (table.sample().unwrap(), sample_ids(&table));
+        let mut all = in_sample.concat();
+        for block in 0..table.block_count() {
+            let (mut ranks, before) = (DESIGN.ranks(&table, block), all.len());
+            for batch in table.dictionary_batches(block, &[0]).unwrap().map(Result::unwrap) {
+                all.extend(ids(&filter(batch.column(0), &ranks.next_unsampled(batch.num_rows())).unwrap()));
+            }
+            if table.row_counts().is_valid(0) {
+                assert_eq!(table.weight(block) - sample.weight_taken_from(block), (all.len() - before) as u64);
+            }
+        }
+        all.sort_unstable();
+        assert_eq!(all, Vec::from_iter(0..ROWS));
+
+        for level in 0..DESIGN.levels {
+            let blocks = in_sample.iter().zip(0..).filter(|&(_, block)| sample.level_of(block) == level);
+            let ids = Vec::from_iter(blocks.flat_map(|(ids, _)| ids));
+            assert!(ids.is_sorted(), "a level keeps the table's order");
+            assert!((ids.len() as f64 / ROWS as f64 / DESIGN.share_of(level) - 1.0).abs() < 0.03);
+        }
+        assert!(!sample.is_damaged());
+    }
+}
+
+#[test]
+fn a_lost_or_damaged_block_is_drawn_from_the_table_again() {
+    for fixture in fixtures() {
+        let folder = TempDir::new().unwrap();
+        let sound = sampled(&fixture.index(), &folder);
+        let (expected, locations) = (sample_ids(&sound), sound.sample().unwrap().locations());
+
+        // One bit flips in a file whose size and time stay as they were.
+        let modified = fs::metadata(&locations[1]).unwrap().modified().unwrap();
+        let mut bytes = fs::read(&locations[1]).unwrap();
+        bytes[1000] ^= 1;
+        fs::write(&locations[1], bytes).unwrap();
+        fs::File::options().write(true).open(&locations[1]).unwrap().set_modified(modified).unwrap();
+        let table = Table::from_bytes(&sound.to_bytes()).unwrap();
+        assert_eq!(sample_ids(&table), expected);
+        assert!(table.sample().unwrap().is_damaged());
+
+        locations.iter().for_each(|location| fs::remove_file(location).unwrap());
+        assert_eq!(sample_ids(&table), expected);
+        let counted = table.sample().unwrap().read(&table, 1, &[], &|| Ok(())).unwrap();
+        assert_eq!(counted.iter().map(RecordBatch::num_rows).sum::<usize>(), expected[1].len());
+    }
+}
