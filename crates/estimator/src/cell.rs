@@ -24,4 +24,6 @@ pub(super) struct Cell {
     pub(super) high: f64,
     /// Whether the interval is reliable enough for a job to stop early on it.
     pub(super) may_stop: bool,
+    /// Whether it depends on an argument for which no bounds are known.
+    pub(super) is_unbounded: bool,
 }

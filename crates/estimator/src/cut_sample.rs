@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use arrow::array::{Array, ArrayRef, Float64Array};
-use firstlight_compute::aggregate::{Aggregation, Formula, is_level_number, is_level_totals, level_number};
+use firstlight_compute::aggregate::{Aggregation, is_level_number, is_level_totals, level_number};
 use firstlight_compute::{Coverage, Page, Result};
 use firstlight_model::{BlockId, Cut, Level};
 
@@ -26,7 +26,7 @@ const ANOMALY_RANKS: u32 = 1 << 13;
 const MIN_BLOCKS_WEIGHT_RATIO: f64 = 1.5;
 /// A level's totals are added up in the order in which pages arrive, so their last bits vary. Estimates keep this many,
 /// so that one cut gives one answer.
-const ESTIMATE_BITS: u32 = 24;
+pub(super) const ESTIMATE_BITS: u32 = 24;
 
 /// The samples that one cut amounts to.
 pub struct CutSamples<'a> {
@@ -65,7 +65,7 @@ pub struct CutSample<'a> {
 
 /// The additive measures of some groups, by measure and then by group.
 pub(super) struct MeasureTotals {
-    /// The totals over the sampled blocks in the cut. A sample of rows has no use for them.
+    /// The totals over the sampled blocks, or the whole levels, in the cut.
     pub(super) sampled: Vec<Vec<f64>>,
     /// `sampled`, plus the take-all blocks' measures divided by the group's expansion factor, so that scaling up counts
     /// those blocks exactly once.
@@ -193,8 +193,7 @@ impl<'a> CutSample<'a> {
     pub fn evaluate(&self, aggregation: &Aggregation, page: &Page) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>)> {
         let (keys, mut values) = aggregation.evaluate(page)?;
         let frames = self.frames(&keys, page.rows())?;
-        let is_reweighted = self.has_whole_level() || !self.read_take_all.is_empty();
-        let weighted = is_reweighted.then(|| self.totals(aggregation, page, &frames).weighted);
+        let weighted = self.is_reweighted().then(|| self.totals(aggregation, page, &frames).weighted);
         // While some take-all blocks are unread, they are assumed to be like the sampled ones.
         let for_unread_take_all = 1.0 + self.unread_take_all_weight as f64 / self.scan.whole.weight;
         for (value, formula) in values.iter_mut().zip(aggregation.formulas()) {
@@ -202,16 +201,12 @@ impl<'a> CutSample<'a> {
             let so_far = to_floats(value)?;
             let estimates = frames.iter().enumerate().map(|(row, frame)| {
                 let scale = if formula.is_total() { frame.scale() * for_unread_take_all } else { 1.0 };
-                let (Formula::Count { count }
-                | Formula::Sum { count, .. }
-                | Formula::Mean { count, .. }
-                | Formula::Variance { count, .. }) = formula;
-                match &weighted {
-                    None => so_far.value(row) * scale,
-                    // The whole levels hold none of these rows, so nothing says how many more there are.
-                    Some(totals) if totals[count][row] == 0.0 => so_far.value(row),
-                    Some(totals) => round_to_bits(formula.value(|it| totals[it][row]) * scale, ESTIMATE_BITS),
-                }
+                // The exact state serves unless some rows are to count for more than others.
+                let Some(totals) = weighted.as_ref().filter(|_| !frame.is_complete) else {
+                    return so_far.value(row) * scale;
+                };
+                let estimate = formula.value(|measure| totals[measure][row]);
+                estimate.map_or(so_far.value(row), |estimate| round_to_bits(estimate * scale, ESTIMATE_BITS))
             });
             *value = from_floats(&Float64Array::new(estimates.collect(), so_far.nulls().cloned()), value.data_type())?;
         }
@@ -228,7 +223,7 @@ impl<'a> CutSample<'a> {
                     totals.iter_mut().zip(level.measures).for_each(|(totals, amount)| totals[row] += amount);
                 }
             }
-            return MeasureTotals { sampled: Vec::new(), weighted: totals };
+            return MeasureTotals { sampled: totals.clone(), weighted: totals };
         }
         let mut sampled = aggregation.totals(page);
         let mut weighted = sampled.clone();
@@ -259,6 +254,11 @@ impl<'a> CutSample<'a> {
             Some(levels) => is_level_totals(number, levels),
             None => !is_level_number(number) && self.read_take_all.binary_search(&number).is_err(),
         }
+    }
+
+    /// Whether some of the cut's rows count for more than others, so that estimates come from sums of doubles.
+    pub(super) fn is_reweighted(&self) -> bool {
+        self.has_whole_level() || !self.read_take_all.is_empty()
     }
 
     pub(super) fn has_whole_level(&self) -> bool {

@@ -23,6 +23,8 @@ pub struct Intervals {
     pub columns: Vec<ColumnIntervals>,
     /// A packed grade for each row. Pass those of the rows that are shown to [`precision`](super::precision()).
     pub grades: UInt64Array,
+    /// The sample's expansion factor: how many rows each of its own stands for.
+    pub(super) scale: f64,
 }
 
 /// The 95% intervals of one column.
@@ -34,6 +36,8 @@ pub struct ColumnIntervals {
     pub high: Float64Array,
     /// Why some or all of the cells have none.
     pub reason: Option<Reason>,
+    /// The same intervals with their estimates, for comparing two samples.
+    pub(super) cells: Vec<Option<Cell>>,
 }
 
 /// The estimated result of an aggregation, for the rows that are shown.
@@ -72,9 +76,10 @@ impl CutSample<'_> {
                 low: cells.iter().map(|cell| Some(cell.ok()?.low)).collect(),
                 high: cells.iter().map(|cell| Some(cell.ok()?.high)).collect(),
                 reason: cells.iter().filter_map(|cell| cell.err()).min(),
+                cells: cells.into_iter().map(Result::ok).collect(),
             });
         }
-        Ok(Intervals { columns, grades: grades.into_iter().map(u64::from).collect() })
+        Ok(Intervals { columns, grades: grades.into_iter().map(u64::from).collect(), scale: self.scan.scale() })
     }
 
     /// What is needed to compute variances for the rows of `page`, or the reason why the sample is too small for that.
@@ -166,6 +171,7 @@ impl ShownRows<'_> {
         let may_stop = !margin::has_unbounded_tail(&estimates, &components);
         for cell in cells.iter_mut().flatten() {
             cell.may_stop = may_stop;
+            cell.is_unbounded = estimates.iter().any(CallEstimate::is_unbounded);
             if column.data_type().is_integer() {
                 (cell.low, cell.high) = (cell.low.floor(), cell.high.ceil());
             }
@@ -237,7 +243,13 @@ impl Effects {
     }
 
     fn around(self, value: f64) -> Result<Cell, Reason> {
-        let cell = Cell { value, low: value - self.below.sqrt(), high: value + self.above.sqrt(), may_stop: true };
+        let cell = Cell {
+            value,
+            low: value - self.below.sqrt(),
+            high: value + self.above.sqrt(),
+            may_stop: true,
+            is_unbounded: false,
+        };
         let is_monotonic = self.turning <= (self.below + self.above) / 16.0;
         if is_monotonic && (cell.high - cell.low).is_finite() { Ok(cell) } else { Err(Reason::Erratic) }
     }

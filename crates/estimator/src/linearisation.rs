@@ -7,7 +7,7 @@
 use firstlight_compute::aggregate::{Formula, Moments, Observations};
 
 use super::anomalies::UnseenAnomalies;
-use super::cut_sample::CutSample;
+use super::cut_sample::{CutSample, ESTIMATE_BITS};
 use super::frame::SamplingFrame;
 use super::tails::{SAFETY_FACTOR, Tails};
 
@@ -46,7 +46,7 @@ pub(super) struct CallEstimate<'a> {
     is_positive: bool,
     /// Whether the argument appears to be an indicator variable: always zero or one.
     pub(super) is_indicator: bool,
-    /// The argument's mean over all the groups.
+    /// The argument's mean over all the groups, outside the take-all stratum.
     mean: f64,
 }
 
@@ -65,7 +65,8 @@ impl<'a> CallEstimate<'a> {
             }
         };
         let entries = || (0..values.len()).flat_map(|row| groups.observations.of(row)).map(|entry| entry.measures);
-        let total = |measure: usize| groups.totals[measure].iter().filter(|total| total.is_finite()).sum::<f64>();
+        let total =
+            |measure: usize| groups.sampled_totals[measure].iter().filter(|total| total.is_finite()).sum::<f64>();
         let is_count_like = |entry: &[f64]| entry[sum] == entry[sum] as u32 as f64 && entry[sum] <= entry[count];
         let is_zero_or_one = || match &groups.moments {
             Some(moments) => {
@@ -141,6 +142,12 @@ impl<'a> CallEstimate<'a> {
         UNSEEN_ROWS * frame.unread() * one_row
     }
 
+    /// How far the estimate may have been rounded.
+    pub(super) fn rounding(&self, row: usize) -> f64 {
+        let is_rounded = self.groups.sample.is_reweighted() && !self.groups.frames[row].is_complete;
+        if is_rounded { self.value(row).abs() / f64::from(1 << (ESTIMATE_BITS - 1)) } else { 0.0 }
+    }
+
     /// How far the estimate could be moved by anomalous blocks of a kind that the sample does not yet contain.
     pub(super) fn unseen_anomalies(&self, row: usize) -> f64 {
         let (UnseenAnomalies { rows, possible, certain }, frame) = (self.anomalies, self.groups.frames[row]);
@@ -172,8 +179,19 @@ impl<'a> CallEstimate<'a> {
         };
         let (scale, mean) = (self.groups.frames[row].scale(), self.mean_of(row));
         let rows = self.rows(row) * scale;
-        // A group whose values are small is less likely to contain an extreme one.
-        let size = if self.is_positive && self.mean > 0.0 { mean / self.mean } else { 1.0 };
+        // A group whose values are small is less likely to contain an extreme one. Which groups happened to own the
+        // take-all stratum's extremes says nothing about that.
+        let sampled_mean = self.groups.sampled_totals[self.sum][row] / self.groups.sampled_totals[self.count][row];
+        let size = if self.is_positive && self.mean > 0.0 && sampled_mean.is_finite() {
+            sampled_mean / self.mean
+        } else {
+            1.0
+        };
+        // But where unseen values could rival the sum over all groups, no group's mean so far is any guide.
+        let sum_of_all = self.mean * self.groups.sample.scan.whole.weight;
+        if self.is_positive && self.mean > 0.0 && upper.unseen_sum(1.0, scale) > 0.5 * sum_of_all {
+            return (0.0, f64::INFINITY);
+        }
         let share = (size * rows / self.groups.sample.scan.whole.weight).clamp(f64::MIN_POSITIVE, 1.0);
         let (down, up) = (lower.unseen_sum(share, scale), upper.unseen_sum(share, scale));
         match self.formula {

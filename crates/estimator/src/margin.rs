@@ -170,7 +170,7 @@ pub(super) fn margins(
             // allowance for what the sample has missed, which moves this call alone.
             margins.push(Margin::along(component.slopes.iter().copied(), down, up));
             let alone = (0..estimates.len()).map(|other| f64::from(other == place));
-            let rows = estimate.unseen_rows(row).hypot(estimate.unseen_anomalies(row));
+            let rows = estimate.unseen_rows(row).hypot(estimate.unseen_anomalies(row)).hypot(estimate.rounding(row));
             margins.push(Margin::along(alone, rows.hypot(tails_down), rows.hypot(tails_up)));
         }
         // The last margin is the error of the expansion factor, which moves all totals in proportion.

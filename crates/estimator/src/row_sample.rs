@@ -7,9 +7,9 @@
 //! clustered. It takes over only where its intervals are narrower and agree with the rows', so that an estimate never
 //! gets worse for having read more.
 
-use arrow::array::Array;
 use firstlight_compute::aggregate::{Formula, Moments};
 
+use super::cell::Cell;
 use super::intervals::Intervals;
 use super::linearisation::{CallEstimate, Gradient, Groups};
 use super::margin::ErrorComponent;
@@ -29,9 +29,13 @@ const ROUNDING_ERROR: f64 = 1e-13;
 pub const MIN_ROWS_FOR_ALL_GROUPS: u64 = 10_000;
 
 /// The blocks take over if they narrow at least this share of the cells, by count and weighted by the groups' rows...
-const MIN_NARROWED_SHARE: f64 = 0.6;
-/// ...and contradict the rows in at most this share. Two honest 95% intervals are disjoint about once in 200 times.
+const MIN_NARROWED_SHARE: f64 = 0.9;
+/// ...and contradict the rows in at most this share.
 const MAX_CONTRADICTED_SHARE: f64 = 0.02;
+/// Two estimates contradict each other if they differ by this many times their joint 95% margin: three standard errors.
+const CONTRADICTION: f64 = 1.5;
+/// The least width of a believable interval from blocks, as a share of what as many random rows would give.
+const MIN_WIDTH_RATIO: f64 = 0.4;
 
 /// The most, with 95% confidence, that a group can hold of the qualifying rows, if it is in none of those sampled.
 pub fn unseen_share(sampled_rows: u64) -> f64 {
@@ -112,27 +116,53 @@ fn skew(moments: &Moments<'_>, formula: Formula) -> f64 {
 /// Whether the estimate from the table's own blocks should be shown in place of that from the sample's rows. Both
 /// intervals must be of the same groups and columns.
 pub fn blocks_take_over(by_rows: &Intervals, by_blocks: &Intervals) -> bool {
+    // How much narrower the intervals would be if the blocks read were as good as that many random rows.
+    let expected_ratio = ((by_blocks.scale - 1.0) / (by_rows.scale - 1.0)).sqrt();
     let mut cells = Vec::new();
     for (rows, blocks) in by_rows.columns.iter().zip(&by_blocks.columns) {
+        let mut deviations = Vec::new();
         for (row, &grade) in by_rows.grades.values().iter().enumerate() {
-            let [by_rows, by_blocks] =
-                [rows, blocks].map(|it| it.low.is_valid(row).then(|| (it.low.value(row), it.high.value(row))));
-            let (is_narrowed, is_contradicted) = match (by_rows, by_blocks) {
+            let mut cell = Comparison { rows: Grade::from(grade).rows(), is_narrowed: false, is_contradicted: false };
+            match (rows.cells[row], blocks.cells[row]) {
                 (None, None) => continue,
-                (Some(rows), Some(blocks)) => {
-                    (blocks.1 - blocks.0 < rows.1 - rows.0, blocks.0 > rows.1 || blocks.1 < rows.0)
+                (Some(by_rows), Some(by_blocks)) => {
+                    let (width, blocks_width) = (by_rows.high - by_rows.low, by_blocks.high - by_blocks.low);
+                    let margin = margin_toward(by_rows, by_blocks.value).hypot(margin_toward(by_blocks, by_rows.value));
+                    let deviation = (by_blocks.value - by_rows.value) / margin;
+                    // The rows show how much the values vary. With no bounds to vouch for the unread blocks, an interval
+                    // that is far narrower than that allows comes from blocks that have missed the large values.
+                    let is_too_narrow =
+                        by_blocks.is_unbounded && blocks_width < MIN_WIDTH_RATIO * expected_ratio * width;
+                    cell.is_narrowed = blocks_width < width;
+                    cell.is_contradicted = deviation.abs() > CONTRADICTION || is_too_narrow;
+                    deviations.extend(deviation.is_finite().then_some(deviation));
                 }
-                (_, by_blocks) => (by_blocks.is_some(), false),
-            };
-            cells.push((Grade::from(grade).rows(), is_narrowed, is_contradicted));
+                (_, by_blocks) => cell.is_narrowed = by_blocks.is_some(),
+            }
+            cells.push(cell);
+        }
+        // An incident that the blocks have missed moves every group the same way, perhaps by too little to show in one.
+        if deviations.iter().sum::<f64>().abs() > CONTRADICTION * (deviations.len() as f64).sqrt() {
+            return false;
         }
     }
-    let holds_by = |weight: fn(f64) -> f64| {
-        let total = |counts: fn(&(f64, bool, bool)) -> bool| -> f64 {
-            cells.iter().filter(|cell| counts(cell)).map(|cell| weight(cell.0)).sum()
-        };
-        let (all, narrowed, contradicted) = (total(|_| true), total(|cell| cell.1), total(|cell| cell.2));
-        narrowed >= MIN_NARROWED_SHARE * all && contradicted <= MAX_CONTRADICTED_SHARE * all
+    let holds_by = |weight: fn(&Comparison) -> f64| {
+        let total = |counts: fn(&Comparison) -> bool| cells.iter().filter(|it| counts(it)).map(weight).sum::<f64>();
+        total(|it| it.is_narrowed) >= MIN_NARROWED_SHARE * total(|_| true)
+            && total(|it| it.is_contradicted) <= MAX_CONTRADICTED_SHARE * total(|_| true)
     };
-    !cells.is_empty() && holds_by(|_| 1.0) && holds_by(|rows| rows)
+    !cells.is_empty() && holds_by(|_| 1.0) && holds_by(|it| it.rows)
+}
+
+/// What the blocks' interval for one cell does to the rows'.
+struct Comparison {
+    /// The estimated rows of the cell's group.
+    rows: f64,
+    is_narrowed: bool,
+    is_contradicted: bool,
+}
+
+/// How far a cell's interval reaches from its estimate, on the side where `other` lies.
+fn margin_toward(cell: Cell, other: f64) -> f64 {
+    if other > cell.value { cell.high - cell.value } else { cell.value - cell.low }
 }

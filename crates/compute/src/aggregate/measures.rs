@@ -46,17 +46,20 @@ impl Formula {
         matches!(self, Formula::Count { .. } | Formula::Sum { .. })
     }
 
-    /// The value, in floating point, given each measure's total.
-    pub fn value(self, total: impl Fn(usize) -> f64) -> f64 {
+    /// The value, in floating point, given each measure's total. There is none if no row counts toward it, or if it is a
+    /// variance that is lost in the rounding of its sums.
+    pub fn value(self, total: impl Fn(usize) -> f64) -> Option<f64> {
+        const LEAST_RELATIVE_VARIANCE: f64 = 1e-11;
         match self {
-            Formula::Count { count } => total(count),
-            Formula::Sum { sum, .. } => total(sum),
-            Formula::Mean { count, sum } => total(sum) / total(count),
+            Formula::Count { count } => Some(total(count)).filter(|&rows| rows > 0.0),
+            Formula::Sum { count, sum } => (total(count) > 0.0).then(|| total(sum)),
+            Formula::Mean { count, sum } => (total(count) > 0.0).then(|| total(sum) / total(count)),
             Formula::Variance { count, sum, squares, sample, sqrt } => {
-                // Weighted rows may add up to less than one, and the correction would then change the sign.
+                // Weighted rows may add up to less than one, and Bessel's correction would then change the sign.
                 let divisor = if sample && total(count) >= 2.0 { total(count) - 1.0 } else { total(count) };
-                let variance = ((total(squares) - total(sum).powi(2) / total(count)) / divisor).max(0.0);
-                if sqrt { variance.sqrt() } else { variance }
+                let deviations = total(squares) - total(sum).powi(2) / total(count);
+                let variance = (deviations > LEAST_RELATIVE_VARIANCE * total(squares)).then(|| deviations / divisor);
+                if sqrt { variance.map(f64::sqrt) } else { variance }
             }
         }
     }

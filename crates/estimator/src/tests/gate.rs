@@ -229,6 +229,15 @@ fn a_heavy_lower_tail_passes() {
 }
 
 #[test]
+fn a_tail_with_no_mean_passes() {
+    for keys in [16, 40] {
+        let row = |rng: &mut Rng, _| Some(Row { amount: rng.pareto(0.5), ..rng.row(keys) });
+        let queries = Vec::from_iter((0..8).map(|seed| Query::new(log(&[100; 1000], seed, row), false)));
+        check(&format!("Pareto 0.5 x{keys}"), &queries, JOB, &[plain("sum", SUM)], None);
+    }
+}
+
+#[test]
 fn a_lognormal_tail_passes() {
     check_tail("lognormal 3", |rng| (3.0 * rng.normal()).exp());
 }

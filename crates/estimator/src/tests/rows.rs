@@ -157,10 +157,11 @@ fn a_table_that_is_sorted_by_the_key_needs_no_more_rows_than_a_mixed_one() {
 
 #[test]
 fn the_tables_blocks_take_over_only_where_they_are_well_mixed() {
-    let mixed = check("60 groups, mixed", &table(|rng, _| rng.row(60)), JOB, &usual());
+    let outputs = [plain("n", COUNT), plain("sum", SUM)];
+    let mixed = check("60 groups, mixed", &table(|rng, _| rng.row(60)), JOB, &outputs);
     assert!(mixed.blocks_took_over && mixed.usable_at <= 250);
     let sorted = table(|rng, at| Row { key: (at * 60.0) as i64, ..rng.row(1) });
-    assert!(!check("60 groups, sorted", &sorted, JOB, &[plain("n", COUNT), plain("sum", SUM)]).blocks_took_over);
+    assert!(!check("60 groups, sorted", &sorted, JOB, &outputs).blocks_took_over);
 }
 
 #[test]
