@@ -1,6 +1,6 @@
-"""A working day in small: 80 analysts who think, ask, stop early or vanish, and now and then all ask at once.
+"""A scaled-down working day: 80 analysts who think, ask, stop early or disconnect, and sometimes all ask at once.
 
-A few heavy exact jobs are running throughout. `script` and `report` need no stage, so that they serve any cluster.
+A few heavy exact jobs run throughout. `script` and `report` need no local cluster, so they work with any cluster.
 """
 
 import argparse
@@ -23,7 +23,7 @@ from support.events import Recording, answers
 from support.workload import Query
 
 HABITS: dict[Habit, float] = {"stops": 0.75, "waits": 0.2, "vanishes": 0.05}
-# A rush is not quite at one instant.
+# The queries of a rush arrive within this interval, not at one instant.
 RUSH_SPREAD_S = 0.2
 
 
@@ -55,7 +55,7 @@ def day_of(options: argparse.Namespace) -> Day:
 
 
 def script(random: Random, day: Day, apis: list[Api], truth_of: Callable[[Query], Truth]) -> list[Analyst]:
-    """No two asks are the same. Each analyst starts at another node."""
+    """Plans every analyst's queries. No two are the same, and each analyst starts at a different node."""
     times_s = [_ask_times_s(random, day) for _ in range(day.analysts)]
     queries = iter(questions(random, sum(map(len, times_s))))
 
@@ -75,7 +75,10 @@ def _ask_times_s(random: Random, day: Day) -> list[float]:
 
 @contextmanager
 def heavy_jobs(random: Random, apis: list[Api], count: int) -> Iterator[list[tuple[Query, Recording]]]:
-    """Each is followed by another as soon as it ends. The list is filled when the last has."""
+    """Keeps heavy jobs running, each replaced as soon as it ends.
+
+    The yielded list is filled once the last has ended.
+    """
     done, enough = [], Event()
 
     def keep_one_running(api: Api, random: Random) -> None:
@@ -94,13 +97,13 @@ def heavy_jobs(random: Random, apis: list[Api], count: int) -> Iterator[list[tup
 
 
 def longest_gap_s(recording: Recording) -> float:
-    """Between two answers, each with more coverage than the last."""
+    """The longest time between two answers of which the second has more coverage."""
     waits_s = [recording.wait_s(answer) for answer in answers(recording.events)]
     return max((later - earlier for earlier, later in pairwise(waits_s)), default=0.0)
 
 
 def report(judge: Judge, day: Day, played: list[Played], heavy: list[tuple[Query, Recording]]) -> list[str]:
-    """Prints the waits, and gives the key figures."""
+    """Prints the latencies and returns the key figures."""
     outcomes = [judge.score(it.recording, it.ask.truth, "all queries") for it in played]
     for query, recording in heavy:
         judge.check(recording, query)

@@ -1,7 +1,7 @@
-"""Plays a script of asks against a cluster, on time, whatever the cluster does.
+"""An open-loop load generator: submits a script of queries on schedule, whatever the cluster does.
 
-The script is fixed beforehand and every wait counts from its ask's scheduled moment. So a slow answer delays no later
-ask, and cannot hide the queue behind it.
+The script is fixed beforehand and every latency counts from the query's scheduled time. A slow answer therefore delays
+no later query and cannot hide the queue behind it (no coordinated omission).
 """
 
 import multiprocessing
@@ -16,9 +16,9 @@ from support.accuracy import Truth
 from support.api import Api, RefusedError, lines_of
 from support.events import ENDINGS, Recording, parse_event
 
-# Time for every analyst to hear when the script starts, and go back to sleep.
+# Time for every analyst to receive the start time and go back to sleep.
 COUNTDOWN_S = 0.5
-# As the real client does, one that hears nothing for this long tries the next node.
+# Like the real client, an analyst that receives nothing for this long tries the next node.
 SILENCE_S = 5
 GIVE_UP_S = 600
 
@@ -50,7 +50,7 @@ class Played:
 
 
 class StartingLine:
-    """Holds every analyst until all are ready, and gives them one moment to count from."""
+    """A barrier that holds every analyst until all are ready, and gives them a common start time."""
 
     def __init__(self, context, analysts: int):
         self._gathering = context.Barrier(analysts)
@@ -68,7 +68,7 @@ _starting_line: StartingLine
 
 
 def play(analysts: list[Analyst]) -> tuple[list[Played], float]:
-    """Each analyst has a process, so that none waits for another's turn at the interpreter. Also gives their CPU."""
+    """Runs the script with a process for each analyst, so that none waits for the GIL. Also returns their CPU time."""
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["bench.driver"])
     with context.Pool(len(analysts), _take_place, (StartingLine(context, len(analysts)),)) as pool:
@@ -94,7 +94,7 @@ def _play_part(analyst: Analyst) -> tuple[list[tuple[Recording, float | None]], 
 
 
 class Conversation:
-    """One ask, from its submit to its end, through as many nodes as that takes."""
+    """One query, from its submit to its end, failing over between nodes as needed."""
 
     def __init__(self, apis: list[Api], ask: Ask, start: float):
         self.apis = [Api(api.url, api.token, SILENCE_S) for api in apis]
@@ -134,7 +134,7 @@ class Conversation:
                     self.cancelled_s = self._waited_s()
                     api.cancel(event["job"])
                 elif self.is_satisfied:
-                    # The job outlives its client, who comes back later to see that it was right.
+                    # The job outlives its client, which reconnects later to check the answer.
                     break
         if self.ask.habit == "vanishes" and self.is_satisfied and not self._has_ended():
             time.sleep(SILENCE_S)

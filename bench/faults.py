@@ -58,7 +58,7 @@ def measure(arguments: argparse.Namespace) -> int:
     print(f"Memory: {memory.get('memory', 'default')}; {cores} cores, whose load was {machine_load:.1f}")
     print(f"{'Longest wait, in seconds':28}{'small state':>12}{'large state':>12}", flush=True)
 
-    # The command tells who coordinates a job only once. The onlooker keeps the aim true.
+    # The command names a job's coordinator only once, so an observer tracks changes for the faults to target.
     activities = {name: lambda client, it=question: client.run_command(it) for name, question in ANALYSTS.items()}
     worst_s = 0.0
     with run.under_load(activities | {"onlooker": Client.look_in}):
@@ -84,7 +84,7 @@ def measure(arguments: argparse.Namespace) -> int:
 
 
 def longest_wait_s(record: Record, analyst: str, kind: Kind, fault: Fault) -> float:
-    """Among the waits that overlap the fault or the calm after it. A job's first wait runs from its submit."""
+    """The longest wait that overlaps the fault or the quiet time after it. A job's first wait starts at its submit."""
     start = fault.healed if kind.stops_everything else 0
     waits = (wait for request in list(record.requests) for wait in _waits(request, analyst))
     around = (wait for wait in waits if wait[1] > fault.struck and wait[0] < fault.healed + CALM_S)
@@ -92,7 +92,7 @@ def longest_wait_s(record: Record, analyst: str, kind: Kind, fault: Fault) -> fl
 
 
 def _waits(request: Request, analyst: str) -> list[tuple[float, float]]:
-    """The command passes on no answer that is not a refresh. A wait that is not over counts as far as it has got."""
+    """The gaps between refreshes, which are all that the command prints. An unfinished wait counts up to now."""
     waits = []
     for command in (it for it in list(request.exchanges) if it.client == analyst):
         refreshes = [at for at, event in list(command.events) if "coverage" in event]

@@ -1,4 +1,4 @@
-"""What it costs a long job with large state when its coordinator, which is also a home, drains, dies or freezes."""
+"""What it costs a long job with large state when its coordinator, which also reduces, drains, dies or freezes."""
 
 import os
 import signal

@@ -1,4 +1,4 @@
-"""What some processes used while something ran."""
+"""Measures the resources that some processes use during a block of code."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager

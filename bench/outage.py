@@ -18,7 +18,7 @@ BLOWS = {"nothing": signal.SIGCONT, "dies": signal.SIGKILL, "freezes": signal.SI
 
 
 def waits_s(stage: Stage, blow: signal.Signals) -> list[float]:
-    """Those of the jobs that had not ended before the blow."""
+    """The waits of the jobs that had not ended before the fault."""
     cluster, strike_at = stage.cluster, time.monotonic() + BEFORE_S
 
     def ask(_analyst: int) -> list[float]:

@@ -1,4 +1,4 @@
-"""DuckDB as both rival and oracle. It has a process of its own, so that its CPU and memory can be told apart."""
+"""DuckDB as both baseline and oracle. It runs in its own process, so that its CPU and memory are measured apart."""
 
 import multiprocessing
 import os
@@ -31,7 +31,7 @@ class Peer:
         return seconds, usage
 
     def run(self, sql: str) -> Result:
-        """As `Oracle.run`, so that this can judge answers."""
+        """The same interface as `Oracle.run`, so that the peer can check answers."""
         if sql not in self._results:
             self.time(sql)
         return self._results[sql]

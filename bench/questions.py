@@ -1,6 +1,6 @@
 """What analysts ask of the reference tables: varied queries with fresh constants, mostly about recent days.
 
-Shapes and spans of time are dealt from shuffled decks, not drawn, so that every rush has about the same mix.
+Query shapes and time ranges are sampled without replacement, so that every rush has about the same mix.
 """
 
 from collections.abc import Iterator, Sequence
@@ -29,7 +29,7 @@ KEYS = {
     "customer_id": "s.customer_id",
     "scanner_id": "s.scanner_id",
 }
-# One with `customer_id` or `scanner_id` asks for the top few.
+# A query that groups by `customer_id` or `scanner_id` is a top-k query.
 GROUPINGS = (
     *["depot"] * 5,
     *["depot service", "service", "event service", "size", "size service", ""],
@@ -50,7 +50,7 @@ def questions(random: Random, count: int) -> list[Query]:
 
 
 def heavy_question(random: Random) -> Query:
-    """One that reads most of the log, has large state, and is of no use until it is exact."""
+    """A query that reads most of the log, has large state, and is of no use until it is exact."""
     period = _period(random, random.choice([14, 21, 30]))
     if random.random() < 0.5:
         key = random.choice(["depot", "service"])

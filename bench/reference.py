@@ -16,7 +16,7 @@ PIPELINED, BLOCKING, DUCKDB = "firstlight", "--blocking", "DuckDB"
 
 @dataclass
 class Series:
-    """The runs of one query in one way."""
+    """The runs of one query in one mode."""
 
     outcomes: list[Outcome] = field(default_factory=list)
     usages: list[Usage] = field(default_factory=list)

@@ -1,4 +1,4 @@
-"""Turns what clients recorded into waits, and keeps what would void them: wrong answers and dishonest intervals."""
+"""Turns clients' recordings into latencies, and collects what voids them: wrong answers and dishonest intervals."""
 
 import math
 import sys
@@ -14,7 +14,7 @@ from support.workload import Query
 
 @dataclass(frozen=True)
 class Outcome:
-    """Seconds from the submit. What never came took for ever."""
+    """One job's latencies, in seconds from its submit. An answer that never came has infinite latency."""
 
     first_s: float
     usable_s: float
@@ -62,7 +62,7 @@ class Judge:
 
 
 def percentile(values: list[float], share: float) -> float:
-    """By nearest rank, so that it is a wait that someone had."""
+    """The nearest-rank percentile, so that the value is a latency that was actually observed."""
     return sorted(values)[max(0, math.ceil(share * len(values)) - 1)]
 
 
@@ -73,7 +73,7 @@ def print_slowest(jobs: list[tuple[Outcome, Query]], count: int = 5) -> None:
 
 
 def print_table(header: list[str], rows: list[list[str]], labels: int = 1) -> None:
-    """As Markdown, ready for the journal. The first `labels` columns hold words, and the rest numbers."""
+    """Prints a Markdown table for the journal. The first `labels` columns hold text, and the rest numbers."""
     widths = [max(map(len, column)) for column in zip(header, *rows, strict=True)]
     print()
     for row in [header, ["-" * width for width in widths], *rows]:

@@ -1,4 +1,4 @@
-"""Sets the stage for a benchmark: its options, its data, a cluster, and DuckDB beside it."""
+"""The setup of a benchmark: its options, its data, a cluster, and DuckDB beside it."""
 
 import argparse
 import os
@@ -67,7 +67,7 @@ def set_stage(options: argparse.Namespace) -> Iterator[Stage]:
             cores = len(os.sched_getaffinity(0))
             print(f"{rows:,} rows in the page cache; {options.nodes} nodes on {cores} cores; seed {options.seed}")
             print(f"{firstlight.path}; the machine's load before the start was {os.getloadavg()[0]:.1f}", flush=True)
-            # What a process does only once, such as loading the table's index, is not what is being measured.
+            # Warm up: one-time work, such as loading the table's index, is not what is being measured.
             cluster.api.run(LATE_BY_DEPOT.sql)
             peer.time(LATE_BY_DEPOT.sql)
             yield Stage(cluster, peer, random.Random(options.seed))

@@ -62,7 +62,7 @@ def latency(firstlight: Firstlight, scratch: Path, options: argparse.Namespace) 
 
 
 def files(firstlight: Firstlight, scratch: Path, options: argparse.Namespace) -> None:
-    """Two tables of like files, one block in each, in order of time."""
+    """Compares two tables of similar one-block files, ordered by time."""
     tables = prepare_tables(firstlight, scratch, options)
     scans = pq.read_table(tables["scans"].path)
     file_rows = len(scans) // (options.files if options.tiny else FEW_FILES)

@@ -50,7 +50,7 @@ def _check(number: int, scale: float, cluster: Cluster, oracle: Oracle, chance: 
     oracle_s = time.monotonic() - started
     stages = cluster.run("explain", sql).count("\nStage ")
     calm = _run(cluster, sql, expected)
-    # The blow falls at a random moment, or at the very start if the job has ended by then.
+    # The node is killed at a random moment, or at the very start if the job has ended by then.
     for delay_s in (calm.running_s * chance.uniform(0.1, 0.6), 0):
         struck = _run(cluster, sql, expected, (delay_s, chance.choice(cluster.nodes).pid))
         cluster.up()
@@ -73,7 +73,7 @@ class Run:
 
 
 def _run(cluster: Cluster, sql: str, expected: Result, blow: tuple[float, int] | None = None) -> Run:
-    """`blow` is how long after the job has started to kill which process."""
+    """Runs one query. `kill_plan` says how long after the job's start to kill which process."""
     submitted, escaped = time.monotonic(), False
     with cluster.firstlight.start("sql", sql, cluster=cluster.urls, format="jsonl") as client:
         first, started = client.stdout.readline(), time.monotonic()

@@ -23,8 +23,10 @@ LONGEST_FILES = ("test_faults.py", "test_kafka.py", "test_ray.py")
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """Each worker starts with an equal stretch of the list. One of the longest tests goes at the head of each stretch,
-    so that they run side by side, and the suite does not end by waiting for them."""
+    """Spreads the longest tests among the workers, so that the suite does not end by waiting for them.
+
+    Each worker starts with an equal range of the list, so one long test is put at the head of each range.
+    """
     workers, starts = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1")), [0]
     for remaining in range(workers, 1, -1):
         starts.append(starts[-1] + (len(items) - starts[-1]) // remaining)
@@ -101,7 +103,7 @@ def cluster(request, cluster_on) -> Iterator[Cluster]:
 
 @pytest.fixture
 def load(cluster) -> Callable[[Tables], Oracle]:
-    """Gives tables to the cluster, and to a new oracle."""
+    """A function that adds tables to the cluster and to a new oracle."""
 
     def load(tables: Tables) -> Oracle:
         cluster.add_tables(tables)

@@ -19,7 +19,7 @@ REFRESHES = 40
 
 @contextmanager
 def rivals(cluster: Cluster) -> Iterator[None]:
-    """Other jobs, one after another, for as long as the block lasts."""
+    """Runs competing jobs back to back for the duration of the `with` block."""
     over = threading.Event()
 
     def keep_busy() -> None:

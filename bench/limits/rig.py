@@ -1,4 +1,4 @@
-"""What the parts share: the table, clusters that last for one measurement, and jobs that are timed and checked."""
+"""What the limits benchmarks share: the table, a cluster for each measurement, and timed, checked jobs."""
 
 import tempfile
 import threading
@@ -67,15 +67,16 @@ class Rig:
             yield cluster
 
     def expect(self, *queries: str) -> None:
-        """Has DuckDB answer now, so that it does not run beside a measurement."""
+        """Computes DuckDB's answer now, so that DuckDB does not run during a measurement."""
         with self._oracle_turn:
             for sql in queries:
                 self._oracle.run(sql)
 
     def run(self, cluster: Cluster, sql: str, meanwhile: Callable[[], None] = lambda: None, toil=0, **options) -> Run:
-        """The first node coordinates. The last is the client's, so `meanwhile` may harm any other.
+        """Runs and checks a job. The first node coordinates and the last serves the client; `meanwhile` may harm any
+        other.
 
-        `toil` adds a filter that is always true, and whose cost grows with it. The oracle is spared that.
+        `toil` adds an always-true filter whose cost grows with its value. The oracle's query omits that filter.
         """
         self.expect(sql)
         costly = f"WHERE levenshtein(repeat(CAST(shipment_id AS VARCHAR), {toil}), 'firstlight') >= 0 GROUP BY"
@@ -94,7 +95,7 @@ class Rig:
 
 
 def side_by_side(measure: Callable, cases: Iterable[tuple]) -> list:
-    """For measurements that need few cores each."""
+    """Runs measurements concurrently. Only for those that need few cores each."""
     cases = list(cases)
     with ThreadPoolExecutor(len(cases)) as threads:
         return list(threads.map(lambda case: measure(*case), cases))

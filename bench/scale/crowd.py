@@ -37,7 +37,7 @@ def print_idle_cost(cluster: Cluster, when: str) -> None:
 
 
 def measure(rig: Rig, cluster: Cluster) -> float:
-    """Gives the longest wait for a refresh."""
+    """Returns the longest wait for a refresh."""
     rows, waits_s, living = [], [], list(cluster.nodes)
 
     def time_job(name: str, sql: str, meanwhile=lambda: None, **options) -> None:

@@ -1,6 +1,7 @@
 """Times a cluster that is already running, on any number of machines, and checks every answer.
 
-It holds the tables of `firstlight generate`. Faults are for whoever owns the machines to strike, while this runs.
+The cluster must hold the tables of `firstlight generate`. This module injects no faults: the operator may do so while
+it runs.
 """
 
 import argparse
@@ -28,7 +29,7 @@ from support.compare import Result
 from support.events import Recording
 from support.workload import LATE_BY_DEPOT, TOP_CUSTOMERS, Query
 
-# Each costs every machine some seconds of DuckDB's, so analysts draw on this many. No two in a rush are the same.
+# Each query costs every machine seconds of DuckDB time, so analysts share this many. None repeats within a rush.
 QUESTIONS = 80
 JOBS = {
     "main": (LATE_BY_DEPOT, {}),
@@ -76,7 +77,7 @@ class Fleet:
 
 
 def _is_running(job: dict) -> bool:
-    """Continuous queries are someone else's."""
+    """Whether a batch job is running. Continuous queries belong to another benchmark and are ignored."""
     return job["state"] == "running" and "TUMBLE" not in job["sql"]
 
 
@@ -102,7 +103,7 @@ def time_jobs(fleet: Fleet, names: list[str]) -> list[str]:
 
 
 def time_day(fleet: Fleet, options: argparse.Namespace) -> list[str]:
-    """An exact answer takes a large share of the cluster for seconds, so those not reached in time are cancelled."""
+    """Times the working day. Exact answers are costly at this scale, so jobs that overrun are cancelled."""
     day, truths = day_of(options), list(map(fleet.truth, fleet.queries))[:QUESTIONS]
     analysts, others = script(fleet.random, day, fleet.apis, lambda _: truths[0]), cycle(truths)
     for analyst, own in zip(analysts, cycle(truths), strict=False):

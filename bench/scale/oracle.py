@@ -20,14 +20,14 @@ TOP_KEY_MAX = 6000
 
 @dataclass(frozen=True)
 class Halves:
-    """A query of one aggregation, as what each machine runs, and what is then run on the table `partials`."""
+    """A single-aggregation query split in two: the partial query for each machine, and the merge over `partials`."""
 
     partial: str
     merge: str
 
     @staticmethod
     def of(sql: str) -> "Halves":
-        """The keys must come first, in the order of the GROUP BY."""
+        """Splits a query. Its keys must come first, in the order of the GROUP BY."""
         selected, source, grouping, order = CLAUSES.fullmatch(" ".join(sql.split())).groups()
         columns, sums = _split(selected), []
         keys = columns[: len(_split(grouping))] if grouping else []

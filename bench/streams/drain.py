@@ -27,7 +27,7 @@ TOPIC, WINDOW_S, SCANS_A_SECOND = "backlog", 60, 200_000
 
 
 def fill(kafka: Kafka, scans: Scans, options: argparse.Namespace) -> dict[int, datetime]:
-    """One scan to a message, as an ordinary producer would send them. Returns the time of each batch."""
+    """Produces one scan per message, as an ordinary producer would. Returns the time of each batch."""
     kafka.create_topic(TOPIC, options.partitions, replicas=1)
     producer, first_s = kafka.producer(linger_ms=50, compression_type=options.compression), time.time() - 3600
     sent = {number: moment(first_s + number * BATCH / SCANS_A_SECOND) for number in range(options.records // BATCH)}
@@ -41,7 +41,7 @@ def fill(kafka: Kafka, scans: Scans, options: argparse.Namespace) -> dict[int, d
 
 
 def drain(cluster: Cluster, name: str, records: int, last_end: datetime) -> list:
-    """The last window is closed by a second of silence, which is timed too."""
+    """Times Firstlight on the backlog, including the second of idleness that closes the last window."""
     stream = {"schema": SCHEMA, "time": "scan_time", "lateness": f"{LATENESS_S}s", "idle": "1s", "topic": TOPIC}
     cluster.run("stream", "create", name, **stream)
     follower = Follower(cluster, job := cluster.api.submit(query(name, WINDOW_S), since="start"))

@@ -47,7 +47,7 @@ class Flink:
             'format' = 'json') AS {QUERY.format(windows)}, window_end""")
 
     def windows(self, name: str) -> list[tuple[datetime, list[Row]]]:
-        """What it committed, spelt as Firstlight's events are."""
+        """The windows that Flink committed, in the format of Firstlight's events."""
         windows = defaultdict(list)
         for part in (self.folder / name).glob("part-*"):
             for line in part.read_text().splitlines():

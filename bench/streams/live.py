@@ -33,7 +33,7 @@ from support.kafka import running_kafka
 from support.processes import kill, memory_bytes
 from support.windows import MISHAPS, Follower, bounds_of
 
-# No multiple of the time between batches, so that a time names its batch.
+# Not a multiple of the time between batches, so that an event time identifies its batch.
 DISORDER_S = 2.995
 ANALYSTS = 80
 
@@ -50,7 +50,7 @@ class Run:
         print(f"Sending to {self.stream} from {moment(self.began_s)}, for the jobs {self.jobs}", flush=True)
 
     def send(self, number: int) -> tuple[datetime, float, float]:
-        """The batch's event time, when it was due, and when it was acknowledged. One in five is out of order."""
+        """Sends a batch; one in five is out of order. Returns its event time, due time and acknowledgement time."""
         due_s, key = self.began_s + number * BATCH / self.options.rate, {"Idempotency-Key": uuid.uuid4().hex}
         at = moment(due_s - DISORDER_S * (number % 5 == 4))
         body = b"\n".join(self.scans.batch(number, at))
@@ -85,7 +85,7 @@ class Run:
             self.rush()
 
     def watch_nodes(self) -> list[int]:
-        """Their memory in MiB, second by second. The first node coordinates the queries."""
+        """Samples the nodes' memory in MiB every second. The first node coordinates the queries."""
         nodes, memory_mib = list(self.cluster.nodes), []
         while time.time() < self.ends_s:
             if self.options.kill and len(nodes) == len(self.apis) and time.time() > (self.began_s + self.ends_s) / 2:
@@ -95,7 +95,10 @@ class Run:
         return memory_mib
 
     def on_time(self, batches: list[tuple[datetime, float, float]]) -> dict[int, datetime]:
-        """The stream's table says only which batches it marked as late. None that was acknowledged in time may be."""
+        """The batches that were on time.
+
+        The table is trusted only for late marks, and a timely batch may not have one.
+        """
         counts = streams.settle(self.cluster, self.stream, len(batches) * BATCH)
         print(counts)
         assert sum(counts.values()) == len(batches) * BATCH
@@ -126,7 +129,7 @@ class Run:
 
 
 def figures(name: str, waits: list[tuple[float, float]]) -> list[str]:
-    """Each wait comes with the time at which it began."""
+    """The key figures. Each wait is paired with the time at which it began."""
     waits_s = np.array([wait_s for wait_s, _ in waits])
     spread = [f"{wait_s:.2f}" for wait_s in np.percentile(waits_s, [50, 99, 100])]
     return [name, f"{len(waits):,}", *spread, str((waits_s > 2).sum()), f"{moment(max(waits)[1]):%T}"]

@@ -28,7 +28,7 @@ def query(stream: str, window_s: int) -> str:
 
 
 def moment(at_s: float) -> datetime:
-    """To the millisecond, and with no zone, as both engines and DuckDB take it."""
+    """Formats a time to the millisecond and with no zone, as both engines and DuckDB accept it."""
     return datetime(1970, 1, 1) + timedelta(milliseconds=int(at_s * 1000))
 
 
@@ -45,7 +45,7 @@ class Scans:
         return [head + tail for tail in self._tails[first : first + BATCH]]
 
     def windows(self, sent: dict[int, datetime], window_s: int) -> dict[datetime, Result]:
-        """By their starts, in order. `sent` has the time of each batch."""
+        """The expected windows, ordered by start. `sent` has the time of each batch."""
         self._db.register("sent", pa.table({"number": list(sent), "scan_time": list(sent.values())}))
         relation = self._db.sql(
             QUERY.format(f"""(SELECT *, time_bucket(INTERVAL {window_s} SECONDS, scan_time, TIMESTAMP '1970-01-01')

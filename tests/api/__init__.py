@@ -1,1 +1,1 @@
-"""The ways in: the command, HTTP, PostgreSQL's protocol, Python and the web page."""
+"""The client interfaces: the command, HTTP, PostgreSQL's protocol, Python and the web page."""

@@ -1,4 +1,4 @@
-"""`cluster up` and `cluster down`. Faults that strike running jobs are another test's concern."""
+"""`cluster up` and `cluster down`. Faults during running jobs are tested in `faults`."""
 
 import fcntl
 import os
@@ -114,7 +114,7 @@ def test_a_budget_with_no_unit_is_refused(firstlight, tmp_path):
 
 
 def test_a_node_whose_pid_cannot_be_written_down_is_not_left_running(firstlight, tmp_path):
-    """As on a full disk."""
+    """The write of the pid file fails, as it would on a full disk."""
     (tmp_path / "run" / "node0.pid").mkdir(parents=True)
     assert "could not start node0" in firstlight.fail("cluster", "up", nodes=1, dir=tmp_path)
     with open(tmp_path / "logs" / "node0.log") as log:

@@ -111,7 +111,7 @@ def test_an_interrupt_ends_the_events_with_the_last_estimate(cluster, oracle):
 
 
 def coverage_shown(screen: str) -> str | None:
-    """Once the screen holds a whole estimate: its intervals, a bar, the coverage and the time left."""
+    """The coverage on screen, once a whole estimate is drawn: its intervals, a bar, the coverage and the time left."""
     progress = re.search(r"[█━▏▎▍▌▋▊▉░─].*?([\d.]+%).*left", screen)
     return progress[1] if progress and screen.count("±") >= 2 * len(endless.LANES) else None
 

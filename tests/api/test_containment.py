@@ -1,4 +1,4 @@
-"""What queries, tables, outputs and programs cannot reach, however they are dressed up."""
+"""What queries, tables, outputs and programs cannot reach, however the attempt is disguised."""
 
 import os
 import subprocess
@@ -17,7 +17,7 @@ PASSWORD = "only-the-node-knows-this"
 
 @pytest.fixture(scope="module")
 def cluster(firstlight, tmp_path_factory):
-    """Jobs may write anywhere around it, so that nothing but the guard of its secrets is in their way."""
+    """A cluster whose jobs may write anywhere around it, so that only the check on its secrets stops them."""
     folder, firstlight = tmp_path_factory.mktemp("containment"), firstlight.with_variables(STORE_PASSWORD=PASSWORD)
     (folder / "t.csv").write_text("a,b\n1,2\n")
     with running_cluster(firstlight, folder, nodes=1, threads=2, memory="2GiB", allow_output=folder) as cluster:
@@ -55,7 +55,7 @@ def test_sql_reads_only_the_catalog(cluster):
 
 
 def disguises(cluster, folder: Path) -> list[Path]:
-    """Ways to the secrets."""
+    """Different paths that all resolve to the cluster's secrets."""
     secrets = cluster.folder / "secrets"
     (folder / "link.csv").symlink_to(secrets / "keys.csv")
     (folder / "tree").mkdir()

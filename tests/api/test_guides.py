@@ -23,7 +23,7 @@ def blocks_of(guide: str, *kinds: str) -> list[tuple[str, str]]:
 
 
 def follow(guide: str, folder: Path, environment: dict[str, str]) -> None:
-    """All in one shell. Python's blocks share one session until the next command."""
+    """Runs a guide's blocks in one shell. Consecutive Python blocks share one interpreter session."""
     script = []
     for kind, blocks in groupby(blocks_of(guide, "sh", "python"), key=lambda block: block[0]):
         code = "".join(text for _, text in blocks)

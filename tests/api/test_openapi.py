@@ -1,4 +1,4 @@
-"""The OpenAPI description that nodes serve, held against their router and their real replies."""
+"""The OpenAPI description that nodes serve, checked against their router and their real replies."""
 
 import itertools
 import json
@@ -31,7 +31,7 @@ def operations(description: dict) -> set[tuple[str, str]]:
 
 
 def closed(schema, is_whole: bool = False):
-    """The same, but refusing any field that is not described. Only a whole value's schema can: not one of its parts."""
+    """The schema, changed to refuse undescribed fields. Only a whole value's schema can do so, not one of its parts."""
     if isinstance(schema, list):
         return [closed(part) for part in schema]
     if not isinstance(schema, dict):
@@ -44,7 +44,7 @@ def closed(schema, is_whole: bool = False):
 
 
 class Checked:
-    """A client that holds each request and reply to the description."""
+    """A client that validates each request and reply against the description."""
 
     def __init__(self, api: Api):
         self.api, self.description = api, api.json("GET", "/v1/openapi.json")
@@ -79,7 +79,7 @@ class Checked:
                 yield self.check(json.loads(text) if kind == "application/json" else text, described["content"][kind])
 
     def __call__(self, *arguments, **options):
-        """The reply, or its last event."""
+        """Sends a request and returns the reply, or the last event of a streamed reply."""
         return [None, *self.stream(*arguments, **options)][-1]
 
 

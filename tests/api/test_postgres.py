@@ -311,7 +311,7 @@ def test_a_query_outlives_its_coordinator_and_a_node_keeps_its_port(firstlight, 
         cluster.add_tables(endless_tables)
         urls, (first, _, last) = [node.postgres for node in cluster.nodes], cluster.nodes
         assert re.fullmatch(r"postgresql://admin@127\.0\.0\.1:\d+/firstlight", urls[0])
-        # Long enough to be struck, but with an end.
+        # The job runs long enough for the fault to hit it, but does end.
         sql = endless.SQL.replace("60", "10")
         with connect(cluster) as db, ThreadPoolExecutor() as pool:
             exact = db.execute(endless.QUICK_SQL).fetchall()

@@ -62,7 +62,7 @@ def db(firstlight, reference, endless_tables) -> Iterator[Cluster]:
 
 @contextmanager
 def python(script: str, firstlight) -> Iterator[subprocess.Popen]:
-    """In a group of its own, as at a terminal, where Ctrl-C goes to the whole group."""
+    """Starts Python in its own process group, as at a terminal, where Ctrl-C goes to the whole group."""
     command, environment = [sys.executable, "-uc", script], firstlight.environment() | WITH_PACKAGE
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True, process_group=0) as process:
         try:
@@ -73,7 +73,7 @@ def python(script: str, firstlight) -> Iterator[subprocess.Popen]:
 
 @contextmanager
 def losing_replies(url: str) -> Iterator[tuple[str, list[bytes]]]:
-    """A way to a node on which each POST takes effect, but its reply is lost. Gives its URL, and what it has lost."""
+    """A proxy on which each POST takes effect but its reply is lost. Yields its URL and the lost replies."""
     lost = []
 
     def carry(client: socket.socket) -> None:

@@ -36,7 +36,7 @@ def new_tab() -> Iterator[Callable[..., Tab]]:
 
 @pytest.fixture
 def cluster(cluster_on, endless_tables) -> Iterator[Cluster]:
-    """The page cannot tell one metadata store from the other."""
+    """One metadata store is enough, since the page cannot tell them apart."""
     cluster = cluster_on("embedded")
     cluster.add_tables(endless_tables)
     yield cluster

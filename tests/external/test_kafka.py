@@ -66,7 +66,7 @@ def an_existing_topic_is_read_as_its_transactions_say(cluster: Cluster, kafka: K
     producer.commit_transaction()
     sent.scans += open_scans
     wait_until(lambda: sum(status(cluster, "theirs")["records"].values()) == 2001, "the commit is seen")
-    # What was decided but is not yet in the table has to be read from the topic again.
+    # Records that were sequenced but are not yet in the table must be read from the topic again.
     for node in cluster.nodes:
         kill(node.pid)
     cluster.up()
@@ -210,7 +210,7 @@ def records_count_once_while_brokers_and_nodes_fail(cluster: Cluster, kafka: Kaf
             broker.start()
         wait_for_watermark(cluster.api, "scans")
 
-        # A member that no broker lets in must not hold up its partition.
+        # A node that no broker accepts must not block its partition.
         kill(cluster.nodes[2].pid)
         cluster.options["kafka_properties"].write_text(f"{SASL}sasl.password=wrong\n")
         cluster.up()

@@ -1,4 +1,4 @@
-"""A cluster on a real local Ray. Each test is a long story, since Ray is slow to start."""
+"""A cluster on a real local Ray. Each test covers several scenarios, since Ray is slow to start."""
 
 import json
 import os
@@ -39,7 +39,7 @@ def ready(cluster: Cluster) -> set[str]:
 
 
 def cut_the_power(cluster: Cluster, node: Node) -> None:
-    """The node and its supervisor end, and the files that were carried to it keep only their names."""
+    """Simulates a power loss: the node and its supervisor end, and the files copied to it are left empty."""
     for file in [*cluster.folder.glob("bin/*"), *cluster.folder.glob("run/*port")]:
         file.unlink()
         file.touch(0o700)

@@ -1,4 +1,4 @@
-"""Tables, results and output on a real S3 server and a real HDFS, in fair weather and foul."""
+"""Tables, results and output on a real S3 server and a real HDFS, with and without injected request failures."""
 
 import os
 import re
@@ -181,7 +181,7 @@ def check_stream(cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("kind", ["s3", "hdfs"])
 def test_all_that_a_store_holds(kind, firstlight, reference, reference_oracle, text, tmp_path):
-    """One test, so that one server does for it all."""
+    """Many checks in one test, so that the server is started only once."""
     with running_s3(tmp_path / kind) if kind == "s3" else running_hdfs(tmp_path / kind) as store:
         firstlight, home = firstlight.with_variables(**store.variables), "home"
         with cluster_in(f"{store.url}/{home}", firstlight, tmp_path / "cluster") as cluster:
@@ -229,7 +229,7 @@ def test_the_cache_outlives_a_restart_and_a_refresh_and_its_damage_is_harmless(
         cluster.run("table", "add", "scans", f"{s3.url}/{home}/scans")
         cluster.down()
         cluster.up()
-        # A node that lags may be raced by others. Were blocks dealt anew, two thirds would be fetched again.
+        # Others may map a straggler's blocks speculatively. If all were reassigned, two thirds would be refetched.
         assert bytes_fetched_by_main_job() < cold_bytes / 2
 
         for number, cached in enumerate((tmp_path / "cluster").glob("**/cache/*/*")):
@@ -249,7 +249,7 @@ def test_a_store_that_fails_stalls_and_cuts_replies_costs_only_time(
         cluster.run("table", "add", "written", target)
         assert final(cluster.sql("SELECT sum(n)::BIGINT AS n FROM written"))["rows"] == [{"n": 3_000_000}]
 
-        # A request that stalls is not given up for 20 s. Without hedging, this many would take hours.
+        # A stalled request times out only after 20 s. Without hedging, this many would take hours.
         weather.strikes, weather.delay_s = re.compile(rb"GET \S*/scans/"), 0.01
         weather.chances |= {"stall": 0.1}
         check_main_job_through_a_kill(cluster, reference_oracle)

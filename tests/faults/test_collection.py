@@ -1,4 +1,4 @@
-"""Old jobs, and what only they kept alive, are deleted. What a live job or the catalog needs is not."""
+"""Garbage collection deletes old jobs and what only they referenced, and spares what live jobs or the catalog need."""
 
 import os
 import signal
@@ -47,7 +47,7 @@ def test_old_jobs_go_and_a_live_one_keeps_its_replaced_table(own_cluster, endles
     old = other.api.submit("SELECT x FROM endless", idempotency_key="once")
     final(list(other.api.watch(old)))
 
-    # Whatever the collector was doing, another takes it up, and the first carries on from where it froze.
+    # Another node takes over the collector's work, and the first then resumes from where it froze.
     os.kill(collector.pid, signal.SIGSTOP)
     try:
         wait_until(lambda: not stored(cluster, "results"), "the results are gone")

@@ -17,7 +17,7 @@ WHERE levenshtein(repeat(CAST(id AS VARCHAR), 8), repeat(lane, 8)) >= 0 GROUP BY
 
 def test_a_job_of_6000_maps_and_200_reducers_is_exact_through_a_kill(firstlight, endless_tables, tmp_path):
     with running_cluster(firstlight, tmp_path, "etcd", nodes=NODES, threads=1, memory="256MiB") as cluster:
-        # The code is the same pages in every node.
+        # The executable's memory pages are shared by all nodes.
         assert max(memory_bytes(node.pid, "RssAnon") for node in cluster.nodes) < IDLE_BYTES_MAX
         cluster.add_tables(endless_tables)
         options = {"maps": 6000, "reducers": 200, "format": "jsonl"}

@@ -1,4 +1,4 @@
-"""The fault test's checks can fail: they pass a right record made by hand, and catch each way of doctoring it."""
+"""The fault test's checks can fail: they pass a correct hand-made record, and catch each corruption of it."""
 
 from collections.abc import Callable
 
@@ -34,7 +34,7 @@ def follow(client: str, sent: float, events: list[dict], after: int | None = Non
 
 
 def window(seq: int, kind: str = "window") -> dict:
-    """The first holds scan 1, and the second scans 2 and 3."""
+    """One of the record's two windows. The first holds scan 1, and the second scans 2 and 3."""
     bounds = {"start": f"1970-01-01T00:00:0{seq - 1}Z", "end": f"1970-01-01T00:00:0{seq}Z"}
     if kind == "provisional":
         return {"type": kind, "windows": [bounds | {"rows": [{"n": 1}]}]}
@@ -42,7 +42,7 @@ def window(seq: int, kind: str = "window") -> dict:
 
 
 def right_flow() -> Flow:
-    """Its clock shows the date less 1.5 s."""
+    """A correct stream record, whose clock is 1.5 s behind the wall clock."""
 
     def send(at: float, accepted: int, *rejected: int) -> Exchange:
         reply = {"accepted": accepted, "rejected": [{"line": line} for line in rejected]}

@@ -11,7 +11,7 @@ from support.cluster import STORES
 
 pytestmark = pytest.mark.usefixtures("firstlight")
 
-# Of the kinds that are aimed at a stream, in shares that run side by side. `make chaos` has them all.
+# A subset of the faults that target a stream, in groups that run concurrently. `make chaos` runs them all.
 ROLES = ["ingest_node", "sequencer", "window_reducer", "window_publisher"]
 AT_A_STREAM = {
     "kills": ("embedded", [*(f"kill_{role}" for role in [*ROLES, "window_mapper"]), "kill_all"]),

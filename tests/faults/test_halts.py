@@ -1,4 +1,4 @@
-"""Cancels that outlive their nodes, statements that would end one node after another, and planning that must stop."""
+"""Cancels that outlive their nodes, poison statements that would crash every node, and cancellable planning."""
 
 import os
 import resource
@@ -26,7 +26,7 @@ SMALL_BUDGET = 128 << 20
 # Its syntax tree alone is several times a small node's memory, and nothing can stop the parser midway.
 BLOATED = f"SELECT concat({','.join(['1'] * 250_000)})"
 
-# Its first block alone makes ten billion pairs, and the planner's pilot reads that block.
+# Its first block alone makes ten billion pairs, and the planning sample reads that block.
 EXPLOSIVE = "SELECT a.id % 7, sum(a.id + b.id) FROM ids a JOIN ids b ON a.one = b.one GROUP BY 1"
 
 # It reads nothing, but is planned again, long list and all, for each use of its alias.
@@ -129,7 +129,7 @@ def planner(firstlight, tmp_path_factory) -> Iterator[Node]:
 
 
 def cpu_s_until_idle(node: Node) -> float:
-    """It is processor time, so a busy machine does not add to it."""
+    """The CPU time used until the node goes idle. Unlike wall time, it does not grow on a busy machine."""
     first = last = cpu_s(node.pid)
     while True:
         time.sleep(1)

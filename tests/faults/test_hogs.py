@@ -27,7 +27,7 @@ def cluster(firstlight, tables, tmp_path) -> Iterator[Cluster]:
 
 
 def multiplied(text: str, times: int) -> str:
-    """`||` nested without the query's text multiplying too."""
+    """Nests `||` so that the value multiplies while the query's text does not."""
     sql = f"SELECT {text} AS v FROM {DAY}"
     for _ in range(times):
         sql = f"SELECT v || v || v || v || v || v AS v FROM ({sql})"
@@ -100,7 +100,7 @@ def test_a_subquery_with_few_keys_in_many_rows_takes_no_time(cluster, key):
 
 
 def test_a_query_may_use_most_of_what_is_free(cluster):
-    """It holds over 100 MB in one piece: much more than is set aside for a thread."""
+    """The query holds over 100 MB in one allocation, much more than is reserved for a thread."""
     lists = f"SELECT lag(repeat({ID}, 25)) OVER (ORDER BY shipment_id, scan_time) AS v FROM {DAY}"
     assert final(cluster.api.run(f"SELECT max(length(v)) AS n FROM ({lists})"))["rows"] == [{"n": 250}]
 

@@ -1,6 +1,6 @@
 """Memory and disk budgets, backpressure, stragglers, recovery fan-in and lost combining, on real nodes.
 
-These hold counts and outcomes. How long things take is measured by `make bench NAME=limits`.
+These tests check counts and outcomes. Timings are measured by `make bench NAME=limits`.
 """
 
 import time
@@ -156,7 +156,7 @@ def test_jobs_finish_while_a_node_that_maps_and_reduces_is_held_back(start, orac
     mapped_before = total([victim], "chunks_mapped")
     with strain([victim]):
         other, events = cluster.api.run(other_sql), list(cluster.api.watch(job))
-        # A frozen node cannot be asked. Nor can a slowed one later: once let go, it maps on until it hears of the end.
+        # A frozen node cannot be asked. Nor can a slowed one later: once resumed, it maps until it learns of the end.
         mapped_since = 0 if strain is frozen else total([victim], "chunks_mapped") - mapped_before
     assert_promises_kept(other, other_sql, oracle)
     assert_promises_kept(events, sql, oracle)
@@ -198,7 +198,7 @@ def lose_a_reducer(cluster: Cluster, oracle: Oracle, pause_s: float = 0, toil: i
     """Kills a node once four fifths of a job are mapped, and at once stops a survivor for `pause_s`."""
     victim = cluster.nodes[1]
     survivors = [node for node in cluster.nodes if node is not victim]
-    # Work enough that the last fifth of it outlasts many looks at the metrics.
+    # Enough work that its last fifth outlasts many polls of the metrics.
     plain = "SELECT id % 50000 AS k, count(*) AS n FROM endless {} GROUP BY k ORDER BY n DESC, k LIMIT 10"
     costly = f"WHERE levenshtein(repeat(CAST(id AS VARCHAR), {toil}), repeat(lane, {toil})) >= 0"
     job = cluster.api.submit(plain.format(costly), maps=6000, **options)
@@ -216,7 +216,7 @@ def lose_a_reducer(cluster: Cluster, oracle: Oracle, pause_s: float = 0, toil: i
 
 @pytest.mark.parametrize("pause_s", [0, 0.8], ids=["alone", "and a survivor pauses"])
 def test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping(start, oracle, pause_s):
-    """With 200 partitions, checkpoints are six seconds apart, so it is kept runs that must spare the mapping."""
+    """With 200 partitions, checkpoints are six seconds apart, so retained runs must be what avoids mapping again."""
     nodes, reducers = 8, 200
     rebuild = lose_a_reducer(start(nodes=nodes, memory="256MiB"), oracle, pause_s, reducers=reducers)
     assert rebuild.stats["partitions_rebuilt"] == reducers / nodes
@@ -225,7 +225,7 @@ def test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping
 
 
 def test_checkpoints_spare_most_of_a_dead_reducers_chunks_from_being_mapped_again(start, oracle):
-    """What the node had kept dies with it, so without checkpoints every chunk of its own would be mapped again."""
+    """The node's retained runs die with it, so without checkpoints all of its own chunks would be mapped again."""
     # The job must last for many checkpoints, which are at least half a second apart.
     rebuild = lose_a_reducer(start(nodes=3, memory="256MiB"), oracle, toil=24, reducers=3, every="250ms")
     assert rebuild.stats["partitions_rebuilt"] == 1

@@ -21,7 +21,7 @@ def cluster(firstlight, tmp_path, allowed) -> Iterator[Cluster]:
 
 
 class Gate:
-    """Holds commands back until it is opened."""
+    """Blocks the job's commands until the test opens it."""
 
     def __init__(self, folder: Path):
         self.folder = folder / "gate"

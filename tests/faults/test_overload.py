@@ -30,7 +30,7 @@ RECORDS = "/v1/streams/scans/records"
 
 @pytest.fixture
 def lone(firstlight, tmp_path) -> Iterator[Cluster]:
-    """One node, which holds 16 MiB of batches."""
+    """A single node that buffers at most 16 MiB of batches."""
     with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory="512MiB") as cluster:
         streams.create(cluster, "scans")
         yield cluster
@@ -143,7 +143,7 @@ def etcd_reads(etcd: Etcd) -> int:
 
 
 class Senders:
-    """Each sends one small batch after another, and tries each until it is acknowledged."""
+    """Concurrent senders, each sending small batches in turn and retrying each until it is acknowledged."""
 
     PAUSE_S, TIMEOUT_S = 1, 10
 

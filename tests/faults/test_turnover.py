@@ -42,7 +42,7 @@ def test_nodes_drain_one_after_another_and_the_job_never_recovers(own_cluster, e
     watcher, events = last.api.watch(job), []
 
     def read_on() -> None:
-        """Until an estimate that was made after this call."""
+        """Reads events until an estimate that was made after this call."""
         seq = progress(last.api, job)["seq"]
         while not estimates(events) or estimates(events)[-1]["seq"] <= seq:
             events.append(next(watcher))

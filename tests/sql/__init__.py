@@ -1,1 +1,1 @@
-"""Queries and tables: every answer is held against DuckDB's, and every estimate against the honesty gate."""
+"""Queries and tables: every answer is checked against DuckDB's, and every estimate against the honesty gate."""

@@ -145,7 +145,7 @@ def test_on_very_uneven_files(cluster, load, tmp_path):
 
 
 def test_when_blocks_with_large_values_are_slow(cluster, load, tmp_path):
-    """A cut that took whichever chunks were done first would hold too few of them."""
+    """Selection bias: a cut that took whichever chunks finished first would hold too few of the slow blocks."""
     shape = Shape(v="20 * unit(i, 1) + CASE WHEN unit(i // 1000, 2) < 0.15 THEN 20 ELSE 0 END")
     truth = Truth(shape.query(), load(shape.write(tmp_path)))
     slow = shape.query("WHERE md5(repeat('x', CASE WHEN v >= 20 THEN 500 ELSE 0 END)) <> ''")

@@ -51,7 +51,7 @@ def measures(made_once) -> Tables:
 
 
 def bits(events: list) -> list[str]:
-    """Floats are printed with just enough digits to tell each from the next."""
+    """The rows as text, which identifies their bits: floats are printed with enough digits to round-trip."""
     return sorted(json.dumps(row) for row in final(events)["rows"])
 
 
@@ -90,7 +90,7 @@ def test_those_bits_are_right(measures, bits_with_no_cluster):
 
 
 def one_column(folder: Path, values: list, arrow_type: pa.DataType) -> Tables:
-    """A block for each value, so that they meet only in merges."""
+    """A table with a block for each value, so that the values meet only in merges."""
     return {"t": data.write_parquet(folder / "t.parquet", pa.table({"v": pa.array(values, arrow_type)}), block_rows=1)}
 
 

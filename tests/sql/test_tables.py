@@ -33,7 +33,7 @@ def parcels(first: int, end: int) -> pa.Table:
 
 
 def write_parcels(file: Path, first: int = 0, end: int = 1000) -> Path:
-    """In the format that the file's name says."""
+    """Writes the table in the format that the file's name implies."""
     if file.suffix == ".parquet":
         return data.write_parquet(file, parcels(first, end), block_rows=100).path
     return data.write_text(file, ENCODERS[file.name.split(".")[1]](parcels(first, end)))
@@ -74,7 +74,7 @@ def test_one_huge_row_group_is_still_read_in_pieces(cluster, load, tmp_path):
 
 
 def write_notes(folder: Path) -> Tables:
-    """Nearly every byte is inside quotes, in lines that look just like records, so any blind split goes wrong."""
+    """Writes CSV that is nearly all quoted text resembling records, so that a split which ignores quotes goes wrong."""
     rows = data.select("""
         SELECT i AS id, repeat(i || ',"fake"' || chr(10) || i || ',fake' || chr(13) || chr(10), 1 + i % 40) AS note
         FROM range(100000) AS r(i)""")
@@ -140,7 +140,7 @@ def two_files(folder: Path, suffix: str) -> tuple[Table, Path]:
 
 
 def error_of_adding_or_reading(cluster, table: Table) -> str:
-    """Some damage shows as soon as a table is indexed. That is as good, if it names the place."""
+    """The error from adding the table or else from reading it. Either is fine, if it names the damaged place."""
     added = cluster.firstlight.attempt("table", "add", "t", table.path, schema=table.schema, cluster=cluster.urls)
     return added.stderr if added.returncode else cluster.fail("sql", SQL)
 

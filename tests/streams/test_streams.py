@@ -60,7 +60,7 @@ def test_a_key_that_is_used_with_another_body_gets_409(own_cluster):
         kill(node.pid)
     cluster.up()
     check_every_key(cluster.nodes[1].api)
-    # A sequencer that never answers: its successor's stored decisions do.
+    # Even if the sequencer never answers, the decisions that its successor stores must.
     os.kill(cluster.nodes[2].pid, signal.SIGSTOP)
     try:
         check_every_key(cluster.api)

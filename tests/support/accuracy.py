@@ -35,7 +35,10 @@ def tolerance(column: str, exact: float) -> float:
 
 
 def first_with_intervals(events: list[Event]) -> Event | None:
-    """The gate's first estimate. One with no intervals claims nothing, and must not excuse the first that does."""
+    """The gate's first estimate.
+
+    One with no intervals claims nothing, so the first with intervals is the one judged.
+    """
     return next((estimate for estimate in estimates(events) if any(estimate.get("intervals") or [])), None)
 
 
@@ -135,7 +138,10 @@ class Gate:
 
     @property
     def honest(self) -> bool:
-        """Giving no intervals is honest too. A caller that expects some must also ask for `conclusive`."""
+        """Whether the gate passes.
+
+        Giving no intervals passes too, so a caller that expects some must check `conclusive`.
+        """
         return self.held >= GATE_HELD and self.wild <= GATE_WILD
 
     @property

@@ -42,7 +42,7 @@ class Api:
 
     @contextmanager
     def open(self, method: str, path: str, body=None, headers: dict | None = None) -> Iterator[HTTPResponse]:
-        """Sends a request, and gives its reply as soon as that begins. Leaving the block hangs up."""
+        """Sends a request and yields its reply as soon as that begins. Leaving the block disconnects."""
         headers = {"Content-Type": "application/json"} | (headers or {})
         if self.token is not None:
             headers["Authorization"] = f"Bearer {self.token}"
@@ -98,7 +98,7 @@ class Api:
 
 
 def lines_of(reply: HTTPResponse) -> Iterator[bytes]:
-    """Each line as soon as it is whole. Blank lines, which only keep a connection alive, are dropped."""
+    """Yields each line as soon as it is complete. Blank lines, which are keep-alives, are dropped."""
     pieces = []
     while piece := reply.read1(READ_BYTES):
         *ends, rest = piece.split(b"\n")

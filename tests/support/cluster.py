@@ -17,7 +17,7 @@ STORES = ("embedded", "etcd")
 
 
 def own_part_of(store: Path) -> Path:
-    """The folder in a `--store` where its only cluster keeps everything."""
+    """The folder within a `--store` that belongs to the only cluster using it."""
     (part,) = store.glob("cluster-*")
     return part
 
@@ -32,7 +32,7 @@ class Node:
 
 
 class Cluster:
-    """`options` are those of `cluster up`."""
+    """A cluster of node processes on this machine. `options` are those of `cluster up`."""
 
     def __init__(self, firstlight: Firstlight, folder: Path, **options):
         self.firstlight, self.folder, self.options = firstlight, folder, options
@@ -61,7 +61,7 @@ class Cluster:
 
     @property
     def api(self) -> Api:
-        """Any node serves any client. This is the first."""
+        """A client of the first node. Any node serves any client."""
         return self.nodes[0].api
 
     @property

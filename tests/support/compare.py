@@ -51,7 +51,10 @@ class Result:
 
 
 def _meaning(value, sql_type: str) -> Hashable:
-    """An event's value that is spelt against the contract is left as it is, and so equals nothing of the oracle's."""
+    """A value in comparable form.
+
+    One that is not encoded as the API specifies is left as it is, so it matches nothing.
+    """
     if value is None:
         return None
     if sql_type.endswith("[]"):

@@ -47,7 +47,7 @@ def write_reference(firstlight: Firstlight, folder: Path, rows: int, block_rows:
 
 
 def as_csv(rows: pa.Table, line_end: str = "\n") -> bytes:
-    """With a header. NULL is an empty field."""
+    """The rows as CSV with a header. NULL is an empty field."""
     text = io.StringIO()
     writer = csv.writer(text, lineterminator=line_end)
     writer.writerow(rows.column_names)
@@ -60,7 +60,7 @@ def as_json_lines(rows: pa.Table) -> bytes:
 
 
 def write_text(file: Path, text: bytes) -> Path:
-    """Compressed as the file's name says."""
+    """Writes a text file, compressed as its name implies."""
     file.parent.mkdir(parents=True, exist_ok=True)
     with pa.output_stream(file, compression=COMPRESSIONS.get(file.suffix)) as stream:
         stream.write(text)

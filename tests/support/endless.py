@@ -11,9 +11,9 @@ from support.events import Event
 from support.tables import Tables
 
 PLAIN_SQL = "SELECT lane, count(*) AS n, avg(kg) AS mean_kg FROM endless {} GROUP BY lane ORDER BY lane"
-# Always true, but there is no way to know that without doing it.
+# The filter is always true, but the planner cannot know that without evaluating it.
 SQL = PLAIN_SQL.format("WHERE levenshtein(repeat(CAST(id AS VARCHAR), 60), repeat(lane, 60)) >= 0")
-# The same result, at once.
+# The same query without the costly filter.
 QUICK_SQL = PLAIN_SQL.format("")
 LANES = ["air", "rail", "road", "water"]
 

@@ -12,7 +12,7 @@ ENDINGS = ("final", "stopped", "error")
 
 
 def parse_event(line: str | bytes) -> Event:
-    """Python's parser takes a bare NaN, which is not JSON and which other clients would choke on."""
+    """Parses an event strictly: Python's parser accepts a bare NaN, which is not JSON and breaks other clients."""
 
     def refuse(word: str):
         raise ValueError(f"{word} is not JSON")
@@ -50,5 +50,5 @@ class Recording:
         return [parse_event(line) for line in self.lines]
 
     def wait_s(self, event: Event | None) -> float:
-        """The wait for one of these events. One that never came took for ever."""
+        """The latency of one of these events, or infinity if it never came."""
         return next((wait for wait, seen in zip(self.waits_s, self.events, strict=True) if seen is event), float("inf"))

@@ -82,7 +82,7 @@ class Kafka:
         wait_until(self.is_whole, f"every broker has {name}")
 
     def offsets(self, which: OffsetSpec) -> dict[tuple[str, int], int]:
-        """By topic and partition."""
+        """The offsets, by topic and partition."""
         admin = self.admin()
         topics = admin.list_topics().topics
         asked = {TopicPartition(name, number): which for name, it in topics.items() for number in it.partitions}

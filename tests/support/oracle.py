@@ -39,19 +39,19 @@ class Oracle:
         self._results: dict[str, Result] = {}
 
     def twin(self) -> "Oracle":
-        """The same oracle, for another thread."""
+        """A copy of this oracle for use by another thread."""
         twin = copy.copy(self)
         twin.db = self.db.cursor().execute(SETTINGS)
         return twin
 
     def compute(self, sql: str) -> Result:
-        """The query's result, worked out afresh."""
+        """The query's result, computed without the cache."""
         relation = self.db.sql(sql)
         types = dict(zip(relation.columns, map(str, relation.types), strict=True))
         return Result(types, relation.to_arrow_table().to_pylist())
 
     def run(self, sql: str) -> Result:
-        """The query's result. It is remembered, so after changing a table's files, make a new oracle."""
+        """The query's result. It is cached, so make a new oracle after changing a table's files."""
         if sql not in self._results:
             self._results[sql] = self.compute(sql)
         return self._results[sql]

@@ -17,7 +17,7 @@ SERVER_PORTS = range(10_000, 32_768)
 
 
 def wait_until(condition: Callable[[], object], what: str):
-    """Polls for something that sends no event. The limit only turns a hang into a message."""
+    """Polls for a condition that sends no event. The timeout only turns a hang into a failure message."""
     deadline = time.monotonic() + PATIENCE_S
     while not (result := condition()):
         assert time.monotonic() < deadline, f"gave up waiting until {what}"
@@ -42,7 +42,7 @@ def raise_open_file_limit() -> None:
 
 
 def is_running(pid: int) -> bool:
-    """A process's first thread may be a zombie while the others still hold its sockets."""
+    """Whether any thread is alive. A process's first thread may be a zombie while the others still hold its sockets."""
     try:
         return _stat(pid)[0] != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
     except (FileNotFoundError, ProcessLookupError):

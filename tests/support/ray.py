@@ -26,7 +26,7 @@ class Ray:
         self.machines: dict[str, subprocess.Popen] = {}
 
     def start_head(self) -> None:
-        """It offers no cores, and so gets no node."""
+        """Starts the head. It offers no cores, so no Firstlight node is placed on it."""
         port = self.address.split(":")[1]
         self._start(
             self.head,
@@ -38,7 +38,7 @@ class Ray:
         )
 
     def join(self, host: str, within: Sequence[str] = ()) -> None:
-        """`within` is a command that runs another on that host."""
+        """Starts a raylet. `within` is a command prefix that runs it on that host."""
         self._start(host, f"--address={self.address}", "--num-cpus=1", within=within)
 
     def _start(self, host: str, *options: str, within: Sequence[str] = ()) -> None:

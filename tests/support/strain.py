@@ -58,11 +58,11 @@ def total(nodes: Iterable[Node], metric: str) -> float:
 
 
 def wait_until_mapped(nodes: list[Node], chunks: float) -> None:
-    """Until the nodes have mapped so many chunks among them, since they started."""
+    """Waits until the nodes together have mapped the given number of chunks since they started."""
     wait_until(lambda: total(nodes, "chunks_mapped") >= chunks, f"{chunks:.0f} chunks are mapped")
 
 
 def wait_until_freed(cluster: Cluster) -> None:
-    """Until no node holds any state or spill."""
+    """Waits until no node holds any state or spill."""
     wait_until(lambda: total(cluster.nodes, "state_bytes") == 0, "all state is freed")
     wait_until(lambda: not any(any((node.dir / "spills").iterdir()) for node in cluster.nodes), "no spill is left")

@@ -37,7 +37,7 @@ def scan(number: int, at_s: float) -> Row:
 
 
 def post(api: Api, name: str, lines: list[Row | str], key: str | None = None) -> dict:
-    """One try, at one node."""
+    """Sends a batch to one node, with no retry."""
     body = "\n".join(line if isinstance(line, str) else json.dumps(line) for line in lines).encode()
     return api.json("POST", f"/v1/streams/{name}/records", body, {"Idempotency-Key": key} if key else None)
 
@@ -56,7 +56,7 @@ def watermark_s(api: Api, name: str) -> float:
 
 
 def wait_for_watermark(api: Api, name: str) -> None:
-    """Until it has passed the present."""
+    """Waits until the stream's watermark has passed the present."""
     now_s = time.time()
     wait_until(lambda: watermark_s(api, name) > now_s, f"the watermark of {name} has moved on")
 
@@ -75,7 +75,7 @@ def settle(cluster: Cluster, name: str, records: int) -> dict[str, int]:
 
 @dataclass
 class Sent:
-    """What senders were told is stored."""
+    """The records that the cluster has acknowledged to the senders."""
 
     scans: list[Row] = field(default_factory=list)
     bad_lines: list[str] = field(default_factory=list)

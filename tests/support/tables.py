@@ -1,4 +1,4 @@
-"""Where a table's files are, and how to read them: told alike to Firstlight and to the oracle."""
+"""Where a table's files are and how to read them. Firstlight and the oracle are given the same description."""
 
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,11 +16,11 @@ class Table:
 
     @property
     def folder(self) -> Path:
-        """What a receipt's paths are below."""
+        """The folder that a receipt's paths are relative to."""
         return self.path if self.path.is_dir() else self.path.parent
 
     def files(self) -> list[Path]:
-        """Names that begin with a dot or an underscore are other tools' notes, such as `_SUCCESS`."""
+        """The data files. Names that begin with a dot or an underscore are other tools' markers, such as `_SUCCESS`."""
         if self.path.is_file():
             return [self.path]
         return sorted(file for file in self.path.rglob("*") if file.is_file() and file.name[0] not in "._")

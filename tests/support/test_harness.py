@@ -84,7 +84,7 @@ def test_a_broken_promise_is_caught(job, complaint):
 
 
 def estimate(error: float = 0, half_width: float = 10, groups: range = range(10)) -> dict:
-    """Of ten groups that have a thousand rows each, so that the tolerance is 50."""
+    """An estimate of ten groups that have a thousand rows each, so that the tolerance is 50."""
     middle = 1000 + error
     rows = [{"k": k, "n": middle} for k in groups]
     return {

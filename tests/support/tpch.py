@@ -11,7 +11,7 @@ NUMBERS = range(1, 23)
 
 
 def write_tables(folder: Path, scale: float, block_bytes: str = "8MB") -> Tables:
-    """Files that are already in `folder` are kept."""
+    """Generates the tables, keeping any files that are already in `folder`."""
     generator = Path(sys.executable).with_name("tpchgen-cli")
     options = ["--scale-factor", str(scale), "--row-group-bytes", block_bytes, "--output-dir", str(folder)]
     subprocess.run([generator, "parquet", "--quiet", *options], check=True)

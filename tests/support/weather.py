@@ -15,7 +15,7 @@ BUSY = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\
 
 @dataclass
 class Weather:
-    """Change its fields at any time."""
+    """The proxy and the faults that it injects. Its fields may be changed at any time."""
 
     port: int = 0
     delay_s: float = 0

@@ -34,7 +34,7 @@ def new_stream(cluster: Cluster) -> str:
 
 
 class Reckoner:
-    """Works out what the windows over some records should be."""
+    """Computes the expected windows over some records."""
 
     def __init__(self, on_time: list[Row], oracle: Oracle | None = None):
         self.oracle, self.times = oracle or Oracle({}), [datetime.fromisoformat(scan["scan_time"]) for scan in on_time]
@@ -55,7 +55,7 @@ class Reckoner:
 
 
 class Judge(Reckoner):
-    """Made once the sending is over. The stream's table says only which records it marked as late or future."""
+    """Checks windows once sending is over. The stream's table is trusted only for its late and future marks."""
 
     def __init__(self, cluster: Cluster, stream: str, sent: streams.Sent, oracle: Oracle | None = None):
         streams.assert_tables_hold(cluster, stream, sent)
@@ -75,7 +75,7 @@ class Judge(Reckoner):
 
 
 class Follower:
-    """Follows a continuous job through whichever node answers. It believes whatever it is sent."""
+    """Follows a continuous job through whichever node answers, and records what it receives without checking it."""
 
     def __init__(self, cluster: Cluster, job: str):
         self.lines: list[bytes] = []

@@ -1,4 +1,4 @@
-"""Greedy queries over the reference tables: some rows, something that multiplies them, and a use for the result."""
+"""Resource-hungry queries over the reference tables: a source of rows, an operator that multiplies them, a consumer."""
 
 from random import Random
 

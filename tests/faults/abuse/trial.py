@@ -24,7 +24,7 @@ from support.tables import Tables
 BUDGET_BYTES = 512 << 20
 THREADS = 2
 SMALL_SQL = "SELECT count(*) AS n FROM depots WHERE length(depot) > 0"
-#: These only turn a hang into a message.
+#: These timeouts only turn a hang into a failure message.
 SMALL_PATIENCE_S = PLANNING_PATIENCE_S = 30
 LOOK_PERIOD_S = 0.05
 
@@ -60,7 +60,7 @@ def try_query(
     with _killed_at_twice_the_budget(cluster, outcome):
         try:
             for companion in companions:
-                # One that runs out of memory while it is being planned is refused.
+                # A query that runs out of memory while it is being planned is refused.
                 with suppress(RefusedError):
                     cluster.api.submit(companion)
             _run_and_cancel(cluster, outcome, allowed_cpu_s, options)
@@ -78,7 +78,7 @@ def _run_and_cancel(cluster: Cluster, outcome: Outcome, allowed_cpu_s: float, op
     def may_go_on() -> bool:
         return sum(_cpu_s(cluster)) < cpu_limit_s and time.monotonic() < deadline
 
-    # While it is being planned it has no id, and to hang up is how a client cancels it.
+    # A query has no job id while it is being planned, so the client cancels it by disconnecting.
     with closing(api.connect()) as submit:
         headers = {"Content-Type": "application/json", "Authorization": f"Bearer {api.token}"}
         submit.request("POST", "/v1/jobs", json.dumps({"sql": outcome.sql, **options}), headers)
@@ -103,7 +103,7 @@ def _run_and_cancel(cluster: Cluster, outcome: Outcome, allowed_cpu_s: float, op
 
 
 def _state(api, job: str) -> str:
-    """A job is not listed until its first job state is stored."""
+    """The job's state. A job is not listed until its first job state is stored."""
     return next((listed["state"] for listed in api.json("GET", "/v1/jobs") if listed["job"] == job), "running")
 
 
@@ -123,7 +123,7 @@ def _ask_beside(cluster: Cluster, outcome: Outcome) -> None:
 
 
 def _expect_rest(cluster: Cluster, outcome: Outcome) -> None:
-    """Each of a node's threads may go on for a second."""
+    """Checks that the nodes go idle after a cancel. Each of a node's threads may use one more second."""
     at_cancel = before = _cpu_s(cluster)
     while True:
         time.sleep(4 * LOOK_PERIOD_S)
@@ -143,7 +143,7 @@ def _cpu_s(cluster: Cluster) -> list[float]:
 
 @contextmanager
 def _killed_at_twice_the_budget(cluster: Cluster, outcome: Outcome) -> Iterator[None]:
-    """Does what a container's memory limit would."""
+    """Kills a node that uses twice its budget, as a container's memory limit would."""
     over = threading.Event()
 
     def watch() -> None:

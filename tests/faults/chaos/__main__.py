@@ -1,4 +1,4 @@
-"""Strikes a cluster under load, and checks what its clients saw. It exits with 0 only if every promise held."""
+"""Injects faults into a cluster under load and checks what its clients saw. Exits with 0 only if all promises held."""
 
 import argparse
 import os
@@ -57,7 +57,7 @@ def run_many(arguments: argparse.Namespace) -> int:
 
 def run_one(arguments: argparse.Namespace) -> int:
     folder, has_hosts = arguments.folder.resolve(), arguments.store == "etcd"
-    # A blow aimed at a commit must not wait long for the clients' threads.
+    # A fault aimed at a commit must not wait long for the clients' threads to release the GIL.
     sys.setswitchinterval(0.0005)
     run = Run(folder, arguments.store, arguments.seed, has_stream=arguments.stream, memory=SMALL_MEMORY)
     kinds = [KINDS[name] for name in arguments.kinds] if arguments.kinds else run.kinds()

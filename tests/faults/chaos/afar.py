@@ -31,7 +31,7 @@ from support.windows import bounds_of
 from support.workload import LATE_BY_DEPOT
 
 BLOCK_ROWS = 8192
-# A wait that begins so soon after a fault has healed is put down to it.
+# A wait that begins this soon after a fault has healed is attributed to that fault.
 AFTERMATH_S = 15
 
 DELIVERED = "FROM (SELECT *, service AS lane FROM month WHERE event = 'delivered') {}"
@@ -61,7 +61,7 @@ class DistantRig(Rig):
 
 
 class DistantRun(Run):
-    """It has no nemesis. The nodes read the tables at `url`, and the oracle their copies in `folder`."""
+    """A run with no nemesis. The nodes read the tables at `url`, and the oracle reads their copies in `folder`."""
 
     def __init__(self, rig: DistantRig, folder: Path, url: str, rows: int, seed: int, drag: int):
         self.rig, self.seed, self.drag, self.record = rig, seed, drag, Record()
@@ -88,7 +88,7 @@ def read_faults(file: Path, origin_s: float) -> list[Fault]:
 
 
 def longest_waits(record: Record) -> Iterator[str]:
-    """A table, by fault. Refreshes and windows are as the command got them, which fails over by itself."""
+    """A table of the longest waits for each fault, as seen by the command, which fails over by itself."""
     stream, watcher = record.flow, record.flow.queries[0].exchanges[0]
     refreshes = ([it.exchanges[0].sent, *it.refreshes()] for it in record.requests if it.key.startswith("main-"))
     ends = ((bounds_of(event)[1].timestamp(), at) for at, event in watcher.events if event["type"] == "window")

@@ -1,4 +1,4 @@
-"""Picks victims by what they are doing for a running job, as far as an outsider can tell."""
+"""Picks the node that a fault targets by its role in a running job, as far as a client can observe that."""
 
 import signal
 import time
@@ -12,7 +12,7 @@ from faults.chaos.record import Fault, Record, Request, now
 from faults.chaos.rigs import NO_REPLY, Node, Rig
 from support.processes import PATIENCE_S, wait_until
 
-# A job that is further along than this may end before the blow lands.
+# A job that is further along than this may end before the fault takes effect.
 YOUNG_COVERAGE = 0.7
 
 
@@ -22,7 +22,7 @@ def running(record: Record) -> list[Request]:
 
 @dataclass
 class Strike:
-    """One fault in the making."""
+    """One fault while it is being injected."""
 
     rig: Rig
     record: Record
@@ -34,7 +34,7 @@ class Strike:
     """Copies of the nodes' folders, from earlier lives."""
 
     def hit(self, nodes: list[Node]) -> None:
-        """Notes that the blow is about to land."""
+        """Records that the fault is about to take effect."""
         if not any(fault is self.fault for fault in self.record.faults):
             self.fault.struck = now()
             self.record.faults.append(self.fault)
@@ -44,7 +44,7 @@ class Strike:
         return self._coordinator_of(self._young_job(lambda _: True))
 
     def mapper(self) -> Node:
-        """A lone reducer starts at its coordinator, so for that job any other node only maps."""
+        """Picks a node that only maps. A job's single reducer starts at its coordinator, so any other node will do."""
         return self._other_than(self._young_job(lambda options: options.get("reducers", 1) == 1))
 
     def reducer(self) -> Node:
@@ -121,7 +121,7 @@ class Strike:
         return self.random.choice(wait_until(young, "a suitable job is running"))
 
     def _coordinator_of(self, request: Request) -> Node:
-        """A coordinator that has lost its lease has no name, and is about to be replaced by any other node."""
+        """The job's coordinator. One that has lost its lease has no name, and any other node may replace it."""
         name = request.latest("started")["coordinator"]
         return next((node for node in self.rig.nodes if node.name == name), self.rig.nodes[0])
 

@@ -29,7 +29,7 @@ def main(folder: Path) -> None:
         up = ["cluster", "up", "--ray", ray.address, "--dir", home]
         assert "give --etcd and --store" in firstlight.fail(*up)
 
-        # The plain text is etcd's.
+        # Only the connection to etcd is unencrypted.
         firstlight.run(*up, "--tls", "--etcd", etcd.endpoints, "--store", folder / "store", "--", "--allow-plain-text")
         nodes = json.loads((home / "cluster.json").read_text())["nodes"]
         assert [node["url"].rsplit(":", 1)[0] for node in nodes] == [f"https://{host.address}" for host in hosts]

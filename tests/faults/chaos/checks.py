@@ -1,4 +1,4 @@
-"""Holds a record against the promises of docs/guarantees.md. Each check yields the ways in which its promise broke."""
+"""Checks a record against the promises of docs/guarantees.md. Each check yields the violations of its promise."""
 
 import json
 import re
@@ -14,7 +14,7 @@ from support import promises
 from support.events import ENDINGS, Event, answers
 from support.oracle import Oracle
 
-# What a client is told of a job's end, by what the cluster's list says.
+# The type of the last event that a client should get, for each state in the cluster's job list.
 STATES = {"final": "finished", "stopped": "stopped", "error": "failed"}
 STRUCK_SHARE = 0.9
 JUDGES = 4
@@ -88,7 +88,8 @@ def never_backward(request: Request, _: Record) -> Iterator[str]:
 
 
 def readers_floor(request: Request, _: Record) -> Iterator[str]:
-    """Rule 6: whoever attaches gets nothing older than anyone had seen by then, and no estimate once the end was."""
+    """Rule 6, monotonic reads: a new reader gets nothing older than any client has seen, and no estimate after the end.
+    """
     timeline = request.timeline()
     for exchange in request.exchanges:
         seen = [event for at, event in timeline if at < exchange.sent]
@@ -168,7 +169,7 @@ def whole_output(request: Request, _: Record) -> Iterator[str]:
 
 
 def same_bits(record: Record) -> Iterator[str]:
-    """A query's exact answer is the same to the last bit of its floats, whatever befell the job."""
+    """A query's exact answer is the same to the last bit of its floats, whatever faults the job suffered."""
     versions = defaultdict(set)
     for request in record.requests:
         if final := request.latest("final"):
@@ -186,7 +187,7 @@ def nothing_hangs_or_crashes(record: Record) -> Iterator[str]:
 
 
 def faults_struck(record: Record) -> Iterator[str]:
-    """A test of the test. A job may end in the instant before a blow, but nearly every blow must land."""
+    """Checks the test itself: a job may end just before a fault, but nearly every fault must hit a running job."""
     landed = [fault for fault in record.faults if jobs_struck_by(fault, record) and _had_effect(fault)]
     for kind in {fault.kind for fault in record.faults} - {fault.kind for fault in landed}:
         yield f"no {kind} struck a running job"
@@ -200,12 +201,12 @@ def faults_struck(record: Record) -> Iterator[str]:
 
 
 def was_aimed_badly(fault: Fault, record: Record) -> bool:
-    """It found no job, or cut a link that nothing was using. Any other lack of effect may be the system's fault."""
+    """Whether the fault found no job, or cut an unused link. Any other lack of effect may be the system's doing."""
     return not jobs_struck_by(fault, record) or fault.effects.get("packets") == 0
 
 
 def jobs_struck_by(fault: Fault, record: Record) -> list[Request]:
-    """Those that a client knew to have started, and whose end it had yet to see."""
+    """The jobs that a client had seen start, and had not yet seen end, when the fault was injected."""
 
     def was_running(request: Request) -> bool:
         before = {event["type"] for it in request.exchanges for at, event in it.events if at < fault.struck}
@@ -216,7 +217,7 @@ def jobs_struck_by(fault: Fault, record: Record) -> list[Request]:
 
 
 def _with_rows(ending: Event, request: Request) -> Event:
-    """The ending as it would be had its rows not gone to an output: SQL's as JSON lines, a program's as pairs."""
+    """The job's last event with its output read back in as rows: JSON lines for SQL, pairs for a program."""
     if "output" not in request.options or ending["type"] != "final":
         return ending
     files = next((files for _, files in request.sightings if files), {})

@@ -1,6 +1,6 @@
-"""The clients. They write down what happens, and judge nothing.
+"""The fault test's clients. They record what happens and check nothing.
 
-The command fails over by itself, and would hide a node's stale answer. The HTTP clients hide nothing: they hop from
+The command fails over by itself, and would hide a node's stale answer. The HTTP clients hide nothing: they move from
 node to node, often without saying what they have seen, and send each submit more than once.
 """
 
@@ -80,7 +80,7 @@ class Client:
         time.sleep(2 * RETRY_PAUSE_S)
 
     def look_at_outputs(self) -> None:
-        """As a program would that waits for a folder to appear, and knows nothing of jobs."""
+        """Polls the output folders, like a program that waits for one to appear and knows nothing of jobs."""
         for request in (it for it in self.record.requests[-60:] if "output" in it.options and not it.has_ended):
             request.look_at_output(only_for_news=True)
         time.sleep(RETRY_PAUSE_S / 5)
@@ -103,7 +103,7 @@ class Client:
         return exchange
 
     def _follow(self, request: Request, after: int | None, estimates: int) -> Exchange:
-        """Reads from some node, and hangs up after so many estimates."""
+        """Reads from some node, and disconnects after a given number of estimates."""
         node = self.random.choice(self.rig.nodes)
         with self.exchange(request, "follow", node) as exchange:
             exchange.after = after

@@ -1,4 +1,4 @@
-"""Every kind of fault. Each is a generator: it takes aim and strikes, yields while it lasts, and then heals."""
+"""Every kind of fault. Each is a generator that picks a target, injects the fault, yields while it lasts, and heals."""
 
 import os
 import shutil
@@ -104,7 +104,7 @@ def kill_any(it: Strike):
 
 
 def dead(it: Strike, nodes: list[Node]) -> Iterator[None]:
-    """Each comes back with its folder as it left it, as it was in an earlier life, or empty."""
+    """Kills nodes. Each restarts with its folder unchanged, restored from an earlier incarnation, or empty."""
     it.hit(nodes)
     it.rig.kill(nodes)
     for node in nodes:
@@ -142,7 +142,10 @@ def pause_at_final_commit(it: Strike):
 
 @kind(PAST_LEASE_S, "second")
 def pause_any(it: Strike):
-    """No lease runs out while etcd has no quorum, and a new leader renews them all. So it lasts until one can have."""
+    """Pauses a node until its lease can have expired.
+
+    None expires without a quorum, and a new etcd leader renews all.
+    """
     node = it.random.choice(it.rig.nodes)
     it.hit([node])
     node.signal(signal.SIGSTOP)
@@ -154,7 +157,7 @@ def pause_any(it: Strike):
 
 @kind(3.0)
 def slow_node(it: Strike):
-    """It runs a twentieth of the time: too often to be taken for dead."""
+    """Lets a node run a twentieth of the time, which is too often for it to be declared dead."""
     node = it.reducer()
     it.hit([node])
 
@@ -193,7 +196,8 @@ def partition_one_way(it: Strike):
     nodes = [it.random.choice([it.coordinator, it.reducer])()]
     sides = [addresses(nodes), _other_nodes(it, nodes)]
     it.random.shuffle(sides)
-    # Losing one direction stalls a connection both ways. Sparing those that the other side opened is another fault.
+    # Losing one direction stalls a connection both ways. Sparing connections that the other side opened is a separate
+    # fault.
     yield from ruled(it, nodes, [drop(*sides, only=it.random.choice(["", f"tcp dport {EXCHANGE_PORT}"]))])
 
 
@@ -223,7 +227,7 @@ def partition_from_clients(it: Strike):
 
 @kind(2.0, "hosts root")
 def flip_bits_on_the_wire(it: Strike):
-    """Near the start of a packet are headers and reports; further in, pages."""
+    """Corrupts packets. Headers and reports are near the start of a packet, and pages further in."""
     near, far = it.random.randrange(32, 64), it.random.randrange(400, 1400)
     it.coordinator()
     yield from ruled(it, it.rig.nodes, [sandbox.flip(EXCHANGE_PORT, near, 50), sandbox.flip(EXCHANGE_PORT, far, 10)])
@@ -257,7 +261,7 @@ def kill_etcd_leader(it: Strike):
 
 @kind(PAST_LEASE_S, "hosts")
 def partition_etcd_leader(it: Strike):
-    """Nodes still reach it, and for a while it believes that it leads."""
+    """Isolates etcd's leader from its peers. Nodes still reach it, and for a while it believes that it leads."""
     leader = it.rig.etcd.leader().address
     it.coordinator()
     yield from ruled(it, [], sever([leader], [address for address in _etcd(it) if address != leader]))
@@ -285,14 +289,14 @@ def _etcd_dead(it: Strike, followers: int) -> Iterator[None]:
 
 @kind(3.0, "hosts")
 def jump_clocks(it: Strike):
-    """One node leaps forward and another back; healing is a second jump."""
+    """Moves one node's clock forward and another's back. Healing is a second jump."""
     nodes = it.with_others(it.coordinator(), 1)
     it.random.shuffle(nodes)
     leap_s = it.random.choice([60, 2 * 3600, 400 * DAY_S])
     it.hit(nodes)
     for node, offset_s in zip(nodes, (leap_s, -leap_s), strict=True):
         it.rig.set_clock(node, offset_s)
-    # A node looks at its calendar's file once a second.
+    # A node reads its fake clock's file once a second.
     time.sleep(1.0)
     wait_until(lambda: _clock_error_s(nodes[0]) > leap_s / 2 > -leap_s / 2 > _clock_error_s(nodes[1]), "clocks jump")
     yield
@@ -319,7 +323,7 @@ def fill_nodes_disk(it: Strike):
 
 @kind(3.0, stops_everything=True)
 def fill_shared_store(it: Strike):
-    """Estimates go on, but no job can end."""
+    """Fills the shared store, so that estimates continue but no job can finish."""
     it.coordinator()
     it.hit([])
     yield from full([it.rig.store])
@@ -334,7 +338,7 @@ def flip_bits_in_spills(it: Strike):
 
 @kind(BRIEF_S)
 def flip_bits_in_checkpoints(it: Strike):
-    """A checkpoint is read only when its reducer is lost."""
+    """Corrupts checkpoints. A checkpoint is read only when its reducer is lost."""
     checkpoints = it.rig.store_folder / "checkpoints"
     victim = it.coordinator_with_checkpoints(checkpoints)
     for _ in _rotting(it, lambda: filter(Path.is_file, checkpoints.rglob("*"))):
@@ -342,7 +346,7 @@ def flip_bits_in_checkpoints(it: Strike):
 
 
 def full(disks: list[Path]) -> Iterator[None]:
-    """Deleting a file frees nothing, and whatever is freed in another way is taken again."""
+    """Keeps a disk full: deleting a file frees nothing, and space that is freed in another way is taken again."""
 
     def top_up():
         for disk in disks:

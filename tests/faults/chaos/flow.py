@@ -1,6 +1,6 @@
-"""A stream beside the batch load: its senders, its continuous queries and their readers. They too judge nothing.
+"""A stream beside the batch load: its senders, continuous queries and readers. They record, and check nothing.
 
-Each query has a command that watches it throughout, a follower that hops from node to node, and a rereader.
+Each query has a command that watches it throughout, a follower that moves from node to node, and a rereader.
 """
 
 import hashlib
@@ -69,7 +69,7 @@ def create_stream(rig: Rig) -> None:
 
 
 def send(client: Client) -> None:
-    """One batch, to one node after another until it is acknowledged. Now and then an old one goes again."""
+    """Sends one batch to one node after another until it is acknowledged. Sometimes resends an old batch."""
     random, flow = client.random, client.record.flow
     shifts_s = random.choices(list(SHIFTS_S), list(SHIFTS_S.values()), k=random.randint(1, 30))
     scans = [(next(_numbers), round(flow.date_s(now()) + shift_s, 6)) for shift_s in shifts_s]
@@ -100,7 +100,7 @@ def follow(client: Client, query: Query) -> None:
 
 
 def reread(client: Client) -> None:
-    """From anywhere in the past, but mostly from just before the newest window that anyone has seen."""
+    """Rereads windows from anywhere in the past, but mostly from just before the newest that any reader has seen."""
     query = client.random.choice(client.record.flow.queries)
     newest = max((window["seq"] for window in list(query.latest.values())), default=0)
     after = max(0, newest - client.random.choice([1, 2, 3, client.random.randint(0, newest)]))
@@ -109,7 +109,7 @@ def reread(client: Client) -> None:
 
 
 def read(client: Client, query: Query, after: int, windows: int | None) -> Exchange:
-    """Reads from some node, and hangs up after so many windows, or at the job's end."""
+    """Reads from some node, and disconnects after a given number of windows or at the job's end."""
     node = client.random.choice(client.rig.nodes)
     with client.exchange(query, "follow", node) as exchange:
         exchange.after = after
@@ -123,7 +123,7 @@ def read(client: Client, query: Query, after: int, windows: int | None) -> Excha
 
 
 def count_the_table(client: Client) -> None:
-    """As an analyst would, while its files are being added and merged."""
+    """Queries the stream's table as an analyst would, while its files are being added and compacted."""
     sql = f"SELECT count(*) AS n, count(DISTINCT id) AS ids FROM {STREAM}"
     done = client.rig.firstlight.attempt("sql", sql, cluster=",".join(client.rig.urls), format="jsonl")
     if events := parse_events(done.stdout):
@@ -133,7 +133,7 @@ def count_the_table(client: Client) -> None:
 
 
 def take_stock(client: Client) -> bool:
-    """Notes what the stream's tables hold, unless records are still on their way there."""
+    """Records what the stream's tables hold, unless records are still on their way there."""
     api, flow = client.rig.nodes[0].api, client.record.flow
     watermark_s = streams.watermark_s(api, STREAM)
     status = api.json("GET", f"/v1/streams/{STREAM}")

@@ -1,4 +1,4 @@
-"""Holds a stream's record against promises 4 and 5. Each check yields the ways in which its promise broke."""
+"""Checks a stream's record against promises 4 and 5. Each check yields the violations of its promise."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -14,7 +14,7 @@ CLOCK_SLACK_S = 0.001
 
 
 def each_record_once(flow: Flow) -> Iterator[str]:
-    """Promise 4: the tables hold what was acknowledged, unchanged and once, and nothing else. So at every look."""
+    """Promise 4: at every read, the tables hold what was acknowledged, unchanged and once, and nothing else."""
     sent = Counter(_as_in_table(*it) for batch in flow.batches if batch.acknowledged is not None for it in batch.scans)
     held = Counter((number, at_s, depot, charge and Decimal(charge)) for number, at_s, depot, charge, _ in flow.table)
     sent.update(line for batch in flow.batches if batch.acknowledged is not None for line in batch.bad)
@@ -48,7 +48,7 @@ def replies_are_right(flow: Flow) -> Iterator[str]:
 
 
 def timings_are_fair(flow: Flow) -> Iterator[str]:
-    """None that was acknowledged within the lateness of its own time is late. Only those too far ahead are future."""
+    """No record acknowledged within the allowed lateness is marked late. Only those too far ahead are marked future."""
     timings = {row[0]: row[-1] for row in flow.table}
     for batch in (batch for batch in flow.batches if batch.acknowledged is not None):
         sent_s, acknowledged_s = flow.date_s(batch.exchanges[0].sent), flow.date_s(batch.acknowledged)
@@ -61,7 +61,10 @@ def timings_are_fair(flow: Flow) -> Iterator[str]:
 
 
 def windows_are_right(query: Query, reckoner: Reckoner) -> Iterator[str]:
-    """Promise 5: each is DuckDB's over the senders' record, with none left out or added. An open one holds no more."""
+    """Promise 5: each window is DuckDB's over what was sent, and none is missing or extra.
+
+    An open one holds no more.
+    """
     windows = {event["seq"]: event for _, event in _windows(query)}
     found, expected = [bounds_of(windows[seq]) for seq in sorted(windows)], reckoner.windows(SLIDE_S, query.size_s)
     if found != expected:
@@ -86,7 +89,7 @@ def windows_are_final(query: Query, _: Flow) -> Iterator[str]:
 
 
 def windows_come_in_order(query: Query, _: Flow) -> Iterator[str]:
-    """Every one after `after`, with no gap and no repeat. One that its reader has had as final is not shown as open."""
+    """A reader gets every window after `after`, with no gap or repeat, and never a final window as open again."""
     starts = {window["start"]: window["seq"] for _at, window in _windows(query)}
     for exchange in query.exchanges:
         last = exchange.after
@@ -111,7 +114,7 @@ def no_window_is_early(query: Query, flow: Flow) -> Iterator[str]:
 
 
 def outlives_faults(query: Query, flow: Flow) -> Iterator[str]:
-    """It goes on until it is cancelled, and so does the command that watches it. No reader is refused."""
+    """A continuous query, and the command that watches it, run until it is cancelled. No reader is refused."""
     for at, event in query.timeline():
         if event["type"] in ("error", "final") or (event["type"] == "stopped" and at < (flow.cancelled or at + 1)):
             yield f"it ended: {event}"
@@ -121,7 +124,7 @@ def outlives_faults(query: Query, flow: Flow) -> Iterator[str]:
 
 
 def faults_struck_queries(record: Record) -> Iterator[str]:
-    """A test of the test: every query ran, and records were sent, from before each fault until after it."""
+    """Checks the test itself: every query ran, and records were sent, from before each fault until after it."""
     flow, faults = record.flow, [fault for fault in record.faults if fault.healed]
     spans = {query.name: [at for at, _ in _windows(query) if at < (flow.cancelled or at + 1)] for query in flow.queries}
     spans["the sending"] = [batch.acknowledged for batch in flow.batches if batch.acknowledged is not None]
@@ -149,7 +152,7 @@ def problems_of(record: Record) -> dict[str, list[str]]:
     if flow.tally or not record.mishaps:
         for check in (each_record_once, timings_are_fair):
             problems[check.__name__] += check(flow)
-        # The table is believed only in which records it marks.
+        # The table is trusted only for which records it marks as late or future.
         marked = {row[0] for row in flow.table if row[-1] != "on_time"}
         sent = (it for batch in flow.batches if batch.acknowledged is not None for it in batch.scans)
         reckoner = Reckoner([scan(number, at_s) for number, at_s in sent if number not in marked])

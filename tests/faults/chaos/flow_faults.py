@@ -1,4 +1,4 @@
-"""The faults that are aimed at a stream: each way of striking a node, at each role; and Kafka's brokers."""
+"""The faults that target a stream: each kind of node fault for each role, and faults of Kafka's brokers."""
 
 import fcntl
 import signal
@@ -21,7 +21,7 @@ WINDOW_WAIT_S = 2.0
 
 
 def ingest_node(it: Strike) -> Node:
-    """It has a batch that it has not yet acknowledged."""
+    """Picks a node that has a batch which it has not yet acknowledged."""
 
     def busy() -> list[str]:
         return [sent.node for batch in it.record.flow.batches[-10:] for sent in batch.exchanges if not sent.closed]
@@ -34,7 +34,7 @@ def sequencer(it: Strike) -> Node:
 
 
 def window_mapper(it: Strike) -> Node:
-    """It has chunks that are not yet committed."""
+    """Picks a node that has chunks which are not yet committed."""
     return _named(it, f"/v1/jobs/{_query(it).job}", lambda job: [map_["node"] for map_ in job["maps"]])
 
 
@@ -50,8 +50,10 @@ def window_coordinator(it: Strike) -> Node:
 
 
 def window_publisher(it: Strike) -> Node:
-    """A coordinator, frozen when it has stored a window and not yet published it. Only the program's would come out
-    differently if it were made again, so that is the one whose window is caught."""
+    """Freezes a coordinator that has stored a window and not yet published it.
+
+    The program's query is the target, since only its windows would differ if they were computed again.
+    """
     query = _query(it, "program")
     events = it.rig.store_folder / "windows" / query.job / "events"
 
@@ -74,7 +76,7 @@ def window_publisher(it: Strike) -> Node:
 
 
 def _cut_off(it: Strike, node: Node) -> Iterator[None]:
-    """From all but its clients. One that was caught frozen wakes to find itself so."""
+    """Partitions a node from everything but its clients. A node that was frozen is resumed after the partition."""
     others = [address for address in _everyone(it) if address != node.host.address]
     for _ in ruled(it, [node], sever(addresses([node]), others)):
         node.signal(signal.SIGCONT)
@@ -94,7 +96,7 @@ for _aim in (ingest_node, sequencer, window_mapper, window_reducer, window_coord
 
 @kind(PAST_LEASE_S, "stream hosts")
 def partition_sequencer_from_brokers(it: Strike):
-    """It keeps its lease."""
+    """Cuts the sequencer off from Kafka. It still reaches etcd, so it keeps its lease."""
     nodes = [sequencer(it)]
     yield from ruled(it, nodes, sever(addresses(nodes), _brokers(it)))
 
@@ -126,14 +128,14 @@ def partition_broker(it: Strike):
 
 @kind(PAST_LEASE_S, "stream hosts")
 def partition_broker_from_brokers(it: Strike):
-    """Nodes still reach it, and it believes that it leads."""
+    """Isolates a broker from its peers. Nodes still reach it, and it believes that it leads."""
     address = _leader(it).host
     yield from ruled(it, [], sever([address], [other for other in _brokers(it) if other != address]))
 
 
 @kind(BRIEF_S, "stream hosts", stops_everything=True)
 def restart_beside_a_deposed_broker(it: Strike):
-    """The log moves on without it. Then it is all that the nodes can reach, and lacks the offsets that they ask for."""
+    """Isolates a broker while the log advances, then makes it the only one reachable: it lacks the nodes' offsets."""
     address, api = _leader(it).host, it.rig.nodes[0].api
     others = [other for other in _brokers(it) if other != address]
     for _ in ruled(it, [], sever([address], others)):
@@ -154,7 +156,7 @@ def _brokers_dead(it: Strike, brokers: list[Broker]) -> Iterator[None]:
 
 
 def _leader(it: Strike) -> Broker:
-    """Of one of the stream's partitions."""
+    """The broker that leads one of the stream's partitions."""
 
     def leaders() -> list[int]:
         topics = it.rig.kafka.admin().list_topics(timeout=10).topics.values()
@@ -172,7 +174,7 @@ def _coordinator_of(it: Strike, query: Query) -> Node:
 
 
 def _named(it: Strike, path: str, names_in: Callable[[dict], list[str | None]]) -> Node:
-    """One of the nodes that the cluster names there, once it names any."""
+    """Waits until the API's reply names some nodes, and picks one of them."""
 
     def named() -> list[Node]:
         with suppress(*NO_REPLY):

@@ -34,7 +34,7 @@ class Question:
         return self.template.format("")
 
     def sql(self, drag: int) -> str:
-        """The same result, at a cost that grows as the square of `drag`."""
+        """The query with an always-true filter, whose cost grows as the square of `drag`."""
         return self.template.format(f"WHERE levenshtein(repeat(lane, {drag}), repeat(depot, {drag})) >= 0")
 
 
@@ -111,6 +111,6 @@ def write_tables(folder: Path) -> Tables:
 
 
 def damage(tables: Tables) -> Tables:
-    """Takes a file from the table `damaged`, once that has been added. Gives the tables that are left whole."""
+    """Deletes a file of the table `damaged` after that table has been added. Returns the intact tables."""
     (tables["damaged"].path / LOST_FILE).unlink()
     return {name: table for name, table in tables.items() if name != "damaged"}

@@ -1,7 +1,7 @@
-"""Strikes one fault after another, heals each, and then demands progress.
+"""Injects one fault after another, heals each, and then demands progress, like Jepsen's nemesis.
 
-Progress is demanded after every fault, since a later fault could shake loose a job that an earlier one had hung. If
-a lasting fault can be worked around, progress is demanded before it heals too.
+Progress is demanded after every fault, since a later fault could unblock a job that an earlier one had hung. If a
+lasting fault can be worked around, progress is demanded before it heals too.
 """
 
 import shutil
@@ -22,7 +22,7 @@ from faults.chaos.rigs import Rig
 from support.processes import wait_until
 from support.windows import bounds_of
 
-# After every kind has struck alone, this share of the faults that spare processes have a crash or a pause in the midst.
+# After every kind has run alone, this share of the faults that kill no process is overlapped by a crash or a pause.
 DOUBLED_SHARE = 0.5
 DOUBLED = (
     "partition_",
@@ -35,7 +35,7 @@ DOUBLED = (
     "pause_broker",
 )
 SECOND_KINDS = ("kill_any", "pause_any")
-# An answer that comes sooner than this after a blow may have been on its way already.
+# An answer that comes sooner than this after a fault may have been on its way already.
 NOTICE_S = 2.0
 SECOND_CHANCES = 3
 
@@ -48,7 +48,7 @@ class Nemesis:
             shutil.copytree(node.dir, attic / node.name)
 
     def rage(self, kinds: list[Kind], faults: int, may_double: bool) -> None:
-        """Goes through `kinds` in shuffled rounds: once at least, and until so many faults have struck."""
+        """Injects `kinds` in shuffled rounds: at least one round, and until the given number of faults is reached."""
         self._demand_windows(now(), "before any fault")
         is_first_round = True
         while is_first_round or len(self.record.faults) < faults:
@@ -60,14 +60,14 @@ class Nemesis:
                     kind, kind.lasts_s, SECOND_KINDS if doubles and self.random.random() < DOUBLED_SHARE else ()
                 )
             is_first_round = False
-        # A blow can miss, as when it cuts a link that nothing was using. Every kind must land, so it is struck again.
+        # A fault can miss, as when it cuts an unused link. Every kind must take effect, so it is repeated.
         for _ in range(SECOND_CHANCES):
             landed = {fault.kind for fault in self.record.faults if not was_aimed_badly(fault, self.record)}
             for kind in map(KINDS.get, sorted({fault.kind for fault in self.record.faults} - landed)):
                 self._strike_again(kind, [it for it in kinds if it.name.startswith(DOUBLED)])
 
     def _strike_again(self, kind: Kind, firsts: list[Kind]) -> None:
-        """A kind that is meant for the midst of another fault is struck there again, and not alone."""
+        """Repeats a fault that missed. A kind that belongs inside another fault is repeated there, not alone."""
         before = len(self.record.faults)
         first, second_kinds = (self.random.choice(firsts), (kind.name,)) if kind.name in SECOND_KINDS else (kind, ())
         self.strike(first, first.lasts_s, second_kinds)
@@ -75,7 +75,7 @@ class Nemesis:
             fault.is_repeat = True
 
     def strike(self, kind: Kind, lasts_s: float, second_kinds: tuple[str, ...] = ()) -> Fault:
-        """One of the kinds in `second_kinds`, if there are any, strikes in its midst."""
+        """Injects one fault. One of `second_kinds`, if there are any, is injected while it lasts."""
         with self._struck(kind) as fault:
             if second_kinds:
                 time.sleep(self.random.uniform(0, lasts_s))
@@ -97,7 +97,10 @@ class Nemesis:
         fault.healed = now()
 
     def _demand_a_way_around(self, fault: Fault) -> None:
-        """It is not enough that the job goes on: the client that asked for it must get to see that."""
+        """Demands progress while the fault lasts.
+
+        The job must go on, and the client that submitted it must see that.
+        """
         for request in (it for it in self.record.requests[-60:] if it.job and not it.options.get("blocking")):
             owner = request.exchanges[0].client
             wait_until(

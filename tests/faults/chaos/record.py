@@ -39,7 +39,7 @@ class Exchange:
 
 @dataclass
 class Request:
-    """One wish to run one query, and all that was said about it."""
+    """One logical request to run a query, with all of its retries and replies."""
 
     key: str
     """Its Idempotency-Key. It is in its SQL too, as a comment, so that its jobs can be told in the cluster's list."""
@@ -75,7 +75,7 @@ class Request:
         return any(it.closed for it in commands) or self.latest(*ENDINGS) is not None
 
     def refreshes(self) -> list[float]:
-        """When an answer came with more coverage than any before it, or the job ended."""
+        """The times at which an answer came with more coverage than any before it, or the job ended."""
         times, most = [], 0.0
         for at, event in self.timeline():
             if event["type"] in ENDINGS:
@@ -119,7 +119,7 @@ class Query:
 
 @dataclass
 class Flow:
-    """All that went into a stream, and came out."""
+    """Everything that was sent to a stream, and everything that was read from it."""
 
     origin_s: float = field(default_factory=lambda: time.time() - now())
     batches: list[Batch] = field(default_factory=list)

@@ -1,4 +1,4 @@
-"""The clusters that are struck: hosts on a network with a three-member etcd, or one machine with the embedded store."""
+"""The clusters under test: hosts on a network with a three-member etcd, or one machine with the embedded store."""
 
 import atexit
 import json
@@ -27,7 +27,7 @@ ETCD_CLIENT_PORT, ETCD_PEER_PORT = 2379, 2380
 DISK_MIB = 384
 FAKETIME = Path("/usr/lib", sysconfig.get_config_var("MULTIARCH") or "", "faketime/libfaketimeMT.so.1")
 
-# A node that has nothing to say sends a space twice a second, so one that is silent for this long is not there.
+# An idle node sends a space twice a second as a keep-alive, so one that is silent for this long is unreachable.
 SILENCE_S = 2.5
 NO_REPLY = (OSError, HTTPException, RefusedError)
 
@@ -127,7 +127,7 @@ class EmbeddedRig(Rig):
 
 
 class NetworkedRig(Rig):
-    """Each node has a host, a disk and a calendar of its own. `options` are those of `firstlight node`."""
+    """A cluster in which each node has its own host, disk and wall clock. `options` are those of `firstlight node`."""
 
     def __init__(self, firstlight: Firstlight, folder: Path, has_log: bool, **options):
         assert FAKETIME.exists(), f"there is no {FAKETIME}: install libfaketime"
@@ -165,7 +165,7 @@ class NetworkedRig(Rig):
                 allow_plain_text=True,
                 **self.options,
             )
-            # Only the date is faked. No one can set the monotonic clock; a pause is what makes that one leap.
+            # Only the wall clock is faked. The monotonic clock cannot be set; pausing the node is what makes it jump.
             calendar = {
                 "LD_PRELOAD": f"{FAKETIME} {self._waits}",
                 "FAKETIME_TIMESTAMP_FILE": str(node.log.with_suffix(".clock")),
@@ -217,7 +217,7 @@ class Etcd:
         processes.wait_until(lambda: any(map(serves, self.hosts)), "etcd has a quorum")
 
     def leader(self) -> Host:
-        """Waits until all three agree on one."""
+        """The leader, once all three members agree on one."""
 
         def agreed() -> Host | None:
             try:

@@ -1,4 +1,4 @@
-"""One run: a cluster, its clients and the nemesis; then calm, and a look at what is left."""
+"""One run: a cluster, its clients and the nemesis; then a period with no faults, and a check for leaked resources."""
 
 import os
 import re
@@ -42,7 +42,7 @@ Activity = Callable[[Client], object]
 
 
 class Run:
-    """`options` are the nodes'."""
+    """One run of the fault test. `options` are passed to the nodes."""
 
     def __init__(self, folder: Path, store: str, seed: int, drag: int = DRAG, has_stream: bool = False, **options):
         self.seed, self.drag, self.record = seed, drag, Record()
@@ -72,7 +72,7 @@ class Run:
 
     @contextmanager
     def under_load(self, activities: dict[str, Activity], release: Callable[[], None] = lambda: None) -> Iterator[None]:
-        """Each client repeats its activity. At the end it finishes the one in hand, with the help of `release`."""
+        """Runs each client's activity in a loop. At the end, `release` helps each to finish its current one."""
         enough = threading.Event()
         threads = [
             threading.Thread(target=self.client(name).keep, args=(activity, enough), name=name, daemon=True)
@@ -89,7 +89,10 @@ class Run:
 
     @contextmanager
     def with_a_stream(self) -> Iterator[None]:
-        """At the end the senders stop, silence must close the last windows, and all are read once more."""
+        """Runs a stream beside the block.
+
+        Then the senders stop, idleness must close the last windows, and all are reread.
+        """
         flow.create_stream(self.rig)
         queries = [Query(name, standing.sql, standing.size_s) for name, standing in flow.STANDING.items()]
         self.record.flow, clerk = Flow(queries=queries), self.client("clerk")
@@ -117,7 +120,7 @@ class Run:
     def ask_in_vain(self, disks: list[Path]) -> None:
         """While these disks stay full, a job with large state cannot succeed. It must say what is full, and where."""
         places = [re.escape(str(disk)) for disk in disks] + (["shared store"] if self.rig.store in disks else [])
-        # The place comes first, because every error about room begins by saying that memory is full.
+        # The place comes first, because every out-of-space error begins by saying that memory is full.
         cause = f"(?s)({'|'.join(places)}).*(is full|No space left)"
         doomed = replace(load.LARGE_STATE, name="full disks", options={"reducers": 1}, cause=cause)
         for _ in faults.full(disks):
@@ -170,12 +173,12 @@ def _any_request(client: Client) -> None:
 
 
 def _next_pipeline(client: Client) -> None:
-    """In turn, so that a short run has each."""
+    """Picks the pipelines round-robin, so that even a short run has each."""
     asked = sum(request.key.startswith(f"{client.name}-") for request in list(client.record.requests))
     client.run_over_http(load.PIPELINES[asked % len(load.PIPELINES)], every="200ms", receipt=True)
 
 
-# The first two see to it that there is always a job with a lone reducer, and one with a reducer on every node.
+# The first two ensure that there is always a job with a single reducer, and one with a reducer on every node.
 MIXED_LOAD: dict[str, Activity] = {
     "small": lambda client: client.run_over_http(load.SMALL_STATE, every="200ms", receipt=True),
     "large": lambda client: client.run_command(load.LARGE_STATE, every="200ms", receipt=True),

@@ -51,14 +51,14 @@ def run(*words, given: str | None = None) -> str:
 
 
 def mount_disk(folder: Path, size_mib: int) -> Path:
-    """A file system of its own, small enough to be filled."""
+    """Mounts a separate file system that is small enough to be filled."""
     folder.mkdir(parents=True, exist_ok=True)
     run("mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "disk", folder)
     return folder
 
 
 def fill(disk: Path) -> None:
-    """Takes all the room, and gives each file a second name, so that no write can slip in behind a deletion."""
+    """Fills the disk, and hard-links each file so that deleting it frees no space for a write."""
     ballast = disk / BALLAST
     ballast.mkdir(exist_ok=True)
     while free_bytes := shutil.disk_usage(disk).free:

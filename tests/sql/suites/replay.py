@@ -185,7 +185,9 @@ class Database:
         return "differed", got, expected
 
     def _agrees_but_for_ties(self, sql: str, got: list[list], columns: int) -> bool:
-        """Firstlight breaks the ties of an `ORDER BY` by the columns from the left, so DuckDB is asked to as well."""
+        """Compares again with DuckDB breaking the ties of an `ORDER BY` as Firstlight does: by the columns from the
+        left.
+        """
         with suppress(duckdb.Error):
             untied = sql.rstrip(";") + "".join(f", {column + 1}" for column in range(columns))
             return same_rows(got, _rows(self.oracle, untied), ordered=True)

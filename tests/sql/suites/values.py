@@ -43,7 +43,7 @@ def _sort_key(value):
 
 
 def _meaning(value):
-    """One form for each value, whichever side it came from."""
+    """A canonical form for a value, whichever engine it came from."""
     match value:
         case dict():
             return list(value.values())
@@ -66,7 +66,7 @@ def _meaning(value):
 
 
 def read_json(value, sql_type: str):
-    """What JSON spells as a string, as the value that it stands for."""
+    """Parses a value that JSON encodes as a string."""
     if isinstance(value, list | dict):
         return [read_json(item, sql_type) for item in _meaning(value)]
     if not isinstance(value, str):
