@@ -49,7 +49,7 @@ class Played:
     """When the cancel was sent, on the recording's clock."""
 
 
-class StartingLine:
+class StartBarrier:
     """A barrier that holds every analyst until all are ready, and gives them a common start time."""
 
     def __init__(self, context, analysts: int):
@@ -64,14 +64,14 @@ class StartingLine:
 
 
 # Only in the analysts' processes.
-_starting_line: StartingLine
+_starting_line: StartBarrier
 
 
 def play(analysts: list[Analyst]) -> tuple[list[Played], float]:
     """Runs the script with a process for each analyst, so that none waits for the GIL. Also returns their CPU time."""
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["bench.driver"])
-    with context.Pool(len(analysts), _take_place, (StartingLine(context, len(analysts)),)) as pool:
+    with context.Pool(len(analysts), _take_place, (StartBarrier(context, len(analysts)),)) as pool:
         parts = pool.map(_play_part, analysts, chunksize=1)
     played = [
         Played(ask, *heard)
@@ -81,7 +81,7 @@ def play(analysts: list[Analyst]) -> tuple[list[Played], float]:
     return played, sum(cpu_s for _, cpu_s in parts)
 
 
-def _take_place(starting_line: StartingLine) -> None:
+def _take_place(starting_line: StartBarrier) -> None:
     global _starting_line
     _starting_line = starting_line
 

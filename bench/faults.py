@@ -25,7 +25,7 @@ LIMIT_S, AIM_S = 10, 5
 FAULT_S = 11
 CALM_S = 2
 # A job lasts for tens of seconds.
-DRAG = 40
+FILTER_COST = 40
 ANALYSTS = {"small": load.SMALL_STATE, "large": load.LARGE_STATE}
 
 
@@ -49,7 +49,7 @@ def main() -> int:
 
 def measure(arguments: argparse.Namespace) -> int:
     memory = {"memory": SMALL_MEMORY} if arguments.spills else {}
-    run = Run(arguments.folder.resolve(), "etcd", arguments.seed, DRAG, **memory)
+    run = Run(arguments.folder.resolve(), "etcd", arguments.seed, FILTER_COST, **memory)
     kinds = [kind for kind in run.kinds() if ("spills" in kind.needs) == arguments.spills]
     kinds = [kind for kind in kinds if kind.name in (arguments.kinds or KINDS)]
     if not kinds:
@@ -61,7 +61,7 @@ def measure(arguments: argparse.Namespace) -> int:
     # The command names a job's coordinator only once, so an observer tracks changes for the faults to target.
     activities = {name: lambda client, it=question: client.run_command(it) for name, question in ANALYSTS.items()}
     worst_s = 0.0
-    with run.under_load(activities | {"onlooker": Client.look_in}):
+    with run.under_load(activities | {"onlooker": Client.observe}):
         time.sleep(2 * CALM_S)
         for kind in kinds:
             faults = []
@@ -73,7 +73,7 @@ def measure(arguments: argparse.Namespace) -> int:
             notes = ["from the healing"] * kind.stops_everything
             notes += ["OVER THE LIMIT"] if max(waits_s) > LIMIT_S else ["over the aim"] * (max(waits_s) > AIM_S)
             print(f"{kind.name:28}{waits_s[0]:12.1f}{waits_s[1]:12.1f}  {', '.join(notes)}", flush=True)
-    run.take_stock()
+    run.record_tables()
     run.record.save(arguments.folder / "record.json.gz")
 
     problems = checks.judge(run.record, Oracle(run.tables)).problems

@@ -14,10 +14,10 @@ from support.workload import LATE_BY_DEPOT
 
 ANALYSTS = 16
 BEFORE_S, AFTER_S = 2, 5
-BLOWS = {"nothing": signal.SIGCONT, "dies": signal.SIGKILL, "freezes": signal.SIGSTOP}
+SIGNALS = {"nothing": signal.SIGCONT, "dies": signal.SIGKILL, "freezes": signal.SIGSTOP}
 
 
-def waits_s(stage: Stage, blow: signal.Signals) -> list[float]:
+def waits_s(stage: Stage, fault_signal: signal.Signals) -> list[float]:
     """The waits of the jobs that had not ended before the fault."""
     cluster, strike_at = stage.cluster, time.monotonic() + BEFORE_S
 
@@ -33,9 +33,9 @@ def waits_s(stage: Stage, blow: signal.Signals) -> list[float]:
     with ThreadPoolExecutor(ANALYSTS) as analysts:
         asking = analysts.map(ask, range(ANALYSTS))
         time.sleep(BEFORE_S)
-        os.kill(victim, blow)
+        os.kill(victim, fault_signal)
         waits = [wait for waits in asking for wait in waits]
-    if blow == signal.SIGSTOP:
+    if fault_signal == signal.SIGSTOP:
         os.kill(victim, signal.SIGCONT)
     cluster.up()
     return waits
@@ -44,8 +44,8 @@ def waits_s(stage: Stage, blow: signal.Signals) -> list[float]:
 def main() -> None:
     options, table = common_options(__doc__).parse_args(), []
     with set_stage(options) as stage:
-        for name, blow in BLOWS.items():
-            waits = [wait for _ in range(options.runs) for wait in waits_s(stage, blow)]
+        for name, fault_signal in SIGNALS.items():
+            waits = [wait for _ in range(options.runs) for wait in waits_s(stage, fault_signal)]
             table.append([name, str(len(waits)), *(f"{percentile(waits, share):.2f}" for share in (0.5, 0.9, 0.99, 1))])
     print_table(["one node", "jobs", "median s", "p90", "p99", "slowest"], table)
 

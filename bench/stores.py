@@ -21,9 +21,9 @@ from support.binary import Firstlight
 from support.cluster import Cluster, running_cluster
 from support.data import write_parquet
 from support.events import parse_event
+from support.flaky_proxy import running_flaky_proxy
 from support.processes import cpu_s, peak_memory_bytes
 from support.s3 import running_s3, variables
-from support.weather import weather_before
 from support.workload import LATE_BY_DEPOT, LATE_BY_REGION_DAY, STORM_WEEK
 
 FEW_FILES = 200
@@ -36,12 +36,12 @@ def spread(seconds: list[float]) -> str:
 def latency(firstlight: Firstlight, scratch: Path, options: argparse.Namespace) -> None:
     """The main job on local files, and on an S3 server behind a proxy that delays every request."""
     tables = prepare_tables(firstlight, scratch, options)
-    with Peer(tables) as peer, running_s3(scratch / "s3") as s3, weather_before(s3.port) as weather:
+    with Peer(tables) as peer, running_s3(scratch / "s3") as s3, running_flaky_proxy(s3.port) as proxy:
         for file in tables["scans"].files():
             s3.write(f"scans/{file.name}", file.read_bytes())
         judge, truth = Judge(peer), Truth(LATE_BY_DEPOT, peer)
-        firstlight = firstlight.with_variables(**variables(f"http://127.0.0.1:{weather.port}"))
-        weather.delay_s, results = options.delay_ms / 1000, {}
+        firstlight = firstlight.with_variables(**variables(f"http://127.0.0.1:{proxy.port}"))
+        proxy.delay_s, results = options.delay_ms / 1000, {}
         # A budget this small keeps no decoded columns, which would hide the reading.
         with running_cluster(firstlight, scratch, nodes=options.nodes, threads=2, memory="1GiB") as cluster:
             for _ in range(options.runs):

@@ -49,15 +49,15 @@ def _check(number: int, scale: float, cluster: Cluster, oracle: Oracle, chance: 
     expected = oracle.run(sql)
     oracle_s = time.monotonic() - started
     stages = cluster.run("explain", sql).count("\nStage ")
-    calm = _run(cluster, sql, expected)
+    undisturbed = _run(cluster, sql, expected)
     # The node is killed at a random moment, or at the very start if the job has ended by then.
-    for delay_s in (calm.running_s * chance.uniform(0.1, 0.6), 0):
+    for delay_s in (undisturbed.running_s * chance.uniform(0.1, 0.6), 0):
         struck = _run(cluster, sql, expected, (delay_s, chance.choice(cluster.nodes).pid))
         cluster.up()
         if struck.problem or not struck.escaped:
             break
-    problem = calm.problem or struck.problem or (struck.escaped and "equal, but it ended before any kill")
-    times = f"{oracle_s:9.1f} {calm.took_s:14.1f} {struck.took_s:14.1f}"
+    problem = undisturbed.problem or struck.problem or (struck.escaped and "equal, but it ended before any kill")
+    times = f"{oracle_s:9.1f} {undisturbed.took_s:14.1f} {struck.took_s:14.1f}"
     print(f"{number:5} {stages:6} {times}  {problem or 'equal'}", flush=True)
     return not problem
 
@@ -72,16 +72,16 @@ class Run:
     problem: str | None
 
 
-def _run(cluster: Cluster, sql: str, expected: Result, blow: tuple[float, int] | None = None) -> Run:
-    """Runs one query. `kill_plan` says how long after the job's start to kill which process."""
+def _run(cluster: Cluster, sql: str, expected: Result, kill_after: tuple[float, int] | None = None) -> Run:
+    """Runs one query. `kill_after` says how long after the job's start to kill which process."""
     submitted, escaped = time.monotonic(), False
     with cluster.firstlight.start("sql", sql, cluster=cluster.urls, format="jsonl") as client:
         first, started = client.stdout.readline(), time.monotonic()
-        if blow and first:
-            time.sleep(blow[0])
+        if kill_after and first:
+            time.sleep(kill_after[0])
             job = parse_event(first).get("job")
             escaped = any(it["job"] == job and it["state"] != "running" for it in cluster.api.json("GET", "/v1/jobs"))
-            kill(blow[1])
+            kill(kill_after[1])
         events, errors = parse_events(client.stdout.read()), client.stderr.read()
     ended = time.monotonic()
     if events and events[-1]["type"] == "final":

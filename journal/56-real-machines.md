@@ -13,7 +13,7 @@ had shown that an acknowledged write is on a disk. And Ray had never run with S3
 
 A power cut here kills a machine's programs, and drops what they had not synced.
 
-**The load** is [`chaos.afar`](../tests/faults/chaos/afar.py): the fault test's own clients, record and checks, with no nemesis. Four
+**The load** is [`chaos.afar`](../tests/faults/chaos/remote.py): the fault test's own clients, record and checks, with no nemesis. Four
 clients ask in a loop, two of them the main job on ten million rows, made costly enough to keep the nodes' cores full. Eight
 senders give a stream about 600 records a second, for a tumbling query, a hopping one and a user's program. So this
 tests answers and not throughput. No job writes an `--output`.

@@ -13,12 +13,12 @@ from support.workload import LATE_BY_DEPOT, TOP_CUSTOMERS
 
 NODES = (4, 16)
 SHARES_OF_THE_TABLE = (1, 1 / 5, 1 / 25)
-RIVALS = 2
+COMPETING_JOBS = 2
 REFRESHES = 40
 
 
 @contextmanager
-def rivals(cluster: Cluster) -> Iterator[None]:
+def competing_jobs(cluster: Cluster) -> Iterator[None]:
     """Runs competing jobs back to back for the duration of the `with` block."""
     over = threading.Event()
 
@@ -27,7 +27,7 @@ def rivals(cluster: Cluster) -> Iterator[None]:
             cluster.api.run(LATE_BY_DEPOT.sql, blocking=True)
 
     with ThreadPoolExecutor() as threads:
-        running = [threads.submit(keep_busy) for _ in range(RIVALS)]
+        running = [threads.submit(keep_busy) for _ in range(COMPETING_JOBS)]
         try:
             yield
         finally:
@@ -39,7 +39,7 @@ def rivals(cluster: Cluster) -> Iterator[None]:
 def slowed_run(rig: Rig, cluster: Cluster, sql: str, alone: Run) -> Run:
     """The period is shortened until the job has refreshed often enough, or could refresh no faster."""
     every_ms = alone.seconds * 1000 / REFRESHES / 2
-    with rivals(cluster):
+    with competing_jobs(cluster):
         while True:
             run = rig.run(cluster, sql, every=f"{max(10, round(every_ms))}ms")
             if len(run.coverages) >= REFRESHES or every_ms <= 10:
@@ -60,5 +60,5 @@ def measure(rig: Rig) -> str:
                     ratios.append(run.stats["shuffle_bytes"] / blocking_bytes)
                     cells += [str(len(run.coverages)), f"{ratios[-1]:.2f}"]
                 rows.append(cells)
-    print_table(["nodes", "rows", "blocking MB", "refreshes alone", "ratio", "among rivals", "ratio"], rows, labels=0)
+    print_table(["nodes", "rows", "blocking MB", "refreshes alone", "ratio", "under load", "ratio"], rows, labels=0)
     return f"Shuffled with early answers, against --blocking (at most 1.25), the worst: {max(ratios):.2f}"

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from bench.limits.rig import GROUP_BYTES, LARGE_STATE, Rig, side_by_side
 from bench.scoring import print_table
 from support.processes import cpu_s, peak_memory_bytes
-from support.strain import total, wait_until_freed
+from support.throttling import total, wait_until_freed
 
 TOP_K = """
 SELECT shipment_id, scan_time, sum(charge) AS charged FROM scans

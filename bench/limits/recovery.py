@@ -4,7 +4,7 @@ from bench.limits.loss import SMALL_STATE
 from bench.limits.rig import LARGE_STATE, Rig
 from bench.scoring import print_table
 from support.processes import cpu_s, kill
-from support.strain import total, wait_until_mapped
+from support.throttling import total, wait_until_mapped
 from support.workload import TOP_CUSTOMERS
 
 NODES, MAPS, REDUCERS = 16, 6000, 200

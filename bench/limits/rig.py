@@ -72,16 +72,18 @@ class Rig:
             for sql in queries:
                 self._oracle.run(sql)
 
-    def run(self, cluster: Cluster, sql: str, meanwhile: Callable[[], None] = lambda: None, toil=0, **options) -> Run:
+    def run(
+        self, cluster: Cluster, sql: str, meanwhile: Callable[[], None] = lambda: None, filter_cost=0, **options
+    ) -> Run:
         """Runs and checks a job. The first node coordinates and the last serves the client; `meanwhile` may harm any
         other.
 
-        `toil` adds an always-true filter whose cost grows with its value. The oracle's query omits that filter.
+        `filter_cost` adds an always-true filter whose cost grows with its value. The oracle's query omits that filter.
         """
         self.expect(sql)
-        costly = f"WHERE levenshtein(repeat(CAST(shipment_id AS VARCHAR), {toil}), 'firstlight') >= 0 GROUP BY"
+        costly = f"WHERE levenshtein(repeat(CAST(shipment_id AS VARCHAR), {filter_cost}), 'firstlight') >= 0 GROUP BY"
         began = time.monotonic()
-        job = cluster.api.submit(sql.replace("GROUP BY", costly, 1) if toil else sql, **options)
+        job = cluster.api.submit(sql.replace("GROUP BY", costly, 1) if filter_cost else sql, **options)
         with ThreadPoolExecutor() as threads:
             seen = threads.submit(_timed_events, cluster.nodes[-1], job, began)
             meanwhile()

@@ -14,7 +14,7 @@ from support.binary import Firstlight
 from support.cluster import Cluster
 from support.etcd import running_etcd
 from support.processes import cpu_s, kill, memory_bytes
-from support.strain import total, wait_until_mapped
+from support.throttling import total, wait_until_mapped
 from support.workload import LATE_BY_DEPOT
 
 MAPS, REDUCERS = 6000, 200

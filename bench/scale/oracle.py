@@ -19,14 +19,14 @@ TOP_KEY_MAX = 6000
 
 
 @dataclass(frozen=True)
-class Halves:
+class SplitQuery:
     """A single-aggregation query split in two: the partial query for each machine, and the merge over `partials`."""
 
     partial: str
     merge: str
 
     @staticmethod
-    def of(sql: str) -> "Halves":
+    def of(sql: str) -> "SplitQuery":
         """Splits a query. Its keys must come first, in the order of the GROUP BY."""
         selected, source, grouping, order = CLAUSES.fullmatch(" ".join(sql.split())).groups()
         columns, sums = _split(selected), []
@@ -54,7 +54,7 @@ class Halves:
             source += f" {'AND' if ' WHERE ' in source else 'WHERE'} {grouping} <= {TOP_KEY_MAX}"
         partial = f"SELECT {', '.join(keys + sums)} {source} GROUP BY ALL"
         grouped = f" GROUP BY {', '.join(names)}" if names else ""
-        return Halves(partial, f"SELECT {', '.join(names + finals)} FROM partials{grouped}{order or ''}")
+        return SplitQuery(partial, f"SELECT {', '.join(names + finals)} FROM partials{grouped}{order or ''}")
 
 
 def _split(text: str) -> list[str]:
@@ -65,10 +65,10 @@ class Merger:
     """`folder` has a folder for each machine, in which this module wrote the partial aggregates of `queries`."""
 
     def __init__(self, folder: Path, queries: list[str]):
-        self._folder, self._partials = folder, [Halves.of(sql).partial for sql in queries]
+        self._folder, self._partials = folder, [SplitQuery.of(sql).partial for sql in queries]
 
     def run(self, sql: str) -> duckdb.DuckDBPyRelation:
-        halves = Halves.of(sql)
+        halves = SplitQuery.of(sql)
         files = self._folder / "*" / f"{self._partials.index(halves.partial)}.parquet"
         return duckdb.cursor().sql(f"WITH partials AS (FROM '{files}') {halves.merge}")
 
@@ -84,7 +84,7 @@ def main() -> None:
     for name in ("scans", "depots"):
         duckdb.execute(f"CREATE VIEW {name} AS FROM '{options.data / name}/*.parquet'")
     for number, sql in enumerate(json.loads(options.questions.read_text())):
-        duckdb.execute(f"COPY ({Halves.of(sql).partial}) TO '{options.out}/{number}.parquet' (COMPRESSION zstd)")
+        duckdb.execute(f"COPY ({SplitQuery.of(sql).partial}) TO '{options.out}/{number}.parquet' (COMPRESSION zstd)")
 
 
 if __name__ == "__main__":

@@ -20,7 +20,7 @@ from support.binary import RELEASE_BUILD, Firstlight
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
 from support.kafka import Kafka, running_kafka
-from support.streams import settle
+from support.streams import wait_for_records
 from support.windows import Follower, bounds_of
 
 TOPIC, WINDOW_S, SCANS_A_SECOND = "backlog", 60, 200_000
@@ -45,7 +45,7 @@ def drain(cluster: Cluster, name: str, records: int, last_end: datetime) -> list
     stream = {"schema": SCHEMA, "time": "scan_time", "lateness": f"{LATENESS_S}s", "idle": "1s", "topic": TOPIC}
     cluster.run("stream", "create", name, **stream)
     follower = Follower(cluster, job := cluster.api.submit(query(name, WINDOW_S), since="start"))
-    assert settle(cluster, name, records)["on_time"] == records
+    assert wait_for_records(cluster, name, records)["on_time"] == records
     windows = follower.until(last_end)
     cluster.api.cancel(job)
     return [(bounds_of(window)[0], window["rows"]) for window in windows]

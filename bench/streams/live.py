@@ -31,7 +31,7 @@ from support.cluster import Cluster, Node, running_cluster
 from support.events import final
 from support.kafka import running_kafka
 from support.processes import kill, memory_bytes
-from support.windows import MISHAPS, Follower, bounds_of
+from support.windows import REQUEST_ERRORS, Follower, bounds_of
 
 # Not a multiple of the time between batches, so that an event time identifies its batch.
 DISORDER_S = 2.995
@@ -56,7 +56,7 @@ class Run:
         body = b"\n".join(self.scans.batch(number, at))
         time.sleep(max(0, due_s - time.time()))
         for turn in count(number):
-            with suppress(*MISHAPS):
+            with suppress(*REQUEST_ERRORS):
                 self.apis[turn % len(self.apis)].text("POST", f"/v1/streams/{self.stream}/records", body, key)
                 return at, due_s, time.time()
             time.sleep(0.02)
@@ -99,7 +99,7 @@ class Run:
 
         The table is trusted only for late marks, and a timely batch may not have one.
         """
-        counts = streams.settle(self.cluster, self.stream, len(batches) * BATCH)
+        counts = streams.wait_for_records(self.cluster, self.stream, len(batches) * BATCH)
         print(counts)
         assert sum(counts.values()) == len(batches) * BATCH
         sql = f"SELECT DISTINCT scan_time FROM {self.stream} WHERE _timing <> 'on_time'"

@@ -145,7 +145,7 @@ def test_a_request_that_is_too_large_is_refused_before_it_is_sent(cluster):
         assert status(api.text, "POST", "/v1/jobs", None, {"Content-Length": str(size)}) == 413
 
 
-def test_strangers_who_hold_connections_open_keep_no_one_out(cluster):
+def test_unauthenticated_clients_who_hold_connections_open_keep_no_one_out(cluster):
     raise_open_file_limit()
     url, known = urlsplit(cluster.api.url), cluster.api.watch(job := cluster.api.submit(endless.SQL))
     next_estimate(known)
@@ -157,7 +157,7 @@ def test_strangers_who_hold_connections_open_keep_no_one_out(cluster):
     assert list(known)[-1]["type"] == "stopped"
 
 
-def test_one_user_cannot_take_all_the_room_for_jobs(firstlight, tmp_path, endless_tables):
+def test_one_user_cannot_take_all_the_job_slots(firstlight, tmp_path, endless_tables):
     (tmp_path / "node.toml").write_text("max-jobs = 4")
     with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory="1GiB") as cluster:
         cluster.down()

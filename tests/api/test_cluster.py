@@ -87,7 +87,7 @@ def test_tables_and_answers_outlive_every_node(own_cluster, assert_it_works, end
     assert_it_works(own_cluster)
 
 
-def test_a_client_passes_over_a_dead_url(cluster):
+def test_a_client_skips_a_dead_url(cluster):
     [port] = free_ports(1)
     events = cluster.firstlight.events("sql", "SELECT 1 AS a", cluster=f"http://127.0.0.1:{port},{cluster.api.url}")
     assert final(events)["rows"] == [{"a": 1}]
@@ -113,7 +113,7 @@ def test_a_budget_with_no_unit_is_refused(firstlight, tmp_path):
     assert "such as 4GiB" in firstlight.fail("cluster", "up", nodes=1, dir=tmp_path, memory=8)
 
 
-def test_a_node_whose_pid_cannot_be_written_down_is_not_left_running(firstlight, tmp_path):
+def test_a_node_whose_pid_file_cannot_be_written_is_not_left_running(firstlight, tmp_path):
     """The write of the pid file fails, as it would on a full disk."""
     (tmp_path / "run" / "node0.pid").mkdir(parents=True)
     assert "could not start node0" in firstlight.fail("cluster", "up", nodes=1, dir=tmp_path)

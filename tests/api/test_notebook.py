@@ -9,7 +9,7 @@ from nbclient import NotebookClient
 
 from support import endless
 from support.binary import WITH_PACKAGE
-from support.processes import PATIENCE_S
+from support.processes import TIMEOUT_S
 
 EXAMPLE = Path(__file__).resolve().parents[2] / "examples" / "notebook" / "flights.ipynb"
 
@@ -29,7 +29,7 @@ def test_the_example_runs_and_ends_each_live_cell_with_an_exact_answer(firstligh
 
 
 def test_a_cell_updates_in_place_and_an_interrupt_leaves_its_last_estimate(firstlight, endless_tables):
-    kernel, client = start_new_kernel(env=firstlight.environment() | WITH_PACKAGE, startup_timeout=PATIENCE_S)
+    kernel, client = start_new_kernel(env=firstlight.environment() | WITH_PACKAGE, startup_timeout=TIMEOUT_S)
     try:
         client.execute(f"""if True:
             import firstlight
@@ -37,7 +37,7 @@ def test_a_cell_updates_in_place_and_an_interrupt_leaves_its_last_estimate(first
             db.add_table("endless", {str(endless_tables["endless"].path)!r})""")
         client.execute(f"db.sql({endless.SQL!r}, every='100ms')")
         outputs, interrupted = [], False
-        while (message := client.get_iopub_msg(timeout=PATIENCE_S))["msg_type"] != "error":
+        while (message := client.get_iopub_msg(timeout=TIMEOUT_S))["msg_type"] != "error":
             if message["msg_type"].endswith("display_data"):
                 outputs.append(message)
                 if not interrupted and len(outputs) > 3 and "95% interval" in message["content"]["data"]["text/html"]:

@@ -196,7 +196,7 @@ def test_tables_come_from_frames_and_paths(db, tmp_path, monkeypatch):
     assert db.tables()["t"].rows == 100_000
 
 
-def test_mistakes_are_told_at_once(db):
+def test_mistakes_are_reported_at_once(db):
     with pytest.raises(FirstlightError, match="nowhere"):
         db.sql("SELECT * FROM nowhere")
     with pytest.raises(FirstlightError, match="Cannot cast"):
@@ -337,12 +337,12 @@ def test_a_lost_reply_doubles_neither_a_job_nor_a_record(programs_cluster):
     assert (sent.accepted, [rejection.position for rejection in sent.rejected]) == (19_999, [15_000])
     assert db.send("retried", records, key="monday's load") == sent
     streams.wait_for_watermark(api, "retried")
-    streams.settle(programs_cluster, "retried", 20_000)
+    streams.wait_for_records(programs_cluster, "retried", 20_000)
     totals = db.sql("SELECT count(*) AS n, count(DISTINCT id) AS ids, sum(charge) AS charged FROM retried").exact()
     assert totals.rows == [{"n": 19_999, "ids": 19_999, "charged": Decimal("4999.75")}]
 
 
-def test_windows_are_followed_and_taken_up_again(db):
+def test_windows_are_followed_and_resumed(db):
     db.create_stream("ticks", "at TIMESTAMP, kg DOUBLE", time="at", lateness="1s", partitions=1)
     start = datetime(2020, 1, 1, tzinfo=UTC)
     db.send("ticks", pd.DataFrame({"at": [start + timedelta(minutes=n // 2) for n in range(8)], "kg": range(8)}))

@@ -13,8 +13,8 @@ from support import streams
 from support.cluster import Cluster, running_cluster
 from support.kafka import PASSWORD, USER, Kafka, running_kafka
 from support.processes import kill, wait_until
-from support.streams import Sent, assert_tables_hold, scan, settle, status, wait_for_watermark, watermark_s
-from support.windows import Follower, Judge, Reckoner, bounds_of
+from support.streams import Sent, assert_tables_hold, scan, status, wait_for_records, wait_for_watermark, watermark_s
+from support.windows import Follower, Judge, WindowOracle, bounds_of
 
 SASL = f"security.protocol=SASL_PLAINTEXT\nsasl.mechanism=PLAIN\nsasl.username={USER}\n"
 
@@ -71,7 +71,7 @@ def an_existing_topic_is_read_as_its_transactions_say(cluster: Cluster, kafka: K
         kill(node.pid)
     cluster.up()
     assert_tables_hold(cluster, "theirs", sent)
-    assert settle(cluster, "theirs", 2001)["late"] == 0
+    assert wait_for_records(cluster, "theirs", 2001)["late"] == 0
     wait_for_watermark(cluster.api, "theirs")
 
 
@@ -139,7 +139,7 @@ def producers_wrong_clocks_make_no_record_late_in_a_backlog(cluster: Cluster, ka
         assert all(number % 3 == 0 for number in future), "a slow producer's stamp made a record future"
 
     on_time = {row["id"] for row in streams.rows(cluster, "SELECT id FROM outage WHERE _timing = 'on_time'")}
-    expected = Reckoner([it for it in sent.scans if it["id"] in on_time]).windows(1, 1)
+    expected = WindowOracle([it for it in sent.scans if it["id"] in on_time]).windows(1, 1)
     windows = Follower(cluster, job).until(expected[-1][1])
     assert [bounds_of(window) for window in windows] == expected
     assert sum(window["rows"][0]["n"] for window in windows) == len(on_time)

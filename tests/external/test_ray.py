@@ -147,5 +147,5 @@ def test_a_node_outlives_a_power_cut_and_down_or_bad_settings_leave_nothing(firs
 
 @pytest.mark.usefixtures("firstlight")
 def test_machines_that_share_no_folder_get_the_binary_and_the_keys(tmp_path):
-    command = [sys.executable, "-m", "faults.chaos.apart", tmp_path]
+    command = [sys.executable, "-m", "faults.chaos.ray_hosts", tmp_path]
     assert subprocess.run(command, env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])}).returncode == 0

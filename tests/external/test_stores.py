@@ -16,13 +16,13 @@ from support import data, streams, words
 from support.binary import Firstlight
 from support.cluster import Cluster
 from support.events import final
+from support.flaky_proxy import FlakyProxy, running_flaky_proxy
 from support.hdfs import running_hdfs
 from support.oracle import Oracle
 from support.processes import kill, wait_until
 from support.promises import assert_promises_kept
 from support.s3 import S3, running_s3, variables
 from support.tables import Table, Tables
-from support.weather import Weather, weather_before
 from support.words import AWK_FILES
 from support.workload import LATE_BY_DEPOT, LATE_BY_REGION_DAY, TRANSIT_BY_SERVICE
 
@@ -36,13 +36,13 @@ def s3(tmp_path_factory) -> Iterator[S3]:
 
 
 @pytest.fixture
-def weather(s3) -> Iterator[Weather]:
-    with weather_before(s3.port) as weather:
-        yield weather
+def proxy(s3) -> Iterator[FlakyProxy]:
+    with running_flaky_proxy(s3.port) as proxy:
+        yield proxy
 
 
 @pytest.fixture
-def home(request) -> str:
+def prefix(request) -> str:
     """A folder in the store for this test alone."""
     return request.node.name[:40]
 
@@ -57,15 +57,15 @@ def cluster_in(url: str, firstlight: Firstlight, folder: Path) -> Iterator[Clust
         cluster.down()
 
 
-def through(weather: Weather, firstlight: Firstlight) -> Firstlight:
-    return firstlight.with_variables(**variables(f"http://127.0.0.1:{weather.port}"))
+def through(proxy: FlakyProxy, firstlight: Firstlight) -> Firstlight:
+    return firstlight.with_variables(**variables(f"http://127.0.0.1:{proxy.port}"))
 
 
-def add_copies(cluster: Cluster, store, home: str, tables: Tables) -> None:
+def add_copies(cluster: Cluster, store, prefix: str, tables: Tables) -> None:
     for name, table in tables.items():
         for file in table.files():
-            store.write(f"{home}/{name}/{file.relative_to(table.folder)}", file.read_bytes())
-        cluster.run("table", "add", name, f"{store.url}/{home}/{name}")
+            store.write(f"{prefix}/{name}/{file.relative_to(table.folder)}", file.read_bytes())
+        cluster.run("table", "add", name, f"{store.url}/{prefix}/{name}")
 
 
 def fetched_bytes(cluster: Cluster) -> float:
@@ -84,7 +84,7 @@ def check_main_job_through_a_kill(cluster: Cluster, oracle: Oracle) -> None:
     assert final(list(cluster.api.watch(job)))["rows"] == final(events)["rows"]
 
 
-def check_formats(cluster: Cluster, store, home: str, folder: Path) -> None:
+def check_formats(cluster: Cluster, store, prefix: str, folder: Path) -> None:
     rows = data.select("SELECT i AS n, 'a, \"' || i || '\"' || chr(10) AS note FROM range(400000) t(i)")
     csv, parts = data.as_csv(rows), folder / "parts" / "day=2026-12-01" / "with space%20.parquet"
     parts.parent.mkdir(parents=True)
@@ -96,44 +96,44 @@ def check_formats(cluster: Cluster, store, home: str, folder: Path) -> None:
         "parts": Table(folder / "parts"),
         "unindexed": data.write_parquet(folder / "unindexed.parquet", rows, len(rows)),
     }
-    store.write(f"{home}/plain/_hidden/other.csv", b"not,these\n")
-    add_copies(cluster, store, home, tables)
-    cluster.run("table", "add", "one_file", f"{store.url}/{home}/plain/plain.csv")
+    store.write(f"{prefix}/plain/_hidden/other.csv", b"not,these\n")
+    add_copies(cluster, store, prefix, tables)
+    cluster.run("table", "add", "one_file", f"{store.url}/{prefix}/plain/plain.csv")
     expected = {"n": len(rows), "total": sum(range(len(rows))), "last": 'a, "99999"\n'}
     for name in [*tables, "one_file"]:
         sql = f"SELECT count(*) AS n, sum(n)::BIGINT AS total, max(note) AS last FROM {name}"
         assert final(cluster.sql(sql))["rows"] == [expected], name
-    assert "check the path" in cluster.fail("table", "add", "nothing", f"{store.url}/{home}/nothing")
+    assert "check the path" in cluster.fail("table", "add", "nothing", f"{store.url}/{prefix}/nothing")
 
 
-def check_output(cluster: Cluster, store, home: str, text: Path) -> None:
-    target = f"{store.url}/{home}/out/query"
+def check_output(cluster: Cluster, store, prefix: str, text: Path) -> None:
+    target = f"{store.url}/{prefix}/out/query"
     assert final(cluster.sql(MAIN_JOB, output=target, reducers=3))["output"] == target
     cluster.run("table", "add", "written", target)
     written, expected = (final(cluster.sql(f"{sql} ORDER BY depot")) for sql in ("SELECT * FROM written", MAIN_JOB))
     assert written["rows"] == expected["rows"]
     assert "already exists" in cluster.fail("sql", MAIN_JOB, output=target)
     assert "finished output" in cluster.fail("sql", MAIN_JOB, output=f"{target}/day=2/more")
-    for elsewhere in (f"{home}-too/out", f"{home}/../out", home):
+    for elsewhere in (f"{prefix}-too/out", f"{prefix}/../out", prefix):
         assert "cannot" in cluster.fail("sql", MAIN_JOB, output=f"{store.url}/{elsewhere}")
-    cluster.fail("sql", "SELECT min(CAST(depot AS INT)) FROM scans", output=f"{store.url}/{home}/out/failed")
+    cluster.fail("sql", "SELECT min(CAST(depot AS INT)) FROM scans", output=f"{store.url}/{prefix}/out/failed")
 
     for file in Table(text).files():
-        store.write(f"{home}/text/{file.relative_to(text)}", file.read_bytes())
-    places = {"input": f"{store.url}/{home}/text", "output": f"{store.url}/{home}/out/words"}
+        store.write(f"{prefix}/text/{file.relative_to(text)}", file.read_bytes())
+    places = {"input": f"{store.url}/{prefix}/text", "output": f"{store.url}/{prefix}/out/words"}
     cluster.run("mapreduce", *AWK_FILES, mapper="words.awk", reducer="sum.awk", reducers=2, **places)
     parts = ["part-00000", "part-00001"]
-    assert store.list(f"{home}/out/words") == ["_FIRSTLIGHT", "_SUCCESS", *parts]
-    lines = b"".join(store.read(f"{home}/out/words/{part}") for part in parts).decode().splitlines()
+    assert store.list(f"{prefix}/out/words") == ["_FIRSTLIGHT", "_SUCCESS", *parts]
+    lines = b"".join(store.read(f"{prefix}/out/words/{part}") for part in parts).decode().splitlines()
     assert Counter({word: int(n) for word, n in map(str.split, lines)}) == words.word_counts(words.texts(text))
-    assert {path.split("/")[0] for path in store.list(f"{home}/out")} == {"query", "words"}
+    assert {path.split("/")[0] for path in store.list(f"{prefix}/out")} == {"query", "words"}
 
 
-def check_changes_are_noticed(cluster: Cluster, store, home: str) -> None:
+def check_changes_are_noticed(cluster: Cluster, store, prefix: str) -> None:
     def total() -> int:
         return final(cluster.sql("SELECT sum(n)::BIGINT AS n FROM changing"))["rows"][0]["n"]
 
-    path, url = f"{home}/changing/a.csv", f"{store.url}/{home}/changing"
+    path, url = f"{prefix}/changing/a.csv", f"{store.url}/{prefix}/changing"
     store.write(path, b"n\n1\n")
     cluster.run("table", "add", "changing", url)
     store.write(path, b"n\n2\n")
@@ -144,7 +144,7 @@ def check_changes_are_noticed(cluster: Cluster, store, home: str) -> None:
     store.write(path, b"n\n3\n")
     assert "has changed" in cluster.fail("sql", "SELECT sum(n) FROM changing")
 
-    skipped = f"{home}/changing/day=1/b.csv"
+    skipped = f"{prefix}/changing/day=1/b.csv"
     store.write(skipped, b"n\n4\n")
     cluster.run("table", "add", "changing", url)
     store.write(skipped, b"n\n5\n")
@@ -154,22 +154,22 @@ def check_changes_are_noticed(cluster: Cluster, store, home: str) -> None:
     assert "is gone" in cluster.fail("sql", "SELECT sum(n) FROM changing")
 
 
-def check_tables_with_logs_are_refused(cluster: Cluster, store, home: str) -> None:
+def check_tables_with_logs_are_refused(cluster: Cluster, store, prefix: str) -> None:
     for format, log in [("Delta", "_delta_log/00000000000000000000.json"), ("Iceberg", "metadata/v1.metadata.json")]:
-        store.write(f"{home}/{format}/t/{log}", b"{}")
-        store.write(f"{home}/{format}/t/data/day=1/a.csv", b"n\n1\n")
+        store.write(f"{prefix}/{format}/t/{log}", b"{}")
+        store.write(f"{prefix}/{format}/t/data/day=1/a.csv", b"n\n1\n")
         for below in ("", "/t", "/t/data", "/t/data/day=1"):
-            assert f"in the {format}" in cluster.fail("table", "add", "lake", f"{store.url}/{home}/{format}{below}")
+            assert f"in the {format}" in cluster.fail("table", "add", "lake", f"{store.url}/{prefix}/{format}{below}")
 
 
-def check_generate(firstlight: Firstlight, store, home: str, folder: Path) -> None:
-    firstlight.run("generate", rows=4_000_100, out=f"{store.url}/{home}/made", share="1/2")
-    assert store.list(f"{home}/made") == ["scans/part-00001.parquet"]
-    assert pq.read_metadata(BytesIO(store.read(f"{home}/made/scans/part-00001.parquet"))).num_rows == 100
+def check_generate(firstlight: Firstlight, store, prefix: str, folder: Path) -> None:
+    firstlight.run("generate", rows=4_000_100, out=f"{store.url}/{prefix}/made", share="1/2")
+    assert store.list(f"{prefix}/made") == ["scans/part-00001.parquet"]
+    assert pq.read_metadata(BytesIO(store.read(f"{prefix}/made/scans/part-00001.parquet"))).num_rows == 100
     # This file is uploaded in several parts.
-    for out in (f"{store.url}/{home}/whole", folder):
+    for out in (f"{store.url}/{prefix}/whole", folder):
         firstlight.run("generate", rows=700_000, out=out)
-    assert store.read(f"{home}/whole/scans/part-00000.parquet") == (folder / "scans/part-00000.parquet").read_bytes()
+    assert store.read(f"{prefix}/whole/scans/part-00000.parquet") == (folder / "scans/part-00000.parquet").read_bytes()
 
 
 def check_stream(cluster: Cluster) -> None:
@@ -180,21 +180,21 @@ def check_stream(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize("kind", ["s3", "hdfs"])
-def test_all_that_a_store_holds(kind, firstlight, reference, reference_oracle, text, tmp_path):
+def test_tables_results_and_outputs_in_a_remote_store(kind, firstlight, reference, reference_oracle, text, tmp_path):
     """Many checks in one test, so that the server is started only once."""
     with running_s3(tmp_path / kind) if kind == "s3" else running_hdfs(tmp_path / kind) as store:
-        firstlight, home = firstlight.with_variables(**store.variables), "home"
-        with cluster_in(f"{store.url}/{home}", firstlight, tmp_path / "cluster") as cluster:
-            add_copies(cluster, store, home, reference)
+        firstlight, prefix = firstlight.with_variables(**store.variables), "prefix"
+        with cluster_in(f"{store.url}/{prefix}", firstlight, tmp_path / "cluster") as cluster:
+            add_copies(cluster, store, prefix, reference)
             check_main_job_through_a_kill(cluster, reference_oracle)
             for query in (LATE_BY_REGION_DAY, TRANSIT_BY_SERVICE):
                 assert_promises_kept(cluster.sql(query.sql), query.sql, reference_oracle)
-            check_formats(cluster, store, home, tmp_path / "formats")
-            check_output(cluster, store, home, text)
-            check_changes_are_noticed(cluster, store, home)
-            check_tables_with_logs_are_refused(cluster, store, home)
+            check_formats(cluster, store, prefix, tmp_path / "formats")
+            check_output(cluster, store, prefix, text)
+            check_changes_are_noticed(cluster, store, prefix)
+            check_tables_with_logs_are_refused(cluster, store, prefix)
             check_stream(cluster)
-        check_generate(firstlight, store, home, tmp_path / "generated")
+        check_generate(firstlight, store, prefix, tmp_path / "generated")
 
 
 def test_a_store_that_refuses_a_node_says_so_at_once(s3, firstlight, tmp_path):
@@ -209,7 +209,7 @@ def test_a_store_that_refuses_a_node_says_so_at_once(s3, firstlight, tmp_path):
 
 
 def test_the_cache_outlives_a_restart_and_a_refresh_and_its_damage_is_harmless(
-    s3, home, firstlight, reference_oracle, reference, tmp_path
+    s3, prefix, firstlight, reference_oracle, reference, tmp_path
 ):
     def bytes_fetched_by_main_job() -> float:
         before = fetched_bytes(cluster)
@@ -218,15 +218,15 @@ def test_the_cache_outlives_a_restart_and_a_refresh_and_its_damage_is_harmless(
 
     [file] = reference["scans"].files()
     oldest = data.write_parquet(tmp_path / "a.parquet", pq.read_table(file).slice(0, 5 * 4096), 4096)
-    with cluster_in(f"{s3.url}/{home}", firstlight.with_variables(**s3.variables), tmp_path / "cluster") as cluster:
-        s3.write(f"{home}/scans/a.parquet", oldest.path.read_bytes())
-        add_copies(cluster, s3, home, {"scans": reference["scans"]})
+    with cluster_in(f"{s3.url}/{prefix}", firstlight.with_variables(**s3.variables), tmp_path / "cluster") as cluster:
+        s3.write(f"{prefix}/scans/a.parquet", oldest.path.read_bytes())
+        add_copies(cluster, s3, prefix, {"scans": reference["scans"]})
         final(cluster.sql(MAIN_JOB))
         cold_bytes = fetched_bytes(cluster)
         assert 0 < cold_bytes < file.stat().st_size, "only the columns that are read are fetched"
 
-        s3.delete(f"{home}/scans/a.parquet")
-        cluster.run("table", "add", "scans", f"{s3.url}/{home}/scans")
+        s3.delete(f"{prefix}/scans/a.parquet")
+        cluster.run("table", "add", "scans", f"{s3.url}/{prefix}/scans")
         cluster.down()
         cluster.up()
         # Others may map a straggler's blocks speculatively. If all were reassigned, two thirds would be refetched.
@@ -239,53 +239,53 @@ def test_the_cache_outlives_a_restart_and_a_refresh_and_its_damage_is_harmless(
 
 
 def test_a_store_that_fails_stalls_and_cuts_replies_costs_only_time(
-    s3, weather, home, firstlight, reference, reference_oracle, tmp_path
+    s3, proxy, prefix, firstlight, reference, reference_oracle, tmp_path
 ):
-    with cluster_in(f"{s3.url}/{home}", through(weather, firstlight), tmp_path / "cluster") as cluster:
-        weather.chances = {"fail": 0.1, "cut": 0.1}
-        add_copies(cluster, s3, home, reference)
-        target = f"{s3.url}/{home}/out"
+    with cluster_in(f"{s3.url}/{prefix}", through(proxy, firstlight), tmp_path / "cluster") as cluster:
+        proxy.chances = {"fail": 0.1, "cut": 0.1}
+        add_copies(cluster, s3, prefix, reference)
+        target = f"{s3.url}/{prefix}/out"
         final(cluster.sql("SELECT service, count(*) AS n FROM scans GROUP BY 1", output=target))
         cluster.run("table", "add", "written", target)
         assert final(cluster.sql("SELECT sum(n)::BIGINT AS n FROM written"))["rows"] == [{"n": 3_000_000}]
 
         # A stalled request times out only after 20 s. Without hedging, this many would take hours.
-        weather.strikes, weather.delay_s = re.compile(rb"GET \S*/scans/"), 0.01
-        weather.chances |= {"stall": 0.1}
+        proxy.strikes, proxy.delay_s = re.compile(rb"GET \S*/scans/"), 0.01
+        proxy.chances |= {"stall": 0.1}
         check_main_job_through_a_kill(cluster, reference_oracle)
-        assert min(weather.fates[fate] for fate in weather.chances) > 20
+        assert min(proxy.outcomes[fate] for fate in proxy.chances) > 20
 
 
 def test_an_output_whose_coordinator_dies_while_copying_is_finished_by_another(
-    s3, weather, home, firstlight, reference, tmp_path
+    s3, proxy, prefix, firstlight, reference, tmp_path
 ):
-    target = f"{s3.url}/{home}/out"
-    with cluster_in(f"{s3.url}/{home}", through(weather, firstlight), tmp_path / "cluster") as cluster:
-        add_copies(cluster, s3, home, {"scans": reference["scans"]})
-        weather.strikes, weather.chances = re.compile(rb"PUT \S*/out/part-00000"), {"stall": 1}
+    target = f"{s3.url}/{prefix}/out"
+    with cluster_in(f"{s3.url}/{prefix}", through(proxy, firstlight), tmp_path / "cluster") as cluster:
+        add_copies(cluster, s3, prefix, {"scans": reference["scans"]})
+        proxy.strikes, proxy.chances = re.compile(rb"PUT \S*/out/part-00000"), {"stall": 1}
         job = cluster.api.submit(MAIN_JOB, output=target)
-        wait_until(lambda: weather.fates["stall"], "the output is being copied")
+        wait_until(lambda: proxy.outcomes["stall"], "the output is being copied")
         os.kill(cluster.nodes[0].pid, signal.SIGKILL)
-        assert "_SUCCESS" not in s3.list(f"{home}/out")
+        assert "_SUCCESS" not in s3.list(f"{prefix}/out")
         assert "still writing" in cluster.fail("table", "add", "written", target)
 
-        weather.chances = {}
+        proxy.chances = {}
         final(list(cluster.nodes[1].api.watch(job)))
         cluster.run("table", "add", "written", target)
         assert final(cluster.sql("SELECT count(*) AS n FROM written"))["rows"] == [{"n": 500}]
 
 
-def test_a_refresh_reads_only_the_new_files(s3, weather, home, firstlight, tmp_path):
+def test_a_refresh_reads_only_the_new_files(s3, proxy, prefix, firstlight, tmp_path):
     content = data.write_parquet(tmp_path / "a.parquet", data.select("SELECT 1 AS n"), 1).path.read_bytes()
 
     def files_read_after_writing(days: range) -> int:
         for day in days:
-            s3.write(f"{home}/t/day={day}/a.parquet", content)
-        weather.requests.clear()
-        cluster.run("table", "add", "t", f"{s3.url}/{home}/t")
-        return sum(line.startswith("GET") and ".parquet" in line for line in weather.requests)
+            s3.write(f"{prefix}/t/day={day}/a.parquet", content)
+        proxy.requests.clear()
+        cluster.run("table", "add", "t", f"{s3.url}/{prefix}/t")
+        return sum(line.startswith("GET") and ".parquet" in line for line in proxy.requests)
 
-    with cluster_in(f"{s3.url}/{home}", through(weather, firstlight), tmp_path / "cluster") as cluster:
+    with cluster_in(f"{s3.url}/{prefix}", through(proxy, firstlight), tmp_path / "cluster") as cluster:
         assert files_read_after_writing(range(50)) == 50
         assert files_read_after_writing(range(50, 53)) == 3 + 1, "the new ones, and one for the columns of the rest"
         assert final(cluster.sql("SELECT count(DISTINCT day) AS n FROM t"))["rows"] == [{"n": 53}]

@@ -60,10 +60,10 @@ def right_flow() -> Flow:
     ]
     timings = {1: "on_time", 2: "on_time", 3: "on_time", 4: "late", 5: "future"}
     table = [[n, at_s, f"D{n}", str(n / 4), timings[n]] for batch in batches for n, at_s in batch.scans]
-    censuses = [{"type": "final", "rows": [{"n": n, "ids": n}]} for n in (3, 5)]
+    table_counts = [{"type": "final", "rows": [{"n": n, "ids": n}]} for n in (3, 5)]
     query = Query("tumbling", f"SELECT count(*) AS n FROM {TUMBLE}", 1, "w", readings)
     tally = {"on_time": 3, "late": 1, "future": 1, "rejected": 1}
-    return Flow(1.5, batches, [query], censuses, 5.0, table, ["bad"], tally)
+    return Flow(1.5, batches, [query], table_counts, 5.0, table, ["bad"], tally)
 
 
 def right_record() -> Record:
@@ -108,9 +108,9 @@ def stop_the_job(record: Record) -> None:
 WRITTEN = {"_SUCCESS": "", "part-00000.jsonl": '{"n": 4, "total": 15.0}\n'}
 
 
-def give_an_output(record: Record, *sightings: tuple[float, dict | None]) -> Record:
+def give_an_output(record: Record, *output_reads: tuple[float, dict | None]) -> Record:
     record.requests[0].options["output"] = "out"
-    record.requests[0].sightings += sightings
+    record.requests[0].output_reads += output_reads
     event(record, 3, 2)["rows"] = []
     return record
 
@@ -149,11 +149,11 @@ DOCTORINGS: dict[str, tuple[str, Callable[[Record], object]]] = {
     ),
     "`after` is ignored": ("never_backward", lambda it: setattr(it.requests[0].exchanges[2], "after", 2)),
     "a newcomer hears a deposed coordinator": (
-        "readers_floor",
+        "reads_are_monotonic",
         lambda it: add(it, follow("eve", 3.5, [started("a"), answer(1)])),
     ),
     "estimates go on after a cancel": (
-        "readers_floor",
+        "reads_are_monotonic",
         lambda it: add(it, Exchange("ann", "cancel", "a", 3.5, status=200, closed=3.6)),
     ),
     "one seq has two answers": ("one_history", lambda it: event(it, 2, 1)["rows"][0].update(total=6.5)),
@@ -179,7 +179,7 @@ DOCTORINGS: dict[str, tuple[str, Callable[[Record], object]]] = {
     "an output shows in part": ("whole_output", lambda it: give_an_output(it, (4.0, {"_SUCCESS": ""}), (5.0, WRITTEN))),
     "an output comes late": ("whole_output", lambda it: give_an_output(it, (4.4, None), (5.0, WRITTEN))),
     "a failed job leaves an output": ("whole_output", lambda it: fail_the_job(give_an_output(it, (5.0, WRITTEN)))),
-    "a spill is left": ("nothing_is_left", lambda it: it.leftovers.append("a has 7.spill")),
+    "a spill is left": ("nothing_is_left", lambda it: it.leaks.append("a has 7.spill")),
     "a job runs on": ("nothing_hangs_or_crashes", lambda it: it.jobs[1].update(state="running")),
     "a fault comes after the end": ("faults_struck", lambda it: setattr(it.faults[0], "struck", 8.0)),
     "a partition drops nothing": ("faults_struck", lambda it: it.faults[0].effects.update(packets=0)),
@@ -188,9 +188,9 @@ DOCTORINGS: dict[str, tuple[str, Callable[[Record], object]]] = {
     "a record is changed": ("each_record_once", lambda it: it.flow.table[0].__setitem__(2, "D0")),
     "a bad line is dropped": ("each_record_once", lambda it: it.flow.batches[1].bad.append("worse")),
     "a stream's counts are off": ("each_record_once", lambda it: it.flow.tally.update(late=0)),
-    "a merge doubles rows for a while": ("each_record_once", lambda it: it.flow.censuses[1]["rows"][0].update(n=8)),
-    "a merge hides rows for a while": ("each_record_once", lambda it: it.flow.censuses.reverse()),
-    "a merge fails a query": ("each_record_once", lambda it: it.flow.censuses.append({"type": "error"})),
+    "a merge doubles rows for a while": ("each_record_once", lambda it: it.flow.table_counts[1]["rows"][0].update(n=8)),
+    "a merge hides rows for a while": ("each_record_once", lambda it: it.flow.table_counts.reverse()),
+    "a merge fails a query": ("each_record_once", lambda it: it.flow.table_counts.append({"type": "error"})),
     "a fault refuses a batch": (
         "replies_are_right",
         lambda it: setattr(it.flow.batches[0].exchanges[0], "status", 404),
@@ -229,7 +229,7 @@ def oracle(tmp_path) -> Oracle:
     return Oracle({"t": data.write_parquet(tmp_path / "t.parquet", rows, block_rows=1)}, threads=1)
 
 
-def test_a_right_record_passes_also_once_saved(oracle, tmp_path):
+def test_a_correct_record_passes_also_once_saved(oracle, tmp_path):
     right_record().save(tmp_path / "record.json.gz")
     verdict = judge(Record.load(tmp_path / "record.json.gz"), oracle)
     assert verdict.problems == {}
@@ -238,7 +238,7 @@ def test_a_right_record_passes_also_once_saved(oracle, tmp_path):
 
 
 @pytest.mark.parametrize("doctoring", DOCTORINGS)
-def test_a_doctored_record_fails_the_check_that_is_meant_for_it(oracle, doctoring):
+def test_a_corrupted_record_fails_the_check_that_is_meant_for_it(oracle, doctoring):
     check, doctor = DOCTORINGS[doctoring]
     record = right_record()
     doctor(record)

@@ -18,8 +18,8 @@ from support.events import estimates, final
 from support.oracle import Oracle
 from support.processes import kill, peak_memory_bytes, wait_until
 from support.promises import assert_promises_kept
-from support.strain import frozen, slowed, total, wait_until_freed, wait_until_mapped
 from support.tables import Tables
+from support.throttling import frozen, slowed, total, wait_until_freed, wait_until_mapped
 from support.workload import TOP_CUSTOMERS
 
 MIB = 1 << 20
@@ -102,7 +102,7 @@ def test_the_smallest_budgets_still_run_a_job_that_fits(start, reference, refere
     wait_until_freed(cluster)
 
 
-def test_a_job_that_fits_once_its_kept_runs_are_evicted_finishes(start, reference, reference_oracle):
+def test_a_job_that_fits_once_its_retained_runs_are_evicted_finishes(start, reference, reference_oracle):
     cluster = start(nodes=3, memory="16MiB", disk="12MiB")
     cluster.add_tables(reference)
     events = cluster.api.run(TOP_CUSTOMERS.sql)
@@ -113,7 +113,7 @@ def test_a_job_that_fits_once_its_kept_runs_are_evicted_finishes(start, referenc
 
 
 @pytest.mark.parametrize("disk", ["4MiB", "8MiB"])
-def test_a_job_that_barely_fits_ends_rightly_one_way_or_the_other(start, reference, reference_oracle, disk):
+def test_a_job_that_barely_fits_is_exact_or_fails_with_the_cause(start, reference, reference_oracle, disk):
     cluster = start(nodes=3, memory="16MiB", disk=disk)
     cluster.add_tables(reference)
     events = cluster.api.run(TOP_CUSTOMERS.sql)
@@ -146,18 +146,18 @@ def test_a_cancel_frees_state_and_spills(start):
     wait_until_freed(cluster)
 
 
-@pytest.mark.parametrize("strain", [frozen, lambda nodes: slowed(nodes, 100)], ids=["frozen", "slowed"])
-def test_jobs_finish_while_a_node_that_maps_and_reduces_is_held_back(start, oracle, strain):
+@pytest.mark.parametrize("throttle", [frozen, lambda nodes: slowed(nodes, 100)], ids=["frozen", "slowed"])
+def test_jobs_finish_while_a_node_that_maps_and_reduces_is_frozen_or_slow(start, oracle, throttle):
     cluster, sql = start(nodes=5, memory="256MiB"), many_groups(1000)
     other_sql, other_chunks = f"SELECT sum(grams) AS grams FROM wide WHERE id < {10 * WIDE_BLOCK_ROWS}", 10
     victim = cluster.nodes[1]
     job = cluster.api.submit(sql, reducers=5)
     wait_until_mapped([victim], 1)
     mapped_before = total([victim], "chunks_mapped")
-    with strain([victim]):
+    with throttle([victim]):
         other, events = cluster.api.run(other_sql), list(cluster.api.watch(job))
         # A frozen node cannot be asked. Nor can a slowed one later: once resumed, it maps until it learns of the end.
-        mapped_since = 0 if strain is frozen else total([victim], "chunks_mapped") - mapped_before
+        mapped_since = 0 if throttle is frozen else total([victim], "chunks_mapped") - mapped_before
     assert_promises_kept(other, other_sql, oracle)
     assert_promises_kept(events, sql, oracle)
     assert final(events)["stats"]["partitions_rebuilt"] >= 1, "the reducer was not moved"
@@ -167,7 +167,7 @@ def test_jobs_finish_while_a_node_that_maps_and_reduces_is_held_back(start, orac
     wait_until_freed(cluster)
 
 
-def test_a_lone_reducer_with_large_state_is_moved_off_a_slow_node(start, oracle):
+def test_a_single_reducer_with_large_state_is_moved_off_a_slow_node(start, oracle):
     cluster, sql = start(nodes=4, memory="256MiB"), many_groups(200)
     job = cluster.api.submit(sql, reducers=1)
     with slowed([cluster.nodes[0]], 20):
@@ -194,13 +194,13 @@ class Rebuild:
     """How many were mapped twice: by the nodes' counters or by the job's own figure, whichever is more."""
 
 
-def lose_a_reducer(cluster: Cluster, oracle: Oracle, pause_s: float = 0, toil: int = 16, **options) -> Rebuild:
+def lose_a_reducer(cluster: Cluster, oracle: Oracle, pause_s: float = 0, filter_cost: int = 16, **options) -> Rebuild:
     """Kills a node once four fifths of a job are mapped, and at once stops a survivor for `pause_s`."""
     victim = cluster.nodes[1]
     survivors = [node for node in cluster.nodes if node is not victim]
     # Enough work that its last fifth outlasts many polls of the metrics.
     plain = "SELECT id % 50000 AS k, count(*) AS n FROM endless {} GROUP BY k ORDER BY n DESC, k LIMIT 10"
-    costly = f"WHERE levenshtein(repeat(CAST(id AS VARCHAR), {toil}), repeat(lane, {toil})) >= 0"
+    costly = f"WHERE levenshtein(repeat(CAST(id AS VARCHAR), {filter_cost}), repeat(lane, {filter_cost})) >= 0"
     job = cluster.api.submit(plain.format(costly), maps=6000, **options)
     wait_until_mapped(cluster.nodes, 0.8 * ENDLESS_CHUNKS)
     lost_chunks = total([victim], "chunks_mapped")
@@ -227,7 +227,7 @@ def test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping
 def test_checkpoints_spare_most_of_a_dead_reducers_chunks_from_being_mapped_again(start, oracle):
     """The node's retained runs die with it, so without checkpoints all of its own chunks would be mapped again."""
     # The job must last for many checkpoints, which are at least half a second apart.
-    rebuild = lose_a_reducer(start(nodes=3, memory="256MiB"), oracle, toil=24, reducers=3, every="250ms")
+    rebuild = lose_a_reducer(start(nodes=3, memory="256MiB"), oracle, filter_cost=24, reducers=3, every="250ms")
     assert rebuild.stats["partitions_rebuilt"] == 1
     assert rebuild.redone_chunks <= rebuild.lost_chunks / 3
 

@@ -46,23 +46,23 @@ def on_etcd(firstlight, etcd, tmp_path) -> Iterator[Cluster]:
 def test_two_clusters_on_one_store_neither_read_nor_collect_each_others_objects(firstlight, tmp_path):
     options = {"shared_store": tmp_path / "store", "nodes": 1, **SMALL}
     with (
-        running_cluster(firstlight, tmp_path / "a", **options) as keeper,
+        running_cluster(firstlight, tmp_path / "a", **options) as bystander,
         running_cluster(firstlight, tmp_path / "b", retention="4s", **options) as collector,
     ):
-        add_number(keeper, tmp_path, 1)
-        job = keeper.api.submit(TOTAL, idempotency_key="nightly")
-        assert total_of(keeper, job) == 1
+        add_number(bystander, tmp_path, 1)
+        job = bystander.api.submit(TOTAL, idempotency_key="nightly")
+        assert total_of(bystander, job) == 1
         kept = [*tmp_path.glob("store/**/results/*/*"), *tmp_path.glob("store/**/indexes/*/*")]
         assert len(kept) == 2
 
         add_number(collector, tmp_path, 2)
         assert collector.api.submit(TOTAL, idempotency_key="nightly") == job
-        assert (total_of(collector, job), total_of(keeper, job)) == (2, 1)
+        assert (total_of(collector, job), total_of(bystander, job)) == (2, 1)
 
         add_number(collector, tmp_path, 3)
         wait_until(lambda: len(list(tmp_path.glob("store/**/indexes/*/*"))) <= 2, "the replaced index is collected")
         assert all(file.exists() for file in kept)
-        assert total_of(keeper, job) == 1
+        assert total_of(bystander, job) == 1
 
 
 def test_a_plan_shares_no_key_with_an_earlier_one_of_the_same_job_id(on_etcd, etcd, tmp_path):
@@ -89,7 +89,7 @@ def test_no_node_starts_on_a_restored_etcd_and_a_new_cluster_may_use_the_store(o
     etcd.control("snapshot", "save", tmp_path / "backup")
     seen = heartbeat(on_etcd)
     streams.post(on_etcd.api, "live", [streams.scan(1, 0)])
-    streams.settle(on_etcd, "live", 1)
+    streams.wait_for_records(on_etcd, "live", 1)
     wait_until(lambda: heartbeat(on_etcd) > seen + 1, "the store has seen more than the backup holds")
     for node in on_etcd.nodes:
         kill(node.pid)

@@ -21,15 +21,15 @@ from support import streams
 from support.api import Api, RefusedError
 from support.cluster import Cluster, running_cluster
 from support.etcd import Etcd, running_etcd
-from support.processes import PATIENCE_S, raise_open_file_limit, wait_until
-from support.streams import post, rows, scan, settle
+from support.processes import TIMEOUT_S, raise_open_file_limit, wait_until
+from support.streams import post, rows, scan, wait_for_records
 
 MIB = 1 << 20
 RECORDS = "/v1/streams/scans/records"
 
 
 @pytest.fixture
-def lone(firstlight, tmp_path) -> Iterator[Cluster]:
+def one_node(firstlight, tmp_path) -> Iterator[Cluster]:
     """A single node that buffers at most 16 MiB of batches."""
     with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory="512MiB") as cluster:
         streams.create(cluster, "scans")
@@ -59,7 +59,7 @@ def sockets() -> Iterator[ExitStack]:
 
 def new_user(cluster: Cluster, name: str, role: str) -> Api:
     token = cluster.api.json("POST", "/v1/tokens", {"user": name, "role": role})["token"]
-    return replace(cluster.api, token=token, silence_s=PATIENCE_S / 2)
+    return replace(cluster.api, token=token, silence_s=TIMEOUT_S / 2)
 
 
 def stall(sockets: ExitStack, api: Api, path: str, announced_bytes: int, sent_bytes: int) -> HTTPConnection:
@@ -74,38 +74,38 @@ def wait_until_held(api: Api, held_bytes: int) -> None:
     wait_until(lambda: api.metrics()["firstlight_ingest_bytes"] == held_bytes, f"batches hold {held_bytes} bytes")
 
 
-def test_overload_is_refused_at_16_mib_and_not_queued(lone, sockets):
+def test_overload_is_refused_at_16_mib_and_not_queued(one_node, sockets):
     for _ in range(15):
-        stall(sockets, lone.api, RECORDS, MIB + 1, MIB)
-    wait_until_held(lone.api, 15 * MIB)
-    post(lone.api, "scans", [" " * MIB])
+        stall(sockets, one_node.api, RECORDS, MIB + 1, MIB)
+    wait_until_held(one_node.api, 15 * MIB)
+    post(one_node.api, "scans", [" " * MIB])
     with pytest.raises(RefusedError, match="429"):
-        post(lone.api, "scans", [" " * (MIB + 1)])
+        post(one_node.api, "scans", [" " * (MIB + 1)])
 
-    stall(sockets, lone.api, RECORDS, MIB + 1, MIB)
-    wait_until_held(lone.api, 16 * MIB)
+    stall(sockets, one_node.api, RECORDS, MIB + 1, MIB)
+    wait_until_held(one_node.api, 16 * MIB)
     with pytest.raises(RefusedError, match="429"):
-        post(lone.api, "scans", [])
+        post(one_node.api, "scans", [])
 
     sockets.close()
-    wait_until_held(lone.api, 0)
-    post(lone.api, "scans", [" " * (16 * MIB)])
+    wait_until_held(one_node.api, 0)
+    post(one_node.api, "scans", [" " * (16 * MIB)])
     with pytest.raises(RefusedError, match="413"):
-        post(lone.api, "scans", [" " * (16 * MIB + 1)])
+        post(one_node.api, "scans", [" " * (16 * MIB + 1)])
 
 
-def test_idle_sockets_keep_no_batch_out_even_of_the_same_token(lone, sockets):
+def test_idle_sockets_keep_no_batch_out_even_of_the_same_token(one_node, sockets):
     for _ in range(200):
-        stall(sockets, lone.api, RECORDS, 16 * MIB, 1)
+        stall(sockets, one_node.api, RECORDS, 16 * MIB, 1)
     # The node takes connections in order, so it has seen theirs once it has answered this.
-    lone.api.metrics()
-    assert post(lone.api, "scans", [scan(0, time.time()), " " * (15 * MIB)])["accepted"] == 1
+    one_node.api.metrics()
+    assert post(one_node.api, "scans", [scan(0, time.time()), " " * (15 * MIB)])["accepted"] == 1
 
 
-def test_a_user_whose_slow_batches_fill_the_node_loses_one_to_another_user(lone, sockets):
-    slow, other = new_user(lone, "slow", "ingest"), new_user(lone, "other", "ingest")
+def test_a_user_whose_slow_batches_fill_the_node_loses_one_to_another_user(one_node, sockets):
+    slow, other = new_user(one_node, "slow", "ingest"), new_user(one_node, "other", "ingest")
     stalled = [stall(sockets, slow, RECORDS, 4 * MIB + 1, 4 * MIB) for _ in range(4)]
-    wait_until_held(lone.api, 16 * MIB)
+    wait_until_held(one_node.api, 16 * MIB)
     assert post(other, "scans", [scan(0, time.time())])["accepted"] == 1
 
     def finish(connection: HTTPConnection) -> int:
@@ -116,16 +116,16 @@ def test_a_user_whose_slow_batches_fill_the_node_loses_one_to_another_user(lone,
 
 
 @pytest.mark.parametrize("sent_bytes", [1, 2 * MIB - 1], ids=["idle", "nearly sent"])
-def test_an_analysts_stalled_submits_keep_no_large_submit_out(lone, sockets, sent_bytes):
-    slow, other = new_user(lone, "slow", "analyst"), new_user(lone, "other", "analyst")
+def test_an_analysts_stalled_submits_keep_no_large_submit_out(one_node, sockets, sent_bytes):
+    slow, other = new_user(one_node, "slow", "analyst"), new_user(one_node, "other", "analyst")
     for _ in range(140):
         stall(sockets, slow, "/v1/jobs", 2 * MIB, sent_bytes)
     body = json.dumps({"sql": "SELECT 1"}).encode().ljust(2 * MIB)
     assert other.json("POST", "/v1/jobs", body)["job"]
 
 
-def test_one_user_may_keep_only_half_of_the_connections(lone, sockets):
-    greedy, url = new_user(lone, "greedy", "ingest"), urlsplit(lone.api.url)
+def test_one_user_may_keep_only_half_of_the_connections(one_node, sockets):
+    greedy, url = new_user(one_node, "greedy", "ingest"), urlsplit(one_node.api.url)
     request = f"GET /v1/me HTTP/1.1\r\nHost: {url.netloc}\r\nAuthorization: Bearer {greedy.token}\r\n\r\n".encode()
 
     def connect_and_stay() -> int:
@@ -134,7 +134,7 @@ def test_one_user_may_keep_only_half_of_the_connections(lone, sockets):
         return int(connection.recv(1024).split()[1])
 
     assert Counter(connect_and_stay() for _ in range(8200)) == {200: 8192, 429: 8}
-    assert post(lone.api, "scans", [scan(0, time.time())])["accepted"] == 1
+    assert post(one_node.api, "scans", [scan(0, time.time())])["accepted"] == 1
 
 
 def etcd_reads(etcd: Etcd) -> int:
@@ -145,7 +145,7 @@ def etcd_reads(etcd: Etcd) -> int:
 class Senders:
     """Concurrent senders, each sending small batches in turn and retrying each until it is acknowledged."""
 
-    PAUSE_S, TIMEOUT_S = 1, 10
+    PAUSE_S, REQUEST_TIMEOUT_S = 1, 10
 
     def __init__(self, cluster: Cluster):
         self.cluster, self.numbers, self.is_stopping = cluster, count(), False
@@ -167,7 +167,7 @@ class Senders:
         head = f"POST {RECORDS} HTTP/1.1\r\nHost: {url.netloc}\r\nAuthorization: Bearer {api.token}\r\n"
         head += f"Idempotency-Key: {record['id']}\r\nContent-Length: {len(body)}\r\nConnection: close\r\n\r\n"
         try:
-            async with asyncio.timeout(self.TIMEOUT_S):
+            async with asyncio.timeout(self.REQUEST_TIMEOUT_S):
                 reader, writer = await asyncio.open_connection(url.hostname, url.port)
                 with closing(writer):
                     writer.write((head + body).encode())
@@ -180,7 +180,7 @@ class Senders:
 
     async def wait_for(self, batches: int) -> None:
         """Until so many more have been acknowledged."""
-        target, deadline = len(self.acknowledged) + batches, time.monotonic() + PATIENCE_S
+        target, deadline = len(self.acknowledged) + batches, time.monotonic() + TIMEOUT_S
         while len(self.acknowledged) < target:
             assert time.monotonic() < deadline, f"ingest has stalled: {self.replies}"
             await asyncio.sleep(0.1)
@@ -210,7 +210,7 @@ def test_ingest_recovers_from_a_pause_of_etcd_while_2400_senders_retry(on_etcd, 
     reads, batches = asyncio.run(story())
     print(f"{reads} reads of etcd for {batches} batches; replies: {senders.replies}")
     assert reads < batches, "batches are read for one by one"
-    settle(on_etcd, "scans", len(senders.acknowledged))
+    wait_for_records(on_etcd, "scans", len(senders.acknowledged))
     assert sorted(row["id"] for row in rows(on_etcd, "SELECT id FROM scans")) == sorted(senders.acknowledged)
 
 
@@ -231,5 +231,5 @@ def test_no_node_takes_a_batch_for_a_stream_that_was_dropped_or_replaced_at_anot
         here.json("PUT", path, definition)
         post(there, "scans", [scan(3, time.time())])
         assert dropping.getresponse().status == 204
-    settle(on_etcd, "scans", 1)
+    wait_for_records(on_etcd, "scans", 1)
     assert rows(on_etcd, "SELECT id FROM scans") == [{"id": 3}]

@@ -17,22 +17,22 @@ QUERY = "SELECT n % 7 AS k, count(*) AS n, min(word) AS word, sum(n / 4) AS tota
 
 
 @pytest.fixture(scope="module")
-def home(tmp_path_factory) -> Path:
-    home = tmp_path_factory.mktemp("output").resolve()
-    (home / "t.csv").write_text("n,word\n" + "".join(f'{n},"a, ""{n}"""\n' for n in range(1000)))
-    return home
+def workdir(tmp_path_factory) -> Path:
+    workdir = tmp_path_factory.mktemp("output").resolve()
+    (workdir / "t.csv").write_text("n,word\n" + "".join(f'{n},"a, ""{n}"""\n' for n in range(1000)))
+    return workdir
 
 
 @pytest.fixture(scope="module")
-def writer(firstlight, home) -> Iterator[Cluster]:
-    with running_cluster(firstlight, home, nodes=2, threads=2, allow_output=home / "allowed") as cluster:
-        cluster.run("table", "add", "t", home / "t.csv")
+def writer(firstlight, workdir) -> Iterator[Cluster]:
+    with running_cluster(firstlight, workdir, nodes=2, threads=2, allow_output=workdir / "allowed") as cluster:
+        cluster.run("table", "add", "t", workdir / "t.csv")
         yield cluster
 
 
 @pytest.mark.parametrize("format", ["parquet", "csv", "jsonl"])
-def test_an_output_can_become_a_table(writer, home, format):
-    target = home / "allowed" / format / "out"
+def test_an_output_can_become_a_table(writer, workdir, format):
+    target = workdir / "allowed" / format / "out"
     answer = final(writer.sql(QUERY, output=target, output_format=format))
     assert (answer["rows"], answer["row_count"], answer["output"]) == ([], 7, str(target))
     assert os.listdir(target.parent) == ["out"]
@@ -43,15 +43,15 @@ def test_an_output_can_become_a_table(writer, home, format):
     assert "already exists" in writer.fail("sql", QUERY, output=target)
 
 
-def test_nothing_is_written_outside_the_allowed_places(writer, home):
-    (home / "allowed" / "up").symlink_to(home)
+def test_nothing_is_written_outside_the_allowed_places(writer, workdir):
+    (workdir / "allowed" / "up").symlink_to(workdir)
     for target in ("out", "allowed/../out", "allowed/up/out", "allowed-too/out"):
-        assert "cannot write to" in writer.fail("sql", QUERY, output=home / target)
-    assert not list(home.glob("*out*"))
+        assert "cannot write to" in writer.fail("sql", QUERY, output=workdir / target)
+    assert not list(workdir.glob("*out*"))
 
 
-def test_nothing_is_written_inside_a_finished_output(writer, home):
-    target = home / "allowed" / "finished" / "out"
+def test_nothing_is_written_inside_a_finished_output(writer, workdir):
+    target = workdir / "allowed" / "finished" / "out"
     final(writer.sql(QUERY, output=target))
     before = sorted(target.rglob("*"))
     for inside in ("more", "day=2/more"):
@@ -60,9 +60,9 @@ def test_nothing_is_written_inside_a_finished_output(writer, home):
     assert sorted(target.rglob("*")) == before
 
 
-def test_nothing_is_written_inside_or_around_a_running_jobs_output(writer, home, endless_tables):
+def test_nothing_is_written_inside_or_around_a_running_jobs_output(writer, workdir, endless_tables):
     writer.add_tables(endless_tables)
-    target = home / "allowed" / "running" / "out"
+    target = workdir / "allowed" / "running" / "out"
     job = writer.api.submit(endless.SQL, output=str(target))
     (hidden,) = target.parent.iterdir()
     for inside in (target / "more", hidden / "1"):
@@ -74,17 +74,17 @@ def test_nothing_is_written_inside_or_around_a_running_jobs_output(writer, home,
     final(writer.sql(QUERY, output=target / "more"))
 
 
-def test_a_job_that_fails_leaves_nothing(writer, home):
-    target = home / "allowed" / "failed" / "out"
+def test_a_job_that_fails_leaves_nothing(writer, workdir):
+    target = workdir / "allowed" / "failed" / "out"
     writer.fail("sql", "SELECT n % 7, min(CAST(word AS INT)) FROM t GROUP BY 1", output=target)
     assert not list(target.parent.glob("*"))
 
 
-def test_a_node_that_dies_in_a_submit_leaves_nothing_once_the_retry_has_won(firstlight, home, tmp_path):
+def test_a_node_that_dies_in_a_submit_leaves_nothing_once_the_retry_has_won(firstlight, workdir, tmp_path):
     place = tmp_path.resolve() / "allowed"
     place.mkdir()
     with running_cluster(firstlight, tmp_path, nodes=2, threads=2, allow_output=place) as cluster:
-        cluster.run("table", "add", "t", home / "t.csv")
+        cluster.run("table", "add", "t", workdir / "t.csv")
         (doomed, survivor), submit = cluster.nodes, {"idempotency_key": "once", "output": str(place / "out")}
         with trap(place, fcntl.DN_CREATE, doomed.pid, signal.SIGKILL), pytest.raises(ConnectionError):
             doomed.api.submit(QUERY, **submit)
@@ -94,6 +94,6 @@ def test_a_node_that_dies_in_a_submit_leaves_nothing_once_the_retry_has_won(firs
         wait_until(lambda: os.listdir(place) == ["out"], "the dead submit's hidden folder is gone")
 
 
-def test_a_query_with_no_cluster_writes_wherever_its_user_may(firstlight, home, tmp_path):
-    firstlight.run("sql", QUERY, table=f"t={home / 't.csv'}", output=tmp_path / "out")
+def test_a_query_with_no_cluster_writes_wherever_its_user_may(firstlight, workdir, tmp_path):
+    firstlight.run("sql", QUERY, table=f"t={workdir / 't.csv'}", output=tmp_path / "out")
     assert (tmp_path / "out" / "_SUCCESS").exists()

@@ -42,7 +42,7 @@ class Shape:
     v: str = "20 * unit(i, 1)"
     aggregates: str = AGGREGATES
     until_error: str = "5%"
-    settles: bool = True
+    becomes_usable: bool = True
     """Whether part of the table is enough for a usable answer, so that one is required."""
 
     def rows(self):
@@ -82,18 +82,18 @@ SHAPES = {
     "rare events": Shape(
         v="CASE WHEN unit(i, 1) < 0.0002 * (1 + k) THEN 1 ELSE 0 END",
         aggregates="count(*) AS n, avg(v) AS fault_rate, sum(v) AS faults",
-        settles=False,
+        becomes_usable=False,
     ),
-    "a tail with no variance": Shape(v="pow(unit(i, 1), -1 / 1.2)", aggregates=AGGREGATES, settles=False),
+    "a tail with no variance": Shape(v="pow(unit(i, 1), -1 / 1.2)", aggregates=AGGREGATES, becomes_usable=False),
     "a lognormal tail": Shape(
         v="exp(2.5 * sqrt(-2 * ln(unit(i, 1))) * cos(2 * pi() * unit(i, 2)))",
         aggregates="count(*) AS n, sum(v) AS total, avg(v) AS mean",
-        settles=False,
+        becomes_usable=False,
     ),
 }
 
 
-def assert_honest(cluster: Cluster, query: Query, truth: Truth, until_error: str, settles: bool = True) -> None:
+def assert_honest(cluster: Cluster, query: Query, truth: Truth, until_error: str, becomes_usable: bool = True) -> None:
     first, usable, stopped = Gate(), Gate(), Gate()
     for seed in SEEDS:
         api = cluster.nodes[seed % len(cluster.nodes)].api
@@ -106,7 +106,7 @@ def assert_honest(cluster: Cluster, query: Query, truth: Truth, until_error: str
     report = f"first: {first}\nfirst usable: {usable}\nuntil {until_error}: {stopped}"
     print(report)
     assert all(gate.honest for gate in (first, usable, stopped)), report
-    assert all(gate.conclusive for gate in ((first, usable, stopped) if settles else (first,))), report
+    assert all(gate.conclusive for gate in ((first, usable, stopped) if becomes_usable else (first,))), report
 
 
 @pytest.fixture
@@ -128,7 +128,7 @@ def test_on_the_reference_data(cluster, load, firstlight, made_once, query):
 def test_on_awkward_data(cluster, load, tmp_path, name):
     shape = SHAPES[name]
     truth = Truth(shape.query(), load(shape.write(tmp_path)))
-    assert_honest(cluster, truth.query, truth, shape.until_error, shape.settles)
+    assert_honest(cluster, truth.query, truth, shape.until_error, shape.becomes_usable)
 
 
 def test_on_very_uneven_files(cluster, load, tmp_path):

@@ -76,7 +76,7 @@ def test_the_same_bits_in_any_order_of_rows(cluster, measures, bits_with_no_clus
     assert bits(cluster.api.run(QUERIES[0])) == bits_with_no_cluster[QUERIES[0]]
 
 
-def test_those_bits_are_right(measures, bits_with_no_cluster):
+def test_order_independent_results_are_correct(measures, bits_with_no_cluster):
     values = defaultdict(list)
     for row in pq.read_table(measures["measures"].path, columns=["few", "wild", "narrow"]).to_pylist():
         values[row["few"]].append(row)

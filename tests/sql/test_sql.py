@@ -137,7 +137,7 @@ def test_an_approximate_distinct_count_is_close(cluster, oracle):
     assert [row["a"] for row in rows] == [pytest.approx(row["a"], rel=0.04) for row in exact]
 
 
-def test_values_are_spelt_as_the_contract_says(cluster, oracle):
+def test_values_are_encoded_as_the_contract_says(cluster, oracle):
     sql = """
         SELECT min(placed) AS t, min(due) AS d, CAST(min(id) + 1.5 AS DECIMAL(6, 2)) AS m, max(rush) AS b,
                min(nothing) AS z, min(id) + 9007199254740993 AS big

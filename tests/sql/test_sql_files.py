@@ -47,7 +47,7 @@ def spell(row: dict) -> str:
 
 @pytest.mark.parametrize("file", FILES, ids=lambda file: file.stem)
 @pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in stages"])
-def test_each_record_holds(file, small_rows, cluster_on, tmp_path):
+def test_each_sqllogictest_record_passes(file, small_rows, cluster_on, tmp_path):
     cluster, tables, problems = cluster_on("embedded"), {}, []
     for is_shared, command, sql, expected in records(file):
         if command == "statement ok":

@@ -10,7 +10,7 @@ from support.cluster import Cluster, running_cluster
 from support.events import estimates, final
 from support.oracle import Oracle
 from support.promises import assert_promises_kept
-from support.strain import total
+from support.throttling import total
 from support.workload import TRANSIT_BY_SERVICE
 
 SMALL_ROWS = 1000
@@ -42,13 +42,15 @@ def tables(made_once):
 
 
 @pytest.fixture(scope="module")
-def home(tmp_path_factory):
+def workdir(tmp_path_factory):
     return tmp_path_factory.mktemp("stages").resolve()
 
 
 @pytest.fixture(scope="module")
-def staged(firstlight, home, tables) -> Iterator[Cluster]:
-    with running_cluster(firstlight, home, nodes=4, threads=2, memory="1GiB", allow_output=home / "out") as cluster:
+def staged(firstlight, workdir, tables) -> Iterator[Cluster]:
+    with running_cluster(
+        firstlight, workdir, nodes=4, threads=2, memory="1GiB", allow_output=workdir / "out"
+    ) as cluster:
         cluster.add_tables(tables)
         yield cluster
 
@@ -63,11 +65,11 @@ def test_every_answer_is_the_result_over_the_blocks_in_its_receipt(staged, table
 
 
 @pytest.mark.parametrize("order", ["ORDER BY l_shipmode DESC, l_quantity", ""])
-def test_partitions_write_a_large_result_in_the_same_order_however_many_they_are(staged, tables, home, order):
+def test_partitions_write_a_large_result_in_the_same_order_however_many_they_are(staged, tables, workdir, order):
     sql = f"SELECT l_shipmode, l_quantity, l_orderkey % 100 AS k FROM lineitem {order}"
     expected = Oracle(tables, threads=2).run(f"{sql}, k" if order else f"{sql} ORDER BY ALL").rows
     for reducers in (1, 5):
-        target = home / "out" / f"{len(order)}-{reducers}"
+        target = workdir / "out" / f"{len(order)}-{reducers}"
         answer = final(staged.sql(sql, small_rows=SMALL_ROWS, reducers=reducers, output=target))
         parts = [pq.read_table(part).to_pylist() for part in sorted(target.glob("part-*"))]
         assert len(parts) == reducers

@@ -15,7 +15,17 @@ from support import streams
 from support.api import Api, RefusedError
 from support.cluster import STORES, Cluster, running_cluster
 from support.processes import kill, wait_until
-from support.streams import Sent, assert_tables_hold, post, rows, scan, settle, status, wait_for_watermark, watermark_s
+from support.streams import (
+    Sent,
+    assert_tables_hold,
+    post,
+    rows,
+    scan,
+    status,
+    wait_for_records,
+    wait_for_watermark,
+    watermark_s,
+)
 from support.windows import Follower
 
 
@@ -25,7 +35,7 @@ def own_cluster(firstlight, tmp_path) -> Iterator[Cluster]:
         yield cluster
 
 
-def test_awkward_records_are_kept_counted_and_queryable(own_cluster):
+def test_awkward_records_are_stored_counted_and_queryable(own_cluster):
     cluster, now_s = own_cluster, time.time()
     streams.create(cluster, "scans", lateness="10m", partitions=1)
     assert rows(cluster, "SELECT count(*) AS n FROM scans, scans_rejected") == [{"n": 0}]
@@ -37,7 +47,7 @@ def test_awkward_records_are_kept_counted_and_queryable(own_cluster):
     assert (replies[0]["accepted"], [it["line"] for it in replies[0]["rejected"]]) == (3, [4, 5, 6])
     post(cluster.api, "scans", [scan(4, now_s)])
 
-    assert settle(cluster, "scans", 8) == {"on_time": 3, "late": 1, "future": 1, "rejected": 3}
+    assert wait_for_records(cluster, "scans", 8) == {"on_time": 3, "late": 1, "future": 1, "rejected": 3}
     timings = [row["_timing"] for row in rows(cluster, "SELECT _timing FROM scans ORDER BY id")]
     assert timings == ["on_time", "on_time", "late", "future", "on_time"]
     rejected = rows(cluster, "SELECT line, why, record FROM scans_rejected ORDER BY line")
@@ -70,7 +80,7 @@ def test_a_key_that_is_used_with_another_body_gets_409(own_cluster):
     assert_tables_hold(cluster, "keyed", Sent([it for body in winners.values() for it in body]))
 
 
-def test_a_sequencer_that_waits_out_a_long_idle_is_not_taken_for_stalled(own_cluster):
+def test_a_sequencer_that_waits_out_a_long_idle_is_not_declared_stalled(own_cluster):
     cluster, old_s = own_cluster, 1_700_000_000
     # A standby notices a stall within 8 s.
     streams.create(cluster, "old", partitions=1, idle="10s")
@@ -78,7 +88,7 @@ def test_a_sequencer_that_waits_out_a_long_idle_is_not_taken_for_stalled(own_clu
         cluster, cluster.api.submit("SELECT count(*) AS n FROM TUMBLE(old, scan_time, INTERVAL '1 minute')")
     )
     post(cluster.api, "old", [scan(0, old_s), scan(1, old_s + 1)])
-    settle(cluster, "old", 2)
+    wait_for_records(cluster, "old", 2)
     sequencers = set()
 
     def has_closed() -> bool:

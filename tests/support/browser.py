@@ -8,9 +8,9 @@ from contextlib import contextmanager
 from playwright.sync_api import Browser, Locator, expect, sync_playwright
 
 from support.api import Api
-from support.processes import PATIENCE_S
+from support.processes import TIMEOUT_S
 
-expect.set_options(timeout=PATIENCE_S * 1000)
+expect.set_options(timeout=TIMEOUT_S * 1000)
 
 # Notes every state that the answer's card is ever in, however briefly.
 RECORDER = """
@@ -39,7 +39,7 @@ class Tab:
 
     def __init__(self, browser: Browser, **options):
         self.context = browser.new_context(**{"viewport": {"width": 1280, "height": 900}} | options)
-        self.context.set_default_timeout(PATIENCE_S * 1000)
+        self.context.set_default_timeout(TIMEOUT_S * 1000)
         self.page = self.context.new_page()
         self.page.add_init_script(RECORDER)
         self.complaints: list[str] = []

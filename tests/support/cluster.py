@@ -16,7 +16,7 @@ from support.tables import Tables
 STORES = ("embedded", "etcd")
 
 
-def own_part_of(store: Path) -> Path:
+def cluster_folder_in(store: Path) -> Path:
     """The folder within a `--store` that belongs to the only cluster using it."""
     (part,) = store.glob("cluster-*")
     return part
@@ -71,7 +71,7 @@ class Cluster:
     @property
     def store_folder(self) -> Path:
         """Where a cluster that was given no `--store` keeps its indexes, checkpoints, results and windows."""
-        return own_part_of(self.folder / "shared" / "store")
+        return cluster_folder_in(self.folder / "shared" / "store")
 
     def run(self, *words, **options) -> str:
         """The output of a command that is sent to this cluster, and must succeed."""

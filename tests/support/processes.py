@@ -11,14 +11,14 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-PATIENCE_S = 120
+TIMEOUT_S = 120
 
 SERVER_PORTS = range(10_000, 32_768)
 
 
 def wait_until(condition: Callable[[], object], what: str):
     """Polls for a condition that sends no event. The timeout only turns a hang into a failure message."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not (result := condition()):
         assert time.monotonic() < deadline, f"gave up waiting until {what}"
         time.sleep(0.02)

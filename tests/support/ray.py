@@ -15,7 +15,7 @@ from support.processes import free_ports, is_running, wait_until
 RAY = Path(sys.executable).with_name("ray")
 
 # How long a raylet outlives its head. It is a minute, unless it is set.
-HEAD_PATIENCE_S = 15
+HEAD_TIMEOUT_S = 15
 
 
 class Ray:
@@ -50,7 +50,7 @@ class Ray:
             "--max-worker-port=0",
         ]
         command += ["--dashboard-agent-listen-port=0"]
-        variables = {"RAY_gcs_rpc_server_reconnect_timeout_s": str(HEAD_PATIENCE_S), "PYTHONUNBUFFERED": "1"}
+        variables = {"RAY_gcs_rpc_server_reconnect_timeout_s": str(HEAD_TIMEOUT_S), "PYTHONUNBUFFERED": "1"}
         # This machine's memory is not the test's to manage.
         variables["RAY_memory_monitor_refresh_ms"] = "0"
         log = self.folder / f"{host}.log"

@@ -61,7 +61,7 @@ def wait_for_watermark(api: Api, name: str) -> None:
     wait_until(lambda: watermark_s(api, name) > now_s, f"the watermark of {name} has moved on")
 
 
-def settle(cluster: Cluster, name: str, records: int) -> dict[str, int]:
+def wait_for_records(cluster: Cluster, name: str, records: int) -> dict[str, int]:
     """Waits until the tables have at least so many records, and returns the stream's counts."""
 
     def tabled() -> dict | None:
@@ -88,9 +88,9 @@ def sending(cluster: Cluster, name: str, lateness_s: float, senders: int = 3) ->
     """Sends to any node, and resends until it is acknowledged. Some scans are out of order, late or in the future."""
     sent, numbers, stop = Sent(), count(), Event()
 
-    def deliver(lines: list, key: str, dice: random.Random) -> dict | None:
+    def deliver(lines: list, key: str, rng: random.Random) -> dict | None:
         try:
-            return post(replace(dice.choice(cluster.nodes).api, silence_s=2), name, lines, key)
+            return post(replace(rng.choice(cluster.nodes).api, silence_s=2), name, lines, key)
         except RefusedError as refusal:
             if refusal.status not in (429, 503):
                 raise
@@ -99,20 +99,20 @@ def sending(cluster: Cluster, name: str, lateness_s: float, senders: int = 3) ->
         return None
 
     def send(seed: int) -> None:
-        dice = random.Random(seed)
-        while not stop.wait(dice.choice([0.01] * 30 + [1])):
-            shifts_s = dice.choices([0, -lateness_s * 0.8, -3600, 3600], [80, 16, 2, 2], k=dice.randint(1, 60))
-            times_s = [time.time() + shift_s for shift_s in shifts_s]
+        rng = random.Random(seed)
+        while not stop.wait(rng.choice([0.01] * 30 + [1])):
+            offsets_s = rng.choices([0, -lateness_s * 0.8, -3600, 3600], [80, 16, 2, 2], k=rng.randint(1, 60))
+            times_s = [time.time() + offset_s for offset_s in offsets_s]
             scans = [scan(next(numbers), at_s) for at_s in times_s]
-            bad, key = [f"bad {next(numbers)}"] * (dice.random() < 0.1), uuid.uuid4().hex
-            reply = wait_until(lambda batch=scans + bad, key=key: deliver(batch, key, dice), "a batch is acknowledged")
+            bad, key = [f"bad {next(numbers)}"] * (rng.random() < 0.1), uuid.uuid4().hex
+            reply = wait_until(lambda batch=scans + bad, key=key: deliver(batch, key, rng), "a batch is acknowledged")
             deadline_s = time.time() - lateness_s
             assert (reply["accepted"], len(reply["rejected"])) == (len(scans), len(bad))
             sent.in_time.update(it["id"] for it, at_s in zip(scans, times_s, strict=True) if at_s >= deadline_s)
             sent.scans.extend(scans)
             sent.bad_lines.extend(bad)
-            if dice.random() < 0.1:
-                deliver(scans + bad, key, dice)
+            if rng.random() < 0.1:
+                deliver(scans + bad, key, rng)
 
     with ThreadPoolExecutor(senders) as threads:
         running = [threads.submit(send, seed) for seed in range(senders)]
@@ -153,7 +153,7 @@ def assert_a_key_has_one_body(cluster: Cluster) -> dict[str, list[Row]]:
 
 def assert_tables_hold(cluster: Cluster, name: str, sent: Sent) -> None:
     """Every record is there once, none that came in time is late, and the stream's counts are the tables'."""
-    counts = settle(cluster, name, len(sent.scans) + len(sent.bad_lines))
+    counts = wait_for_records(cluster, name, len(sent.scans) + len(sent.bad_lines))
     found = rows(cluster, f"SELECT id, _timing FROM {name}")
     assert sorted(row["id"] for row in found) == sorted(it["id"] for it in sent.scans)
     assert not sent.in_time & {row["id"] for row in found if row["_timing"] == "late"}

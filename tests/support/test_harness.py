@@ -52,7 +52,7 @@ def job(request, tmp_path) -> tuple[list[dict], Oracle]:
     return events, Oracle({"t": table})
 
 
-def test_a_right_record_passes(job):
+def test_a_correct_record_passes(job):
     verdict = check_job(job[0], SQL, job[1])
     assert (verdict.problems, verdict.recomputed) == ([], 2)
 

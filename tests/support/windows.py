@@ -24,7 +24,7 @@ from support.processes import wait_until
 LATENESS_S = 2
 EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 WINDOW_CALL = re.compile(r"(TUMBLE|HOP)\(\w+, scan_time, [^)]*\)")
-MISHAPS = (OSError, HTTPException, RefusedError)
+REQUEST_ERRORS = (OSError, HTTPException, RefusedError)
 
 
 def new_stream(cluster: Cluster) -> str:
@@ -33,7 +33,7 @@ def new_stream(cluster: Cluster) -> str:
     return name
 
 
-class Reckoner:
+class WindowOracle:
     """Computes the expected windows over some records."""
 
     def __init__(self, on_time: list[Row], oracle: Oracle | None = None):
@@ -54,7 +54,7 @@ class Reckoner:
         return self.oracle.compute(WINDOW_CALL.sub(records, sql))
 
 
-class Judge(Reckoner):
+class Judge(WindowOracle):
     """Checks windows once sending is over. The stream's table is trusted only for its late and future marks."""
 
     def __init__(self, cluster: Cluster, stream: str, sent: streams.Sent, oracle: Oracle | None = None):
@@ -97,7 +97,7 @@ class Follower:
     def _follow(self) -> None:
         while self.ending is None:
             path = f"/v1/jobs/{self._job}/events?after={len(self.lines)}"
-            with suppress(*MISHAPS, AssertionError), next(self._apis).open("GET", path) as reply:
+            with suppress(*REQUEST_ERRORS, AssertionError), next(self._apis).open("GET", path) as reply:
                 for line in lines_of(reply):
                     match event := json.loads(line):
                         case {"type": "window"}:

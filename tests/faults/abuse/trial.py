@@ -25,7 +25,7 @@ BUDGET_BYTES = 512 << 20
 THREADS = 2
 SMALL_SQL = "SELECT count(*) AS n FROM depots WHERE length(depot) > 0"
 #: These timeouts only turn a hang into a failure message.
-SMALL_PATIENCE_S = PLANNING_PATIENCE_S = 30
+SMALL_QUERY_TIMEOUT_S = PLANNING_TIMEOUT_S = 30
 LOOK_PERIOD_S = 0.05
 
 
@@ -64,7 +64,7 @@ def try_query(
                 with suppress(RefusedError):
                     cluster.api.submit(companion)
             _run_and_cancel(cluster, outcome, allowed_cpu_s, options)
-            _expect_rest(cluster, outcome)
+            _expect_idle(cluster, outcome)
         except (OSError, HTTPException, RefusedError) as error:
             outcome.harms.append(f"a request failed: {error!r}")
     outcome.harms += [f"node {node.id} is dead" for node in cluster.nodes if not is_running(node.pid)]
@@ -72,8 +72,8 @@ def try_query(
 
 
 def _run_and_cancel(cluster: Cluster, outcome: Outcome, allowed_cpu_s: float, options: dict) -> None:
-    api, job = replace(cluster.api, silence_s=SMALL_PATIENCE_S), None
-    cpu_limit_s, deadline = sum(_cpu_s(cluster)) + allowed_cpu_s, time.monotonic() + PLANNING_PATIENCE_S
+    api, job = replace(cluster.api, silence_s=SMALL_QUERY_TIMEOUT_S), None
+    cpu_limit_s, deadline = sum(_cpu_s(cluster)) + allowed_cpu_s, time.monotonic() + PLANNING_TIMEOUT_S
 
     def may_go_on() -> bool:
         return sum(_cpu_s(cluster)) < cpu_limit_s and time.monotonic() < deadline
@@ -110,19 +110,19 @@ def _state(api, job: str) -> str:
 def _ask_beside(cluster: Cluster, outcome: Outcome) -> None:
     for node in cluster.nodes:
         began = time.monotonic()
-        with replace(node.api, silence_s=SMALL_PATIENCE_S).open(
+        with replace(node.api, silence_s=SMALL_QUERY_TIMEOUT_S).open(
             "POST", "/v1/jobs?follow=true", {"sql": SMALL_SQL}
         ) as reply:
             last = {}
-            while time.monotonic() - began < SMALL_PATIENCE_S and (line := reply.readline()):
+            while time.monotonic() - began < SMALL_QUERY_TIMEOUT_S and (line := reply.readline()):
                 last = json.loads(line) if line.strip() else last
         outcome.small_wait_s = max(outcome.small_wait_s, time.monotonic() - began)
-        if last.get("type") != "final" or outcome.small_wait_s > SMALL_PATIENCE_S:
+        if last.get("type") != "final" or outcome.small_wait_s > SMALL_QUERY_TIMEOUT_S:
             outcome.harms.append(f"a small query beside it got no answer from {node.id}: {last}")
             return
 
 
-def _expect_rest(cluster: Cluster, outcome: Outcome) -> None:
+def _expect_idle(cluster: Cluster, outcome: Outcome) -> None:
     """Checks that the nodes go idle after a cancel. Each of a node's threads may use one more second."""
     at_cancel = before = _cpu_s(cluster)
     while True:

@@ -63,15 +63,15 @@ def run_one(arguments: argparse.Namespace) -> int:
     kinds = [KINDS[name] for name in arguments.kinds] if arguments.kinds else run.kinds()
     try:
         with run.with_a_stream() if arguments.stream else nullcontext(), run.under_load(MIXED_LOAD):
-            run.nemesis.rage(kinds, arguments.faults, may_double=has_hosts)
+            run.nemesis.inject_faults(kinds, arguments.faults, may_double=has_hosts)
         if has_hosts and not arguments.kinds:
-            run.ask_in_vain([node.dir for node in run.rig.nodes])
+            run.ask_with_full_disks([node.dir for node in run.rig.nodes])
         if arguments.faults and not arguments.kinds:
-            run.ask_in_vain([run.rig.store])
-        run.take_stock()
+            run.ask_with_full_disks([run.rig.store])
+        run.record_tables()
     except (AssertionError, *NO_REPLY) as error:
-        run.record.mishaps.append(str(error))
-        run.take_stock()
+        run.record.run_errors.append(str(error))
+        run.record_tables()
     finally:
         run.record.save(folder / "record.json.gz")
 

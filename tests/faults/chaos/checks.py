@@ -43,7 +43,7 @@ def judge(record: Record, oracle: Oracle) -> Verdict:
         name = f"{request.key} (job {request.job}, {request.question})"
         for check in (
             never_backward,
-            readers_floor,
+            reads_are_monotonic,
             one_history,
             one_job_for_each_key,
             ends_as_it_should,
@@ -87,9 +87,8 @@ def never_backward(request: Request, _: Record) -> Iterator[str]:
             last_by_client[exchange.client], must_exceed = answer, answer["seq"]
 
 
-def readers_floor(request: Request, _: Record) -> Iterator[str]:
-    """Rule 6, monotonic reads: a new reader gets nothing older than any client has seen, and no estimate after the end.
-    """
+def reads_are_monotonic(request: Request, _: Record) -> Iterator[str]:
+    """Rule 6, monotonic reads: a new reader gets nothing older than anyone has seen, and no estimate after the end."""
     timeline = request.timeline()
     for exchange in request.exchanges:
         seen = [event for at, event in timeline if at < exchange.sent]
@@ -159,12 +158,12 @@ def ends_as_it_should(request: Request, record: Record) -> Iterator[str]:
 def whole_output(request: Request, _: Record) -> Iterator[str]:
     """An output appears all at once, before anyone is told `final`, and never changes. No other ending leaves one."""
     told = min((at for at, event in request.timeline() if event["type"] == "final"), default=None)
-    found = [files for _, files in request.sightings if files is not None]
+    found = [files for _, files in request.output_reads if files is not None]
     if found and told is None:
         yield "it has an output, but did not finish"
     if any("_SUCCESS" not in files or files != found[0] for files in found):
         yield f"its output was seen in part, or changed: {[sorted(files) for files in found]}"
-    if told is not None and any(at > told and files is None for at, files in request.sightings):
+    if told is not None and any(at > told and files is None for at, files in request.output_reads):
         yield "its output was not there after a client was told `final`"
 
 
@@ -178,11 +177,11 @@ def same_bits(record: Record) -> Iterator[str]:
 
 
 def nothing_is_left(record: Record) -> Iterator[str]:
-    yield from record.leftovers
+    yield from record.leaks
 
 
 def nothing_hangs_or_crashes(record: Record) -> Iterator[str]:
-    yield from record.mishaps
+    yield from record.run_errors
     yield from (f"job {job['job']} is still running" for job in record.jobs if job["state"] == "running")
 
 
@@ -220,7 +219,7 @@ def _with_rows(ending: Event, request: Request) -> Event:
     """The job's last event with its output read back in as rows: JSON lines for SQL, pairs for a program."""
     if "output" not in request.options or ending["type"] != "final":
         return ending
-    files = next((files for _, files in request.sightings if files), {})
+    files = next((files for _, files in request.output_reads if files), {})
     lines = [(name, line) for name in sorted(files) if name.startswith("part-") for line in files[name].splitlines()]
     pair = lambda line: dict(zip(("key", "value"), line.split("\t"), strict=False))  # noqa: E731
     return ending | {"rows": [json.loads(line) if name.endswith(".jsonl") else pair(line) for name, line in lines]}
@@ -251,7 +250,7 @@ def _count(record: Record) -> Counter:
     for request in record.requests:
         events = [event for _, event in request.timeline()]
         counts.update({"requests sent": len(request.exchanges), "answers received": len(answers(events))})
-        counts["outputs read"] += any(files for _, files in request.sightings)
+        counts["outputs read"] += any(files for _, files in request.output_reads)
         coordinators = {event["coordinator"] for event in events if event["type"] == "started"}
         counts["jobs that changed coordinator"] += len(coordinators) > 1
         for last in answers(events)[-1:]:

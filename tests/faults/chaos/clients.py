@@ -24,8 +24,8 @@ CANCELLED_SHARE = 0.15
 
 
 class Client:
-    def __init__(self, name: str, rig: Rig, record: Record, random: Random, drag: int):
-        self.name, self.rig, self.record, self.random, self.drag = name, rig, record, random, drag
+    def __init__(self, name: str, rig: Rig, record: Record, random: Random, filter_cost: int):
+        self.name, self.rig, self.record, self.random, self.filter_cost = name, rig, record, random, filter_cost
         self._numbers = count()
 
     def keep(self, activity: Callable[["Client"], None], enough: Flag) -> None:
@@ -70,7 +70,7 @@ class Client:
         self._submit(request, work, self.random.choice(self.rig.nodes))
         return request
 
-    def look_in(self) -> None:
+    def observe(self) -> None:
         """Attaches to someone else's job, running or long over, for one answer."""
         known = [request for request in list(self.record.requests) if request.job]
         running = [request for request in known[-20:] if not request.has_ended and not request.options.get("blocking")]
@@ -82,7 +82,7 @@ class Client:
     def look_at_outputs(self) -> None:
         """Polls the output folders, like a program that waits for one to appear and knows nothing of jobs."""
         for request in (it for it in self.record.requests[-60:] if "output" in it.options and not it.has_ended):
-            request.look_at_output(only_for_news=True)
+            request.look_at_output(only_if_changed=True)
         time.sleep(RETRY_PAUSE_S / 5)
 
     def _begin(self, question: Question, options: dict) -> tuple[Request, dict]:
@@ -91,7 +91,7 @@ class Client:
         request = Request(key, question.name, question.plain_sql, question.options | options, question.cause)
         self.record.requests.append(request)
         if not question.steps:
-            return request, {"sql": f"{question.sql(self.drag)} -- {key}"}
+            return request, {"sql": f"{question.sql(self.filter_cost)} -- {key}"}
         *steps, last = question.steps
         code = {"commands": {"steps": [*steps, last | {"reducer": f"{last['reducer']} # -- {key}"}]}}
         return request, {"program": {"input": {"lines": str(self.rig.lines)}, "code": code}}

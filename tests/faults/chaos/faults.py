@@ -13,9 +13,9 @@ from threading import Event as Flag
 from threading import Thread
 
 from faults.chaos import sandbox
-from faults.chaos.aim import Strike, running
 from faults.chaos.rigs import EXCHANGE_PORT, NO_REPLY, Node
 from faults.chaos.sandbox import CLIENTS_ADDRESS, drop, sever
+from faults.chaos.targeting import Strike, running
 from support.events import answers
 from support.processes import wait_until
 
@@ -161,12 +161,12 @@ def slow_node(it: Strike):
     node = it.reducer()
     it.hit([node])
 
-    def stutter():
+    def stop_and_resume():
         node.signal(signal.SIGSTOP)
         time.sleep(0.38)
         node.signal(signal.SIGCONT)
 
-    yield from _repeating(stutter, 0.02)
+    yield from _repeating(stop_and_resume, 0.02)
 
 
 def frozen(it: Strike, node: Node) -> Iterator[None]:
@@ -333,7 +333,7 @@ def fill_shared_store(it: Strike):
 def flip_bits_in_spills(it: Strike):
     node = it.spiller()
     it.hit([node])
-    yield from _rotting(it, lambda: node.dir.rglob("*.spill"))
+    yield from _corrupting(it, lambda: node.dir.rglob("*.spill"))
 
 
 @kind(BRIEF_S)
@@ -341,7 +341,7 @@ def flip_bits_in_checkpoints(it: Strike):
     """Corrupts checkpoints. A checkpoint is read only when its reducer is lost."""
     checkpoints = it.rig.store_folder / "checkpoints"
     victim = it.coordinator_with_checkpoints(checkpoints)
-    for _ in _rotting(it, lambda: filter(Path.is_file, checkpoints.rglob("*"))):
+    for _ in _corrupting(it, lambda: filter(Path.is_file, checkpoints.rglob("*"))):
         yield from dead(it, [victim])
 
 
@@ -357,7 +357,7 @@ def full(disks: list[Path]) -> Iterator[None]:
         shutil.rmtree(disk / sandbox.BALLAST)
 
 
-def _rotting(it: Strike, files: Callable[[], Iterator[Path]]) -> Iterator[None]:
+def _corrupting(it: Strike, files: Callable[[], Iterator[Path]]) -> Iterator[None]:
     """Flips one bit in each file, once."""
     flipped = set()
 

@@ -25,7 +25,7 @@ STAMP = "stamp"
 """The key of a row that differs each time that its window is made, so that no second making passes for the first."""
 
 # How far a scan's time is from the present, and how often: in order, out of order, on the edge, late and future.
-SHIFTS_S = {0: 78, -0.8 * LATENESS_S: 14, -1.05 * LATENESS_S: 4, -3600: 2, 3600: 2}
+TIME_OFFSETS_S = {0: 78, -0.8 * LATENESS_S: 14, -1.05 * LATENESS_S: 4, -3600: 2, 3600: 2}
 PAUSES_S = [0.05] * 60 + [1.5]
 
 TUMBLE = f"TUMBLE({STREAM}, scan_time, INTERVAL '1 second')"
@@ -42,7 +42,7 @@ COUNTING = {
 
 
 @dataclass(frozen=True)
-class Standing:
+class ContinuousQuery:
     """A continuous query: the command that starts it, and the SQL that says what its windows should hold."""
 
     words: tuple[str, ...]
@@ -52,9 +52,11 @@ class Standing:
 
 
 STANDING = {
-    "tumbling": Standing(("sql", BY_DEPOT), {"reducers": 1, "every": "300ms"}, BY_DEPOT, 1),
-    "hopping": Standing(("sql", BY_SHARE), {"reducers": 5}, BY_SHARE, 3.5),
-    "program": Standing(("mapreduce",), COUNTING | {"stream": STREAM, "window": "1s", "reducers": 1}, COUNTED, 1),
+    "tumbling": ContinuousQuery(("sql", BY_DEPOT), {"reducers": 1, "every": "300ms"}, BY_DEPOT, 1),
+    "hopping": ContinuousQuery(("sql", BY_SHARE), {"reducers": 5}, BY_SHARE, 3.5),
+    "program": ContinuousQuery(
+        ("mapreduce",), COUNTING | {"stream": STREAM, "window": "1s", "reducers": 1}, COUNTED, 1
+    ),
 }
 _numbers = count()
 
@@ -71,8 +73,8 @@ def create_stream(rig: Rig) -> None:
 def send(client: Client) -> None:
     """Sends one batch to one node after another until it is acknowledged. Sometimes resends an old batch."""
     random, flow = client.random, client.record.flow
-    shifts_s = random.choices(list(SHIFTS_S), list(SHIFTS_S.values()), k=random.randint(1, 30))
-    scans = [(next(_numbers), round(flow.date_s(now()) + shift_s, 6)) for shift_s in shifts_s]
+    offsets_s = random.choices(list(TIME_OFFSETS_S), list(TIME_OFFSETS_S.values()), k=random.randint(1, 30))
+    scans = [(next(_numbers), round(flow.date_s(now()) + offset_s, 6)) for offset_s in offsets_s]
     batch = Batch(f"batch-{scans[0][0]}", scans, [f"bad {scans[0][0]}"] * (random.random() < 0.1))
     flow.batches.append(batch)
     while _post(client, batch).status in (None, 429, 503):
@@ -128,11 +130,11 @@ def count_the_table(client: Client) -> None:
     done = client.rig.firstlight.attempt("sql", sql, cluster=",".join(client.rig.urls), format="jsonl")
     if events := parse_events(done.stdout):
         last = events[-1] if events[-1]["type"] in ENDINGS else {"type": "error", "message": done.stderr}
-        client.record.flow.censuses.append(last)
+        client.record.flow.table_counts.append(last)
     time.sleep(1.0)
 
 
-def take_stock(client: Client) -> bool:
+def record_tables(client: Client) -> bool:
     """Records what the stream's tables hold, unless records are still on their way there."""
     api, flow = client.rig.nodes[0].api, client.record.flow
     watermark_s = streams.watermark_s(api, STREAM)

@@ -7,7 +7,7 @@ from decimal import Decimal
 from faults.chaos.flow import AHEAD_S, LATENESS_S, SLIDE_S, STAMP, scan
 from faults.chaos.record import Flow, Query, Record
 from support.events import Event
-from support.windows import Reckoner, bounds_of
+from support.windows import WindowOracle, bounds_of
 
 # The nodes' clock is read through the network, and the test's is not.
 CLOCK_SLACK_S = 0.001
@@ -25,7 +25,7 @@ def each_record_once(flow: Flow) -> Iterator[str]:
     if Counter(flow.tally) != tally:
         yield f"the stream counts {flow.tally}, but its tables hold {dict(tally)}"
     most = 0
-    for census in flow.censuses:
+    for census in flow.table_counts:
         if census["type"] != "final":
             yield f"a query of the stream's table failed: {census}"
             continue
@@ -60,19 +60,19 @@ def timings_are_fair(flow: Flow) -> Iterator[str]:
                 yield f"scan {number} is {timing}, though it was dated {at_s - sent_s:.3f} s after its sending"
 
 
-def windows_are_right(query: Query, reckoner: Reckoner) -> Iterator[str]:
+def windows_are_right(query: Query, window_oracle: WindowOracle) -> Iterator[str]:
     """Promise 5: each window is DuckDB's over what was sent, and none is missing or extra.
 
     An open one holds no more.
     """
     windows = {event["seq"]: event for _, event in _windows(query)}
-    found, expected = [bounds_of(windows[seq]) for seq in sorted(windows)], reckoner.windows(SLIDE_S, query.size_s)
+    found, expected = [bounds_of(windows[seq]) for seq in sorted(windows)], window_oracle.windows(SLIDE_S, query.size_s)
     if found != expected:
         odd = sorted(f"{start:%T}" for start, _ in {*found} ^ {*expected})
         yield f"it has {len(found)} windows where {len(expected)} were expected; missing or extra: {odd[:10]}"
     for seq, window in windows.items():
         rows = [row for row in window["rows"] if row.get("key") != STAMP]
-        if difference := reckoner.result(query.sql, *bounds_of(window)).difference(rows):
+        if difference := window_oracle.result(query.sql, *bounds_of(window)).difference(rows):
             yield f"window {seq}: {difference}"
     totals = {window["start"]: _total(window) for window in windows.values()}
     for early in (it for _, event in query.timeline() if event["type"] == "provisional" for it in event["windows"]):
@@ -148,16 +148,18 @@ def problems_of(record: Record) -> dict[str, list[str]]:
         for check in (windows_are_final, windows_come_in_order, no_window_is_early, outlives_faults):
             problems[check.__name__] += [f"{query.name}: {problem}" for problem in check(query, flow)]
     problems[replies_are_right.__name__] += replies_are_right(flow)
-    # A run that gave up waiting has said so, and has no tables to be held to.
-    if flow.tally or not record.mishaps:
+    # A run that timed out has already reported that, and has no tables to check.
+    if flow.tally or not record.run_errors:
         for check in (each_record_once, timings_are_fair):
             problems[check.__name__] += check(flow)
         # The table is trusted only for which records it marks as late or future.
         marked = {row[0] for row in flow.table if row[-1] != "on_time"}
         sent = (it for batch in flow.batches if batch.acknowledged is not None for it in batch.scans)
-        reckoner = Reckoner([scan(number, at_s) for number, at_s in sent if number not in marked])
+        window_oracle = WindowOracle([scan(number, at_s) for number, at_s in sent if number not in marked])
         for query in flow.queries:
-            problems[windows_are_right.__name__] += [f"{query.name}: {it}" for it in windows_are_right(query, reckoner)]
+            problems[windows_are_right.__name__] += [
+                f"{query.name}: {it}" for it in windows_are_right(query, window_oracle)
+            ]
     return problems
 
 
@@ -165,7 +167,7 @@ def count(flow: Flow) -> Counter:
     counts = Counter({"records acknowledged": sum(len(it.scans) + len(it.bad) for it in flow.batches)})
     counts.update({f"{timing} records": flow.tally.get(timing, 0) for timing in ("late", "future", "rejected")})
     counts["batches sent again"] = sum(len(batch.exchanges) > 1 for batch in flow.batches)
-    counts["counts of the table"] = len(flow.censuses)
+    counts["counts of the table"] = len(flow.table_counts)
     for query in flow.queries:
         coordinators = {event["coordinator"] for _, event in query.timeline() if event["type"] == "started"}
         counts["queries that changed coordinator"] += len(coordinators) > 1

@@ -7,12 +7,12 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 
-from faults.chaos.aim import Strike
 from faults.chaos.faults import BRIEF_S, PAST_LEASE_S, addresses, dead, frozen, kind, ruled
 from faults.chaos.flow import STREAM
 from faults.chaos.record import Query
 from faults.chaos.rigs import NO_REPLY, Node
 from faults.chaos.sandbox import sever
+from faults.chaos.targeting import Strike
 from support.kafka import Broker
 from support.processes import is_stopped, trap, wait_until
 from support.streams import wait_for_watermark
@@ -39,10 +39,10 @@ def window_mapper(it: Strike) -> Node:
 
 
 def window_reducer(it: Strike) -> Node:
-    def homes(job: dict) -> list[str]:
+    def reducer_nodes(job: dict) -> list[str]:
         return [reducer["node"] for reducer in job["reducers"] if reducer["node"] != job["coordinator"]]
 
-    return _named(it, f"/v1/jobs/{_query(it, 'hopping').job}", homes)
+    return _named(it, f"/v1/jobs/{_query(it, 'hopping').job}", reducer_nodes)
 
 
 def window_coordinator(it: Strike) -> Node:

@@ -33,9 +33,11 @@ class Question:
     def plain_sql(self) -> str:
         return self.template.format("")
 
-    def sql(self, drag: int) -> str:
-        """The query with an always-true filter, whose cost grows as the square of `drag`."""
-        return self.template.format(f"WHERE levenshtein(repeat(lane, {drag}), repeat(depot, {drag})) >= 0")
+    def sql(self, filter_cost: int) -> str:
+        """The query with an always-true filter, whose cost grows as the square of `filter_cost`."""
+        return self.template.format(
+            f"WHERE levenshtein(repeat(lane, {filter_cost}), repeat(depot, {filter_cost})) >= 0"
+        )
 
 
 BY_DEPOT = "SELECT depot, count(*) AS n, sum(charge) AS revenue, avg(kg) AS mean_kg FROM parcels {} GROUP BY depot"

@@ -13,12 +13,12 @@ from itertools import cycle, product
 from pathlib import Path
 from random import Random
 
-from faults.chaos.aim import Strike, running
 from faults.chaos.checks import was_aimed_badly
 from faults.chaos.faults import KINDS, Kind
 from faults.chaos.flow import LATENESS_S
 from faults.chaos.record import Fault, Record, Request, now
 from faults.chaos.rigs import Rig
+from faults.chaos.targeting import Strike, running
 from support.processes import wait_until
 from support.windows import bounds_of
 
@@ -47,7 +47,7 @@ class Nemesis:
         for node in rig.nodes:
             shutil.copytree(node.dir, attic / node.name)
 
-    def rage(self, kinds: list[Kind], faults: int, may_double: bool) -> None:
+    def inject_faults(self, kinds: list[Kind], faults: int, may_double: bool) -> None:
         """Injects `kinds` in shuffled rounds: at least one round, and until the given number of faults is reached."""
         self._demand_windows(now(), "before any fault")
         is_first_round = True
@@ -84,8 +84,8 @@ class Nemesis:
                     time.sleep(second.lasts_s)
             time.sleep(max(0.0, fault.struck + lasts_s - now()))
             if lasts_s > NOTICE_S and not second_kinds and not kind.stops_everything:
-                self._demand_a_way_around(fault)
-        self.rig.wait_until_whole()
+                self._demand_progress_during_fault(fault)
+        self.rig.wait_until_healthy()
         self._demand_progress(fault)
         return fault
 
@@ -96,7 +96,7 @@ class Nemesis:
             yield fault
         fault.healed = now()
 
-    def _demand_a_way_around(self, fault: Fault) -> None:
+    def _demand_progress_during_fault(self, fault: Fault) -> None:
         """Demands progress while the fault lasts.
 
         The job must go on, and the client that submitted it must see that.

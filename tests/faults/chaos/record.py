@@ -48,16 +48,16 @@ class Request:
     options: dict
     cause: str | None = None
     exchanges: list[Exchange] = field(default_factory=list)
-    sightings: list[tuple[float, Files | None]] = field(default_factory=list)
+    output_reads: list[tuple[float, Files | None]] = field(default_factory=list)
     """If it has an output: what was there, each time that this had changed or a client had heard of the job's end.
     The time is from before the look."""
 
-    def look_at_output(self, only_for_news: bool = False) -> None:
+    def look_at_output(self, only_if_changed: bool = False) -> None:
         if "output" in self.options:
             at, folder = now(), Path(self.options["output"])
             files = {file.name: file.read_text() for file in folder.iterdir()} if folder.exists() else None
-            if not (only_for_news and self.sightings and self.sightings[-1][1] == files):
-                self.sightings.append((at, files))
+            if not (only_if_changed and self.output_reads and self.output_reads[-1][1] == files):
+                self.output_reads.append((at, files))
 
     def timeline(self) -> list[tuple[float, Event]]:
         return _in_order(self.exchanges)
@@ -91,7 +91,7 @@ class Batch:
 
     key: str
     scans: list[tuple[int, float]]
-    """Each one's id and date, which settle the rest of it."""
+    """Each record's id and date, which determine the rest of it."""
     bad: list[str]
     """Lines that are no records. They come last."""
     exchanges: list[Exchange] = field(default_factory=list)
@@ -124,7 +124,7 @@ class Flow:
     origin_s: float = field(default_factory=lambda: time.time() - now())
     batches: list[Batch] = field(default_factory=list)
     queries: list[Query] = field(default_factory=list)
-    censuses: list[Event] = field(default_factory=list)
+    table_counts: list[Event] = field(default_factory=list)
     """How each count of the stream's table ended, one after another."""
     cancelled: float | None = None
     table: list[list] = field(default_factory=list)
@@ -146,7 +146,7 @@ class Fault:
     effects: dict = field(default_factory=dict)
     """What it was seen to do, such as how many packets it dropped."""
     is_repeat: bool = False
-    """Whether it was struck only because an earlier blow of its kind missed."""
+    """Whether it was struck only because an earlier fault of its kind missed."""
 
 
 @dataclass
@@ -155,9 +155,9 @@ class Record:
     faults: list[Fault] = field(default_factory=list)
     jobs: list[dict] = field(default_factory=list)
     """The cluster's own list, at the end."""
-    leftovers: list[str] = field(default_factory=list)
+    leaks: list[str] = field(default_factory=list)
     """What the nodes still held when every job had long ended."""
-    mishaps: list[str] = field(default_factory=list)
+    run_errors: list[str] = field(default_factory=list)
     """Waits that never ended, and nodes that panicked or ended by themselves."""
     noticed: dict[str, int] = field(default_factory=dict)
     """For each sort of damage, how often the nodes' logs tell of it."""

@@ -18,7 +18,7 @@ from faults.chaos.sandbox import Host, Network
 from support import processes
 from support.api import Api, RefusedError
 from support.binary import Firstlight
-from support.cluster import Cluster, own_part_of
+from support.cluster import Cluster, cluster_folder_in
 from support.kafka import Kafka, running_kafka
 
 NODES = 5
@@ -84,7 +84,7 @@ class Rig(ABC):
             processes.kill(node.pid)
             node.pid = None
 
-    def wait_until_whole(self) -> None:
+    def wait_until_healthy(self) -> None:
         self.wait_for_nodes()
         if self.kafka:
             processes.wait_until(self.kafka.is_whole, "every broker has caught up")
@@ -100,7 +100,7 @@ class Rig(ABC):
 
     @property
     def store_folder(self) -> Path:
-        return own_part_of(self.store)
+        return cluster_folder_in(self.store)
 
 
 class EmbeddedRig(Rig):
@@ -150,7 +150,7 @@ class NetworkedRig(Rig):
             self.nodes.append(Node(name, api, disk, folder / f"{name}.log", host))
             self.set_clock(self.nodes[-1], 0)
         self.start_the_dead()
-        self.wait_until_whole()
+        self.wait_until_healthy()
 
     def start_the_dead(self) -> None:
         for node in (node for node in self.nodes if node.pid is None):
@@ -166,13 +166,13 @@ class NetworkedRig(Rig):
                 **self.options,
             )
             # Only the wall clock is faked. The monotonic clock cannot be set; pausing the node is what makes it jump.
-            calendar = {
+            fake_clock = {
                 "LD_PRELOAD": f"{FAKETIME} {self._waits}",
                 "FAKETIME_TIMESTAMP_FILE": str(node.log.with_suffix(".clock")),
                 "FAKETIME_CACHE_DURATION": "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC": "1",
             }
-            node.pid = _spawn(node.host.command(command), node.log, self.firstlight.environment() | calendar)
+            node.pid = _spawn(node.host.command(command), node.log, self.firstlight.environment() | fake_clock)
 
     def keeps_leases(self) -> bool:
         return 2 * len(self.etcd.pids) > len(self.etcd.hosts)

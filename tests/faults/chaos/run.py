@@ -25,7 +25,7 @@ from support.words import processes_in
 RIGS = {"etcd": NetworkedRig, "embedded": EmbeddedRig}
 # So small that every large-state job spills.
 SMALL_MEMORY = "48MiB"
-DRAG = 8
+FILTER_COST = 8
 SENDERS = 3
 RECEIPT_SHARE = 0.85
 DOOMED_SHARE = 0.1
@@ -44,8 +44,10 @@ Activity = Callable[[Client], object]
 class Run:
     """One run of the fault test. `options` are passed to the nodes."""
 
-    def __init__(self, folder: Path, store: str, seed: int, drag: int = DRAG, has_stream: bool = False, **options):
-        self.seed, self.drag, self.record = seed, drag, Record()
+    def __init__(
+        self, folder: Path, store: str, seed: int, filter_cost: int = FILTER_COST, has_stream: bool = False, **options
+    ):
+        self.seed, self.filter_cost, self.record = seed, filter_cost, Record()
         tables = load.write_tables(folder / "tables")
         firstlight = Firstlight().with_variables(FIRSTLIGHT_LOG=os.environ.get("FIRSTLIGHT_LOG", "info"))
         outputs = folder / "outputs"
@@ -62,13 +64,13 @@ class Run:
         self.offers |= {"stream"} if has_stream else set()
         self._logged: dict[tuple[str, int], int] = {}
         """Where Kafka's partitions ended when the faults did. They must come to be trimmed that far."""
-        threading.excepthook = lambda it: self.record.mishaps.append(f"{it.thread.name}: {it.exc_value!r}")
+        threading.excepthook = lambda it: self.record.run_errors.append(f"{it.thread.name}: {it.exc_value!r}")
 
     def kinds(self) -> list[Kind]:
         return [kind for kind in KINDS.values() if kind.needs <= self.offers]
 
     def client(self, name: str) -> Client:
-        return Client(name, self.rig, self.record, Random(f"{self.seed} {name}"), self.drag)
+        return Client(name, self.rig, self.record, Random(f"{self.seed} {name}"), self.filter_cost)
 
     @contextmanager
     def under_load(self, activities: dict[str, Activity], release: Callable[[], None] = lambda: None) -> Iterator[None]:
@@ -104,7 +106,7 @@ class Run:
             with self.under_load({f"sender{index}": flow.send for index in range(SENDERS)}):
                 yield
                 self._logged = self.rig.kafka.offsets(OffsetSpec.latest()) if self.rig.kafka else {}
-            wait_until(lambda: flow.take_stock(clerk), "all that was sent is in the stream's tables")
+            wait_until(lambda: flow.record_tables(clerk), "all that was sent is in the stream's tables")
             last_s = max(at_s for _, at_s, *_, timing in self.record.flow.table if timing == "on_time")
             for query in queries:
                 wait_until(lambda it=query: flow.has_shown(it, last_s), f"{query.name} shows its last window")
@@ -117,7 +119,7 @@ class Run:
         for query in self.record.flow.queries:
             self.rig.firstlight.run("cancel", query.job, cluster=",".join(self.rig.urls))
 
-    def ask_in_vain(self, disks: list[Path]) -> None:
+    def ask_with_full_disks(self, disks: list[Path]) -> None:
         """While these disks stay full, a job with large state cannot succeed. It must say what is full, and where."""
         places = [re.escape(str(disk)) for disk in disks] + (["shared store"] if self.rig.store in disks else [])
         # The place comes first, because every out-of-space error begins by saying that memory is full.
@@ -128,16 +130,16 @@ class Run:
             threading.Thread(target=client.run_over_http, args=(doomed, False), daemon=True).start()
             wait_until(lambda it=client: self._has_finished(it), "a job fails for want of a disk")
 
-    def take_stock(self) -> None:
-        if not self.record.mishaps:
+    def record_tables(self) -> None:
+        if not self.record.run_errors:
             with suppress(AssertionError):
                 wait_until(lambda: not self._held(), "the nodes hold nothing")
-            self.record.leftovers = self._held()
+            self.record.leaks = self._held()
         for request in self.record.requests:
             request.look_at_output()
         self.record.jobs = self.rig.nodes[0].api.json("GET", "/v1/jobs")
         logs = "".join(node.log.read_text() for node in self.rig.nodes)
-        self.record.mishaps += [line for line in logs.splitlines() if re.search("panicked|is a bug", line)]
+        self.record.run_errors += [line for line in logs.splitlines() if re.search("panicked|is a bug", line)]
         self.record.noticed = {damage: len(re.findall(pattern, logs)) for damage, pattern in DAMAGE.items()}
 
     def _has_finished(self, client: Client) -> bool:
@@ -186,6 +188,6 @@ MIXED_LOAD: dict[str, Activity] = {
     "hopper": _any_request,
     "builder": _next_pipeline,
     "porter": Client.look_at_outputs,
-    "onlooker1": Client.look_in,
-    "onlooker2": Client.look_in,
+    "onlooker1": Client.observe,
+    "onlooker2": Client.observe,
 }

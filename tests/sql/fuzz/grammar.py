@@ -216,11 +216,11 @@ def _rules() -> dict[str, list[str]]:
 RULES = _rules()
 
 
-def expand(dice: Random, name: str = "query", tables: str = "a", depth: int = 0) -> str:
+def expand(rng: Random, name: str = "query", tables: str = "a", depth: int = 0) -> str:
     if name in LEAVES:
         depth += 1
-        if dice.random() < (0.1 if name == "bool" and depth == 1 else 0.15 + depth / (DEEPEST + 0.5)):
-            name += " constant" if depth > 1 and dice.random() < 0.3 else " column"
-    form = re.sub("@", lambda _: dice.choice(tables) + ".", dice.choice(RULES[name]))
-    form = re.sub(r"<([a-z][a-z ]*)(?::(\w+))?>", lambda hole: expand(dice, hole[1], hole[2] or tables, depth), form)
+        if rng.random() < (0.1 if name == "bool" and depth == 1 else 0.15 + depth / (DEEPEST + 0.5)):
+            name += " constant" if depth > 1 and rng.random() < 0.3 else " column"
+    form = re.sub("@", lambda _: rng.choice(tables) + ".", rng.choice(RULES[name]))
+    form = re.sub(r"<([a-z][a-z ]*)(?::(\w+))?>", lambda hole: expand(rng, hole[1], hole[2] or tables, depth), form)
     return form.strip()

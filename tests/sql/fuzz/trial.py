@@ -58,14 +58,14 @@ def run_seed(cluster: Cluster, folder: Path, seed: int, queries: int) -> Iterato
     cluster.add_tables(tables)
     oracle = ValueOracle(tables)
     for number in range(queries):
-        dice = Random(f"query {seed} {number}")
-        options = {"seed": number, "maps": dice.choice([1, 3, 16]), "reducers": dice.choice([1, 2, 7])}
+        rng = Random(f"query {seed} {number}")
+        options = {"seed": number, "maps": rng.choice([1, 3, 16]), "reducers": rng.choice([1, 2, 7])}
         # So that tables this small are joined, sorted and ranked in stages too.
-        options["small_rows"] = dice.choice([None, None, 1, 20, 200])
-        if dice.random() < 0.2:
-            sql, options = expand(dice, "grouped"), options | {"receipt": True, "every": "10ms"}
+        options["small_rows"] = rng.choice([None, None, 1, 20, 200])
+        if rng.random() < 0.2:
+            sql, options = expand(rng, "grouped"), options | {"receipt": True, "every": "10ms"}
         else:
-            sql, options = expand(dice), options | {"blocking": dice.random() < 0.2}
+            sql, options = expand(rng), options | {"blocking": rng.random() < 0.2}
         yield Outcome(sql=sql, options=options, **_judge(cluster, oracle, sql, options))
 
 

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import asdict, replace
 from pathlib import Path
 
-from sql.suites.replay import VERDICTS, Choice, replay_apart
+from sql.suites.replay import VERDICTS, Choice, replay_in_subprocess
 from support.binary import RELEASE_BUILD, Firstlight
 from support.cluster import running_cluster
 
@@ -46,7 +46,7 @@ def run_files(files: list[tuple[Path, Choice]], binary: Path) -> list[dict]:
         running_cluster(Firstlight(binary), Path(scratch), nodes=1, threads=2, memory="1GiB") as cluster,
     ):
         for file, choice in files:
-            found = replay_apart(file, replace(cluster.api, silence_s=SILENCE_S), choice)
+            found = replay_in_subprocess(file, replace(cluster.api, silence_s=SILENCE_S), choice)
             outcomes += [{"file": str(file), **asdict(outcome)} for outcome in found]
             if any(outcome.verdict == "broke" for outcome in found):
                 cluster.up()

@@ -66,7 +66,7 @@ class Choice:
         return is_sampled and (self.lines is None or statement.line in self.lines)
 
 
-def replay_apart(file: Path, api: Api, choice: Choice) -> list[Outcome]:
+def replay_in_subprocess(file: Path, api: Api, choice: Choice) -> list[Outcome]:
     """Replays a file in a process of its own, because some files crash DuckDB. The outcomes until then are kept."""
     receiver, sender = PROCESSES.Pipe(duplex=False)
     process, outcomes = PROCESSES.Process(target=_send_outcomes, args=(sender, file, api, choice)), []

@@ -1,5 +1,5 @@
 //! Tests of which query fails, by reservations alone, since they run without the counting allocator.
-//! `tests/faults/test_hogs.py` covers real allocations.
+//! `tests/faults/test_isolation.py` covers real allocations.
 
 use super::*;
 

@@ -31,7 +31,7 @@ def stored(cluster: Cluster, kind: str) -> set[str]:
     return set(os.listdir(folder)) if folder.exists() else set()
 
 
-def test_old_jobs_go_and_a_live_one_keeps_its_replaced_table(own_cluster, endless_tables, tmp_path):
+def test_old_jobs_are_deleted_and_a_live_one_keeps_its_replaced_table(own_cluster, endless_tables, tmp_path):
     cluster, (collector, other) = own_cluster, own_cluster.nodes
     cluster.add_tables(endless_tables)
     live, (pinned,) = other.api.submit(endless.SQL, receipt=True), stored(cluster, "indexes")
@@ -114,17 +114,17 @@ def test_a_submit_that_fails_after_making_its_hidden_folder_leaks_nothing(firstl
     allowed = tmp_path / "allowed"
     with running_cluster(firstlight, tmp_path, nodes=2, threads=1, retention="1s", allow_output=allowed) as cluster:
         # With a file where their folder belongs, no plan can be stored.
-        obstacle: Path = cluster.folder / "shared" / "metadata" / "keys" / "plans%2F"
-        obstacle.touch()
+        blocking_file: Path = cluster.folder / "shared" / "metadata" / "keys" / "plans%2F"
+        blocking_file.touch()
         with pytest.raises(RefusedError):
             cluster.api.submit("SELECT 1", output=str(allowed / "out"))
         assert len(os.listdir(allowed)) == 1
         kill(cluster.nodes[0].pid)
-        obstacle.unlink()
+        blocking_file.unlink()
         wait_until(lambda: not os.listdir(allowed), "the hidden folder is gone")
 
 
-def test_etcd_forgets_its_history(firstlight, tmp_path):
+def test_etcds_history_is_compacted(firstlight, tmp_path):
     with running_cluster(firstlight, tmp_path, "etcd", nodes=1, threads=1, retention="1s") as cluster:
         etcd, request = Api(cluster.options["etcd"], None), {"key": b64encode(b"any").decode()}
         final(cluster.sql("SELECT 1"))

@@ -34,7 +34,7 @@ def slowed(nodes: list[Node], times: float) -> Iterator[None]:
     """Lets the nodes run for one part in `times`. If this process is late to stop them, they stay stopped longer."""
     over = threading.Event()
 
-    def stutter() -> None:
+    def stop_and_resume() -> None:
         woken = time.monotonic()
         while times > 1 and not over.is_set():
             time.sleep(PERIOD_S / times)
@@ -42,7 +42,7 @@ def slowed(nodes: list[Node], times: float) -> Iterator[None]:
                 over.wait((time.monotonic() - woken) * (times - 1))
                 woken = time.monotonic()
 
-    thread = threading.Thread(target=stutter)
+    thread = threading.Thread(target=stop_and_resume)
     thread.start()
     try:
         yield

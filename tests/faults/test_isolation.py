@@ -85,7 +85,7 @@ def test_an_endless_query_yields_and_stops_when_it_is_cancelled(cluster, case):
     assert outcome.ending == "cancelled" or "ran out of memory" in outcome.message, outcome
 
 
-def test_several_hogs_at_once_harm_only_themselves(cluster):
+def test_several_greedy_queries_at_once_harm_only_themselves(cluster):
     lengths = (f"SELECT max(length(CAST(v AS VARCHAR))) FROM ({rows})" for rows in TOO_LARGE.values())
     endless = (TOO_LONG[case] for case in ("join on a hot key", "band join", "a job with no chunks"))
     outcome = try_query(cluster, TOO_LONG["edit distances"], allowed_cpu_s=12, companions=[*endless, *lengths])

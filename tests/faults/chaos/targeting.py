@@ -10,7 +10,7 @@ from random import Random
 
 from faults.chaos.record import Fault, Record, Request, now
 from faults.chaos.rigs import NO_REPLY, Node, Rig
-from support.processes import PATIENCE_S, wait_until
+from support.processes import TIMEOUT_S, wait_until
 
 # A job that is further along than this may end before the fault takes effect.
 YOUNG_COVERAGE = 0.7
@@ -93,7 +93,7 @@ class Strike:
 
         That lasts milliseconds. If the freeze comes too late, the node is woken and the next job is awaited.
         """
-        deadline = now() + PATIENCE_S
+        deadline = now() + TIMEOUT_S
         while True:
             jobs = {self.rig.store_folder / "results" / it.job: it for it in running(self.record)}
             jobs = {result: (it.job, self._coordinator_of(it)) for result, it in jobs.items() if not result.exists()}
@@ -130,8 +130,8 @@ class Strike:
 
 
 def _is_recovering(request: Request, since: float) -> bool:
-    news = [event for at, event in request.timeline() if at > since and event["type"] != "started"]
-    return bool(news) and news[-1].get("state") == "recovering"
+    later_events = [event for at, event in request.timeline() if at > since and event["type"] != "started"]
+    return bool(later_events) and later_events[-1].get("state") == "recovering"
 
 
 def _first_to_appear(paths: list[Path], within_s: float) -> Path | None:

@@ -42,14 +42,14 @@ LOAD = {
     "large": lambda client: client.run_command(load.LARGE_STATE, receipt=True),
     "hopper": lambda client: client.run_over_http(MAIN_JOB, receipt=True),
     "builder": lambda client: client.run_over_http(client.random.choice(OTHER_JOBS), receipt=True),
-    "onlooker": Client.look_in,
+    "onlooker": Client.observe,
 } | {f"another-sender{index}": flow.send for index in range(5)}
 
 Wait = tuple[float, float]
 """When it began, and when it ended."""
 
 
-class DistantRig(Rig):
+class RemoteRig(Rig):
     def __init__(self, folder: Path):
         self.cluster = Cluster(Firstlight(), folder)
         self.cluster.look_up()
@@ -60,11 +60,11 @@ class DistantRig(Rig):
         self.cluster.up()
 
 
-class DistantRun(Run):
+class RemoteRun(Run):
     """A run with no nemesis. The nodes read the tables at `url`, and the oracle reads their copies in `folder`."""
 
-    def __init__(self, rig: DistantRig, folder: Path, url: str, rows: int, seed: int, drag: int):
-        self.rig, self.seed, self.drag, self.record = rig, seed, drag, Record()
+    def __init__(self, rig: RemoteRig, folder: Path, url: str, rows: int, seed: int, filter_cost: int):
+        self.rig, self.seed, self.filter_cost, self.record = rig, seed, filter_cost, Record()
         month = data.write_reference(rig.firstlight, folder / "month", rows, BLOCK_ROWS)["scans"]
         self.tables: Tables = load.damage(load.write_tables(folder)) | {"month": month}
         for name, table in self.tables.items():
@@ -72,7 +72,7 @@ class DistantRun(Run):
                 copy_files(str(file), f"{url}/{name}/{file.relative_to(table.folder)}")
             rig.cluster.run("table", "add", name, f"{url}/{name}", schema=table.schema)
         rig.lines = f"{url}/lines"
-        threading.excepthook = lambda it: self.record.mishaps.append(f"{it.thread.name}: {it.exc_value!r}")
+        threading.excepthook = lambda it: self.record.run_errors.append(f"{it.thread.name}: {it.exc_value!r}")
 
     def _held(self) -> list[str]:
         held = []
@@ -112,27 +112,29 @@ def longest_waits(record: Record) -> Iterator[str]:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python -m faults.chaos.afar", description=__doc__)
+    parser = argparse.ArgumentParser(prog="python -m faults.chaos.remote", description=__doc__)
     parser.add_argument("--cluster", type=Path, required=True, help="the folder that `cluster up` was given")
     parser.add_argument("--tables", required=True, help="where to put the tables, such as s3://bucket/tables")
     parser.add_argument("--folder", type=Path, required=True, help="for the record, and the oracle's tables")
     parser.add_argument("--rows", type=int, default=10_000_000, help="of the main job's table")
-    parser.add_argument("--drag", type=int, default=32, help="a job's cost grows as its square (default: for 32 cores)")
+    parser.add_argument(
+        "--filter-cost", type=int, default=32, help="a job's cost grows as its square (default: for 32 cores)"
+    )
     parser.add_argument("--seed", type=int, default=1)
     given, enough = parser.parse_args(), threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: enough.set())
 
-    rig = DistantRig(given.cluster)
-    run = DistantRun(rig, given.folder / "tables", given.tables, given.rows, given.seed, given.drag)
+    rig = RemoteRig(given.cluster)
+    run = RemoteRun(rig, given.folder / "tables", given.tables, given.rows, given.seed, given.filter_cost)
     try:
         with run.with_a_stream(), run.under_load(LOAD):
             print(f"The load is on {len(rig.nodes)} nodes.", flush=True)
             enough.wait()
     except (AssertionError, *NO_REPLY) as error:
-        run.record.mishaps.append(str(error))
+        run.record.run_errors.append(str(error))
     try:
         run.record.faults = read_faults(given.folder / "faults", run.record.flow.origin_s)
-        run.take_stock()
+        run.record_tables()
     finally:
         run.record.save(given.folder / "record.json.gz")
 

@@ -14,7 +14,7 @@ BUSY = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\
 
 
 @dataclass
-class Weather:
+class FlakyProxy:
     """The proxy and the faults that it injects. Its fields may be changed at any time."""
 
     port: int = 0
@@ -24,16 +24,16 @@ class Weather:
     """Of each fate: `fail` with 503, `stall` for ever, or be `cut` in the middle of the reply."""
     strikes: re.Pattern = re.compile(b"")
     """The requests that can meet one, by how they start."""
-    fates: Counter = field(default_factory=Counter)
+    outcomes: Counter = field(default_factory=Counter)
     requests: Counter = field(default_factory=Counter)
     """By their first line."""
-    dice: random.Random = field(default_factory=lambda: random.Random(1))
+    rng: random.Random = field(default_factory=lambda: random.Random(1))
 
     def draw(self, request: bytes) -> str:
         self.requests[request.partition(b"\r")[0].decode()] += 1
         chances = self.chances if self.strikes.match(request) else {}
-        [fate] = self.dice.choices([*chances, "pass"], [*chances.values(), 1 - sum(chances.values())])
-        self.fates[fate] += 1
+        [fate] = self.rng.choices([*chances, "pass"], [*chances.values(), 1 - sum(chances.values())])
+        self.outcomes[fate] += 1
         return fate
 
     async def serve(self, server_port: int, client: asyncio.StreamReader, to_client: asyncio.StreamWriter) -> None:
@@ -71,16 +71,16 @@ class Weather:
 
 
 @contextmanager
-def weather_before(server_port: int) -> Iterator[Weather]:
-    weather, is_up, stop = Weather(), threading.Event(), threading.Event()
+def running_flaky_proxy(server_port: int) -> Iterator[FlakyProxy]:
+    proxy, is_up, stop = FlakyProxy(), threading.Event(), threading.Event()
 
     async def serve(client, to_client) -> None:
         with suppress(OSError, asyncio.CancelledError):
-            await weather.serve(server_port, client, to_client)
+            await proxy.serve(server_port, client, to_client)
 
     async def run() -> None:
         listener = await asyncio.start_server(serve, "127.0.0.1", 0, backlog=4096)
-        weather.port = listener.sockets[0].getsockname()[1]
+        proxy.port = listener.sockets[0].getsockname()[1]
         is_up.set()
         await asyncio.to_thread(stop.wait)
         listener.close()
@@ -89,7 +89,7 @@ def weather_before(server_port: int) -> Iterator[Weather]:
     thread.start()
     is_up.wait()
     try:
-        yield weather
+        yield proxy
     finally:
         stop.set()
         thread.join()
