@@ -23,7 +23,7 @@ SILENCE_S = 5
 GIVE_UP_S = 600
 
 Habit = Literal["waits", "stops", "vanishes"]
-"""Whether the analyst waits for the exact answer, or once an estimate is usable cancels, or just hangs up."""
+"""Whether the analyst waits for the exact answer, or cancels or disconnects once an estimate is usable."""
 
 
 @dataclass(frozen=True)

@@ -66,9 +66,9 @@ def _check(number: int, scale: float, cluster: Cluster, oracle: Oracle, chance: 
 class Run:
     took_s: float
     running_s: float
-    """The part of that after its `started` event."""
+    """The part of the job's time after its `started` event."""
     escaped: bool
-    """Whether it was over before the kill."""
+    """Whether the job ended before the kill."""
     problem: str | None
 
 

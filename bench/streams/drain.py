@@ -1,7 +1,7 @@
 """Firstlight and Flink take turns to drain one topic's backlog of JSON scans into one-minute windows.
 
 Firstlight's CPU is its nodes' and etcd's, from creating the stream until every record is in the stream's table and
-every window is shown. Flink's is its JVM's. The brokers' is given apart. Both results are held to DuckDB's.
+every window is shown. Flink's is its JVM's. The brokers' is reported apart. DuckDB checks both results.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Sends scans at a fixed rate, times their windows, and holds every window to the senders' own record.
+"""Sends scans at a fixed rate, times their windows, and checks every window against the senders' own record.
 
 A window's delay runs from its end plus the lateness, the soonest that a watermark could pass it, until a client has it.
 Without --urls, four nodes, etcd and three Kafka brokers are started on this machine.

@@ -1,6 +1,6 @@
 """Estimates pass the honesty gate on data that is awkward in each way, and do not pass it by giving no intervals.
 
-Each case runs with many seeds. Three answers are held to the gate: the first estimate, the first usable one, and the
+Each case runs with many seeds. Three answers must pass the gate: the first estimate, the first usable one, and the
 one that `--until-error` stops at.
 """
 

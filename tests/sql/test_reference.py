@@ -1,4 +1,4 @@
-"""The reference queries, through the command, with every early answer held to its receipt."""
+"""The reference queries, through the command, with every early answer checked against its receipt."""
 
 import pytest
 

@@ -30,7 +30,7 @@ class Api:
     url: str
     token: str | None
     silence_s: float | None = None
-    """After so long with no byte, a request fails."""
+    """A request fails if no byte arrives for this long."""
     trust: ssl.SSLContext | None = None
     """For an https:// URL."""
 

@@ -19,14 +19,14 @@ class FlakyProxy:
 
     port: int = 0
     delay_s: float = 0
-    """Before every request."""
+    """The delay before every request."""
     chances: dict[str, float] = field(default_factory=dict)
-    """Of each fate: `fail` with 503, `stall` for ever, or be `cut` in the middle of the reply."""
+    """The probability of each fault: `fail` with 503, `stall` for ever, or be `cut` in the middle of the reply."""
     strikes: re.Pattern = re.compile(b"")
-    """The requests that can meet one, by how they start."""
+    """Faults hit only the requests whose start matches this pattern."""
     outcomes: Counter = field(default_factory=Counter)
     requests: Counter = field(default_factory=Counter)
-    """By their first line."""
+    """The requests so far, by their first line."""
     rng: random.Random = field(default_factory=lambda: random.Random(1))
 
     def draw(self, request: bytes) -> str:

@@ -1,4 +1,4 @@
-"""Holds what one client saw of one job against promises 1 to 3.
+"""Checks what one client saw of one job against promises 1 to 3.
 
 1. The exact answer equals a clean batch run.
 2. Each early answer states its coverage, and reflects just a whole, committed prefix of chunks from each map.

@@ -33,8 +33,8 @@ use firstlight_model::api::Event;
 use tokio::runtime;
 
 use crate::connect::Remote;
-use crate::output::Format;
-use crate::query::Query;
+use crate::output::PrintFormat;
+use crate::query::QueryArguments;
 
 /// SQL over big tables, with estimates at once that tighten until they are exact.
 #[derive(Parser)]
@@ -51,10 +51,10 @@ enum Command {
   firstlight sql --format csv - < report.sql > report.csv")]
     Sql {
         /// How to print the answers
-        #[arg(long, value_enum, default_value_t = Format::Table)]
-        format: Format,
+        #[arg(long, value_enum, default_value_t = PrintFormat::Table)]
+        format: PrintFormat,
         #[command(flatten)]
-        query: Query,
+        query: QueryArguments,
     },
     /// Type one query after another, with history and completion
     #[command(
@@ -67,13 +67,13 @@ enum Command {
       --mapper 'awk -f count.awk' --combiner 'awk -f sum.awk' --reducer 'awk -f sum.awk'")]
     Mapreduce {
         /// How to print the answers
-        #[arg(long, value_enum, default_value_t = Format::Table)]
-        format: Format,
+        #[arg(long, value_enum, default_value_t = PrintFormat::Table)]
+        format: PrintFormat,
         #[command(flatten)]
         job: mapreduce::MapReduce,
     },
     /// Show how a query would run, without running it
-    Explain(Query),
+    Explain(QueryArguments),
     /// Attach to a job, and show what `sql` would. Ctrl-C leaves it running
     Watch {
         /// The job's id or name, from `firstlight jobs`
@@ -84,8 +84,8 @@ enum Command {
         #[command(flatten)]
         remote: Remote,
         /// How to print the answers
-        #[arg(long, value_enum, default_value_t = Format::Table)]
-        format: Format,
+        #[arg(long, value_enum, default_value_t = PrintFormat::Table)]
+        format: PrintFormat,
     },
     /// List a cluster's jobs
     Jobs(Remote),
@@ -222,9 +222,9 @@ fn main() -> ExitCode {
     };
     let prints_events = matches!(
         command,
-        Command::Sql { format: Format::Jsonl, .. }
-            | Command::Mapreduce { format: Format::Jsonl, .. }
-            | Command::Watch { format: Format::Jsonl, .. }
+        Command::Sql { format: PrintFormat::Jsonl, .. }
+            | Command::Mapreduce { format: PrintFormat::Jsonl, .. }
+            | Command::Watch { format: PrintFormat::Jsonl, .. }
     );
     let outcome = command.runtime().map_err(Into::into).and_then(|runtime| {
         let outcome = runtime.block_on(command.run());

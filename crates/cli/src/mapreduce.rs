@@ -11,7 +11,7 @@ use firstlight_model::{Code, Commands, Options, Source, Step, UserProgram};
 
 use crate::connect::Remote;
 use crate::node;
-use crate::output::Format;
+use crate::output::PrintFormat;
 use crate::paths::absolute;
 use crate::query::{ContinuousOptions, OnInterrupt, STOP_HINT, Tuning, follow};
 use crate::signals::Signals;
@@ -70,7 +70,7 @@ fn variable(text: &str) -> Result<(String, String), &'static str> {
 
 impl MapReduce {
     /// Runs the job, and shows its answers.
-    pub async fn run(&self, format: Format) -> Result<ExitCode> {
+    pub async fn run(&self, format: PrintFormat) -> Result<ExitCode> {
         let (files, signals) = (self.files()?, Signals::listen()?);
         let run = async |client: &Client| {
             let options = Options { every: self.every, output: self.output.clone(), ..self.tuning.options() };

@@ -13,7 +13,7 @@ use futures::future::{Fuse, FutureExt, try_join_all};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use crate::connect::Remote;
-use crate::output::{self, Format, View};
+use crate::output::{self, PrintFormat, View};
 use crate::signals::{INTERRUPTED, Signals};
 use crate::{catalog, node, paths};
 
@@ -25,7 +25,7 @@ pub const STOP_HINT: &str = "Ctrl-C stops the job";
 
 /// A query, and where and how to run it.
 #[derive(clap::Args)]
-pub struct Query {
+pub struct QueryArguments {
     /// The query, or - to read it from standard input
     // SQL may open with a `--` comment.
     #[arg(value_name = "SQL", allow_hyphen_values = true, value_parser = not_an_option)]
@@ -121,9 +121,9 @@ fn not_an_option(text: &str) -> Result<String, &'static str> {
     if is_option { Err("there is no such option") } else { Ok(text.into()) }
 }
 
-impl Query {
+impl QueryArguments {
     /// Runs the query, and shows its answers.
-    pub async fn run(&self, format: Format) -> Result<ExitCode> {
+    pub async fn run(&self, format: PrintFormat) -> Result<ExitCode> {
         let sql = self.text()?;
         let run = async |client: &Client, signals: &Signals| {
             let events = client.submit(sql, self.options());
@@ -159,7 +159,7 @@ impl Query {
 
     /// The job's options.
     fn options(&self) -> Options {
-        let Query { every, until_error, output_format, .. } = *self;
+        let QueryArguments { every, until_error, output_format, .. } = *self;
         let options =
             Options { every, until_error, output: self.output.clone(), output_format, ..self.tuning.options() };
         self.continuous.added_to(options)
@@ -215,7 +215,7 @@ impl LocalTables {
 }
 
 /// Follows an existing job. Ctrl-C leaves it running.
-pub async fn watch(job: &str, after: u64, remote: &Remote, format: Format) -> Result<ExitCode> {
+pub async fn watch(job: &str, after: u64, remote: &Remote, format: PrintFormat) -> Result<ExitCode> {
     let (events, signals) = (remote.client()?.watch_after(job, after), Signals::listen()?);
     follow(events, format.view("Ctrl-C detaches").as_mut(), &signals, OnInterrupt::Detach).await
 }

@@ -115,7 +115,9 @@ async fn send(client: &Client, stream: &str) -> Result<()> {
     client.nodes().await?;
     let (sender, mut pieces) = mpsc::channel(BATCH_PIECES);
     let reading = std::thread::spawn(move || read_pieces(&sender));
-    let (mut batch, mut lines, mut accepted, mut rejected) = (Vec::new(), 0, 0, 0);
+    let mut batch = Vec::new();
+    let mut lines = 0;
+    let (mut accepted, mut rejected) = (0, 0);
     while pieces.recv_many(&mut batch, BATCH_PIECES).await > 0 {
         let body = std::mem::take(&mut batch).concat();
         let count = body.iter().filter(|&&byte| byte == b'\n').count() as u64;

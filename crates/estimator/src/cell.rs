@@ -18,7 +18,7 @@ pub struct OutputColumn<'a> {
 
 /// An estimate and its interval.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Cell {
+pub(super) struct CellEstimate {
     pub(super) value: f64,
     pub(super) low: f64,
     pub(super) high: f64,

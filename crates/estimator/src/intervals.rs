@@ -8,7 +8,7 @@ use firstlight_compute::aggregate::{Aggregation, Observations};
 use firstlight_compute::{Page, Result};
 
 use super::block_sample::{BlockSample, MeasureTotals};
-use super::cell::{Cell, OutputColumn};
+use super::cell::{CellEstimate, OutputColumn};
 use super::floats::{from_floats, to_floats};
 use super::linearisation::{CallEstimate, Groups};
 use super::margin::{self, MIN_BLOCKS_FOR_INTERVALS, Margin};
@@ -136,7 +136,7 @@ impl ShownRows<'_> {
     }
 
     /// One column's interval in each row.
-    fn cells(&self, output: &OutputColumn<'_>, bias: SelectionBias) -> Result<Vec<Result<Cell, Reason>>> {
+    fn cells(&self, output: &OutputColumn<'_>, bias: SelectionBias) -> Result<Vec<Result<CellEstimate, Reason>>> {
         let column = (output.evaluate)(&self.columns)?;
         let is_number = column.data_type().is_numeric() && !output.calls.is_empty();
         let (groups, estimates) = match self.estimates(&output.calls, is_rate(output.name))? {
@@ -153,7 +153,7 @@ impl ShownRows<'_> {
 
         // A step function such as `round(x)` may be the same at both limits. Before claiming that it is certain, try
         // margins twice as wide.
-        let is_flat = |cell: &Result<Cell, Reason>| cell.is_ok_and(|cell| cell.low == cell.high);
+        let is_flat = |cell: &Result<CellEstimate, Reason>| cell.is_ok_and(|cell| cell.low == cell.high);
         if cells.iter().any(is_flat) {
             let further = self.propagate(output, &estimates, &margins, &values, 2.0);
             cells.iter_mut().zip(further).filter(|(cell, _)| is_flat(cell)).for_each(|(cell, wider)| *cell = wider);
@@ -179,7 +179,7 @@ impl ShownRows<'_> {
         margins: &[Result<Vec<Margin>, Reason>],
         values: &[f64],
         multiplier: f64,
-    ) -> Vec<Result<Cell, Reason>> {
+    ) -> Vec<Result<CellEstimate, Reason>> {
         let at = |place: usize, side: fn(&Margin) -> &[f64]| -> Result<Vec<f64>> {
             let mut columns = self.columns.clone();
             for (nth, (estimate, &call)) in estimates.iter().zip(&output.calls).enumerate() {
@@ -231,8 +231,9 @@ impl Effects {
         self.turning += if product < 0.0 { 0.0 } else { product };
     }
 
-    fn around(self, value: f64) -> Result<Cell, Reason> {
-        let cell = Cell { value, low: value - self.below.sqrt(), high: value + self.above.sqrt(), may_stop: true };
+    fn around(self, value: f64) -> Result<CellEstimate, Reason> {
+        let cell =
+            CellEstimate { value, low: value - self.below.sqrt(), high: value + self.above.sqrt(), may_stop: true };
         let is_monotonic = self.turning <= (self.below + self.above) / 16.0;
         if is_monotonic && (cell.high - cell.low).is_finite() { Ok(cell) } else { Err(Reason::Erratic) }
     }

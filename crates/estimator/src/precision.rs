@@ -6,7 +6,7 @@
 use arrow::array::UInt64Array;
 use firstlight_compute::Precision;
 
-use super::cell::{Cell, OutputColumn};
+use super::cell::{CellEstimate, OutputColumn};
 use super::linearisation::Groups;
 use super::reason::Reason;
 
@@ -106,7 +106,12 @@ impl Grade {
     }
 
     /// Counts one of the row's cells.
-    pub(super) fn add(&mut self, output: &OutputColumn<'_>, cell: &Result<Cell, Reason>, until_error: Option<f64>) {
+    pub(super) fn add(
+        &mut self,
+        output: &OutputColumn<'_>,
+        cell: &Result<CellEstimate, Reason>,
+        until_error: Option<f64>,
+    ) {
         self.can_have_intervals |= !cell.is_err_and(Reason::is_permanent);
         if cell.is_err_and(|reason| reason.is_permanent() || reason == Reason::NoValue) {
             return;

@@ -63,7 +63,7 @@ pub enum Event<Rows> {
     Window(Window<Rows>),
     /// The job's windows that are still open, as far as they have been read.
     Provisional(Provisional<Rows>),
-    /// News that is not an answer.
+    /// A change of status that is not an answer.
     Status {
         /// `recovering`, or `running` once that is over.
         state: String,

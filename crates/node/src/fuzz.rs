@@ -25,8 +25,8 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::cluster::wire::{Message, Request, decode, encode};
-use crate::jobs::event::News;
+use crate::cluster::wire::{Message, PeerRequest, decode, encode};
+use crate::jobs::event::JobUpdate;
 
 /// Fuzzes the decoding of a `T` from `start` followed by zeros. Zeros decode as nearly any type, which gives the fuzzer
 /// a valid input to mutate.
@@ -37,8 +37,8 @@ fn fuzz_value<T: DeserializeOwned>(start: &[u8]) {
 #[test]
 fn what_nodes_send_and_store() {
     (0..4).for_each(|kind| fuzz_value::<Message>(&[kind]));
-    fuzz_value::<Request>(&[]);
-    fuzz_value::<News>(&[]);
+    fuzz_value::<PeerRequest>(&[]);
+    fuzz_value::<JobUpdate>(&[]);
     fuzz_value::<JobState>(&[]);
     fuzz_value::<Plan>(&encode(&("ana", "2027-01-04T12:00:00Z", Work::Sql("SELECT 1".into()), Options::default())));
 }

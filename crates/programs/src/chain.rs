@@ -42,9 +42,9 @@ impl Stage for ReduceThenMap {
     /// Returns a page for each run of the next mapper, and a last page with the counters and the output's digest.
     fn run(&self, task: Task) -> Result<Pages<'_>> {
         let is_exact = task.coverage.as_ref().is_some_and(|coverage| coverage.complete);
-        let Task { partition, partitions, inputs, space, pause, .. } = task;
+        let Task { partition, partitions, inputs, run_store, pause, .. } = task;
         let state = inputs[0].read(HashRange::ALL);
-        let writer = || Ok(SpoolWriter::new(&space));
+        let writer = || Ok(SpoolWriter::new(&run_store));
         let (reduced, counters) = self.steps.reduce(self.next - 1, state, is_exact, &*pause, writer)?;
         let reduced = reduced.finish()?;
 

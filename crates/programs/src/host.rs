@@ -27,7 +27,7 @@ pub trait Host: Send + Sync {
     fn log(&self, entry: String);
 
     /// The node's memory and disk, for runs of the program's own.
-    fn space(&self) -> &RunStore;
+    fn run_store(&self) -> &RunStore;
 
     /// A folder for scratch files, which is emptied when the node starts.
     fn scratch(&self) -> PathBuf;

@@ -23,7 +23,7 @@ pub struct Reader {
 /// The batches of one chunk. Lines come as one `Binary` column, `line`; a table's columns come in its own types.
 pub struct Batches<'a> {
     reader: &'a Reader,
-    decoded: firstlight_storage::tables::Batches,
+    decoded: firstlight_storage::tables::BlockBatches,
     weight: u64,
 }
 

@@ -35,19 +35,19 @@ pub(super) struct Pair<Text> {
 }
 
 /// One row of a page.
-pub(super) enum Entry<'a> {
+pub(super) enum PageEntry<'a> {
     Pair(Pair<&'a [u8]>),
     Counter { group: &'a [u8], name: &'a [u8], amount: i64 },
 }
 
-impl<'a> Entry<'a> {
-    fn parse(bytes: &'a [u8], amount: i64) -> Entry<'a> {
+impl<'a> PageEntry<'a> {
+    fn parse(bytes: &'a [u8], amount: i64) -> PageEntry<'a> {
         if let [NEWLINE, counter @ ..] = bytes {
             let (group, name) = split(counter, NEWLINE);
-            return Entry::Counter { group, name, amount };
+            return PageEntry::Counter { group, name, amount };
         }
         let (key, value) = split(bytes, b'\t');
-        Entry::Pair(Pair { key, value, repeats: amount })
+        PageEntry::Pair(Pair { key, value, repeats: amount })
     }
 }
 
@@ -56,8 +56,8 @@ pub(super) fn split(bytes: &[u8], separator: u8) -> (&[u8], &[u8]) {
     memchr::memchr(separator, bytes).map_or((bytes, &[]), |at| (&bytes[..at], &bytes[at + 1..]))
 }
 
-pub(super) fn entries(page: &Page) -> impl Iterator<Item = Entry<'_>> {
-    rows(page).map(|(_, bytes, amount)| Entry::parse(bytes, amount))
+pub(super) fn entries(page: &Page) -> impl Iterator<Item = PageEntry<'_>> {
+    rows(page).map(|(_, bytes, amount)| PageEntry::parse(bytes, amount))
 }
 
 /// Adds to one counter.

@@ -14,7 +14,7 @@ use firstlight_compute::{Page, Pages, Result};
 use firstlight_model::api::Counters;
 
 use super::host::Pause;
-use super::pairs::{self, Entry, Pair};
+use super::pairs::{self, PageEntry, Pair};
 use super::spool::{BLOB_BYTES, Spool, SpoolWriter};
 
 /// How much is sorted at a time, counting what the sort itself needs for each pair.
@@ -30,7 +30,12 @@ pub(super) struct SortedPairs {
 }
 
 impl SortedPairs {
-    pub(super) fn new(pages: Pages<'_>, buffer_bytes: usize, space: &RunStore, pause: Pause) -> Result<SortedPairs> {
+    pub(super) fn new(
+        pages: Pages<'_>,
+        buffer_bytes: usize,
+        run_store: &RunStore,
+        pause: Pause,
+    ) -> Result<SortedPairs> {
         let mut sorted = SortedPairs { spools: Vec::new(), counters: Counters::new() };
         let (mut buffer, mut bytes) = (Vec::new(), 0);
         for page in pages {
@@ -39,16 +44,16 @@ impl SortedPairs {
             bytes += used_bytes + page.rows() * size_of::<Pair<&[u8]>>();
             buffer.push(page);
             if bytes >= buffer_bytes {
-                sorted.add(&std::mem::take(&mut buffer), space)?;
+                sorted.add(&std::mem::take(&mut buffer), run_store)?;
                 bytes = 0;
             }
         }
-        sorted.add(&buffer, space)?;
+        sorted.add(&buffer, run_store)?;
 
         // Merge spools in intermediate passes, until the final merge can take all that are left.
         while sorted.spools.len() > FAN_IN {
             let oldest: Vec<Spool> = sorted.spools.drain(..FAN_IN).collect();
-            let mut writer = SpoolWriter::new(space);
+            let mut writer = SpoolWriter::new(run_store);
             for (pair, number) in SpoolMerge::new(&oldest)?.zip(0u64..) {
                 if number.is_multiple_of(1 << 14) {
                     pause()?;
@@ -65,16 +70,16 @@ impl SortedPairs {
     }
 
     /// Sorts one buffer of pages into a new spool, and adds up their counters.
-    fn add(&mut self, buffer: &[Page], space: &RunStore) -> Result<()> {
+    fn add(&mut self, buffer: &[Page], run_store: &RunStore) -> Result<()> {
         let mut pairs = Vec::with_capacity(buffer.iter().map(Page::rows).sum());
         for entry in buffer.iter().flat_map(pairs::entries) {
             match entry {
-                Entry::Pair(pair) => pairs.push(pair),
-                Entry::Counter { group, name, amount } => pairs::count(&mut self.counters, group, name, amount),
+                PageEntry::Pair(pair) => pairs.push(pair),
+                PageEntry::Counter { group, name, amount } => pairs::count(&mut self.counters, group, name, amount),
             }
         }
         pairs.sort_unstable();
-        let mut writer = SpoolWriter::new(space);
+        let mut writer = SpoolWriter::new(run_store);
         pairs.iter().try_for_each(|pair| write(&mut writer, pair))?;
         self.spools.push(writer.finish()?);
         Ok(())
@@ -110,26 +115,26 @@ fn write(writer: &mut SpoolWriter, Pair { key, value, repeats }: &Pair<impl AsRe
 
 /// The pairs of several spools, in order.
 struct SpoolMerge {
-    cursors: Vec<Cursor>,
+    cursors: Vec<RunCursor>,
     /// The next pair of each cursor that has one.
     heads: BinaryHeap<Reverse<(Pair<Bytes>, usize)>>,
 }
 
-struct Cursor {
+struct RunCursor {
     blobs: Box<dyn Iterator<Item = Result<Bytes>>>,
     unread: Bytes,
 }
 
 impl SpoolMerge {
     fn new(spools: &[Spool]) -> Result<SpoolMerge> {
-        let cursor = |spool: &Spool| Cursor { blobs: Box::new(spool.read(0, spool.len())), unread: Bytes::new() };
+        let cursor = |spool: &Spool| RunCursor { blobs: Box::new(spool.read(0, spool.len())), unread: Bytes::new() };
         let mut merge = SpoolMerge { cursors: spools.iter().map(cursor).collect(), heads: BinaryHeap::new() };
         (0..spools.len()).try_for_each(|cursor| merge.advance(cursor))?;
         Ok(merge)
     }
 
     fn advance(&mut self, cursor: usize) -> Result<()> {
-        let Cursor { blobs, unread } = &mut self.cursors[cursor];
+        let RunCursor { blobs, unread } = &mut self.cursors[cursor];
         if unread.is_empty() {
             let Some(blob) = blobs.next() else { return Ok(()) };
             *unread = blob?;

@@ -26,8 +26,8 @@ pub(super) struct SpoolWriter {
 pub(super) struct Spool(Run);
 
 impl SpoolWriter {
-    pub(super) fn new(space: &RunStore) -> SpoolWriter {
-        SpoolWriter { writer: RunWriter::new(space, Purpose::Reducing), blob: Vec::new(), blobs: 0 }
+    pub(super) fn new(run_store: &RunStore) -> SpoolWriter {
+        SpoolWriter { writer: RunWriter::new(run_store, Purpose::Reducing), blob: Vec::new(), blobs: 0 }
     }
 
     /// Appends one record, which is given in pieces.

@@ -19,7 +19,7 @@ use super::stage_digests;
 pub(super) struct Steps {
     steps: Vec<Step>,
     shell: Shell,
-    space: RunStore,
+    run_store: RunStore,
     partitions: u32,
 }
 
@@ -36,7 +36,7 @@ impl Steps {
         Steps {
             steps: commands.steps.clone(),
             shell: Shell::new(commands.clone(), files.clone(), setup.host.clone()),
-            space: setup.host.space().clone(),
+            run_store: setup.host.run_store().clone(),
             partitions: setup.plan.reducers,
         }
     }
@@ -84,7 +84,7 @@ impl Steps {
         pause: Pause<'_>,
         output: impl Fn() -> Result<Output>,
     ) -> Result<(Output, Counters)> {
-        let sorted = SortedPairs::new(state, SORT_BUFFER_BYTES, &self.space, pause)?;
+        let sorted = SortedPairs::new(state, SORT_BUFFER_BYTES, &self.run_store, pause)?;
         let subject = if is_exact { "a partition" } else { "a partition so far" };
         let task = CommandTask {
             role: "reducer",

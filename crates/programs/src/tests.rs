@@ -6,7 +6,7 @@ use firstlight_model::api::Counters;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::pairs::{self, Collector, Entry};
+use super::pairs::{self, Collector, PageEntry};
 use super::process::LineSink;
 use super::sorting::SortedPairs;
 use super::{spool, stage_digests};
@@ -46,17 +46,17 @@ fn a_hot_key_stays_in_one_partition_but_not_in_one_hash() {
 #[test]
 fn a_reducer_reads_every_pair_in_order_through_many_merges_and_spills() {
     let folder = tempfile::tempdir().unwrap();
-    let space =
+    let run_store =
         RunStore::new(folder.path(), Limits { memory_bytes: 64 << 10, disk_bytes: 1 << 30, threads: 1 }).unwrap();
     let mut lines = random_lines(30_000);
     lines.extend(std::iter::repeat_n("a\tone pair, many times".to_owned(), spool::BLOB_BYTES));
     let pages: Vec<_> = lines.chunks(100).map(|lines| Ok(page(lines, 1))).collect();
-    let sorted = SortedPairs::new(Box::new(pages.into_iter()), 1, &space, &|| Ok(())).unwrap();
+    let sorted = SortedPairs::new(Box::new(pages.into_iter()), 1, &run_store, &|| Ok(())).unwrap();
 
     lines.sort_by(|a, b| a.split_once('\t').cmp(&b.split_once('\t')));
     let read: Vec<u8> = sorted.lines().unwrap().flat_map(Result::unwrap).collect();
     assert!(read == (lines.join("\n") + "\n").as_bytes());
-    assert!(space.spilled_bytes() > 0);
+    assert!(run_store.spilled_bytes() > 0);
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn a_digest_sees_pairs_and_their_repeats_but_not_order_or_counters() {
     let counted = pairs::page_of_counters([(0, &counters)].into_iter(), 2).unwrap();
     assert!(matches!(
         pairs::entries(&counted).next(),
-        Some(Entry::Counter { group: b"time", name: b"ms", amount: 17 })
+        Some(PageEntry::Counter { group: b"time", name: b"ms", amount: 17 })
     ));
     assert_eq!(pairs::digest(&pairs::merge(&[page(&["a\t1"], 2), counted]).unwrap()), digest(&["a\t1"]));
 }

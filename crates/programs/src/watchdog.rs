@@ -208,8 +208,8 @@ impl Host for HeartbeatHost {
         self.0.log(entry);
     }
 
-    fn space(&self) -> &RunStore {
-        self.0.space()
+    fn run_store(&self) -> &RunStore {
+        self.0.run_store()
     }
 
     fn scratch(&self) -> PathBuf {

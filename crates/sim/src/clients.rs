@@ -28,7 +28,7 @@ const CLIENT_TIMEOUT: Duration = millis(1500);
 /// How often a stream looks at its feed.
 const RECONNECT_PAUSE: Duration = millis(100);
 
-/// After this long without news, a stream reads the job state again.
+/// After this long without an update, a stream reads the job state again.
 const RECHECK_PERIOD: Duration = millis(1500);
 const SUSPECT_RECHECK_PERIOD: Duration = millis(250);
 
@@ -41,8 +41,8 @@ const CANCEL_WAIT: Duration = millis(10_000);
 /// A node gives the store this much longer than a request takes to fail here.
 const STORE_GRACE: Duration = millis(1000);
 
-pub(crate) struct Client {
-    stream: Stream,
+pub(crate) struct SimClient {
+    stream: EventStream,
     /// The stream's floor, once its node has read the job state.
     floor: Option<Floor>,
     feed: Option<Feed>,
@@ -58,38 +58,47 @@ pub(crate) struct Client {
 
 /// One attachment of one client.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Stream {
+pub(crate) struct EventStream {
     client: usize,
     number: u32,
     node: NodeId,
 }
 
-/// A stream's call for one coordinator's news.
+/// A stream's call for one coordinator's updates.
 #[derive(Clone, Copy)]
 struct Feed {
     epoch: u32,
     owner: NodeId,
-    /// The node that passes the news on, which is the stream's own if the call is direct.
+    /// The node that passes the updates on, which is the stream's own if the call is direct.
     via: NodeId,
     /// When the route to the coordinator last worked.
-    whole_at: Time,
-    /// When there was last news, or the job state was read for lack of it.
+    connected_at: Time,
+    /// When the last update came, or the job state was read for lack of one.
     checked_at: Time,
     /// When the coordinator was last asked. Asking may be lost here, so it is repeated.
     asked_at: Time,
 }
 
-impl Client {
-    fn new(stream: Stream, now: Time, seen: (u64, u64)) -> Client {
-        Client { stream, floor: None, feed: None, lost_at: None, served_at: now, seen, windows: 0, has_ending: false }
+impl SimClient {
+    fn new(stream: EventStream, now: Time, seen: (u64, u64)) -> SimClient {
+        SimClient {
+            stream,
+            floor: None,
+            feed: None,
+            lost_at: None,
+            served_at: now,
+            seen,
+            windows: 0,
+            has_ending: false,
+        }
     }
 }
 
 impl World {
     pub(crate) fn start_clients(&mut self) {
         for client in 0..self.scenario.clients as usize {
-            let stream = Stream { client, number: 0, node: self.nodes[0].id };
-            self.clients.push(Client::new(stream, self.now, (0, 0)));
+            let stream = EventStream { client, number: 0, node: self.nodes[0].id };
+            self.clients.push(SimClient::new(stream, self.now, (0, 0)));
             // The first is the one that submitted the job, and so follows it from its birth.
             if client == 0 {
                 self.clients[client].floor = Some(Floor::new(0, 0));
@@ -103,14 +112,14 @@ impl World {
     }
 
     /// Sends an estimate from the coordinator's node to a stream's.
-    pub(crate) fn pass_on(&mut self, from: NodeId, via: NodeId, stream: Stream, answer: Rc<Answer>) {
+    pub(crate) fn pass_on(&mut self, from: NodeId, via: NodeId, stream: EventStream, answer: Rc<Answer>) {
         self.send(from, via, move |world| {
             if via != stream.node {
                 return world.pass_on(via, stream.node, stream, answer);
             }
             let now = world.now;
             world.catch_up(stream, &answer.published);
-            let Some(Client { floor: Some(floor), feed, seen, .. }) = world.client_of(stream) else { return };
+            let Some(SimClient { floor: Some(floor), feed, seen, .. }) = world.client_of(stream) else { return };
             if floor.admit(answer.commit.seq) {
                 feed.iter_mut().for_each(|feed| feed.checked_at = now);
                 world.give_answer(stream.client, Some(&answer));
@@ -120,18 +129,18 @@ impl World {
         });
     }
 
-    fn catch_up(&mut self, stream: Stream, published: &Published) {
-        let Some(&mut Client { windows, .. }) = self.client_of(stream) else { return };
+    fn catch_up(&mut self, stream: EventStream, published: &Published) {
+        let Some(&mut SimClient { windows, .. }) = self.client_of(stream) else { return };
         self.clients[stream.client].windows = self.give_windows(published, windows);
     }
 
     /// The stream's client, while that still listens to it.
-    fn client_of(&mut self, stream: Stream) -> Option<&mut Client> {
+    fn client_of(&mut self, stream: EventStream) -> Option<&mut SimClient> {
         Some(&mut self.clients[stream.client]).filter(|client| client.stream == stream && !client.has_ending)
     }
 
     fn look(&mut self, client: usize) {
-        let Client { served_at, has_ending, .. } = self.clients[client];
+        let SimClient { served_at, has_ending, .. } = self.clients[client];
         if has_ending {
             return;
         }
@@ -157,12 +166,12 @@ impl World {
     }
 
     fn attach_elsewhere(&mut self, client: usize) {
-        let Client { stream: last, seen, .. } = self.clients[client];
+        let SimClient { stream: last, seen, .. } = self.clients[client];
         let living: Vec<NodeId> = self.nodes.iter().filter(|node| node.process.is_some()).map(|node| node.id).collect();
         let Some(node) = self.pick_other(&living, &[last.node]).or(living.first().copied()) else { return };
-        let stream = Stream { client, number: last.number + 1, node };
+        let stream = EventStream { client, number: last.number + 1, node };
         trace!(self, "client {client} attaches to {node}");
-        self.clients[client] = Client::new(stream, self.now, seen);
+        self.clients[client] = SimClient::new(stream, self.now, seen);
         // Half of the clients forget what they have seen, so that only the stored cut protects them.
         let after = if self.rng.percent(50) { seen.0 } else { 0 };
         self.on(node, Duration::ZERO, move |world| {
@@ -181,7 +190,7 @@ impl World {
 
     /// Ends the stream if the store is away or the job is over. Or else `then` gets the job state, and whether its
     /// coordinator holds a lease.
-    fn read_job_state(&mut self, stream: Stream, then: impl FnOnce(&mut World, &JobState, bool) + 'static) {
+    fn read_job_state(&mut self, stream: EventStream, then: impl FnOnce(&mut World, &JobState, bool) + 'static) {
         let read = |world: &mut World| {
             let job_state = world.store.job_state()?;
             Some((job_state.clone(), world.store.holds_lease(world.now, job_state.coordinator)))
@@ -213,22 +222,22 @@ impl World {
         streams.collect::<Vec<_>>().into_iter().for_each(|stream| self.end_stream(stream));
     }
 
-    fn end_stream(&mut self, stream: Stream) {
+    fn end_stream(&mut self, stream: EventStream) {
         if self.client_of(stream).is_some() {
             self.mark(Mark::ClientReattached);
             self.attach_elsewhere(stream.client);
         }
     }
 
-    fn open_feed(&mut self, stream: Stream, epoch: u32, owner: NodeId, via: NodeId) {
+    fn open_feed(&mut self, stream: EventStream, epoch: u32, owner: NodeId, via: NodeId) {
         let now = self.now;
-        let feed = Feed { epoch, owner, via, whole_at: now, checked_at: now, asked_at: now };
+        let feed = Feed { epoch, owner, via, connected_at: now, checked_at: now, asked_at: now };
         self.clients[stream.client].feed = Some(feed);
         self.follow(stream, feed);
     }
 
     /// The node's loop for one stream: it watches the feed, and rereads the job state when the feed is lost or quiet.
-    fn serve_stream(&mut self, stream: Stream) {
+    fn serve_stream(&mut self, stream: EventStream) {
         let now = self.now;
         let Some(client) = self.client_of(stream) else { return };
         client.served_at = now;
@@ -236,13 +245,13 @@ impl World {
         self.on(stream.node, RECONNECT_PAUSE, move |world| world.serve_stream(stream));
         let Some(mut feed) = feed else { return };
 
-        let is_whole = self.is_linked(stream.node, feed.via) && self.is_linked(feed.via, feed.owner);
-        let is_refused = is_whole && self.process(feed.owner).coordinator_driver.is_none();
-        if is_refused || now - feed.whole_at >= CALL_SILENCE {
+        let is_connected = self.is_linked(stream.node, feed.via) && self.is_linked(feed.via, feed.owner);
+        let is_refused = is_connected && self.process(feed.owner).coordinator_driver.is_none();
+        if is_refused || now - feed.connected_at >= CALL_SILENCE {
             return self.on_feed_lost(stream, feed.epoch);
         }
-        if is_whole {
-            feed.whole_at = now;
+        if is_connected {
+            feed.connected_at = now;
             self.clients[stream.client].lost_at = None;
         }
         if now - feed.asked_at >= LOOK {
@@ -263,7 +272,7 @@ impl World {
         self.clients[stream.client].feed = Some(feed);
     }
 
-    fn on_feed_lost(&mut self, stream: Stream, epoch: u32) {
+    fn on_feed_lost(&mut self, stream: EventStream, epoch: u32) {
         let lost_at = *self.clients[stream.client].lost_at.get_or_insert(self.now);
         self.read_job_state(stream, move |world, job_state, holds_lease| {
             let (owner, has_failed) = (job_state.coordinator, job_state.epoch == epoch);
@@ -276,7 +285,7 @@ impl World {
         });
     }
 
-    fn follow(&mut self, stream: Stream, Feed { epoch, owner, via, .. }: Feed) {
+    fn follow(&mut self, stream: EventStream, Feed { epoch, owner, via, .. }: Feed) {
         self.send(stream.node, via, move |world| {
             world.send(via, owner, move |world| world.subscribe(stream, owner, via));
         });
@@ -285,7 +294,7 @@ impl World {
         }
     }
 
-    fn subscribe(&mut self, stream: Stream, owner: NodeId, via: NodeId) {
+    fn subscribe(&mut self, stream: EventStream, owner: NodeId, via: NodeId) {
         let Some(coordinator_driver) = &mut self.process(owner).coordinator_driver else { return };
         coordinator_driver.followers.insert(stream, via);
         if let Some(answer) = coordinator_driver.shown.clone() {

@@ -11,7 +11,7 @@ use firstlight_protocol::{
 };
 
 use crate::checks::{Answer, POISONED};
-use crate::clients::Stream;
+use crate::clients::EventStream;
 use crate::rng::millis;
 use crate::store::Version;
 use crate::world::{World, trace};
@@ -30,8 +30,8 @@ pub(crate) struct CoordinatorDriver {
     /// The answer that was made last.
     answer: Option<Rc<Answer>>,
     pub(crate) shown: Option<Rc<Answer>>,
-    /// Each with the node that passes the news on to it.
-    pub(crate) followers: BTreeMap<Stream, NodeId>,
+    /// Each with the node that passes the updates on to it.
+    pub(crate) followers: BTreeMap<EventStream, NodeId>,
     /// Work that is under way for this coordinator holds a weak handle on this, and ends when it does.
     life: Rc<()>,
 }

@@ -42,4 +42,4 @@ pub use faults::{FOREVER, Fault, Harm, Moment, Victim};
 pub use marks::Mark;
 pub use outcome::{CallTimes, Outcome, SeedReport};
 pub use scenario::{FIRST_CONTINUOUS_SEED, FIRST_STAGED_SEED, Hazards, Poison, Scenario};
-pub use windows::Stream;
+pub use windows::SimStream;

@@ -22,13 +22,13 @@ const DELAY_MAX: Duration = millis(3000);
 type OnEnd<T> = Box<dyn FnOnce(&mut World, Option<T>)>;
 
 /// A call that has been made, and that [`World::reply`] ends.
-pub(crate) struct Call<T> {
+pub(crate) struct PendingCall<T> {
     caller: NodeId,
     server: NodeId,
     on_end: RefCell<Option<OnEnd<T>>>,
 }
 
-impl<T> Call<T> {
+impl<T> PendingCall<T> {
     fn end(&self, world: &mut World, reply: Option<T>) {
         if let Some(on_end) = self.on_end.take() {
             on_end(world, reply);
@@ -55,10 +55,10 @@ impl World {
         &mut self,
         caller: NodeId,
         server: NodeId,
-        serve: impl FnOnce(&mut World, Rc<Call<T>>) + Clone + 'static,
+        serve: impl FnOnce(&mut World, Rc<PendingCall<T>>) + Clone + 'static,
         on_end: impl FnOnce(&mut World, Option<T>) + 'static,
     ) {
-        let call = Rc::new(Call { caller, server, on_end: RefCell::new(Some(Box::new(on_end))) });
+        let call = Rc::new(PendingCall { caller, server, on_end: RefCell::new(Some(Box::new(on_end))) });
         let served = call.clone();
         if self.is_alive(server) && self.send(caller, server, move |world| serve(world, served)) {
             self.watch(call);
@@ -67,7 +67,7 @@ impl World {
         }
     }
 
-    pub(crate) fn reply<T: 'static>(&mut self, call: Rc<Call<T>>, reply: Option<T>) {
+    pub(crate) fn reply<T: 'static>(&mut self, call: Rc<PendingCall<T>>, reply: Option<T>) {
         let ended = call.clone();
         if !self.transmit(call.server, call.caller, move |world| ended.end(world, reply)) {
             self.break_off(call);
@@ -97,14 +97,14 @@ impl World {
     }
 
     /// A connection may be reset at once, or found dead only by its silence.
-    fn break_off<T: 'static>(&mut self, call: Rc<Call<T>>) {
+    fn break_off<T: 'static>(&mut self, call: Rc<PendingCall<T>>) {
         let delay = self.rng.pick(&[millis(1), millis(400), CALL_SILENCE]);
         self.on(call.caller, delay, move |world| call.end(world, None));
     }
 
-    fn watch<T: 'static>(&mut self, call: Rc<Call<T>>) {
+    fn watch<T: 'static>(&mut self, call: Rc<PendingCall<T>>) {
         self.on(call.caller, CALL_SILENCE, move |world| {
-            let Call { caller, server, .. } = *call;
+            let PendingCall { caller, server, .. } = *call;
             if !world.is_alive(server) || world.is_frozen(server) || !world.is_heard(server, caller) {
                 call.end(world, None);
             } else if call.on_end.borrow().is_some() {

@@ -14,7 +14,7 @@ use crate::Scenario;
 use crate::coordinator_driver::CoordinatorDriver;
 use crate::rng::{Rng, millis};
 use crate::worker_driver::WorkerDriver;
-use crate::world::{Task, World, trace};
+use crate::world::{Callback, World, trace};
 
 /// How often a node renews its lease, and catches up with the store.
 const HEARTBEAT: Duration = millis(400);
@@ -27,11 +27,11 @@ const BEATS_TO_FEEL_SLOW: u32 = 6;
 /// How many times longer work takes on a node that has been slowed.
 const SLOWDOWN: u32 = 100;
 
-pub(crate) struct Node {
+pub(crate) struct SimNode {
     pub(crate) id: NodeId,
     pub(crate) process: Option<Process>,
     /// What the node would have done while it was frozen.
-    pub(crate) backlog: Vec<Task>,
+    pub(crate) backlog: Vec<Callback>,
     pub(crate) active_faults: ActiveFaults,
     clock_offset: Duration,
     /// How far its clock moves while true time moves a thousand.
@@ -66,9 +66,9 @@ pub(crate) struct ActiveFaults {
     pub(crate) unheard_by: BTreeMap<u32, Time>,
 }
 
-impl Node {
-    pub(crate) fn new(seat: u32, scenario: &Scenario, rng: &mut Rng) -> Node {
-        Node {
+impl SimNode {
+    pub(crate) fn new(seat: u32, scenario: &Scenario, rng: &mut Rng) -> SimNode {
+        SimNode {
             id: NodeId { seat, incarnation: 0 },
             process: None,
             backlog: Vec::new(),
@@ -81,11 +81,11 @@ impl Node {
 }
 
 impl World {
-    pub(crate) fn node(&self, id: NodeId) -> &Node {
+    pub(crate) fn node(&self, id: NodeId) -> &SimNode {
         &self.nodes[id.seat as usize]
     }
 
-    pub(crate) fn node_mut(&mut self, id: NodeId) -> &mut Node {
+    pub(crate) fn node_mut(&mut self, id: NodeId) -> &mut SimNode {
         &mut self.nodes[id.seat as usize]
     }
 

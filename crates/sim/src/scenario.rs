@@ -11,7 +11,7 @@ use firstlight_protocol::Time;
 use crate::rng::{Rng, millis};
 use crate::stages::random_stage_graph;
 use crate::worker_driver::HUGE;
-use crate::{FOREVER, Fault, Harm, Moment, Stream, Victim};
+use crate::{FOREVER, Fault, Harm, Moment, SimStream, Victim};
 
 /// The seeds from this one on draw jobs that have stages.
 pub const FIRST_STAGED_SEED: u64 = 1_000_000_000;
@@ -39,7 +39,7 @@ pub struct Scenario {
     /// The job's stages.
     pub stage_graph: StageGraph,
     /// What the job reads, if it is continuous. Each map then has one more chunk, which closes every window.
-    pub stream: Option<Stream>,
+    pub stream: Option<SimStream>,
     /// The job's refresh period.
     pub every: Duration,
     /// Whether the job has no early answers.
@@ -230,7 +230,7 @@ impl Scenario {
             scenario.faults.push(scenario.random_lasting_fault(rng, length));
         }
         if seed >= FIRST_CONTINUOUS_SEED {
-            let stream = Some(Stream::random(rng, length));
+            let stream = Some(SimStream::random(rng, length));
             let (huge_block, huge_partition, poison, sufficient_percent) = Default::default();
             scenario = Scenario {
                 stream,

@@ -10,7 +10,7 @@ use firstlight_model::{ChunkId, Cut, Input, Label, NodeId, Partition, StageGraph
 use firstlight_protocol::{Commit, Gathered, Pull, Pulled, StageResult, StageRun};
 
 use crate::data::{self, Data};
-use crate::network::Call;
+use crate::network::PendingCall;
 use crate::rng::{Rng, millis};
 use crate::worker_driver::HUGE;
 use crate::world::{World, trace};
@@ -140,7 +140,7 @@ impl World {
         });
     }
 
-    fn serve_pull(&mut self, id: NodeId, pull: Pull, call: Rc<Call<Served>>, timeout: Duration) {
+    fn serve_pull(&mut self, id: NodeId, pull: Pull, call: Rc<PendingCall<Served>>, timeout: Duration) {
         let Some(Gathered { label, pieces }) = self.tell_worker(id, |worker, _| worker.output(&pull)).flatten() else {
             let Some(left) = timeout.checked_sub(OUTPUT_LOOK) else {
                 self.mark(Mark::OutputAwaited);

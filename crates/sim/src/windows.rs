@@ -23,7 +23,7 @@ const RECORDS_IN_A_CHUNK_MAX: u32 = 4;
 
 /// What a continuous job reads.
 #[derive(Clone, Copy, Debug)]
-pub struct Stream {
+pub struct SimStream {
     /// The job's windows.
     pub windowing: Windowing,
     /// The first that is wanted.
@@ -47,7 +47,7 @@ pub(crate) struct Saved {
 
 /// The whole stream, and the windows that a correct run must publish.
 pub(crate) struct Log {
-    stream: Stream,
+    stream: SimStream,
     seed: u64,
     /// How many chunks each map will have.
     lengths: Vec<u32>,
@@ -57,10 +57,10 @@ pub(crate) struct Log {
     published: Vec<Saved>,
 }
 
-impl Stream {
-    pub(crate) fn random(rng: &mut Rng, length: Duration) -> Stream {
+impl SimStream {
+    pub(crate) fn random(rng: &mut Rng, length: Duration) -> SimStream {
         let slide = SPAN / rng.pick(&[2, 8, 30]);
-        Stream {
+        SimStream {
             windowing: Windowing::new(slide, slide * rng.pick(&[2, 2, 3, 8]) / 2).expect("these are sound"),
             first: rng.pick(&[-10, -10, 1]),
             disorder_micros: rng.pick(&[1, SPAN / 20, SPAN / 3]),
@@ -84,7 +84,7 @@ impl Fault {
 }
 
 impl Log {
-    pub(crate) fn new(stream: Stream, seed: u64, lengths: &Cut) -> Log {
+    pub(crate) fn new(stream: SimStream, seed: u64, lengths: &Cut) -> Log {
         let lengths: Vec<u32> = lengths.prefixes().iter().map(|length| length + 1).collect();
         let mut log = Log { stream, seed, lengths, expected: Vec::new(), published: Vec::new() };
         let all = Cut::from(log.lengths.clone()).label();
@@ -124,7 +124,7 @@ impl Log {
     }
 
     fn windows_of(&self, record: ChunkId) -> std::ops::Range<WindowId> {
-        let Stream { windowing, disorder_micros, .. } = self.stream;
+        let SimStream { windowing, disorder_micros, .. } = self.stream;
         let ahead = mix(!self.seed, mix(record.map.into(), record.seq.into())) % disorder_micros as u64;
         let time = self.watermark(record.map, record.seq / RECORDS_IN_A_CHUNK_MAX) + ahead as i64;
         windowing.windows_of(windowing.pane_at(time))

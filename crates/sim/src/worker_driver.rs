@@ -12,10 +12,10 @@ use firstlight_protocol::{
 
 use crate::checks::POISONED;
 use crate::data::{self, Data, RunSet};
-use crate::network::Call;
+use crate::network::PendingCall;
 use crate::rng::millis;
 use crate::store::Checkpoint;
-use crate::world::{Task, World, trace};
+use crate::world::{Callback, World, trace};
 use crate::{Mark, Poison};
 
 const TICK: Duration = millis(100);
@@ -28,7 +28,7 @@ const ASSIGNMENT_LOOK: Duration = millis(20);
 const TOMBSTONE_LIFE: Duration = millis(10_000);
 
 /// How often a checkpoint is of the whole state, though the gain would do.
-const WHOLE_CHECKPOINT_PERCENT: u32 = 30;
+const FULL_CHECKPOINT_PERCENT: u32 = 30;
 
 /// How many times longer a huge block takes to map, or a huge partition to reduce.
 pub(crate) const HUGE: u32 = 100;
@@ -37,7 +37,7 @@ pub(crate) struct WorkerDriver {
     worker: Worker<Data>,
     busy_threads: u32,
     /// Computing that is under way. It is cancelled, and its data freed, when the job ends here.
-    tasks: BTreeMap<u64, Task>,
+    tasks: BTreeMap<u64, Callback>,
     tasks_begun: u64,
     /// The slices that each reducer was given and has not folded, to see which it drops.
     unfolded: BTreeMap<ReduceTask, Vec<Weak<RunSet>>>,
@@ -224,7 +224,7 @@ impl World {
         });
     }
 
-    fn receive_slice(&mut self, slice: Slice, chunks: Vec<ChunkId>, call: Rc<Call<()>>, timeout: Duration) {
+    fn receive_slice(&mut self, slice: Slice, chunks: Vec<ChunkId>, call: Rc<PendingCall<()>>, timeout: Duration) {
         let (reduce_task, id) = (slice.reduce_task, slice.reduce_task.node);
         let assignment = self.process(id).worker_driver.as_ref().map(|worker_driver| worker_driver.worker.assignment());
         if assignment.is_none_or(|assignment| {
@@ -281,14 +281,14 @@ impl World {
     }
 
     fn checkpoint(&mut self, reduce_task: ReduceTask, state: Piece<Data>, gain: Option<Piece<Vec<Data>>>) {
-        let gain = gain.filter(|_| !self.rng.percent(WHOLE_CHECKPOINT_PERCENT));
-        let is_whole = gain.is_none();
+        let gain = gain.filter(|_| !self.rng.percent(FULL_CHECKPOINT_PERCENT));
+        let is_full = gain.is_none();
         let Piece { label, digest, data } =
             gain.unwrap_or(Piece { label: state.label, digest: state.digest, data: vec![state.data] });
         let link = Checkpoint { label, digest, chunks: data::read(&data, reduce_task.partition) };
         let write = move |world: &mut World| {
             let chain = world.store.checkpoints.entry(reduce_task).or_default();
-            if is_whole {
+            if is_full {
                 chain.clear();
             }
             chain.push(link);

@@ -13,9 +13,9 @@ use firstlight_model::{NodeId, Scan};
 use firstlight_protocol::{JobSpec, Time};
 
 use crate::checks::Checker;
-use crate::clients::Client;
+use crate::clients::SimClient;
 use crate::data::Heap;
-use crate::node::Node;
+use crate::node::SimNode;
 use crate::rng::Rng;
 use crate::store::Store;
 use crate::windows::Log;
@@ -31,7 +31,7 @@ macro_rules! trace {
 }
 pub(crate) use trace;
 
-pub(crate) type Task = Box<dyn FnOnce(&mut World)>;
+pub(crate) type Callback = Box<dyn FnOnce(&mut World)>;
 
 pub(crate) struct World {
     pub(crate) scenario: Scenario,
@@ -40,11 +40,11 @@ pub(crate) struct World {
     pub(crate) rng: Rng,
     pub(crate) heap: Heap,
     /// The machines, by seat.
-    pub(crate) nodes: Vec<Node>,
+    pub(crate) nodes: Vec<SimNode>,
     pub(crate) store: Store,
     /// The stream, if the job is continuous.
     pub(crate) log: Option<Log>,
-    pub(crate) clients: Vec<Client>,
+    pub(crate) clients: Vec<SimClient>,
     /// The faults that wait for the job to reach their moment.
     pub(crate) pending_faults: Vec<Fault>,
     /// The nodes that have said that they are leaving.
@@ -54,15 +54,15 @@ pub(crate) struct World {
     pub(crate) checker: Checker,
     pub(crate) outcome: Outcome,
     pub(crate) tracing: bool,
-    events: BinaryHeap<Event>,
+    events: BinaryHeap<ScheduledEvent>,
     events_planned: u64,
 }
 
-struct Event {
+struct ScheduledEvent {
     at: Time,
     number: u64,
     node: Option<NodeId>,
-    task: Task,
+    task: Callback,
 }
 
 impl Scenario {
@@ -88,7 +88,7 @@ impl World {
         World {
             now: Time::ZERO,
             heap: Heap::default(),
-            nodes: (0..scenario.nodes).map(|seat| Node::new(seat, &scenario, &mut rng)).collect(),
+            nodes: (0..scenario.nodes).map(|seat| SimNode::new(seat, &scenario, &mut rng)).collect(),
             store: Store::default(),
             log,
             clients: Vec::new(),
@@ -126,7 +126,7 @@ impl World {
     }
 
     fn step(&mut self) {
-        let Event { at, node, task, .. } = self.events.pop().expect("leases are renewed for ever");
+        let ScheduledEvent { at, node, task, .. } = self.events.pop().expect("leases are renewed for ever");
         self.now = at;
         self.outcome.steps += 1;
         self.outcome.most_run_sets = self.outcome.most_run_sets.max(self.heap.run_sets_alive());
@@ -147,9 +147,9 @@ impl World {
         self.plan(Some(node), delay, Box::new(task));
     }
 
-    pub(crate) fn plan(&mut self, node: Option<NodeId>, delay: Duration, task: Task) {
+    pub(crate) fn plan(&mut self, node: Option<NodeId>, delay: Duration, task: Callback) {
         self.events_planned += 1;
-        self.events.push(Event { at: self.now + delay, number: self.events_planned, node, task });
+        self.events.push(ScheduledEvent { at: self.now + delay, number: self.events_planned, node, task });
     }
 
     /// Whether one of the scenario's hazards strikes now.
@@ -163,22 +163,22 @@ impl World {
 }
 
 /// The earliest event is the greatest, so that the heap gives it first.
-impl Ord for Event {
-    fn cmp(&self, other: &Event) -> Ordering {
+impl Ord for ScheduledEvent {
+    fn cmp(&self, other: &ScheduledEvent) -> Ordering {
         (other.at, other.number).cmp(&(self.at, self.number))
     }
 }
 
-impl PartialOrd for Event {
-    fn partial_cmp(&self, other: &Event) -> Option<Ordering> {
+impl PartialOrd for ScheduledEvent {
+    fn partial_cmp(&self, other: &ScheduledEvent) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl PartialEq for Event {
-    fn eq(&self, other: &Event) -> bool {
+impl PartialEq for ScheduledEvent {
+    fn eq(&self, other: &ScheduledEvent) -> bool {
         self.number == other.number
     }
 }
 
-impl Eq for Event {}
+impl Eq for ScheduledEvent {}

@@ -24,7 +24,7 @@ SHOWN_PROBLEMS = 10
 @dataclass(frozen=True)
 class Verdict:
     problems: dict[str, list[str]]
-    """By the name of the check. One that found nothing is left out."""
+    """Violations, by the name of the check. A check that found nothing is left out."""
     counts: Counter
 
     def lines(self) -> Iterator[str]:

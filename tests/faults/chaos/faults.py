@@ -31,10 +31,10 @@ class Kind:
     strike: Callable[[Strike], AbstractContextManager]
     lasts_s: float
     needs: frozenset[str]
-    """`hosts`: a network, and a disk and clock for each node. `root`. `spills`: less memory than state.
-    `stream`: senders and continuous queries. `second`: it takes no aim, and is only for the midst of another fault."""
+    """What the fault needs. `hosts`: a network, and a disk and clock for each node. `root`: root's privileges.
+    `spills`: less memory than state. `stream`: senders and continuous queries. `second`: another fault to overlap."""
     stops_everything: bool
-    """Whether no job can go on until it has healed."""
+    """Whether no job can go on until the fault has healed."""
 
 
 KINDS: dict[str, Kind] = {}

@@ -22,7 +22,7 @@ PARTITIONS = 4
 LATENESS_S, AHEAD_S = 2, 60
 SLIDE_S = 1
 STAMP = "stamp"
-"""The key of a row that differs each time that its window is made, so that no second making passes for the first."""
+"""The key of a row that differs each time its window is computed, so that a recomputed window is detected."""
 
 # How far a scan's time is from the present, and how often: in order, out of order, on the edge, late and future.
 TIME_OFFSETS_S = {0: 78, -0.8 * LATENESS_S: 14, -1.05 * LATENESS_S: 4, -3600: 2, 3600: 2}

@@ -1,7 +1,7 @@
 """What the clients ask. Every answer is small, and changes if any slice of any chunk is lost or counted twice.
 
 The table is small too, so that the oracle can recompute every estimate. A filter that is always true, and costly,
-makes jobs last long enough to be struck. The oracle is spared it.
+makes jobs last long enough for faults to hit them. The oracle's query omits that filter.
 """
 
 from dataclasses import dataclass, field
@@ -23,7 +23,7 @@ class Question:
     """SQL with a `{}` where a WHERE clause may go."""
     options: dict = field(default_factory=dict)
     cause: str | None = None
-    """If it cannot succeed: a pattern that its error must match."""
+    """For a query that cannot succeed: a pattern that its error must match."""
     steps: tuple[dict, ...] = ()
     """If it is a user's program over the table `lines`: its commands. The SQL then says what they should give."""
     writes: bool = False

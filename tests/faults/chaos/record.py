@@ -49,8 +49,8 @@ class Request:
     cause: str | None = None
     exchanges: list[Exchange] = field(default_factory=list)
     output_reads: list[tuple[float, Files | None]] = field(default_factory=list)
-    """If it has an output: what was there, each time that this had changed or a client had heard of the job's end.
-    The time is from before the look."""
+    """The contents of the job's output, each time that they had changed or a client had seen the job end.
+    Each time is taken before the read."""
 
     def look_at_output(self, only_if_changed: bool = False) -> None:
         if "output" in self.options:
@@ -93,7 +93,7 @@ class Batch:
     scans: list[tuple[int, float]]
     """Each record's id and date, which determine the rest of it."""
     bad: list[str]
-    """Lines that are no records. They come last."""
+    """Malformed lines, which are sent after the records."""
     exchanges: list[Exchange] = field(default_factory=list)
 
     @property
@@ -144,9 +144,9 @@ class Fault:
     healed: float | None = None
     victims: list[str] = field(default_factory=list)
     effects: dict = field(default_factory=dict)
-    """What it was seen to do, such as how many packets it dropped."""
+    """The fault's observed effects, such as how many packets it dropped."""
     is_repeat: bool = False
-    """Whether it was struck only because an earlier fault of its kind missed."""
+    """Whether this fault was injected only because an earlier one of its kind missed."""
 
 
 @dataclass
@@ -154,13 +154,13 @@ class Record:
     requests: list[Request] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     jobs: list[dict] = field(default_factory=list)
-    """The cluster's own list, at the end."""
+    """The cluster's own list of jobs, at the end."""
     leaks: list[str] = field(default_factory=list)
     """What the nodes still held when every job had long ended."""
     run_errors: list[str] = field(default_factory=list)
     """Waits that never ended, and nodes that panicked or ended by themselves."""
     noticed: dict[str, int] = field(default_factory=dict)
-    """For each sort of damage, how often the nodes' logs tell of it."""
+    """For each sort of damage, how often the nodes' logs report it."""
     flow: Flow | None = None
 
     def save(self, file: Path) -> None:

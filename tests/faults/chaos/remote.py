@@ -1,6 +1,6 @@
-"""Loads a cluster of real machines while you strike them, and checks what its clients saw.
+"""Loads a cluster of real machines while you inject faults, and checks what its clients saw.
 
-Run it beside a new cluster's folder. Once it says that the load is on, strike, and note each fault as a line of
+Run it beside a new cluster's folder. Once it says that the load is on, inject faults. Note each as a line of
 FOLDER/faults: `KIND STRUCK HEALED`, in Unix time. When all has healed, send it SIGTERM. It exits with 0 only if every
 promise held. Any machine may stay lost but the first in `cluster.json`. It cannot see the nodes' disks and logs.
 """

@@ -40,7 +40,7 @@ class Node:
     log: Path
     host: Host | None = None
     pid: int | None = None
-    """None while it is dead by our hand."""
+    """None from when the test kills the node until it restarts it."""
 
     def signal(self, number: signal.Signals) -> None:
         os.kill(self.pid, number)

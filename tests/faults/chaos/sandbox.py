@@ -1,4 +1,4 @@
-"""A private network, mount table and process table, for a run to wreck.
+"""A private network, mount table and process table, in which a run may inject any fault.
 
 Invariant: nothing made here has a name outside, so runs can share a machine; and the kernel takes it all away when
 the run's first process ends, however it ends.

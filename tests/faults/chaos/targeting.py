@@ -31,7 +31,7 @@ class Strike:
     folders: Iterator[str]
     """How the next nodes to restart will find their folders."""
     attic: Path
-    """Copies of the nodes' folders, from earlier lives."""
+    """Copies of the nodes' folders, from earlier incarnations."""
 
     def hit(self, nodes: list[Node]) -> None:
         """Records that the fault is about to take effect."""

@@ -53,7 +53,7 @@ enum Draw {
     Scanner,
 }
 
-struct Scan {
+struct ScanRow {
     time_micros: i64,
     shipment: i64,
     event: &'static str,
@@ -75,7 +75,7 @@ impl ScanLog {
 
     /// The rows at these positions.
     pub fn batch(&self, positions: Range<u64>) -> Result<RecordBatch, ArrowError> {
-        let scans: Vec<Scan> = positions.map(|position| self.scan(position)).collect();
+        let scans: Vec<ScanRow> = positions.map(|position| self.scan(position)).collect();
         let scans = || scans.iter();
         let depot_names: Vec<String> = (0..=DEPOTS).map(depot_name).collect();
         let depots = StringArray::from_iter_values(scans().map(|scan| &depot_names[scan.depot as usize]));
@@ -97,7 +97,7 @@ impl ScanLog {
         ])
     }
 
-    fn scan(&self, position: u64) -> Scan {
+    fn scan(&self, position: u64) -> ScanRow {
         let tick = position / 6;
         let step = (position + (self.unit(tick, Draw::StepOrder) * 6.0) as u64) % 6;
         // A shipment is numbered by the tick at which it is delivered.
@@ -115,7 +115,7 @@ impl ScanLog {
         let late = unit(Draw::Late) < self.late_rate(destination, delivery_day);
         let slack_minutes = (2 + (240.0 * exponential(Draw::Slack)) as i64) * if late { -1 } else { 1 };
         let weighed = unit(Draw::Weighed) >= 0.01;
-        Scan {
+        ScanRow {
             time_micros: START_MICROS + self.micros(tick) / 1000 * 1000,
             shipment: (shipment * 48_271 % 999_999_999_989) as i64,
             event: EVENTS[step as usize],
@@ -190,7 +190,7 @@ mod tests {
     #[test]
     fn the_log_is_in_time_order_and_skewed() {
         let log = ScanLog::new(60_000, 1);
-        let scans: Vec<Scan> = (0..60_000).map(|position| log.scan(position)).collect();
+        let scans: Vec<ScanRow> = (0..60_000).map(|position| log.scan(position)).collect();
         assert!(scans.is_sorted_by_key(|scan| scan.time_micros));
         assert_eq!(scans.iter().filter(|scan| scan.event == "delivered").count(), 10_000);
         assert!((6000..7400).contains(&scans.iter().filter(|scan| scan.depot == 1).count()));

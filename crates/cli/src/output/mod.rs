@@ -24,7 +24,7 @@ use self::windows::WindowsView;
 
 /// How to print a job's answers.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub enum Format {
+pub enum PrintFormat {
     /// On a terminal, refreshes in place. Otherwise just the last answer, or each window, as plain text
     Table,
     /// Just the last answer, or every window's rows, with a header
@@ -33,14 +33,14 @@ pub enum Format {
     Jsonl,
 }
 
-impl Format {
+impl PrintFormat {
     /// The view that prints this format to standard output. `hint` tells the user what Ctrl-C will do.
     pub fn view(self, hint: &'static str) -> Box<dyn View> {
         match self {
-            Format::Table if io::stdout().is_terminal() => Box::new(WindowsView::or(Live::new(hint), self)),
-            Format::Table => Box::new(WindowsView::or(piped::LastAnswer::new(piped::print_table), self)),
-            Format::Csv => Box::new(WindowsView::or(piped::LastAnswer::new(piped::print_csv), self)),
-            Format::Jsonl => Box::new(piped::JsonLines),
+            PrintFormat::Table if io::stdout().is_terminal() => Box::new(WindowsView::or(Live::new(hint), self)),
+            PrintFormat::Table => Box::new(WindowsView::or(piped::LastAnswer::new(piped::print_table), self)),
+            PrintFormat::Csv => Box::new(WindowsView::or(piped::LastAnswer::new(piped::print_csv), self)),
+            PrintFormat::Jsonl => Box::new(piped::JsonLines),
         }
     }
 }

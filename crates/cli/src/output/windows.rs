@@ -11,7 +11,7 @@ use serde_json::value::RawValue;
 
 use super::answer::{self, JsonValue};
 use super::piped::csv_record;
-use super::{Cell, Format, Screen, Table, View, counted, print};
+use super::{Cell, PrintFormat, Screen, Table, View, counted, print};
 
 /// The open window takes little of the screen, so that the last final one stays in view.
 const OPEN_ROWS: usize = 8;
@@ -31,8 +31,8 @@ pub struct WindowsView {
 }
 
 impl WindowsView {
-    pub fn or(batch: impl View + 'static, format: Format) -> WindowsView {
-        let (batch, is_csv): (Box<dyn View>, _) = (Box::new(batch), format == Format::Csv);
+    pub fn or(batch: impl View + 'static, format: PrintFormat) -> WindowsView {
+        let (batch, is_csv): (Box<dyn View>, _) = (Box::new(batch), format == PrintFormat::Csv);
         WindowsView {
             batch: Some(batch),
             is_csv,

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use self::prompt::{Prompt, is_complete, statements};
 use crate::catalog;
 use crate::connect::Remote;
-use crate::output::{self, Format};
+use crate::output::{self, PrintFormat};
 use crate::query::{LocalTables, OnInterrupt, STOP_HINT, follow};
 use crate::signals::{INTERRUPTED, Signals};
 
@@ -60,7 +60,7 @@ struct ShellSession<'a> {
     client: &'a Client,
     signals: &'a Signals,
     until_error: Option<Fraction>,
-    format: Format,
+    format: PrintFormat,
 }
 
 impl Shell {
@@ -71,7 +71,7 @@ impl Shell {
 
     pub async fn run(&self) -> Result<ExitCode> {
         let run_interactive = async |client: &Client, signals: &Signals| {
-            let session = ShellSession { client, signals, until_error: self.until_error, format: Format::Table };
+            let session = ShellSession { client, signals, until_error: self.until_error, format: PrintFormat::Table };
             if io::stdin().is_terminal() { self.run_interactive(session).await } else { session.run_script().await }
         };
         self.tables.with_client(&self.remote, run_interactive).await
@@ -158,7 +158,7 @@ impl ShellSession<'_> {
             [r"\until", "off"] => self.until_error = None,
             [r"\until", share] => self.until_error = Some(share.parse().map_err(|why: String| anyhow!(why))?),
             [r"\format", name] => {
-                self.format = Format::from_str(name, true).map_err(|_| anyhow!("choose table, csv or jsonl"))?
+                self.format = PrintFormat::from_str(name, true).map_err(|_| anyhow!("choose table, csv or jsonl"))?
             }
             _ => bail!(r"there is no command {entry}; \? lists them"),
         }

@@ -18,7 +18,7 @@ use crate::runs::RunStore;
 #[derive(Clone)]
 pub struct ResultSpill {
     /// Local memory and disk, for data that only this node will read.
-    pub space: RunStore,
+    pub run_store: RunStore,
     /// The shared store, for data that another node may read.
     pub store: SharedStore,
     /// The job's prefix in the shared store. Everything under it is deleted when the job ends.

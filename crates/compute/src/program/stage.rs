@@ -58,7 +58,7 @@ pub struct Task {
     /// The stage's inputs, in the order in which the stage graph lists them.
     pub inputs: Vec<Arc<dyn StageInput>>,
     /// The node's memory and disk, for runs of the stage's own.
-    pub space: RunStore,
+    pub run_store: RunStore,
     /// Yields the thread to more urgent work, and fails if the task was cancelled. The engine calls it for each page
     /// that is read or returned. A stage calls it during other long work, such as between a table's blocks, holding no
     /// lock.

@@ -27,7 +27,7 @@ pub(super) fn merge<'a>(runs: Vec<Run>, range: HashRange, combiner: impl Combine
         match merge_down_to_fan_in(runs, range, &combiner).as_deref() {
             Ok([]) => Box::new(iter::empty()),
             Ok([only]) => only.read(range),
-            Ok(runs) => Box::new(Merge::new(runs, range, combiner)),
+            Ok(runs) => Box::new(MergePass::new(runs, range, combiner)),
             Err(failure) => Box::new(iter::once(Err(failure.clone()))),
         }
     });
@@ -47,19 +47,19 @@ pub(super) fn mergeable_at_once(runs: &[Run], budget: DerivedLimits) -> usize {
 /// Merges the smallest runs, and as few as will do, until one pass can take all that are left.
 fn merge_down_to_fan_in(mut runs: Vec<Run>, range: HashRange, combiner: &impl Combine) -> Result<Vec<Run>> {
     runs.retain(|run| run.reader(range).peek().is_some());
-    let Some(space) = runs.first().map(|run| run.space().clone()) else { return Ok(runs) };
+    let Some(run_store) = runs.first().map(|run| run.run_store().clone()) else { return Ok(runs) };
     // Retained runs are read only for a recovery, whose intermediate runs must not be evicted.
     let is_parcel = runs.iter().all(|run| run.purpose() == Purpose::Mapping);
     let purpose = if is_parcel { Purpose::Mapping } else { Purpose::Reducing };
 
     runs.sort_by_key(Run::bytes);
     loop {
-        let at_once = mergeable_at_once(&runs, space.budget());
+        let at_once = mergeable_at_once(&runs, run_store.budget());
         if at_once == runs.len() {
             return Ok(runs);
         }
         let smallest: Vec<Run> = runs.drain(..at_once.min(runs.len() - at_once + 1)).collect();
-        let merged = Run::write(&space, purpose, Merge::new(&smallest, range, combiner.clone()))?;
+        let merged = Run::write(&run_store, purpose, MergePass::new(&smallest, range, combiner.clone()))?;
         // Put it last rather than in order: the other runs' sizes include rows outside the range, and its size does
         // not.
         runs.push(merged);
@@ -67,7 +67,7 @@ fn merge_down_to_fan_in(mut runs: Vec<Run>, range: HashRange, combiner: &impl Co
 }
 
 /// One pass over some runs. It ends at the first error.
-struct Merge<C> {
+struct MergePass<C> {
     inputs: Vec<MergeInput>,
     combiner: C,
     budget: DerivedLimits,
@@ -75,10 +75,15 @@ struct Merge<C> {
     ready: vec::IntoIter<Page>,
 }
 
-impl<C: Combine> Merge<C> {
-    fn new(runs: &[Run], range: HashRange, combiner: C) -> Merge<C> {
+impl<C: Combine> MergePass<C> {
+    fn new(runs: &[Run], range: HashRange, combiner: C) -> MergePass<C> {
         let inputs = runs.iter().map(|run| MergeInput { reader: run.reader(range), head: None, bytes_per_row: 0.0 });
-        Merge { inputs: inputs.collect(), combiner, budget: runs[0].space().budget(), ready: Vec::new().into_iter() }
+        MergePass {
+            inputs: inputs.collect(),
+            combiner,
+            budget: runs[0].run_store().budget(),
+            ready: Vec::new().into_iter(),
+        }
     }
 
     fn next_window(&mut self) -> Result<Vec<Page>> {
@@ -125,7 +130,7 @@ impl<C: Combine> Merge<C> {
     }
 }
 
-impl<C: Combine> Iterator for Merge<C> {
+impl<C: Combine> Iterator for MergePass<C> {
     type Item = Result<Page>;
 
     fn next(&mut self) -> Option<Result<Page>> {

@@ -19,7 +19,7 @@ use crate::page::{HashRange, Page};
 
 /// The locations of one run's pages. All the holders of the run share it.
 pub(super) struct PageTable {
-    space: RunStore,
+    run_store: RunStore,
     id: u64,
     state: Mutex<PageTableState>,
 }
@@ -87,12 +87,12 @@ impl PageTableState {
 }
 
 impl PageTable {
-    pub fn new(space: RunStore, id: u64) -> PageTable {
-        PageTable { space, id, state: Mutex::default() }
+    pub fn new(run_store: RunStore, id: u64) -> PageTable {
+        PageTable { run_store, id, state: Mutex::default() }
     }
 
-    pub fn space(&self) -> &RunStore {
-        &self.space
+    pub fn run_store(&self) -> &RunStore {
+        &self.run_store
     }
 
     pub fn add_holder(&self, purpose: Purpose) {
@@ -133,7 +133,7 @@ impl PageTable {
             state.slots.push(Slot { metadata, location: Location::Memory(page), memory_bytes });
             state.offer_for_spilling(state.slots.len() - 1);
             state.usage.memory_bytes += memory_bytes;
-            state.last_used = self.space.clock();
+            state.last_used = self.run_store.clock();
             Ok(memory_bytes)
         })
     }
@@ -152,7 +152,7 @@ impl PageTable {
     pub fn page(&self, slot: usize) -> Result<Page> {
         let location = {
             let mut state = self.state.lock();
-            state.last_used = self.space.clock();
+            state.last_used = self.run_store.clock();
             state.slots[slot].location.clone()
         };
         match location {
@@ -178,7 +178,7 @@ impl PageTable {
             // Charge the disk before writing, so that concurrent spills cannot together exceed its limit.
             charged_bytes = record.len() as u64;
             self.update(|state| state.usage.disk_bytes += if state.evicted { 0 } else { charged_bytes });
-            self.space.write(&file, &record)
+            self.run_store.write(&file, &record)
         });
         self.update(|state| match written {
             // Eviction has freed all that was charged, which is what the caller was after.
@@ -202,7 +202,7 @@ impl PageTable {
         let slot = state.spillable.pop()?;
         state.spillable_bytes -= state.slots[slot].memory_bytes;
         let Location::Memory(page) = state.slots[slot].location.clone() else { return None };
-        let file = state.file.get_or_insert_with(|| Arc::new(self.space.new_file()));
+        let file = state.file.get_or_insert_with(|| Arc::new(self.run_store.new_file()));
         Some((slot, page, Arc::clone(file)))
     }
 
@@ -228,7 +228,7 @@ impl PageTable {
         let mut state = self.state.lock();
         let before = (state.purpose(), state.usage);
         let outcome = update(&mut state);
-        self.space.counters().replace_charge(before, (state.purpose(), state.usage));
+        self.run_store.counters().replace_charge(before, (state.purpose(), state.usage));
         outcome
     }
 }
@@ -236,7 +236,7 @@ impl PageTable {
 impl Drop for PageTable {
     fn drop(&mut self) {
         self.update(|state| state.usage = Usage::default());
-        self.space.unregister_run(self.id);
+        self.run_store.unregister_run(self.id);
     }
 }
 

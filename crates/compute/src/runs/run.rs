@@ -58,8 +58,8 @@ impl Drop for Holder {
 
 impl Run {
     /// Makes a run of `pages`, which must be in hash order.
-    pub fn write(space: &RunStore, purpose: Purpose, pages: impl IntoIterator<Item = Result<Page>>) -> Result<Run> {
-        let mut writer = RunWriter::new(space, purpose);
+    pub fn write(run_store: &RunStore, purpose: Purpose, pages: impl IntoIterator<Item = Result<Page>>) -> Result<Run> {
+        let mut writer = RunWriter::new(run_store, purpose);
         for page in pages {
             writer.push(page?)?;
         }
@@ -113,8 +113,8 @@ impl Run {
         self.holder.purpose
     }
 
-    pub(super) fn space(&self) -> &RunStore {
-        self.holder.page_table.space()
+    pub(super) fn run_store(&self) -> &RunStore {
+        self.holder.page_table.run_store()
     }
 
     pub(super) fn statistics(&self) -> &RunStatistics {
@@ -162,9 +162,9 @@ pub struct RunWriter {
 
 impl RunWriter {
     /// Starts an empty run.
-    pub fn new(space: &RunStore, purpose: Purpose) -> RunWriter {
+    pub fn new(run_store: &RunStore, purpose: Purpose) -> RunWriter {
         RunWriter {
-            holder: Holder::new(space.register_run(), purpose),
+            holder: Holder::new(run_store.register_run(), purpose),
             statistics: RunStatistics::default(),
             failure: None,
         }
@@ -175,7 +175,7 @@ impl RunWriter {
     /// After a failure the run may lack rows, so every later call fails too.
     pub fn push(&mut self, page: Page) -> Result<()> {
         if self.failure.is_none() {
-            let page_bytes = self.holder.page_table.space().budget().page_bytes;
+            let page_bytes = self.holder.page_table.run_store().budget().page_bytes;
             let append = |piece| {
                 let (piece, bytes) = owned(piece)?;
                 self.append(&piece, bytes, MemoryPage::Plain(piece.clone()))
@@ -188,7 +188,7 @@ impl RunWriter {
     /// Like [`push`](Self::push), for a page that has been [encoded](super::encode) anyway. Unless it is small or
     /// oversized, it is held as that `record`, which takes under half the memory and can be spilled as it is.
     pub fn push_encoded(&mut self, page: Page, record: &[u8]) -> Result<()> {
-        let (bytes, page_bytes) = (used_bytes(&page), self.holder.page_table.space().budget().page_bytes);
+        let (bytes, page_bytes) = (used_bytes(&page), self.holder.page_table.run_store().budget().page_bytes);
         if self.failure.is_some() || !(page_bytes / 4..=page_bytes).contains(&bytes) {
             return self.push(page);
         }
@@ -223,6 +223,6 @@ impl RunWriter {
         statistics.first_hashes.extend(distinct_hashes.take(SAMPLED_HASHES - statistics.first_hashes.len()));
 
         let memory_bytes = self.holder.page_table.push(form, PageMetadata { hashes, bytes })?;
-        self.holder.page_table.space().make_room(memory_bytes)
+        self.holder.page_table.run_store().make_room(memory_bytes)
     }
 }

@@ -22,7 +22,7 @@ use crate::page::{HashRange, Page, Pages};
 
 /// A label, and the runs that stand for it.
 pub struct RunSet {
-    space: RunStore,
+    run_store: RunStore,
     state: Mutex<RunSetState>,
 }
 
@@ -44,10 +44,10 @@ struct RunSetState {
 struct Compaction {
     inputs: Vec<Run>,
     /// `None` while a thread is running a step of the compaction.
-    progress: Option<Progress>,
+    progress: Option<CompactionProgress>,
 }
 
-struct Progress {
+struct CompactionProgress {
     output: RunWriter,
     /// The output has all the rows below this hash.
     reached: u64,
@@ -93,8 +93,8 @@ impl RunSetState {
 
 impl RunSet {
     /// An empty run set, whose runs will be held for `purpose`.
-    pub fn new(space: &RunStore, purpose: Purpose) -> RunSet {
-        RunSet { space: space.clone(), state: Mutex::new(RunSetState::empty(purpose)) }
+    pub fn new(run_store: &RunStore, purpose: Purpose) -> RunSet {
+        RunSet { run_store: run_store.clone(), state: Mutex::new(RunSetState::empty(purpose)) }
     }
 
     /// The chunks that the run set now stands for.
@@ -105,7 +105,7 @@ impl RunSet {
     /// Adds the page that stands for `label`. It may spill. After an error, the run set is as it was.
     pub fn add_page(&self, label: &Label, page: Page) -> Result<()> {
         let purpose = self.state.lock().purpose;
-        self.add(label, Run::write(&self.space, purpose, [Ok(page)])?)
+        self.add(label, Run::write(&self.run_store, purpose, [Ok(page)])?)
     }
 
     /// Adds the run that stands for `label`, without I/O. An overlap is an error, and changes nothing.
@@ -174,7 +174,7 @@ impl RunSet {
         let added_rows = state.added_rows;
         drop(state);
         let repeats = || added_rows as f64 * reduction_ratio(&snapshot.runs) / snapshot.rows() as f64 - 1.0;
-        (snapshot.bytes() > self.space.budget().step_bytes).then(|| repeats() as f32)
+        (snapshot.bytes() > self.run_store.budget().step_bytes).then(|| repeats() as f32)
     }
 
     /// Merges whichever runs are worth it, which is usually none. Call it after adding, on any number of threads.
@@ -218,10 +218,10 @@ impl RunSet {
         let added_bytes = mem::take(&mut state.added_bytes);
         let compaction = match state.paused_compaction() {
             Some(paused) => paused,
-            None => choose(&state.idle, self.space.budget()).and_then(|chosen| self.begin(&mut state, chosen))?,
+            None => choose(&state.idle, self.run_store.budget()).and_then(|chosen| self.begin(&mut state, chosen))?,
         };
         let Compaction { inputs, progress: Some(progress) } = &state.compactions[compaction] else { return None };
-        let range = next_step(inputs, progress.reached, added_bytes, self.space.budget());
+        let range = next_step(inputs, progress.reached, added_bytes, self.run_store.budget());
         Some((CompactionStep::at(self, &mut state.compactions[compaction]), range))
     }
 
@@ -230,7 +230,7 @@ impl RunSet {
         let mut state = self.state.lock();
         let snapshot = state.snapshot();
         let is_busy = state.compactions.iter().any(|compaction| compaction.progress.is_none());
-        if is_busy || !is_worth_storing_a_read(&snapshot.runs, self.space.budget()) {
+        if is_busy || !is_worth_storing_a_read(&snapshot.runs, self.run_store.budget()) {
             return (snapshot, None);
         }
         while let Some(superseded) = state.paused_compaction() {
@@ -242,10 +242,10 @@ impl RunSet {
 
     /// Begins a compaction, unless it might take the last of the room from a write that cannot be put off.
     fn begin(&self, state: &mut RunSetState, chosen: Range<usize>) -> Option<usize> {
-        if total_bytes(&state.idle[chosen.clone()]) > self.space.spare_bytes() / 2 {
+        if total_bytes(&state.idle[chosen.clone()]) > self.run_store.spare_bytes() / 2 {
             return None;
         }
-        let progress = Progress { output: RunWriter::new(&self.space, state.purpose), reached: 0 };
+        let progress = CompactionProgress { output: RunWriter::new(&self.run_store, state.purpose), reached: 0 };
         state.compactions.push(Compaction { inputs: state.idle.drain(chosen).collect(), progress: Some(progress) });
         Some(state.compactions.len() - 1)
     }
@@ -284,7 +284,7 @@ impl<'a> CompactionStep<'a> {
         let mut state = self.run_set.state.lock();
         let (Some(output), Some(position)) = (self.output.take(), self.position(&state)) else { return };
         if reached < HashRange::ALL.end {
-            state.compactions[position].progress = Some(Progress { output, reached });
+            state.compactions[position].progress = Some(CompactionProgress { output, reached });
         } else if let Ok(merged) = output.finish() {
             state.compactions.swap_remove(position);
             state.insert(merged);

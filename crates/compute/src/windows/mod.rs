@@ -51,7 +51,7 @@ pub struct Windowed {
     inner: Arc<dyn PaneProgram>,
     records: OnTimeRecords,
     windowing: Windowing,
-    space: RunStore,
+    run_store: RunStore,
 }
 
 /// One partition's partial results at a cut, for each window that is shown.
@@ -68,9 +68,9 @@ impl Windowed {
         stream: Arc<Stream>,
         runtime: Handle,
         windowing: Windowing,
-        space: RunStore,
+        run_store: RunStore,
     ) -> Windowed {
-        Windowed { inner, records: OnTimeRecords { stream, runtime }, windowing, space }
+        Windowed { inner, records: OnTimeRecords { stream, runtime }, windowing, run_store }
     }
 
     /// Splits the state by pane in one pass, into runs that can spill.
@@ -78,7 +78,7 @@ impl Windowed {
         let mut writers = BTreeMap::new();
         for page in state {
             for (pane, page) in panes::split(&page?)? {
-                writers.entry(pane).or_insert_with(|| RunWriter::new(&self.space, Purpose::Reducing)).push(page)?;
+                writers.entry(pane).or_insert_with(|| RunWriter::new(&self.run_store, Purpose::Reducing)).push(page)?;
             }
         }
         writers.into_iter().map(|(pane, writer)| Ok((pane, writer.finish()?))).collect()

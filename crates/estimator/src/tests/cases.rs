@@ -6,12 +6,12 @@ use arrow::array::{Array, TimestampSecondArray};
 use firstlight_compute::Precision;
 
 use super::log::{Rng, Row, log};
-use super::query::{COUNT, JOB, Job, LATE_RATE, MAX, MEAN, Query, SUM, day_bounds, formula, plain};
+use super::query::{COUNT, JOB, Job, LATE_RATE, MAX, MEAN, SUM, TestQuery, day_bounds, formula, plain};
 use crate::strata::Strata;
 use crate::{Reason, precision};
 
-fn steady() -> Query {
-    Query::new(log(&[1000; 300], 1, |rng, _| Some(rng.row(4))), false)
+fn steady() -> TestQuery {
+    TestQuery::new(log(&[1000; 300], 1, |rng, _| Some(rng.row(4))), false)
 }
 
 #[test]
@@ -39,10 +39,11 @@ fn a_missing_interval_has_its_reason() {
     assert_eq!(reason(32, formula("pole", &[MEAN], |calls| 1.0 / (calls[0] - 10.0))), Some(Reason::Erratic));
     assert_eq!(reason(32, formula("nan", &[MEAN], |calls| (-calls[0]).sqrt())), Some(Reason::NoValue));
 
-    let lone = Query::new(log(&[10; 300], 1, |rng, at| Some(Row { key: (at * 300.0) as i64, ..rng.row(1) })), false);
+    let lone =
+        TestQuery::new(log(&[10; 300], 1, |rng, at| Some(Row { key: (at * 300.0) as i64, ..rng.row(1) })), false);
     assert_eq!(lone.estimate(JOB, 64, &[plain("n", COUNT)], None).1.columns[0].reason, Some(Reason::RareGroup));
     let heavy_tailed = |groups| {
-        Query::new(log(&[100; 300], 1, |rng, _| Some(Row { amount: rng.pareto(0.5), ..rng.row(groups) })), false)
+        TestQuery::new(log(&[100; 300], 1, |rng, _| Some(Row { amount: rng.pareto(0.5), ..rng.row(groups) })), false)
     };
     let sum = [plain("sum", SUM)];
     // The extreme blocks hold nearly all of such a sum, so it can be bounded once they are in.
@@ -58,7 +59,7 @@ fn a_missing_interval_has_its_reason() {
 
 #[test]
 fn a_rate_that_has_only_been_zero_is_not_certain() {
-    let query = Query::new(log(&[100; 300], 1, |rng, _| Some(Row { is_late: false, ..rng.row(1) })), false);
+    let query = TestQuery::new(log(&[100; 300], 1, |rng, _| Some(Row { is_late: false, ..rng.row(1) })), false);
     let column = query.estimate(JOB, 100, &[plain("late_rate", LATE_RATE)], None).1.columns.remove(0);
     assert_eq!(column.low.value(0), 0.0);
     assert!((2.0..4.0).contains(&(column.high.value(0) * 10_000.0)), "about three in the rows read");
@@ -68,7 +69,7 @@ fn a_rate_that_has_only_been_zero_is_not_certain() {
 fn an_outlier_among_the_unobserved_blocks_widens_the_interval() {
     let job = Job { observed_ranks: 32, has_statistics: false, ..JOB };
     let outlier = |rng: &mut Rng, at| Some(Row { amount: if at == 0.5 { 1e5 } else { 1.0 }, ..rng.row(1) });
-    let (query, outputs) = (Query::new(log(&[100; 300], 1, outlier), false), [plain("sum", SUM)]);
+    let (query, outputs) = (TestQuery::new(log(&[100; 300], 1, outlier), false), [plain("sum", SUM)]);
     let answers = (0..20).map(|seed| query.estimate(Job { seed, ..job }, 150, &outputs, None));
     let with_outlier: Vec<_> = answers.filter(|(shown, _)| shown.values[0][0] > 1e5).collect();
     assert!(with_outlier.len() >= 5);
@@ -81,7 +82,7 @@ fn an_outlier_among_the_unobserved_blocks_widens_the_interval() {
 fn a_day_of_one_block_is_read_at_once_and_is_then_exact() {
     let mut blocks = log(&[500; 1200], 1, |rng, _| Some(rng.row(1)));
     blocks.truncate(20 * 40 + 1);
-    let (query, outputs) = (Query::new(blocks, true), [plain("mean", MEAN)]);
+    let (query, outputs) = (TestQuery::new(blocks, true), [plain("mean", MEAN)]);
     let exact = query.exact(&outputs);
     for seed in 0..20 {
         let (shown, intervals) = query.estimate(Job { seed, ..JOB }, 32, &outputs, None);

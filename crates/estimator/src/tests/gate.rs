@@ -8,7 +8,7 @@ use arrow::array::Array;
 use firstlight_compute::Precision;
 
 use super::log::{Rng, Row, log};
-use super::query::{self, COUNT, Evaluated, Job, LATE_RATE, MEAN, Query, STDDEV, SUM, formula, plain};
+use super::query::{self, COUNT, Evaluated, Job, LATE_RATE, MEAN, STDDEV, SUM, TestQuery, formula, plain};
 use crate::{Intervals, OutputColumn, precision};
 
 const SEEDS: u64 = 200;
@@ -76,7 +76,7 @@ fn is_usable_top(exact: &Evaluated, (shown, intervals): &(Evaluated, Intervals))
 
 /// Holds each job's first intervals, first usable answer and stopped answer to the gate, and then all its answers
 /// together. Returns the median chunks until an answer is usable.
-fn check(name: &str, queries: &[Query], job: Job, outputs: &[OutputColumn<'_>], top: Option<usize>) -> u32 {
+fn check(name: &str, queries: &[TestQuery], job: Job, outputs: &[OutputColumn<'_>], top: Option<usize>) -> u32 {
     let (mut misses, mut misses_of_few): ([Misses; 4], [Misses; 4]) = Default::default();
     let (mut waits, mut usable_too_soon) = (Vec::new(), 0);
     for (query, nth) in queries.iter().zip(0..) {
@@ -126,8 +126,8 @@ fn usual() -> Vec<OutputColumn<'static>> {
     vec![plain("n", COUNT), plain("late_rate", LATE_RATE), plain("sum", SUM), plain("spread", STDDEV), ratio]
 }
 
-fn query(row: impl FnMut(&mut Rng, f64) -> Option<Row>) -> [Query; 1] {
-    [Query::new(log(&EVEN, 1, row), false)]
+fn query(row: impl FnMut(&mut Rng, f64) -> Option<Row>) -> [TestQuery; 1] {
+    [TestQuery::new(log(&EVEN, 1, row), false)]
 }
 
 fn drifting(rng: &mut Rng, at: f64) -> Option<Row> {
@@ -185,7 +185,7 @@ fn keys_that_the_table_is_sorted_by_pass() {
 fn very_uneven_blocks_pass() {
     let mut rng = Rng(0);
     let sizes: Vec<u64> = (0..600).map(|_| (6.0 + 1.5 * rng.normal()).exp().ceil() as u64).collect();
-    let query = [Query::new(log(&sizes, 1, drifting), false)];
+    let query = [TestQuery::new(log(&sizes, 1, drifting), false)];
     check("uneven blocks", &query, JOB, &usual(), None);
     check("uneven blocks, early stop", &query, Job { until_error: Some("30%"), ..JOB }, &usual(), None);
 }
@@ -205,7 +205,7 @@ fn rare_groups_and_rare_events_pass() {
 fn check_tail(name: &str, draw: fn(&mut Rng) -> f64) {
     for keys in [3, 40] {
         let row = |rng: &mut Rng, _| Some(Row { amount: draw(rng), ..rng.row(keys) });
-        let queries: Vec<Query> = (0..8).map(|seed| Query::new(log(&[200; 500], seed, row), false)).collect();
+        let queries: Vec<TestQuery> = (0..8).map(|seed| TestQuery::new(log(&[200; 500], seed, row), false)).collect();
         let outputs = [plain("sum", SUM), plain("mean", MEAN)];
         check(&format!("{name} x{keys}"), &queries, JOB, &outputs, None);
         check(&format!("{name} x{keys} sd"), &queries, JOB, &[plain("sd", STDDEV)], None);
@@ -262,7 +262,7 @@ fn the_index_makes_groups_of_a_day_usable_much_sooner() {
         let row = Row { is_late: rng.unit() < if (0.7..0.8).contains(&at) { 0.3 } else { 0.07 }, ..rng.row(2) };
         (rng.unit() < 0.8).then_some(row)
     };
-    let query = [Query::new(log(&[3000; 1000], 1, stormy), true)];
+    let query = [TestQuery::new(log(&[3000; 1000], 1, stormy), true)];
     let outputs = [plain("n", COUNT), plain("late_rate", LATE_RATE)];
     assert!(check("by day", &query, JOB, &outputs, None) <= 128);
     check("by day, ragged", &query, Job { lead: 10, ..JOB }, &outputs, None);
@@ -272,14 +272,14 @@ fn the_index_makes_groups_of_a_day_usable_much_sooner() {
 #[test]
 fn days_with_a_cycle_of_their_own_pass() {
     let cycle = |rng: &mut Rng, at: f64| (rng.unit() < 0.55 + 0.45 * (30.0 * TAU * at).sin()).then(|| rng.row(4));
-    check("by day, cycles", &[Query::new(log(&EVEN, 1, cycle), true)], JOB, &usual(), None);
-    let unfiltered = [Query::new(log(&[100; 611], 1, |rng, _| Some(rng.row(1))), true)];
+    check("by day, cycles", &[TestQuery::new(log(&EVEN, 1, cycle), true)], JOB, &usual(), None);
+    let unfiltered = [TestQuery::new(log(&[100; 611], 1, |rng, _| Some(rng.row(1))), true)];
     check("by day, every row", &unfiltered, JOB, &[plain("n", COUNT)], None);
 }
 
 #[test]
 fn the_top_of_many_equal_groups_is_not_trusted_to_be_as_high_as_it_looks() {
-    let query = [Query::new(log(&[400; 500], 1, |rng, _| Some(rng.row(400))), false)];
+    let query = [TestQuery::new(log(&[400; 500], 1, |rng, _| Some(rng.row(400))), false)];
     check("top 10 of equals", &query, JOB, &[plain("n", COUNT), plain("sum", SUM)], Some(10));
 }
 
@@ -311,14 +311,14 @@ fn anomalies_that_the_sample_has_missed_are_allowed_for() {
 }
 
 /// A table of 2,048 blocks, of which `anomalous` hold values a hundred times too large: in one stretch, or scattered.
-fn with_inflated_blocks(anomalous: u64, is_scattered: bool, draw: fn(&mut Rng) -> f64) -> [Query; 1] {
+fn with_inflated_blocks(anomalous: u64, is_scattered: bool, draw: fn(&mut Rng) -> f64) -> [TestQuery; 1] {
     let row = |rng: &mut Rng, at: f64| {
         let block = (at * 2048.0) as u64;
         let is_anomalous =
             if is_scattered { block * 1103 % 2048 < anomalous } else { (900..900 + anomalous).contains(&block) };
         Some(Row { amount: draw(rng) * if is_anomalous { 100.0 } else { 1.0 }, ..rng.row(3) })
     };
-    [Query::new(log(&[256; 2048], 1, row), false)]
+    [TestQuery::new(log(&[256; 2048], 1, row), false)]
 }
 
 #[test]

@@ -42,7 +42,7 @@ pub struct Job {
 
 pub const JOB: Job = Job { seed: 0, observed_ranks: 256, has_statistics: true, lead: 1, until_error: None };
 
-pub struct Query {
+pub struct TestQuery {
     pub aggregation: Aggregation,
     blocks: Vec<Block>,
     by_day: bool,
@@ -59,8 +59,8 @@ pub struct Evaluated {
     pub values: Vec<Vec<f64>>,
 }
 
-impl Query {
-    pub fn new(blocks: Vec<Block>, by_day: bool) -> Query {
+impl TestQuery {
+    pub fn new(blocks: Vec<Block>, by_day: bool) -> TestQuery {
         let call = |function, argument: Option<usize>| {
             let arguments = argument.map(|index| Argument { index, data_type: DataType::Float64 });
             let output = if argument.is_some() { DataType::Float64 } else { DataType::Int64 };
@@ -88,7 +88,7 @@ impl Query {
             let bounds = blocks.iter().map(|block| block.rows.iter().map(|(_, row)| row.amount).reduce(pick));
             Arc::new(bounds.collect::<Float64Array>()) as ArrayRef
         });
-        Query { aggregation, blocks, by_day, pages, amounts }
+        TestQuery { aggregation, blocks, by_day, pages, amounts }
     }
 
     pub fn blocks(&self) -> u32 {

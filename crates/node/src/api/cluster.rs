@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cluster::load::{self, NO_JOB};
 use crate::cluster::membership::{Member, Membership};
-use crate::cluster::wire::{Request, encode};
+use crate::cluster::wire::{PeerRequest, encode};
 use crate::operations::monitor::Monitor;
 
 const DRAIN_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -56,7 +56,7 @@ impl ClusterApi {
     pub async fn drain(&self, name: &str) -> Result<Option<NodeSummary>, Failure> {
         let members = self.membership.members();
         let Some(member) = members.iter().find(|member| member.name == name) else { return Ok(None) };
-        let mut call = self.exchange.call(member.id, NO_JOB, encode(&Request::Drain));
+        let mut call = self.exchange.call(member.id, NO_JOB, encode(&PeerRequest::Drain));
         let silent = |_| Failure::Transient(format!("node {name} does not answer; if it is frozen, kill it"));
         timeout(DRAIN_REPLY_TIMEOUT, call.recv()).await.map_err(silent)??;
         Ok(Some(member.summary()))

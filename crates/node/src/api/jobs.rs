@@ -54,7 +54,7 @@ pub struct JobHandle {
 /// A submitted job. It is stored, so it will run whatever happens to this node.
 pub struct AcceptedJob {
     handle: JobHandle,
-    news: Option<Subscription>,
+    updates: Option<Subscription>,
 }
 
 /// Whether a job has a stored result, and if not, why.
@@ -80,8 +80,8 @@ impl JobsApi {
         submission: Submission,
         abandoned: &CancellationToken,
     ) -> Result<AcceptedJob, SubmitError> {
-        let Accepted { job, news } = self.submitter.submit(user, key, submission, abandoned).await?;
-        Ok(AcceptedJob { handle: self.handle(job), news })
+        let Accepted { job, updates } = self.submitter.submit(user, key, submission, abandoned).await?;
+        Ok(AcceptedJob { handle: self.handle(job), updates })
     }
 
     /// The job with this id, or the latest continuous job of this name. `None` if there is none, or it has expired.
@@ -148,7 +148,7 @@ impl AcceptedJob {
     /// already started the job; use [`JobHandle::follow_after`] then.
     pub fn follow_from_start(self) -> Option<mpsc::Receiver<Delivery>> {
         let JobHandle { api, job } = self.handle;
-        self.news.map(|news| api.followers.follow(job, Start::Beginning(news)))
+        self.updates.map(|updates| api.followers.follow(job, Start::Beginning(updates)))
     }
 }
 

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::cluster::membership::Membership;
-use crate::cluster::wire::{Request, decode, encode};
+use crate::cluster::wire::{PeerRequest, decode, encode};
 
 /// How many peers are asked for the time at each synchronisation.
 const PEERS_ASKED: usize = 4;
@@ -93,12 +93,12 @@ impl ClusterClock {
     }
 
     async fn origin_according_to(&self, peer: NodeId) -> Option<Micros> {
-        let reply = self.exchange.call(peer, JobId(0), encode(&Request::Time)).recv().await.ok()??;
+        let reply = self.exchange.call(peer, JobId(0), encode(&PeerRequest::Time)).recv().await.ok()??;
         Some(decode::<Micros>(&reply).ok()? - micros(self.monotonic.now()))
     }
 }
 
-/// Answers a peer's [`Request::Time`] with this node's wall clock.
+/// Answers a peer's [`PeerRequest::Time`] with this node's wall clock.
 pub(crate) async fn tell_time(mut call: Call) {
     if call.send(encode(&Utc::now().timestamp_micros())).await.is_ok() {
         call.finish();

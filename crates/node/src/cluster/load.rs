@@ -7,7 +7,7 @@ use firstlight_model::{JobId, NodeId};
 use firstlight_transport::Exchange;
 use tokio::time::timeout;
 
-use crate::cluster::wire::{Request, decode, encode};
+use crate::cluster::wire::{PeerRequest, decode, encode};
 
 /// A frozen node must not hold up the listing that would show it.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(700);
@@ -17,6 +17,6 @@ pub(crate) const NO_JOB: JobId = JobId(0);
 
 /// A node's load, and the memory and disk that it holds for `job`. `None` if it does not reply in time.
 pub(crate) async fn ask(exchange: &Exchange, node: NodeId, job: JobId) -> Option<(Load, Held)> {
-    let mut call = exchange.call(node, job, encode(&Request::Load));
+    let mut call = exchange.call(node, job, encode(&PeerRequest::Load));
     decode(&timeout(REPLY_TIMEOUT, call.recv()).await.ok()?.ok()??).ok()
 }

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::membership::Membership;
-use crate::cluster::wire::{Request, decode, encode};
+use crate::cluster::wire::{PeerRequest, decode, encode};
 use crate::scheduler::Pool;
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -92,7 +92,7 @@ impl Suspicion {
         others.shuffle(&mut rand::rng());
         others.truncate(PEERS_ASKED);
         let ask = async |peer| {
-            let mut call = self.exchange.call(peer, job, encode(&Request::IsSuspected(suspect)));
+            let mut call = self.exchange.call(peer, job, encode(&PeerRequest::IsSuspected(suspect)));
             decode::<bool>(&timeout(REPLY_TIMEOUT, call.recv()).await.ok()?.ok()??).ok()
         };
         let replies: Vec<bool> = join_all(others.clone().into_iter().map(ask)).await.into_iter().flatten().collect();

@@ -28,7 +28,7 @@ pub(crate) enum Message {
 
 /// The header of a call, which says what is streamed in each direction.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Request {
+pub(crate) enum PeerRequest {
     /// The caller sends a slice's pages. The reply is an [`ACKNOWLEDGEMENT`].
     Slice(Slice),
     /// The caller sends a partition's partial result at cut `seq`. The reply is an [`ACKNOWLEDGEMENT`].
@@ -39,9 +39,9 @@ pub(crate) enum Request {
     /// Fetches a stage's output. The reply is the label that was asked for, then its pages; or nothing, if they are not
     /// yet made.
     Pull(Pull),
-    /// The replies are the job's `News`, from the latest estimate on.
+    /// The replies are the job's `JobUpdate`s, from the latest estimate on.
     Follow,
-    /// The replies are the job's news, forwarded from this coordinator, which the caller cannot reach.
+    /// The replies are the job's updates, forwarded from this coordinator, which the caller cannot reach.
     FollowFor(NodeId),
     /// The reply is whether the receiver suspects that node too.
     IsSuspected(NodeId),

@@ -23,7 +23,7 @@ use super::runner::{CoordinatorRunner, ExternalRows, FileCheck, FinishedCut, Sto
 use super::window_driver::{WindowCutOutcome, WindowDriver};
 use crate::cluster::records::{Halt, Stored};
 use crate::cluster::wire::{Message, encode};
-use crate::jobs::event::{EncodedEvent, News};
+use crate::jobs::event::{EncodedEvent, JobUpdate};
 use crate::jobs::job::Job;
 
 /// Batches reports on large clusters, where both the cost of a poll and the rate of reports grow with the node count.
@@ -291,7 +291,7 @@ impl CoordinatorDriver {
                 // Followers are told only how many windows are published, and read them from the shared store.
                 if let Some(window_progress) = &self.coordinator.job_state().window_progress {
                     let (seq, provisional) = self.provisional.clone();
-                    self.claim.publish(News::Windows {
+                    self.claim.publish(JobUpdate::Windows {
                         published: window_progress.published.clone(),
                         seq,
                         provisional,
@@ -300,7 +300,7 @@ impl CoordinatorDriver {
                 if let Some(answer) = &mut self.answer {
                     answer.stats = self.coordinator.job_state().stats();
                     runner.metrics.estimates.inc();
-                    self.claim.publish(News::Estimate {
+                    self.claim.publish(JobUpdate::Estimate {
                         seq: answer.seq,
                         event: EncodedEvent::new(Event::Estimate(answer.clone())),
                     });
@@ -308,7 +308,7 @@ impl CoordinatorDriver {
             }
             CoordinatorAction::Recovering(recovering) => {
                 runner.metrics.recoveries.inc_by(recovering.into());
-                self.claim.publish(News::Status(events::recovery_event(recovering)))
+                self.claim.publish(JobUpdate::Status(events::recovery_event(recovering)))
             }
             CoordinatorAction::Retire => {
                 let job_state = self.coordinator.job_state();
@@ -316,7 +316,7 @@ impl CoordinatorDriver {
                 if job_state.ending.is_none() {
                     runner.exchange.send(job_state.coordinator, encode(&Message::HandOver(job.id)));
                 }
-                self.last_event.take().into_iter().for_each(|event| self.claim.publish(News::Ending(event)));
+                self.last_event.take().into_iter().for_each(|event| self.claim.publish(JobUpdate::Ending(event)));
                 return false;
             }
         }

@@ -16,14 +16,14 @@ use parking_lot::Mutex;
 use tokio::sync::{broadcast, mpsc};
 
 use crate::cluster::wire::{ACKNOWLEDGEMENT, encode};
-use crate::jobs::event::News;
+use crate::jobs::event::JobUpdate;
 
 /// Room for a few reports from each of a thousand nodes. An input that does not fit is dropped, and its sender repeats
 /// it.
 const INPUTS_MAX: usize = 8192;
 
 /// How far a follower may lag before it misses updates. That is harmless, since each supersedes the ones before it.
-const NEWS_MAX: usize = 32;
+const QUEUED_UPDATES_MAX: usize = 32;
 
 /// A message for a job's coordinator.
 pub(crate) enum CoordinatorInput {
@@ -43,11 +43,11 @@ struct RegistryEntry {
     /// False while the job is claimed only for a submit, a takeover check or a clean-up.
     is_coordinating: bool,
     inputs: mpsc::Sender<CoordinatorInput>,
-    news: broadcast::Sender<News>,
+    updates: broadcast::Sender<JobUpdate>,
     /// Replayed to each new subscriber, so that it need not wait for the next refresh.
-    latest_estimate: Option<News>,
+    latest_estimate: Option<JobUpdate>,
     /// The latest status, until an answer supersedes it. Also replayed.
-    latest_status: Option<News>,
+    latest_status: Option<JobUpdate>,
     /// When the next estimate is due. `None` for a job that gives no estimates.
     refresh_due: Option<Instant>,
 }
@@ -61,8 +61,8 @@ pub(crate) struct Claim {
 
 /// A job's updates, starting with its latest ones. The subscription ends when the job's [`Claim`] is dropped.
 pub(crate) struct Subscription {
-    backlog: Vec<News>,
-    news: broadcast::Receiver<News>,
+    backlog: Vec<JobUpdate>,
+    updates: broadcast::Receiver<JobUpdate>,
 }
 
 impl CoordinatorRegistry {
@@ -77,7 +77,7 @@ impl CoordinatorRegistry {
         let entry = entries.get(&job)?;
         // Taken under the lock that `publish` holds, so no update falls between the backlog and the channel.
         let backlog = entry.latest_status.iter().chain(&entry.latest_estimate).cloned().collect();
-        Some(Subscription { backlog, news: entry.news.subscribe() })
+        Some(Subscription { backlog, updates: entry.updates.subscribe() })
     }
 
     /// How late the most overdue refresh is.
@@ -97,11 +97,11 @@ impl Claim {
         let mut entries = registry.0.lock();
         let Entry::Vacant(vacancy) = entries.entry(job) else { return None };
         let (sender, inputs) = mpsc::channel(INPUTS_MAX);
-        let news = broadcast::Sender::new(NEWS_MAX);
+        let updates = broadcast::Sender::new(QUEUED_UPDATES_MAX);
         vacancy.insert(RegistryEntry {
             is_coordinating: false,
             inputs: sender,
-            news,
+            updates,
             latest_estimate: None,
             latest_status: None,
             refresh_due: None,
@@ -121,19 +121,19 @@ impl Claim {
     }
 
     /// Broadcasts an update to the job's followers, and remembers it for later subscribers.
-    pub(super) fn publish(&self, news: News) {
+    pub(super) fn publish(&self, update: JobUpdate) {
         let mut entries = self.registry.0.lock();
         let Some(entry) = entries.get_mut(&self.job) else { return };
-        match news {
-            News::Estimate { .. } | News::Windows { .. } => {
-                entry.latest_estimate = Some(news.clone());
+        match update {
+            JobUpdate::Estimate { .. } | JobUpdate::Windows { .. } => {
+                entry.latest_estimate = Some(update.clone());
                 entry.latest_status = None;
             }
-            News::Status(_) => entry.latest_status = Some(news.clone()),
-            News::Ending(_) => {}
+            JobUpdate::Status(_) => entry.latest_status = Some(update.clone()),
+            JobUpdate::Ending(_) => {}
         }
         // Sending fails only if there are no followers, and a job runs without any.
-        let _ = entry.news.send(news);
+        let _ = entry.updates.send(update);
     }
 }
 
@@ -145,13 +145,13 @@ impl Drop for Claim {
 
 impl Subscription {
     /// The next update, or `None` once the coordinator has stopped.
-    pub(crate) async fn next(&mut self) -> Option<News> {
-        if let Some(news) = self.backlog.pop() {
-            return Some(news);
+    pub(crate) async fn next(&mut self) -> Option<JobUpdate> {
+        if let Some(update) = self.backlog.pop() {
+            return Some(update);
         }
         loop {
-            match self.news.recv().await {
-                Ok(news) => return Some(news),
+            match self.updates.recv().await {
+                Ok(update) => return Some(update),
                 Err(broadcast::error::RecvError::Lagged(_)) => {}
                 Err(broadcast::error::RecvError::Closed) => return None,
             }
@@ -179,12 +179,12 @@ pub(crate) async fn receive_partial_result(
 pub(crate) async fn serve_follower(registry: Arc<CoordinatorRegistry>, job: JobId, mut call: Call) {
     let Some(mut subscription) = registry.subscribe(job) else { return };
     loop {
-        let news = tokio::select! {
-            news = subscription.next() => news,
+        let update = tokio::select! {
+            update = subscription.next() => update,
             () = call.closed() => return,
         };
-        let Some(news) = news else { return call.finish() };
-        if call.send(encode(&news)).await.is_err() {
+        let Some(update) = update else { return call.finish() };
+        if call.send(encode(&update)).await.is_err() {
             return;
         }
     }

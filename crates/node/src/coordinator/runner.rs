@@ -119,7 +119,7 @@ impl CoordinatorRunner {
             self.metrics.jobs_ended.get_or_create(&[("state", state_of(&job_state))]).inc();
         }
         // A spilled result does not fit in an event, and `final` must not be sent before the output is in place.
-        if spilled.is_some() || job_state.ending.is_some() && output::settle(&job.plan, &job_state).await.is_err() {
+        if spilled.is_some() || job_state.ending.is_some() && output::finalize(&job.plan, &job_state).await.is_err() {
             // With no last event, each follower falls back to reading the job state and the result itself.
             last_event = None;
         }

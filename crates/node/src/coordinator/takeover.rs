@@ -165,7 +165,7 @@ impl Takeover {
         let Takeover { records, membership, .. } = self;
         if let Some(plan) = records.plan(job).await? {
             // The coordinator may have died between its commit and its rename, with no client there to finish that.
-            if let Err(failure @ Failure::Transient(_)) = output::settle(&plan, ended).await {
+            if let Err(failure @ Failure::Transient(_)) = output::finalize(&plan, ended).await {
                 return Err(failure);
             }
             continuous::release(&self.streams, job, &plan).await?;

@@ -19,7 +19,7 @@ use firstlight_model::{Continuous, Cut, Failure, TargetFrontier, WindowId};
 use firstlight_protocol::{Commit, EmittedWindows, EpochStart};
 use firstlight_storage::retry::retry_transient_with;
 use firstlight_storage::shared::SharedStore;
-use firstlight_storage::streams::{Progress, Stream, Streams};
+use firstlight_storage::streams::{SequencingProgress, Stream, Streams};
 use futures::future::{select_all, try_join_all};
 use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -58,7 +58,7 @@ pub(super) struct WindowDriver {
     job: Arc<Job>,
     continuous: Continuous,
     /// The stream, and a watch on each partition's progress. The node tracks a partition only while a watch is held.
-    followed: OnceCell<(Arc<Stream>, Vec<watch::Receiver<Progress>>)>,
+    followed: OnceCell<(Arc<Stream>, Vec<watch::Receiver<SequencingProgress>>)>,
     pinned_at: Mutex<Instant>,
     /// Set once this coordinator's epoch start is stored.
     epoch_start_saved: OnceCell<()>,
@@ -113,7 +113,8 @@ impl WindowDriver {
         let due_at = Instant::now() + rest;
         let mut watches = self.retry_for_ever(|| self.followed()).await?.1.clone();
         loop {
-            let progress: Vec<Progress> = watches.iter_mut().map(|watch| watch.borrow_and_update().clone()).collect();
+            let progress: Vec<SequencingProgress> =
+                watches.iter_mut().map(|watch| watch.borrow_and_update().clone()).collect();
             let (next, records) = self.retry_for_ever(|| self.next_frontier(&from, &progress)).await?;
             let (is_due, closes_window) = (Instant::now() >= due_at, next.first_open > from.first_open);
             // Report a halted partition only after every window that can still close has been emitted.
@@ -181,7 +182,7 @@ impl WindowDriver {
     }
 
     /// Opens the stream and watches its partitions, on first use.
-    async fn followed(&self) -> Result<&(Arc<Stream>, Vec<watch::Receiver<Progress>>), Failure> {
+    async fn followed(&self) -> Result<&(Arc<Stream>, Vec<watch::Receiver<SequencingProgress>>), Failure> {
         let follow = async || {
             let stream = self.streams.get(self.continuous.stream).await?;
             let watches = (0..stream.partitions()).map(|partition| stream.watch(partition)).collect();
@@ -195,10 +196,10 @@ impl WindowDriver {
     async fn next_frontier(
         &self,
         from: &TargetFrontier,
-        progress: &[Progress],
+        progress: &[SequencingProgress],
     ) -> Result<(TargetFrontier, u64), Failure> {
         let stream = &self.followed().await?.0;
-        let cursor = |(&seq, Progress { position, .. }): (&u32, &Progress)| {
+        let cursor = |(&seq, SequencingProgress { position, .. }): (&u32, &SequencingProgress)| {
             let seq = u64::from(seq);
             let watermark = if position.seq == seq { position.watermark } else { MIN_TIME };
             PartitionCursor { seq, watermark, decided: position.seq, ahead: VecDeque::new() }
@@ -294,7 +295,7 @@ impl WindowDriver {
 
 /// Fails if the job has read a halted partition to its end. That partition's watermark will never advance, so no later
 /// window could close.
-fn fail_if_halted(from: &TargetFrontier, progress: &[Progress]) -> Result<(), Failure> {
+fn fail_if_halted(from: &TargetFrontier, progress: &[SequencingProgress]) -> Result<(), Failure> {
     let mut exhausted =
         progress.iter().zip(from.end.prefixes()).filter(|(it, seq)| it.position.seq <= u64::from(**seq));
     exhausted.find_map(|(progress, _)| progress.halted.clone()).map_or(Ok(()), |why| Err(Failure::Permanent(why)))

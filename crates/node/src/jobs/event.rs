@@ -59,7 +59,7 @@ impl EncodedEvent {
 
 /// What a coordinator tells the nodes that serve its job's clients.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum News {
+pub(crate) enum JobUpdate {
     /// The estimate at cut `seq`.
     Estimate { seq: u64, event: EncodedEvent },
     /// All the windows that a continuous job has published, and its provisional answer at cut `seq`.

@@ -54,7 +54,7 @@ pub(crate) struct Hosting {
     scratch: PathBuf,
     node_name: String,
     stopping: CancellationToken,
-    space: RunStore,
+    run_store: RunStore,
     store: SharedStore,
 }
 
@@ -64,7 +64,7 @@ impl Hosting {
         settings: &Settings,
         registry: Registry,
         pool: Pool,
-        space: RunStore,
+        run_store: RunStore,
         store: SharedStore,
         stopping: CancellationToken,
     ) -> std::io::Result<Hosting> {
@@ -75,7 +75,7 @@ impl Hosting {
         {
             tracing::warn!(%error, folder = %scratch.display(), "cannot remove old scratch files");
         }
-        Ok(Hosting { pool, registry, scratch, node_name: settings.name.clone(), stopping, space, store })
+        Ok(Hosting { pool, registry, scratch, node_name: settings.name.clone(), stopping, run_store, store })
     }
 
     /// Pins a program's input as it is now, stores its files, and plans it. `stream` is the input of a continuous job.
@@ -144,7 +144,7 @@ impl Hosting {
             node: self.node_name.clone(),
             ended: [job.ended.clone(), self.stopping.clone()],
             pool: self.pool.clone(),
-            space: self.space.clone(),
+            run_store: self.run_store.clone(),
             scratch: self.scratch.clone(),
             store: store.clone(),
             runtime: Handle::current(),
@@ -214,7 +214,7 @@ struct JobHost {
     /// Cancelled when the job ends, and when the node stops.
     ended: [CancellationToken; 2],
     pool: Pool,
-    space: RunStore,
+    run_store: RunStore,
     scratch: PathBuf,
     store: SharedStore,
     runtime: Handle,
@@ -248,8 +248,8 @@ impl Host for JobHost {
         }
     }
 
-    fn space(&self) -> &RunStore {
-        &self.space
+    fn run_store(&self) -> &RunStore {
+        &self.run_store
     }
 
     fn scratch(&self) -> PathBuf {

@@ -29,7 +29,7 @@ pub(crate) struct ProgramLoader {
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
     pub(crate) store: SharedStore,
-    pub(crate) space: RunStore,
+    pub(crate) run_store: RunStore,
     /// The threads that run SQL. Users' programs run on those of `hosting`.
     pub(crate) pool: Pool,
     pub(crate) hosting: Arc<Hosting>,
@@ -86,7 +86,7 @@ impl ProgramLoader {
     async fn load_query(&self, job: &Job, tables: Tables) -> Result<Arc<dyn Program>, Failure> {
         let plan = job.plan.clone();
         let result_spill = ResultSpill {
-            space: self.space.clone(),
+            run_store: self.run_store.clone(),
             store: self.store.clone(),
             prefix: job.result_spill_prefix(),
             runtime: Handle::current(),
@@ -118,6 +118,6 @@ impl ProgramLoader {
                 self.hosting.load_per_window(job, program, table).await?
             }
         };
-        Ok(Arc::new(Windowed::new(per_window, stream, Handle::current(), windowing, self.space.clone())))
+        Ok(Arc::new(Windowed::new(per_window, stream, Handle::current(), windowing, self.run_store.clone())))
     }
 }

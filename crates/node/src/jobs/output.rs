@@ -66,7 +66,7 @@ async fn check_unfinished_outputs(records: &JobRecords, job: JobId, plan: &Plan)
         }
         match records.job_state(other).await? {
             // The other job's output may be committed and not yet in place, and must be before this one is admitted.
-            Some(job_state) if job_state.value.ending.is_some() => settle(&other_plan, &job_state.value).await?,
+            Some(job_state) if job_state.value.ending.is_some() => finalize(&other_plan, &job_state.value).await?,
             _ => {
                 let [own, its] = [plan, &other_plan].map(|plan| plan.options.output.as_deref().unwrap_or_default());
                 return Err(Failure::Permanent(format!(
@@ -102,7 +102,7 @@ pub(crate) async fn assemble(plan: &Plan, epoch: u32, parts: Vec<Part>) -> Resul
 /// drafts. No client hears of the ending before this.
 ///
 /// Fails only if output that was committed cannot be put in its place.
-pub(crate) async fn settle(plan: &Plan, job_state: &JobState) -> Result<(), Failure> {
+pub(crate) async fn finalize(plan: &Plan, job_state: &JobState) -> Result<(), Failure> {
     if let (Some(Ending::Finished), epoch) = (&job_state.ending, job_state.epoch) {
         with_output(plan, move |output| output.publish(epoch)).await?;
     }

@@ -90,7 +90,7 @@ impl Node {
         let Listeners { http, url, postgres, postgres_address, peers, exchange_address, tls } =
             Listeners::bind(&settings).await?;
         let limits = settings.limits();
-        let space = RunStore::new(&settings.dir.join("spills"), limits)?;
+        let run_store = RunStore::new(&settings.dir.join("spills"), limits)?;
         let allowed_outputs = AllowedOutputs::open(&settings.allow_output)?;
         let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
         let budget = Budget::new(settings.memory.as_u64());
@@ -98,7 +98,8 @@ impl Node {
         let program_pool =
             Pool::start(limits.threads, budget.clone()).context("cannot start the threads for programs")?;
         let stopping = lifecycle.stopping.clone();
-        let hosting = Hosting::open(&settings, programs, program_pool.clone(), space.clone(), store.clone(), stopping)?;
+        let hosting =
+            Hosting::open(&settings, programs, program_pool.clone(), run_store.clone(), store.clone(), stopping)?;
 
         // Join the cluster. What peers send from now on waits in `incoming` until the router runs.
         let opened = retry_transient(|| before_joining(meta.clone())).await?;
@@ -134,7 +135,7 @@ impl Node {
                 catalog: catalog.clone(),
                 streams: streams.clone(),
                 store,
-                space: space.clone(),
+                run_store: run_store.clone(),
                 pool: pool.clone(),
                 hosting: Arc::new(hosting),
             },
@@ -151,7 +152,7 @@ impl Node {
             catalog,
             streams,
             records,
-            space,
+            run_store,
         };
         wiring.start_upkeep(&rollback_detector, budget, settings.retention);
         let (api, drainer) = wiring.start_parts(incoming, stream_listings, limits.threads);

@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use crate::cluster::clock;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::suspicion::Suspicion;
-use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, Request, decode, encode};
+use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, PeerRequest, decode, encode};
 use crate::coordinator::{self, CoordinatorInput, CoordinatorRegistry, Takeover};
 use crate::operations::follow;
 use crate::operations::monitor::Monitor;
@@ -48,30 +48,30 @@ impl Router {
             Incoming::Call { from, job, header, call } => (from, job, header, call),
         };
         match decode(&header)? {
-            Request::Slice(slice) => self.spawn(self.workers.clone().receive_slice(job, slice, call)),
-            Request::RetainedRuns { partition, wanted } => {
+            PeerRequest::Slice(slice) => self.spawn(self.workers.clone().receive_slice(job, slice, call)),
+            PeerRequest::RetainedRuns { partition, wanted } => {
                 if let Some(driver) = self.workers.get(job) {
                     self.spawn(driver.serve_retained_runs(from, partition, wanted, call));
                 }
             }
-            Request::Pull(pull) => self.spawn(self.workers.clone().serve_pull(job, from, pull, call)),
-            Request::PartialResult { reduce_task, seq } => {
+            PeerRequest::Pull(pull) => self.spawn(self.workers.clone().serve_pull(job, from, pull, call)),
+            PeerRequest::PartialResult { reduce_task, seq } => {
                 self.spawn(coordinator::receive_partial_result(self.coordinators.clone(), job, reduce_task, seq, call))
             }
-            Request::FollowFor(coordinator) => {
-                self.spawn(follow::forward_news(self.exchange.clone(), job, coordinator, call))
+            PeerRequest::FollowFor(coordinator) => {
+                self.spawn(follow::forward_updates(self.exchange.clone(), job, coordinator, call))
             }
-            Request::IsSuspected(suspect) => self.spawn(call.reply(encode(&self.suspicion.is_suspected(suspect)))),
-            Request::Load => self.spawn(call.reply(encode(&self.monitor.load(job)))),
-            Request::Drain => {
+            PeerRequest::IsSuspected(suspect) => self.spawn(call.reply(encode(&self.suspicion.is_suspected(suspect)))),
+            PeerRequest::Load => self.spawn(call.reply(encode(&self.monitor.load(job)))),
+            PeerRequest::Drain => {
                 self.lifecycle.draining.cancel();
                 self.spawn(call.reply(ACKNOWLEDGEMENT));
             }
-            Request::IsConflict { stream, partition, offset } => {
+            PeerRequest::IsConflict { stream, partition, offset } => {
                 self.spawn(key_conflicts::tell_conflict(self.streams.clone(), stream, partition, offset, call))
             }
-            Request::Time => self.spawn(clock::tell_time(call)),
-            Request::Follow => self.spawn(coordinator::serve_follower(self.coordinators.clone(), job, call)),
+            PeerRequest::Time => self.spawn(clock::tell_time(call)),
+            PeerRequest::Follow => self.spawn(coordinator::serve_follower(self.coordinators.clone(), job, call)),
         }
         Ok(())
     }

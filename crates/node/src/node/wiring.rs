@@ -46,7 +46,7 @@ pub(super) struct Wiring {
     pub(super) clock: MonotonicClock,
     pub(super) metrics: Arc<Metrics>,
     pub(super) pool: Pool,
-    pub(super) space: RunStore,
+    pub(super) run_store: RunStore,
     pub(super) exchange: Exchange,
     pub(super) membership: Membership,
     pub(super) suspicion: Arc<Suspicion>,
@@ -141,7 +141,7 @@ impl Wiring {
             jobs: self.jobs.clone(),
             loader: self.loader.clone(),
             pool: self.pool.clone(),
-            run_store: self.space.clone(),
+            run_store: self.run_store.clone(),
         }))
     }
 
@@ -179,7 +179,7 @@ impl Wiring {
         Arc::new(Monitor {
             metrics: self.metrics.clone(),
             pool: self.pool.clone(),
-            space: self.space.clone(),
+            run_store: self.run_store.clone(),
             catalog: self.catalog.clone(),
             membership: self.membership.clone(),
             coordinators: self.coordinators.clone(),

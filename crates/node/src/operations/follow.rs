@@ -3,8 +3,8 @@
 //! Invariant: a client's estimates never go backwards, because each must pass the stream's [`Floor`]. The last event is
 //! either passed on from the coordinator that has just stored it, or read from where the job state says that it is.
 //!
-//! A continuous job's news says only how many windows are published. They are read from the store in order, so a client
-//! misses none, however slow it is.
+//! A continuous job's updates say only how many windows are published. They are read from the store in order, so a
+//! client misses none, however slow it is.
 //!
 //! `sim/src/clients.rs` models these steps and timeouts, to check the longest wait for a refresh. Change both together.
 
@@ -25,15 +25,15 @@ use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
 use crate::cluster::suspicion::Suspicion;
-use crate::cluster::wire::{Request, decode, encode};
+use crate::cluster::wire::{PeerRequest, decode, encode};
 use crate::coordinator::{Subscription, error_event, recovery_event, started_event};
-use crate::jobs::event::{Delivery, EncodedEvent, News};
+use crate::jobs::event::{Delivery, EncodedEvent, JobUpdate};
 use crate::jobs::job::Job;
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::{output, result};
 use crate::streams::continuous::windows_after;
 
-/// After this long without news, the job state is read again: the coordinator may be deposed, and not know it.
+/// After this long without an update, the job state is read again: the coordinator may be deposed, and not know it.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The same for a coordinator that is suspected of having failed, whose successor is probably on its way.
@@ -100,16 +100,16 @@ impl Followers {
     }
 }
 
-/// Forwards a coordinator's news to a node that cannot reach it.
-pub(crate) async fn forward_news(exchange: Exchange, job: JobId, coordinator: NodeId, mut follower: Call) {
-    let mut source = exchange.call(coordinator, job, encode(&Request::Follow));
+/// Forwards a coordinator's updates to a node that cannot reach it.
+pub(crate) async fn forward_updates(exchange: Exchange, job: JobId, coordinator: NodeId, mut follower: Call) {
+    let mut source = exchange.call(coordinator, job, encode(&PeerRequest::Follow));
     loop {
-        let news = tokio::select! {
-            news = source.recv() => news,
+        let update = tokio::select! {
+            update = source.recv() => update,
             () = follower.closed() => return,
         };
-        let Ok(Some(news)) = news else { return };
-        if follower.send(news).await.is_err() {
+        let Ok(Some(update)) = update else { return };
+        if follower.send(update).await.is_err() {
             return;
         }
     }
@@ -126,7 +126,7 @@ struct Follower {
     outage: Option<Outage>,
 }
 
-/// A period in which the stream has had no news since it lost a coordinator.
+/// A period in which the stream has had no update since it lost a coordinator.
 #[derive(Clone, Copy)]
 struct Outage {
     /// A change of coordinator does not reset this, since a node that is cut off reaches the new one no better.
@@ -135,7 +135,7 @@ struct Outage {
     epoch: u32,
 }
 
-/// News from one coordinator.
+/// The updates from one coordinator.
 enum Feed {
     Local(Subscription),
     Remote(Call),
@@ -145,9 +145,9 @@ impl Follower {
     /// Sends every event but the last, and returns that.
     async fn run(mut self, start: Start) -> Result<Delivery, Failure> {
         let mut job_state = match start {
-            Start::Beginning(news) => {
+            Start::Beginning(updates) => {
                 self.send_started(self.node.membership.id()).await?;
-                if let Some(last_event) = self.relay(Feed::Local(news), self.node.membership.id(), 1).await? {
+                if let Some(last_event) = self.relay(Feed::Local(updates), self.node.membership.id(), 1).await? {
                     return Ok(last_event);
                 }
                 self.on_feed_lost(1, self.node.membership.id()).await?
@@ -167,7 +167,7 @@ impl Follower {
             }
             if job_state.ending.is_some() {
                 // The coordinator may have died between storing the ending and publishing the output.
-                output::settle(&self.job.plan, &job_state).await?;
+                output::finalize(&self.job.plan, &job_state).await?;
             }
             match &job_state.ending {
                 Some(Ending::Failed(why)) => return Ok(error_event(why).into()),
@@ -208,7 +208,7 @@ impl Follower {
         Ok(job_state)
     }
 
-    /// Asks for the coordinator's news. If that `has_failed` before, it asks through a random other member, in case
+    /// Asks for the coordinator's updates. If that `has_failed` before, it asks through a random other member, in case
     /// only one link is down.
     fn subscribe(&self, coordinator: NodeId, has_failed: bool) -> Call {
         let members = self.node.membership.members().ids();
@@ -217,8 +217,8 @@ impl Follower {
             .filter(|&node| has_failed && node != coordinator && node != self.node.membership.id())
             .collect();
         let (to, request) = match others.choose(&mut rand::rng()) {
-            Some(&other) => (other, Request::FollowFor(coordinator)),
-            None => (coordinator, Request::Follow),
+            Some(&other) => (other, PeerRequest::FollowFor(coordinator)),
+            None => (coordinator, PeerRequest::Follow),
         };
         self.node.exchange.call(to, self.job.id, encode(&request))
     }
@@ -229,25 +229,25 @@ impl Follower {
         Ok(())
     }
 
-    /// Passes on the news of one epoch. Returns the job's last event, or `None` when it is time to go by the job state.
+    /// Relays the updates of one epoch. Returns the job's last event, or `None` when the job state must be read again.
     ///
-    /// A node that has no news and cannot read the job state may be cut off, with the job going on elsewhere. This then
-    /// fails, so that the client tries another node.
+    /// A node that has no updates and cannot read the job state may be cut off, with the job going on elsewhere. This
+    /// then fails, so that the client tries another node.
     async fn relay(&mut self, mut feed: Feed, coordinator: NodeId, epoch: u32) -> Result<Option<Delivery>, Failure> {
         loop {
-            let Some(news) = feed.next_before_timeout(&self.node.suspicion, coordinator).await else {
+            let Some(update) = feed.next_before_timeout(&self.node.suspicion, coordinator).await else {
                 let stored = self.node.records.job_state(self.job.id).await?;
                 if stored.is_some_and(|stored| stored.value.epoch != epoch || stored.value.ending.is_some()) {
                     return Ok(None);
                 }
                 continue;
             };
-            self.outage.take_if(|_| news.is_some());
-            match news {
+            self.outage.take_if(|_| update.is_some());
+            match update {
                 None => return Ok(None),
                 // Windows may have been published along with the ending, and the job state has both.
-                Some(News::Ending(_)) if self.job.plan.continuous.is_some() => return Ok(None),
-                Some(News::Windows { published, seq, provisional }) => {
+                Some(JobUpdate::Ending(_)) if self.job.plan.continuous.is_some() => return Ok(None),
+                Some(JobUpdate::Windows { published, seq, provisional }) => {
                     self.send_windows(&published).await?;
                     // A provisional answer is for the window after the last published one, so it is stale if the client
                     // is ahead.
@@ -257,9 +257,9 @@ impl Follower {
                         self.send(event).await;
                     }
                 }
-                Some(News::Ending(event)) => return Ok(Some(event.into())),
-                Some(News::Status(event)) => self.send(event).await,
-                Some(News::Estimate { seq, event }) => {
+                Some(JobUpdate::Ending(event)) => return Ok(Some(event.into())),
+                Some(JobUpdate::Status(event)) => self.send(event).await,
+                Some(JobUpdate::Estimate { seq, event }) => {
                     if self.floor.admit(seq) {
                         self.send(event).await;
                     }
@@ -288,19 +288,19 @@ impl Follower {
 
 impl Feed {
     /// The outcome of [`Feed::next`], or `None` once the coordinator has been silent for too long.
-    async fn next_before_timeout(&mut self, suspicion: &Suspicion, coordinator: NodeId) -> Option<Option<News>> {
+    async fn next_before_timeout(&mut self, suspicion: &Suspicion, coordinator: NodeId) -> Option<Option<JobUpdate>> {
         let since = Instant::now();
         loop {
             match timeout(SUSPECT_SILENCE_TIMEOUT, self.next()).await {
-                Ok(news) => return Some(news),
+                Ok(update) => return Some(update),
                 Err(_) if since.elapsed() >= SILENCE_TIMEOUT || suspicion.is_suspected(coordinator) => return None,
                 Err(_) => {}
             }
         }
     }
 
-    /// The next news, or `None` if the feed has ended or broken.
-    async fn next(&mut self) -> Option<News> {
+    /// The next update, or `None` if the feed has ended or broken.
+    async fn next(&mut self) -> Option<JobUpdate> {
         match self {
             Feed::Local(subscription) => subscription.next().await,
             Feed::Remote(call) => decode(&call.recv().await.ok()??).ok(),

@@ -27,7 +27,7 @@ use crate::worker::Workers;
 pub(crate) struct Monitor {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) pool: Pool,
-    pub(crate) space: RunStore,
+    pub(crate) run_store: RunStore,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) membership: Membership,
     pub(crate) coordinators: Arc<CoordinatorRegistry>,
@@ -43,7 +43,7 @@ impl Monitor {
             jobs_coordinated: self.coordinators.count() as u32,
             jobs_working: self.workers.count() as u32,
             chunks_mapped: self.metrics.chunks_mapped.get(),
-            held: total(&Purpose::ALL.map(|purpose| self.space.usage(purpose))),
+            held: total(&Purpose::ALL.map(|purpose| self.run_store.usage(purpose))),
         };
         (load, total(&self.workers.get(job).map(|worker| worker.usage()).unwrap_or_default()))
     }
@@ -66,8 +66,8 @@ impl Monitor {
     fn register_storage_counters(&self, registry: &mut Registry) {
         let cache = &self.catalog.cache;
         for (name, help, count) in [
-            ("spilled_bytes", "Bytes written to spills", self.space.spilled_bytes()),
-            ("evicted_runs", "Retained runs that were dropped for lack of disk", self.space.evicted_runs()),
+            ("spilled_bytes", "Bytes written to spills", self.run_store.spilled_bytes()),
+            ("evicted_runs", "Retained runs that were dropped for lack of disk", self.run_store.evicted_runs()),
             ("cache_read_bytes", "Bytes of tables that were read from the cache", cache.read_bytes()),
             ("cache_fetched_bytes", "Bytes that were fetched from stores into the cache", cache.fetched_bytes()),
         ] {
@@ -96,7 +96,7 @@ impl Monitor {
     fn register_state_bytes(&self, registry: &mut Registry) {
         let state = Family::<[(&str, String); 2], Gauge>::default();
         for purpose in Purpose::ALL {
-            let usage = self.space.usage(purpose);
+            let usage = self.run_store.usage(purpose);
             for (place, bytes) in [("memory", usage.memory_bytes), ("disk", usage.disk_bytes)] {
                 let labels = [("purpose", format!("{purpose:?}").to_lowercase()), ("place", place.to_owned())];
                 state.get_or_create(&labels).set(bytes as i64);

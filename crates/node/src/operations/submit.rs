@@ -36,8 +36,8 @@ const CANCEL_POLL_MAX: Duration = Duration::from_millis(200);
 /// A job that is stored, and will run whatever happens to this node.
 pub(crate) struct Accepted {
     pub(crate) job: Arc<Job>,
-    /// The job's news from its very start, unless an earlier submit with the same key had already started it.
-    pub(crate) news: Option<Subscription>,
+    /// The job's updates from its very start, unless an earlier submit with the same key had already started it.
+    pub(crate) updates: Option<Subscription>,
 }
 
 /// Why a submit started no job.
@@ -133,7 +133,7 @@ impl Submitter {
         };
         // The same continuous query may already run under the name that this one asks for.
         if let Some((id, plan)) = self.continuous.claim_name(id, &mut plan).await? {
-            return Ok(Accepted { job: self.jobs.share(id, Arc::new(plan)), news: None });
+            return Ok(Accepted { job: self.jobs.share(id, Arc::new(plan)), updates: None });
         }
 
         let plan = Arc::new(plan);
@@ -150,13 +150,13 @@ impl Submitter {
         }
         self.metrics.jobs_submitted.inc();
         let job = self.jobs.share(id, plan);
-        let news = claim.and_then(|claim| {
+        let updates = claim.and_then(|claim| {
             // Subscribing before the coordinator starts means that the client misses no event.
-            let news = self.coordinators.subscribe(id);
+            let updates = self.coordinators.subscribe(id);
             self.runner.start(claim, job.clone(), None);
-            news
+            updates
         });
-        Ok(Accepted { job, news })
+        Ok(Accepted { job, updates })
     }
 
     /// Stores a request to cancel the job, and returns once the job's end is stored too. The job must exist.
@@ -196,7 +196,7 @@ impl Submitter {
         if earlier_request != request {
             return Err(SubmitError::KeyReused);
         }
-        Ok(Accepted { job: self.jobs.share(id, Arc::new(plan)), news: None })
+        Ok(Accepted { job: self.jobs.share(id, Arc::new(plan)), updates: None })
     }
 }
 

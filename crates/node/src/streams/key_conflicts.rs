@@ -14,7 +14,7 @@ use firstlight_transport::{Call, Exchange};
 use tokio::time::sleep;
 
 use crate::cluster::membership::Membership;
-use crate::cluster::wire::{Request, decode, encode};
+use crate::cluster::wire::{PeerRequest, decode, encode};
 
 /// How long to wait for the sequencer's node before also watching the stored decisions.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
@@ -32,7 +32,7 @@ pub(crate) async fn is_conflict(
 ) -> Result<bool, Failure> {
     let from_sequencer = async {
         let sequencers = stream.id().place(stream.partitions(), &membership.members().ids());
-        let request = encode(&Request::IsConflict { stream: stream.id(), partition, offset });
+        let request = encode(&PeerRequest::IsConflict { stream: stream.id(), partition, offset });
         let reply = exchange.call(*sequencers.get(partition as usize)?, JobId(0), request).recv().await.ok()??;
         decode::<bool>(&reply).ok()
     };

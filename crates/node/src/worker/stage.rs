@@ -44,7 +44,7 @@ pub(super) fn compute(
             partitions: job.plan.reducers,
             coverage: commit.as_ref().map(coverage_of),
             inputs: job.plan.stage_graph.inputs(stage).iter().zip(inputs).map(open_input).collect::<Result<_>>()?,
-            space: run_store.clone(),
+            run_store: run_store.clone(),
             pause: pause.clone(),
         };
 

@@ -206,7 +206,7 @@ impl Coordinator {
             actions.push(CoordinatorAction::Show);
         }
         self.decide(now, &mut actions);
-        actions.extend(self.recovery.take_news(now, &self.peers).map(CoordinatorAction::Recovering));
+        actions.extend(self.recovery.take_status_change(now, &self.peers).map(CoordinatorAction::Recovering));
         let to_store = self.writer.begin_store(now, |state| self.peers.record_costs(now, state));
         actions.extend(to_store.map(CoordinatorAction::Store));
         actions
@@ -265,7 +265,7 @@ impl Coordinator {
         }
     }
 
-    /// An early cut has been dealt with, `effort` after it was made.
+    /// An early cut has been handled, `effort` after it was made.
     fn on_answered(&mut self, now: Time, effort: Duration, verdict: Verdict) {
         self.has_unshown_answer |= verdict != Verdict::NoAnswer;
         self.termination.on_answered(verdict);

@@ -80,8 +80,8 @@ impl Recovery {
     }
 
     /// Whether clients should now be told that a recovery has begun (`true`) or ended (`false`).
-    pub(super) fn take_news(&mut self, now: Time, peers: &Peers) -> Option<bool> {
-        // Taking over from a node that is draining is routine, and no news to clients.
+    pub(super) fn take_status_change(&mut self, now: Time, peers: &Peers) -> Option<bool> {
+        // Taking over from a node that is draining is routine, so clients are not told.
         let is_recovering = self.is_under_way && (self.is_announced || !peers.hears_one_leaving(now));
         (std::mem::replace(&mut self.is_announced, is_recovering) != is_recovering).then_some(is_recovering)
     }
@@ -159,9 +159,9 @@ mod tests {
 
         assert_eq!(writer.state().reduce_tasks[1].node, node(2));
         assert!(!writer.is_stored() && recovery.awaits_a_new_reducer(writer.state(), &peers));
-        assert_eq!(recovery.take_news(at(1), &peers), Some(true));
-        assert_eq!(recovery.take_news(at(2), &peers), None);
+        assert_eq!(recovery.take_status_change(at(1), &peers), Some(true));
+        assert_eq!(recovery.take_status_change(at(2), &peers), None);
         recovery.on_answered(at(3));
-        assert_eq!(recovery.take_news(at(3), &peers), Some(false));
+        assert_eq!(recovery.take_status_change(at(3), &peers), Some(false));
     }
 }

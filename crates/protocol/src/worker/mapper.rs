@@ -24,7 +24,7 @@ const LARGE_CHUNK_BYTES: u64 = 256 << 10;
 
 pub(super) struct Mapper<D> {
     spec: Arc<JobSpec>,
-    cursors: BTreeMap<MapTaskId, Cursor<D>>,
+    cursors: BTreeMap<MapTaskId, MapCursor<D>>,
     /// Parcels that have left their map tasks, held for reducers that lose their state.
     retained: Vec<Piece<D>>,
     /// How many of `retained` the node has been told may be evicted.
@@ -33,7 +33,7 @@ pub(super) struct Mapper<D> {
     bytes_mapped: u64,
 }
 
-struct Cursor<D> {
+struct MapCursor<D> {
     /// For a recompute, the only reducers that need it.
     recompute: Option<Vec<ReduceTask>>,
     unstarted: VecDeque<Chunk>,
@@ -56,7 +56,7 @@ impl<D: Clone> Mapper<D> {
     pub(super) fn apply_assignment<'a>(&mut self, map_tasks: impl Iterator<Item = &'a MapTask>) {
         let mut former = std::mem::take(&mut self.cursors);
         for map_task in map_tasks {
-            let mut cursor = former.remove(&map_task.id).unwrap_or_else(|| Cursor::new(&self.spec, map_task));
+            let mut cursor = former.remove(&map_task.id).unwrap_or_else(|| MapCursor::new(&self.spec, map_task));
             while let Some(parcel) = cursor.parcels.pop_front_if(|parcel| parcel.id.index < map_task.committed_parcels)
             {
                 self.retained.extend(parcel.piece());
@@ -213,7 +213,7 @@ impl<D: Clone> Mapper<D> {
             let label = parcel.sealed().filter(|_| parcel.is_held_by(reduce_tasks))?.clone();
             Some(Offer { index: parcel.id.index, label, totals: parcel.totals, placement: placement(reduce_tasks) })
         };
-        let report = |(&id, cursor): (&MapTaskId, &Cursor<D>)| MapTaskReport {
+        let report = |(&id, cursor): (&MapTaskId, &MapCursor<D>)| MapTaskReport {
             id,
             unmapped: cursor.unstarted.len() as u32
                 + cursor.deferred.len() as u32
@@ -247,8 +247,8 @@ impl<D: Clone> Mapper<D> {
 
     /// The map task to take a chunk from: a recompute, or else the one that is furthest behind in the planned order.
     /// A blocking job takes its maps one after another instead, as a batch engine would.
-    fn next_map_task(&self, horizon: Option<u32>) -> Option<(MapTaskId, &Cursor<D>)> {
-        let place = |(&id, cursor): (&MapTaskId, &Cursor<D>)| {
+    fn next_map_task(&self, horizon: Option<u32>) -> Option<(MapTaskId, &MapCursor<D>)> {
+        let place = |(&id, cursor): (&MapTaskId, &MapCursor<D>)| {
             let rank = cursor.unstarted.front()?.rank;
             let is_due = cursor.recompute.is_some() || horizon.is_none_or(|horizon| rank < horizon);
             is_due.then_some((cursor.recompute.is_none(), if self.spec.blocking { 0 } else { rank }, id))
@@ -266,10 +266,10 @@ fn distinct(reduce_tasks: impl Iterator<Item = ReduceTask>) -> Vec<ReduceTask> {
     reduce_tasks.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
-impl<D: Clone> Cursor<D> {
+impl<D: Clone> MapCursor<D> {
     fn new(spec: &JobSpec, map_task: &MapTask) -> Self {
         let (unstarted, deferred) = spec.first_chunks_in(&map_task.todo);
-        Cursor {
+        MapCursor {
             recompute: match &map_task.purpose {
                 MapPurpose::Advance { .. } => None,
                 MapPurpose::Recompute(reduce_tasks) => Some(reduce_tasks.clone()),

@@ -391,16 +391,16 @@ impl<D: Clone> Worker<D> {
     pub fn poll(&mut self, now: Time) -> Vec<WorkerAction<D>> {
         let mut actions = Vec::new();
         self.mapper.poll(now, &self.assignment, &mut actions);
-        let mut has_news = false;
+        let mut must_report = false;
         for reducer in self.reducers.values_mut() {
-            has_news |= reducer.poll(now, &self.spec, &self.assignment, &mut actions);
+            must_report |= reducer.poll(now, &self.spec, &self.assignment, &mut actions);
         }
         // The digests show that a chunk gave different output when it was mapped again, so no answer can be trusted.
         while let Some((&reduce_task, _)) = self.reducers.iter().find(|(_, reducer)| reducer.holds_another_attempt()) {
             self.give_up(Task::ReduceTask(reduce_task), Failure::Permanent(NOT_DETERMINISTIC.to_owned()));
         }
         self.stages.poll(now, &self.assignment, &self.reducers, &mut actions);
-        if has_news || now >= self.report_due {
+        if must_report || now >= self.report_due {
             self.report_due = now + HEARTBEAT;
             actions.push(WorkerAction::Report { to: self.assignment.coordinator, report: self.report(now) });
         }

@@ -42,12 +42,12 @@ pub(super) struct StageInput<D> {
     pieces: Vec<D>,
     bytes: u64,
     /// The nodes that missing sources are at.
-    requests: BTreeMap<NodeId, Request>,
+    requests: BTreeMap<NodeId, InputRequest>,
     /// How long each piece took to come, from the quickest.
     times: Vec<Duration>,
 }
 
-struct Request {
+struct InputRequest {
     /// When the request was last sent, or will next be.
     at: Time,
     is_in_flight: bool,
@@ -71,7 +71,7 @@ impl<D: Clone> StageInput<D> {
         if let Some(ask) = self.requests.get_mut(&from) {
             let failing_since = matches!(pulled, Pulled::Lost).then(|| ask.failing_since.unwrap_or(now));
             let at = if failing_since.is_some() { now + RETRY_PAUSE } else { now };
-            *ask = Request { at, is_in_flight: false, failing_since };
+            *ask = InputRequest { at, is_in_flight: false, failing_since };
         }
         // Rule 1: a reply that repeats any source is dropped whole, and the rest of it is asked for again.
         if let Pulled::Held { label, data, bytes } = pulled
@@ -100,7 +100,7 @@ impl<D: Clone> StageInput<D> {
         self.requests.retain(|node, _| sources.contains_key(node));
         for (from, sources) in sources {
             let ask =
-                self.requests.entry(from).or_insert(Request { at: now, is_in_flight: false, failing_since: None });
+                self.requests.entry(from).or_insert(InputRequest { at: now, is_in_flight: false, failing_since: None });
             if !ask.is_in_flight && ask.at <= now {
                 ask.at = now;
                 ask.is_in_flight = true;

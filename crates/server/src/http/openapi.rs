@@ -37,10 +37,13 @@ pub(super) fn complete(mut guarded: OpenApi, open: OpenApi) -> OpenApi {
         .content("application/json", Content::new(Some(Ref::from_schema_name(Refusal::name()))))
         .build();
     for (route, item) in &mut guarded.paths.paths {
-        let (get, post, put, delete) = (&mut item.get, &mut item.post, &mut item.put, &mut item.delete);
-        for (method, operation) in
-            [(Method::GET, get), (Method::POST, post), (Method::PUT, put), (Method::DELETE, delete)]
-        {
+        let operations = [
+            (Method::GET, &mut item.get),
+            (Method::POST, &mut item.post),
+            (Method::PUT, &mut item.put),
+            (Method::DELETE, &mut item.delete),
+        ];
+        for (method, operation) in operations {
             let Some(operation) = operation else { continue };
             let role = needed_role(&method, route).map(|role| role.to_string());
             operation.security = Some(vec![SecurityRequirement::new(TOKEN, role)]);

@@ -8,19 +8,21 @@ use bytes::Buf;
 use chrono::{NaiveDate, NaiveDateTime, TimeDelta};
 
 use super::error::{Error, Result, code};
-use super::types::{Format, Scalar, Type};
+use super::types::{Scalar, Type, WireFormat};
 use super::values::{EPOCH, Interval, NUMERIC_NEGATIVE, clock};
 
 const DECIMAL_DIGITS_MAX: usize = 76;
 
 /// The SQL expression for a parameter's value, or for NULL.
-pub(crate) fn literal(value: Option<&[u8]>, pg_type: Type, format: Format) -> Result<String> {
+pub(crate) fn literal(value: Option<&[u8]>, pg_type: Type, format: WireFormat) -> Result<String> {
     let Some(bytes) = value else { return Ok(null(pg_type)) };
     let written = match (format, pg_type.is_array) {
-        (Format::Text, false) => str::from_utf8(bytes).ok().and_then(|text| scalar(text, pg_type)),
-        (Format::Binary, false) => text_of_binary(bytes, pg_type.entry.scalar).and_then(|text| scalar(&text, pg_type)),
-        (Format::Text, true) => items_of_text(bytes).and_then(|items| list(items, pg_type.item())),
-        (Format::Binary, true) => {
+        (WireFormat::Text, false) => str::from_utf8(bytes).ok().and_then(|text| scalar(text, pg_type)),
+        (WireFormat::Binary, false) => {
+            text_of_binary(bytes, pg_type.entry.scalar).and_then(|text| scalar(&text, pg_type))
+        }
+        (WireFormat::Text, true) => items_of_text(bytes).and_then(|items| list(items, pg_type.item())),
+        (WireFormat::Binary, true) => {
             items_of_binary(bytes, pg_type.entry.scalar).and_then(|items| list(items, pg_type.item()))
         }
     };

@@ -9,19 +9,19 @@ use super::error::{Error, Result, code};
 
 /// How a value is written on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Format {
+pub(crate) enum WireFormat {
     /// As people read it.
     Text = 0,
     /// As PostgreSQL's `send` functions write it.
     Binary = 1,
 }
 
-impl Format {
+impl WireFormat {
     /// The format of each of `count` values, given a code for each, one for all, or none.
-    pub(crate) fn each(codes: &[i16], count: usize) -> Result<Vec<Format>> {
-        let format = |code: &i16| if *code == 0 { Format::Text } else { Format::Binary };
+    pub(crate) fn each(codes: &[i16], count: usize) -> Result<Vec<WireFormat>> {
+        let format = |code: &i16| if *code == 0 { WireFormat::Text } else { WireFormat::Binary };
         match codes {
-            [] => Ok(vec![Format::Text; count]),
+            [] => Ok(vec![WireFormat::Text; count]),
             [code] => Ok(vec![format(code); count]),
             _ if codes.len() == count => Ok(codes.iter().map(format).collect()),
             _ => Err(Error::new(code::PROTOCOL_VIOLATION, format!("{} formats came for {count} values", codes.len()))),

@@ -9,7 +9,7 @@ use bytes::{BufMut, BytesMut};
 use chrono::{Datelike, NaiveDate, NaiveDateTime, NaiveTime, Timelike};
 
 use super::error::{Error, Result, code};
-use super::types::{Format, Scalar, Type};
+use super::types::{Scalar, Type, WireFormat};
 
 /// PostgreSQL's epoch, from which binary dates and timestamps count.
 pub(crate) const EPOCH: NaiveDateTime = NaiveDate::from_ymd_opt(2000, 1, 1).expect("a date").and_time(NaiveTime::MIN);
@@ -51,22 +51,22 @@ impl From<String> for Value {
 }
 
 /// Appends a value to a row, after its length.
-pub(crate) fn put_value(row: &mut BytesMut, value: &Value, pg_type: Type, format: Format) -> Result<()> {
+pub(crate) fn put_value(row: &mut BytesMut, value: &Value, pg_type: Type, format: WireFormat) -> Result<()> {
     put_sized(row, value, pg_type, format).ok_or_else(|| {
         Error::new(code::DATA_EXCEPTION, format!("cannot send {value:?} as {}; cast it", pg_type.long_name()))
     })
 }
 
-fn put_sized(out: &mut BytesMut, value: &Value, pg_type: Type, format: Format) -> Option<()> {
+fn put_sized(out: &mut BytesMut, value: &Value, pg_type: Type, format: WireFormat) -> Option<()> {
     let start = out.len();
     // The length is patched once the value is written. Left at -1, it means NULL.
     out.put_i32(-1);
     match (value, format) {
         (Value::Null, _) => return Some(()),
-        (Value::List(items), Format::Text) if pg_type.is_array => put_text_array(out, items, pg_type.entry.scalar),
-        (Value::List(items), Format::Binary) if pg_type.is_array => put_binary_array(out, items, pg_type.item()),
-        (_, Format::Text) => put_text(out, value, pg_type.entry.scalar),
-        (_, Format::Binary) => put_binary(out, value, pg_type.entry.scalar),
+        (Value::List(items), WireFormat::Text) if pg_type.is_array => put_text_array(out, items, pg_type.entry.scalar),
+        (Value::List(items), WireFormat::Binary) if pg_type.is_array => put_binary_array(out, items, pg_type.item()),
+        (_, WireFormat::Text) => put_text(out, value, pg_type.entry.scalar),
+        (_, WireFormat::Binary) => put_binary(out, value, pg_type.entry.scalar),
     }?;
     let length = i32::try_from(out.len() - start - size_of::<i32>()).ok()?;
     out[start..][..size_of::<i32>()].copy_from_slice(&length.to_be_bytes());
@@ -155,7 +155,7 @@ fn put_binary_array(out: &mut BytesMut, items: &[Value], item: Type) -> Option<(
         out.put_i32(items.len().try_into().ok()?);
         out.put_i32(1);
     }
-    items.iter().try_for_each(|value| put_sized(out, value, item, Format::Binary))
+    items.iter().try_for_each(|value| put_sized(out, value, item, WireFormat::Binary))
 }
 
 /// Writes a binary `numeric`: digits in base 10,000, after a header with the power of the first digit.

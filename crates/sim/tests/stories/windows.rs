@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use firstlight_model::Windowing;
-use firstlight_sim::Stream;
+use firstlight_sim::SimStream;
 
 use super::*;
 
 /// Sixty windows, one a second.
 fn live(seed: u64) -> Scenario {
     let windowing = Windowing::new(1_000_000, 1_000_000).expect("a second is a sound window");
-    let stream = Stream { windowing, first: 0, disorder_micros: 500_000, lasts: seconds(60), stride: 100 };
+    let stream = SimStream { windowing, first: 0, disorder_micros: 500_000, lasts: seconds(60), stride: 100 };
     Scenario { stream: Some(stream), maps: 8, chunks: 2400, map_time: seconds(1) / 100, ..Scenario::calm(seed) }
 }
 
@@ -71,7 +71,7 @@ fn a_job_state_does_not_grow_with_the_nodes_that_it_outlives() {
         harm: Harm::Crash,
         lasts: seconds(5),
     };
-    let stream = live(0).stream.map(|stream| Stream { lasts: seconds(520), ..stream });
+    let stream = live(0).stream.map(|stream| SimStream { lasts: seconds(520), ..stream });
     let job_state = run_out(&Scenario { faults: (0..50).map(crash).collect(), stream, ..live(0) }).job_state.unwrap();
     assert!(job_state.epoch > 50);
     assert!(job_state.costs.len() <= 16 + live(0).nodes as usize, "{} nodes are listed", job_state.costs.len());
@@ -95,7 +95,7 @@ fn a_reduce_task_that_has_moved_often_over_the_years_is_waited_for_no_longer() {
     };
     let restarts = (1..=6).map(|nth| strike(nth, Harm::Crash, seconds(5)));
     let faults = restarts.chain([strike(7, Harm::SlowReducing, FOREVER)]).collect();
-    let stream = live(0).stream.map(|stream| Stream { lasts: seconds(300), ..stream });
+    let stream = live(0).stream.map(|stream| SimStream { lasts: seconds(300), ..stream });
     let outcome = run_out(&Scenario { faults, stream, reduce_time: seconds(1) / 2, shows_slowdown: false, ..live(0) });
     let longest_gap = outcome.published_at.windows(2).map(|pair| pair[1] - pair[0]).max();
     assert!(longest_gap < Some(seconds(5 + 15)), "{longest_gap:?} between windows of five seconds");

@@ -16,7 +16,7 @@ use super::output::{Destination, encoded, named};
 use super::partial_result::CandidateRows;
 use super::top_k::TopK;
 use crate::error::Result;
-use crate::operators::sorter::{Batches, Keys, Sorter, merge};
+use crate::operators::sorter::{Keys, SortedBatches, Sorter, merge};
 use crate::operators::{Operator, RowLimit, Sink, local, page_of, rows_of};
 
 /// The most bytes that all partitions together send inline in their partial results. As JSON this grows severalfold.
@@ -53,7 +53,7 @@ impl LargeResult {
     /// Collects one partition's rows from `produce`: inline if they are few, and otherwise as a sorted spill.
     pub(crate) fn collect_candidates(&self, produce: impl FnOnce(Sink<'_>) -> Result<()>) -> Result<CandidateRows> {
         let held_bytes = if self.top_k.is_limited() { TOP_K_BUFFER_BYTES } else { self.inline_bytes };
-        let (mut best, mut sorter) = (self.top_k.start(true), Sorter::new(self.keys(), &self.result_spill.space));
+        let (mut best, mut sorter) = (self.top_k.start(true), Sorter::new(self.keys(), &self.result_spill.run_store));
         let (mut offered, mut has_spilled) = (0, false);
         produce(&mut |rows| {
             offered += rows.count;
@@ -122,7 +122,7 @@ impl LargeResult {
     }
 
     /// Opens one partition's rows as a sorted input of the merge.
-    fn open(&self, candidates: &CandidateRows) -> Result<Batches> {
+    fn open(&self, candidates: &CandidateRows) -> Result<SortedBatches> {
         Ok(match &candidates.spilled {
             Some(key) => Box::new(self.result_spill.read(key)?.map(|frame| Ok(rows_of(&runs::decode(frame?)?)))),
             None => {
@@ -135,7 +135,7 @@ impl LargeResult {
 }
 
 /// Applies `operator` to a stream that is already sorted, so a sort only applies its limit.
-fn pass(batches: Batches, operator: &Operator) -> Result<Batches> {
+fn pass(batches: SortedBatches, operator: &Operator) -> Result<SortedBatches> {
     let plan = operator.plan.clone();
     if !matches!(plan, LogicalPlan::Sort(_) | LogicalPlan::Limit(_)) {
         return Ok(Box::new(batches.map(move |rows| local::apply(&plan, vec![rows?]))));
@@ -151,7 +151,7 @@ fn pass(batches: Batches, operator: &Operator) -> Result<Batches> {
 }
 
 /// Truncates a stream to `count` rows, reading no further than it must.
-fn first(mut batches: Batches, mut count: usize) -> Batches {
+fn first(mut batches: SortedBatches, mut count: usize) -> SortedBatches {
     Box::new(std::iter::from_fn(move || {
         let rows = (count > 0).then(|| batches.next())??.map(|rows| rows.slice(0, count));
         count -= rows.as_ref().map_or(0, |rows| rows.count);
@@ -159,6 +159,6 @@ fn first(mut batches: Batches, mut count: usize) -> Batches {
     }))
 }
 
-fn in_frames(mut batches: Batches, sink: Sink<'_>) -> Result<()> {
+fn in_frames(mut batches: SortedBatches, sink: Sink<'_>) -> Result<()> {
     batches.try_for_each(|rows| rows?.pieces(FRAME_BYTES).try_for_each(&mut *sink))
 }

@@ -25,7 +25,7 @@ const ROWS_WITH_ONE_HASH: u64 = 16;
 /// Computes a batch's sort keys. The sort is not stable, so the keys should end with every column.
 pub(crate) type Keys = Arc<dyn Fn(&RowBatch) -> Result<Vec<SortColumn>> + Send + Sync>;
 
-pub(crate) type Batches = Box<dyn Iterator<Item = Result<RowBatch>> + Send>;
+pub(crate) type SortedBatches = Box<dyn Iterator<Item = Result<RowBatch>> + Send>;
 
 pub(crate) struct Sorter {
     keys: Keys,
@@ -65,7 +65,7 @@ impl Sorter {
     }
 
     /// Reads all the rows in order. This may be called any number of times after [`Sorter::finish`].
-    pub(crate) fn read(&self) -> Batches {
+    pub(crate) fn read(&self) -> SortedBatches {
         merge(self.keys.clone(), self.runs.iter().map(batches_of))
     }
 
@@ -91,7 +91,7 @@ impl Sorter {
     }
 }
 
-fn batches_of(run: &Run) -> Batches {
+fn batches_of(run: &Run) -> SortedBatches {
     Box::new(run.read(HashRange::ALL).map(|page| Ok(rows_of(&page?))))
 }
 
@@ -109,28 +109,28 @@ pub(crate) fn encode(keys: &Keys, converter: &mut Option<RowConverter>, rows: &R
 }
 
 /// Merges `sources`, each of which must be sorted and have no empty batch.
-pub(crate) fn merge(keys: Keys, sources: impl Iterator<Item = Batches>) -> Batches {
-    let mut merge = Merge { keys, converter: None, heads: Vec::new(), exhausted: sources.collect() };
+pub(crate) fn merge(keys: Keys, sources: impl Iterator<Item = SortedBatches>) -> SortedBatches {
+    let mut merge = SortedMerge { keys, converter: None, heads: Vec::new(), exhausted: sources.collect() };
     Box::new(std::iter::from_fn(move || merge.next_batch().transpose()))
 }
 
-struct Merge {
+struct SortedMerge {
     keys: Keys,
     converter: Option<RowConverter>,
     heads: Vec<Head>,
     /// The sources whose next batch has yet to be read.
-    exhausted: Vec<Batches>,
+    exhausted: Vec<SortedBatches>,
 }
 
 /// The current batch of one source, and how many of its rows have been output.
 struct Head {
-    source: Batches,
+    source: SortedBatches,
     rows: RowBatch,
     keys: row::Rows,
     taken: usize,
 }
 
-impl Merge {
+impl SortedMerge {
     /// Outputs all buffered rows up to the smallest last key of any current batch. No unread row can come before those.
     fn next_batch(&mut self) -> Result<Option<RowBatch>> {
         while let Some(mut source) = self.exhausted.pop() {

@@ -36,15 +36,15 @@ const ROWS: u64 = BLOCKS as u64 * ROWS_IN_A_BLOCK;
 const START_SECONDS: i64 = 1_796_083_200;
 
 /// One row of `scans`, for tests to work out answers from.
-struct Scan {
+struct ScanRow {
     id: i64,
     depot: Option<&'static str>,
     kg: Option<f64>,
     cents: i128,
 }
 
-fn scans() -> impl Iterator<Item = Scan> + Clone {
-    (0..ROWS).map(|id| Scan {
+fn scans() -> impl Iterator<Item = ScanRow> + Clone {
+    (0..ROWS).map(|id| ScanRow {
         id: id as i64,
         depot: [Some("a"), Some("a"), Some("b"), Some("c"), None][(mix(id, 1) % 5) as usize],
         kg: (id % 10 != 0).then(|| (mix(id, 2) % 1000) as f64 / 7.0),
@@ -102,7 +102,7 @@ impl Warehouse {
         static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
         let limits = Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 };
         let result_spill = ResultSpill {
-            space: RunStore::new(&folder.path().join("spills"), limits).unwrap(),
+            run_store: RunStore::new(&folder.path().join("spills"), limits).unwrap(),
             store: SharedStore::open(folder.path().join("store").to_str().unwrap()).unwrap(),
             prefix: "result spill".to_owned(),
             runtime: RUNTIME.handle().clone(),
@@ -185,7 +185,7 @@ fn parse_intervals(estimate: &ProgramAnswer) -> Value {
     serde_json::from_str(json::intervals(estimate.intervals.as_ref().unwrap()).unwrap().get()).unwrap()
 }
 
-fn count(test: impl Fn(&Scan) -> bool) -> usize {
+fn count(test: impl Fn(&ScanRow) -> bool) -> usize {
     scans().filter(test).count()
 }
 

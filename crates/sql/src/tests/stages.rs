@@ -88,7 +88,7 @@ impl StageInput for Paged {
 /// Runs a plan's stages on the maps' `state`, and returns every partition's partial result.
 pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, coverage: &Coverage) -> Result<Vec<Bytes>> {
     let folder = TempDir::new().unwrap();
-    let space = RunStore::new(folder.path(), Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 })?;
+    let run_store = RunStore::new(folder.path(), Limits { memory_bytes: 1 << 28, disk_bytes: 1 << 28, threads: 1 })?;
     let mut outputs: Vec<Option<Page>> = Vec::new();
     let mut partials = Vec::new();
     for (code, stage) in program.stages().iter().zip(0..) {
@@ -110,7 +110,7 @@ pub(super) fn run(program: &dyn Program, plan: &Plan, state: Option<Page>, cover
                 partitions: plan.reducers,
                 coverage: Some(coverage.clone()).filter(|_| !plan.stage_graph.is_constant(stage)),
                 inputs: plan.stage_graph.inputs(stage).iter().map(feed).collect(),
-                space: space.clone(),
+                run_store: run_store.clone(),
                 pause: Arc::new(|| Ok(())),
             })?;
             match plan.stage_graph.is_last(stage) {

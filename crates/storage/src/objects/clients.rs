@@ -20,9 +20,9 @@ use super::hedging::Hedger;
 /// A transfer may take any time in all, but fails if it makes no progress for this long.
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
 
-static CLIENTS: Mutex<BTreeMap<String, Arc<Client>>> = Mutex::new(BTreeMap::new());
+static CLIENTS: Mutex<BTreeMap<String, Arc<StoreClient>>> = Mutex::new(BTreeMap::new());
 
-pub(super) struct Client {
+pub(super) struct StoreClient {
     /// The scheme and the authority.
     pub url: String,
     pub store: Arc<dyn ObjectStore>,
@@ -30,9 +30,9 @@ pub(super) struct Client {
     pub hedger: Hedger,
 }
 
-impl Client {
+impl StoreClient {
     /// The client for a store, created on first use. No request is sent.
-    pub fn of(scheme: &str, authority: &str) -> Result<Arc<Client>, Box<dyn Error>> {
+    pub fn of(scheme: &str, authority: &str) -> Result<Arc<StoreClient>, Box<dyn Error>> {
         let url = format!("{}://{authority}", if scheme == "s3a" { "s3" } else { scheme });
         let mut clients = CLIENTS.lock();
         if let Some(client) = clients.get(&url) {
@@ -52,7 +52,7 @@ impl Client {
             _ => return Err("give a full path, s3://BUCKET/PATH or hdfs://NAMENODE/PATH".into()),
         };
         let client =
-            Arc::new(Client { url: url.clone(), store, has_folders: scheme == "hdfs", hedger: Hedger::default() });
+            Arc::new(StoreClient { url: url.clone(), store, has_folders: scheme == "hdfs", hedger: Hedger::default() });
         clients.insert(url, client.clone());
         Ok(client)
     }

@@ -21,7 +21,7 @@ use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use tokio::runtime::{Builder, Runtime};
 
 pub use self::cache::DiskCache;
-use self::clients::Client;
+use self::clients::StoreClient;
 pub use self::upload::Upload;
 pub(crate) use self::version::{ObjectVersion, fingerprint_of};
 
@@ -36,7 +36,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 /// The location of an object, or a prefix of objects, in a store.
 #[derive(Clone)]
 pub struct Address {
-    client: Arc<Client>,
+    client: Arc<StoreClient>,
     key: Path,
 }
 
@@ -49,7 +49,7 @@ impl Address {
         let unusable = |why: &dyn fmt::Display| Failure::Permanent(format!("cannot use {place}: {why}"));
         let (authority, key) = rest.split_once('/').unwrap_or((rest, ""));
         let key = Path::parse(key).map_err(|error| unusable(&error))?;
-        Ok(Some(Address { client: Client::of(scheme, authority).map_err(|why| unusable(&why))?, key }))
+        Ok(Some(Address { client: StoreClient::of(scheme, authority).map_err(|why| unusable(&why))?, key }))
     }
 
     /// The address of `below`, a path that has no empty, `.` or `..` segment.

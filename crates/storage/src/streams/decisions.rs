@@ -26,7 +26,7 @@ const LOCAL_SEQUENCER_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// How far a partition has been sequenced.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Progress {
+pub struct SequencingProgress {
     /// The position after the last decision.
     pub position: Position,
     /// Why the partition has halted for good, if it has.
@@ -35,7 +35,7 @@ pub struct Progress {
 
 /// This node's cached view of a partition's head.
 pub(super) struct PartitionView {
-    progress: watch::Sender<Progress>,
+    progress: watch::Sender<SequencingProgress>,
     page: Mutex<Vec<Decision>>,
     /// When the local sequencer last stored the head.
     stored_here: Mutex<Option<Instant>>,
@@ -48,7 +48,7 @@ pub(super) struct PartitionView {
 impl Default for PartitionView {
     fn default() -> PartitionView {
         PartitionView {
-            progress: watch::Sender::new(Progress { position: Position::start(0), halted: None }),
+            progress: watch::Sender::new(SequencingProgress { position: Position::start(0), halted: None }),
             page: Mutex::default(),
             stored_here: Mutex::default(),
             is_polled: AtomicBool::new(false),
@@ -62,13 +62,13 @@ impl PartitionView {
     /// Updates the view from `head`, unless that is older than what is known. Reads can finish out of order.
     fn learn(&self, head: &Head) {
         self.progress.send_if_modified(|known| {
-            let is_news = (head.position.seq, head.halted.is_some()) > (known.position.seq, known.halted.is_some());
-            if is_news {
+            let is_newer = (head.position.seq, head.halted.is_some()) > (known.position.seq, known.halted.is_some());
+            if is_newer {
                 self.page.lock().clone_from(&head.page);
                 known.position = head.position;
                 known.halted = known.halted.take().or(head.halted.clone());
             }
-            is_news
+            is_newer
         });
     }
 }
@@ -78,7 +78,7 @@ impl Stream {
     /// receiver.
     ///
     /// The first value may be long out of date, but no value is ever ahead of what is stored.
-    pub fn watch(self: &Arc<Self>, partition: u32) -> watch::Receiver<Progress> {
+    pub fn watch(self: &Arc<Self>, partition: u32) -> watch::Receiver<SequencingProgress> {
         let view = &self.views[partition as usize];
         let receiver = view.progress.subscribe();
         if !view.is_polled.swap(true, SeqCst) {

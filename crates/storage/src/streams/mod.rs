@@ -49,7 +49,7 @@ use tokio::sync::watch;
 pub use self::batch::Batch;
 use self::cache::StreamCache;
 pub use self::chunk::{ChunkBuilder, ChunkRows};
-pub use self::decisions::Progress;
+pub use self::decisions::SequencingProgress;
 use self::log::{Description, Topic};
 pub use self::log::{Log, Logs, Message, Reader, Stamp};
 pub use self::pins::Start;

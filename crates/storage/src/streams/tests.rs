@@ -16,7 +16,7 @@ const SECOND: Micros = 1_000_000;
 const YEAR: Micros = 365 * 86_400 * SECOND;
 const COLUMNS: [usize; 4] = [3, 0, 2, 1];
 
-struct Fixture {
+struct StreamFixture {
     dir: TempDir,
     runtime: Runtime,
     streams: Streams,
@@ -33,15 +33,15 @@ async fn open(dir: &TempDir) -> Streams {
     Streams::new(meta, store, Some(Logs::embedded(&dir.path().join("log"))), 64 << 20)
 }
 
-impl Fixture {
-    fn new() -> Fixture {
+impl StreamFixture {
+    fn new() -> StreamFixture {
         let (dir, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
         let streams = runtime.block_on(open(&dir));
         let definition = r#"{"schema": "at TIMESTAMP, depot VARCHAR, charge DECIMAL(12,2)", "time": "at",
                              "lateness": "1s", "partitions": 1}"#;
         let stream = runtime.block_on(streams.create("s", serde_json::from_str(definition).unwrap())).unwrap();
         let head = Head::start(NodeId { seat: 0, incarnation: 0 }, 0);
-        Fixture { dir, runtime, streams, stream, head, version: None, decisions: Vec::new() }
+        StreamFixture { dir, runtime, streams, stream, head, version: None, decisions: Vec::new() }
     }
 
     /// Chunk `seq` has a record at that second, one from the start of time, and a line that is no record.
@@ -106,7 +106,7 @@ fn shown(stream: &Stream, decision: &Decision) -> String {
 
 #[test]
 fn a_chunk_reads_the_same_from_memory_from_the_log_and_from_the_table() {
-    let mut fixture = Fixture::new();
+    let mut fixture = StreamFixture::new();
     let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
     let mut first_reads = Vec::new();
     for _ in 0..40 {
@@ -131,7 +131,7 @@ fn a_chunk_reads_the_same_from_memory_from_the_log_and_from_the_table() {
 
 #[test]
 fn a_deposed_writer_adds_nothing() {
-    let mut fixture = Fixture::new();
+    let mut fixture = StreamFixture::new();
     let decision = fixture.decide();
     let mut writers = [(); 2].map(|()| TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap());
     writers.iter_mut().for_each(|writer| fixture.add(writer, &decision));
@@ -144,7 +144,7 @@ fn a_deposed_writer_adds_nothing() {
 
 #[test]
 fn a_file_that_was_merged_away_stays_while_it_is_fresh_or_pinned() {
-    let mut fixture = Fixture::new();
+    let mut fixture = StreamFixture::new();
     let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
     let mut versions = Vec::new();
     for _ in 0..8 {
@@ -162,7 +162,7 @@ fn a_file_that_was_merged_away_stays_while_it_is_fresh_or_pinned() {
 
 #[test]
 fn old_decisions_are_forgotten_only_behind_every_pin() {
-    let mut fixture = Fixture::new();
+    let mut fixture = StreamFixture::new();
     (0..100).for_each(|_| drop(fixture.decide()));
     let (stream, job) = (&fixture.stream, JobId(1));
     fixture.runtime.block_on(async {
@@ -182,7 +182,7 @@ fn old_decisions_are_forgotten_only_behind_every_pin() {
 
 #[test]
 fn a_slow_creation_gets_no_name_once_it_has_been_purged() {
-    let fixture = Fixture::new();
+    let fixture = StreamFixture::new();
     let (streams, definition) = (&fixture.streams, fixture.stream.definition());
     fixture.runtime.block_on(async {
         let (slow, reservation) = streams.prepare("t", definition.clone()).await.unwrap().unwrap();
@@ -206,7 +206,7 @@ fn a_slow_creation_gets_no_name_once_it_has_been_purged() {
 
 #[test]
 fn a_creation_that_died_neither_holds_the_name_nor_takes_it_back() {
-    let fixture = Fixture::new();
+    let fixture = StreamFixture::new();
     let (streams, definition) = (&fixture.streams, fixture.stream.definition());
     fixture.runtime.block_on(async {
         let (late, reservation) = streams.prepare("t", definition.clone()).await.unwrap().unwrap();
@@ -218,7 +218,7 @@ fn a_creation_that_died_neither_holds_the_name_nor_takes_it_back() {
 
 #[test]
 fn a_halt_fails_only_the_batches_that_were_not_decided_before_it() {
-    let mut fixture = Fixture::new();
+    let mut fixture = StreamFixture::new();
     let Decision { from, to, .. } = fixture.decide();
     fixture.stream.halt(&firstlight_model::Failure::Permanent("halted".to_owned()));
     let is_conflict = |offset| fixture.runtime.block_on(fixture.stream.is_conflict_as_decided(0, offset));

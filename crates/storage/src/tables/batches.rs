@@ -30,7 +30,7 @@ pub(super) enum Form {
 ///
 /// The batches are valid only if the iterator ends without a failure, because its last step is to check that the file
 /// did not change during the read.
-pub struct Batches {
+pub struct BlockBatches {
     file: OpenFile,
     decoder: Box<dyn Decoder>,
     columns: Vec<(FieldRef, ColumnSource)>,
@@ -60,8 +60,8 @@ enum ColumnSource {
     Constant(ArrayRef),
 }
 
-impl Batches {
-    pub(super) fn open(table: &Table, id: BlockId, columns: &[usize], form: Form) -> Result<Batches, Failure> {
+impl BlockBatches {
+    pub(super) fn open(table: &Table, id: BlockId, columns: &[usize], form: Form) -> Result<BlockBatches, Failure> {
         let (index, layout) = (&table.index, &table.index.layout);
         let block = layout.blocks[id as usize];
         let entry = &layout.files[block.file as usize];
@@ -110,7 +110,7 @@ impl Batches {
         };
         let columns = wanted.into_iter().map(with_source).collect::<Result<_, Failure>>()?;
         let cache_fills = table.decoded.clone().map(|decoded| (decoded, fills));
-        Ok(Batches { file, decoder, columns, cache_fills, form, rows_read: 0, has_ended: false })
+        Ok(BlockBatches { file, decoder, columns, cache_fills, form, rows_read: 0, has_ended: false })
     }
 
     /// How many bad records have been left out so far.
@@ -187,7 +187,7 @@ impl Batches {
     }
 }
 
-impl Iterator for Batches {
+impl Iterator for BlockBatches {
     type Item = Result<RecordBatch, Failure>;
 
     fn next(&mut self) -> Option<Self::Item> {

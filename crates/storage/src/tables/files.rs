@@ -255,8 +255,12 @@ mod tests {
 
     #[test]
     fn only_faults_of_the_file_itself_are_permanent() {
-        let (enoent, eio, enomem, eacces, emfile) = (2, 5, 12, 13, 24);
-        for (code, permanent) in [(enoent, true), (eacces, true), (eio, false), (enomem, false), (emfile, false)] {
+        const ENOENT: i32 = 2;
+        const EIO: i32 = 5;
+        const ENOMEM: i32 = 12;
+        const EACCES: i32 = 13;
+        const EMFILE: i32 = 24;
+        for (code, permanent) in [(ENOENT, true), (EACCES, true), (EIO, false), (ENOMEM, false), (EMFILE, false)] {
             let failure = unreadable(Path::new("/t/a.csv"), &io::Error::from_raw_os_error(code));
             assert_eq!(matches!(failure, Failure::Permanent(_)), permanent, "{failure}");
         }

@@ -53,10 +53,10 @@ impl Folder {
         };
         // One listing request returns a thousand ETags. But a single-file table may share its folder with any number of
         // other objects, so it gets a HEAD request.
-        let lone = if let [file] = files { Some(root.join(&file.path)?) } else { None };
+        let only_file = if let [file] = files { Some(root.join(&file.path)?) } else { None };
         let folder = root.clone();
         let objects = objects::wait(async move {
-            match lone {
+            match only_file {
                 Some(object) => object.head().await.map(Vec::from_iter),
                 None => folder.list().await,
             }

@@ -46,7 +46,7 @@ use firstlight_model::api::{BlockReceipt, Column, TableDefinition, TableSummary}
 use firstlight_model::{BlockId, Failure, TableVersion};
 use xxhash_rust::xxh3::xxh3_128;
 
-pub use self::batches::Batches;
+pub use self::batches::BlockBatches;
 use self::batches::Form;
 pub use self::decoded::DecodedColumns;
 pub use self::decoder::BATCH_ROWS;
@@ -262,15 +262,15 @@ impl Table {
     /// **A `Utf8` column may come as `Dictionary(Int32, Utf8)`**, in some blocks and not in others. Every other column
     /// has its type in [`Table::schema`]. Batches of a block share their dictionary's values where the file does.
     /// The key under a null is not a valid code. With no columns, the batches carry only their row counts.
-    pub fn batches(&self, block: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
-        Batches::open(self, block, columns, Form::Plain)
+    pub fn batches(&self, block: BlockId, columns: &[usize]) -> Result<BlockBatches, Failure> {
+        BlockBatches::open(self, block, columns, Form::Plain)
     }
 
     /// Like [`Table::batches`], but the batches are larger, and **any flat column may come as `Dictionary(UInt16,
     /// _)`**. Whether it does depends only on the file. Such a dictionary has no NULL entry, and every key is valid,
     /// even under a null.
-    pub fn dictionary_batches(&self, block: BlockId, columns: &[usize]) -> Result<Batches, Failure> {
-        Batches::open(self, block, columns, Form::Dictionary)
+    pub fn dictionary_batches(&self, block: BlockId, columns: &[usize]) -> Result<BlockBatches, Failure> {
+        BlockBatches::open(self, block, columns, Form::Dictionary)
     }
 
     /// Collects [`Table::batches`]. Prefer that where a block may be large: a compressed text file is one block.

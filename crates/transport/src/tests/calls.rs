@@ -17,7 +17,7 @@ async fn check_echo(mut call: Call) {
 
 #[tokio::test]
 async fn a_call_carries_messages_of_any_size_both_ways() {
-    let (a, mut b) = Node::pair().await;
+    let (a, mut b) = TestNode::pair().await;
     let call = a.exchange.call(b.id, JOB, "hello".into());
     let Some(Incoming::Call { from, job, header, call: other_end }) = b.incoming.recv().await else { panic!() };
     assert_eq!((from, job, header), (a.id, JOB, "hello".into()));
@@ -27,7 +27,7 @@ async fn a_call_carries_messages_of_any_size_both_ways() {
 
 #[tokio::test]
 async fn a_node_reaches_itself_without_an_address() {
-    let mut a = Node::start(1).await;
+    let mut a = TestNode::start(1).await;
     a.exchange.send(a.id, "note".into());
     let call = a.call(&a);
     assert_eq!(a.next_message().await, "note");
@@ -38,7 +38,7 @@ async fn a_node_reaches_itself_without_an_address() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn crossed_dials_lose_nothing_and_keep_the_order() {
     for _ in 0..100 {
-        let (mut a, mut b) = Node::pair().await;
+        let (mut a, mut b) = TestNode::pair().await;
         for length in 0..10 {
             a.exchange.send(b.id, pattern(length));
             b.exchange.send(a.id, pattern(length));
@@ -52,7 +52,7 @@ async fn crossed_dials_lose_nothing_and_keep_the_order() {
 #[tokio::test]
 async fn a_peer_that_is_not_in_the_directory_can_dial_in_and_be_answered() {
     for (known, stranger) in [(1, 2), (2, 1)] {
-        let (mut known, mut stranger) = (Node::start(known).await, Node::start(stranger).await);
+        let (mut known, mut stranger) = (TestNode::start(known).await, TestNode::start(stranger).await);
         stranger.exchange.set_peers([(known.id, known.address)]);
         stranger.exchange.send(known.id, pattern(5 << 20));
         assert!(known.next_message().await == pattern(5 << 20));
@@ -63,7 +63,7 @@ async fn a_peer_that_is_not_in_the_directory_can_dial_in_and_be_answered() {
 
 #[tokio::test]
 async fn a_dropped_call_delivers_what_was_sent_and_then_says_whether_it_finished() {
-    let (a, mut b) = Node::pair().await;
+    let (a, mut b) = TestNode::pair().await;
     for finished in [true, false] {
         let mut call = a.call(&b);
         call.send("last words".into()).await.unwrap();
@@ -81,7 +81,7 @@ async fn a_dropped_call_delivers_what_was_sent_and_then_says_whether_it_finished
 
 #[tokio::test]
 async fn stalled_readers_hold_up_only_their_own_calls() {
-    let (a, mut b) = Node::pair().await;
+    let (a, mut b) = TestNode::pair().await;
     let mut stalled = Vec::new();
     for _ in 0..2 * JOB_WINDOW_BYTES / CALL_WINDOW_BYTES {
         let mut call = a.call(&b);
@@ -107,7 +107,7 @@ async fn stalled_readers_hold_up_only_their_own_calls() {
 
 #[tokio::test]
 async fn plain_threads_can_drive_the_two_halves() {
-    let (a, mut b) = Node::pair().await;
+    let (a, mut b) = TestNode::pair().await;
     let to = b.id;
     let threads = tokio::task::spawn_blocking(move || {
         let runtime = &tokio::runtime::Handle::current();
@@ -124,7 +124,7 @@ async fn plain_threads_can_drive_the_two_halves() {
 
 #[tokio::test]
 async fn an_oversized_header_fails_its_call_for_good() {
-    let (a, b) = Node::pair().await;
+    let (a, b) = TestNode::pair().await;
     let mut call = a.exchange.call(b.id, JOB, vec![0; MAX_CONTROL_BYTES + 1].into());
     assert!(matches!(call.recv().await, Err(Failure::Permanent(_))));
 }

@@ -5,7 +5,7 @@ use super::*;
 use crate::frame::{Frame, FrameHeader, HEADER_BYTES};
 
 /// Checks that `from` can call `to`, allowing for calls that fail while an old connection is found to be dead.
-async fn check_recovery(from: &Node, to: &mut Node) {
+async fn check_recovery(from: &TestNode, to: &mut TestNode) {
     eventually(async {
         loop {
             let mut call = from.call(to);
@@ -20,8 +20,8 @@ async fn check_recovery(from: &Node, to: &mut Node) {
 
 #[tokio::test]
 async fn a_wrong_secret_is_refused_and_the_right_one_never_travels() {
-    let (a, mut b) = (Node::start(1).await, Node::start(2).await);
-    let impostor = Node::start_as(a.id, b"a guess").await;
+    let (a, mut b) = (TestNode::start(1).await, TestNode::start(2).await);
+    let impostor = TestNode::start_as(a.id, b"a guess").await;
     impostor.exchange.set_peers([(b.id, b.address)]);
     assert!(failure_of(&mut impostor.call(&b)).await.contains("secret"));
     assert!(b.incoming.is_empty());
@@ -47,14 +47,14 @@ async fn under_tls_nothing_is_legible_and_the_secret_alone_does_not_let_a_node_i
     let start = async |seat, secrets: &std::path::Path| {
         crate::certify(secrets).unwrap();
         let tls = Tls::open(secrets, vec!["127.0.0.1".to_owned()]).unwrap();
-        Node::start_with(NodeId { seat, incarnation: 1 }, SECRET, tls).await
+        TestNode::start_with(NodeId { seat, incarnation: 1 }, SECRET, tls).await
     };
     let (a, mut b, foreigner) = (start(1, ours).await, start(2, ours).await, start(3, theirs).await);
     // This outsider trusts our authority, as anyone may, but its own certificate is signed by another.
     let both = [theirs, ours].map(|folder| std::fs::read(folder.join("ca.pem")).unwrap()).concat();
     std::fs::write(forged.join("ca.pem"), both).unwrap();
     std::fs::copy(theirs.join("ca.key"), forged.join("ca.key")).unwrap();
-    for outsider in [foreigner, start(4, forged).await, Node::start(5).await] {
+    for outsider in [foreigner, start(4, forged).await, TestNode::start(5).await] {
         outsider.exchange.set_peers([(b.id, b.address)]);
         failure_of(&mut outsider.call(&b)).await;
         assert!(b.incoming.is_empty());
@@ -72,8 +72,8 @@ async fn under_tls_nothing_is_legible_and_the_secret_alone_does_not_let_a_node_i
 
 #[tokio::test]
 async fn a_restarted_node_gets_nothing_meant_for_its_previous_incarnation() {
-    let (a, old_incarnation) = (Node::start(1).await, NodeId { seat: 2, incarnation: 1 });
-    let b = Node::start_as(NodeId { incarnation: 2, ..old_incarnation }, SECRET).await;
+    let (a, old_incarnation) = (TestNode::start(1).await, NodeId { seat: 2, incarnation: 1 });
+    let b = TestNode::start_as(NodeId { incarnation: 2, ..old_incarnation }, SECRET).await;
     a.exchange.set_peers([(old_incarnation, b.address)]);
     assert!(failure_of(&mut a.exchange.call(old_incarnation, JOB, Bytes::new())).await.contains("now belongs to"));
     assert!(b.incoming.is_empty());
@@ -81,7 +81,7 @@ async fn a_restarted_node_gets_nothing_meant_for_its_previous_incarnation() {
 
 #[tokio::test]
 async fn calls_to_unknown_frozen_and_dying_nodes_end() {
-    let (a, mut b) = Node::pair().await;
+    let (a, mut b) = TestNode::pair().await;
     let [unknown, frozen] = [3, 4].map(|seat| NodeId { seat, incarnation: 1 });
     let never_accepts = TcpListener::bind("127.0.0.1:0").await.unwrap();
     a.exchange.set_peers([(b.id, b.address), (frozen, never_accepts.local_addr().unwrap())]);
@@ -98,7 +98,7 @@ async fn calls_to_unknown_frozen_and_dying_nodes_end() {
 async fn a_flipped_bit_drops_the_connection_and_delivers_nothing() {
     let message = Frame::Message("intact".into());
     for byte in 0..message.wire_bytes() {
-        let (a, mut b) = (Node::start(1).await, Node::start(2).await);
+        let (a, mut b) = (TestNode::start(1).await, TestNode::start(2).await);
         let proxy = Proxy::between(&a, &b).await;
         let (mut call, mut other_end) = (a.call(&b), b.next_call().await);
         let carried_bytes = proxy.outward.lock().carried.len();
@@ -119,7 +119,7 @@ fn a_length_beyond_the_bound_is_refused_even_with_a_good_crc() {
 }
 
 async fn check_one_way_partition(dialler: u32, listener: u32, cut_outward: bool) {
-    let (a, mut b) = (Node::start(dialler).await, Node::start(listener).await);
+    let (a, mut b) = (TestNode::start(dialler).await, TestNode::start(listener).await);
     let proxy = Proxy::between(&a, &b).await;
     let (mut call, mut other_end) = (a.call(&b), b.next_call().await);
     let direction = if cut_outward { &proxy.outward } else { &proxy.backward };
@@ -138,7 +138,7 @@ async fn a_one_way_partition_ends_calls_at_both_ends_and_heals() {
 
 #[tokio::test]
 async fn a_quiet_call_survives_and_so_does_a_pause_of_the_process() {
-    let (a, mut b) = Node::pair().await;
+    let (a, mut b) = TestNode::pair().await;
     let (mut call, mut other_end) = (a.call(&b), b.next_call().await);
     tokio::time::sleep(Duration::from_secs(3)).await;
     // The runtime has one thread, so this stops both nodes.
@@ -149,7 +149,7 @@ async fn a_quiet_call_survives_and_so_does_a_pause_of_the_process() {
 
 #[tokio::test]
 async fn heartbeats_stop_once_calls_have_ended() {
-    let (a, mut b) = Node::pair().await;
+    let (a, mut b) = TestNode::pair().await;
     a.exchange.send(b.id, Bytes::new());
     b.next_message().await;
     let mut call = a.call(&b);

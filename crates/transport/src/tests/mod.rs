@@ -15,14 +15,14 @@ use super::*;
 const JOB: JobId = JobId(1);
 const SECRET: &[u8] = b"the cluster's secret";
 
-struct Node {
+struct TestNode {
     id: NodeId,
     address: SocketAddr,
     exchange: Exchange,
     incoming: mpsc::Receiver<Incoming>,
 }
 
-impl Node {
+impl TestNode {
     async fn start(seat: u32) -> Self {
         Self::start_as(NodeId { seat, incarnation: 1 }, SECRET).await
     }

@@ -23,7 +23,7 @@ pub(super) struct Proxy {
 
 impl Proxy {
     /// Makes `from` reach `to` only through the proxy.
-    pub(super) async fn between(from: &Node, to: &Node) -> Self {
+    pub(super) async fn between(from: &TestNode, to: &TestNode) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         from.exchange.set_peers([(to.id, listener.local_addr().unwrap())]);
         let proxy = Self { outward: Arc::default(), backward: Arc::default() };

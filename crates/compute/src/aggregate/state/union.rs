@@ -6,7 +6,7 @@ use std::hint::select_unpredictable;
 const SKEWED_LENGTH_RATIO: usize = 16;
 
 /// An entry of a sorted list: a value, alone or with a count.
-pub(super) trait Entry: Copy + Default {
+pub(super) trait ListEntry: Copy + Default {
     type Value: Ord;
 
     fn value(self) -> Self::Value;
@@ -22,7 +22,7 @@ impl Value for i32 {}
 impl Value for i64 {}
 impl Value for &[u8] {}
 
-impl<V: Value> Entry for V {
+impl<V: Value> ListEntry for V {
     type Value = V;
 
     fn value(self) -> V {
@@ -34,7 +34,7 @@ impl<V: Value> Entry for V {
     }
 }
 
-impl<V: Value> Entry for (V, i64) {
+impl<V: Value> ListEntry for (V, i64) {
     type Value = V;
 
     fn value(self) -> V {
@@ -53,7 +53,7 @@ pub(super) struct Merger<E> {
     spare: Vec<Vec<E>>,
 }
 
-impl<E: Entry> Merger<E> {
+impl<E: ListEntry> Merger<E> {
     /// Appends the union of some lists to `out`.
     pub fn union(&mut self, lists: &[&[E]], out: &mut Vec<E>) {
         match *lists {
@@ -93,7 +93,7 @@ fn balance_point<E>(lists: &[&[E]]) -> usize {
     middles.take_while(|&twice_middle| twice_middle < total).count().clamp(1, lists.len() - 1)
 }
 
-fn union_of_two<E: Entry>(a: &[E], b: &[E], out: &mut Vec<E>) {
+fn union_of_two<E: ListEntry>(a: &[E], b: &[E], out: &mut Vec<E>) {
     let (short, long) = if a.len() < b.len() { (a, b) } else { (b, a) };
     if short.len() * SKEWED_LENGTH_RATIO < long.len() {
         return insert(short, long, out);
@@ -115,7 +115,7 @@ fn union_of_two<E: Entry>(a: &[E], b: &[E], out: &mut Vec<E>) {
 }
 
 /// The union of a short list and a much longer one, which is copied in stretches.
-fn insert<E: Entry>(short: &[E], mut long: &[E], out: &mut Vec<E>) {
+fn insert<E: ListEntry>(short: &[E], mut long: &[E], out: &mut Vec<E>) {
     for &entry in short {
         let before = long.iter().position(|other| other.value() >= entry.value()).unwrap_or(long.len());
         out.extend_from_slice(&long[..before]);

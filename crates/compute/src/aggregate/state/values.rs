@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, ArrowPrimitiveType, AsArray, Int64Array, ListArray, PrimitiveArray, StructArray};
 use arrow::datatypes::{DataType, Field, Fields, Int32Type, Int64Type};
 
-use super::union::{Entry, Merger, Value};
+use super::union::{ListEntry, Merger, Value};
 use super::{ComparedArgument, GroupedRows};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of_values, binary_rows, list_field, list_of};
@@ -101,7 +101,7 @@ fn merge_values<'a, V: Value + 'a>(
     (ends, values, Some(counts))
 }
 
-fn merge_entries<'a, E: Entry + 'a>(
+fn merge_entries<'a, E: ListEntry + 'a>(
     lists: &[Lists],
     entries: impl Iterator<Item = &'a [E]>,
     alignment: &Alignment,

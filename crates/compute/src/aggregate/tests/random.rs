@@ -12,13 +12,13 @@ use crate::aggregate::Aggregation;
 use crate::page::{HashRange, Page};
 
 /// Columns of equal length, of which the first `keys` are keys and the rest arguments, and one filter.
-pub struct Table {
+pub struct RandomTable {
     pub columns: Vec<ArrayRef>,
     pub keys: usize,
     pub filter: BooleanArray,
 }
 
-impl Table {
+impl RandomTable {
     /// Shuffles the rows, splits them into chunks and batches, and merges the pages in a random tree.
     pub fn aggregate(&self, aggregation: &Aggregation, random: &mut StdRng) -> Page {
         let mut rows: Vec<u32> = (0..self.filter.len() as u32).collect();

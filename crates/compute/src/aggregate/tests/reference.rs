@@ -7,13 +7,13 @@ use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Ty
 use num_bigint::BigInt;
 use rand::prelude::*;
 
-use super::random::{self, Table, bytes, merge_somehow};
+use super::random::{self, RandomTable, bytes, merge_somehow};
 use super::{MEDIAN, STDDEV, call};
 use crate::aggregate::{Aggregation, Argument, Call, Formula, Function, Measure};
 
 /// A value that compares as in SQL.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Cell {
+enum SqlValue {
     Null,
     Integer(i128),
     /// A finite float, in units of the least one.
@@ -21,14 +21,14 @@ enum Cell {
     Text(String),
 }
 
-fn cell(column: &ArrayRef, row: usize) -> Cell {
+fn cell(column: &ArrayRef, row: usize) -> SqlValue {
     match column.data_type() {
-        _ if column.is_null(row) => Cell::Null,
-        DataType::Int32 => Cell::Integer(column.as_primitive::<Int32Type>().value(row).into()),
-        DataType::Int64 => Cell::Integer(column.as_primitive::<Int64Type>().value(row).into()),
-        DataType::Decimal128(..) => Cell::Integer(column.as_primitive::<Decimal128Type>().value(row)),
-        DataType::Float64 => Cell::Float(exactly(column.as_primitive::<Float64Type>().value(row))),
-        _ => Cell::Text(column.as_string::<i32>().value(row).into()),
+        _ if column.is_null(row) => SqlValue::Null,
+        DataType::Int32 => SqlValue::Integer(column.as_primitive::<Int32Type>().value(row).into()),
+        DataType::Int64 => SqlValue::Integer(column.as_primitive::<Int64Type>().value(row).into()),
+        DataType::Decimal128(..) => SqlValue::Integer(column.as_primitive::<Decimal128Type>().value(row)),
+        DataType::Float64 => SqlValue::Float(exactly(column.as_primitive::<Float64Type>().value(row))),
+        _ => SqlValue::Text(column.as_string::<i32>().value(row).into()),
     }
 }
 
@@ -45,7 +45,7 @@ fn nearest(units: &BigInt) -> f64 {
     format!("{}e-1074", units * BigInt::from(5).pow(1074)).parse().unwrap()
 }
 
-fn random_table(random: &mut StdRng) -> Table {
+fn random_table(random: &mut StdRng) -> RandomTable {
     let rows = *[1, 30, 400, 3000].choose(random).unwrap();
     let keys = random.random_range(0..4);
     let column = |kind: usize, random: &mut StdRng| match kind {
@@ -58,11 +58,11 @@ fn random_table(random: &mut StdRng) -> Table {
     };
     let mut columns: Vec<_> = (0..keys).map(|_| column(random.random_range(0..6), random)).collect();
     columns.extend((0..6).map(|kind| column(kind, random)));
-    Table { columns, keys, filter: random::booleans(rows, random) }
+    RandomTable { columns, keys, filter: random::booleans(rows, random) }
 }
 
 /// Every function that has an exact answer, on every argument that it takes, with and without the filter.
-fn every_call(table: &Table) -> Vec<Call> {
+fn every_call(table: &RandomTable) -> Vec<Call> {
     use Function::*;
     let lower_quartile = Percentile { fraction: 0.25, interpolate: false, descending: false };
     let mut calls = vec![Call { function: Count, arguments: vec![], filter: None, output: DataType::Int64 }];
@@ -83,18 +83,18 @@ fn every_call(table: &Table) -> Vec<Call> {
     [calls, filtered].concat()
 }
 
-fn arguments(table: &Table, indices: &[usize]) -> Vec<Argument> {
+fn arguments(table: &RandomTable, indices: &[usize]) -> Vec<Argument> {
     let argument =
         |&index: &usize| Argument { index, data_type: table.columns[table.keys + index].data_type().clone() };
     indices.iter().map(argument).collect()
 }
 
-fn plan(table: &Table, calls: &[Call]) -> Aggregation {
+fn plan(table: &RandomTable, calls: &[Call]) -> Aggregation {
     let key_types: Vec<_> = table.columns[..table.keys].iter().map(|key| key.data_type().clone()).collect();
     Aggregation::new(&key_types, calls).unwrap()
 }
 
-fn naive_groups(table: &Table) -> BTreeMap<Vec<Cell>, Vec<usize>> {
+fn naive_groups(table: &RandomTable) -> BTreeMap<Vec<SqlValue>, Vec<usize>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for row in 0..table.filter.len() {
         groups.entry(table.columns[..table.keys].iter().map(|key| cell(key, row)).collect()).or_default().push(row);
@@ -102,20 +102,21 @@ fn naive_groups(table: &Table) -> BTreeMap<Vec<Cell>, Vec<usize>> {
     groups
 }
 
-fn naive_value(table: &Table, call: &Call, rows: &[usize]) -> Cell {
+fn naive_value(table: &RandomTable, call: &Call, rows: &[usize]) -> SqlValue {
     let passes = |row: &&usize| call.filter.is_none() || (table.filter.is_valid(**row) && table.filter.value(**row));
     let value = |&row: &usize| match call.arguments.first() {
         Some(argument) => cell(&table.columns[table.keys + argument.index], row),
-        None => Cell::Integer(1),
+        None => SqlValue::Integer(1),
     };
-    let mut values: Vec<Cell> = rows.iter().filter(passes).map(value).filter(|value| *value != Cell::Null).collect();
+    let mut values: Vec<SqlValue> =
+        rows.iter().filter(passes).map(value).filter(|value| *value != SqlValue::Null).collect();
     values.sort();
     if matches!(call.function, Function::CountDistinct | Function::SumDistinct) {
         values.dedup();
     }
     match call.function {
-        Function::Count | Function::CountDistinct => Cell::Integer(values.len() as i128),
-        _ if values.is_empty() => Cell::Null,
+        Function::Count | Function::CountDistinct => SqlValue::Integer(values.len() as i128),
+        _ if values.is_empty() => SqlValue::Null,
         Function::Min => values[0].clone(),
         Function::Max => values[values.len() - 1].clone(),
         Function::Percentile { .. } => values[values.len().div_ceil(4) - 1].clone(),
@@ -123,22 +124,22 @@ fn naive_value(table: &Table, call: &Call, rows: &[usize]) -> Cell {
     }
 }
 
-fn naive_sum(values: &[Cell]) -> Cell {
+fn naive_sum(values: &[SqlValue]) -> SqlValue {
     let (mut integer, mut finite, mut special) = (0, BigInt::ZERO, 0.0);
     let specials = [f64::NAN, f64::INFINITY, f64::NEG_INFINITY].map(|value| (exactly(value), value));
     for value in values {
         match value {
-            Cell::Float(units) => match specials.iter().find(|special| special.0 == *units) {
+            SqlValue::Float(units) => match specials.iter().find(|special| special.0 == *units) {
                 Some((_, value)) => special += value,
                 None => finite += units,
             },
-            Cell::Integer(value) => integer += value,
+            SqlValue::Integer(value) => integer += value,
             other => panic!("{other:?} cannot be added"),
         }
     }
     match values[0] {
-        Cell::Integer(_) => Cell::Integer(integer),
-        _ => Cell::Float(exactly(if special == 0.0 { nearest(&finite) } else { special })),
+        SqlValue::Integer(_) => SqlValue::Integer(integer),
+        _ => SqlValue::Float(exactly(if special == 0.0 { nearest(&finite) } else { special })),
     }
 }
 
@@ -154,7 +155,7 @@ fn every_value_is_the_naive_one_to_the_bit() {
 
         let mut groups = naive_groups(&table);
         for group in 0..page.rows() {
-            let key: Vec<Cell> = keys.iter().map(|key| cell(key, group)).collect();
+            let key: Vec<SqlValue> = keys.iter().map(|key| cell(key, group)).collect();
             let rows = groups.remove(&key).unwrap_or_else(|| panic!("seed {seed}: {key:?} is false or repeated"));
             for (call, values) in calls.iter().zip(&values) {
                 assert_eq!(values.data_type(), &call.output);
@@ -215,7 +216,7 @@ fn observations_say_what_each_observed_block_added() {
         let measure = |rows: &[usize]| {
             let numbers = |index: usize| {
                 rows.iter().filter_map(move |&row| match cell(&table.columns[table.keys + index], row) {
-                    Cell::Integer(value) => Some(value),
+                    SqlValue::Integer(value) => Some(value),
                     _ => None,
                 })
             };

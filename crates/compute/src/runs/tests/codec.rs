@@ -53,9 +53,9 @@ fn a_slice_is_encoded_as_if_it_had_no_parent() {
 
 #[test]
 fn a_page_of_any_types_is_split_and_spilled_at_about_its_own_size() {
-    let (space, _folder) = space(256 * KIB, u64::MAX);
+    let (run_store, _folder) = run_store(256 * KIB, u64::MAX);
     let whole = varied(0..5000);
-    let run = Run::write(&space, Purpose::Reducing, [Ok(whole.clone())]).unwrap();
+    let run = Run::write(&run_store, Purpose::Reducing, [Ok(whole.clone())]).unwrap();
 
     assert!(run.bytes() < 2 * sizing::used_bytes(&whole));
     let mut row = 0;

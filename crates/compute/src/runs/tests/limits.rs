@@ -13,12 +13,12 @@ fn flip_a_bit(path: &PathBuf) {
 
 #[test]
 fn state_many_times_the_budget_is_held_and_merged_within_it() {
-    let (space, _folder) = space(MIB, u64::MAX);
+    let (run_store, _folder) = run_store(MIB, u64::MAX);
     let lists = ChunkLists::new(10_000, u64::MAX);
-    let run_set = RunSet::new(&space, Purpose::Reducing);
+    let run_set = RunSet::new(&run_store, Purpose::Reducing);
     for chunk in 0..60 {
         lists.add_chunk(&run_set, chunk).unwrap();
-        assert!(space.usage(Purpose::Reducing).memory_bytes <= MIB * 3 / 4);
+        assert!(run_store.usage(Purpose::Reducing).memory_bytes <= MIB * 3 / 4);
     }
     let snapshot = run_set.take();
     assert!(snapshot.bytes() > 10 * MIB);
@@ -32,22 +32,22 @@ fn state_many_times_the_budget_is_held_and_merged_within_it() {
 
 #[test]
 fn a_slice_does_not_pin_its_parent() {
-    let (space, _folder) = space(1024 * MIB, 0);
+    let (run_store, _folder) = run_store(1024 * MIB, 0);
     let parent = page(&ChunkLists::new(50_000, u64::MAX).rows([0]));
-    let run = Run::write(&space, Purpose::Reducing, [Ok(parent.within(HashRange::of(3, 100)))]).unwrap();
+    let run = Run::write(&run_store, Purpose::Reducing, [Ok(parent.within(HashRange::of(3, 100)))]).unwrap();
 
     let held = run.read(HashRange::ALL).next().unwrap().unwrap();
     assert!(held.batch().get_array_memory_size() as u64 <= run.bytes() + KIB);
     assert!(run.bytes() < 15 * KIB);
-    assert_eq!(space.usage(Purpose::Reducing).memory_bytes, run.bytes());
+    assert_eq!(run_store.usage(Purpose::Reducing).memory_bytes, run.bytes());
 }
 
 #[test]
 fn pages_are_split_by_bytes_but_never_within_a_hash() {
-    let (space, _folder) = space(MIB, u64::MAX);
+    let (run_store, _folder) = run_store(MIB, u64::MAX);
     let length = |key: u64| if key % 500 < 2 { 20_000 } else { 1 };
     let rows: ExpectedRows = (0..2001).map(|key| ((key as u32 / 2, key), vec![7; length(key)])).collect();
-    let run = Run::write(&space, Purpose::Reducing, [Ok(page(&rows))]).unwrap();
+    let run = Run::write(&run_store, Purpose::Reducing, [Ok(page(&rows))]).unwrap();
 
     assert!(collect(run.read(HashRange::ALL)).unwrap() == rows);
     for page in run.read(HashRange::ALL).map(Result::unwrap) {
@@ -57,34 +57,34 @@ fn pages_are_split_by_bytes_but_never_within_a_hash() {
 
 #[test]
 fn an_idle_writer_gives_up_its_memory_to_a_busy_run_set() {
-    let (space, _folder) = space(MIB, u64::MAX);
+    let (run_store, _folder) = run_store(MIB, u64::MAX);
     let lists = ChunkLists::new(10_000, u64::MAX);
-    let mut idle = RunWriter::new(&space, Purpose::Reducing);
+    let mut idle = RunWriter::new(&run_store, Purpose::Reducing);
     idle.push(page(&lists.rows([0]))).unwrap();
-    assert_eq!(space.usage(Purpose::Reducing).disk_bytes, 0);
+    assert_eq!(run_store.usage(Purpose::Reducing).disk_bytes, 0);
 
-    let _busy = lists.run_set(&space, Purpose::Mapping, 0..40);
+    let _busy = lists.run_set(&run_store, Purpose::Mapping, 0..40);
 
-    assert!(space.usage(Purpose::Reducing).memory_bytes < 40 * KIB);
+    assert!(run_store.usage(Purpose::Reducing).memory_bytes < 40 * KIB);
     assert!(collect(idle.finish().unwrap().read(HashRange::ALL)).unwrap() == lists.rows([0]));
 }
 
 #[test]
 fn retained_runs_are_evicted_oldest_first_unless_held_for_another_purpose() {
-    let (space, _folder) = space(256 * KIB, 2 * MIB);
+    let (run_store, _folder) = run_store(256 * KIB, 2 * MIB);
     let lists = ChunkLists::new(5000, u64::MAX);
-    let parcel = |chunk: u32| lists.run_set(&space, Purpose::Mapping, chunk..chunk + 1).take();
-    let committed = RunSet::new(&space, Purpose::Reducing);
+    let parcel = |chunk: u32| lists.run_set(&run_store, Purpose::Mapping, chunk..chunk + 1).take();
+    let committed = RunSet::new(&run_store, Purpose::Reducing);
     let shared = parcel(0);
     committed.absorb(&shared).unwrap();
     let shared = shared.retained();
 
     let retained: Vec<Snapshot> = (1..60).map(|chunk| parcel(chunk).retained()).collect();
 
-    assert!(Purpose::ALL.iter().map(|&purpose| space.usage(purpose).disk_bytes).sum::<u64>() <= 2 * MIB);
-    assert!(space.has_room_to_map());
+    assert!(Purpose::ALL.iter().map(|&purpose| run_store.usage(purpose).disk_bytes).sum::<u64>() <= 2 * MIB);
+    assert!(run_store.has_room_to_map());
     assert!(retained[0].is_gone() && !retained[50].is_gone() && !shared.is_gone());
-    assert_eq!(space.evicted_runs(), retained.iter().filter(|snapshot| snapshot.is_gone()).count() as u64);
+    assert_eq!(run_store.evicted_runs(), retained.iter().filter(|snapshot| snapshot.is_gone()).count() as u64);
     assert_transient(collect(retained[0].read(HashRange::ALL, &lists)), "gone");
     lists.assert_stands_for_its_label(&retained[50]);
     lists.assert_stands_for_its_label(&committed.snapshot());
@@ -93,10 +93,10 @@ fn retained_runs_are_evicted_oldest_first_unless_held_for_another_purpose() {
 #[test]
 fn maps_pause_while_reducers_still_have_room_and_resume_when_parcels_leave() {
     for disk_bytes in [0, 4 * MIB] {
-        let (space, _folder) = space(MIB, disk_bytes);
+        let (run_store, _folder) = run_store(MIB, disk_bytes);
         let lists = ChunkLists::new(2000, u64::MAX);
-        let (open, committed) = (RunSet::new(&space, Purpose::Mapping), RunSet::new(&space, Purpose::Reducing));
-        (0..).take_while(|_| space.has_room_to_map()).for_each(|chunk| lists.add_chunk(&open, chunk).unwrap());
+        let (open, committed) = (RunSet::new(&run_store, Purpose::Mapping), RunSet::new(&run_store, Purpose::Reducing));
+        (0..).take_while(|_| run_store.has_room_to_map()).for_each(|chunk| lists.add_chunk(&open, chunk).unwrap());
         let backlog = open.label().len() as u32;
 
         let refused = (0..).find(|&chunk| lists.add_chunk(&committed, chunk).is_err()).unwrap();
@@ -105,7 +105,7 @@ fn maps_pause_while_reducers_still_have_room_and_resume_when_parcels_leave() {
         assert_transient(lists.add_chunk(&committed, refused), "--disk");
         assert_eq!(committed.label(), label(0..refused));
         drop(open);
-        assert!(space.has_room_to_map());
+        assert!(run_store.has_room_to_map());
         committed.compact(&lists).unwrap();
         lists.add_chunk(&committed, refused).unwrap();
     }
@@ -113,10 +113,10 @@ fn maps_pause_while_reducers_still_have_room_and_resume_when_parcels_leave() {
 
 #[test]
 fn a_disk_that_is_really_full_evicts_retained_runs_and_then_fails_cleanly() {
-    let (space, folder) = space(256 * KIB, u64::MAX);
+    let (run_store, folder) = run_store(256 * KIB, u64::MAX);
     let lists = ChunkLists::new(5000, u64::MAX);
-    let retained = lists.run_set(&space, Purpose::Retained, 0..8).take();
-    let run_set = lists.run_set(&space, Purpose::Reducing, 0..1);
+    let retained = lists.run_set(&run_store, Purpose::Retained, 0..8).take();
+    let run_set = lists.run_set(&run_store, Purpose::Reducing, 0..1);
     for file in spills(&folder).len()..100 {
         std::os::unix::fs::symlink("/dev/full", folder.path().join(format!("{file}.spill"))).unwrap();
     }
@@ -129,9 +129,9 @@ fn a_disk_that_is_really_full_evicts_retained_runs_and_then_fails_cleanly() {
 
 #[test]
 fn a_compaction_that_cannot_write_changes_nothing() {
-    let (space, folder) = space(0, u64::MAX);
+    let (run_store, folder) = run_store(0, u64::MAX);
     let lists = ChunkLists::new(5000, 2000);
-    let run_set = lists.run_set(&space, Purpose::Reducing, 0..4);
+    let run_set = lists.run_set(&run_store, Purpose::Reducing, 0..4);
     for file in [4, 5] {
         fs::create_dir(folder.path().join(format!("{file}.spill"))).unwrap();
     }
@@ -146,9 +146,9 @@ fn a_compaction_that_cannot_write_changes_nothing() {
 
 #[test]
 fn a_flipped_bit_fails_every_read_that_needs_the_page_and_no_other() {
-    let (space, folder) = space(0, u64::MAX);
+    let (run_store, folder) = run_store(0, u64::MAX);
     let lists = ChunkLists::new(20_000, 8000);
-    let run_set = lists.run_set(&space, Purpose::Reducing, 0..4);
+    let run_set = lists.run_set(&run_store, Purpose::Reducing, 0..4);
     let damaged = spills(&folder).remove(0);
     flip_a_bit(&damaged);
 

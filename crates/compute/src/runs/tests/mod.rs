@@ -66,8 +66,8 @@ impl ChunkLists {
         run_set.add_page(&label(chunk..chunk + 1), page(&self.rows([chunk])))
     }
 
-    fn run_set(&self, space: &RunStore, purpose: Purpose, chunks: Range<u32>) -> RunSet {
-        let run_set = RunSet::new(space, purpose);
+    fn run_set(&self, run_store: &RunStore, purpose: Purpose, chunks: Range<u32>) -> RunSet {
+        let run_set = RunSet::new(run_store, purpose);
         chunks.for_each(|chunk| self.add_chunk(&run_set, chunk).unwrap());
         run_set
     }
@@ -121,7 +121,7 @@ fn collect(pages: Pages<'_>) -> Result<ExpectedRows> {
     Ok(rows)
 }
 
-fn space(memory_bytes: u64, disk_bytes: u64) -> (RunStore, TempDir) {
+fn run_store(memory_bytes: u64, disk_bytes: u64) -> (RunStore, TempDir) {
     let folder = tempfile::tempdir().unwrap();
     (RunStore::new(folder.path(), Limits { memory_bytes, disk_bytes, threads: 1 }).unwrap(), folder)
 }

@@ -13,8 +13,8 @@ fn each_reducers_range_equals_recomputing_at_any_budget() {
             ChunkLists::new(3000, 5000),
             ChunkLists::new(2000, u64::MAX),
         ] {
-            let (space, _folder) = space(memory_bytes, u64::MAX);
-            let snapshot = lists.run_set(&space, Purpose::Mapping, 0..23).take();
+            let (run_store, _folder) = run_store(memory_bytes, u64::MAX);
+            let snapshot = lists.run_set(&run_store, Purpose::Mapping, 0..23).take();
             let expected = lists.rows(0..23);
             for range in (0..7).map(|partition| HashRange::of(partition, 7)) {
                 let mut share = expected.clone();
@@ -28,9 +28,9 @@ fn each_reducers_range_equals_recomputing_at_any_budget() {
 #[test]
 fn snapshots_stand_for_their_labels_while_threads_add_compact_and_take() {
     for memory_bytes in [512 * KIB, 64 * MIB] {
-        let (space, folder) = space(memory_bytes, u64::MAX);
+        let (run_store, folder) = run_store(memory_bytes, u64::MAX);
         let lists = ChunkLists::new(800, 2000);
-        let (open, committed) = (RunSet::new(&space, Purpose::Mapping), RunSet::new(&space, Purpose::Reducing));
+        let (open, committed) = (RunSet::new(&run_store, Purpose::Mapping), RunSet::new(&run_store, Purpose::Reducing));
         let work = |chunk: u32| {
             lists.add_chunk(&open, chunk).unwrap();
             open.compact(&lists).unwrap();
@@ -50,17 +50,17 @@ fn snapshots_stand_for_their_labels_while_threads_add_compact_and_take() {
         committed.absorb(&open.take()).unwrap();
         assert_eq!(committed.label(), label(0..240));
         lists.assert_stands_for_its_label(&committed.take());
-        assert_eq!(Purpose::ALL.map(|purpose| space.usage(purpose)), [Usage::default(); 3]);
+        assert_eq!(Purpose::ALL.map(|purpose| run_store.usage(purpose)), [Usage::default(); 3]);
         assert!(spills(&folder).is_empty());
     }
 }
 
 #[test]
 fn an_overlap_is_refused_and_changes_nothing() {
-    let (space, _folder) = space(MIB, 0);
+    let (run_store, _folder) = run_store(MIB, 0);
     let lists = ChunkLists::new(100, 100);
-    let run_set = lists.run_set(&space, Purpose::Reducing, 0..3);
-    let overlapping = lists.run_set(&space, Purpose::Reducing, 2..5).take();
+    let run_set = lists.run_set(&run_store, Purpose::Reducing, 0..3);
+    let overlapping = lists.run_set(&run_store, Purpose::Reducing, 2..5).take();
 
     assert!(lists.add_chunk(&run_set, 1).is_err());
     assert!(run_set.absorb(&overlapping).is_err());
@@ -68,7 +68,7 @@ fn an_overlap_is_refused_and_changes_nothing() {
 
     assert_eq!(run_set.label(), label(0..3));
     lists.assert_stands_for_its_label(&run_set.snapshot());
-    let joined = run_set.take().join(&lists.run_set(&space, Purpose::Retained, 5..7).take()).unwrap();
+    let joined = run_set.take().join(&lists.run_set(&run_store, Purpose::Retained, 5..7).take()).unwrap();
     assert_eq!(joined.label().len(), 5);
     lists.assert_stands_for_its_label(&joined);
 }
@@ -76,9 +76,9 @@ fn an_overlap_is_refused_and_changes_nothing() {
 #[test]
 fn recurring_keys_are_held_a_few_times_and_merged_at_most_twice() {
     for (draws, keys) in [(2000, 500), (2000, 20_000)] {
-        let (space, _folder) = space(1024 * MIB, 0);
+        let (run_store, _folder) = run_store(1024 * MIB, 0);
         let lists = ChunkLists { lists_grow: false, ..ChunkLists::new(draws, keys) };
-        let run_set = RunSet::new(&space, Purpose::Mapping);
+        let run_set = RunSet::new(&run_store, Purpose::Mapping);
         let mut added_rows = 0;
         for chunk in 0..200 {
             added_rows += lists.rows([chunk]).len() as u64;
@@ -93,10 +93,10 @@ fn recurring_keys_are_held_a_few_times_and_merged_at_most_twice() {
 
 #[test]
 fn keys_that_never_recur_are_merged_only_to_bound_the_number_of_runs() {
-    let (space, _folder) = space(4 * MIB, u64::MAX);
-    let fan_in = space.budget().fan_in as u32;
+    let (run_store, _folder) = run_store(4 * MIB, u64::MAX);
+    let fan_in = run_store.budget().fan_in as u32;
     let lists = ChunkLists::new(200, u64::MAX);
-    let run_set = RunSet::new(&space, Purpose::Mapping);
+    let run_set = RunSet::new(&run_store, Purpose::Mapping);
     for chunk in 0..8 * fan_in {
         lists.add_chunk(&run_set, chunk).unwrap();
         run_set.compact(&lists).unwrap();
@@ -108,9 +108,9 @@ fn keys_that_never_recur_are_merged_only_to_bound_the_number_of_runs() {
 #[test]
 fn a_long_compaction_is_made_in_steps_and_may_be_cut_short() {
     for interruption in ["none", "read", "take", "keep"] {
-        let (space, _folder) = space(8 * MIB, u64::MAX);
+        let (run_store, _folder) = run_store(8 * MIB, u64::MAX);
         let lists = ChunkLists::new(4000, 100_000);
-        let run_set = RunSet::new(&space, Purpose::Reducing);
+        let run_set = RunSet::new(&run_store, Purpose::Reducing);
         for chunk in (0..).take_while(|_| lists.combined_rows.load(Relaxed) == 0) {
             lists.add_chunk(&run_set, chunk).unwrap();
             run_set.compact(&lists).unwrap();
@@ -128,16 +128,16 @@ fn a_long_compaction_is_made_in_steps_and_may_be_cut_short() {
 
         let snapshot = run_set.take();
         assert_eq!(snapshot.runs.len(), 1, "{interruption}");
-        assert_eq!(space.usage(Purpose::Reducing) == Usage::default(), interruption == "keep");
+        assert_eq!(run_store.usage(Purpose::Reducing) == Usage::default(), interruption == "keep");
         lists.assert_stands_for_its_label(&snapshot);
     }
 }
 
 #[test]
 fn a_read_compacts_only_if_it_reaches_the_end() {
-    let (space, _folder) = space(8 * MIB, 0);
+    let (run_store, _folder) = run_store(8 * MIB, 0);
     let lists = ChunkLists::new(3000, 5000);
-    let run_set = lists.run_set(&space, Purpose::Reducing, 0..5);
+    let run_set = lists.run_set(&run_store, Purpose::Reducing, 0..5);
 
     run_set.read_and_compact(&lists).1.next().unwrap().unwrap();
     assert_eq!(run_set.snapshot().runs.len(), 5);
@@ -156,9 +156,9 @@ fn a_read_compacts_only_if_it_reaches_the_end() {
 
 #[test]
 fn a_compaction_of_runs_that_were_taken_meanwhile_is_discarded() {
-    let (space, _folder) = space(8 * MIB, 0);
+    let (run_store, _folder) = run_store(8 * MIB, 0);
     let lists = ChunkLists::new(100, 100);
-    let run_set = lists.run_set(&space, Purpose::Mapping, 0..3);
+    let run_set = lists.run_set(&run_store, Purpose::Mapping, 0..3);
 
     let (_, mut pages) = run_set.read_and_compact(&lists);
     pages.next().unwrap().unwrap();
@@ -172,9 +172,9 @@ fn a_compaction_of_runs_that_were_taken_meanwhile_is_discarded() {
 
 #[test]
 fn a_writer_refuses_pages_out_of_order_and_then_cannot_finish() {
-    let (space, _folder) = space(MIB, 0);
+    let (run_store, _folder) = run_store(MIB, 0);
     let page = page(&ChunkLists::new(100, 100).rows([0]));
-    let mut writer = RunWriter::new(&space, Purpose::Reducing);
+    let mut writer = RunWriter::new(&run_store, Purpose::Reducing);
     writer.push(page.within(HashRange::of(1, 3))).unwrap();
     assert_transient(writer.push(page.within(HashRange::of(0, 3))), "out of order");
     assert_transient(writer.push(page.within(HashRange::of(2, 3))), "out of order");

@@ -98,7 +98,8 @@ struct SequencerDriver<'a> {
 impl SequencerDriver<'_> {
     /// Reads the log for one chunk period, and stores the resulting decision or heartbeat, if there is one.
     fn decide_one(&mut self) -> Result<(), Failure> {
-        let (owned @ OwnedPartition { node, stream, partition, .. }, sequencer) = (self.owned, &mut self.sequencer);
+        let owned @ OwnedPartition { node, stream, partition, .. } = self.owned;
+        let sequencer = &mut self.sequencer;
         let mut builder = ChunkBuilder::new(stream);
         let read = self.reader.read(Instant::now() + CHUNK_PERIOD, u64::MAX, &mut |message| {
             let admit = |(batch, arrival)| sequencer.admit(message.offset, batch, arrival);

@@ -7,7 +7,7 @@ use firstlight_model::{Failure, JobId, Label, NodeId, Partition};
 use firstlight_protocol::{Piece, Pull, Pulled, ReduceTask, Slice};
 use firstlight_transport::{Call, Exchange};
 
-use crate::cluster::wire::{ACKNOWLEDGEMENT, Request, decode, encode};
+use crate::cluster::wire::{ACKNOWLEDGEMENT, PeerRequest, decode, encode};
 use crate::worker::data::Data;
 use crate::worker::transfer::{PageTransfer, TransferError};
 
@@ -36,7 +36,7 @@ impl ShuffleClient {
         from: NodeId,
         pull: Pull,
     ) -> Result<Pulled<Data>, TransferError> {
-        let mut call = self.call(from, &Request::Pull(pull));
+        let mut call = self.call(from, &PeerRequest::Pull(pull));
         let Some(label) = call.recv().await.map_err(TransferError::Remote)? else { return Ok(Pulled::NotYet) };
         let label: Label = decode(&label).map_err(TransferError::Remote)?;
         let data = self.transfer.receive(&label, &mut call).await?;
@@ -50,7 +50,7 @@ impl ShuffleClient {
         partition: Partition,
         wanted: &Label,
     ) -> Result<Option<Piece<Data>>, Failure> {
-        let mut call = self.call(from, &Request::RetainedRuns { partition, wanted: wanted.clone() });
+        let mut call = self.call(from, &PeerRequest::RetainedRuns { partition, wanted: wanted.clone() });
         self.transfer.receive_piece(&mut call, wanted).await
     }
 
@@ -62,12 +62,12 @@ impl ShuffleClient {
         seq: u64,
         partial_result: Bytes,
     ) -> Result<(), Failure> {
-        let mut call = self.call(coordinator, &Request::PartialResult { reduce_task, seq });
+        let mut call = self.call(coordinator, &PeerRequest::PartialResult { reduce_task, seq });
         call.send(partial_result).await?;
         acknowledgement(call).await
     }
 
-    pub(super) fn call(&self, to: NodeId, request: &Request) -> Call {
+    pub(super) fn call(&self, to: NodeId, request: &PeerRequest) -> Call {
         self.exchange.call(to, self.job, encode(request))
     }
 }

@@ -21,7 +21,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::client::{ShuffleClient, acknowledgement};
-use crate::cluster::wire::{Request, encode};
+use crate::cluster::wire::{PeerRequest, encode};
 use crate::scheduler::Priority;
 use crate::worker::data::{Data, snapshot_of, snapshot_of_union};
 use crate::worker::scope::JobScope;
@@ -78,7 +78,7 @@ impl ShuffleSender {
         let range = self.scope.range_of(slice.reduce_task.partition);
         let label = slice.label.clone();
         let client = self.client.clone();
-        let open = async move { Ok(client.call(to, &Request::Slice(slice))) };
+        let open = async move { Ok(client.call(to, &PeerRequest::Slice(slice))) };
         observe(SendEvent::Blocked(BlockedOn::Sender));
         let outgoing = OutgoingRun { snapshot, selection: Selection::of_state(range), to, wants_copy: true };
         let (call, copy) = self.send(outgoing, open, &observe).await?;

@@ -82,8 +82,10 @@ impl TestCluster {
     }
 
     async fn until_all_is_freed(&self) {
-        until(|| self.nodes.iter().all(|node| node.api.jobs.loader.space.usage(Purpose::Reducing) == Usage::default()))
-            .await;
+        until(|| {
+            self.nodes.iter().all(|node| node.api.jobs.loader.run_store.usage(Purpose::Reducing) == Usage::default())
+        })
+        .await;
     }
 }
 
@@ -144,7 +146,7 @@ async fn stages_spill_and_a_constant_one_runs_once() {
     let moves = job_state.stats().partitions_rebuilt as usize;
     let constant_runs = runs.lock().iter().filter(|(stage, _)| *stage == PRICES).count();
     assert!(job_state.commit.seq > 1 && constant_runs <= PARTITIONS as usize + moves, "{constant_runs} runs");
-    assert!(cluster.first().loader.space.spilled_bytes() > 0);
+    assert!(cluster.first().loader.run_store.spilled_bytes() > 0);
     assert!(job_state.stats().shuffle_rows > 1_000_000, "the million prices are not in {:?}", job_state.stats());
     cluster.until_all_is_freed().await;
 }

@@ -25,7 +25,7 @@ use crate::postgres::error::{Error, Result, code};
 use crate::postgres::parameters::literal;
 use crate::postgres::settings::{SessionSettings, TransactionState};
 use crate::postgres::statement::{Statement, StatementKind};
-use crate::postgres::types::{Field, Format, Type};
+use crate::postgres::types::{Field, Type, WireFormat};
 use crate::postgres::wire::Wire;
 
 /// A longer text is tokenized on a compute thread, so as not to stall the network runtime.
@@ -220,7 +220,7 @@ impl<'a> Session<'a> {
             let why = format!("{} values came for {} parameters", bind.parameters.len(), parameters.len());
             return Err(Error::new(code::PROTOCOL_VIOLATION, why));
         }
-        let values = bind.parameters.iter().zip(Format::each(&bind.parameter_format_codes, parameters.len())?);
+        let values = bind.parameters.iter().zip(WireFormat::each(&bind.parameter_format_codes, parameters.len())?);
         let literals =
             values.zip(parameters).map(|((value, format), pg_type)| literal(value.as_deref(), *pg_type, format));
         let mut portal =
@@ -235,7 +235,7 @@ impl<'a> Session<'a> {
     async fn describe(&mut self, name: String) -> Result<()> {
         let Prepared { statement, parameters, .. } = self.prepared(&name)?;
         let nulls =
-            parameters.iter().map(|&pg_type| literal(None, pg_type, Format::Text)).collect::<Result<Vec<_>>>()?;
+            parameters.iter().map(|&pg_type| literal(None, pg_type, WireFormat::Text)).collect::<Result<Vec<_>>>()?;
         let mut portal = Portal::new(statement, &nulls, Vec::new())?;
         let oids = parameters.iter().map(|pg_type| pg_type.oid()).collect();
         self.fields_of(&mut portal).await?;

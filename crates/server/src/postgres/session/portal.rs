@@ -17,7 +17,7 @@ use crate::postgres::command::Command;
 use crate::postgres::error::{Error, Result, code};
 use crate::postgres::rows::PendingRows;
 use crate::postgres::statement::{Bound, Statement, StatementKind};
-use crate::postgres::types::{Field, Format, Type};
+use crate::postgres::types::{Field, Type, WireFormat};
 use crate::postgres::values::{Value, put_value};
 
 pub(super) struct Portal {
@@ -43,18 +43,19 @@ impl Session<'_> {
             self.wire.put(NoData::new());
             return Ok(());
         }
-        let described = Format::each(&portal.formats, fields.len())?.into_iter().zip(fields).map(|(format, field)| {
-            let Field { name, pg_type } = field;
-            FieldDescription::new(
-                name.replace('\0', " "),
-                0,
-                0,
-                pg_type.oid(),
-                pg_type.bytes(),
-                pg_type.modifier,
-                format as i16,
-            )
-        });
+        let described =
+            WireFormat::each(&portal.formats, fields.len())?.into_iter().zip(fields).map(|(format, field)| {
+                let Field { name, pg_type } = field;
+                FieldDescription::new(
+                    name.replace('\0', " "),
+                    0,
+                    0,
+                    pg_type.oid(),
+                    pg_type.bytes(),
+                    pg_type.modifier,
+                    format as i16,
+                )
+            });
         self.wire.put(RowDescription::new(described.collect()));
         Ok(())
     }
@@ -139,7 +140,7 @@ impl Session<'_> {
     /// Sends up to `rows_max` of a portal's next rows, and returns how many there were.
     async fn put_rows(&mut self, portal: &mut Portal, rows_max: Option<u64>) -> Result<u64> {
         let types: Vec<Type> = self.fields_of(portal).await?.iter().map(|field| field.pg_type).collect();
-        let formats = Format::each(&portal.formats, types.len())?;
+        let formats = WireFormat::each(&portal.formats, types.len())?;
         let source = match portal.source.take() {
             Some(source) => source,
             None => self.open(portal, &types).await.map_err(|error| portal.bound.locate(error))?,
@@ -191,7 +192,7 @@ impl Session<'_> {
         Ok(RowSource::Ready(rows))
     }
 
-    async fn put_row(&mut self, values: &[Value], types: &[Type], formats: &[Format]) -> Result<()> {
+    async fn put_row(&mut self, values: &[Value], types: &[Type], formats: &[WireFormat]) -> Result<()> {
         let mut row = BytesMut::with_capacity(16 * values.len());
         for ((value, pg_type), format) in values.iter().zip(types).zip(formats) {
             put_value(&mut row, value, *pg_type, *format)?;

@@ -12,7 +12,7 @@ use arrow::row::{self, RowConverter};
 
 use super::context::StageContext;
 use crate::error::Result;
-use crate::operators::sorter::{Batches, Keys, Sorter, encode};
+use crate::operators::sorter::{Keys, SortedBatches, Sorter, encode};
 use crate::operators::{Order, RowBatch, Sink, rows_of};
 use crate::staged::physical_plan::PercentileSelection;
 
@@ -20,7 +20,7 @@ impl PercentileSelection {
     /// Sorts this partition's input by its keys and then its value.
     pub(super) fn sort(&self, context: &StageContext) -> Result<Sorter> {
         let order = Order::canonical(&[], &self.schema)?;
-        let mut sorter = Sorter::new(Arc::new(move |rows| order.keys(rows)), &context.task.space);
+        let mut sorter = Sorter::new(Arc::new(move |rows| order.keys(rows)), &context.task.run_store);
         context.read(self.input)?.try_for_each(|page| sorter.push(rows_of(&page?)))?;
         sorter.finish(&*context.task.pause)?;
         Ok(sorter)
@@ -73,7 +73,7 @@ impl PercentileSelection {
 
 /// Reads sorted rows one group at a time.
 struct GroupReader {
-    batches: Batches,
+    batches: SortedBatches,
     keys: Keys,
     converter: Option<RowConverter>,
     /// The current batch, its encoded keys, and how many of its rows have been read.
@@ -81,7 +81,7 @@ struct GroupReader {
 }
 
 impl GroupReader {
-    fn new(batches: Batches, width: usize) -> GroupReader {
+    fn new(batches: SortedBatches, width: usize) -> GroupReader {
         // The row encoder needs at least one column, so a constant is added for the sake of aggregates without keys.
         let keys = move |rows: &RowBatch| {
             let same: ArrayRef = Arc::new(UInt32Array::from_value(0, rows.count));

@@ -132,7 +132,7 @@ fn window_functions<'a>(input: Input, node: LogicalPlan, context: &StageContext)
             move |window: Result<HashWindow>| local::apply(&node, vec![order.first(&window?.rows, usize::MAX)?]);
         return Ok(one_morsel_per_batch(windows.map(apply)));
     };
-    let mut sorter = streamed.sorter(order, &context.task.space);
+    let mut sorter = streamed.sorter(order, &context.task.run_store);
     context.read(input)?.try_for_each(|page| sorter.push(rows_of(&page?)))?;
     sorter.finish(&*context.task.pause)?;
     Ok(Box::new(std::iter::once(morsel(move |sink| streamed.run(sorter, sink)))))

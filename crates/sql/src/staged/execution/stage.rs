@@ -181,7 +181,7 @@ impl PageBuffer {
         let Some(page) = page.filter(|page| page.rows() > 0) else { return Ok(()) };
         self.ready.push_back(match self.ready.len() < MAX_PAGES_IN_MEMORY {
             true => Box::new(std::iter::once(Ok(page))),
-            false => runs::Run::write(&context.task.space, Purpose::Reducing, [Ok(page)])?.read(HashRange::ALL),
+            false => runs::Run::write(&context.task.run_store, Purpose::Reducing, [Ok(page)])?.read(HashRange::ALL),
         });
         Ok(())
     }

@@ -35,11 +35,11 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 /// The group of keys that have no slash. Its name cannot clash with an escaped segment.
 const TOP_GROUP: &str = "@top";
 
-pub(super) struct Files {
+pub(super) struct KeyFiles {
     root: PathBuf,
 }
 
-impl Files {
+impl KeyFiles {
     pub(super) fn open(root: &Path) -> io::Result<Self> {
         for folder in ["keys", "values", "watches"] {
             create_folder(&root.join(folder))?;

@@ -15,7 +15,7 @@ use bytes::Buf;
 use tokio::sync::watch;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::files::Files;
+use super::files::KeyFiles;
 use super::value_file::uptime_ms;
 use crate::meta::{Listing, Snapshot, publish};
 
@@ -23,7 +23,7 @@ use crate::meta::{Listing, Snapshot, publish};
 const POLL_PERIOD_MS: u64 = 250;
 
 /// Polls until no one is watching. Run it on its own thread: through the runtime, each poll would wake three threads.
-pub(super) fn follow(files: &Files, prefix: &str, snapshots: &watch::Sender<Snapshot>) {
+pub(super) fn follow(files: &KeyFiles, prefix: &str, snapshots: &watch::Sender<Snapshot>) {
     let mut known = digest_of(&snapshots.borrow());
     while !snapshots.is_closed() {
         match list_unless_known(files, prefix, known) {
@@ -39,7 +39,7 @@ pub(super) fn follow(files: &Files, prefix: &str, snapshots: &watch::Sender<Snap
 }
 
 /// Lists `prefix`, unless a fresh digest file says that its digest is still `known`.
-fn list_unless_known(files: &Files, prefix: &str, known: u64) -> io::Result<Option<Listing>> {
+fn list_unless_known(files: &KeyFiles, prefix: &str, known: u64) -> io::Result<Option<Listing>> {
     let (path, now_ms) = (files.digest_path(prefix), uptime_ms()?);
     let shared = fs::read(&path).unwrap_or_default();
     let mut shared = shared.as_slice();

@@ -17,15 +17,15 @@ use firstlight_model::Failure;
 use tokio::sync::watch;
 
 use super::{Entry, LeaseId, Listing, MetaBackend, Put, Snapshot, Version};
-use files::Files;
+use files::KeyFiles;
 
 pub(super) struct EmbeddedStore {
-    files: Arc<Files>,
+    files: Arc<KeyFiles>,
 }
 
 impl EmbeddedStore {
     pub(super) fn open(dir: &Path) -> Result<Self, Failure> {
-        let files = Files::open(dir).map_err(|error| {
+        let files = KeyFiles::open(dir).map_err(|error| {
             Failure::Permanent(format!("cannot keep the metadata store in {}: {error}", dir.display()))
         })?;
         Ok(Self { files: Arc::new(files) })
@@ -35,7 +35,7 @@ impl EmbeddedStore {
     async fn run<T: Send + 'static>(
         &self,
         key: &str,
-        operation: impl FnOnce(&Files, &str) -> io::Result<T> + Send + 'static,
+        operation: impl FnOnce(&KeyFiles, &str) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {
         let (files, owned_key) = (self.files.clone(), key.to_owned());
         let outcome = tokio::task::spawn_blocking(move || operation(&files, &owned_key)).await;
@@ -55,7 +55,7 @@ impl EmbeddedStore {
 #[async_trait]
 impl MetaBackend for EmbeddedStore {
     async fn get(&self, key: &str) -> Result<Option<Entry>, Failure> {
-        self.run(key, Files::get).await
+        self.run(key, KeyFiles::get).await
     }
 
     async fn put_if(&self, key: &str, expected: Option<Version>, value: Bytes) -> Result<Put, Failure> {
@@ -67,7 +67,7 @@ impl MetaBackend for EmbeddedStore {
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing, Failure> {
-        self.run(prefix, Files::list).await
+        self.run(prefix, KeyFiles::list).await
     }
 
     async fn compact(&self) -> Result<(), Failure> {

@@ -8,9 +8,9 @@ use super::*;
 use crate::meta::MetaStore;
 
 /// A store whose key `k` holds `old`.
-fn store_with_one_key() -> (tempfile::TempDir, Files, Version) {
+fn store_with_one_key() -> (tempfile::TempDir, KeyFiles, Version) {
     let dir = tempfile::tempdir().unwrap();
-    let files = Files::open(dir.path()).unwrap();
+    let files = KeyFiles::open(dir.path()).unwrap();
     let Put::Written(version) = files.put_if("k", None, b"old", None).unwrap() else { panic!("the key is new") };
     (dir, files, version)
 }
@@ -60,7 +60,7 @@ fn writes_and_conflicts_leave_no_files_behind() {
 #[test]
 fn a_lease_from_before_a_reboot_has_expired() {
     let dir = tempfile::tempdir().unwrap();
-    let files = Files::open(dir.path()).unwrap();
+    let files = KeyFiles::open(dir.path()).unwrap();
     let Put::Written(version) = files.put_if("k", None, b"", Some(Duration::from_secs(600))).unwrap() else { panic!() };
     assert!(files.get("k").unwrap().is_some());
     let next_week_ms = uptime_ms().unwrap() + 7 * 86_400_000;
@@ -88,7 +88,7 @@ async fn a_damaged_or_missing_value_is_an_error_and_not_an_absence() {
 #[test]
 fn garbage_collection_removes_a_dead_writers_value_and_spares_a_frozen_ones() -> std::io::Result<()> {
     let folder = tempfile::tempdir()?;
-    let files = Files::open(folder.path())?;
+    let files = KeyFiles::open(folder.path())?;
     assert_ne!(files.put_if("jobs/1", None, b"kept", None)?, Put::Conflict);
     let [dead, frozen] = [1, 2].map(|version| folder.path().join(format!("values/{version:016x}")));
     drop(super::value_file::ValueFile::create(&dead, Version(1), b"", None)?);

@@ -97,7 +97,7 @@ impl Watcher<'_> {
         Err(io::ErrorKind::UnexpectedEof.into())
     }
 
-    fn apply(&mut self, event: wire::Event) {
+    fn apply(&mut self, event: wire::WatchEvent) {
         self.revision = event.kv.mod_revision;
         let (key, entry) = self.etcd.entry_of(event.kv);
         match event.kind {

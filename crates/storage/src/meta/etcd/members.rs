@@ -32,7 +32,7 @@ const GIVE_UP_AFTER: Duration = DEADLINE.saturating_sub(Duration::from_millis(50
 /// How soon the kernel starts to probe a quiet connection, such as a watch's, whose other end may have vanished.
 const KEEPALIVE_PERIOD: Duration = Duration::from_secs(2);
 
-pub(super) struct Members {
+pub(super) struct EtcdMembers {
     client: Client,
     urls: Vec<Url>,
     login: Option<Login>,
@@ -79,7 +79,7 @@ impl From<reqwest::Error> for RequestError {
     }
 }
 
-impl Members {
+impl EtcdMembers {
     /// There must be at least one URL.
     pub(super) fn new(urls: Vec<Url>, credentials: EtcdCredentials) -> Result<Self, RequestError> {
         let client =

@@ -28,10 +28,10 @@ use url::Url;
 
 use super::{Entry, LeaseId, Listing, MetaBackend, Put, Rollback, Snapshot, Version};
 pub use login::EtcdCredentials;
-use members::{Members, RequestError};
+use members::{EtcdMembers, RequestError};
 
 pub(super) struct Etcd {
-    members: Members,
+    members: EtcdMembers,
     /// The endpoints, for error messages.
     place: String,
     /// The prefix of every key. It ends in a slash.
@@ -55,7 +55,7 @@ impl Etcd {
         }
         let urls = endpoints.iter().map(|text| parse_endpoint(text)).collect::<Result<_, _>>()?;
         let members =
-            Members::new(urls, credentials).map_err(|why| Failure::Permanent(format!("cannot use etcd: {why}")))?;
+            EtcdMembers::new(urls, credentials).map_err(|why| Failure::Permanent(format!("cannot use etcd: {why}")))?;
         Ok(Self {
             members,
             compactable: AtomicI64::new(0),

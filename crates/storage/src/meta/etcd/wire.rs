@@ -65,11 +65,11 @@ pub(super) struct Changes {
     #[serde(default)]
     pub canceled: bool,
     #[serde(default)]
-    pub events: Vec<Event>,
+    pub events: Vec<WatchEvent>,
 }
 
 #[derive(Deserialize)]
-pub(super) struct Event {
+pub(super) struct WatchEvent {
     #[serde(rename = "type", default)]
     pub kind: EventKind,
     pub kv: KeyValue,

@@ -6,7 +6,7 @@
 /// the full parser.
 #[inline]
 pub fn for_each_member<'a>(record: &'a str, mut visit: impl FnMut(&'a str, Option<&'a str>)) -> Option<()> {
-    let mut cursor = Cursor { record, at: 0 };
+    let mut cursor = JsonCursor { record, at: 0 };
     (cursor.token()? == b'{').then_some(())?;
     loop {
         (cursor.token()? == b'"').then_some(())?;
@@ -28,12 +28,12 @@ pub fn for_each_member<'a>(record: &'a str, mut visit: impl FnMut(&'a str, Optio
     }
 }
 
-struct Cursor<'a> {
+struct JsonCursor<'a> {
     record: &'a str,
     at: usize,
 }
 
-impl<'a> Cursor<'a> {
+impl<'a> JsonCursor<'a> {
     #[inline]
     fn peek(&self) -> Option<u8> {
         self.record.as_bytes().get(self.at).copied()

@@ -17,7 +17,7 @@ pub struct JsonValue<'a> {
 /// Calls `visit` with each member of the record's object, or says why the record is bad.
 pub fn for_each_member(record: &[u8], visit: impl FnMut(&str, Option<JsonValue>)) -> Result<(), String> {
     let mut parser = serde_json::Deserializer::from_str(str::from_utf8(record).map_err(|_| "it is not UTF-8")?);
-    parser.deserialize_map(Members(visit)).and_then(|()| parser.end()).map_err(|error| {
+    parser.deserialize_map(ObjectMembers(visit)).and_then(|()| parser.end()).map_err(|error| {
         let symptom = error.to_string().replace(" at line 1 column ", " at column ");
         format!("it is not one JSON object on one line ({symptom})")
     })
@@ -27,9 +27,9 @@ pub fn for_each_member(record: &[u8], visit: impl FnMut(&str, Option<JsonValue>)
 #[derive(Deserialize)]
 struct JsonText<'a>(#[serde(borrow)] Cow<'a, str>);
 
-struct Members<Visit>(Visit);
+struct ObjectMembers<Visit>(Visit);
 
-impl<'a, Visit: FnMut(&str, Option<JsonValue>)> Visitor<'a> for Members<Visit> {
+impl<'a, Visit: FnMut(&str, Option<JsonValue>)> Visitor<'a> for ObjectMembers<Visit> {
     type Value = ();
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
