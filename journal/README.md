@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each decision: the problem, the options with their numbers, what failed, and the wrong guesses. An entry says
-what was true when it was written. For what is true now, see [the architecture](../docs/architecture.md).
+what was true when it was written. For what is true now, see [the architecture](../docs/architecture.md). Entries up to 69 use words that the code has since dropped: [the table below](#old-and-new-words) translates them.
 
 Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and [the fault test](12-the-fault-test.md).
 
@@ -21,6 +21,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 36 [Ragged cuts against whole rounds](36-two-ways-to-cut.md)
 - 37 [What broke with hundreds of nodes](37-hundreds-of-nodes.md)
 - 57 [Large state: the exchange could not keep up with the maps](57-large-state.md)
+- 68 [A pause during a rebuild](68-a-pause-during-a-rebuild.md)
 
 ## SQL, state and programs
 
@@ -31,6 +32,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 14 [Users' programs: trust them with as little as possible](14-programs-and-output.md)
 - 19 [Cutting SQL into stages](19-sql-stages.md)
 - 22 [What did not fit: hot keys, large answers and percentiles](22-what-did-not-fit.md)
+- 60 [An allow-list of syntax, and names that keep their meaning](60-allowed-syntax.md)
+- 66 [Containing a greedy query](66-containing-a-query.md)
+- 67 [A query that ends one node must not end the next](67-poison-queries.md)
 
 ## Estimates, and the wait for one
 
@@ -38,6 +42,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 18 [The p99 wait for a usable estimate](18-scheduling.md)
 - 40 [Keeping Parquet's dictionaries](40-coded-columns.md)
 - 41 [What fresh memory costs](41-fresh-memory.md)
+- 59 [Reading the extreme blocks first](59-the-take-all-stratum.md)
 
 ## Streams and windows
 
@@ -47,6 +52,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 26 [A continuous job is a batch job whose end moves](26-a-job-whose-end-moves.md)
 - 27 [Run the whole program once for each window](27-once-for-each-window.md)
 - 55 [Half an hour of scans, and Flink beside us](55-half-an-hour-and-flink.md)
+- 64 [What a stream may believe: timestamps, topic names, keys, query names and silence](64-what-a-stream-may-believe.md)
+- 69 [Ingest under overload](69-ingest-under-overload.md)
 
 ## Stores and operations
 
@@ -56,6 +63,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 32 [Keeping jobs from secrets, and what fuzzing found](32-containment-and-fuzzing.md)
 - 33 [Ray, and nodes that come and go](33-ray-and-turnover.md)
 - 34 [Collecting garbage with no locks](34-collection.md)
+- 62 [Tables that gave wrong answers](62-tables-that-lie.md)
+- 63 [Tying the shared store to its etcd](63-tying-the-stores.md)
 
 ## Clients
 
@@ -63,6 +72,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 51 [PostgreSQL's protocol](51-postgres.md)
 - 52 [The shell, and the API's description](52-shell-and-openapi.md)
 - 53 [The Python package](53-the-python-package.md)
+- 65 [Results stay Arrow until the edge](65-results-stay-arrow.md)
 
 ## Tests and audits
 
@@ -73,3 +83,57 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 54 [A second audit: streams under faults](54-the-audit.md)
 - 58 [A newcomer's machine, and wrong things](58-a-newcomers-machine.md)
 - 56 [Real machines, and their power cut](56-real-machines.md)
+- 61 [DuckDB's and SQLite's sqllogictest suites](61-sqllogictest-suites.md)
+
+## The shape of the code
+
+- 70 [Who owns what in a node](70-who-owns-what-in-a-node.md)
+- 71 [The coordinator's parts](71-the-coordinators-parts.md)
+- 72 [Libraries for retries and etcd](72-libraries-for-retries-and-etcd.md)
+
+## Old and new words
+
+The code and the guides now use the field's term wherever there is one, and [the glossary](../docs/architecture.md#glossary) has the rest. Old entries are left as they were written, so they also name files that have since moved, and targets such as `make bench-faults`, which is now `make bench NAME=faults`.
+
+| In old entries | Now |
+| --- | --- |
+| ledger | job state |
+| orders | assignment |
+| shift | map task |
+| home | reducer, reduce task, or its node |
+| yield, share, listing | partial result |
+| edition | stage output |
+| wiring (of stages) | stage graph |
+| heir; adoption | successor; takeover |
+| race | speculative run |
+| dawdler, laggard, obstacle | straggler |
+| refill | recompute |
+| keeper | holder of shuffle data |
+| kept runs | retained runs |
+| setback, mishap | task failure |
+| shun | exclude |
+| patience; excuses | timeout; backoff |
+| deal | assign |
+| the opening | ramp-up |
+| terms | job spec |
+| reach | coverage |
+| courier | shuffle thread |
+| errand; lane | task; priority |
+| pile | run set |
+| space | run store |
+| shelf | result spill |
+| coded | dictionary-encoded |
+| sieve, mesh | scan filter |
+| shortlist, contest | top-k |
+| glimpse, pilot | planning sample |
+| clue | block statistics |
+| incident | anomaly |
+| luck | selection bias |
+| rough; settled | imprecise; usable |
+| milestone | target frontier |
+| course | window progress |
+| harvest | emit windows |
+| steward | window driver |
+| veil | masking secrets |
+| lineage (of the stores) | rollback detection |
+| collection, sweep; remains, leftovers | garbage collection; garbage |
