@@ -25,7 +25,7 @@ groups:
         for: 15m
       - alert: SpillsAreNearTheirBudget
         expr: >
-          sum by (instance) (firstlight_state_bytes{place="disk", purpose!="kept"})
+          sum by (instance) (firstlight_state_bytes{place="disk", purpose!="retained"})
           > 0.8 * sum by (instance) (firstlight_disk_budget_bytes)
         for: 10m
       - alert: ManyJobsFail
