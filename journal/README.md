@@ -1,7 +1,8 @@
 # The journal
 
-One entry for each decision: the problem, the options with their numbers, what failed, and the wrong guesses. An entry says
-what was true when it was written. For what is true now, see [the architecture](../docs/architecture.md). Entries up to 69 use words that the code has since dropped: [the table below](#old-and-new-words) translates them.
+One entry for each decision: the problem, the options with their numbers, what failed, and the wrong guesses. An entry
+says what was true when it was written. For what is true now, see [the architecture](../docs/architecture.md). Entries
+up to 69 use words that the code has since dropped: [the table below](#old-and-new-words) translates them.
 
 Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and [the fault test](12-the-fault-test.md).
 
@@ -93,7 +94,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 
 ## Old and new words
 
-The code and the guides now use the field's term wherever there is one, and [the glossary](../docs/architecture.md#glossary) has the rest. Old entries are left as they were written, so they also name files that have since moved, and targets such as `make bench-faults`, which is now `make bench NAME=faults`.
+The code and the guides now use the field's term wherever there is one, and [the
+glossary](../docs/architecture.md#glossary) has the rest. Old entries are left as they were written, so they also name
+files that have since moved, and targets such as `make bench-faults`, which is now `make bench NAME=faults`.
 
 | In old entries | Now |
 | --- | --- |
