@@ -32,8 +32,8 @@ fn a_reducers_death_costs_little_more_than_what_its_node_had_not_committed() {
     }
 }
 
-/// Its lease would keep the job waiting for over three seconds. The model's client finds even a crash only by its
-/// silence.
+/// The coordinator's lease would keep the job waiting for over three seconds. The simulated client detects even a
+/// crash only by silence.
 #[test]
 fn a_job_that_has_no_estimate_yet_soon_gets_past_its_coordinator() {
     for (harm, refuses, limit_ms) in

@@ -74,8 +74,8 @@ fn a_clean_run_suspects_nobody_and_repeats_nothing() {
     }
 }
 
-/// Its node falls five seconds behind, or is stuck on it when all else is done: either way, just what a straggler does.
-/// So it may be run speculatively, and nothing else may come of it.
+/// The block's node falls five seconds behind, or is still on it when all else is done, so it looks like a straggler.
+/// The map task may therefore be run speculatively, but nothing may be moved.
 #[test]
 fn a_block_that_takes_ten_seconds_is_speculated_at_most_once_and_moves_nothing() {
     for outcome in run_story(|calm| Scenario { huge_block: Some(7), ..calm }) {
@@ -205,7 +205,7 @@ fn a_coordinator_that_wakes_after_its_lease_has_gone_changes_nothing() {
     }
 }
 
-/// Its node serves clients again before the fence has told it anything, and they have seen later answers elsewhere.
+/// The deposed node serves clients again before it learns of the fence, and they have seen later answers elsewhere.
 /// Half of them forget that when they attach, so only the stored cut can protect them. `scripts/break-rules` tells
 /// this story with a floor that ignores it.
 #[test]

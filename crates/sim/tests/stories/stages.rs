@@ -26,14 +26,14 @@ fn long_stages_put_nobody_under_suspicion() {
     }
 }
 
-/// It takes twenty seconds where the others take a fifth of one, and they all wait for it.
+/// The skewed partition takes twenty seconds where the others take a fifth of one, and they all wait for it.
 #[test]
 fn a_partition_that_has_far_more_to_read_is_not_moved() {
     let outcomes = run_story(|calm| Scenario { hot_partition: Some(1), ..staged(calm, seconds(1) / 5) });
     assert!(outcomes.iter().all(|outcome| moves(outcome) == 0));
 }
 
-/// Its stage pulls nothing, so from outside it looks the same as a node that has turned slow.
+/// The partition's stage pulls nothing, so from outside it looks the same as a node that has turned slow.
 #[test]
 fn a_partition_that_takes_twenty_seconds_over_its_part_of_a_table_is_moved_at_most_once() {
     for outcome in run_story(|calm| Scenario { huge_partition: Some(1), ..staged(calm, seconds(1) / 5) }) {
@@ -43,7 +43,7 @@ fn a_partition_that_takes_twenty_seconds_over_its_part_of_a_table_is_moved_at_mo
     }
 }
 
-/// Its node cannot tell that it is slow, so only the times of its stages show it. If it can, see `starvation`.
+/// The task's node cannot tell that it is slow, so only its stage times show it. `starvation` covers a node that can.
 #[test]
 fn a_slow_reduce_task_is_moved_and_none_of_those_that_wait_for_it() {
     let faults = vec![for_good(30, Victim::ReduceTasks(3..4), Harm::SlowReducing)];
