@@ -39,9 +39,11 @@ pub struct Chunk {
 pub struct Scan {
     seed: u64,
     maps: u32,
-    /// The stripe that the table's first block is in, and how many blocks of that stripe would come before it.
+    /// The stripe that the table's first block is in. See [`Scan::numbered_from`].
     first_stripe: u32,
+    /// How many blocks of that stripe would come before the table's first.
     lead: u32,
+    /// The blocks that the job must read, as sorted ranges.
     needed: Vec<Needed>,
     /// The size of the table, if the order is the table's. Otherwise it is an order of the needed blocks alone.
     table_blocks: Option<u32>,

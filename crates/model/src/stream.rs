@@ -280,7 +280,7 @@ pub struct Head {
     pub sequencer: NodeId,
     /// Where the last decision ended.
     pub position: Position,
-    /// The decisions of the last page, which may be full. Earlier pages are in the shared store.
+    /// The latest decisions: a *page* of at most [`PAGE_DECISIONS`]. Earlier pages are in the shared store.
     pub page: Vec<Decision>,
     /// The first decision whose keys are still remembered.
     pub keys_from: u64,

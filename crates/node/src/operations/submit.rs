@@ -137,7 +137,8 @@ impl Submitter {
         }
 
         let plan = Arc::new(plan);
-        // The claim comes before the hint is stored, so that this node does not take its own new job for an orphan.
+        // Register as the job's coordinator before the hint is stored. Otherwise this node could see a hint that names
+        // it for a job that it does not coordinate, and begin a takeover.
         let claim = Claim::new(&self.coordinators, id);
         if !self.store(id, &plan, request).await? {
             let vanished = || Failure::Transient(format!("job {id} was collected just now; submit it again"));

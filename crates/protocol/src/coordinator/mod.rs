@@ -189,7 +189,7 @@ impl Coordinator {
     pub fn poll(&mut self, now: Time) -> Vec<CoordinatorAction> {
         self.peers.on_tick(now);
         let mut actions = Vec::new();
-        // Rule 4: nobody hears of a decision, least of all a cut, until it is stored.
+        // Rule 4: nobody hears of a change to the job state, such as a new cut, until it is stored.
         if self.writer.is_storing() {
             return actions;
         }
@@ -265,7 +265,7 @@ impl Coordinator {
         }
     }
 
-    /// An early cut has been handled, `effort` after it was made.
+    /// A cut before the last has been answered, or skipped. `effort` is how long that took from the making of the cut.
     fn on_answered(&mut self, now: Time, effort: Duration, verdict: Verdict) {
         self.has_unshown_answer |= verdict != Verdict::NoAnswer;
         self.termination.on_answered(verdict);

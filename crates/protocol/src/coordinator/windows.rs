@@ -13,9 +13,10 @@ use super::answer::AnswerState;
 use super::writer::StateWriter;
 use crate::{Base, Commit, EmittedWindows, JobState, Time};
 
-/// Open windows that are costly to show are shown less often: cuts are spaced by this many times the last effort,
+/// Cuts are spaced by this multiple of the time that the last cut's windows took, so that open windows that are costly
+/// to compute are shown less often.
 const SPACING_PER_EFFORT: u32 = 4;
-/// up to this.
+/// The limit on that spacing.
 const SPACING_MAX: Duration = Duration::from_secs(5);
 
 /// Publishes the windows that the node has saved, and keeps the cut supplied with a target frontier.
@@ -61,8 +62,8 @@ impl WindowPublisher {
         progress.published.add(saved, *epoch);
         progress.first_unpublished = commit.window_close.as_ref()?.closed.end;
 
-        // This cut's chunks stop mattering once every window that has state now is published. It is a better next base
-        // than an earlier cut, unless it would have to wait longer.
+        // This cut can become the base once every window that now has state is published. It replaces an earlier
+        // candidate only if it will be ready no later, or else the base might be put off for ever.
         let needed_until = last_held.map_or(WindowId::MIN, |last| last + 1).max(progress.first_unpublished);
         let ready_at = |(_, until): &(Base, WindowId)| progress.first_unpublished.max(*until);
         if progress.next_base.as_ref().is_none_or(|next| needed_until <= ready_at(next)) {

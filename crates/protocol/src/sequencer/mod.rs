@@ -4,13 +4,14 @@
 //! A decision is only a proposal until the [`Head`] that holds it has been stored in place of the last one. If that
 //! fails, the sequencer is thrown away. All that its successor needs is in the stored decisions.
 //!
-//! **An idle advance makes late no record that was acknowledged in time.** It reads the clock, *then* has the log
-//! confirm an end that is past all it has acknowledged, and moves the watermark only once it has read up to there.
-//! Whatever comes later in the log, even an append that was under way, was acknowledged after that reading. A log that
-//! is unreachable confirms nothing, and one that is backlogged is not read to its end: neither is taken for idle.
+//! When a partition is silent, the clock may move its watermark: an *idle advance*. **That never makes a record late if
+//! the record was acknowledged in time.** The sequencer reads the clock, *then* asks the log for its end offset (a
+//! [`Probe`]), and moves the watermark only once it has read the log up to that end. Any record past that end, even one
+//! whose append was under way, was acknowledged after the clock was read. An unreachable log gives no end, and a
+//! backlogged one is not read to its end, so neither is mistaken for idle.
 //!
-//! The same probe bounds arrivals in a log that records none, since all that follows the confirmed end arrived after
-//! the reading. It is also the sequencer's heartbeat: see [`Head::caught_up`].
+//! If a log records no times of arrival, a probe bounds them: every record past the confirmed end arrived after the
+//! clock was read. A probe is also the sequencer's heartbeat: see [`Head::caught_up`].
 
 mod keys;
 #[cfg(test)]
@@ -29,9 +30,11 @@ const HEARTBEAT_PERIOD: Micros = 1_000_000;
 /// A request for the log's current end, with what the sequencer knew when it asked.
 #[derive(Clone, Copy, Debug)]
 pub struct Probe {
+    /// The clock, as read just before the log was asked.
     asked: Micros,
     /// The event time that the partition is taken to have reached, if it is idle and silence may move it.
     reached: Option<Micros>,
+    /// How many records had been on time. If the count rises during the probe, the partition was not idle.
     on_time: u64,
 }
 
@@ -42,9 +45,11 @@ pub struct Sequencer {
     keys: Keys,
     /// The offsets of the repeated batches in the chunk that is being read.
     duplicates: Vec<u64>,
+    /// Those of the duplicates whose key was first used with another body.
     conflicts: Vec<u64>,
     /// A probe, and the end that the log gave.
     confirmed: Option<(Probe, u64)>,
+    /// When the partition was last probed for silence.
     probed: Micros,
     /// Since when this sequencer has known that the stream has records. Earlier silence shows nothing.
     watching_since: Option<Micros>,
@@ -90,9 +95,10 @@ impl Sequencer {
     }
 
     /// Ends the chunk at `offset`. `classified` is the head's position, moved on by the records that were admitted.
+    /// `times` spans the event times of those that were on time, if any were.
     ///
-    /// Returns the decision, unless there is nothing to decide. It is now in the head, which must be stored. So must a
-    /// head whose `caught_up` has moved.
+    /// Returns the decision, or `None` if neither the offset nor the watermark has moved. The caller must store the
+    /// head if there is a decision, or if [`Head::caught_up`] has moved.
     pub fn decide(
         &mut self,
         offset: u64,
@@ -154,7 +160,7 @@ impl Sequencer {
     pub fn probe(&mut self, clock: Micros, others: &[Head]) -> Option<Probe> {
         self.probed = clock;
         let heads = || others.iter().chain([&self.head]);
-        // One that follows the clock is given no other heads, and may have no records of its own.
+        // A sequencer that follows the clock is given no other heads, and may have no records of its own.
         let has_begun = |&greatest: &Micros| greatest > MIN_TIME || self.follows_clock;
         let greatest = heads().map(|head| head.position.greatest).max().filter(has_begun)?;
         let heard = heads().map(|head| head.heard).max()?;

@@ -287,6 +287,8 @@ impl<D: Clone> MapCursor<D> {
         self.parcels.back()?.open_chunks()
     }
 
+    /// Closes the open parcel if the coordinator or the send policy has asked for that. While too many parcels are in
+    /// flight it stays open, and goes on combining. A recompute is not closed early: its reducers need all of it.
     fn close_if_wanted(&mut self) {
         if !self.close_wanted || self.recompute.is_some() || self.open_chunks().is_none() {
             return;

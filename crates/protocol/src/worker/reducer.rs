@@ -97,7 +97,7 @@ impl<D: Clone> Reducer<D> {
         }
     }
 
-    /// Holds a slice until a cut includes it. A repeat of something folded is dropped.
+    /// Holds a slice until a cut includes it. A slice that overlaps the state can never be folded, so it is dropped.
     pub(super) fn hold(&mut self, parcel: ParcelId, piece: Piece<D>) {
         if self.label.intersection(&piece.label).is_empty() {
             self.tentative.insert(parcel, piece);
@@ -174,7 +174,7 @@ impl<D: Clone> Reducer<D> {
         actions: &mut Vec<WorkerAction<D>>,
     ) -> bool {
         let Some(commit) = assignment.commit.as_ref().filter(|commit| commit.seq > 0) else { return false };
-        // The node has the state, so nothing can be folded until it comes back.
+        // `Evaluate` has handed the state to the driver, so nothing can be folded in until the driver returns it.
         if matches!(self.phase, Phase::Evaluating) {
             return false;
         }
@@ -192,7 +192,7 @@ impl<D: Clone> Reducer<D> {
         if let Some(window_close) = commit.window_close.as_ref().filter(|_| !self.awaits_checkpoint()) {
             self.reach_base(&window_close.base, commit);
         }
-        // Nobody waits for a blocking job's next refresh.
+        // Checkpoints shorten the gap in estimates after a loss. A blocking job has no estimates, so it takes none.
         if !commit.complete
             && !spec.blocking
             && self.checkpoints.is_due(now)

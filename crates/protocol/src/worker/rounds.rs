@@ -20,11 +20,11 @@ pub(super) enum SendPolicy {
     At(u32),
     /// Each time the scan has grown by √2.
     Eager,
-    /// Each time it has doubled. All the sends together then lose little combining.
+    /// Each time the scan has doubled. Each parcel is then as large as all before it, so little combining is lost.
     Doubling,
-    /// When collected, or when a parcel is full of keys that do not recur.
+    /// When the coordinator asks (`Collect`), or when a parcel is full of keys that do not recur.
     WhenFull,
-    /// Only when collected, and at the end.
+    /// Only when the coordinator asks, and at the map task's last chunk.
     OnRequest,
 }
 

@@ -120,6 +120,7 @@ impl SequencerDriver<'_> {
             }
             (read, None) => read?,
         };
+        // If the log has answered a probe, pass its end to the sequencer, so that this decision can use it.
         if let Some((probe, answer)) = &mut self.probing {
             match answer.try_recv() {
                 Err(TryRecvError::Empty) => {}
@@ -134,6 +135,7 @@ impl SequencerDriver<'_> {
             }
         }
         let Head { position, caught_up, .. } = *sequencer.head();
+        // A reader that makes no progress, although the log is known to hold more, is stuck: open a new one.
         if offset > position.offset || offset >= self.confirmed_end {
             self.last_progress = Instant::now();
         } else if self.last_progress.elapsed() > READER_TIMEOUT {
@@ -142,8 +144,8 @@ impl SequencerDriver<'_> {
         }
 
         let clock = owned.wait(node.cluster_clock.now())?;
-        let (rows, judged) = builder.finish(position, clock)?;
-        let Some(decision) = sequencer.decide(offset, judged, rows.times, clock) else {
+        let (rows, classified) = builder.finish(position, clock)?;
+        let Some(decision) = sequencer.decide(offset, classified, rows.times, clock) else {
             // There is no new chunk, but a heartbeat may be due, which shows the standby that this node is working.
             return if sequencer.head().caught_up == caught_up { Ok(()) } else { self.store(None) };
         };
