@@ -14,7 +14,7 @@ from support.binary import Firstlight
 from support.cluster import Cluster
 from support.etcd import running_etcd
 from support.processes import cpu_s, kill, memory_bytes
-from support.strain import total, wait_until_mapped
+from support.throttling import total, wait_until_mapped
 from support.workload import LATE_BY_DEPOT
 
 MAPS, REDUCERS = 6000, 200
@@ -37,7 +37,7 @@ def print_idle_cost(cluster: Cluster, when: str) -> None:
 
 
 def measure(rig: Rig, cluster: Cluster) -> float:
-    """Gives the longest wait for a refresh."""
+    """Returns the longest wait for a refresh."""
     rows, waits_s, living = [], [], list(cluster.nodes)
 
     def time_job(name: str, sql: str, meanwhile=lambda: None, **options) -> None:

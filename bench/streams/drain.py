@@ -1,7 +1,7 @@
 """Firstlight and Flink take turns to drain one topic's backlog of JSON scans into one-minute windows.
 
 Firstlight's CPU is its nodes' and etcd's, from creating the stream until every record is in the stream's table and
-every window is shown. Flink's is its JVM's. The brokers' is given apart. Both results are held to DuckDB's.
+every window is shown. Flink's is its JVM's. The brokers' is reported apart. DuckDB checks both results.
 """
 
 import argparse
@@ -20,14 +20,14 @@ from support.binary import RELEASE_BUILD, Firstlight
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
 from support.kafka import Kafka, running_kafka
-from support.streams import settle
+from support.streams import wait_for_records
 from support.windows import Follower, bounds_of
 
 TOPIC, WINDOW_S, SCANS_A_SECOND = "backlog", 60, 200_000
 
 
 def fill(kafka: Kafka, scans: Scans, options: argparse.Namespace) -> dict[int, datetime]:
-    """One scan to a message, as an ordinary producer would send them. Returns the time of each batch."""
+    """Produces one scan per message, as an ordinary producer would. Returns the time of each batch."""
     kafka.create_topic(TOPIC, options.partitions, replicas=1)
     producer, first_s = kafka.producer(linger_ms=50, compression_type=options.compression), time.time() - 3600
     sent = {number: moment(first_s + number * BATCH / SCANS_A_SECOND) for number in range(options.records // BATCH)}
@@ -41,11 +41,11 @@ def fill(kafka: Kafka, scans: Scans, options: argparse.Namespace) -> dict[int, d
 
 
 def drain(cluster: Cluster, name: str, records: int, last_end: datetime) -> list:
-    """The last window is closed by a second of silence, which is timed too."""
+    """Times Firstlight on the backlog, including the second of idleness that closes the last window."""
     stream = {"schema": SCHEMA, "time": "scan_time", "lateness": f"{LATENESS_S}s", "idle": "1s", "topic": TOPIC}
     cluster.run("stream", "create", name, **stream)
     follower = Follower(cluster, job := cluster.api.submit(query(name, WINDOW_S), since="start"))
-    assert settle(cluster, name, records)["on_time"] == records
+    assert wait_for_records(cluster, name, records)["on_time"] == records
     windows = follower.until(last_end)
     cluster.api.cancel(job)
     return [(bounds_of(window)[0], window["rows"]) for window in windows]

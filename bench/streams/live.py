@@ -1,4 +1,4 @@
-"""Sends scans at a fixed rate, times their windows, and holds every window to the senders' own record.
+"""Sends scans at a fixed rate, times their windows, and checks every window against the senders' own record.
 
 A window's delay runs from its end plus the lateness, the soonest that a watermark could pass it, until a client has it.
 Without --urls, four nodes, etcd and three Kafka brokers are started on this machine.
@@ -31,9 +31,9 @@ from support.cluster import Cluster, Node, running_cluster
 from support.events import final
 from support.kafka import running_kafka
 from support.processes import kill, memory_bytes
-from support.windows import MISHAPS, Follower, bounds_of
+from support.windows import REQUEST_ERRORS, Follower, bounds_of
 
-# No multiple of the time between batches, so that a time names its batch.
+# Not a multiple of the time between batches, so that an event time identifies its batch.
 DISORDER_S = 2.995
 ANALYSTS = 80
 
@@ -50,13 +50,13 @@ class Run:
         print(f"Sending to {self.stream} from {moment(self.began_s)}, for the jobs {self.jobs}", flush=True)
 
     def send(self, number: int) -> tuple[datetime, float, float]:
-        """The batch's event time, when it was due, and when it was acknowledged. One in five is out of order."""
+        """Sends a batch; one in five is out of order. Returns its event time, due time and acknowledgement time."""
         due_s, key = self.began_s + number * BATCH / self.options.rate, {"Idempotency-Key": uuid.uuid4().hex}
         at = moment(due_s - DISORDER_S * (number % 5 == 4))
         body = b"\n".join(self.scans.batch(number, at))
         time.sleep(max(0, due_s - time.time()))
         for turn in count(number):
-            with suppress(*MISHAPS):
+            with suppress(*REQUEST_ERRORS):
                 self.apis[turn % len(self.apis)].text("POST", f"/v1/streams/{self.stream}/records", body, key)
                 return at, due_s, time.time()
             time.sleep(0.02)
@@ -85,7 +85,7 @@ class Run:
             self.rush()
 
     def watch_nodes(self) -> list[int]:
-        """Their memory in MiB, second by second. The first node coordinates the queries."""
+        """Samples the nodes' memory in MiB every second. The first node coordinates the queries."""
         nodes, memory_mib = list(self.cluster.nodes), []
         while time.time() < self.ends_s:
             if self.options.kill and len(nodes) == len(self.apis) and time.time() > (self.began_s + self.ends_s) / 2:
@@ -95,8 +95,11 @@ class Run:
         return memory_mib
 
     def on_time(self, batches: list[tuple[datetime, float, float]]) -> dict[int, datetime]:
-        """The stream's table says only which batches it marked as late. None that was acknowledged in time may be."""
-        counts = streams.settle(self.cluster, self.stream, len(batches) * BATCH)
+        """The batches that were on time.
+
+        The table is trusted only for late marks, and a timely batch may not have one.
+        """
+        counts = streams.wait_for_records(self.cluster, self.stream, len(batches) * BATCH)
         print(counts)
         assert sum(counts.values()) == len(batches) * BATCH
         sql = f"SELECT DISTINCT scan_time FROM {self.stream} WHERE _timing <> 'on_time'"
@@ -126,7 +129,7 @@ class Run:
 
 
 def figures(name: str, waits: list[tuple[float, float]]) -> list[str]:
-    """Each wait comes with the time at which it began."""
+    """The key figures. Each wait is paired with the time at which it began."""
     waits_s = np.array([wait_s for wait_s, _ in waits])
     spread = [f"{wait_s:.2f}" for wait_s in np.percentile(waits_s, [50, 99, 100])]
     return [name, f"{len(waits):,}", *spread, str((waits_s > 2).sum()), f"{moment(max(waits)[1]):%T}"]

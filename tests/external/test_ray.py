@@ -1,4 +1,4 @@
-"""A cluster on a real local Ray. Each test is a long story, since Ray is slow to start."""
+"""A cluster on a real local Ray. Each test covers several scenarios, since Ray is slow to start."""
 
 import json
 import os
@@ -39,7 +39,7 @@ def ready(cluster: Cluster) -> set[str]:
 
 
 def cut_the_power(cluster: Cluster, node: Node) -> None:
-    """The node and its supervisor end, and the files that were carried to it keep only their names."""
+    """Simulates a power loss: the node and its supervisor end, and the files copied to it are left empty."""
     for file in [*cluster.folder.glob("bin/*"), *cluster.folder.glob("run/*port")]:
         file.unlink()
         file.touch(0o700)
@@ -147,5 +147,5 @@ def test_a_node_outlives_a_power_cut_and_down_or_bad_settings_leave_nothing(firs
 
 @pytest.mark.usefixtures("firstlight")
 def test_machines_that_share_no_folder_get_the_binary_and_the_keys(tmp_path):
-    command = [sys.executable, "-m", "faults.chaos.apart", tmp_path]
+    command = [sys.executable, "-m", "faults.chaos.ray_hosts", tmp_path]
     assert subprocess.run(command, env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])}).returncode == 0

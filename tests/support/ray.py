@@ -15,7 +15,7 @@ from support.processes import free_ports, is_running, wait_until
 RAY = Path(sys.executable).with_name("ray")
 
 # How long a raylet outlives its head. It is a minute, unless it is set.
-HEAD_PATIENCE_S = 15
+HEAD_TIMEOUT_S = 15
 
 
 class Ray:
@@ -26,7 +26,7 @@ class Ray:
         self.machines: dict[str, subprocess.Popen] = {}
 
     def start_head(self) -> None:
-        """It offers no cores, and so gets no node."""
+        """Starts the head. It offers no cores, so no Firstlight node is placed on it."""
         port = self.address.split(":")[1]
         self._start(
             self.head,
@@ -38,7 +38,7 @@ class Ray:
         )
 
     def join(self, host: str, within: Sequence[str] = ()) -> None:
-        """`within` is a command that runs another on that host."""
+        """Starts a raylet. `within` is a command prefix that runs it on that host."""
         self._start(host, f"--address={self.address}", "--num-cpus=1", within=within)
 
     def _start(self, host: str, *options: str, within: Sequence[str] = ()) -> None:
@@ -50,7 +50,7 @@ class Ray:
             "--max-worker-port=0",
         ]
         command += ["--dashboard-agent-listen-port=0"]
-        variables = {"RAY_gcs_rpc_server_reconnect_timeout_s": str(HEAD_PATIENCE_S), "PYTHONUNBUFFERED": "1"}
+        variables = {"RAY_gcs_rpc_server_reconnect_timeout_s": str(HEAD_TIMEOUT_S), "PYTHONUNBUFFERED": "1"}
         # This machine's memory is not the test's to manage.
         variables["RAY_memory_monitor_refresh_ms"] = "0"
         log = self.folder / f"{host}.log"

@@ -52,7 +52,7 @@ def job(request, tmp_path) -> tuple[list[dict], Oracle]:
     return events, Oracle({"t": table})
 
 
-def test_a_right_record_passes(job):
+def test_a_correct_record_passes(job):
     verdict = check_job(job[0], SQL, job[1])
     assert (verdict.problems, verdict.recomputed) == ([], 2)
 
@@ -84,7 +84,7 @@ def test_a_broken_promise_is_caught(job, complaint):
 
 
 def estimate(error: float = 0, half_width: float = 10, groups: range = range(10)) -> dict:
-    """Of ten groups that have a thousand rows each, so that the tolerance is 50."""
+    """An estimate of ten groups that have a thousand rows each, so that the tolerance is 50."""
     middle = 1000 + error
     rows = [{"k": k, "n": middle} for k in groups]
     return {

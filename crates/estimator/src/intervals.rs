@@ -7,7 +7,7 @@ use arrow::array::{Array, ArrayRef, Float64Array, UInt64Array};
 use firstlight_compute::aggregate::{Aggregation, Observations};
 use firstlight_compute::{Page, Result};
 
-use super::cell::{Cell, OutputColumn};
+use super::cell::{CellEstimate, OutputColumn};
 use super::cut_sample::{CutSample, MeasureTotals};
 use super::floats::{from_floats, to_floats};
 use super::linearisation::{CallEstimate, Groups};
@@ -37,7 +37,7 @@ pub struct ColumnIntervals {
     /// Why some or all of the cells have none.
     pub reason: Option<Reason>,
     /// The same intervals with their estimates, for comparing two samples.
-    pub(super) cells: Vec<Option<Cell>>,
+    pub(super) cells: Vec<Option<CellEstimate>>,
 }
 
 /// The estimated result of an aggregation, for the rows that are shown.
@@ -146,7 +146,7 @@ impl ShownRows<'_> {
     }
 
     /// One column's interval in each row.
-    fn cells(&self, output: &OutputColumn<'_>, bias: SelectionBias) -> Result<Vec<Result<Cell, Reason>>> {
+    fn cells(&self, output: &OutputColumn<'_>, bias: SelectionBias) -> Result<Vec<Result<CellEstimate, Reason>>> {
         let column = (output.evaluate)(&self.columns)?;
         let is_number = column.data_type().is_numeric() && !output.calls.is_empty();
         let (groups, estimates) = match self.estimates(&output.calls, is_rate(output.name))? {
@@ -163,7 +163,7 @@ impl ShownRows<'_> {
 
         // A step function such as `round(x)` may be the same at both limits. Before claiming that it is certain, try
         // margins twice as wide.
-        let is_flat = |cell: &Result<Cell, Reason>| cell.is_ok_and(|cell| cell.low == cell.high);
+        let is_flat = |cell: &Result<CellEstimate, Reason>| cell.is_ok_and(|cell| cell.low == cell.high);
         if cells.iter().any(is_flat) {
             let further = self.propagate(output, &estimates, &margins, &values, 2.0);
             cells.iter_mut().zip(further).filter(|(cell, _)| is_flat(cell)).for_each(|(cell, wider)| *cell = wider);
@@ -190,7 +190,7 @@ impl ShownRows<'_> {
         margins: &[Result<Vec<Margin>, Reason>],
         values: &[f64],
         multiplier: f64,
-    ) -> Vec<Result<Cell, Reason>> {
+    ) -> Vec<Result<CellEstimate, Reason>> {
         let at = |place: usize, side: fn(&Margin) -> &[f64]| -> Result<Vec<f64>> {
             let mut columns = self.columns.clone();
             for (nth, (estimate, &call)) in estimates.iter().zip(&output.calls).enumerate() {
@@ -242,8 +242,8 @@ impl Effects {
         self.turning += if product < 0.0 { 0.0 } else { product };
     }
 
-    fn around(self, value: f64) -> Result<Cell, Reason> {
-        let cell = Cell {
+    fn around(self, value: f64) -> Result<CellEstimate, Reason> {
+        let cell = CellEstimate {
             value,
             low: value - self.below.sqrt(),
             high: value + self.above.sqrt(),

@@ -187,11 +187,9 @@ impl<'a> CallEstimate<'a> {
         } else {
             1.0
         };
-        // But where unseen values could rival the sum over all groups, no group's mean so far is any guide.
-        let sum_of_all = self.mean * self.groups.sample.scan.whole.weight;
-        if self.is_positive && self.mean > 0.0 && upper.unseen_sum(1.0, scale) > 0.5 * sum_of_all {
-            return (0.0, f64::INFINITY);
-        }
+        // But where unseen values could rival the sum over all groups, a small mean so far is no guide either.
+        let is_dominated = upper.unseen_sum(1.0, scale) > 0.25 * self.mean * self.groups.sample.scan.whole.weight;
+        let size = if is_dominated { size.max(1.0) } else { size };
         let share = (size * rows / self.groups.sample.scan.whole.weight).clamp(f64::MIN_POSITIVE, 1.0);
         let (down, up) = (lower.unseen_sum(share, scale), upper.unseen_sum(share, scale));
         match self.formula {

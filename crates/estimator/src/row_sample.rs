@@ -9,7 +9,7 @@
 
 use firstlight_compute::aggregate::{Formula, Moments};
 
-use super::cell::Cell;
+use super::cell::CellEstimate;
 use super::intervals::Intervals;
 use super::linearisation::{CallEstimate, Gradient, Groups};
 use super::margin::ErrorComponent;
@@ -163,6 +163,6 @@ struct Comparison {
 }
 
 /// How far a cell's interval reaches from its estimate, on the side where `other` lies.
-fn margin_toward(cell: Cell, other: f64) -> f64 {
+fn margin_toward(cell: CellEstimate, other: f64) -> f64 {
     if other > cell.value { cell.high - cell.value } else { cell.value - cell.low }
 }

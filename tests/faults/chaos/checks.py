@@ -1,4 +1,4 @@
-"""Holds a record against the promises of docs/guarantees.md. Each check yields the ways in which its promise broke."""
+"""Checks a record against the promises of docs/guarantees.md. Each check yields the violations of its promise."""
 
 import json
 import re
@@ -14,7 +14,7 @@ from support import promises
 from support.events import ENDINGS, Event, answers
 from support.oracle import Oracle
 
-# What a client is told of a job's end, by what the cluster's list says.
+# The type of the last event that a client should get, for each state in the cluster's job list.
 STATES = {"final": "finished", "stopped": "stopped", "error": "failed"}
 STRUCK_SHARE = 0.9
 JUDGES = 4
@@ -24,7 +24,7 @@ SHOWN_PROBLEMS = 10
 @dataclass(frozen=True)
 class Verdict:
     problems: dict[str, list[str]]
-    """By the name of the check. One that found nothing is left out."""
+    """Violations, by the name of the check. A check that found nothing is left out."""
     counts: Counter
 
     def lines(self) -> Iterator[str]:
@@ -43,7 +43,7 @@ def judge(record: Record, oracle: Oracle) -> Verdict:
         name = f"{request.key} (job {request.job}, {request.question})"
         for check in (
             never_backward,
-            readers_floor,
+            reads_are_monotonic,
             one_history,
             one_job_for_each_key,
             ends_as_it_should,
@@ -87,8 +87,8 @@ def never_backward(request: Request, _: Record) -> Iterator[str]:
             last_by_client[exchange.client], must_exceed = answer, answer["seq"]
 
 
-def readers_floor(request: Request, _: Record) -> Iterator[str]:
-    """Rule 6: whoever attaches gets nothing older than anyone had seen by then, and no estimate once the end was."""
+def reads_are_monotonic(request: Request, _: Record) -> Iterator[str]:
+    """Rule 6, monotonic reads: a new reader gets nothing older than anyone has seen, and no estimate after the end."""
     timeline = request.timeline()
     for exchange in request.exchanges:
         seen = [event for at, event in timeline if at < exchange.sent]
@@ -158,17 +158,17 @@ def ends_as_it_should(request: Request, record: Record) -> Iterator[str]:
 def whole_output(request: Request, _: Record) -> Iterator[str]:
     """An output appears all at once, before anyone is told `final`, and never changes. No other ending leaves one."""
     told = min((at for at, event in request.timeline() if event["type"] == "final"), default=None)
-    found = [files for _, files in request.sightings if files is not None]
+    found = [files for _, files in request.output_reads if files is not None]
     if found and told is None:
         yield "it has an output, but did not finish"
     if any("_SUCCESS" not in files or files != found[0] for files in found):
         yield f"its output was seen in part, or changed: {[sorted(files) for files in found]}"
-    if told is not None and any(at > told and files is None for at, files in request.sightings):
+    if told is not None and any(at > told and files is None for at, files in request.output_reads):
         yield "its output was not there after a client was told `final`"
 
 
 def same_bits(record: Record) -> Iterator[str]:
-    """A query's exact answer is the same to the last bit of its floats, whatever befell the job."""
+    """A query's exact answer is the same to the last bit of its floats, whatever faults the job suffered."""
     versions = defaultdict(set)
     for request in record.requests:
         if final := request.latest("final"):
@@ -177,16 +177,16 @@ def same_bits(record: Record) -> Iterator[str]:
 
 
 def nothing_is_left(record: Record) -> Iterator[str]:
-    yield from record.leftovers
+    yield from record.leaks
 
 
 def nothing_hangs_or_crashes(record: Record) -> Iterator[str]:
-    yield from record.mishaps
+    yield from record.run_errors
     yield from (f"job {job['job']} is still running" for job in record.jobs if job["state"] == "running")
 
 
 def faults_struck(record: Record) -> Iterator[str]:
-    """A test of the test. A job may end in the instant before a blow, but nearly every blow must land."""
+    """Checks the test itself: a job may end just before a fault, but nearly every fault must hit a running job."""
     landed = [fault for fault in record.faults if jobs_struck_by(fault, record) and _had_effect(fault)]
     for kind in {fault.kind for fault in record.faults} - {fault.kind for fault in landed}:
         yield f"no {kind} struck a running job"
@@ -200,12 +200,12 @@ def faults_struck(record: Record) -> Iterator[str]:
 
 
 def was_aimed_badly(fault: Fault, record: Record) -> bool:
-    """It found no job, or cut a link that nothing was using. Any other lack of effect may be the system's fault."""
+    """Whether the fault found no job, or cut an unused link. Any other lack of effect may be the system's doing."""
     return not jobs_struck_by(fault, record) or fault.effects.get("packets") == 0
 
 
 def jobs_struck_by(fault: Fault, record: Record) -> list[Request]:
-    """Those that a client knew to have started, and whose end it had yet to see."""
+    """The jobs that a client had seen start, and had not yet seen end, when the fault was injected."""
 
     def was_running(request: Request) -> bool:
         before = {event["type"] for it in request.exchanges for at, event in it.events if at < fault.struck}
@@ -216,10 +216,10 @@ def jobs_struck_by(fault: Fault, record: Record) -> list[Request]:
 
 
 def _with_rows(ending: Event, request: Request) -> Event:
-    """The ending as it would be had its rows not gone to an output: SQL's as JSON lines, a program's as pairs."""
+    """The job's last event with its output read back in as rows: JSON lines for SQL, pairs for a program."""
     if "output" not in request.options or ending["type"] != "final":
         return ending
-    files = next((files for _, files in request.sightings if files), {})
+    files = next((files for _, files in request.output_reads if files), {})
     lines = [(name, line) for name in sorted(files) if name.startswith("part-") for line in files[name].splitlines()]
     pair = lambda line: dict(zip(("key", "value"), line.split("\t"), strict=False))  # noqa: E731
     return ending | {"rows": [json.loads(line) if name.endswith(".jsonl") else pair(line) for name, line in lines]}
@@ -250,7 +250,7 @@ def _count(record: Record) -> Counter:
     for request in record.requests:
         events = [event for _, event in request.timeline()]
         counts.update({"requests sent": len(request.exchanges), "answers received": len(answers(events))})
-        counts["outputs read"] += any(files for _, files in request.sightings)
+        counts["outputs read"] += any(files for _, files in request.output_reads)
         coordinators = {event["coordinator"] for event in events if event["type"] == "started"}
         counts["jobs that changed coordinator"] += len(coordinators) > 1
         for last in answers(events)[-1:]:

@@ -1,6 +1,6 @@
-"""A stream beside the batch load: its senders, its continuous queries and their readers. They too judge nothing.
+"""A stream beside the batch load: its senders, continuous queries and readers. They record, and check nothing.
 
-Each query has a command that watches it throughout, a follower that hops from node to node, and a rereader.
+Each query has a command that watches it throughout, a follower that moves from node to node, and a rereader.
 """
 
 import hashlib
@@ -22,10 +22,10 @@ PARTITIONS = 4
 LATENESS_S, AHEAD_S = 2, 60
 SLIDE_S = 1
 STAMP = "stamp"
-"""The key of a row that differs each time that its window is made, so that no second making passes for the first."""
+"""The key of a row that differs each time its window is computed, so that a recomputed window is detected."""
 
 # How far a scan's time is from the present, and how often: in order, out of order, on the edge, late and future.
-SHIFTS_S = {0: 78, -0.8 * LATENESS_S: 14, -1.05 * LATENESS_S: 4, -3600: 2, 3600: 2}
+TIME_OFFSETS_S = {0: 78, -0.8 * LATENESS_S: 14, -1.05 * LATENESS_S: 4, -3600: 2, 3600: 2}
 PAUSES_S = [0.05] * 60 + [1.5]
 
 TUMBLE = f"TUMBLE({STREAM}, scan_time, INTERVAL '1 second')"
@@ -42,7 +42,7 @@ COUNTING = {
 
 
 @dataclass(frozen=True)
-class Standing:
+class ContinuousQuery:
     """A continuous query: the command that starts it, and the SQL that says what its windows should hold."""
 
     words: tuple[str, ...]
@@ -52,9 +52,11 @@ class Standing:
 
 
 STANDING = {
-    "tumbling": Standing(("sql", BY_DEPOT), {"reducers": 1, "every": "300ms"}, BY_DEPOT, 1),
-    "hopping": Standing(("sql", BY_SHARE), {"reducers": 5}, BY_SHARE, 3.5),
-    "program": Standing(("mapreduce",), COUNTING | {"stream": STREAM, "window": "1s", "reducers": 1}, COUNTED, 1),
+    "tumbling": ContinuousQuery(("sql", BY_DEPOT), {"reducers": 1, "every": "300ms"}, BY_DEPOT, 1),
+    "hopping": ContinuousQuery(("sql", BY_SHARE), {"reducers": 5}, BY_SHARE, 3.5),
+    "program": ContinuousQuery(
+        ("mapreduce",), COUNTING | {"stream": STREAM, "window": "1s", "reducers": 1}, COUNTED, 1
+    ),
 }
 _numbers = count()
 
@@ -69,10 +71,10 @@ def create_stream(rig: Rig) -> None:
 
 
 def send(client: Client) -> None:
-    """One batch, to one node after another until it is acknowledged. Now and then an old one goes again."""
+    """Sends one batch to one node after another until it is acknowledged. Sometimes resends an old batch."""
     random, flow = client.random, client.record.flow
-    shifts_s = random.choices(list(SHIFTS_S), list(SHIFTS_S.values()), k=random.randint(1, 30))
-    scans = [(next(_numbers), round(flow.date_s(now()) + shift_s, 6)) for shift_s in shifts_s]
+    offsets_s = random.choices(list(TIME_OFFSETS_S), list(TIME_OFFSETS_S.values()), k=random.randint(1, 30))
+    scans = [(next(_numbers), round(flow.date_s(now()) + offset_s, 6)) for offset_s in offsets_s]
     batch = Batch(f"batch-{scans[0][0]}", scans, [f"bad {scans[0][0]}"] * (random.random() < 0.1))
     flow.batches.append(batch)
     while _post(client, batch).status in (None, 429, 503):
@@ -100,7 +102,7 @@ def follow(client: Client, query: Query) -> None:
 
 
 def reread(client: Client) -> None:
-    """From anywhere in the past, but mostly from just before the newest window that anyone has seen."""
+    """Rereads windows from anywhere in the past, but mostly from just before the newest that any reader has seen."""
     query = client.random.choice(client.record.flow.queries)
     newest = max((window["seq"] for window in list(query.latest.values())), default=0)
     after = max(0, newest - client.random.choice([1, 2, 3, client.random.randint(0, newest)]))
@@ -109,7 +111,7 @@ def reread(client: Client) -> None:
 
 
 def read(client: Client, query: Query, after: int, windows: int | None) -> Exchange:
-    """Reads from some node, and hangs up after so many windows, or at the job's end."""
+    """Reads from some node, and disconnects after a given number of windows or at the job's end."""
     node = client.random.choice(client.rig.nodes)
     with client.exchange(query, "follow", node) as exchange:
         exchange.after = after
@@ -123,17 +125,17 @@ def read(client: Client, query: Query, after: int, windows: int | None) -> Excha
 
 
 def count_the_table(client: Client) -> None:
-    """As an analyst would, while its files are being added and merged."""
+    """Queries the stream's table as an analyst would, while its files are being added and compacted."""
     sql = f"SELECT count(*) AS n, count(DISTINCT id) AS ids FROM {STREAM}"
     done = client.rig.firstlight.attempt("sql", sql, cluster=",".join(client.rig.urls), format="jsonl")
     if events := parse_events(done.stdout):
         last = events[-1] if events[-1]["type"] in ENDINGS else {"type": "error", "message": done.stderr}
-        client.record.flow.censuses.append(last)
+        client.record.flow.table_counts.append(last)
     time.sleep(1.0)
 
 
-def take_stock(client: Client) -> bool:
-    """Notes what the stream's tables hold, unless records are still on their way there."""
+def record_tables(client: Client) -> bool:
+    """Records what the stream's tables hold, unless records are still on their way there."""
     api, flow = client.rig.nodes[0].api, client.record.flow
     watermark_s = streams.watermark_s(api, STREAM)
     status = api.json("GET", f"/v1/streams/{STREAM}")

@@ -1,4 +1,4 @@
-"""Holds a stream's record against promises 4 and 5. Each check yields the ways in which its promise broke."""
+"""Checks a stream's record against promises 4 and 5. Each check yields the violations of its promise."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -7,14 +7,14 @@ from decimal import Decimal
 from faults.chaos.flow import AHEAD_S, LATENESS_S, SLIDE_S, STAMP, scan
 from faults.chaos.record import Flow, Query, Record
 from support.events import Event
-from support.windows import Reckoner, bounds_of
+from support.windows import WindowOracle, bounds_of
 
 # The nodes' clock is read through the network, and the test's is not.
 CLOCK_SLACK_S = 0.001
 
 
 def each_record_once(flow: Flow) -> Iterator[str]:
-    """Promise 4: the tables hold what was acknowledged, unchanged and once, and nothing else. So at every look."""
+    """Promise 4: at every read, the tables hold what was acknowledged, unchanged and once, and nothing else."""
     sent = Counter(_as_in_table(*it) for batch in flow.batches if batch.acknowledged is not None for it in batch.scans)
     held = Counter((number, at_s, depot, charge and Decimal(charge)) for number, at_s, depot, charge, _ in flow.table)
     sent.update(line for batch in flow.batches if batch.acknowledged is not None for line in batch.bad)
@@ -25,7 +25,7 @@ def each_record_once(flow: Flow) -> Iterator[str]:
     if Counter(flow.tally) != tally:
         yield f"the stream counts {flow.tally}, but its tables hold {dict(tally)}"
     most = 0
-    for census in flow.censuses:
+    for census in flow.table_counts:
         if census["type"] != "final":
             yield f"a query of the stream's table failed: {census}"
             continue
@@ -48,7 +48,7 @@ def replies_are_right(flow: Flow) -> Iterator[str]:
 
 
 def timings_are_fair(flow: Flow) -> Iterator[str]:
-    """None that was acknowledged within the lateness of its own time is late. Only those too far ahead are future."""
+    """No record acknowledged within the allowed lateness is marked late. Only those too far ahead are marked future."""
     timings = {row[0]: row[-1] for row in flow.table}
     for batch in (batch for batch in flow.batches if batch.acknowledged is not None):
         sent_s, acknowledged_s = flow.date_s(batch.exchanges[0].sent), flow.date_s(batch.acknowledged)
@@ -60,16 +60,19 @@ def timings_are_fair(flow: Flow) -> Iterator[str]:
                 yield f"scan {number} is {timing}, though it was dated {at_s - sent_s:.3f} s after its sending"
 
 
-def windows_are_right(query: Query, reckoner: Reckoner) -> Iterator[str]:
-    """Promise 5: each is DuckDB's over the senders' record, with none left out or added. An open one holds no more."""
+def windows_are_right(query: Query, window_oracle: WindowOracle) -> Iterator[str]:
+    """Promise 5: each window is DuckDB's over what was sent, and none is missing or extra.
+
+    An open one holds no more.
+    """
     windows = {event["seq"]: event for _, event in _windows(query)}
-    found, expected = [bounds_of(windows[seq]) for seq in sorted(windows)], reckoner.windows(SLIDE_S, query.size_s)
+    found, expected = [bounds_of(windows[seq]) for seq in sorted(windows)], window_oracle.windows(SLIDE_S, query.size_s)
     if found != expected:
         odd = sorted(f"{start:%T}" for start, _ in {*found} ^ {*expected})
         yield f"it has {len(found)} windows where {len(expected)} were expected; missing or extra: {odd[:10]}"
     for seq, window in windows.items():
         rows = [row for row in window["rows"] if row.get("key") != STAMP]
-        if difference := reckoner.result(query.sql, *bounds_of(window)).difference(rows):
+        if difference := window_oracle.result(query.sql, *bounds_of(window)).difference(rows):
             yield f"window {seq}: {difference}"
     totals = {window["start"]: _total(window) for window in windows.values()}
     for early in (it for _, event in query.timeline() if event["type"] == "provisional" for it in event["windows"]):
@@ -86,7 +89,7 @@ def windows_are_final(query: Query, _: Flow) -> Iterator[str]:
 
 
 def windows_come_in_order(query: Query, _: Flow) -> Iterator[str]:
-    """Every one after `after`, with no gap and no repeat. One that its reader has had as final is not shown as open."""
+    """A reader gets every window after `after`, with no gap or repeat, and never a final window as open again."""
     starts = {window["start"]: window["seq"] for _at, window in _windows(query)}
     for exchange in query.exchanges:
         last = exchange.after
@@ -111,7 +114,7 @@ def no_window_is_early(query: Query, flow: Flow) -> Iterator[str]:
 
 
 def outlives_faults(query: Query, flow: Flow) -> Iterator[str]:
-    """It goes on until it is cancelled, and so does the command that watches it. No reader is refused."""
+    """A continuous query, and the command that watches it, run until it is cancelled. No reader is refused."""
     for at, event in query.timeline():
         if event["type"] in ("error", "final") or (event["type"] == "stopped" and at < (flow.cancelled or at + 1)):
             yield f"it ended: {event}"
@@ -121,7 +124,7 @@ def outlives_faults(query: Query, flow: Flow) -> Iterator[str]:
 
 
 def faults_struck_queries(record: Record) -> Iterator[str]:
-    """A test of the test: every query ran, and records were sent, from before each fault until after it."""
+    """Checks the test itself: every query ran, and records were sent, from before each fault until after it."""
     flow, faults = record.flow, [fault for fault in record.faults if fault.healed]
     spans = {query.name: [at for at, _ in _windows(query) if at < (flow.cancelled or at + 1)] for query in flow.queries}
     spans["the sending"] = [batch.acknowledged for batch in flow.batches if batch.acknowledged is not None]
@@ -145,16 +148,18 @@ def problems_of(record: Record) -> dict[str, list[str]]:
         for check in (windows_are_final, windows_come_in_order, no_window_is_early, outlives_faults):
             problems[check.__name__] += [f"{query.name}: {problem}" for problem in check(query, flow)]
     problems[replies_are_right.__name__] += replies_are_right(flow)
-    # A run that gave up waiting has said so, and has no tables to be held to.
-    if flow.tally or not record.mishaps:
+    # A run that timed out has already reported that, and has no tables to check.
+    if flow.tally or not record.run_errors:
         for check in (each_record_once, timings_are_fair):
             problems[check.__name__] += check(flow)
-        # The table is believed only in which records it marks.
+        # The table is trusted only for which records it marks as late or future.
         marked = {row[0] for row in flow.table if row[-1] != "on_time"}
         sent = (it for batch in flow.batches if batch.acknowledged is not None for it in batch.scans)
-        reckoner = Reckoner([scan(number, at_s) for number, at_s in sent if number not in marked])
+        window_oracle = WindowOracle([scan(number, at_s) for number, at_s in sent if number not in marked])
         for query in flow.queries:
-            problems[windows_are_right.__name__] += [f"{query.name}: {it}" for it in windows_are_right(query, reckoner)]
+            problems[windows_are_right.__name__] += [
+                f"{query.name}: {it}" for it in windows_are_right(query, window_oracle)
+            ]
     return problems
 
 
@@ -162,7 +167,7 @@ def count(flow: Flow) -> Counter:
     counts = Counter({"records acknowledged": sum(len(it.scans) + len(it.bad) for it in flow.batches)})
     counts.update({f"{timing} records": flow.tally.get(timing, 0) for timing in ("late", "future", "rejected")})
     counts["batches sent again"] = sum(len(batch.exchanges) > 1 for batch in flow.batches)
-    counts["counts of the table"] = len(flow.censuses)
+    counts["counts of the table"] = len(flow.table_counts)
     for query in flow.queries:
         coordinators = {event["coordinator"] for _, event in query.timeline() if event["type"] == "started"}
         counts["queries that changed coordinator"] += len(coordinators) > 1

@@ -1,7 +1,7 @@
 """What the clients ask. Every answer is small, and changes if any slice of any chunk is lost or counted twice.
 
 The table is small too, so that the oracle can recompute every estimate. A filter that is always true, and costly,
-makes jobs last long enough to be struck. The oracle is spared it.
+makes jobs last long enough for faults to hit them. The oracle's query omits that filter.
 """
 
 from dataclasses import dataclass, field
@@ -23,7 +23,7 @@ class Question:
     """SQL with a `{}` where a WHERE clause may go."""
     options: dict = field(default_factory=dict)
     cause: str | None = None
-    """If it cannot succeed: a pattern that its error must match."""
+    """For a query that cannot succeed: a pattern that its error must match."""
     steps: tuple[dict, ...] = ()
     """If it is a user's program over the table `lines`: its commands. The SQL then says what they should give."""
     writes: bool = False
@@ -33,9 +33,11 @@ class Question:
     def plain_sql(self) -> str:
         return self.template.format("")
 
-    def sql(self, drag: int) -> str:
-        """The same result, at a cost that grows as the square of `drag`."""
-        return self.template.format(f"WHERE levenshtein(repeat(lane, {drag}), repeat(depot, {drag})) >= 0")
+    def sql(self, filter_cost: int) -> str:
+        """The query with an always-true filter, whose cost grows as the square of `filter_cost`."""
+        return self.template.format(
+            f"WHERE levenshtein(repeat(lane, {filter_cost}), repeat(depot, {filter_cost})) >= 0"
+        )
 
 
 BY_DEPOT = "SELECT depot, count(*) AS n, sum(charge) AS revenue, avg(kg) AS mean_kg FROM parcels {} GROUP BY depot"
@@ -111,6 +113,6 @@ def write_tables(folder: Path) -> Tables:
 
 
 def damage(tables: Tables) -> Tables:
-    """Takes a file from the table `damaged`, once that has been added. Gives the tables that are left whole."""
+    """Deletes a file of the table `damaged` after that table has been added. Returns the intact tables."""
     (tables["damaged"].path / LOST_FILE).unlink()
     return {name: table for name, table in tables.items() if name != "damaged"}

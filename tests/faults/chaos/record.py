@@ -39,7 +39,7 @@ class Exchange:
 
 @dataclass
 class Request:
-    """One wish to run one query, and all that was said about it."""
+    """One logical request to run a query, with all of its retries and replies."""
 
     key: str
     """Its Idempotency-Key. It is in its SQL too, as a comment, so that its jobs can be told in the cluster's list."""
@@ -48,16 +48,16 @@ class Request:
     options: dict
     cause: str | None = None
     exchanges: list[Exchange] = field(default_factory=list)
-    sightings: list[tuple[float, Files | None]] = field(default_factory=list)
-    """If it has an output: what was there, each time that this had changed or a client had heard of the job's end.
-    The time is from before the look."""
+    output_reads: list[tuple[float, Files | None]] = field(default_factory=list)
+    """The contents of the job's output, each time that they had changed or a client had seen the job end.
+    Each time is taken before the read."""
 
-    def look_at_output(self, only_for_news: bool = False) -> None:
+    def look_at_output(self, only_if_changed: bool = False) -> None:
         if "output" in self.options:
             at, folder = now(), Path(self.options["output"])
             files = {file.name: file.read_text() for file in folder.iterdir()} if folder.exists() else None
-            if not (only_for_news and self.sightings and self.sightings[-1][1] == files):
-                self.sightings.append((at, files))
+            if not (only_if_changed and self.output_reads and self.output_reads[-1][1] == files):
+                self.output_reads.append((at, files))
 
     def timeline(self) -> list[tuple[float, Event]]:
         return _in_order(self.exchanges)
@@ -75,7 +75,7 @@ class Request:
         return any(it.closed for it in commands) or self.latest(*ENDINGS) is not None
 
     def refreshes(self) -> list[float]:
-        """When an answer came with more coverage than any before it, or the job ended."""
+        """The times at which an answer came with more coverage than any before it, or the job ended."""
         times, most = [], 0.0
         for at, event in self.timeline():
             if event["type"] in ENDINGS:
@@ -91,9 +91,9 @@ class Batch:
 
     key: str
     scans: list[tuple[int, float]]
-    """Each one's id and date, which settle the rest of it."""
+    """Each record's id and date, which determine the rest of it."""
     bad: list[str]
-    """Lines that are no records. They come last."""
+    """Malformed lines, which are sent after the records."""
     exchanges: list[Exchange] = field(default_factory=list)
 
     @property
@@ -119,12 +119,12 @@ class Query:
 
 @dataclass
 class Flow:
-    """All that went into a stream, and came out."""
+    """Everything that was sent to a stream, and everything that was read from it."""
 
     origin_s: float = field(default_factory=lambda: time.time() - now())
     batches: list[Batch] = field(default_factory=list)
     queries: list[Query] = field(default_factory=list)
-    censuses: list[Event] = field(default_factory=list)
+    table_counts: list[Event] = field(default_factory=list)
     """How each count of the stream's table ended, one after another."""
     cancelled: float | None = None
     table: list[list] = field(default_factory=list)
@@ -144,9 +144,9 @@ class Fault:
     healed: float | None = None
     victims: list[str] = field(default_factory=list)
     effects: dict = field(default_factory=dict)
-    """What it was seen to do, such as how many packets it dropped."""
+    """The fault's observed effects, such as how many packets it dropped."""
     is_repeat: bool = False
-    """Whether it was struck only because an earlier blow of its kind missed."""
+    """Whether this fault was injected only because an earlier one of its kind missed."""
 
 
 @dataclass
@@ -154,13 +154,13 @@ class Record:
     requests: list[Request] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     jobs: list[dict] = field(default_factory=list)
-    """The cluster's own list, at the end."""
-    leftovers: list[str] = field(default_factory=list)
+    """The cluster's own list of jobs, at the end."""
+    leaks: list[str] = field(default_factory=list)
     """What the nodes still held when every job had long ended."""
-    mishaps: list[str] = field(default_factory=list)
+    run_errors: list[str] = field(default_factory=list)
     """Waits that never ended, and nodes that panicked or ended by themselves."""
     noticed: dict[str, int] = field(default_factory=dict)
-    """For each sort of damage, how often the nodes' logs tell of it."""
+    """For each sort of damage, how often the nodes' logs report it."""
     flow: Flow | None = None
 
     def save(self, file: Path) -> None:

@@ -1,4 +1,4 @@
-"""The clusters that are struck: hosts on a network with a three-member etcd, or one machine with the embedded store."""
+"""The clusters under test: hosts on a network with a three-member etcd, or one machine with the embedded store."""
 
 import atexit
 import json
@@ -18,7 +18,7 @@ from faults.chaos.sandbox import Host, Network
 from support import processes
 from support.api import Api, RefusedError
 from support.binary import Firstlight
-from support.cluster import Cluster, own_part_of
+from support.cluster import Cluster, cluster_folder_in
 from support.kafka import Kafka, running_kafka
 
 NODES = 5
@@ -27,7 +27,7 @@ ETCD_CLIENT_PORT, ETCD_PEER_PORT = 2379, 2380
 DISK_MIB = 384
 FAKETIME = Path("/usr/lib", sysconfig.get_config_var("MULTIARCH") or "", "faketime/libfaketimeMT.so.1")
 
-# A node that has nothing to say sends a space twice a second, so one that is silent for this long is not there.
+# An idle node sends a space twice a second as a keep-alive, so one that is silent for this long is unreachable.
 SILENCE_S = 2.5
 NO_REPLY = (OSError, HTTPException, RefusedError)
 
@@ -40,7 +40,7 @@ class Node:
     log: Path
     host: Host | None = None
     pid: int | None = None
-    """None while it is dead by our hand."""
+    """None from when the test kills the node until it restarts it."""
 
     def signal(self, number: signal.Signals) -> None:
         os.kill(self.pid, number)
@@ -84,7 +84,7 @@ class Rig(ABC):
             processes.kill(node.pid)
             node.pid = None
 
-    def wait_until_whole(self) -> None:
+    def wait_until_healthy(self) -> None:
         self.wait_for_nodes()
         if self.kafka:
             processes.wait_until(self.kafka.is_whole, "every broker has caught up")
@@ -100,7 +100,7 @@ class Rig(ABC):
 
     @property
     def store_folder(self) -> Path:
-        return own_part_of(self.store)
+        return cluster_folder_in(self.store)
 
 
 class EmbeddedRig(Rig):
@@ -127,7 +127,7 @@ class EmbeddedRig(Rig):
 
 
 class NetworkedRig(Rig):
-    """Each node has a host, a disk and a calendar of its own. `options` are those of `firstlight node`."""
+    """A cluster in which each node has its own host, disk and wall clock. `options` are those of `firstlight node`."""
 
     def __init__(self, firstlight: Firstlight, folder: Path, has_log: bool, **options):
         assert FAKETIME.exists(), f"there is no {FAKETIME}: install libfaketime"
@@ -150,7 +150,7 @@ class NetworkedRig(Rig):
             self.nodes.append(Node(name, api, disk, folder / f"{name}.log", host))
             self.set_clock(self.nodes[-1], 0)
         self.start_the_dead()
-        self.wait_until_whole()
+        self.wait_until_healthy()
 
     def start_the_dead(self) -> None:
         for node in (node for node in self.nodes if node.pid is None):
@@ -165,14 +165,14 @@ class NetworkedRig(Rig):
                 allow_plain_text=True,
                 **self.options,
             )
-            # Only the date is faked. No one can set the monotonic clock; a pause is what makes that one leap.
-            calendar = {
+            # Only the wall clock is faked. The monotonic clock cannot be set; pausing the node is what makes it jump.
+            fake_clock = {
                 "LD_PRELOAD": f"{FAKETIME} {self._waits}",
                 "FAKETIME_TIMESTAMP_FILE": str(node.log.with_suffix(".clock")),
                 "FAKETIME_CACHE_DURATION": "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC": "1",
             }
-            node.pid = _spawn(node.host.command(command), node.log, self.firstlight.environment() | calendar)
+            node.pid = _spawn(node.host.command(command), node.log, self.firstlight.environment() | fake_clock)
 
     def keeps_leases(self) -> bool:
         return 2 * len(self.etcd.pids) > len(self.etcd.hosts)
@@ -217,7 +217,7 @@ class Etcd:
         processes.wait_until(lambda: any(map(serves, self.hosts)), "etcd has a quorum")
 
     def leader(self) -> Host:
-        """Waits until all three agree on one."""
+        """The leader, once all three members agree on one."""
 
         def agreed() -> Host | None:
             try:

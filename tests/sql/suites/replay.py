@@ -66,7 +66,7 @@ class Choice:
         return is_sampled and (self.lines is None or statement.line in self.lines)
 
 
-def replay_apart(file: Path, api: Api, choice: Choice) -> list[Outcome]:
+def replay_in_subprocess(file: Path, api: Api, choice: Choice) -> list[Outcome]:
     """Replays a file in a process of its own, because some files crash DuckDB. The outcomes until then are kept."""
     receiver, sender = PROCESSES.Pipe(duplex=False)
     process, outcomes = PROCESSES.Process(target=_send_outcomes, args=(sender, file, api, choice)), []
@@ -185,7 +185,9 @@ class Database:
         return "differed", got, expected
 
     def _agrees_but_for_ties(self, sql: str, got: list[list], columns: int) -> bool:
-        """Firstlight breaks the ties of an `ORDER BY` by the columns from the left, so DuckDB is asked to as well."""
+        """Compares again with DuckDB breaking the ties of an `ORDER BY` as Firstlight does: by the columns from the
+        left.
+        """
         with suppress(duckdb.Error):
             untied = sql.rstrip(";") + "".join(f", {column + 1}" for column in range(columns))
             return same_rows(got, _rows(self.oracle, untied), ordered=True)

@@ -79,7 +79,7 @@ enum Draw {
     IncidentStart,
 }
 
-struct Scan {
+struct ScanRow {
     time_micros: i64,
     shipment: i64,
     event: &'static str,
@@ -136,7 +136,7 @@ impl ScanLog {
 
     /// The rows at these positions.
     pub fn batch(&self, positions: impl IntoIterator<Item = u64>) -> Result<RecordBatch, ArrowError> {
-        let scans: Vec<Scan> = positions.into_iter().map(|position| self.scan(position)).collect();
+        let scans: Vec<ScanRow> = positions.into_iter().map(|position| self.scan(position)).collect();
         let scans = || scans.iter();
         let depot_names: Vec<String> = (0..=DEPOTS).map(depot_name).collect();
         let depots = StringArray::from_iter_values(scans().map(|scan| &depot_names[scan.depot as usize]));
@@ -174,7 +174,7 @@ impl ScanLog {
         zipf(self.unit(shipment, draw), DEPOTS)
     }
 
-    fn scan(&self, position: u64) -> Scan {
+    fn scan(&self, position: u64) -> ScanRow {
         let tick = position / 6;
         let (step, shipment) = self.step_and_shipment(position);
         let unit = |draw| self.unit(shipment, draw);
@@ -189,7 +189,7 @@ impl ScanLog {
         let has_bad_clock = self.bad_clock_share > 0.0 && self.unit(position, Draw::BadClock) < self.bad_clock_share;
         let has_new_service = self.incidents.new_service.contains(&day) && unit(Draw::Service) < 0.5;
         let charge_factor = if self.incidents.overcharging.contains(&day) { 100 } else { 1 };
-        Scan {
+        ScanRow {
             // A bad clock was reset to 1970 when the log began.
             time_micros: if has_bad_clock { 0 } else { START_MICROS } + self.micros(tick) / 1000 * 1000,
             shipment: (shipment * 48_271 % 999_999_999_989) as i64,
@@ -273,7 +273,7 @@ mod tests {
     #[test]
     fn the_log_is_in_time_order_and_skewed() {
         let log = ScanLog::new(60_000, 1, Layout::InOrder);
-        let scans: Vec<Scan> = (0..60_000).map(|position| log.scan(position)).collect();
+        let scans: Vec<ScanRow> = (0..60_000).map(|position| log.scan(position)).collect();
         assert!(scans.is_sorted_by_key(|scan| scan.time_micros));
         assert_eq!(scans.iter().filter(|scan| scan.event == "delivered").count(), 10_000);
         assert!((6000..7400).contains(&scans.iter().filter(|scan| scan.depot == 1).count()));

@@ -8,7 +8,7 @@ use firstlight_model::{BlockId, Chunk, Cut, Level, Scan, mix};
 
 use super::gate::{Misses, is_usable, usual};
 use super::log::{Rng, Row, log};
-use super::query::{self, COUNT, Evaluated, JOB, Job, LATE_RATE, MAPS, MEAN, Query, STDDEV, SUM, formula, plain};
+use super::query::{self, COUNT, Evaluated, JOB, Job, LATE_RATE, MAPS, MEAN, STDDEV, SUM, TestQuery, formula, plain};
 use crate::{BlockStatistics, CutSample, Estimator, Intervals, OutputColumn, Selection};
 use crate::{blocks_take_over, precision, prioritize_scan};
 
@@ -25,14 +25,14 @@ type Answer = (Evaluated, Intervals);
 
 /// One job over a table with a newly drawn sample.
 struct SampledJob<'a> {
-    query: &'a Query,
+    query: &'a TestQuery,
     estimator: Estimator,
     /// In the planned order, each chunk with its weight and its page.
     chunks: Vec<(Chunk, u64, Page)>,
 }
 
 impl<'a> SampledJob<'a> {
-    fn new(query: &'a Query, job: Job) -> SampledJob<'a> {
+    fn new(query: &'a TestQuery, job: Job) -> SampledJob<'a> {
         // The rows of the table's own blocks, and then of the sample's. Every row passes the filter.
         let mut blocks = vec![Vec::new(); query.blocks.len() + SAMPLE_CHUNKS];
         let mut rng = Rng(mix(7, job.seed) >> 1);
@@ -94,7 +94,7 @@ struct Outcome {
 
 /// Holds the first intervals, the first usable answer, the stopped answer and all answers together to the gate. It also
 /// demands that no answer from the table's own blocks is much less precise than the whole sample's.
-fn check(name: &str, query: &Query, job: Job, outputs: &[OutputColumn<'_>]) -> Outcome {
+fn check(name: &str, query: &TestQuery, job: Job, outputs: &[OutputColumn<'_>]) -> Outcome {
     let exact = query.exact(outputs);
     let mut misses: [Misses; 4] = Default::default();
     let (mut waits, mut handovers) = (Vec::new(), 0);
@@ -141,8 +141,8 @@ fn median_width_ratio((after_rows, after): &Answer, (before_rows, before): &Answ
     ratios.get(ratios.len() / 2).copied().unwrap_or(1.0)
 }
 
-fn table(mut row: impl FnMut(&mut Rng, f64) -> Row) -> Query {
-    Query::new(log(&BLOCKS, 1, |rng, at| Some(row(rng, at))), false)
+fn table(mut row: impl FnMut(&mut Rng, f64) -> Row) -> TestQuery {
+    TestQuery::new(log(&BLOCKS, 1, |rng, at| Some(row(rng, at))), false)
 }
 
 #[test]

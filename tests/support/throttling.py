@@ -34,7 +34,7 @@ def slowed(nodes: list[Node], times: float) -> Iterator[None]:
     """Lets the nodes run for one part in `times`. If this process is late to stop them, they stay stopped longer."""
     over = threading.Event()
 
-    def stutter() -> None:
+    def stop_and_resume() -> None:
         woken = time.monotonic()
         while times > 1 and not over.is_set():
             time.sleep(PERIOD_S / times)
@@ -42,7 +42,7 @@ def slowed(nodes: list[Node], times: float) -> Iterator[None]:
                 over.wait((time.monotonic() - woken) * (times - 1))
                 woken = time.monotonic()
 
-    thread = threading.Thread(target=stutter)
+    thread = threading.Thread(target=stop_and_resume)
     thread.start()
     try:
         yield
@@ -58,11 +58,11 @@ def total(nodes: Iterable[Node], metric: str) -> float:
 
 
 def wait_until_mapped(nodes: list[Node], chunks: float) -> None:
-    """Until the nodes have mapped so many chunks among them, since they started."""
+    """Waits until the nodes together have mapped the given number of chunks since they started."""
     wait_until(lambda: total(nodes, "chunks_mapped") >= chunks, f"{chunks:.0f} chunks are mapped")
 
 
 def wait_until_freed(cluster: Cluster) -> None:
-    """Until no node holds any state or spill."""
+    """Waits until no node holds any state or spill."""
     wait_until(lambda: total(cluster.nodes, "state_bytes") == 0, "all state is freed")
     wait_until(lambda: not any(any((node.dir / "spills").iterdir()) for node in cluster.nodes), "no spill is left")

@@ -27,7 +27,7 @@ def cluster(firstlight, tables, tmp_path) -> Iterator[Cluster]:
 
 
 def multiplied(text: str, times: int) -> str:
-    """`||` nested without the query's text multiplying too."""
+    """Nests `||` so that the value multiplies while the query's text does not."""
     sql = f"SELECT {text} AS v FROM {DAY}"
     for _ in range(times):
         sql = f"SELECT v || v || v || v || v || v AS v FROM ({sql})"
@@ -85,7 +85,7 @@ def test_an_endless_query_yields_and_stops_when_it_is_cancelled(cluster, case):
     assert outcome.ending == "cancelled" or "ran out of memory" in outcome.message, outcome
 
 
-def test_several_hogs_at_once_harm_only_themselves(cluster):
+def test_several_greedy_queries_at_once_harm_only_themselves(cluster):
     lengths = (f"SELECT max(length(CAST(v AS VARCHAR))) FROM ({rows})" for rows in TOO_LARGE.values())
     endless = (TOO_LONG[case] for case in ("join on a hot key", "band join", "a job with no chunks"))
     outcome = try_query(cluster, TOO_LONG["edit distances"], allowed_cpu_s=12, companions=[*endless, *lengths])
@@ -100,7 +100,7 @@ def test_a_subquery_with_few_keys_in_many_rows_takes_no_time(cluster, key):
 
 
 def test_a_query_may_use_most_of_what_is_free(cluster):
-    """It holds over 100 MB in one piece: much more than is set aside for a thread."""
+    """The query holds over 100 MB in one allocation, much more than is reserved for a thread."""
     lists = f"SELECT lag(repeat({ID}, 25)) OVER (ORDER BY shipment_id, scan_time) AS v FROM {DAY}"
     assert final(cluster.api.run(f"SELECT max(length(v)) AS n FROM ({lists})"))["rows"] == [{"n": 250}]
 

@@ -1,4 +1,4 @@
-"""Picks victims by what they are doing for a running job, as far as an outsider can tell."""
+"""Picks the node that a fault targets by its role in a running job, as far as a client can observe that."""
 
 import signal
 import time
@@ -10,9 +10,9 @@ from random import Random
 
 from faults.chaos.record import Fault, Record, Request, now
 from faults.chaos.rigs import NO_REPLY, Node, Rig
-from support.processes import PATIENCE_S, wait_until
+from support.processes import TIMEOUT_S, wait_until
 
-# A job that is further along than this may end before the blow lands.
+# A job that is further along than this may end before the fault takes effect.
 YOUNG_COVERAGE = 0.7
 
 
@@ -22,7 +22,7 @@ def running(record: Record) -> list[Request]:
 
 @dataclass
 class Strike:
-    """One fault in the making."""
+    """One fault while it is being injected."""
 
     rig: Rig
     record: Record
@@ -31,10 +31,10 @@ class Strike:
     folders: Iterator[str]
     """How the next nodes to restart will find their folders."""
     attic: Path
-    """Copies of the nodes' folders, from earlier lives."""
+    """Copies of the nodes' folders, from earlier incarnations."""
 
     def hit(self, nodes: list[Node]) -> None:
-        """Notes that the blow is about to land."""
+        """Records that the fault is about to take effect."""
         if not any(fault is self.fault for fault in self.record.faults):
             self.fault.struck = now()
             self.record.faults.append(self.fault)
@@ -44,7 +44,7 @@ class Strike:
         return self._coordinator_of(self._young_job(lambda _: True))
 
     def mapper(self) -> Node:
-        """A lone reducer starts at its coordinator, so for that job any other node only maps."""
+        """Picks a node that only maps. A job's single reducer starts at its coordinator, so any other node will do."""
         return self._other_than(self._young_job(lambda options: options.get("reducers", 1) == 1))
 
     def reducer(self) -> Node:
@@ -93,7 +93,7 @@ class Strike:
 
         That lasts milliseconds. If the freeze comes too late, the node is woken and the next job is awaited.
         """
-        deadline = now() + PATIENCE_S
+        deadline = now() + TIMEOUT_S
         while True:
             jobs = {self.rig.store_folder / "results" / it.job: it for it in running(self.record)}
             jobs = {result: (it.job, self._coordinator_of(it)) for result, it in jobs.items() if not result.exists()}
@@ -121,7 +121,7 @@ class Strike:
         return self.random.choice(wait_until(young, "a suitable job is running"))
 
     def _coordinator_of(self, request: Request) -> Node:
-        """A coordinator that has lost its lease has no name, and is about to be replaced by any other node."""
+        """The job's coordinator. One that has lost its lease has no name, and any other node may replace it."""
         name = request.latest("started")["coordinator"]
         return next((node for node in self.rig.nodes if node.name == name), self.rig.nodes[0])
 
@@ -130,8 +130,8 @@ class Strike:
 
 
 def _is_recovering(request: Request, since: float) -> bool:
-    news = [event for at, event in request.timeline() if at > since and event["type"] != "started"]
-    return bool(news) and news[-1].get("state") == "recovering"
+    later_events = [event for at, event in request.timeline() if at > since and event["type"] != "started"]
+    return bool(later_events) and later_events[-1].get("state") == "recovering"
 
 
 def _first_to_appear(paths: list[Path], within_s: float) -> Path | None:
