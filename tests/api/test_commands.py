@@ -15,7 +15,7 @@ from support.tables import table_flags
 from support.terminal import CTRL_C, Terminal
 
 COMMANDS = ["demo", "generate", "sql", "watch", "jobs", "cancel", "explain", "table", "cluster"]
-SUBCOMMANDS = ["table add", "table list", "cluster up", "cluster down", "cluster status"]
+SUBCOMMANDS = ["table add", "table wait", "table list", "table drop", "cluster up", "cluster down", "cluster status"]
 
 
 @pytest.fixture

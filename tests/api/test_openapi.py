@@ -135,6 +135,10 @@ def test_every_request_and_every_kind_of_event_fits_it(cluster, endless_tables, 
     (tmp_path / "tiny.csv").write_text("n\n1\n")
     ask("put", "/v1/tables/{name}", {"path": str(tmp_path / "tiny.csv"), "schema": "n INTEGER"}, name="tiny")
     ask("post", "/v1/jobs", {"sql": "SELECT sum(n) FROM tiny", "receipt": True}, "?follow=true")
+    sampled = {"path": str(tmp_path / "tiny.csv"), "sample": "1/2", "sample_seed": 7}
+    ask("put", "/v1/tables/{name}", sampled, name="sampled")
+    assert ask("get", "/v1/tables/{name}", name="sampled")["sample"]["seed"] == 7
+    ask("delete", "/v1/tables/{name}", name="sampled")
     steps = [{"mapper": "echo reporter:counter:g,n,1 >&2; cat", "reducer": "cat"}]
     program = {"input": {"lines": str(tmp_path / "lines")}, "code": {"commands": {"steps": steps, "timeout": "1m"}}}
     last = ask("post", "/v1/jobs", {"program": program}, "?follow=true")

@@ -1,12 +1,21 @@
 //! `firstlight table`: the tables that a cluster knows by name.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
 use bytesize::ByteSize;
-use firstlight_model::api::{TableDefinition, TableSummary};
+use firstlight_client::Client;
+use firstlight_model::api::{
+    NewTable, SampleOptions, SampleShare, SampleState, SampleSummary, TableDefinition, TableSummary,
+};
 
 use crate::connect::Remote;
 use crate::output::{self, Cell, Table, counted, grouped};
 use crate::paths::absolute;
+
+/// `table wait` polls with exponential backoff between these two pauses.
+const WAIT_POLL_MIN: Duration = Duration::from_millis(20);
+const WAIT_POLL_MAX: Duration = Duration::from_millis(200);
 
 /// What to do with the catalog.
 #[derive(clap::Subcommand)]
@@ -29,6 +38,29 @@ pub enum TableCommand {
         /// Count and skip text records that cannot be parsed, instead of failing the job
         #[arg(long)]
         skip_bad_records: bool,
+        /// The share of the rows to keep as a sample, from which estimates start [default: 1/8 to 1/32, by size]
+        #[arg(long, value_name = "1/N|off")]
+        sample: Option<SampleShare>,
+        /// Decides which rows the sample holds [default: random]
+        #[arg(long, value_name = "N")]
+        sample_seed: Option<u64>,
+        /// Not built yet
+        #[arg(long, value_name = "COLUMN", hide = true)]
+        sample_by: Option<String>,
+    },
+    /// Wait until a table's sample is built. Fails, with the reason, if it cannot be
+    Wait {
+        /// The table's name
+        name: String,
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// Forget a table and its sample. Its own files are not touched
+    Drop {
+        /// The table's name
+        name: String,
+        #[command(flatten)]
+        remote: Remote,
     },
     /// List the tables
     List {
@@ -40,18 +72,50 @@ pub enum TableCommand {
 impl TableCommand {
     pub async fn run(self) -> Result<()> {
         match self {
-            TableCommand::Add { name, path, remote, schema, skip_bad_records } => {
-                let table = remote.client()?.add_table(&name, &definition(&path, schema, skip_bad_records)?).await?;
-                output::print([format!("Added {}: {}.", table.name, size(&table)), String::new()])?;
+            TableCommand::Add { name, path, remote, schema, skip_bad_records, sample, sample_seed, sample_by } => {
+                let definition = definition(&path, schema, skip_bad_records)?;
+                let sampling = SampleOptions { sample, sample_seed, sample_by };
+                let table = remote.client()?.add_table(&name, &NewTable { definition, sampling }).await?;
+                output::print([format!("Added {}: {}.", table.name, size(&table))])?;
+                if is_building(&table) {
+                    output::print([format!(
+                        "Its sample is being built; `firstlight table wait {name}` waits for it."
+                    )])?;
+                }
+                output::print([""])?;
                 print_columns(&table)
+            }
+            TableCommand::Wait { name, remote } => {
+                let table = wait_for_sample(&remote.client()?, &name).await?;
+                output::print([format!("{} is ready. Sample: {}.", table.name, describe(table.sample.as_ref()))])
+            }
+            TableCommand::Drop { name, remote } => {
+                remote.client()?.drop_table(&name).await?;
+                output::print([format!("Dropped {name}.")])
             }
             TableCommand::List { remote } => print_tables(&remote.client()?.tables().await?),
         }
     }
 }
 
+/// Returns the table once its sample is ready, or at once if it is to have none.
+pub async fn wait_for_sample(client: &Client, name: &str) -> Result<TableSummary> {
+    let mut pause = WAIT_POLL_MIN;
+    loop {
+        let table = client.table(name).await?;
+        if let Some(why) = table.sample.as_ref().and_then(|sample| sample.error.as_ref()) {
+            bail!("{name} can be queried, but its sample could not be built: {why}\nAdd the table again to retry.");
+        }
+        if !is_building(&table) {
+            return Ok(table);
+        }
+        tokio::time::sleep(pause).await;
+        pause = (pause * 2).min(WAIT_POLL_MAX);
+    }
+}
+
 pub fn print_tables(tables: &[TableSummary]) -> Result<()> {
-    let names = ["table", "format", "columns", "rows", "files", "size", "path"];
+    let names = ["table", "format", "columns", "rows", "files", "size", "sample", "path"];
     output::print(Table::new(names, tables.iter().map(row).collect()).lines())
 }
 
@@ -63,6 +127,20 @@ pub fn print_columns(table: &TableSummary) -> Result<()> {
 /// Builds a table's definition. A relative path is resolved here, because nodes have other working directories.
 pub fn definition(path: &str, schema: Option<String>, skip_bad_records: bool) -> Result<TableDefinition> {
     Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records })
+}
+
+fn is_building(table: &TableSummary) -> bool {
+    table.sample.as_ref().is_some_and(|sample| sample.state == SampleState::Building)
+}
+
+fn describe(sample: Option<&SampleSummary>) -> String {
+    let Some(sample) = sample else { return "off".to_owned() };
+    match sample.state {
+        SampleState::Building => format!("building, {:.0}%", 100.0 * sample.progress.unwrap_or(0.0)),
+        SampleState::Ready if sample.rows == Some(0) => "not needed".to_owned(),
+        SampleState::Ready => format!("1/{}, {}", sample.one_in, ByteSize(sample.bytes.unwrap_or(0))),
+        SampleState::Failed => "failed".to_owned(),
+    }
 }
 
 fn size(table: &TableSummary) -> String {
@@ -79,6 +157,7 @@ fn row(table: &TableSummary) -> Vec<Cell> {
         table.rows.map_or(Cell::Number("?".into()), count),
         count(table.files),
         Cell::Number(ByteSize(table.bytes).to_string()),
+        Cell::text(describe(table.sample.as_ref())),
         Cell::text(&table.path),
     ]
 }

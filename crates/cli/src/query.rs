@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use firstlight_client::{Client, Events, Kind};
+use firstlight_model::api::{NewTable, SampleOptions, SampleShare};
 use firstlight_model::{Fraction, Options, OutputFormat, Since};
 use futures::TryStreamExt;
 use futures::future::{Fuse, FutureExt, try_join_all};
@@ -208,7 +209,9 @@ impl LocalTables {
         let additions = self.table.iter().map(async |(name, path)| {
             let schema = self.schema.iter().find(|(table, _)| table == name).map(|(_, schema)| schema.clone());
             let definition = catalog::definition(path, schema, self.skip_bad_records)?;
-            anyhow::Ok(client.add_table(name, &definition).await?)
+            // Building a sample would cost more than the one query that could use it.
+            let sampling = SampleOptions { sample: Some(SampleShare::Off), ..SampleOptions::default() };
+            anyhow::Ok(client.add_table(name, &NewTable { definition, sampling }).await?)
         });
         try_join_all(additions).await.map(drop)
     }

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use firstlight_model::access::{Grant, NewToken, TokenSummary};
-use firstlight_model::api::{Explanation, JobSummary, NodeSummary, Submission, TableDefinition, TableSummary};
+use firstlight_model::api::{Explanation, JobSummary, NewTable, NodeSummary, Submission, TableSummary};
 use firstlight_model::progress::Progress;
 use firstlight_model::stream::{Ingested, StreamDefinition, StreamStatus};
 use firstlight_model::{Options, UserProgram};
@@ -139,16 +139,27 @@ impl Client {
     }
 
     /// Indexes a table's files, and gives it a name. A large table takes minutes.
-    pub async fn add_table(&self, name: &str, definition: &TableDefinition) -> Result<TableSummary, Error> {
+    pub async fn add_table(&self, name: &str, table: &NewTable) -> Result<TableSummary, Error> {
         // Indexing is not hedged, and a frozen node would look like slow indexing. So first move a responsive node to
         // the front of the queue.
         self.nodes().await?;
-        self.fetch(ApiRequest::new(Method::PUT, &["tables", name]).json(definition)?, Timeouts::INDEXING).await
+        self.fetch(ApiRequest::new(Method::PUT, &["tables", name]).json(table)?, Timeouts::INDEXING).await
     }
 
     /// The tables in the catalog.
     pub async fn tables(&self) -> Result<Vec<TableSummary>, Error> {
         self.fetch(ApiRequest::new(Method::GET, &["tables"]), Timeouts::BRIEF).await
+    }
+
+    /// One table, with the state of its sample.
+    pub async fn table(&self, name: &str) -> Result<TableSummary, Error> {
+        self.fetch(ApiRequest::new(Method::GET, &["tables", name]), Timeouts::BRIEF).await
+    }
+
+    /// Forgets a table and its sample. The table's own files are not touched.
+    pub async fn drop_table(&self, name: &str) -> Result<(), Error> {
+        let request = ApiRequest::new(Method::DELETE, &["tables", name]);
+        self.nodes.send(&request, Timeouts::PLANNING, |_| ready(Ok(()))).await.map(drop)
     }
 
     /// Creates a stream, unless there is one of this name and definition already.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::progress::Load;
+pub use crate::sampling::{SampleOptions, SampleShare, SampleState, SampleSummary};
 use crate::{Options, UserProgram};
 
 /// The body of `POST /v1/jobs` and `POST /v1/explain`.
@@ -357,6 +358,17 @@ pub struct JobSummary {
 }
 
 /// The body of `PUT /v1/tables/NAME`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewTable {
+    /// The table's files.
+    #[serde(flatten)]
+    pub definition: TableDefinition,
+    /// The table's sample.
+    #[serde(flatten)]
+    pub sampling: SampleOptions,
+}
+
+/// Where a table's files are, and how to read them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TableDefinition {
     /// A file, or a folder that is read at any depth. It must be absolute, and the same on every node.
@@ -388,6 +400,8 @@ pub struct TableSummary {
     pub bytes: u64,
     /// How many rows, where that is known without reading them.
     pub rows: Option<u64>,
+    /// The table's kept sample, unless it is to have none.
+    pub sample: Option<SampleSummary>,
 }
 
 /// One of the list that `GET /v1/nodes` returns: a node that holds its lease.

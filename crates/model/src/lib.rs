@@ -15,6 +15,7 @@ mod order;
 mod plan;
 mod programs;
 pub mod progress;
+mod sampling;
 mod scan;
 mod stage_graph;
 pub mod stream;

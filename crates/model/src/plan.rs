@@ -8,7 +8,7 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Continuous, Scan, Since, StageGraph, UserProgram};
+use crate::{Continuous, Level, Scan, Since, StageGraph, UserProgram};
 
 /// Determines the output of every chunk of a job. Cluster membership decides only *where* a chunk runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,12 +51,28 @@ pub enum Work {
     Sql(String),
     /// A user's own program.
     Program(Box<UserProgram>),
+    /// Building a table's kept sample.
+    Sample {
+        /// The table's name.
+        table: String,
+        /// The seed of the rows' ranks.
+        seed: u64,
+        /// The sample holds one row in this many.
+        one_in: u32,
+        /// How many levels the sample has.
+        levels: Level,
+    },
 }
 
 impl Work {
     /// Whether the code is a user's, which may block, or may not be deterministic.
     pub fn is_user_code(&self) -> bool {
         matches!(self, Work::Program(_))
+    }
+
+    /// Whether the cluster started the job for itself. No client waits for it, so it gives way to all others.
+    pub fn is_upkeep(&self) -> bool {
+        matches!(self, Work::Sample { .. })
     }
 }
 
@@ -65,6 +81,7 @@ impl fmt::Display for Work {
         match self {
             Work::Sql(sql) => sql.fmt(f),
             Work::Program(program) => program.fmt(f),
+            Work::Sample { table, one_in, .. } => write!(f, "sample 1/{one_in} of {table}"),
         }
     }
 }

@@ -9,6 +9,7 @@ use anyhow::Result;
 use console::style;
 use firstlight_client::Client;
 use firstlight_model::Options;
+use firstlight_model::api::{NewTable, SampleOptions};
 
 use crate::cluster::{self, ClusterFolder};
 use crate::generate::{Dataset, Layout, Shard};
@@ -89,9 +90,12 @@ async fn prepare(rows: Option<u64>, signals: &Signals) -> Result<ClusterManifest
     let manifest = cluster::up(&folder, Some(NODES), settings).await?.manifest;
     let client = manifest.client()?;
     for name in ["scans", "depots"] {
-        client.add_table(name, &catalog::definition(&dataset.out.join(name).to_string_lossy(), None, false)?).await?;
+        let definition = catalog::definition(&dataset.out.join(name).to_string_lossy(), None, false)?;
+        client.add_table(name, &NewTable { definition, sampling: SampleOptions::default() }).await?;
     }
-    step(2, &format!("Started {NODES} nodes, with one core each, in {}.", seconds(began.elapsed())))?;
+    catalog::wait_for_sample(&client, "scans").await?;
+    let took = seconds(began.elapsed());
+    step(2, &format!("Started {NODES} nodes, with one core each, and sampled the scans, in {took}."))?;
     output::print([format!("   Each serves the web page: {}", sign_in_link(&manifest))])?;
     Ok(manifest)
 }

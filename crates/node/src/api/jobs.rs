@@ -22,7 +22,7 @@ use crate::coordinator::Subscription;
 use crate::jobs::event::Delivery;
 use crate::jobs::job::{Job, Jobs, summary};
 use crate::jobs::loader::ProgramLoader;
-use crate::jobs::{hosting, result};
+use crate::jobs::{hosting, result, sample_build};
 use crate::operations::follow::{Followers, Start};
 use crate::operations::planning::Planner;
 use crate::operations::submit::{Accepted, SubmitError, Submitter};
@@ -113,9 +113,9 @@ impl JobsApi {
         self.jobs.running_for(user)
     }
 
-    /// How many jobs are running in the whole cluster, as far as this node has heard.
+    /// How many users' jobs are running in the whole cluster, as far as this node has heard.
     pub fn running_count(&self) -> usize {
-        self.records.running_count()
+        self.records.running_count().saturating_sub(self.jobs.running_for(sample_build::USER))
     }
 
     /// Describes how a query would run, without running it.

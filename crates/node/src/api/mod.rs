@@ -7,18 +7,18 @@ mod cluster;
 mod jobs;
 mod progress;
 mod streams;
+mod tables;
 
 use std::sync::Arc;
 
 use firstlight_model::Failure;
-use firstlight_model::api::{TableDefinition, TableSummary};
 use firstlight_transport::Tls;
 use tokio::net::TcpListener;
 
 pub use self::cluster::ClusterApi;
 pub use self::jobs::{AcceptedJob, JobHandle, JobOutcome, JobsApi};
 pub use self::streams::StreamsApi;
-use crate::cluster::catalog::Catalog;
+pub use self::tables::CatalogApi;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::quarantine::Statement;
 use crate::cluster::records::JobRecords;
@@ -32,7 +32,7 @@ pub use crate::streams::ingest::Appended;
 pub struct NodeApi {
     /// Submits, finds and lists jobs.
     pub jobs: JobsApi,
-    /// Registers and lists tables.
+    /// Registers, lists and drops tables.
     pub catalog: CatalogApi,
     /// Manages streams, and ingests their records.
     pub streams: StreamsApi,
@@ -52,22 +52,6 @@ pub struct ClientListeners {
     pub postgres: TcpListener,
     /// How connections to either must be secured.
     pub tls: Tls,
-}
-
-/// The cluster's tables.
-#[derive(Clone)]
-pub struct CatalogApi(pub(crate) Arc<Catalog>);
-
-impl CatalogApi {
-    /// Indexes a table's files, and registers it under `name`.
-    pub async fn add_table(&self, name: &str, definition: TableDefinition) -> Result<TableSummary, Failure> {
-        self.0.add(name, definition).await
-    }
-
-    /// Every table, with its columns.
-    pub async fn list_tables(&self) -> Result<Vec<TableSummary>, Failure> {
-        self.0.list().await
-    }
 }
 
 /// The compute threads, for short work that would otherwise stall the network runtime. It runs ahead of jobs' chunks.

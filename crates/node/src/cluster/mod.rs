@@ -9,7 +9,7 @@
 //! | `secret` | what nodes authenticate each other with |
 //! | `clock` | a monotonic clock for timers, and the time of day that the nodes agree on |
 //! | `lifecycle` | ties background tasks to the life of this node |
-//! | `catalog` | tables by name, and their indexes by version |
+//! | `catalog` | tables by name, their indexes by version, and the state of their samples |
 //! | `records` | jobs' plans and states in the metadata store |
 //! | `blobs` | content-addressed objects that can be garbage collected safely |
 //! | `quarantine` | keeps a query that brings one node down from going on to the others |

@@ -14,13 +14,14 @@ use firstlight_model::{Continuous, Failure, Work};
 use firstlight_sql::{self as sql, Tables, WINDOWED};
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::Streams;
-use firstlight_storage::tables::Table;
+use firstlight_storage::tables::{SampleDesign, Table};
 use tokio::runtime::Handle;
 
 use crate::cluster::catalog::Catalog;
 use crate::cluster::quarantine::Statement;
 use crate::jobs::hosting::Hosting;
 use crate::jobs::job::Job;
+use crate::jobs::sample_build::{self, SampleBuild};
 use crate::scheduler::{Pool, Priority};
 
 /// What is needed to load a job's program, and the threads that will run it. It is cheap to clone.
@@ -45,6 +46,9 @@ impl ProgramLoader {
     /// which may never end: a client must learn the job's id to cancel it, and must be able to watch a job that was
     /// cancelled.
     pub(crate) async fn schema(&self, job: &Job) -> Result<SchemaRef, Failure> {
+        if let Work::Sample { .. } = job.plan.work {
+            return Ok(sample_build::answer_schema());
+        }
         if job.program.initialized() || job.plan.work.is_user_code() || job.plan.continuous.is_some() {
             return Ok(self.program(job).await?.schema());
         }
@@ -69,6 +73,10 @@ impl ProgramLoader {
             (Some(continuous), _) => self.load_continuous(job, continuous, tables).await,
             (None, Work::Sql(_)) => self.load_query(job, tables).await,
             (None, Work::Program(program)) => self.hosting.load(job, self.account(job), program, tables).await,
+            (None, &Work::Sample { ref table, seed, one_in, levels }) => {
+                let (table, design) = (tables[table].clone(), SampleDesign { seed, one_in, levels });
+                Ok(Arc::new(SampleBuild::new(job.id, table, design, job.plan.reducers, self.store.clone())?))
+            }
         }
     }
 
@@ -117,6 +125,7 @@ impl ProgramLoader {
                 let table = Arc::new(Table::without_rows((**stream.schema()).clone())?);
                 self.hosting.load_per_window(job, program, table).await?
             }
+            Work::Sample { .. } => return Err(Failure::Permanent("a stream's windows have no sample".to_owned())),
         };
         Ok(Arc::new(Windowed::new(per_window, stream, Handle::current(), windowing, self.space.clone())))
     }

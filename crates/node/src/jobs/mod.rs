@@ -5,6 +5,7 @@
 //! | `job` | one shared copy of each job's plan and program |
 //! | `loader` | builds a job's program from its plan |
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
+//! | `sample_build` | the plan and the program of the job that builds a table's sample |
 //! | `event` | what a job tells its clients, as nodes send and store it |
 //! | `result` | a job's final result in the shared store |
 //! | `output` | commits the files that a job writes |
@@ -15,3 +16,4 @@ pub(crate) mod job;
 pub(crate) mod loader;
 pub(crate) mod output;
 pub(crate) mod result;
+pub(crate) mod sample_build;

@@ -33,6 +33,7 @@ use crate::operations::follow::Followers;
 use crate::operations::garbage::GarbageCollector;
 use crate::operations::monitor::Monitor;
 use crate::operations::planning::Planner;
+use crate::operations::samples::SampleKeeper;
 use crate::operations::submit::{SubmitCounter, Submitter};
 use crate::scheduler::Pool;
 use crate::streams::continuous::ContinuousPlanner;
@@ -112,10 +113,19 @@ impl Wiring {
         self.lifecycle.spawn(router.run(incoming));
         self.lifecycle.spawn(takeover.take_over_orphans());
 
+        let jobs = self.jobs_api(runner, workers.clone());
+        let sample_keeper = SampleKeeper {
+            catalog: self.catalog.clone(),
+            records: self.records.clone(),
+            membership: self.membership.clone(),
+            submitter: jobs.submitter.clone(),
+        };
+        self.lifecycle.spawn(sample_keeper.run());
+
         let api = NodeApi {
-            jobs: self.jobs_api(runner, workers.clone()),
+            jobs,
             streams: self.start_streams(stream_listings, threads),
-            catalog: CatalogApi(self.catalog),
+            catalog: CatalogApi { catalog: self.catalog, records: self.records.clone() },
             cluster: ClusterApi {
                 membership: self.membership.clone(),
                 exchange: self.exchange,

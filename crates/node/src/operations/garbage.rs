@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use firstlight_model::{Failure, JobId, Plan};
+use firstlight_model::{Failure, JobId, PinnedTable, Plan};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::blobs;
@@ -100,6 +100,8 @@ impl Pass<'_> {
         // Blobs are listed before what pins them, so one that is stored meanwhile is not taken to be unpinned.
         let mut stored = records.store().list(catalog::INDEXES).await?;
         stored.extend(records.store().list(hosting::FILES).await?);
+        let sample_folders = records.store().list_prefixes(catalog::SAMPLES).await?;
+        let mut sample_pins = Vec::new();
         let mut pinned: HashSet<String> = catalog.indexes_in_use().await?.into_iter().collect();
 
         let ended = records.ended_jobs().await?;
@@ -117,6 +119,8 @@ impl Pass<'_> {
                 match record.value {
                     PlanRecord::Planned { plan, .. } => {
                         pinned.extend(pins_of(&plan));
+                        sample_pins
+                            .extend(plan.sampled.filter(|it| plan.scan.has_sample() && !sample_pins.contains(it)));
                         // A plan with no hint is from a submit that died between its two writes. A hint gets the job
                         // run, or cleaned up after.
                         let is_lost = !ended.contains_key(&job) && !records.seems_running(job);
@@ -137,7 +141,27 @@ impl Pass<'_> {
                 blobs::delete(records.store(), copy).await?;
             }
         }
+        self.remove_unneeded_samples(sample_folders, sample_pins).await?;
         self.remove_abandoned_outputs(&ended).await
+    }
+
+    /// Deletes those of the samples' `folders` that no catalog entry names, no running build writes to, and none of
+    /// `pins` reads. A job keeps its sample for as long as the job itself is kept, since its receipt names the files.
+    async fn remove_unneeded_samples(&mut self, folders: Vec<String>, pins: Vec<PinnedTable>) -> Result<(), Failure> {
+        let GarbageCollector { records, catalog, .. } = self.collector;
+        let tables = catalog.sampled_tables().await?;
+        let builds = tables.iter().map(|table| table.sample.job).chain(records.hints().into_keys());
+        let mut needed: HashSet<String> = builds.map(|job| job.to_string()).collect();
+        for pin in pins.iter().filter(|pin| tables.iter().all(|table| table.pin.version != pin.version)) {
+            needed.extend(catalog.sample_folder_name(pin).await?);
+        }
+        for folder in folders.iter().filter(|folder| !needed.contains(*folder)) {
+            let prefix = format!("{}/{folder}", catalog::SAMPLES);
+            if self.has_outlived_grace(prefix.clone()) {
+                records.store().delete_prefix(&prefix).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Removes the hidden folders of submits that never became jobs, and withdraws the intents that are no longer

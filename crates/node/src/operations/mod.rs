@@ -8,6 +8,7 @@
 //! | `planning` | turns a submission into a plan, or describes a query without running it |
 //! | `submit` | stores a plan exactly once and starts its coordinator; cancels a job |
 //! | `follow` | streams a job's events to one client, across changes of coordinator |
+//! | `samples` | starts the jobs that build tables' samples, and attaches what they write |
 //! | `garbage` | deletes old jobs, and whatever only they kept alive |
 //! | `monitor` | reports this node's load and metrics |
 
@@ -15,6 +16,7 @@ pub(crate) mod follow;
 pub(crate) mod garbage;
 pub(crate) mod monitor;
 pub(crate) mod planning;
+pub(crate) mod samples;
 pub(crate) mod submit;
 
 use firstlight_model::Failure;

@@ -159,6 +159,18 @@ impl Submitter {
         Ok(Accepted { job, news })
     }
 
+    /// Starts a job that the cluster has planned for itself, unless there is one with this id already.
+    pub(super) async fn submit_planned(&self, id: JobId, plan: Plan) -> Result<(), Failure> {
+        let claim = Claim::new(&self.coordinators, id);
+        if self.store(id, &plan, RequestDigest::default()).await? {
+            self.metrics.jobs_submitted.inc();
+            if let Some(claim) = claim {
+                self.runner.start(claim, self.jobs.share(id, Arc::new(plan)), None);
+            }
+        }
+        Ok(())
+    }
+
     /// Stores a request to cancel the job, and returns once the job's end is stored too. The job must exist.
     pub(crate) async fn cancel(&self, job: JobId) -> Result<(), Failure> {
         let deadline = Instant::now() + CANCEL_TIMEOUT;

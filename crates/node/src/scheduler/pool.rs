@@ -152,6 +152,9 @@ impl Pool {
     pub(crate) fn register(&self, job: JobId, plan: &Plan, chunk_source: Arc<dyn ChunkSource>) {
         let mut state = self.0.state.lock();
         state.queue.register(job, plan.user.clone(), plan.submitted);
+        if plan.work.is_upkeep() {
+            state.queue.mark_as_upkeep(job);
+        }
         state.chunk_sources.insert(job, chunk_source);
     }
 

@@ -7,6 +7,7 @@
 //!    job's round at about the same time without coordinating.
 //! 3. The background: all other jobs, by fair queueing on virtual time. The background always gets a small share, so
 //!    nothing starves. While a job's refresh is overdue, as in a recovery, the share is half, and goes to that job.
+//!    Upkeep, such as building a table's sample, gets a small fraction of a user's share.
 //!
 //! A job runs its own tasks before it maps more chunks, since those turn what has been mapped into an answer. A job's
 //! background time is multiplied by the number of jobs that its user is running, so the equal shares go to users rather
@@ -21,6 +22,9 @@ use firstlight_protocol::MapPriority;
 
 /// While both have work, the background gets one part of the time for this many of the foreground's.
 const FOREGROUND_WEIGHT: u32 = 15;
+
+/// While both have work, an upkeep job gets one part of the time for this many of each user's.
+const USER_WEIGHT: u32 = 15;
 
 /// The background is given a work item each time that it is owed this much, which is about one chunk.
 const BACKGROUND_QUANTUM: Duration = Duration::from_millis(5);
@@ -88,6 +92,7 @@ pub(super) struct RunQueue<E> {
 struct JobEntry<E> {
     user: String,
     submitted: DateTime<Utc>,
+    is_upkeep: bool,
     demand: Demand,
     tasks: VecDeque<E>,
     foreground_time: Duration,
@@ -120,12 +125,20 @@ impl<E> RunQueue<E> {
             JobEntry {
                 user,
                 submitted,
+                is_upkeep: false,
                 demand: Demand::NOTHING_YET,
                 tasks: VecDeque::new(),
                 foreground_time: Duration::ZERO,
                 background_time: Duration::ZERO,
             },
         );
+    }
+
+    /// Gives a registered job the lowest priority.
+    pub(super) fn mark_as_upkeep(&mut self, job: JobId) {
+        if let Some(entry) = self.jobs.get_mut(&job) {
+            entry.is_upkeep = true;
+        }
     }
 
     /// Removes a job. Its queued tasks still run, if only to find that they have been cancelled.
@@ -181,8 +194,9 @@ impl<E> RunQueue<E> {
         let Some(user) = self.jobs.get(&job).map(|entry| &entry.user) else { return };
         let siblings = self.jobs.values().filter(|other| other.has_work() && other.user == *user).count();
         let Some(entry) = self.jobs.get_mut(&job) else { return };
+        let weight = if entry.is_upkeep { USER_WEIGHT } else { 1 };
         match background {
-            true => entry.background_time += took * siblings.max(1) as u32,
+            true => entry.background_time += took * weight * siblings.max(1) as u32,
             false => entry.foreground_time += took,
         }
     }
@@ -285,6 +299,19 @@ mod tests {
     fn users_share_equally_however_many_jobs_they_run() {
         let jobs = [("ann", MapPriority::Usable), ("bob", MapPriority::Usable), ("bob", MapPriority::Usable)];
         assert_eq!(shares(&jobs, 400), [200, 100, 100]);
+    }
+
+    #[test]
+    fn upkeep_gives_way_to_users_but_does_not_starve() {
+        let mut queue = busy_with::<()>(&[("ann", MapPriority::Usable), ("(cluster)", MapPriority::Usable)]);
+        queue.mark_as_upkeep(JobId(1));
+        let mut counts = [0; 2];
+        for _ in 0..160 {
+            let Some(WorkItem::Job { job, background, .. }) = queue.next() else { panic!("there is always a chunk") };
+            queue.charge(job, background, BACKGROUND_QUANTUM);
+            counts[job.0 as usize] += 1;
+        }
+        assert_eq!(counts, [150, 10]);
     }
 
     #[test]

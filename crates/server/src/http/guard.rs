@@ -33,6 +33,7 @@ pub(super) fn needed_role(method: &Method, route: &str) -> Option<Role> {
             | "/v1/jobs/{job}/events"
             | "/v1/jobs/{job}/result"
             | "/v1/tables"
+            | "/v1/tables/{name}"
             | "/v1/streams"
             | "/v1/streams/{name}",
         )

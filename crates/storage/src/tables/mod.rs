@@ -207,6 +207,7 @@ impl Table {
             blocks: layout.blocks.len() as u64,
             bytes: layout.files.iter().map(|file| file.size_bytes).sum(),
             rows: self.row_counts.iter().sum(),
+            sample: None,
         }
     }
 

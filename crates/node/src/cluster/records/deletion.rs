@@ -54,6 +54,11 @@ impl JobRecords {
         self.meta.delete_if(&format!("ended/{job}"), ended).await
     }
 
+    /// Whether a tombstone has taken the place of the job's plan.
+    pub(crate) async fn is_collected(&self, job: JobId) -> Result<bool, Failure> {
+        Ok(matches!(self.get(&format!("plans/{job}")).await?, Some(Stored { value: PlanRecord::Tombstone(_), .. })))
+    }
+
     /// Frees a job's id. Its data is deleted again first, since a node that was frozen may have written more.
     pub(crate) async fn remove_tombstone(&self, job: JobId, tombstone: Version) -> Result<(), Failure> {
         self.delete_job_data(job).await?;

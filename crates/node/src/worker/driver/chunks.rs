@@ -52,8 +52,10 @@ impl WorkerDriver {
         let has_chunk = next.is_some_and(|next| self.may_map(worker, next)) || self.stage_runner.has_waiting();
         // With no chunk to map, the job's tasks still need a place in the queue.
         let when_idle = if worker.assignment().usable { MapPriority::Usable } else { Demand::NOTHING_YET.priority };
-        // A user's code may block for minutes, and only background work yields its thread meanwhile.
-        let priority = if self.scope.is_user_code() { MapPriority::Usable } else { next.unwrap_or(when_idle) };
+        // A user's code may block for minutes, and only background work yields its thread meanwhile. Upkeep has
+        // no estimate to hurry for.
+        let is_background = self.scope.is_user_code() || self.scope.job.plan.work.is_upkeep();
+        let priority = if is_background { MapPriority::Usable } else { next.unwrap_or(when_idle) };
         let JobSpec { blocking, every, .. } = *self.scope.job.spec;
         // A continuous job that keeps up has little to do, and its windows cannot wait, so it always counts as overdue.
         // With a backlog it is scheduled like any other job.

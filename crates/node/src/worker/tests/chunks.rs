@@ -4,7 +4,7 @@ use std::fs::File;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
 use firstlight_compute::runs::encode;
-use firstlight_model::api::TableDefinition;
+use firstlight_model::api::{NewTable, SampleOptions, SampleShare, TableDefinition};
 use firstlight_model::mix;
 use firstlight_sql::{self as sql, Request};
 use parquet::arrow::ArrowWriter;
@@ -24,7 +24,9 @@ async fn a_chunk_has_the_same_bytes_on_nodes_with_different_threads_and_memory()
     }
     let catalog = &nodes[0].api.jobs.loader.catalog;
     let path = write_table(&folder);
-    catalog.add("t", TableDefinition { path, ..TableDefinition::default() }).await.unwrap();
+    let definition = TableDefinition { path, ..TableDefinition::default() };
+    let sampling = SampleOptions { sample: Some(SampleShare::Off), ..SampleOptions::default() };
+    catalog.add("t", NewTable { definition, sampling }).await.unwrap();
     let request = Request {
         skip_planning_sample: false,
         sql: "SELECT k, s, sum(x), stddev(x), median(x), count(DISTINCT x) FROM t GROUP BY k, s".to_owned(),

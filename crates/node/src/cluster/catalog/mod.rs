@@ -5,9 +5,11 @@
 //! Invariant: an index is immutable, and is stored before the catalog points at it. So a job that has pinned a version
 //! can always load it, and a node's cached copy never goes stale.
 
+mod samples;
+
 use std::sync::Arc;
 
-use firstlight_model::api::{TableDefinition, TableSummary};
+use firstlight_model::api::{NewTable, TableSummary};
 use firstlight_model::stream::StreamDefinition;
 use firstlight_model::{Failure, PinnedTable, TableVersion};
 use firstlight_sql::Tables;
@@ -22,6 +24,8 @@ use quick_cache::sync::Cache;
 use quick_cache::{Options, OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 
+use self::samples::SampleRecord;
+pub(crate) use self::samples::{BuildStatus, SAMPLES, SampledTable, sample_folder};
 use crate::cluster::blobs;
 use crate::cluster::wire::{decode, encode};
 
@@ -39,6 +43,13 @@ const NAME_BYTES_MAX: usize = 63;
 struct CatalogEntry {
     version: TableVersion,
     summary: TableSummary,
+    sample: Option<SampleRecord>,
+}
+
+impl CatalogEntry {
+    fn into_summary(self) -> TableSummary {
+        TableSummary { sample: self.sample.as_ref().map(SampleRecord::summary), ..self.summary }
+    }
 }
 
 /// Looks tables up, and caches their indexes and data on this node.
@@ -76,8 +87,12 @@ impl Catalog {
     }
 
     /// Indexes a table's files as they are now, in place of any table of that name. Running jobs keep their version.
-    pub(crate) async fn add(&self, name: &str, definition: TableDefinition) -> Result<TableSummary, Failure> {
-        let name = normalised_name(name)?;
+    /// The table keeps its sample if neither its files nor the sample's options have changed.
+    pub(crate) async fn add(&self, name: &str, table: NewTable) -> Result<TableSummary, Failure> {
+        let (name, NewTable { definition, sampling }) = (normalised_name(name)?, table);
+        if sampling.sample_by.is_some() {
+            return Err(Failure::Permanent("sampling by a column is not built yet; leave out --sample-by".to_owned()));
+        }
         if self.of_stream(&name).await?.is_some() {
             return Err(Failure::Permanent(format!("{name} is a stream's table: choose another name")));
         }
@@ -85,18 +100,43 @@ impl Catalog {
         // error: it may be just why the table is being added again.
         let former = self.latest(vec![name.clone()]).await.unwrap_or_default().into_values().next();
         let index = move || former.map_or_else(|| Table::index(&definition), |former| former.refresh(&definition));
-        let table = run_blocking(index).await?;
-        let entry = CatalogEntry { version: table.version(), summary: table.summary(&name) };
-        self.store_index(table).await?;
+        let table = self.store_index(run_blocking(index).await?).await?;
 
         // The last writer wins. The store has only compare-and-swap, so a conflict is retried.
         let key = format!("{PREFIX}{name}");
         loop {
-            let expected = self.meta.get(&key).await?.map(|entry| entry.version);
-            if let Put::Written(_) = self.meta.put_if(&key, expected, encode(&entry)).await? {
-                return Ok(entry.summary);
+            let stored = self.meta.get(&key).await?;
+            let former = stored.as_ref().and_then(|stored| decode(&stored.value).ok());
+            let entry = self.entry_for(&name, &table, &sampling, former).await?;
+            if let Put::Written(_) = self.meta.put_if(&key, stored.map(|it| it.version), encode(&entry)).await? {
+                return Ok(entry.into_summary());
             }
         }
+    }
+
+    /// Deletes a table's entry, and says whether it had one. Garbage collection deletes its index and its sample.
+    pub(crate) async fn remove(&self, name: &str) -> Result<bool, Failure> {
+        let name = normalised_name(name)?;
+        let key = format!("{PREFIX}{name}");
+        while let Some(stored) = self.meta.get(&key).await? {
+            if self.meta.delete_if(&key, stored.version).await? {
+                return Ok(true);
+            }
+        }
+        match self.of_stream(&name).await? {
+            Some(_) => Err(Failure::Permanent(format!("{name} is a stream's table: use `firstlight stream drop`"))),
+            None => Ok(false),
+        }
+    }
+
+    /// The table of this name, as [`Catalog::list`] would show it.
+    pub(crate) async fn summary(&self, name: &str) -> Result<Option<TableSummary>, Failure> {
+        let name = normalised_name(name)?;
+        if let Some(stored) = self.meta.get(&format!("{PREFIX}{name}")).await? {
+            return Ok(Some(decode::<CatalogEntry>(&stored.value)?.into_summary()));
+        }
+        let Some((stream, side)) = self.of_stream(&name).await? else { return Ok(None) };
+        Ok(Some(self.streams.table(&stream.table_snapshot(side).await?).await?.summary(&name)))
     }
 
     /// Creates a stream, which is also the tables `NAME` and `NAME_rejected`.
@@ -136,7 +176,7 @@ impl Catalog {
     /// Every table, including the two that each stream has.
     pub(crate) async fn list(&self) -> Result<Vec<TableSummary>, Failure> {
         let listing = self.meta.list(PREFIX).await?;
-        let summaries = listing.values().map(|entry| Ok(decode::<CatalogEntry>(&entry.value)?.summary));
+        let summaries = listing.values().map(|entry| Ok(decode::<CatalogEntry>(&entry.value)?.into_summary()));
         let mut summaries = summaries.collect::<Result<Vec<_>, Failure>>()?;
         for stream in self.streams.list().await? {
             for (side, suffix) in [(StreamTable::Records, ""), (StreamTable::Rejected, REJECTED_SUFFIX)] {
@@ -149,7 +189,7 @@ impl Catalog {
 
     /// Loads each large index as soon as its table is added, so that no query waits for that.
     pub(crate) async fn preload(&self) {
-        let Ok(mut listings) = retry_transient(|| self.meta.watch(PREFIX)).await else { return };
+        let Ok(mut listings) = retry_transient(|| self.watch()).await else { return };
         let mut seen = Vec::new();
         loop {
             let listing = listings.borrow_and_update().clone();
@@ -192,10 +232,15 @@ impl Catalog {
     pub(crate) async fn pinned(&self, pins: Vec<PinnedTable>) -> Result<Tables, Failure> {
         let mut tables = Tables::new();
         for pin in pins {
-            let table = self.indexes.get_or_insert_async(&pin.version, self.load_index(&pin)).await?;
+            let table = self.table(&pin).await?;
             tables.insert(pin.name, table);
         }
         Ok(tables)
+    }
+
+    /// Exactly this version of a table.
+    pub(crate) async fn table(&self, pin: &PinnedTable) -> Result<Arc<Table>, Failure> {
+        self.indexes.get_or_insert_async(&pin.version, self.load_index(pin)).await
     }
 
     /// Fails if a file of any of these tables has changed or gone since it was indexed.

@@ -1,0 +1,91 @@
+//! What clients ask of a table's kept sample, and what they are told of it.
+
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The options of `PUT /v1/tables/NAME` that concern the table's sample.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct SampleOptions {
+    /// The share of the rows to keep, such as `1/32`, or `off`. Without it, a smaller table is sampled more densely.
+    #[schema(value_type = Option<String>)]
+    pub sample: Option<SampleShare>,
+    /// Decides which rows are kept. Without it, a table keeps the seed that it had, and a new table draws one.
+    pub sample_seed: Option<u64>,
+    /// Reserved for sampling by a column's values, which is not built yet. A request that has it is refused.
+    pub sample_by: Option<String>,
+}
+
+/// How much of a table its sample holds, written `1/32` or `off`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum SampleShare {
+    /// The table has no sample.
+    Off,
+    /// One row in this many, which is at least two.
+    OneIn(u32),
+}
+
+impl FromStr for SampleShare {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.strip_prefix("1/").map(str::parse) {
+            Some(Ok(one_in @ 2..)) => Ok(SampleShare::OneIn(one_in)),
+            None if text == "off" => Ok(SampleShare::Off),
+            _ => Err(format!("{text:?} is not a sample's share: write off, or 1/N like 1/32, with N at least 2")),
+        }
+    }
+}
+
+impl TryFrom<String> for SampleShare {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<SampleShare> for String {
+    fn from(share: SampleShare) -> String {
+        match share {
+            SampleShare::Off => "off".to_owned(),
+            SampleShare::OneIn(one_in) => format!("1/{one_in}"),
+        }
+    }
+}
+
+/// A table's sample.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SampleSummary {
+    /// Whether queries can use the sample.
+    pub state: SampleState,
+    /// The sample holds one row in this many, on average.
+    pub one_in: u32,
+    /// The seed that decides which rows those are.
+    pub seed: u64,
+    /// The id of the job that builds the sample, or built it.
+    pub job: String,
+    /// While the sample is being built, the share of the table that has been read.
+    pub progress: Option<f64>,
+    /// Once the sample is ready, its rows. A tiny table may have none drawn, and needs none.
+    pub rows: Option<u64>,
+    /// Once the sample is ready, the size of its files.
+    pub bytes: Option<u64>,
+    /// Why the build failed, if it did.
+    pub error: Option<String>,
+}
+
+/// How far a sample has got. Its table can be queried in every state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum SampleState {
+    /// A job is building the sample. Meanwhile, estimates rest on the table's blocks.
+    Building,
+    /// New queries start with the sample.
+    Ready,
+    /// The sample could not be built. Adding the table again starts another build.
+    Failed,
+}

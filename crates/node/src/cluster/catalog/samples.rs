@@ -1,0 +1,219 @@
+//! What the catalog records of each table's kept sample, and the steps by which that changes.
+//!
+//! Invariant: every build has a random job id, which is in its table's entry before the job exists, and is never in an
+//! entry again once it has left. Each step is conditional on that id. So a build is attached only to the files that it
+//! read, whoever else adds, drops or attaches meanwhile, and a folder that no entry names is never wanted again.
+
+use firstlight_model::api::{SampleOptions, SampleShare, SampleState, SampleSummary};
+use firstlight_model::{Failure, JobId, PinnedTable, TableVersion};
+use firstlight_storage::meta::{Listing, Put, Snapshot};
+use firstlight_storage::tables::{SampleDesign, SampleFile, Table};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::{Catalog, CatalogEntry, PREFIX, index_name, run_blocking};
+use crate::cluster::blobs;
+use crate::cluster::wire::{decode, encode};
+
+/// Where samples are in the shared store, in a folder for each build.
+pub(crate) const SAMPLES: &str = "samples";
+
+/// The folder of the files that one build writes.
+pub(crate) fn sample_folder(job: JobId) -> String {
+    format!("{SAMPLES}/{job}")
+}
+
+/// The sample that a table has, or is to have.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SampleRecord {
+    /// The job that builds it.
+    pub(crate) job: JobId,
+    pub(crate) design: SampleDesign,
+    /// The version of the table without its sample.
+    files_version: TableVersion,
+    pub(crate) status: BuildStatus,
+}
+
+/// How far a build has got.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum BuildStatus {
+    /// The job may not have been submitted yet, or may have ended just now.
+    Building,
+    /// The entry's version has the sample. If no row was drawn it has none, and the table is too small to need one.
+    Ready { rows: u64, bytes: u64 },
+    /// The build failed for this reason. Adding the table again starts another.
+    Failed(String),
+}
+
+/// A table that wants a sample, as its entry was at one moment.
+pub(crate) struct SampledTable {
+    pub(crate) pin: PinnedTable,
+    pub(crate) sample: SampleRecord,
+}
+
+impl SampleRecord {
+    /// The record for `table`, which has just been indexed. It is `former`, if that is just what `options` ask for.
+    fn wanted(table: &Table, options: &SampleOptions, former: Option<&SampleRecord>) -> Option<Self> {
+        let one_in = match options.sample {
+            Some(SampleShare::Off) => return None,
+            Some(SampleShare::OneIn(one_in)) => Some(one_in),
+            None => None,
+        };
+        // A drawn seed has 32 bits, so that clients that read numbers as doubles can repeat it.
+        let seed = options.sample_seed.or(former.map(|former| former.design.seed));
+        let design = SampleDesign::for_table(table, seed.unwrap_or_else(|| rand::random::<u32>().into()), one_in);
+        let kept = former.filter(|former| {
+            (former.files_version, former.design) == (table.version(), design)
+                && !matches!(former.status, BuildStatus::Failed(_))
+        });
+        Some(kept.cloned().unwrap_or_else(|| SampleRecord::new(table, design)))
+    }
+
+    fn new(table: &Table, design: SampleDesign) -> SampleRecord {
+        let status = if table.block_count() == 0 { BuildStatus::EMPTY } else { BuildStatus::Building };
+        SampleRecord { job: JobId(rand::random()), design, files_version: table.files_version(), status }
+    }
+
+    /// What clients are told. Only the job knows how far a build has got.
+    pub(super) fn summary(&self) -> SampleSummary {
+        let (state, size, error) = match &self.status {
+            BuildStatus::Building => (SampleState::Building, None, None),
+            &BuildStatus::Ready { rows, bytes } => (SampleState::Ready, Some((rows, bytes)), None),
+            BuildStatus::Failed(why) => (SampleState::Failed, None, Some(why.clone())),
+        };
+        SampleSummary {
+            state,
+            one_in: self.design.one_in,
+            seed: self.design.seed,
+            job: self.job.to_string(),
+            progress: None,
+            rows: size.map(|(rows, _)| rows),
+            bytes: size.map(|(_, bytes)| bytes),
+            error,
+        }
+    }
+}
+
+impl BuildStatus {
+    const EMPTY: BuildStatus = BuildStatus::Ready { rows: 0, bytes: 0 };
+}
+
+impl SampledTable {
+    /// The tables in a listing of the catalog that want a sample.
+    pub(crate) fn all_in(listing: &Listing) -> Vec<SampledTable> {
+        listing.values().filter_map(|entry| SampledTable::of(decode(&entry.value).ok()?)).collect()
+    }
+
+    fn of(CatalogEntry { version, summary, sample }: CatalogEntry) -> Option<SampledTable> {
+        Some(SampledTable { pin: PinnedTable { name: summary.name, version }, sample: sample? })
+    }
+}
+
+impl Catalog {
+    /// Follows the catalog's entries, for [`SampledTable::all_in`].
+    pub(crate) async fn watch(&self) -> Result<watch::Receiver<Snapshot>, Failure> {
+        self.meta.watch(PREFIX).await
+    }
+
+    /// The tables that want a sample, read from the store itself. An entry that cannot be read is an error.
+    pub(crate) async fn sampled_tables(&self) -> Result<Vec<SampledTable>, Failure> {
+        let listing = self.meta.list(PREFIX).await?;
+        listing.values().filter_map(|entry| decode(&entry.value).map(SampledTable::of).transpose()).collect()
+    }
+
+    /// The entry for a table that has just been indexed, in place of `former`.
+    pub(super) async fn entry_for(
+        &self,
+        name: &str,
+        table: &Table,
+        options: &SampleOptions,
+        former: Option<CatalogEntry>,
+    ) -> Result<CatalogEntry, Failure> {
+        let former = former.and_then(SampledTable::of);
+        let sample = SampleRecord::wanted(table, options, former.as_ref().map(|former| &former.sample));
+        let entry = CatalogEntry { version: table.version(), summary: table.summary(name), sample };
+        let has_kept_sample = |it: &SampledTable| Some(&it.sample) == entry.sample.as_ref();
+        let Some(former) = former.filter(|it| has_kept_sample(it) && it.pin.version != table.version()) else {
+            return Ok(entry);
+        };
+        // Adding a table again is the remedy for a lost index, so the one that has the sample is stored again too.
+        match self.table(&former.pin).await {
+            Ok(sampled) => {
+                blobs::put(&self.store, &index_name(sampled.version()), sampled.to_bytes()).await?;
+                Ok(CatalogEntry { version: sampled.version(), ..entry })
+            }
+            Err(_) => Ok(CatalogEntry { sample: Some(SampleRecord::new(table, former.sample.design)), ..entry }),
+        }
+    }
+
+    /// The name, below [`SAMPLES`], of the folder of this version's sample. `None` if it has none, or its index is lost.
+    pub(crate) async fn sample_folder_name(&self, pin: &PinnedTable) -> Result<Option<String>, Failure> {
+        let table = match self.table(pin).await {
+            Err(Failure::Permanent(_)) => return Ok(None),
+            table => table?,
+        };
+        let file = table.sample().and_then(|sample| sample.locations().pop());
+        Ok(file.and_then(|file| file.rsplit('/').nth(1).map(str::to_owned)))
+    }
+
+    /// Whether this node has found a block of the table's sample lost or damaged.
+    pub(crate) fn has_found_damage(&self, table: &SampledTable) -> bool {
+        self.indexes.peek(&table.pin.version).is_some_and(|it| it.sample().is_some_and(|sample| sample.is_damaged()))
+    }
+
+    /// Points the table's entry at a new version, whose sample is in `files`.
+    pub(crate) async fn attach_sample(&self, table: &SampledTable, files: Vec<SampleFile>) -> Result<(), Failure> {
+        if files.is_empty() {
+            return self.set_status(table, table.pin.version, BuildStatus::EMPTY).await;
+        }
+        let (bare, design) = (self.table(&table.pin).await?, table.sample.design);
+        let sampled = self.store_index(run_blocking(move || bare.with_sample(design, &files)).await?).await?;
+        let size = sampled.sample().map(|sample| (sample.files().total_weight(), sample.files().summary("").bytes));
+        let (rows, bytes) = size.unwrap_or_default();
+        self.set_status(table, sampled.version(), BuildStatus::Ready { rows, bytes }).await
+    }
+
+    /// Records why the table's sample could not be built.
+    pub(crate) async fn fail_sample(&self, table: &SampledTable, why: String) -> Result<(), Failure> {
+        self.set_status(table, table.pin.version, BuildStatus::Failed(why)).await
+    }
+
+    /// Detaches the table's sample, if it has one, and asks for a new build of the same rows.
+    pub(crate) async fn rebuild_sample(&self, table: &SampledTable) -> Result<(), Failure> {
+        let current = self.table(&table.pin).await?;
+        // The index without the sample may have been collected since the sample was attached.
+        let bare = self.store_index(run_blocking(move || current.without_sample()).await?).await?;
+        self.replace_sample(table, bare.version(), SampleRecord::new(&bare, table.sample.design)).await
+    }
+
+    async fn set_status(
+        &self,
+        table: &SampledTable,
+        version: TableVersion,
+        status: BuildStatus,
+    ) -> Result<(), Failure> {
+        self.replace_sample(table, version, SampleRecord { status, ..table.sample.clone() }).await
+    }
+
+    /// Changes the table's entry, unless its record is no longer the one in `table`: another node has then done the
+    /// same, or the table has been replaced or dropped.
+    async fn replace_sample(
+        &self,
+        table: &SampledTable,
+        version: TableVersion,
+        sample: SampleRecord,
+    ) -> Result<(), Failure> {
+        let key = format!("{PREFIX}{}", table.pin.name);
+        while let Some(stored) = self.meta.get(&key).await? {
+            let entry: CatalogEntry = decode(&stored.value)?;
+            if entry.sample.as_ref() != Some(&table.sample) {
+                break;
+            }
+            let entry = CatalogEntry { version, sample: Some(sample.clone()), ..entry };
+            if self.meta.put_if(&key, Some(stored.version), encode(&entry)).await? != Put::Conflict {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

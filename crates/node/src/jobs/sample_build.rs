@@ -1,0 +1,287 @@
+//! The job that builds a table's kept sample: its plan, and its [`Program`].
+//!
+//! ```text
+//! map      a block -> its sampled rows, under hashes that rise with the level and then with the table's order
+//! combine  the union of the rows
+//! reduce   one range of hashes -> Parquet files
+//! finish   the list of all the files, in order
+//! ```
+//!
+//! State is always sorted by hash, and a partition is a range of hashes, so the shuffle itself sorts the sample.
+//!
+//! Invariant: no data file's name is used twice, and no file is deleted while its build may still be attached. So the
+//! list that any coordinator saves, even a deposed one, names a whole sample.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, UInt64Array};
+use arrow::compute::{cast, take, take_record_batch};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
+use arrow::error::ArrowError;
+use bytes::Bytes;
+use chrono::Utc;
+use firstlight_compute::{
+    ArrowRows, Coverage, Fetch, HashRange, MapOutput, Page, Pages, Program, ProgramAnswer, Result, budget,
+};
+use firstlight_model::{BlockId, Chunk, Failure, JobId, Level, Options, PinnedTable, Plan, Scan, StageGraph, Work};
+use firstlight_storage::shared::SharedStore;
+use firstlight_storage::tables::{SampleDesign, SampleFile, SampleWriter, SampledRow, Table};
+use tokio::runtime::Handle;
+
+use crate::cluster::catalog::sample_folder;
+use crate::cluster::membership::Members;
+use crate::cluster::wire::{decode, encode};
+
+/// The user under whom builds are listed. No token can have this name, so a build is in nobody's quota.
+pub(crate) const USER: &str = "(cluster)";
+
+/// Encoding Parquet is most of a reducer's work, so even a small sample is spread over several.
+const SAMPLE_BYTES_FOR_A_REDUCER: u64 = 1 << 20;
+const REDUCERS_MAX: u32 = 200;
+
+/// The plan of a job that samples this version of the table called `name`.
+pub(crate) fn plan(name: &str, table: &Table, design: SampleDesign, members: &Members) -> Plan {
+    let SampleDesign { seed, one_in, levels } = design;
+    let threads: u32 = members.iter().map(|member| member.threads).sum();
+    let maps = Scan::maps_for(members.iter().count() as u32, table.block_count());
+    let wanted_reducers = table.summary(name).bytes / u64::from(one_in) / SAMPLE_BYTES_FOR_A_REDUCER;
+    Plan {
+        nonce: rand::random(),
+        user: USER.to_owned(),
+        submitted: Utc::now(),
+        work: Work::Sample { table: name.to_owned(), seed, one_in, levels },
+        options: Options { blocking: true, ..Options::default() },
+        sampled: Some(PinnedTable { name: name.to_owned(), version: table.version() }),
+        whole: Vec::new(),
+        scan: Scan::new(seed, maps, 0..table.block_count()).numbered_from(table.first_number()),
+        weight: table.total_weight(),
+        reducers: wanted_reducers.min(threads.min(REDUCERS_MAX).into()).max(1) as u32,
+        stage_graph: StageGraph::default(),
+        has_long_lists: false,
+        observed_ranks: 0,
+        continuous: None,
+    }
+}
+
+/// The files that a finished build wrote, in order. `None` if their list has been lost.
+pub(crate) async fn files_of(store: &SharedStore, job: JobId) -> Result<Option<Vec<SampleFile>>> {
+    store.get(&list_key(job)).await?.map(|bytes| decode(&bytes)).transpose()
+}
+
+fn list_key(job: JobId) -> String {
+    format!("{}/files", sample_folder(job))
+}
+
+/// The columns of a build's answer, which only says how many files it wrote.
+pub(super) fn answer_schema() -> SchemaRef {
+    Arc::new(Schema::new(vec![Field::new("files", DataType::UInt64, true)]))
+}
+
+/// The program of one build.
+pub(super) struct SampleBuild {
+    job: JobId,
+    table: Arc<Table>,
+    design: SampleDesign,
+    hashes: HashLayout,
+    /// Every column of the table.
+    columns: Vec<usize>,
+    /// The hash, the source block, the position in the file, and then the table's columns.
+    page_schema: SchemaRef,
+    store: SharedStore,
+    runtime: Handle,
+}
+
+impl SampleBuild {
+    /// Fails at once if the table is one that cannot be sampled.
+    pub(super) fn new(
+        job: JobId,
+        table: Arc<Table>,
+        design: SampleDesign,
+        reducers: u32,
+        store: SharedStore,
+    ) -> Result<SampleBuild> {
+        SampleWriter::new(&table, design, &mut |_| Ok(String::new()))?;
+        let addresses = [("hash", DataType::UInt32), ("block", DataType::UInt32), ("position", DataType::Int64)];
+        let addresses = addresses.map(|(name, data_type)| Arc::new(Field::new(name, data_type, false)));
+        let fields = table.schema().fields();
+        Ok(SampleBuild {
+            job,
+            design,
+            hashes: HashLayout { levels: design.levels, blocks: table.block_count(), reducers },
+            columns: (0..fields.len()).collect(),
+            page_schema: Arc::new(Schema::new(Vec::from_iter(addresses.into_iter().chain(fields.iter().cloned())))),
+            table,
+            store,
+            runtime: Handle::current(),
+        })
+    }
+
+    /// The page of the sampled `rows` of `batch`, which is the one numbered `number` in its block.
+    fn page_of(
+        &self,
+        block: BlockId,
+        number: u64,
+        batch: &RecordBatch,
+        mut rows: Vec<SampledRow>,
+    ) -> Result<Page, ArrowError> {
+        rows.sort_by_key(|row| row.level);
+        let hash_by_level = Vec::from_iter((0..self.design.levels).map(|level| self.hashes.hash(level, block, number)));
+        let mut columns: Vec<ArrayRef> = vec![
+            Arc::new(UInt32Array::from_iter_values(rows.iter().map(|row| hash_by_level[usize::from(row.level)]))),
+            Arc::new(UInt32Array::from_value(block, rows.len())),
+            Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.position as i64))),
+        ];
+        let places = UInt32Array::from_iter_values(rows.iter().map(|row| row.place));
+        for (column, field) in batch.columns().iter().zip(self.table.schema().fields()) {
+            // Picking rows before the cast means that a dictionary is unpacked only for the rows that are kept.
+            columns.push(cast(&take(column, &places, None)?, field.data_type())?);
+        }
+        RecordBatch::try_new(self.page_schema.clone(), columns).map(Page::new)
+    }
+
+    /// Stores a data file under a new name, and gives its location.
+    fn store_file(&self, bytes: &[u8]) -> Result<String> {
+        let key = format!("{}/{:032x}.parquet", sample_folder(self.job), rand::random::<u128>());
+        // The store's threads free what they are given, which would never be credited to this task. So they get a copy
+        // that is not charged to it.
+        budget::suspended(|| self.runtime.block_on(self.store.put_file(&key, Bytes::copy_from_slice(bytes))))?;
+        Ok(self.store.location_of(&key))
+    }
+}
+
+impl Program for SampleBuild {
+    fn schema(&self) -> SchemaRef {
+        answer_schema()
+    }
+
+    fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
+        self.table.fetch(chunk.block, &self.columns)
+    }
+
+    fn map(&self, &Chunk { block, .. }: &Chunk) -> Result<MapOutput> {
+        let mut ranks = self.design.ranks(&self.table, block);
+        let mut batches = self.table.dictionary_batches(block, &self.columns)?;
+        let mut pages = Vec::new();
+        for (batch, number) in batches.by_ref().zip(0..) {
+            budget::check()?;
+            let batch = batch?;
+            let rows = ranks.next_sampled(batch.num_rows());
+            pages.push(self.page_of(block, number, &batch, rows).map_err(uncopyable)?);
+        }
+        let page = match pages.len() {
+            0 => Page::new(RecordBatch::new_empty(self.page_schema.clone())),
+            1 => pages.remove(0),
+            _ => Page::interleave(&pages)?,
+        };
+        Ok(MapOutput { page, weight: self.table.weight(block), skipped_records: batches.skipped_records() })
+    }
+
+    fn combine(&self, pages: &[Page]) -> Result<Page> {
+        in_table_order(Page::interleave(pages)?).map_err(uncopyable)
+    }
+
+    fn reduce(&self, state: Pages<'_>, _: &Coverage) -> Result<Bytes> {
+        let mut store_file = |bytes: Bytes| self.store_file(&bytes);
+        let mut writer = SampleWriter::new(&self.table, self.design, &mut store_file)?;
+        let all_but_hash = Vec::from_iter(1..self.page_schema.fields().len());
+        for page in state {
+            budget::check()?;
+            let page = page?;
+            for level in 0..self.design.levels {
+                let rows = page.within(self.hashes.range_of(level));
+                if rows.rows() > 0 {
+                    writer.write(level, &rows.batch().project(&all_but_hash).map_err(uncopyable)?)?;
+                }
+            }
+        }
+        Ok(encode(&writer.finish()?))
+    }
+
+    fn finish(&self, partitions: &[Bytes], _: &Coverage) -> Result<ProgramAnswer> {
+        let mut files = Vec::new();
+        for partition in partitions {
+            files.extend(decode::<Vec<SampleFile>>(partition)?);
+        }
+        budget::suspended(|| self.runtime.block_on(self.store.put(&list_key(self.job), encode(&files))))?;
+        let count = Arc::new(UInt64Array::from_value(files.len() as u64, 1));
+        let answer = RecordBatch::try_new(answer_schema(), vec![count]).map_err(uncopyable)?;
+        Ok(ProgramAnswer::plain(1, ArrowRows::encode(&answer)?))
+    }
+}
+
+/// Orders the rows of blocks that share a hash, as neighbours do in a low level of a huge table. The rows of one block
+/// come from one chunk, and so are in order already.
+fn in_table_order(page: Page) -> Result<Page, ArrowError> {
+    let (hashes, blocks) = (page.hashes(), page.batch().column(1).as_primitive::<UInt32Type>().values());
+    if hashes.iter().zip(blocks).is_sorted() {
+        return Ok(page);
+    }
+    let mut rows = Vec::from_iter(0..page.rows() as u32);
+    rows.sort_by_key(|&row| (hashes[row as usize], blocks[row as usize]));
+    take_record_batch(page.batch(), &UInt32Array::from(rows)).map(Page::new)
+}
+
+fn uncopyable(error: ArrowError) -> Failure {
+    Failure::Permanent(format!("cannot copy rows into the table's sample: {error}; add the table with --sample off"))
+}
+
+/// Gives each level a range of hashes in proportion to its size, and each block an equal part of each level's range.
+/// The partitions are then about equally large.
+#[derive(Clone, Copy)]
+struct HashLayout {
+    levels: Level,
+    blocks: u32,
+    reducers: u32,
+}
+
+impl HashLayout {
+    fn range_of(self, level: Level) -> HashRange {
+        let end = HashRange::ALL.end >> (self.levels - 1 - level);
+        HashRange { start: if level == 0 { 0 } else { end / 2 }, end }
+    }
+
+    /// The hash of the rows of one level in one batch of a block. A block's batches get rising hashes where there is
+    /// room, because the rows of one hash are never split into pages, and a compressed text file is a single block.
+    fn hash(self, level: Level, block: BlockId, batch_number: u64) -> u32 {
+        let HashRange { start, end } = self.range_of(level);
+        let first_of = |block: BlockId| start + (end - start) * u64::from(block) / u64::from(self.blocks);
+        let first = first_of(block);
+        // One writer must get all the rows of a level and block, so they stay in the partition of their first hash.
+        let partition = (((first + 1) * u64::from(self.reducers) - 1) >> u32::BITS) as u32;
+        let limit = first_of(block + 1).min(HashRange::of(partition, self.reducers).end);
+        (first + batch_number).min(limit.saturating_sub(1)).max(first) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hashes_rise_in_the_order_of_the_sample_and_no_partition_divides_a_block() {
+        for (levels, blocks, reducers) in [(1, 1, 3), (4, 7, 5), (3, 8, 8), (24, 1_000, 200)] {
+            let layout = HashLayout { levels, blocks, reducers };
+            let partition_of = |hash| (0..reducers).find(|&it| u64::from(hash) < HashRange::of(it, reducers).end);
+            let mut previous = 0;
+            for (level, block) in (0..levels).flat_map(|level| (0..blocks).map(move |block| (level, block))) {
+                let [first, last] = [0, u32::MAX.into()].map(|batch| layout.hash(level, block, batch));
+                let range = layout.range_of(level);
+                assert!(previous <= first && first <= last);
+                assert!(range.start <= first.into() && u64::from(last) < range.end);
+                assert_eq!(partition_of(first), partition_of(last));
+                previous = last;
+            }
+        }
+    }
+
+    #[test]
+    fn blocks_that_share_a_hash_are_put_in_order() -> Result<(), ArrowError> {
+        let page = |columns: [[u32; 4]; 3]| {
+            let columns = columns.map(|values| ("", Arc::new(UInt32Array::from(values.to_vec())) as ArrayRef));
+            RecordBatch::try_from_iter(columns).map(Page::new)
+        };
+        let ordered = in_table_order(page([[5, 5, 5, 6], [9, 9, 8, 0], [1, 2, 3, 4]])?)?;
+        assert_eq!(ordered, page([[5, 5, 5, 6], [8, 9, 9, 0], [3, 1, 2, 4]])?);
+        Ok(())
+    }
+}
