@@ -82,13 +82,12 @@ def set_stage(options: argparse.Namespace) -> Iterator[Stage]:
             Peer(tables) as peer,
             running_cluster(firstlight, Path(scratch), options.store, nodes=options.nodes) as cluster,
         ):
-            sample = sample_for(options)
             cluster.add_table("depots", tables["depots"].path)
-            add_with_sample(cluster, "scans", tables["scans"], sample, options.seed)
+            add_with_sample(cluster, "scans", tables["scans"], sample_for(options), options.seed)
             rows = peer.run("SELECT count(*) AS n FROM scans").rows[0]["n"]
             cores = len(os.sched_getaffinity(0))
             print(f"{rows:,} rows in the page cache; {options.nodes} nodes on {cores} cores; seed {options.seed}")
-            print(f"{firstlight.path}; sample {sample}; the machine's load was {os.getloadavg()[0]:.1f}", flush=True)
+            print(f"{firstlight.path}; the machine's load before the start was {os.getloadavg()[0]:.1f}", flush=True)
             # What a process does only once, such as loading the table's index, is not what is being measured.
             cluster.api.run(LATE_BY_DEPOT.sql)
             peer.time(LATE_BY_DEPOT.sql)

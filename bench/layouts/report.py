@@ -12,6 +12,8 @@ from support.workload import LATE_BY_DEPOT
 WHOLE_STOPS = 0.95
 # The goal for rows read holds for a query whose ideal is under this share, and is never below so many rows.
 SMALL_IDEAL, LEAST_ROWS_GOAL = 0.02, 2_000_000
+# A sample of one row in eight holds a little more than an eighth half of the time.
+SAMPLE_ROWS_GOAL = 1.01 / 8
 
 
 @dataclass(frozen=True)
@@ -49,7 +51,7 @@ def comparisons(figures: Figures) -> dict[str, Comparison]:
         found["making/one scan s"] = Comparison(median(figures.making_sample_s), figures.every_column_s, goal=1.5)
         size_goal = max(0.06, 2e9 / figures.table_bytes)
         found["sample/table MB"] = Comparison(figures.sample_bytes / 1e6, figures.table_bytes / 1e6, size_goal, 0)
-        found["sample/table M"] = Comparison(figures.sample_rows / 1e6, figures.rows / 1e6, 1 / 8, 1)
+        found["sample/table M"] = Comparison(figures.sample_rows / 1e6, figures.rows / 1e6, SAMPLE_ROWS_GOAL, 1)
     return found
 
 
@@ -98,8 +100,10 @@ def print_details(figures: Figures) -> None:
         for query, it in figures.queries.items()
     ]
     print_table(header, rows)
-    print("The slowest usable estimate of each rush, s:", *(f"{max(rush.usable_s):.3f}" for rush in figures.rushes))
-    print("Making each sample, s:", *(f"{seconds:.2f}" for seconds in figures.making_sample_s))
+    if figures.rushes:
+        print("Each rush's slowest usable estimate, s:", *(f"{max(rush.usable_s):.3f}" for rush in figures.rushes))
+    if figures.making_sample_s:
+        print("Making each sample, s:", *(f"{seconds:.2f}" for seconds in figures.making_sample_s))
     for name, gate in figures.judge.gates.items():
         print(f"  {name}: {gate}")
     for name, whole in figures.stops_are_whole.items():
