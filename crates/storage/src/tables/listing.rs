@@ -150,6 +150,8 @@ fn one_file(path: &Path, is_managed: bool) -> Result<Listed, Failure> {
 
 /// The paths of the visible files below `root`. Fails on any sign of a transactional table format.
 fn walk(root: &Path) -> Result<Vec<PathBuf>, Failure> {
+    // Opening a file is checked too, but even the names in a protected folder are not for a job to list.
+    root.canonicalize().and_then(|root| crate::secrets::check(&root)).map_err(|error| unlistable(root, &error))?;
     transactional::check_above(root)?;
     let mut walk = WalkDir::new(root).min_depth(1).follow_links(true).into_iter();
     let mut paths = Vec::new();
