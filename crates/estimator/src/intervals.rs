@@ -7,12 +7,12 @@ use arrow::array::{Array, ArrayRef, Float64Array, UInt64Array};
 use firstlight_compute::aggregate::{Aggregation, Observations};
 use firstlight_compute::{Page, Result};
 
-use super::cell::{CellEstimate, OutputColumn};
+use super::cell::{CellEstimate, OutputColumn, Quantity};
 use super::cut_sample::{CutSample, MeasureTotals};
 use super::floats::{from_floats, to_floats};
 use super::linearisation::{CallEstimate, Groups};
 use super::margin::{self, MIN_BLOCKS_FOR_INTERVALS, Margin};
-use super::precision::{Grade, is_rate};
+use super::precision::{Grade, proportion_error_scale};
 use super::reason::Reason;
 use super::selection_bias::{Selection, SelectionBias};
 
@@ -117,7 +117,7 @@ impl ShownRows<'_> {
     fn estimates(
         &self,
         calls: &[usize],
-        in_rate: bool,
+        is_known_indicator: bool,
     ) -> Result<Result<(&Groups<'_>, Vec<CallEstimate<'_>>), Reason>> {
         if let Some(reason) = calls.iter().filter_map(|&call| Reason::of(self.aggregation.functions()[call])).min() {
             return Ok(Err(reason));
@@ -129,7 +129,8 @@ impl ShownRows<'_> {
         let mut estimates = Vec::with_capacity(calls.len());
         for &call in calls {
             let Some(formula) = self.aggregation.formulas()[call] else { return Ok(Err(Reason::NotANumber)) };
-            estimates.push(CallEstimate::new(groups, call, formula, floats(&self.columns[self.keys + call])?, in_rate));
+            let values = floats(&self.columns[self.keys + call])?;
+            estimates.push(CallEstimate::new(groups, call, formula, values, is_known_indicator));
         }
         Ok(Ok((groups, estimates)))
     }
@@ -149,7 +150,8 @@ impl ShownRows<'_> {
     fn cells(&self, output: &OutputColumn<'_>, bias: SelectionBias) -> Result<Vec<Result<CellEstimate, Reason>>> {
         let column = (output.evaluate)(&self.columns)?;
         let is_number = column.data_type().is_numeric() && !output.calls.is_empty();
-        let (groups, estimates) = match self.estimates(&output.calls, is_rate(output.name))? {
+        let is_known_indicator = matches!(output.quantity, Quantity::Proportion { of_indicators: true, .. });
+        let (groups, estimates) = match self.estimates(&output.calls, is_known_indicator)? {
             Err(reason) if is_number || reason.is_permanent() => return Ok(vec![Err(reason); self.rows]),
             Ok(estimates) if is_number => estimates,
             _ => return Ok(vec![Err(Reason::NotANumber); self.rows]),
@@ -169,13 +171,19 @@ impl ShownRows<'_> {
             cells.iter_mut().zip(further).filter(|(cell, _)| is_flat(cell)).for_each(|(cell, wider)| *cell = wider);
         }
         let may_stop = !margin::has_unbounded_tail(&estimates, &components);
+        let whole = match output.quantity {
+            Quantity::Proportion { whole, .. } => Some(whole),
+            Quantity::Mean { whole } => estimates.iter().all(CallEstimate::is_zero_or_one).then_some(whole),
+            Quantity::Amount => None,
+        };
         for cell in cells.iter_mut().flatten() {
             cell.may_stop = may_stop;
             cell.is_unbounded = estimates.iter().any(CallEstimate::is_unbounded);
             if column.data_type().is_integer() {
                 (cell.low, cell.high) = (cell.low.floor(), cell.high.ceil());
             }
-            if is_rate(output.name) && (0.0..=1.0).contains(&cell.value) {
+            if let Some(whole) = whole.filter(|&whole| (0.0..=whole).contains(&cell.value)) {
+                cell.error_scale = whole * proportion_error_scale(cell.value / whole);
                 cell.low = cell.low.max(0.0);
             }
         }
@@ -247,6 +255,7 @@ impl Effects {
             value,
             low: value - self.below.sqrt(),
             high: value + self.above.sqrt(),
+            error_scale: value.abs(),
             may_stop: true,
             is_unbounded: false,
         };

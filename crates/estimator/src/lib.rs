@@ -50,7 +50,7 @@ mod take_all;
 mod tests;
 
 pub use self::block_statistics::{BlockStatistics, ExpressionBounds, InputColumn, Role};
-pub use self::cell::OutputColumn;
+pub use self::cell::{OutputColumn, Quantity};
 pub use self::cut_sample::{CutSample, CutSamples};
 pub use self::estimator::{Estimator, observed_ranks};
 pub use self::intervals::{ColumnIntervals, Intervals};

@@ -55,9 +55,15 @@ pub(super) struct CallEstimate<'a> {
 pub(super) type Gradient = [(usize, f64); 3];
 
 impl<'a> CallEstimate<'a> {
-    /// `in_rate` says that the column is named as a rate, so its argument is taken for an indicator even if it has only
-    /// been zero.
-    pub(super) fn new(groups: &'a Groups<'a>, call: usize, formula: Formula, values: Vec<f64>, in_rate: bool) -> Self {
+    /// `is_known_indicator` says that the plan shows the argument to be zero or one, so it is taken for an indicator even
+    /// if it has only been zero.
+    pub(super) fn new(
+        groups: &'a Groups<'a>,
+        call: usize,
+        formula: Formula,
+        values: Vec<f64>,
+        is_known_indicator: bool,
+    ) -> Self {
         let (count, sum) = match formula {
             Formula::Count { count } => (count, count),
             Formula::Sum { count, sum } | Formula::Mean { count, sum } | Formula::Variance { count, sum, .. } => {
@@ -74,7 +80,7 @@ impl<'a> CallEstimate<'a> {
             }
             None => entries().all(is_count_like),
         };
-        let is_indicator = count == sum || ((in_rate || total(sum) > 0.0) && is_zero_or_one());
+        let is_indicator = count == sum || ((is_known_indicator || total(sum) > 0.0) && is_zero_or_one());
         let is_positive = is_indicator || entries().all(|entry| entry[sum] >= 0.0);
         let mean = total(sum) / total(count);
         let tails = groups.sample.tails(call);
@@ -89,6 +95,12 @@ impl<'a> CallEstimate<'a> {
     /// Whether the call's value grows with the number of rows, as a count or a sum does.
     pub(super) fn is_total(&self) -> bool {
         self.formula.is_total()
+    }
+
+    /// Whether the argument appears to be an indicator, and the block statistics do not contradict that. Blocks' totals
+    /// alone cannot tell an indicator from a small count that is usually zero.
+    pub(super) fn is_zero_or_one(&self) -> bool {
+        self.is_indicator && self.tails.is_none_or(Tails::is_within_zero_and_one)
     }
 
     /// Whether no bound is known on the call's argument, so that only the sample says how large it can be.

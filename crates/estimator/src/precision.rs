@@ -62,11 +62,6 @@ pub fn precision(grades: &UInt64Array, top_k: bool) -> Precision {
     }
 }
 
-/// Whether a column is named as a rate, whose error is judged in points rather than against its own size.
-pub(super) fn is_rate(name: &str) -> bool {
-    name.ends_with("_rate")
-}
-
 /// The precision of one row. It is packed into a `u64` to travel with the row in a partial result.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Grade {
@@ -123,9 +118,7 @@ impl Grade {
         if cell.is_err_and(|reason| reason.is_permanent() || reason == Reason::NoValue) {
             return;
         }
-        let is_within = |error: f64| {
-            cell.is_ok_and(|cell| (cell.high - cell.low) / 2.0 <= error * error_scale(output.name, cell.value))
-        };
+        let is_within = |error: f64| cell.is_ok_and(|cell| (cell.high - cell.low) / 2.0 <= error * cell.error_scale);
         self.is_sufficient &= until_error.is_some_and(is_within) && cell.is_ok_and(|cell| cell.may_stop);
         if output.is_decisive && self.cells < u8::MAX {
             self.cells += 1;
@@ -135,10 +128,10 @@ impl Grade {
     }
 }
 
-/// The denominator of a relative error. For a rate it is the Bernoulli standard deviation, so 5% is 1.1 points at a
-/// rate of 5%.
-fn error_scale(name: &str, value: f64) -> f64 {
-    if is_rate(name) && (0.0..=1.0).contains(&value) { (value * (1.0 - value)).sqrt().max(0.02) } else { value.abs() }
+/// The denominator of a proportion's relative error: the Bernoulli standard deviation. So an error of 5% is 1.1 points
+/// at a proportion of 5%.
+pub(super) fn proportion_error_scale(share: f64) -> f64 {
+    (share * (1.0 - share)).sqrt().max(0.02)
 }
 
 impl From<Grade> for u64 {

@@ -49,6 +49,12 @@ impl Tails {
         [&self.upper, &self.lower].iter().filter_map(|tail| tail.maxima.get(tail.maxima.len() / 2)).sum()
     }
 
+    /// Whether no block is known to hold a value below zero or above one.
+    pub(super) fn is_within_zero_and_one(&self) -> bool {
+        self.upper.maxima.first().is_none_or(|&greatest| greatest <= 1.0)
+            && self.lower.maxima.first().is_none_or(|&negated_least| negated_least <= 0.0)
+    }
+
     /// Whether the index had no bounds to give.
     pub(super) fn is_empty(&self) -> bool {
         self.upper.maxima.is_empty()

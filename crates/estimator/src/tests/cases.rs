@@ -66,6 +66,20 @@ fn a_rate_that_has_only_been_zero_is_not_certain() {
 }
 
 #[test]
+fn a_mean_is_a_proportion_only_if_its_values_are_zero_or_one() {
+    // Either way the mean is 0.02, and each block's sum is a whole number that is less than its count of rows.
+    let precision_with = |amount: f64| {
+        let row = |rng: &mut Rng, _| {
+            Some(Row { amount: if rng.unit() < 0.02 / amount { amount } else { 0.0 }, ..rng.row(1) })
+        };
+        let (query, job) = (TestQuery::new(log(&[400; 300], 1, row), false), Job { until_error: Some("3%"), ..JOB });
+        precision(&query.estimate(job, 150, &[plain("mean", MEAN)], None).1.grades, false)
+    };
+    assert_eq!(precision_with(1.0), Precision::Sufficient);
+    assert_ne!(precision_with(2.0), Precision::Sufficient);
+}
+
+#[test]
 fn an_outlier_among_the_unobserved_blocks_widens_the_interval() {
     let job = Job { observed_ranks: 32, has_statistics: false, ..JOB };
     let outlier = |rng: &mut Rng, at| Some(Row { amount: if at == 0.5 { 1e5 } else { 1.0 }, ..rng.row(1) });

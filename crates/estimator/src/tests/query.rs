@@ -13,7 +13,7 @@ use firstlight_model::{Cut, Options, Plan, Scan, StageGraph, Work};
 
 use super::log::{Block, DAY_SECONDS, Row};
 use crate::{
-    BlockStatistics, Estimator, ExpressionBounds, InputColumn, Intervals, OutputColumn, Role, Selection,
+    BlockStatistics, Estimator, ExpressionBounds, InputColumn, Intervals, OutputColumn, Quantity, Role, Selection,
     prioritize_scan,
 };
 
@@ -210,6 +210,11 @@ pub fn plain(name: &'static str, call: usize) -> OutputColumn<'static> {
     OutputColumn {
         is_decisive: true,
         name,
+        quantity: match call {
+            LATE_RATE => Quantity::Proportion { whole: 1.0, of_indicators: true },
+            MEAN => Quantity::Mean { whole: 1.0 },
+            _ => Quantity::Amount,
+        },
         calls: vec![call],
         evaluate: Box::new(move |columns| Ok(columns[KEYS + call].clone())),
     }
@@ -222,7 +227,13 @@ pub fn formula(name: &'static str, calls: &[usize], of: fn(&[f64]) -> f64) -> Ou
         let inputs: Vec<Vec<f64>> = used.iter().map(|call| numbers(&columns[KEYS + call])).collect();
         Ok(floats((0..columns[0].len()).map(|row| of(&inputs.iter().map(|input| input[row]).collect::<Vec<_>>()))))
     };
-    OutputColumn { is_decisive: true, name, calls: calls.to_vec(), evaluate: Box::new(evaluate) }
+    OutputColumn {
+        is_decisive: true,
+        name,
+        quantity: Quantity::Amount,
+        calls: calls.to_vec(),
+        evaluate: Box::new(evaluate),
+    }
 }
 
 fn numbers(array: &ArrayRef) -> Vec<f64> {

@@ -12,9 +12,10 @@ use datafusion::common::DFSchemaRef;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use firstlight_compute::aggregate::Aggregation;
 use firstlight_compute::{Page, Precision};
-use firstlight_estimator::{CutSample, OutputColumn, Reason, Selection};
+use firstlight_estimator::{CutSample, OutputColumn, Quantity, Reason, Selection};
 use firstlight_model::api::Column;
 
+use super::proportions::quantity_of;
 use super::split::PlanSplit;
 use crate::error::{Error, Result};
 use crate::operators::lineage::{Lineage, Origin, columns_of};
@@ -41,6 +42,7 @@ pub(crate) struct IntervalAnalysis {
 /// An answer column that is a function of one group: `formula`, over the aggregate's output schema `base`.
 struct EstimatedColumn {
     name: String,
+    quantity: Quantity,
     calls: Vec<usize>,
     formula: Expr,
     base: DFSchemaRef,
@@ -95,6 +97,7 @@ impl IntervalAnalysis {
                 Origin::Formula(formula) => {
                     analysis.estimated.push(EstimatedColumn {
                         name,
+                        quantity: quantity_of(formula, node),
                         calls,
                         formula: formula.clone(),
                         base: node.schema.clone(),
@@ -169,6 +172,7 @@ impl IntervalAnalysis {
             let is_decisive = !shows_rank || ranks(column);
             Ok(OutputColumn {
                 name: &column.name,
+                quantity: column.quantity,
                 calls: column.calls.clone(),
                 is_decisive,
                 evaluate: Box::new(evaluate),

@@ -3,6 +3,7 @@
 mod answers;
 mod early;
 mod planning;
+mod proportions;
 mod repeatable;
 mod stages;
 
