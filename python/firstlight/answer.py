@@ -9,7 +9,7 @@ from __future__ import annotations
 import json
 from datetime import datetime
 from functools import cached_property
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from firstlight import display
 from firstlight.job import Pair, decode_key
@@ -55,6 +55,10 @@ class Answer:
         self.row_count: int = event["row_count"]
         #: By column, why some or all of its cells have no interval.
         self.no_interval: dict[str, str] = event.get("no_interval", {})
+        #: What an estimate rests on: random "rows" from the table's sample, or whole "blocks". `None` if it is exact.
+        self.basis: Literal["rows", "blocks"] | None = event.get("basis")
+        #: If the basis is rows, the largest share of the matching rows that a missing group can hold, at 95%.
+        self.unseen: float | None = event.get("unseen")
         #: Bad records that were left out, if the table allows that.
         self.skipped_records: int = event.get("skipped_records", 0)
         #: The folder that holds the rows, if they went there.

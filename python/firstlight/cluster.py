@@ -6,6 +6,7 @@ import uuid
 from collections.abc import Generator, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from time import sleep
 from typing import Literal, Self, TypedDict, Unpack
 
 from firstlight import program
@@ -16,6 +17,9 @@ from firstlight.nodes import BRIEF, INDEXING, PLANNING, FirstlightError, Json, L
 from firstlight.program import Table, Windows, absolute
 from firstlight.query import Query, cancel
 from firstlight.records import Frame, Record, Sent, send
+
+#: The pause between two looks at a sample that is being built.
+SAMPLE_POLL_S = 0.1
 
 
 class Options(TypedDict, total=False):
@@ -112,17 +116,41 @@ class Cluster:
         schema: str | None = None,
         skip_bad_records: bool = False,
         folder: Location | None = None,
+        sample: str | None = None,
+        sample_seed: int | None = None,
     ) -> TableSummary:
         """Gives a name to a file, a folder or a data frame, in place of any table that had it.
 
         `schema` and `skip_bad_records` are for text. A frame is written as a new Parquet file in `folder`, which every
         node must be able to read. A local engine has a folder of its own.
+
+        The table can be queried at once, while a job builds its sample of rows. `sample` is the share of the rows to
+        keep, such as "1/32", or "off". `sample_seed` decides which rows those are.
         """
         path = absolute(source) if isinstance(source, str | os.PathLike) else self._store(source, folder)
-        body = json.dumps({"path": path, "schema": schema, "skip_bad_records": skip_bad_records}).encode()
+        definition = {"path": path, "schema": schema, "skip_bad_records": skip_bad_records}
+        body = json.dumps(definition | {"sample": sample, "sample_seed": sample_seed}).encode()
         # Indexing is slow and is not hedged, so it would hang on a frozen node. First find one that responds.
         self._nodes.refresh_members()
         return _summary(self._nodes.fetch(Request("PUT", route("tables", name), body), INDEXING))
+
+    def wait_for_table(self, name: str) -> TableSummary:
+        """Returns once the table's sample is built, or at once if it has none. Raises if the build failed."""
+        while True:
+            table = self._nodes.fetch(Request("GET", route("tables", name)), BRIEF)
+            sample = table["sample"] or {"state": "ready"}
+            if sample["state"] == "failed":
+                raise FirstlightError(
+                    f"{name} can be queried, but its sample could not be built: {sample['error']}\n"
+                    "Add the table again to retry."
+                )
+            if sample["state"] == "ready":
+                return _summary(table)
+            sleep(SAMPLE_POLL_S)
+
+    def drop_table(self, name: str) -> None:
+        """Forgets a table and its sample. The table's own files are not touched."""
+        self._nodes.send(Request("DELETE", route("tables", name)), PLANNING)
 
     def tables(self) -> dict[str, TableSummary]:
         """The catalog, by name."""

@@ -92,6 +92,8 @@ def _notes(answer: Answer) -> list[str]:
     notes = [f"{rows} in {answer.output}" if answer.output else rows if shown == count else f"{shown} of {rows}"]
     if not answer.exact and any(answer.intervals):
         notes[0] += " · ± is a 95% interval"
+    if answer.basis and answer.coverage > 0:
+        notes.append(_basis_note(answer))
     if not answer.exact:
         for reason in dict.fromkeys(answer.no_interval.values()):
             names = ", ".join(name for name, why in answer.no_interval.items() if why == reason)
@@ -99,6 +101,16 @@ def _notes(answer: Answer) -> list[str]:
     if answer.skipped_records:
         notes.append(f"Bad records skipped: {answer.skipped_records:,}")
     return notes
+
+
+def _basis_note(answer: Answer) -> str:
+    """What an estimate rests on, and what it could lack, in the command line's words."""
+    if answer.basis == "blocks":
+        return "Based on whole blocks: anything confined to a few blocks could be missed."
+    if not answer.unseen:
+        return "Based on random rows."
+    share = _percent_rounded_up(answer.unseen)
+    return f"Based on random rows: a group with up to {share} of the matching rows could be missing."
 
 
 def _cells(answer: Answer) -> list[list[str]]:
@@ -145,3 +157,10 @@ def _percent(share: float) -> str:
     """Formats a fraction as a percentage, rounded down so that an estimate never shows 100%."""
     decimals = 0 if share >= 0.1 else 1 if share >= 0.01 else 2
     return f"{min(math.floor(share * 100 * 10**decimals + 1e-11) / 10**decimals, 99):.{decimals}f}%"
+
+
+def _percent_rounded_up(share: float) -> str:
+    """Formats an upper bound as a percentage, rounded up: to one significant digit, or whole from 10% on."""
+    decimals = max(-math.floor(math.log10(100 * share)), 0)
+    # The allowance keeps 0.07, which no float holds exactly, from being rounded up to 8%.
+    return f"{math.ceil(100 * share * 10**decimals - 1e-9) / 10**decimals:.{decimals}f}%"

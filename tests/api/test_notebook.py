@@ -34,7 +34,7 @@ def test_a_cell_updates_in_place_and_an_interrupt_leaves_its_last_estimate(first
         client.execute(f"""if True:
             import firstlight
             db = firstlight.connect()
-            db.add_table("endless", {str(endless_tables["endless"].path)!r})""")
+            db.add_table("endless", {str(endless_tables["endless"].path)!r}, sample="off")""")
         client.execute(f"db.sql({endless.SQL!r}, every='100ms')")
         outputs, interrupted = [], False
         while (message := client.get_iopub_msg(timeout=TIMEOUT_S))["msg_type"] != "error":

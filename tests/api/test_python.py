@@ -56,7 +56,7 @@ def db(firstlight, reference, endless_tables) -> Iterator[Cluster]:
         local = connect()
     with local:
         for name, table in (reference | endless_tables).items():
-            local.add_table(name, table.path)
+            local.add_table(name, table.path, sample="off")
         yield local
 
 
@@ -231,7 +231,7 @@ def test_ctrl_c_stops_the_job_and_spares_the_engine(firstlight, endless_tables, 
         import firstlight, os, signal, threading, time
         signal.signal(signal.SIGINT, signal.default_int_handler)
         db = firstlight.connect()
-        db.add_table("endless", {str(endless_tables["endless"].path)!r})
+        db.add_table("endless", {str(endless_tables["endless"].path)!r}, sample="off")
         query = db.sql({endless.SQL!r})
 
         def press_ctrl_c():
@@ -255,7 +255,7 @@ def test_python_exits_with_a_loop_half_read(firstlight, programs_cluster, endles
         os.dup2(1, 2)
         loops = []
         for db in firstlight.connect({str(programs_cluster.folder)!r}), firstlight.connect():
-            db.add_table("endless", {str(endless_tables["endless"].path)!r})
+            db.add_table("endless", {str(endless_tables["endless"].path)!r}, sample="off")
             loops.append(iter(db.sql({endless.SQL!r})))
             print(next(loops[-1]).job)
     """

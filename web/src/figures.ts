@@ -42,6 +42,13 @@ export function percent(share: number) {
   return `${(Math.floor(share * 100 * 10 ** decimals + 1e-11) / 10 ** decimals).toFixed(decimals)}%`;
 }
 
+/** Formats an upper bound as a percentage, rounded up: to one significant digit, or to a whole number from 10% on. */
+export function percentRoundedUp(share: number) {
+  const decimals = Math.max(-Math.floor(Math.log10(100 * share)), 0);
+  // The allowance keeps 0.07, which no float holds exactly, from being rounded up to 8%.
+  return `${(Math.ceil(100 * share * 10 ** decimals - 1e-9) / 10 ** decimals).toFixed(decimals)}%`;
+}
+
 export function duration(ms: number) {
   const seconds = Math.floor(ms / 1000);
   if (seconds < 10) return `${(ms / 1000).toFixed(seconds < 1 ? 2 : 1)} s`;

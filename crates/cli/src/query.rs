@@ -14,7 +14,7 @@ use futures::future::{Fuse, FutureExt, try_join_all};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use crate::connect::Remote;
-use crate::output::{self, PrintFormat, View};
+use crate::output::{self, LayoutAdvice, PrintFormat, View};
 use crate::signals::{INTERRUPTED, Signals};
 use crate::{catalog, node, paths};
 
@@ -127,8 +127,12 @@ impl QueryArguments {
     pub async fn run(&self, format: PrintFormat) -> Result<ExitCode> {
         let sql = self.text()?;
         let run = async |client: &Client, signals: &Signals| {
+            let mut view = format.view(STOP_HINT);
+            if self.is_local() {
+                view = Box::new(LayoutAdvice::new(view, &client.tables().await?));
+            }
             let events = client.submit(sql, self.options());
-            follow(events, format.view(STOP_HINT).as_mut(), signals, OnInterrupt::Cancel(client)).await
+            follow(events, view.as_mut(), signals, OnInterrupt::Cancel(client)).await
         };
         self.tables.with_client(&self.remote, run).await
     }

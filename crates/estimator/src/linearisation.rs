@@ -55,8 +55,8 @@ pub(super) struct CallEstimate<'a> {
 pub(super) type Gradient = [(usize, f64); 3];
 
 impl<'a> CallEstimate<'a> {
-    /// `is_known_indicator` says that the plan shows the argument to be zero or one, so it is taken for an indicator even
-    /// if it has only been zero.
+    /// `is_known_indicator` says that the plan shows the argument to be zero or one, so it is taken for an indicator
+    /// even if it has only been zero.
     pub(super) fn new(
         groups: &'a Groups<'a>,
         call: usize,

@@ -164,9 +164,13 @@ pub struct Answer<Rows> {
     /// What an estimate is drawn from. An exact answer has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub basis: Option<Basis>,
-    /// If the basis is rows, the most that a missing group can hold of the qualifying rows, with 95% confidence.
+    /// If the basis is rows, the most that a missing group can hold of the qualifying rows, with 95% confidence. It
+    /// is zero for a query with no groups.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unseen: Option<f64>,
+    /// Whether an estimate is precise enough to act on, or will never have intervals. An exact answer has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub usable: Option<bool>,
     /// How many bad records in the cut were skipped, if the table allows that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub skipped_records: Option<u64>,
@@ -195,6 +199,21 @@ pub enum Basis {
 }
 
 impl<Rows> Answer<Rows> {
+    /// Says in plain words what an estimate rests on, and what it could lack. The web page and the Python package have
+    /// the same sentences. Returns `None` for an exact answer, and before anything has been read.
+    pub fn basis_note(&self) -> Option<String> {
+        Some(match (self.basis.filter(|_| self.coverage > 0.0)?, self.unseen.filter(|&share| share > 0.0)) {
+            (Basis::Blocks, _) => {
+                "Based on whole blocks: anything confined to a few blocks could be missed.".to_owned()
+            }
+            (Basis::Rows, None) => "Based on random rows.".to_owned(),
+            (Basis::Rows, Some(share)) => format!(
+                "Based on random rows: a group with up to {} of the matching rows could be missing.",
+                percent_rounded_up(share)
+            ),
+        })
+    }
+
     fn try_map_rows<Other, E>(
         self,
         mut convert: impl FnMut(Rows, RowsKind) -> Result<Other, E>,
@@ -215,6 +234,7 @@ impl<Rows> Answer<Rows> {
             no_interval,
             basis: self.basis,
             unseen: self.unseen,
+            usable: self.usable,
             skipped_records,
             receipt,
             output,
@@ -222,6 +242,14 @@ impl<Rows> Answer<Rows> {
             stats,
         })
     }
+}
+
+/// Formats an upper bound as a percentage, rounded up: to one significant digit, or to a whole number from 10% on.
+fn percent_rounded_up(share: f64) -> String {
+    let decimals = (-(100.0 * share).log10().floor()).max(0.0);
+    let scale = 10f64.powf(decimals);
+    // The allowance keeps 0.07, which no float holds exactly, from being rounded up to 8%.
+    format!("{:.*}%", decimals as usize, (100.0 * share * scale - 1e-9).ceil() / scale)
 }
 
 /// A published window. Every reader gets the same bytes, for ever.

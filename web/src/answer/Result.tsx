@@ -2,7 +2,7 @@
 
 import { useMemo, useState } from "preact/hooks";
 import type { Answer, Column, Row } from "../api/types";
-import { counted, grouped, percent } from "../figures";
+import { counted, grouped, percent, percentRoundedUp } from "../figures";
 import { Empty, Measures } from "../parts";
 import type { Watch } from "../watch";
 import { Bars, Convergence, lineLike } from "./charts";
@@ -29,7 +29,7 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
     if (isExact) return <Empty title="No rows">The query ran to its end, and nothing matched.</Empty>;
     return (
       <Empty title="No rows so far">
-        Nothing in the {percent(answer.coverage)} that was read has matched. The rest still might.
+        Nothing in the {percent(answer.coverage)} that was read has matched. The rest still might. {basisNote(answer)}
       </Empty>
     );
   }
@@ -92,7 +92,18 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
   );
 }
 
-function notes({ type, rows, row_count, no_interval, skipped_records }: Answer) {
+/** What an estimate rests on, and what it could lack, in the command line's words. */
+function basisNote({ basis, coverage, unseen }: Answer) {
+  if (!basis || coverage === 0) return [];
+  if (basis === "blocks") return ["Based on whole blocks: anything confined to a few blocks could be missed."];
+  if (!unseen) return ["Based on random rows."];
+  return [
+    `Based on random rows: a group with up to ${percentRoundedUp(unseen)} of the matching rows could be missing.`,
+  ];
+}
+
+function notes(answer: Answer) {
+  const { type, rows, row_count, no_interval, skipped_records } = answer;
   const count =
     rows.length < row_count
       ? `The first ${grouped(rows.length)} of ${counted(row_count, "row")}`
@@ -103,6 +114,7 @@ function notes({ type, rows, row_count, no_interval, skipped_records }: Answer) 
   const partial = rows.length < row_count ? "; only those are sorted and saved" : "";
   return [
     `${count} so far${partial}. ± is a 95% interval: it misses the exact value about one time in twenty.`,
+    ...basisNote(answer),
     ...reasons,
     ...skipped,
   ];

@@ -14,6 +14,8 @@ export interface Answer {
   rows: Row[];
   intervals?: Intervals[];
   no_interval?: Record<string, string>;
+  basis?: "rows" | "blocks";
+  unseen?: number;
   skipped_records?: number;
   output?: string;
 }

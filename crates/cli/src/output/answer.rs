@@ -87,7 +87,8 @@ impl ParsedAnswer {
         Cell::Estimate(shown, interval.filter(|[low, high]| low == high).map(|_| "0".into()))
     }
 
-    /// Notes to print with the rows: why cells have no interval, skipped records, counters and the output folder.
+    /// Notes to print with the rows: what an estimate rests on, why cells have no interval, skipped records, counters
+    /// and the output folder.
     pub fn caveats(&self) -> Vec<String> {
         let mut columns_by_reason: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
         for (column, reason) in self.event.no_interval.iter().filter(|_| !self.is_exact) {
@@ -104,7 +105,7 @@ impl ParsedAnswer {
         });
         let rows = counted(self.event.row_count, "row");
         let written = self.event.output.iter().map(|folder| format!("Wrote {rows} to {folder}"));
-        reasons.chain(skipped).chain(counters).chain(written).collect()
+        self.event.basis_note().into_iter().chain(reasons).chain(skipped).chain(counters).chain(written).collect()
     }
 }
 
@@ -155,6 +156,24 @@ mod tests {
             cells[2..],
             [Cell::Estimate("1,235".into(), Some("35".into())), Cell::Estimate("0.1235".into(), None)]
         );
+    }
+
+    #[test]
+    fn an_estimate_says_what_it_rests_on_and_rounds_up_what_it_could_lack() {
+        let caveats = |fields: &str| {
+            let event = format!(
+                r#"{{"job": "", "seq": 1, "row_count": 0, "rows": [], {fields}, "stats": {{"shuffle_bytes": 0,
+                    "shuffle_rows": 0, "chunks_rerun": 0, "recovery_fetches": 0, "partitions_rebuilt": 0}}}}"#
+            );
+            ParsedAnswer { event: serde_json::from_str(&event).unwrap(), is_exact: false }.caveats().join("\n")
+        };
+        let of_rows = |unseen: f64| caveats(&format!(r#""coverage": 0.1, "basis": "rows", "unseen": {unseen}"#));
+        for (unseen, shown) in [(0.0000021, "0.0003%"), (0.07, "7%"), (0.121, "13%"), (1.0, "100%")] {
+            assert!(of_rows(unseen).contains(&format!("up to {shown} of")), "{}", of_rows(unseen));
+        }
+        assert_eq!(of_rows(0.0), "Based on random rows.");
+        assert!(caveats(r#""coverage": 0.1, "basis": "blocks""#).starts_with("Based on whole blocks"));
+        assert_eq!(caveats(r#""coverage": 0, "basis": "rows", "unseen": 1"#), "");
     }
 
     #[test]

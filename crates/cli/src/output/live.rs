@@ -11,7 +11,7 @@ use firstlight_model::api::{Column, Event};
 
 use super::answer::{self, ParsedAnswer};
 use super::eta::Eta;
-use super::{Cell, Screen, Table, View, bar, counted, grouped, percent, print, seconds};
+use super::{Cell, Screen, Table, View, bar, counted, grouped, note, percent, print, seconds};
 
 /// While the table must fit the window, text is cut to this.
 const WIDEST_TEXT: usize = 32;
@@ -188,6 +188,13 @@ impl View for Live {
     fn tick(&mut self) -> Result<()> {
         let frame = self.frame(self.running_footer())?;
         Ok(self.screen.draw(&frame)?)
+    }
+
+    fn advise(&mut self, advice: &str) -> Result<()> {
+        // The next frame is drawn below the advice, and so does not erase it.
+        self.screen.clear()?;
+        textwrap::wrap(advice, self.screen.room().1).iter().for_each(note);
+        Ok(())
     }
 
     fn stopping(&mut self) {

@@ -5,6 +5,7 @@
 mod answer;
 mod eta;
 mod figures;
+mod layout_advice;
 mod live;
 mod piped;
 mod screen;
@@ -17,6 +18,7 @@ use anyhow::Result;
 use firstlight_client::Line;
 
 pub use self::figures::{grouped, percent, seconds};
+pub use self::layout_advice::LayoutAdvice;
 pub use self::live::Live;
 pub use self::screen::{Screen, bar};
 pub use self::table::{Cell, Table};
@@ -52,6 +54,12 @@ pub trait View {
 
     /// Called periodically, to redraw whatever depends on the time.
     fn tick(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// Prints advice to standard error while the job runs. It stays on the screen.
+    fn advise(&mut self, advice: &str) -> Result<()> {
+        note(advice);
         Ok(())
     }
 

@@ -128,6 +128,10 @@ impl View for WindowsView {
         }
     }
 
+    fn advise(&mut self, advice: &str) -> Result<()> {
+        self.batch.as_mut().map_or(Ok(()), |batch| batch.advise(advice))
+    }
+
     fn stopping(&mut self) {
         self.batch.iter_mut().for_each(|batch| batch.stopping());
     }

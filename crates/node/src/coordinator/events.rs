@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use firstlight_compute::{ArrowRows, ProgramAnswer};
+use firstlight_compute::{ArrowRows, Precision, ProgramAnswer};
 use firstlight_model::Failure;
 use firstlight_model::api::{self, Basis, Column, Event, Receipt, Started, Stats};
 use firstlight_protocol::{Commit, Ending, JobState};
@@ -55,6 +55,7 @@ pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> Arr
         no_interval: finished.no_interval,
         basis: (!commit.complete).then(|| basis_of(job)),
         unseen: finished.unseen_share,
+        usable: (!commit.complete).then_some(finished.precision != Precision::Imprecise),
         skipped_records: Some(commit.totals.skipped_records).filter(|&skipped| skipped > 0),
         receipt: finished.unscaled_rows.map(receipt),
         output: job.plan.options.output.clone().filter(|_| commit.complete),
@@ -105,6 +106,7 @@ fn no_answer(job: &Job, job_state: &JobState) -> ArrowAnswer {
         no_interval: Default::default(),
         basis: Some(basis_of(job)),
         unseen: job.plan.scan.has_sample().then_some(1.0),
+        usable: Some(false),
         skipped_records: None,
         receipt: None,
         output: None,

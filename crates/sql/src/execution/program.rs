@@ -244,7 +244,8 @@ impl AnswerBuilder {
             && sampled_rows.is_some_and(|rows| rows < MIN_ROWS_FOR_ALL_GROUPS)
             && !partials.iter().any(|partial| partial.blocks_took_over);
         Ok(ProgramAnswer {
-            unseen_share: sampled_rows.map(unseen_share),
+            // Without `GROUP BY` there is no group that could be missing.
+            unseen_share: sampled_rows.map(|rows| if self.has_keys { unseen_share(rows) } else { 0.0 }),
             intervals: Some(ArrowRows::intervals(&self.analysis.bounds(&shown.rows), shown.rows.count)?),
             no_interval,
             unscaled_rows: self.receipt.then(|| encoded(&self.columns, &plain()?.rows)).transpose()?,
