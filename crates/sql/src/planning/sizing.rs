@@ -77,6 +77,7 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     let (forecast, estimable, suits_kept_sample) = measured.unwrap_or_else(|| {
         // A mapper that joins to nothing reads nothing to be built.
         let mapper = (broadcast_rows == 0).then(|| Mapper::new(&split, &plan).ok()).flatten();
+        // Assuming that the query is estimable costs at most some observations that nobody reads.
         (StateForecast::DEFAULT, true, mapper.as_ref().is_some_and(kept_sample::suits))
     });
     let reducers_for = |bytes: f64| (bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
